@@ -1,0 +1,1 @@
+"""Slicefarm turns streamed tomography scans into final slices on a cluster."""

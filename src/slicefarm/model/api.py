@@ -1,0 +1,71 @@
+"""The JSON answers of the public HTTP interface."""
+
+from typing import Literal
+
+import msgspec
+
+from slicefarm.model.scan import FrameKind
+
+ScanState = Literal["acquiring", "reconstructing", "complete", "stalled", "cancelled"]
+
+
+class Accepted(msgspec.Struct, frozen=True):
+    ingest: list[str]
+
+
+class ScanStatus(msgspec.Struct, frozen=True):
+    state: ScanState
+    rows: int
+    columns: int
+    final_slices: int
+    frames: int
+    saved_frames: int
+    missing_frames: dict[FrameKind, list[int]]
+    """Listed while the scan is stalled or cancelled, and empty otherwise."""
+
+
+class Publication(msgspec.Struct, frozen=True):
+    seq: int
+    row: int
+    digest: str
+    """XXH3-128 of the slice's `.npy` file, in hex."""
+
+
+class Publications(msgspec.Struct, frozen=True):
+    publications: list[Publication]
+
+
+class WorkerStatus(msgspec.Struct, frozen=True):
+    name: str
+    healthy: bool
+    cores: int
+    gups: float
+    leased_rows: int
+    updates: float
+    """Done since the worker started, wasted ones included. So are the figures below."""
+    compute_s: float
+    """Seconds for which its cores were computing."""
+    starved_s: float
+    """Seconds for which its cores stood idle although saved frames were waiting to be fetched."""
+    fetched_bytes: int
+    returned_bytes: int
+
+
+class StoreStatus(msgspec.Struct, frozen=True):
+    name: str
+    healthy: bool
+    free_bytes: int
+
+
+class ClusterStatus(msgspec.Struct, frozen=True):
+    """The answer to `GET /v1/cluster`."""
+
+    leader: str
+    admitting: bool
+    """False for a moment after a takeover, while nodes report in."""
+    workers: list[WorkerStatus]
+    stores: list[StoreStatus]
+    audits_pending: int
+    """Scans whose copies are still to be checked, repaired or moved. At 0, everything saved has its two copies."""
+    counters: dict[str, int]
+    """Since this leader took over: `duplicate_results`, `mismatched_results`, `expired_leases` and so on."""

@@ -1,0 +1,120 @@
+"""The cluster's configuration: one TOML file that every node reads."""
+
+from pathlib import Path
+from typing import Annotated, Literal, TypeVar
+
+import msgspec
+
+from slicefarm.model.errors import invalid
+
+Placement = Literal["tier", "nodes"]
+Positive = Annotated[float, msgspec.Meta(gt=0)]
+Count = Annotated[int, msgspec.Meta(ge=1)]
+
+
+class Node(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
+    """A node that listens and keeps files."""
+
+    name: str
+    host: str = "127.0.0.1"
+    """The name or address that others dial, and the node listens on."""
+    port: int
+    data_dir: str
+
+    @property
+    def url(self) -> str:
+        return f"http://{self.host}:{self.port}"
+
+
+class LedgerNode(Node, frozen=True, kw_only=True):
+    peer_port: int | None = None
+    """For traffic between etcd members."""
+
+
+class StoreNode(Node, frozen=True, kw_only=True):
+    machine: str | None = None
+    """Stores on one machine never hold both copies of anything. Defaults to the host."""
+    zone: Placement = "tier"
+    """In the storage tier, or beside a worker."""
+    disk_share: Positive = 1.0
+    """The part of its file system that this store may count on, where several stores share one."""
+
+    @property
+    def failure_domain(self) -> str:
+        return self.machine or self.host
+
+
+class WorkerSettings(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
+    """Defaults for every worker. Workers listen on no port and need not be listed."""
+
+    cores: Count | None = None
+    """Defaults to all that the process may use."""
+    memory_mb: Positive | None = None
+    """For running sums. Defaults to half of the machine's memory."""
+    staging_mb: Positive = 600
+    """For frames that are fetched and not yet computed."""
+    gups: Positive | None = None
+    """Caps the worker at this many 10^9 updates a second, by burning CPU."""
+    chunk_angles: Count = 64
+    prefetch_chunks: Annotated[int, msgspec.Meta(ge=0)] | None = None
+    """How far fetching may run ahead of computing. By default only `staging_mb` limits it."""
+
+
+class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
+    secret: Annotated[str, msgspec.Meta(min_length=32)]
+    """Every token and certificate is derived from it."""
+    ledgers: list[LedgerNode]
+    """One is a SQLite ledger. Three are etcd members."""
+    coordinators: list[Node]
+    stores: list[StoreNode]
+    workers: WorkerSettings = WorkerSettings()
+    placement: Placement = "tier"
+    link_mb_s: Positive | None = None
+    """What the link between the workers and the tier carries each way. Admission uses it until it has measured."""
+    task_rows: Count | None = None
+    """Rows in a lease. By default they follow from the scan and the cluster."""
+    stall_after_s: Positive = 15.0
+    relays: dict[str, str] = {}
+    """Maps a node's URL to the URL by which it is reached from the other side of the link."""
+
+    def __post_init__(self) -> None:
+        nodes = [*self.ledgers, *self.coordinators, *self.stores]
+        if len({node.name for node in nodes}) < len(nodes):
+            raise ValueError("Every node needs a name of its own")
+        if not self.coordinators:
+            raise ValueError("A cluster needs a coordinator")
+        if len(self.ledgers) not in (1, 3):
+            raise ValueError("List one ledger (SQLite, for one machine) or three (etcd)")
+        if self.uses_etcd and any(member.peer_port is None for member in self.ledgers):
+            raise ValueError("Each etcd member needs a peer_port")
+        if not self.uses_etcd and len({node.host for node in nodes}) > 1:
+            raise ValueError("A SQLite ledger dies with its disk, so a cluster of several machines needs three ledgers")
+        for zone in {"tier", self.placement}:
+            if len({store.failure_domain for store in self.stores if store.zone == zone}) < 2:
+                raise ValueError(f"Two copies need stores on two machines in the zone {zone!r}")
+
+    @property
+    def uses_etcd(self) -> bool:
+        return len(self.ledgers) > 1
+
+    def url(self, node: Node, seen_from: Placement) -> str:
+        """Where to reach `node` from one side of the link. Clients and coordinators are on the tier's side."""
+        zone = node.zone if isinstance(node, StoreNode) else "tier"
+        return node.url if zone == seen_from else self.relays.get(node.url, node.url)
+
+
+AnyNode = TypeVar("AnyNode", bound=Node)
+
+
+def node_named(nodes: list[AnyNode], name: str) -> AnyNode:
+    for node in nodes:
+        if node.name == name:
+            return node
+    raise invalid(f"The configuration has no such node as {name!r}. It lists {', '.join(n.name for n in nodes)}.")
+
+
+def load_config(path: Path) -> ClusterConfig:
+    try:
+        return msgspec.toml.decode(path.read_text("utf-8-sig"), type=ClusterConfig)
+    except (OSError, UnicodeError, msgspec.DecodeError) as error:
+        raise invalid(f"Cannot use the configuration {path}: {error}") from error

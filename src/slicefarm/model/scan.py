@@ -1,0 +1,121 @@
+"""What a scan is, and its limits.
+
+A *frame* is one detector image, (row, column): a projection, a flat or a dark. A *slice* is the reconstruction of one
+detector row, (y, x). A *slot* is the place of one frame or slice in its scan, such as `projections/17`.
+"""
+
+import math
+from collections.abc import Iterator
+from typing import Literal, get_args
+
+import msgspec
+
+from slicefarm.model.errors import invalid
+
+FrameKind = Literal["darks", "flats", "projections"]
+PixelType = Literal["uint8", "uint16", "uint32", "float32"]
+FilterName = Literal["ramlak", "shepp", "hann", "parzen"]
+
+FRAME_KINDS: tuple[FrameKind, ...] = get_args(FrameKind)
+PIXEL_BYTES: dict[PixelType, int] = {"uint8": 1, "uint16": 2, "uint32": 4, "float32": 4}
+
+MAX_SIDE = 8192
+MAX_ANGLES = 30_000
+MAX_REFERENCE_FRAMES = 500
+MAX_NAME_LENGTH = 100
+MAX_DEADLINE_S = 86_400
+
+BLOCK_ROWS = 8
+"""Frames are packed, checked, fetched and leased in blocks of this many rows."""
+
+
+class ScanSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """What a detector declares before it sends frames: the body of `PUT /v1/scans/{group}/{name}`."""
+
+    rows: int
+    columns: int
+    angles_deg: tuple[float, ...]
+    center: float
+    flats: int
+    darks: int = 0
+    dtype: PixelType = "uint16"
+    flat_value: float | None = None
+    filter: FilterName = "shepp"
+    fps: float = 100.0
+    deadline_s: float = 60.0
+
+    def __post_init__(self) -> None:
+        _require_within("rows", self.rows, 1, MAX_SIDE)
+        _require_within("columns", self.columns, 2, MAX_SIDE)
+        _require_within("The number of angles", len(self.angles_deg), 1, MAX_ANGLES)
+        _require_within("flats", self.flats, 0, MAX_REFERENCE_FRAMES)
+        _require_within("darks", self.darks, 0, MAX_REFERENCE_FRAMES)
+        _require_within("center", self.center, 0, self.columns - 1)
+        _require_within("fps", self.fps, 0.001, 1e6)
+        _require_within("deadline_s", self.deadline_s, 1, MAX_DEADLINE_S)
+        for index, angle in enumerate(self.angles_deg):
+            _require_within(f"angles_deg[{index}]", angle, -1e6, 1e6)
+        if len(self.angles_deg) > 1 and len(set(self.angles_deg)) == 1:
+            raise invalid(f"Every angle is {self.angles_deg[0]}. Give the angle of each projection, in degrees.")
+        if (self.flats == 0) != (self.flat_value is not None):
+            raise invalid("Give either flats or, with flats: 0, flat_value (the counts of the open beam).")
+        if self.flat_value is not None:
+            _require_within("flat_value", self.flat_value, 1e-30, 1e30)
+
+    @property
+    def angles(self) -> int:
+        return len(self.angles_deg)
+
+    @property
+    def frames(self) -> int:
+        return self.darks + self.flats + self.angles
+
+    @property
+    def row_bytes(self) -> int:
+        return self.columns * PIXEL_BYTES[self.dtype]
+
+    @property
+    def frame_bytes(self) -> int:
+        return self.rows * self.row_bytes
+
+    @property
+    def slice_bytes(self) -> int:
+        return self.columns**2 * 4
+
+    @property
+    def blocks(self) -> int:
+        return math.ceil(self.rows / BLOCK_ROWS)
+
+    def count(self, kind: FrameKind) -> int:
+        return {"darks": self.darks, "flats": self.flats, "projections": self.angles}[kind]
+
+    def updates(self, rows: float, angles: float) -> float:
+        """The unit of computing: one update adds one projection to one pixel of one slice."""
+        return rows * angles * self.columns**2
+
+    def frame_slots(self) -> Iterator[str]:
+        """Every frame's slot, in the order that the engine needs them. A frame's place here is its *position*."""
+        return (slot(kind, index) for kind in FRAME_KINDS for index in range(self.count(kind)))
+
+    def position(self, kind: FrameKind, index: int) -> int:
+        return index + {"darks": 0, "flats": self.darks, "projections": self.darks + self.flats}[kind]
+
+
+def slot(kind: FrameKind | Literal["slices"], index: int) -> str:
+    return f"{kind}/{index}"
+
+
+def scan_name(group: str, name: str) -> str:
+    """Checks both parts and joins them as `GROUP/NAME`."""
+    for part in (group, name):
+        if not 0 < len(part) <= MAX_NAME_LENGTH or not part.isprintable() or part[0] == "." or set(part) & set("/\\"):
+            raise invalid(
+                f"{part[: MAX_NAME_LENGTH + 1]!r} cannot be a group or scan name. Use 1 to {MAX_NAME_LENGTH} printable "
+                "characters, with no slash or backslash and no dot at the start."
+            )
+    return f"{group}/{name}"
+
+
+def _require_within(what: str, value: float, low: float, high: float) -> None:
+    if not low <= value <= high:  # Also refuses NaN.
+        raise invalid(f"{what} is {value}, but must be from {low:g} to {high:g}.")

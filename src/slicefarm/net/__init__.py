@@ -1,0 +1,1 @@
+"""Thin HTTP shells that every node shares."""

@@ -1,0 +1,50 @@
+"""Calling HTTP: one session type, and every failure as a `Problem`."""
+
+import contextlib
+from collections.abc import AsyncIterator
+from typing import Any, TypeVar
+
+import aiohttp
+import msgspec
+
+from slicefarm.model.errors import Problem, unavailable
+
+T = TypeVar("T")
+
+
+def open_session(token: str) -> aiohttp.ClientSession:
+    return aiohttp.ClientSession(
+        headers={"Authorization": f"Bearer {token}"},
+        connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=120),
+        read_bufsize=1 << 20,
+    )
+
+
+@contextlib.asynccontextmanager
+async def exchange(
+    session: aiohttp.ClientSession, method: str, url: str, timeout_s: float, **options: Any
+) -> AsyncIterator[aiohttp.ClientResponse]:
+    """One request. Raises the server's `Problem`, or a 503 if no whole answer came within `timeout_s`."""
+    if isinstance(options.get("data"), bytes | bytearray):
+        options["data"] = aiohttp.BytesPayload(memoryview(options["data"]))
+    try:
+        async with session.request(method, url, timeout=aiohttp.ClientTimeout(timeout_s), **options) as response:
+            if response.status >= 400:
+                raise await _problem(response)
+            yield response
+    except (aiohttp.ClientError, TimeoutError) as error:
+        raise unavailable(f"No answer from {url}: {str(error) or type(error).__name__}") from error
+
+
+async def call(session: aiohttp.ClientSession, url: str, message: object, answer: type[T], timeout_s: float) -> T:
+    """Posts a message to another node and decodes its answer."""
+    async with exchange(session, "POST", url, timeout_s, data=msgspec.msgpack.encode(message)) as response:
+        return msgspec.msgpack.decode(await response.read(), type=answer)
+
+
+async def _problem(response: aiohttp.ClientResponse) -> Problem:
+    if response.content_type != "application/problem+json":
+        return unavailable(f"{response.url} answered {response.status} {response.reason}.")
+    document = await response.json(content_type=None)
+    extra = {key: value for key, value in document.items() if key not in ("title", "status", "code", "detail")}
+    return Problem(response.status, document["code"], document["detail"], extra)

@@ -1,0 +1,105 @@
+"""Serving HTTP: the token check, errors as problem documents, and bodies as msgspec structs."""
+
+import contextlib
+import hmac
+from collections.abc import AsyncIterator, Iterable
+from http import HTTPStatus
+from typing import TypeVar
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from slicefarm.model.config import Node
+from slicefarm.model.credentials import Credentials
+from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.scan import scan_name
+
+T = TypeVar("T")
+
+SCAN_PATH = "/v1/scans/{group:[^/]+}/{name:[^/]+}"
+LINK_PATH = "/links/{link}/{signature}"
+
+
+@contextlib.asynccontextmanager
+async def serving(
+    node: Node, credentials: Credentials, routes: Iterable[web.AbstractRouteDef], max_body_bytes: int
+) -> AsyncIterator[None]:
+    """Listens as `node`. Paths under /v1/ need the operator's token, links their signature, and all else the nodes'."""
+
+    @web.middleware
+    async def guard(request: web.Request, handler: Handler) -> web.StreamResponse:
+        try:
+            _authenticate(request, credentials)
+            return await handler(request)
+        except web.HTTPError as error:
+            return _problem_response(Problem(error.status, HTTPStatus(error.status).name.lower(), error.text or ""))
+        except Problem as problem:
+            return _problem_response(problem)
+
+    app = web.Application(middlewares=[guard], client_max_size=max_body_bytes)
+    app.add_routes(routes)
+    runner = web.AppRunner(app, access_log=None, handler_cancellation=True, shutdown_timeout=0.1, read_bufsize=1 << 20)
+    await runner.setup()
+    try:
+        await web.TCPSite(runner, node.host, node.port, backlog=4096).start()
+        yield
+    finally:
+        await runner.cleanup()
+
+
+def requested_scan(request: web.Request) -> str:
+    return scan_name(request.match_info["group"], request.match_info["name"])
+
+
+def parse(text: str, kind: type[T], what: str) -> T:
+    """A number from a path or a query."""
+    try:
+        return msgspec.convert(text, kind, strict=False)
+    except msgspec.ValidationError as error:
+        raise invalid(f"{what} cannot be {text[:40]!r}: {error}.") from error
+
+
+async def read_json(request: web.Request, kind: type[T]) -> T:
+    try:
+        return msgspec.json.decode(await request.read(), type=kind)
+    except (msgspec.DecodeError, UnicodeError) as error:
+        raise invalid(f"The body is not valid: {error}. Numbers must be finite.") from error
+
+
+async def read_message(request: web.Request, kind: type[T]) -> T:
+    try:
+        return msgspec.msgpack.decode(await request.read(), type=kind)
+    except msgspec.DecodeError as error:
+        raise invalid(f"The message is not valid: {error}.") from error
+
+
+def json_response(value: object, status: int = 200) -> web.Response:
+    return web.Response(body=msgspec.json.encode(value), status=status, content_type="application/json")
+
+
+def message_response(value: object) -> web.Response:
+    return web.Response(body=msgspec.msgpack.encode(value), content_type="application/vnd.msgpack")
+
+
+def _authenticate(request: web.Request, credentials: Credentials) -> None:
+    if "signature" in request.match_info:
+        given, expected = request.match_info["signature"], credentials.sign(request.match_info["link"])
+    else:
+        scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+        given = token.strip() if scheme.lower() == "bearer" else ""
+        expected = credentials.operator_token if request.path.startswith("/v1/") else credentials.node_token
+    if not (given.isascii() and hmac.compare_digest(given, expected)):
+        raise Problem(401, "unauthorized", "Send a valid token, as `Authorization: Bearer TOKEN`.")
+
+
+def _problem_response(problem: Problem) -> web.Response:
+    title = HTTPStatus(problem.status).phrase
+    document = {"title": title, "status": problem.status, "code": problem.code, "detail": problem.detail}
+    response = json_response(document | problem.extra, problem.status)
+    response.content_type = "application/problem+json"
+    if problem.status == 401:
+        response.headers["WWW-Authenticate"] = "Bearer"
+    if "retry_after_s" in problem.extra:
+        response.headers["Retry-After"] = str(problem.extra["retry_after_s"])
+    return response

@@ -11,6 +11,8 @@ from slicefarm.model.errors import Problem, unavailable
 
 T = TypeVar("T")
 
+_PIECE_BYTES = 1 << 20
+
 
 def open_session(token: str) -> aiohttp.ClientSession:
     return aiohttp.ClientSession(
@@ -25,8 +27,9 @@ async def exchange(
     session: aiohttp.ClientSession, method: str, url: str, timeout_s: float, **options: Any
 ) -> AsyncIterator[aiohttp.ClientResponse]:
     """One request. Raises the server's `Problem`, or a 503 if no whole answer came within `timeout_s`."""
-    if isinstance(options.get("data"), bytes | bytearray):
-        options["data"] = aiohttp.BytesPayload(memoryview(options["data"]))
+    if isinstance(body := options.get("data"), bytes | bytearray | memoryview) and len(body) > _PIECE_BYTES:
+        options["data"] = _pieces(memoryview(body))
+        options["headers"] = options.get("headers", {}) | {"Content-Length": str(len(body))}
     try:
         async with session.request(method, url, timeout=aiohttp.ClientTimeout(timeout_s), **options) as response:
             if response.status >= 400:
@@ -40,6 +43,12 @@ async def call(session: aiohttp.ClientSession, url: str, message: object, answer
     """Posts a message to another node and decodes its answer."""
     async with exchange(session, "POST", url, timeout_s, data=msgspec.msgpack.encode(message)) as response:
         return msgspec.msgpack.decode(await response.read(), type=answer)
+
+
+async def _pieces(body: memoryview) -> AsyncIterator[memoryview]:
+    """A large body goes in pieces, without copies, so that a cancelled request stops using the network."""
+    for start in range(0, len(body), _PIECE_BYTES):
+        yield body[start : start + _PIECE_BYTES]
 
 
 async def _problem(response: aiohttp.ClientResponse) -> Problem:

@@ -1,0 +1,32 @@
+"""The `slicefarm` command. Each command imports its heavy modules itself, so that nodes start fast."""
+
+import signal
+import sys
+
+import typer
+
+from slicefarm.cli import demo, nodes, scans
+from slicefarm.model.errors import Problem
+
+app = typer.Typer(
+    help="Turns streamed tomography scans into final slices on a cluster.",
+    no_args_is_help=True,
+    add_completion=False,
+    pretty_exceptions_enable=False,  # Rich tracebacks can show locals, which hold the secret.
+)
+for command in (demo.demo, nodes.up, scans.simulate, scans.submit, scans.reconstruct):
+    app.command()(command)
+for command in (nodes.coordinator, nodes.store, nodes.worker, nodes.ledger):
+    app.command(rich_help_panel="One node of a cluster")(command)
+
+
+def main() -> None:
+    # Every request to stop unwinds like Ctrl-C, so that a command stops the processes that it started.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:  # As under nohup.
+        signal.signal(signal.SIGHUP, signal.default_int_handler)
+    try:
+        app(prog_name="slicefarm")
+    except Problem as problem:
+        sys.exit(f"Error: {problem}")

@@ -1,0 +1,153 @@
+"""Commands that run nodes: one at a time from a configuration file, or a whole cluster with `up`."""
+
+import asyncio
+import contextlib
+import errno
+import logging
+import os
+import signal
+import socket
+from collections.abc import Coroutine
+from pathlib import Path
+from typing import Annotated, Any
+
+import msgspec
+import typer
+import uvloop
+
+from slicefarm.local.limits import raise_open_file_limit
+from slicefarm.local.plan import LocalPlan
+from slicefarm.model.config import ClusterConfig, Placement, WorkerSettings, load_config
+from slicefarm.model.errors import Problem, invalid
+
+ConfigFile = Annotated[Path, typer.Option(metavar="FILE", help="The cluster's TOML file.")]
+NodeName = Annotated[str, typer.Option(help="This node's name in that file.")]
+Gups = Annotated[float | None, typer.Option(help="Cap a worker at this many 10^9 updates a second.")]
+
+
+def up(
+    directory: Annotated[Path, typer.Option("--dir", help="Holds the data, the logs and cluster.json.")],
+    workers: Annotated[int, typer.Option(help="Worker processes.")] = LocalPlan.workers,
+    worker_cores: Annotated[int | None, typer.Option(help="Cores of each worker. Default: an even share.")] = None,
+    stores: Annotated[int, typer.Option(help="Stores in the storage tier.")] = LocalPlan.stores,
+    coordinators: Annotated[int, typer.Option(help="More than one needs etcd on PATH.")] = LocalPlan.coordinators,
+    placement: Annotated[Placement, typer.Option(help="Where slices are saved first.")] = LocalPlan.placement,
+    link_mb_s: Annotated[float | None, typer.Option(help="Cap the workers' link at this many MB/s each way.")] = None,
+    gups: Gups = None,
+) -> None:
+    """Run a cluster on this machine until SIGINT or SIGTERM."""
+    from slicefarm.local.cluster import local_cluster
+
+    plan = LocalPlan(
+        workers=workers,
+        worker_cores=worker_cores,
+        stores=stores,
+        coordinators=coordinators,
+        placement=placement,
+        link_mb_s=link_mb_s,
+        gups=gups,
+    )
+    _log_to_stderr()
+    with contextlib.suppress(KeyboardInterrupt), local_cluster(directory, plan) as cluster_file:
+        typer.echo(f"The cluster is ready. Reach it with --cluster {cluster_file}, and stop it with Ctrl-C.")
+        while True:
+            signal.pause()
+
+
+def coordinator(config: ConfigFile, name: NodeName) -> None:
+    """Run a coordinator, which admits scans, leases work and publishes slices."""
+    cluster = _prepare(config)
+    from slicefarm.coordinator.node import run_coordinator
+
+    _run(name, run_coordinator(cluster, name))
+
+
+def store(config: ConfigFile, name: NodeName) -> None:
+    """Run a store, which keeps frames and slices on its disk."""
+    cluster = _prepare(config)
+    from slicefarm.store.node import run_store
+
+    _run(name, run_store(cluster, name))
+
+
+def ledger(config: ConfigFile, name: NodeName) -> None:
+    """Run the SQLite ledger, or one of the three etcd members."""
+    cluster = _prepare(config)
+    from slicefarm.ledger.node import run_ledger
+
+    _run(name, run_ledger(cluster, name))
+
+
+def worker(
+    config: ConfigFile,
+    name: Annotated[str | None, typer.Option(help="A name that no other worker has. Default: the host name.")] = None,
+    cores: Annotated[int | None, typer.Option(help="Cores to compute on.")] = None,
+    gups: Gups = None,
+    memory_mb: Annotated[float | None, typer.Option(help="Memory for running sums.")] = None,
+    chunk_angles: Annotated[int | None, typer.Option(help="Angles fetched and computed at a time.")] = None,
+    prefetch_chunks: Annotated[int | None, typer.Option(help="How far fetching may run ahead of computing.")] = None,
+) -> None:
+    """Run a worker, which reconstructs slices. Flags override the file's workers table."""
+    cluster = _prepare(config)
+    settings = _overridden(
+        cluster.workers,
+        cores=cores,
+        gups=gups,
+        memory_mb=memory_mb,
+        chunk_angles=chunk_angles,
+        prefetch_chunks=prefetch_chunks,
+    )
+    from slicefarm.worker.node import run_worker
+
+    name = name or socket.gethostname()
+    _run(name, run_worker(cluster, name, settings))
+
+
+def _overridden(settings: WorkerSettings, **flags: float | None) -> WorkerSettings:
+    given = {field: value for field, value in flags.items() if value is not None}
+    try:
+        return msgspec.convert(msgspec.structs.asdict(settings) | given, WorkerSettings)
+    except msgspec.ValidationError as error:
+        raise invalid(f"A flag is out of range: {error}.") from error
+
+
+def _prepare(config: Path) -> ClusterConfig:
+    """Sets this process up as a node. Call it before numpy is imported."""
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # No node uses BLAS, whose pool would start a thread a core.
+    raise_open_file_limit()
+    _log_to_stderr()
+    return load_config(config)
+
+
+def _log_to_stderr() -> None:
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(name)s: %(message)s")
+
+
+def _run(name: str, node: Coroutine[Any, Any, object]) -> None:
+    async def until_signalled() -> None:
+        task = asyncio.create_task(node)
+        for number in (signal.SIGINT, signal.SIGTERM):
+            asyncio.get_running_loop().add_signal_handler(number, task.cancel)
+        logging.getLogger("slicefarm").info("%s is starting, as process %d", name, os.getpid())
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
+
+    try:
+        uvloop.run(until_signalled())
+    except Exception as error:
+        if problem := _explained(name, error):
+            raise problem from error
+        raise
+
+
+def _explained(name: str, error: Exception) -> Problem | None:
+    """What stopped a node, as a `Problem` if the operator can mend it."""
+    if isinstance(error, ExceptionGroup) and len(error.exceptions) == 1:
+        return _explained(name, error.exceptions[0])
+    if isinstance(error, OSError) and error.errno == errno.EADDRINUSE:
+        return invalid(f"The port of {name} is in use. Stop what listens there, or configure another port. ({error})")
+    if isinstance(error, socket.gaierror) or (isinstance(error, OSError) and error.errno == errno.EADDRNOTAVAIL):
+        return invalid(f"The host of {name} is not an address of this machine. Check the configuration. ({error})")
+    if isinstance(error, PermissionError | NotADirectoryError | FileExistsError):
+        return invalid(f"{name} cannot use its port or its data_dir: {error}")
+    return error if isinstance(error, Problem) else None

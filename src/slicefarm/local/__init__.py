@@ -1,0 +1,1 @@
+"""A whole cluster on this machine, as separate processes: what `slicefarm up` runs."""

@@ -1,0 +1,78 @@
+"""Running a cluster on this machine."""
+
+import contextlib
+import shutil
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+
+from slicefarm.local.folder import Folder, occupying, write_private
+from slicefarm.local.layout import lay_out, numbered
+from slicefarm.local.limits import raise_open_file_limit
+from slicefarm.local.plan import LocalPlan
+from slicefarm.local.ports import Ports
+from slicefarm.local.processes import Program, supervising
+from slicefarm.local.readiness import wait_until_ready
+from slicefarm.model.config import ClusterConfig, load_config
+from slicefarm.model.credentials import Credentials
+from slicefarm.model.errors import invalid
+
+__all__ = ["LocalPlan", "local_cluster"]
+
+
+@contextlib.contextmanager
+def local_cluster(directory: Path, plan: LocalPlan) -> Iterator[Path]:
+    """Starts a cluster on the data in `directory`, yields its cluster.json once it is ready, and then stops it."""
+    raise_open_file_limit()
+    with occupying(directory) as folder, Ports() as ports:
+        config = _configure(folder, plan, ports)
+        workers = numbered("worker", plan.workers)
+        roles = (
+            {node.name: "ledger" for node in config.ledgers}
+            | {node.name: "coordinator" for node in config.coordinators}
+            | {node.name: "store" for node in config.stores}
+            | dict.fromkeys(workers, "worker")
+        )
+        for name in roles:
+            (folder.path / name).mkdir(exist_ok=True)
+        nodes = [_program(folder, name, "slicefarm", role, "--name", name) for name, role in roles.items()]
+        link = _program(folder, "link", "slicefarm.local.relay", *(["--shared"] if plan.shared_link else []))
+        with supervising([link, *nodes] if config.relays else nodes) as processes:
+            wait_until_ready(config, workers, processes)
+            write_private(folder.cluster_file, _description(folder, config, nodes, roles))
+            yield folder.cluster_file
+
+
+def _configure(folder: Folder, plan: LocalPlan, ports: Ports) -> ClusterConfig:
+    previous = load_config(folder.config_file) if folder.config_file.exists() else None
+    config = lay_out(folder.path, plan, previous, ports)
+    if config.uses_etcd and not shutil.which("etcd"):
+        raise invalid("More than one coordinator needs etcd on PATH. On Debian or Ubuntu: apt-get install etcd-server")
+    write_private(folder.config_file, msgspec.toml.encode(config))
+    return config
+
+
+def _program(folder: Folder, name: str, module: str, *arguments: str) -> Program:
+    # -P keeps the working directory off the import path, so that the command means the same from anywhere.
+    argv = [sys.executable, "-P", "-m", module, *arguments, "--config", str(folder.config_file)]
+    return Program(name, argv, folder.logs / f"{name}.log")
+
+
+def _description(folder: Folder, config: ClusterConfig, nodes: list[Program], roles: dict[str, str]) -> bytes:
+    description = {
+        "endpoints": [node.url for node in config.coordinators],
+        "token": Credentials(config.secret).operator_token,
+        "nodes": [
+            {
+                "name": node.name,
+                "role": roles[node.name],
+                "pid": node.pid,
+                "data_dir": str(folder.path / node.name),
+                "argv": node.argv,
+            }
+            for node in nodes
+        ],
+    }
+    return msgspec.json.format(msgspec.json.encode(description)) + b"\n"

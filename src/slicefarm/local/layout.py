@@ -1,0 +1,106 @@
+"""Turns a plan, and the configuration that a folder had before, into the configuration to run with."""
+
+import os
+import secrets
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import psutil
+
+from slicefarm.local.plan import LocalPlan
+from slicefarm.local.ports import HOST, Ports
+from slicefarm.model.config import ClusterConfig, LedgerNode, Node, Placement, StoreNode, WorkerSettings
+from slicefarm.model.errors import invalid
+
+
+def lay_out(directory: Path, plan: LocalPlan, previous: ClusterConfig | None, ports: Ports) -> ClusterConfig:
+    """Reserves every port of the result in `ports`. Nodes keep their addresses where those are still free."""
+    if previous:
+        _refuse_to_lose_data(directory, plan, previous)
+    kept = _reclaim_ports(previous, ports) if previous else {}
+
+    def port(name: str, field: str = "port") -> int:
+        return kept.get((name, field)) or ports.claim_any()
+
+    def place(name: str) -> dict[str, Any]:
+        return {"name": name, "port": port(name), "data_dir": str(directory / name)}
+
+    if _needs_etcd(plan):
+        ledgers = [LedgerNode(**place(name), peer_port=port(name, "peer_port")) for name in numbered("ledger", 3)]
+    else:
+        ledgers = [LedgerNode(**place("ledger-0"))]
+    coordinators = [Node(**place(name)) for name in numbered("coordinator", plan.coordinators)]
+    zones = _store_zones(plan)
+    stores = [
+        StoreNode(**place(name), machine=name, zone=zone, disk_share=1 / len(zones)) for name, zone in zones.items()
+    ]
+    relayed = [*ledgers, *coordinators, *stores] if plan.link_mb_s else []
+    config = ClusterConfig(
+        secret=previous.secret if previous else secrets.token_hex(32),
+        ledgers=ledgers,
+        coordinators=coordinators,
+        stores=stores,
+        workers=_worker_settings(plan),
+        placement=plan.placement,
+        link_mb_s=plan.link_mb_s,
+        task_rows=plan.task_rows,
+        relays={node.url: f"http://{HOST}:{ports.claim_any()}" for node in relayed},
+    )
+    return msgspec.structs.replace(config, stall_after_s=plan.stall_after_s or config.stall_after_s)
+
+
+def numbered(prefix: str, count: int) -> list[str]:
+    return [f"{prefix}-{index}" for index in range(count)]
+
+
+def _needs_etcd(plan: LocalPlan) -> bool:
+    return plan.coordinators > 1
+
+
+def _store_zones(plan: LocalPlan) -> dict[str, Placement]:
+    zones: dict[str, Placement] = dict.fromkeys(numbered("store", plan.stores), "tier")
+    if plan.placement == "nodes":
+        zones.update(dict.fromkeys(numbered("node-store", max(2, plan.workers)), "nodes"))
+    return zones
+
+
+def _worker_settings(plan: LocalPlan) -> WorkerSettings:
+    """All workers together take the machine's cores, half its memory for sums and at most an eighth for staging."""
+    share_mb = psutil.virtual_memory().total / 1e6 / plan.workers
+    settings = plan.worker_settings or WorkerSettings(staging_mb=min(WorkerSettings().staging_mb, round(share_mb / 8)))
+    return msgspec.structs.replace(
+        settings,
+        cores=plan.worker_cores or settings.cores or max(1, len(os.sched_getaffinity(0)) // plan.workers),
+        memory_mb=settings.memory_mb or round(share_mb / 2),
+        gups=plan.gups or settings.gups,
+    )
+
+
+def _refuse_to_lose_data(directory: Path, plan: LocalPlan, previous: ClusterConfig) -> None:
+    if previous.uses_etcd != _needs_etcd(plan):
+        kind, flag = ("etcd", "--coordinators 2 or more") if previous.uses_etcd else ("SQLite", "--coordinators 1")
+        raise invalid(f"The scans in {directory} are recorded in {kind}. Reopen it with {flag}, or use a new folder.")
+    wanted = _store_zones(plan)
+    for store in previous.stores:
+        if store.name not in wanted:
+            flags = "--stores" if store.zone == "tier" else "--placement nodes --workers"
+            count = sum(other.zone == store.zone for other in previous.stores)
+            raise invalid(
+                f"These flags leave out {store.name}, which may hold data. "
+                f"Reopen {directory} with {flags} {count} or more, or use a new folder."
+            )
+
+
+def _reclaim_ports(previous: ClusterConfig, ports: Ports) -> dict[tuple[str, str], int]:
+    """The old ports that are still free, by node and field. Only etcd members cannot move: their data names them."""
+    kept = {}
+    for node in [*previous.ledgers, *previous.coordinators, *previous.stores]:
+        for field, port in msgspec.structs.asdict(node).items():
+            if not field.endswith("port") or port is None:
+                continue
+            if ports.claim(port):
+                kept[node.name, field] = port
+            elif previous.uses_etcd and isinstance(node, LedgerNode):
+                raise invalid(f"{node.name} needs port {port} again, but it is in use. Stop what is using it.")
+    return kept

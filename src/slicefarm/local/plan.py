@@ -1,0 +1,39 @@
+"""What a local cluster is to consist of."""
+
+import math
+from dataclasses import dataclass
+
+from slicefarm.model.config import Placement, WorkerSettings
+from slicefarm.model.errors import invalid
+
+MAX_NODES_IN_A_ROLE = 1024
+
+
+@dataclass(frozen=True, kw_only=True)
+class LocalPlan:
+    """The flags of `slicefarm up`, followed by settings for benchmarks and tests."""
+
+    workers: int = 2
+    worker_cores: int | None = None
+    """Defaults to an even share of the machine's."""
+    stores: int = 3
+    """In the tier. Three keep taking frames while one is down."""
+    coordinators: int = 1
+    placement: Placement = "tier"
+    link_mb_s: float | None = None
+    gups: float | None = None
+
+    shared_link: bool = False
+    """Whether `link_mb_s` caps the sum of both directions, rather than each."""
+    worker_settings: WorkerSettings | None = None
+    """Where it leaves cores, memory or gups open, they follow from the fields above and the machine."""
+    task_rows: int | None = None
+    stall_after_s: float | None = None
+
+    def __post_init__(self) -> None:
+        for field, least in {"workers": 1, "stores": 2, "coordinators": 1}.items():
+            if not least <= (count := getattr(self, field)) <= MAX_NODES_IN_A_ROLE:
+                raise invalid(f"--{field} is {count}, but must be from {least} to {MAX_NODES_IN_A_ROLE}.")
+        for field in ("worker_cores", "link_mb_s", "gups"):
+            if (value := getattr(self, field)) is not None and not 0 < value < math.inf:
+                raise invalid(f"--{field.replace('_', '-')} is {value}, but must be a finite number above 0.")

@@ -1,0 +1,69 @@
+"""The capped link of a local cluster, as a process of its own: `python -m slicefarm.local.relay --config FILE`.
+
+Every node has a second port here, listed in the configuration's `relays`, which the other side of the link dials.
+"""
+
+import socket
+import struct
+import threading
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from queue import SimpleQueue
+from typing import Annotated
+from urllib.parse import urlsplit
+
+import typer
+
+from slicefarm.local.lane import MAX_TURN_BYTES, Flow, Lane
+from slicefarm.local.limits import raise_open_file_limit
+from slicefarm.model.config import Node, load_config
+
+
+def relay(config: Annotated[Path, typer.Option()], shared: bool = False) -> None:
+    """Carries the link until the process is signalled. With `shared`, both directions count against one cap."""
+    raise_open_file_limit()
+    cluster = load_config(config)
+    assert cluster.link_mb_s, "a relay needs link_mb_s"
+    to_tier = Lane(cluster.link_mb_s * 1e6)
+    to_workers = to_tier if shared else Lane(cluster.link_mb_s * 1e6)
+    jobs: list[Callable[[], None]] = [lane.run for lane in {to_tier, to_workers}]
+    beside_workers = {store.name for store in cluster.stores if store.zone == "nodes"}
+    for node in [*cluster.ledgers, *cluster.coordinators, *cluster.stores]:
+        lanes = (to_workers, to_tier) if node.name in beside_workers else (to_tier, to_workers)
+        address = urlsplit(cluster.relays[node.url])
+        listener = socket.create_server((address.hostname, address.port), backlog=4096)
+        jobs.append(partial(_accept, listener, node, *lanes))
+    _run_until_one_fails(jobs)
+
+
+def _accept(listener: socket.socket, node: Node, to_node: Lane, from_node: Lane) -> None:
+    """A thread for each node, so that a paused one, whose backlog fills up, holds up no other."""
+    while True:
+        with listener.accept()[0] as caller, socket.socket() as callee:
+            try:
+                callee.connect((node.host, node.port))
+            except OSError:
+                # A reset is the nearest thing to a refusal that an accepted connection allows.
+                caller.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                continue
+            for end in (caller, callee):
+                end.setblocking(False)
+                end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                # Left to grow, this buffer would swallow megabytes, and hide the cap from the sender.
+                end.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, MAX_TURN_BYTES)
+            to_node.carry(Flow(caller, callee))
+            from_node.carry(Flow(callee, caller))
+
+
+def _run_until_one_fails(jobs: list[Callable[[], None]]) -> None:
+    """A link that has lost a thread must not look alive."""
+    ended: SimpleQueue[BaseException | None] = SimpleQueue()
+    threading.excepthook = lambda failure: ended.put(failure.exc_value)
+    for job in jobs:
+        threading.Thread(target=job, daemon=True).start()
+    raise RuntimeError("The link has failed") from ended.get()
+
+
+if __name__ == "__main__":
+    typer.run(relay)

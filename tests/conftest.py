@@ -1,0 +1,41 @@
+"""Fixtures for tests that need real processes or the sample data."""
+
+import contextlib
+import itertools
+import os
+import sys
+from pathlib import Path
+
+import pytest
+
+from slicefarm.local.cluster import LocalPlan, local_cluster
+
+SHARED = Path(__file__).resolve().parents[2] / "shared"
+
+
+def pytest_configure():
+    """Puts this environment's `slicefarm` first on PATH, for the tests that run it as a user would."""
+    os.environ["PATH"] = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"
+
+
+@pytest.fixture(scope="session")
+def shared():
+    """The folder beside the checkout that holds the sample scans, in data/."""
+    if not SHARED.is_dir():
+        pytest.skip("The sample data is not in ../shared")
+    return SHARED
+
+
+@pytest.fixture(scope="session")
+def cluster_file(tmp_path_factory):
+    """The cluster.json of a cluster that many tests use. Give scans names of their own, and harm no node."""
+    with local_cluster(tmp_path_factory.mktemp("cluster"), LocalPlan(workers=2, worker_cores=2)) as file:
+        yield file
+
+
+@pytest.fixture
+def start_cluster(tmp_path):
+    """Starts a cluster for this test alone, from fields of `LocalPlan`, and returns its cluster.json."""
+    folders = (tmp_path / f"cluster-{index}" for index in itertools.count())
+    with contextlib.ExitStack() as stack:
+        yield lambda **plan: stack.enter_context(local_cluster(next(folders), LocalPlan(**{"worker_cores": 1} | plan)))

@@ -1,0 +1,97 @@
+"""Asking several peers for the same thing, so that a dead or paused one costs a short wait and not a timeout."""
+
+import asyncio
+import random
+import time
+from collections import defaultdict, deque
+from collections.abc import Callable, Coroutine, Iterable, Sequence
+from typing import Any, TypeVar
+
+from slicefarm.model.errors import Problem, unavailable
+
+T = TypeVar("T")
+
+_AVOID_S = 3.0
+_LOOK_AGAIN_S = 0.1
+_SPARE_ATTEMPTS = 2
+_FIRST_GUESS_BYTES_PER_S = 5e6
+
+
+class Hedger:
+    """Learns how long one kind of request takes, and which peers let it down lately."""
+
+    def __init__(self, least_patience_s: float = 0.15, is_down: Callable[[str], bool] = lambda _: False) -> None:
+        self._least_patience_s, self._is_down = least_patience_s, is_down
+        self._durations_by_size: defaultdict[int, deque[float]] = defaultdict(lambda: deque(maxlen=64))
+        self._avoided_until: dict[str, float] = {}
+
+    def suspects(self, peer: str) -> bool:
+        return self._is_down(peer) or self._avoided_until.get(peer, 0) > time.monotonic()
+
+    def shuffled(self, peers: Iterable[str]) -> list[str]:
+        """In random order, with the suspects last."""
+        return sorted(peers, key=lambda peer: (self.suspects(peer), random.random()))
+
+    def patience_s(self, size_bytes: int) -> float:
+        """How long to wait before asking another peer: twice what nine in ten requests of this size took."""
+        durations = sorted(self._durations_by_size[size_bytes.bit_length()])
+        if len(durations) < 4:
+            return 2 * self._least_patience_s + size_bytes / _FIRST_GUESS_BYTES_PER_S
+        return max(self._least_patience_s, 2 * durations[len(durations) * 9 // 10])
+
+    async def ask(
+        self, peers: Sequence[str], attempt: Callable[[str], Coroutine[Any, Any, T]], size_bytes: int, need: int = 1
+    ) -> dict[str, T]:
+        """Returns the first `need` answers by peer, going through `peers` in order, each at most once.
+
+        A 503 moves on to the next peer at once, and any other `Problem` is raised. Silence adds an attempt beside the
+        running ones. Raises a 503 once too few peers are left.
+        """
+        untried, answers = deque(peers), dict[str, T]()
+        running: dict[asyncio.Task[T], tuple[str, float]] = {}
+        failure = unavailable("Too few nodes are left to ask.")
+        patience_s, answered_attempt_began = self.patience_s(size_bytes), 0.0
+        try:
+            while (missing := need - len(answers)) > 0:
+                if len(running) + len(untried) < missing:
+                    raise failure
+                while untried and self._wants_another(running.values(), untried[0], missing, patience_s):
+                    peer = untried.popleft()
+                    running[asyncio.create_task(attempt(peer))] = peer, time.monotonic()
+                done, _ = await asyncio.wait(running, timeout=_LOOK_AGAIN_S, return_when=asyncio.FIRST_COMPLETED)
+                for task in done:
+                    peer, began = running.pop(task)
+                    try:
+                        answers[peer] = task.result()
+                    except Problem as problem:
+                        if problem.status != 503:
+                            raise
+                        failure = problem
+                        self._avoid(peer)
+                    else:
+                        self._durations_by_size[size_bytes.bit_length()].append(time.monotonic() - began)
+                        answered_attempt_began = max(answered_attempt_began, began)
+            for peer, began in running.values():
+                if began < answered_attempt_began:
+                    self._avoid(peer)
+            return dict(list(answers.items())[:need])
+        finally:
+            for task in running:
+                task.cancel()
+            await asyncio.gather(*running, return_exceptions=True)
+
+    def _wants_another(
+        self, running: Iterable[tuple[str, float]], next_peer: str, missing: int, patience_s: float
+    ) -> bool:
+        attempts = list(running)
+        if len(attempts) >= missing + _SPARE_ATTEMPTS:
+            return False
+        # Each spare attempt doubles the wait, so that a slow network is not made slower.
+        overdue = time.monotonic() - patience_s * 2 ** max(0, len(attempts) - missing)
+        hopeful = [peer for peer, began in attempts if began > overdue]
+        if not self._is_down(next_peer):
+            hopeful = [peer for peer in hopeful if not self._is_down(peer)]
+        return len(hopeful) < missing
+
+    def _avoid(self, peer: str) -> None:
+        self._avoided_until[peer] = time.monotonic() + _AVOID_S

@@ -1,0 +1,54 @@
+"""How stores and workers reach whichever coordinator leads."""
+
+import asyncio
+import logging
+from typing import TypeVar
+
+import aiohttp
+
+from slicefarm.model.config import ClusterConfig, Placement
+from slicefarm.model.errors import Problem
+from slicefarm.net.calls import call
+
+T = TypeVar("T")
+log = logging.getLogger(__name__)
+
+_HEAD_START_S = 0.6
+_RETRY_S = 0.1
+_TIMEOUT_S = 3.0
+_COMPLAIN_EVERY = 100
+
+
+class LeaderLine:
+    def __init__(self, session: aiohttp.ClientSession, config: ClusterConfig, seen_from: Placement) -> None:
+        self._session = session
+        self._urls = [config.url(node, seen_from) for node in config.coordinators]
+        self._leader = self._urls[0]
+
+    async def call(self, path: str, message: object, answer: type[T]) -> T:
+        """Keeps asking until a coordinator answers. The last leader gets a head start; then all are asked at once."""
+        attempts = [asyncio.create_task(self._keep_asking(url, path, message, answer)) for url in self._urls]
+        try:
+            done, _ = await asyncio.wait(attempts, return_when=asyncio.FIRST_COMPLETED)
+            return done.pop().result()
+        finally:
+            for attempt in attempts:
+                attempt.cancel()
+
+    async def _keep_asking(self, url: str, path: str, message: object, answer: type[T]) -> T:
+        if url != self._leader:
+            await asyncio.sleep(_HEAD_START_S)
+        failures = 0
+        while True:
+            try:
+                reply = await call(self._session, url + path, message, answer, _TIMEOUT_S)
+            except Problem as problem:
+                if problem.status != 503:
+                    raise
+                failures += 1
+                if failures % _COMPLAIN_EVERY == 0:
+                    log.warning("Still looking for the leading coordinator. %s", problem)
+                await asyncio.sleep(_RETRY_S)
+            else:
+                self._leader = url
+                return reply

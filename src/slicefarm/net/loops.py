@@ -1,0 +1,42 @@
+"""Running a node's background loops, and waking them."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Coroutine
+from typing import Any, TypeVar
+
+T = TypeVar("T")
+
+
+async def run_together(*loops: Coroutine[Any, Any, None]) -> None:
+    """Runs until the first loop ends or fails, and stops the others. No loop can die unnoticed."""
+    tasks = [asyncio.create_task(loop) for loop in loops]
+    try:
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        done.pop().result()
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+
+class Bell:
+    """Wakes everyone who is waiting when it rings, and nobody later."""
+
+    def __init__(self) -> None:
+        self._event = asyncio.Event()
+
+    def ring(self) -> None:
+        self._event.set()
+        self._event.clear()
+
+    async def wait(self, timeout_s: float | None = None) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                await self._event.wait()
+
+    async def until(self, produce: Callable[[], T | None]) -> T:
+        """Returns the first thing that `produce` gives, trying now and after every ring."""
+        while (produced := produce()) is None:
+            await self._event.wait()
+        return produced

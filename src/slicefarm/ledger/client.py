@@ -1,0 +1,133 @@
+"""How stores and coordinators use the ledger."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import AsyncIterator, Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import aiohttp
+import msgspec
+
+from slicefarm.ledger.mark import Mark, kept_mark
+from slicefarm.ledger.protocol import MARK_FILE, PAGE_KEYS, ROLLED_BACK, Applied, Page, Reply, Request, Txn
+from slicefarm.model.config import ClusterConfig, Node, Placement
+from slicefarm.model.credentials import Credentials
+from slicefarm.model.errors import Problem, unavailable
+from slicefarm.net.calls import exchange, open_session
+
+log = logging.getLogger(__name__)
+
+_RETRY_FOR_S = 2.0
+_SHORT_ATTEMPT_S = 0.25
+_ELECTION_OVER_S = 1.5
+_LONG_ATTEMPT_S = 1.5
+_PAUSE_S = 0.02
+_BYTES_PER_S = 2e6
+_KEYS_PER_S = 4000
+
+
+@dataclass(frozen=True)
+class Outcome:
+    succeeded: bool
+    values: dict[str, bytes]
+    """The keys asked for that exist, as they are after the transaction, whether or not it succeeded."""
+
+
+class Ledger:
+    """Calls may run concurrently and be cancelled. A 503 `Problem` means that the outcome is unknown."""
+
+    def __init__(self, session: aiohttp.ClientSession, urls: list[str], caller: str, mark: Mark) -> None:
+        self._session, self._urls, self._caller, self._mark = session, urls, caller, mark
+        self._member = 0
+        self._round = 0
+        self._latency_s = 0.0
+        self._alarm_logged = False
+
+    async def transact(
+        self,
+        *,
+        expect: Mapping[str, bytes | None] = {},
+        put: Mapping[str, bytes] = {},
+        delete_prefixes: Sequence[str] = (),
+        read: Sequence[str] = (),
+    ) -> Outcome:
+        """Writes all or nothing: all if every key in `expect` has exactly that value, None meaning absent.
+
+        A retry may find the first attempt's own writes and report failure, so tell by the values read.
+        No attempt lands after the call has returned.
+        """
+        txn = Txn(expect=dict(expect), put=dict(put), delete_prefixes=list(delete_prefixes), read=list(read))
+        applied = await self._apply(txn)
+        return Outcome(applied.succeeded, applied.values)
+
+    async def read_prefix(self, prefix: str) -> dict[str, bytes]:
+        """Sees every write that ended before the call. Each page is one transaction; the whole is not a snapshot."""
+        found: dict[str, bytes] = {}
+        start = prefix
+        while True:
+            page = (await self._apply(Txn(page=Page(prefix, start)))).values
+            found |= page
+            if len(page) < PAGE_KEYS:
+                return found
+            start = max(page) + "\0"
+
+    async def _apply(self, txn: Txn) -> Applied:
+        keys = PAGE_KEYS if txn.page else len(txn.expect) + len(txn.put) + len(txn.read)
+        work_s = txn.checked_size() / _BYTES_PER_S + keys / _KEYS_PER_S
+        began = time.monotonic()
+        failure = f"Another process calls itself {self._caller}."
+        while (waited_s := time.monotonic() - began) < _RETRY_FOR_S + 2 * work_s:
+            member = self._member
+            request = Request(caller=self._caller, floor=self._mark.stamp, round=self._round, txn=txn)
+            try:
+                reply = await self._attempt(member, request, self._patience_s(waited_s) + work_s)
+            except Problem as problem:
+                self._raise_if_final(problem)
+                failure = problem.detail
+                self._round = max(self._round, request.round + 1)
+                if self._member == member:  # Concurrent calls that fail together move on by one member, not by many.
+                    self._member = (member + 1) % len(self._urls)
+                await asyncio.sleep(_PAUSE_S)
+                continue
+            if isinstance(reply, Applied):
+                self._mark.stamp = max(self._mark.stamp, reply.stamp)
+                return reply
+            self._round = max(self._round, reply.round)
+        raise unavailable(f"The ledger cannot be reached. {failure}")
+
+    def _patience_s(self, waited_s: float) -> float:
+        """Short while another member, or a new leader, may do better. After that the ledger may just be slow."""
+        if len(self._urls) == 1:
+            return _RETRY_FOR_S
+        if waited_s > _ELECTION_OVER_S:
+            return _LONG_ATTEMPT_S
+        return min(_SHORT_ATTEMPT_S + 2 * self._latency_s, _LONG_ATTEMPT_S)
+
+    async def _attempt(self, member: int, request: Request, timeout_s: float) -> Reply:
+        began = time.monotonic()
+        url, body = f"{self._urls[member]}/txn", msgspec.msgpack.encode(request)
+        async with exchange(self._session, "POST", url, timeout_s, data=body) as response:
+            reply: Reply = msgspec.msgpack.decode(await response.read(), type=Reply)
+        self._latency_s += (time.monotonic() - began - self._latency_s) / 4
+        return reply
+
+    def _raise_if_final(self, problem: Problem) -> None:
+        if problem.code == ROLLED_BACK and not self._alarm_logged:
+            self._alarm_logged = True
+            log.critical("%s", problem.detail)
+        if problem.code != "unavailable":
+            raise problem
+
+
+@contextlib.asynccontextmanager
+async def open_ledger(config: ClusterConfig, node: Node, seen_from: Placement = "tier") -> AsyncIterator[Ledger]:
+    """The ledger as `node` sees it. Nothing is sent until the first call."""
+    urls = [config.url(member, seen_from) for member in config.ledgers]
+    async with (
+        kept_mark(Path(node.data_dir) / MARK_FILE, node.name) as mark,
+        open_session(Credentials(config.secret).node_token) as session,
+    ):
+        yield Ledger(session, urls, node.name, mark)

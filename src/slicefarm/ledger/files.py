@@ -1,0 +1,35 @@
+"""Small files that are replaced whole, survive a power loss and carry a checksum."""
+
+import os
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from slicefarm.ledger.checksums import seal, unseal
+
+T = TypeVar("T")
+
+
+def write_file(path: Path, content: object) -> None:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    draft = path.with_suffix(".draft")
+    with draft.open("wb") as file:
+        file.write(seal(path.name.encode(), msgspec.msgpack.encode(content)))
+        file.flush()
+        os.fsync(file.fileno())
+    draft.replace(path)
+    sync_directory(path.parent)
+
+
+def read_file(path: Path, kind: type[T]) -> T:
+    """Raises `OSError` or `DamagedError`."""
+    return msgspec.msgpack.decode(unseal(path.name.encode(), path.read_bytes()), type=kind)
+
+
+def sync_directory(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

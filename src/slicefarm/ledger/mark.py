@@ -1,0 +1,56 @@
+"""A caller's memory, kept outside the ledger, of how far the ledger had come."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import AsyncIterator
+from dataclasses import dataclass
+from pathlib import Path
+
+from slicefarm.ledger.checksums import DamagedError
+from slicefarm.ledger.files import read_file, write_file
+
+log = logging.getLogger(__name__)
+
+_SAVE_EVERY_S = 1.0
+
+
+@dataclass
+class Mark:
+    stamp: int = 0
+
+
+@contextlib.asynccontextmanager
+async def kept_mark(path: Path, caller: str) -> AsyncIterator[Mark]:
+    """A mark that is saved in the background. One that is missing, damaged or another caller's proves nothing."""
+    mark = Mark()
+    with contextlib.suppress(OSError, DamagedError):
+        mark.stamp = read_file(path, dict[str, int]).get(caller, 0)
+    saved, failing = mark.stamp, False
+    closed = asyncio.Event()
+
+    async def save() -> None:
+        nonlocal saved, failing
+        if (stamp := mark.stamp) == saved:
+            return
+        try:
+            await asyncio.to_thread(write_file, path, {caller: stamp})
+            saved, failing = stamp, False
+        except OSError as error:
+            if not failing:
+                log.warning("Cannot save %s, so a restart would not notice the ledger going backwards: %s", path, error)
+            failing = True
+
+    async def save_until_closed() -> None:
+        while not closed.is_set():
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(closed.wait(), _SAVE_EVERY_S)
+            await save()
+        await save()
+
+    saver = asyncio.create_task(save_until_closed())
+    try:
+        yield mark
+    finally:
+        closed.set()
+        await saver

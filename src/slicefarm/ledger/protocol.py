@@ -1,0 +1,124 @@
+"""What callers and ledger nodes say to each other, whichever back end holds the data."""
+
+from typing import NamedTuple
+
+import msgspec
+
+from slicefarm.model.errors import Problem, invalid
+
+MAX_KEYS = 5000
+MAX_BYTES = 8 << 20
+PAGE_KEYS = 1000
+
+MARK_FILE = "ledger-mark"
+"""In a caller's data_dir: the stamp of its last acknowledged transaction."""
+ACCEPT_LOSS_FILE = "accept-loss"
+"""An operator creates it in a ledger node's data_dir to carry on with whatever data is left."""
+
+ROLLED_BACK = "ledger_rolled_back"
+
+
+class Page(msgspec.Struct, frozen=True):
+    """Asks for the first `PAGE_KEYS` keys under `prefix` that are not less than `start`."""
+
+    prefix: str
+    start: str
+
+
+class Txn(msgspec.Struct, frozen=True, kw_only=True):
+    expect: dict[str, bytes | None] = {}
+    put: dict[str, bytes] = {}
+    delete_prefixes: list[str] = []
+    read: list[str] = []
+    page: Page | None = None
+
+    def checked_size(self) -> int:
+        """The bytes in all keys and values. Raises if a back end could not take this transaction."""
+        keys = [*self.expect, *self.put, *self.delete_prefixes, *self.read]
+        values = [*self.expect.values(), *self.put.values()]
+        try:
+            size = sum(len(key.encode()) for key in keys) + sum(len(value or b"") for value in values)
+        except UnicodeError as error:
+            raise invalid(f"A ledger key must be valid Unicode: {error}.") from error
+        if len(keys) > MAX_KEYS or size > MAX_BYTES:
+            raise invalid(f"A transaction holds at most {MAX_KEYS} keys and {MAX_BYTES >> 20} MiB. Split it.")
+        prefixes = tuple(self.delete_prefixes)
+        if any(key.startswith(prefixes) for key in self.put):
+            raise invalid("A transaction cannot put a key under a prefix that it deletes.")
+        return size
+
+
+class Request(msgspec.Struct, frozen=True, kw_only=True):
+    caller: str
+    floor: int
+    """The highest stamp that this caller was given. A ledger that has no such write of the caller's went backwards."""
+    round: int
+    """Rises when the caller gives up on an attempt. Lower rounds are then refused, so that no attempt lands late."""
+    txn: Txn
+
+
+class Applied(msgspec.Struct, frozen=True, tag=True):
+    stamp: int
+    succeeded: bool
+    values: dict[str, bytes]
+
+
+class Superseded(msgspec.Struct, frozen=True, tag=True):
+    """Nothing was done, because the ledger has seen this later round."""
+
+    round: int
+
+
+Reply = Applied | Superseded
+
+
+class Rank(NamedTuple):
+    """Orders copies of an etcd ledger by age."""
+
+    generation: int
+    """Counts the etcd clusters that have held this ledger."""
+    writes: int
+
+
+class DiskReport(msgspec.Struct, frozen=True):
+    """What a stopped etcd member found on its disk."""
+
+    rank: Rank | None = None
+    """None if the disk is blank or damaged."""
+    keys: int = 0
+    damaged: bool = False
+    loss_accepted: bool = False
+
+
+class Seat(msgspec.Struct, frozen=True):
+    """An entry in etcd's list of members."""
+
+    id: int
+    peer_url: str
+    votes: bool
+
+
+class Status(msgspec.Struct, frozen=True, kw_only=True):
+    serving: bool = False
+    cluster: str | None = None
+    """Names the etcd cluster that this node runs in, or is trying to join."""
+    seat_id: int | None = None
+    seats: list[Seat] = []
+    """Empty unless this node's etcd is a voter, and so can let others in."""
+    disk: DiskReport | None = None
+    """Set only while this node runs no member."""
+
+
+def key_range(prefix: bytes) -> tuple[bytes, bytes]:
+    """Half-open bounds of all keys under a prefix. UTF-8 never holds the byte 0xff."""
+    return prefix, prefix + b"\xff"
+
+
+def rolled_back(finder: str) -> Problem:
+    return Problem(
+        503,
+        ROLLED_BACK,
+        f"The ledger has lost writes that it acknowledged to {finder}, and serves nobody. Stop the cluster and put the "
+        f"newest ledger disks back. To accept the loss instead, delete {MARK_FILE!r} in the data_dir of every store "
+        f"and coordinator, and create {ACCEPT_LOSS_FILE!r} in that of a ledger node.",
+    )

@@ -1,0 +1,151 @@
+/* The threads that share a chunk, and their scratch memory.
+ *
+ * A chunk is cut into small pieces, which threads take from a counter: first lines to filter, then runs of tiles. No
+ * two pieces write the same memory, so it does not matter who takes which. The caller works too, and never waits for
+ * a thread that has yet to wake up.
+ */
+#include <pthread.h>
+#include <sched.h>
+#include <stdatomic.h>
+#include <stdlib.h>
+
+#include "engine.h"
+
+#ifndef RUN_TILES
+#define RUN_TILES 64
+#endif
+
+typedef struct {
+    const Kernels *kernels;
+    Chunk chunk;
+    Point *workspaces;
+    atomic_size_t next_workspace, next_line, filtered_lines, next_run;
+} Job;
+
+typedef struct {
+    void *memory;
+    size_t bytes;
+} Scratch;
+
+struct Team {
+    pthread_mutex_t turn; /* Held for a whole chunk. Guards the scratch memory. */
+    Scratch filtered, workspaces;
+
+    pthread_mutex_t lock; /* Guards the fields below. */
+    pthread_cond_t posted, left;
+    Job *job;
+    uint64_t jobs_posted;
+    int working;
+    bool closing;
+
+    int started;
+    pthread_t threads[];
+};
+
+static int at_most(size_t value, int limit) { return value < (size_t)limit ? (int)value : limit; }
+
+static void work_on(Job *job) {
+    const Chunk *chunk = &job->chunk;
+    Point *workspace = job->workspaces + job->next_workspace++ * workspace_points(chunk->plan);
+
+    size_t lines = (size_t)chunk->rows * chunk->angles;
+    for (size_t line; (line = atomic_fetch_add(&job->next_line, LANES)) < lines;) {
+        int count = at_most(lines - line, LANES);
+        job->kernels->filter(chunk, line, count, workspace);
+        job->filtered_lines += count;
+    }
+    while (job->filtered_lines < lines) sched_yield(); /* At most one piece long: shorter than a sleep. */
+
+    size_t tiles = chunk->plan->tile_count, runs = (tiles + RUN_TILES - 1) / RUN_TILES;
+    for (size_t run, row; run = job->next_run++, (row = run / runs * GROUP_ROWS) < (size_t)chunk->rows;) {
+        size_t tile = run % runs * RUN_TILES;
+        job->kernels->backproject(chunk, (int)row, at_most(chunk->rows - row, GROUP_ROWS), (int)tile,
+                                  at_most(tiles - tile, RUN_TILES));
+    }
+}
+
+static void *serve(void *argument) {
+    Team *team = argument;
+    uint64_t jobs_seen = 0;
+    pthread_mutex_lock(&team->lock);
+    while (!team->closing) {
+        Job *job = team->job;
+        if (!job || jobs_seen == team->jobs_posted) {
+            pthread_cond_wait(&team->posted, &team->lock);
+            continue;
+        }
+        jobs_seen = team->jobs_posted;
+        team->working++;
+        pthread_mutex_unlock(&team->lock);
+        work_on(job);
+        pthread_mutex_lock(&team->lock);
+        if (--team->working == 0) pthread_cond_signal(&team->left);
+    }
+    pthread_mutex_unlock(&team->lock);
+    return NULL;
+}
+
+static void run(Team *team, Job *job) {
+    pthread_mutex_lock(&team->lock);
+    team->job = job;
+    team->jobs_posted++;
+    pthread_mutex_unlock(&team->lock);
+    pthread_cond_broadcast(&team->posted);
+
+    work_on(job);
+
+    pthread_mutex_lock(&team->lock);
+    team->job = NULL;
+    while (team->working) pthread_cond_wait(&team->left, &team->lock);
+    pthread_mutex_unlock(&team->lock);
+}
+
+static void *reserve(Scratch *scratch, size_t bytes) {
+    if (bytes > scratch->bytes) {
+        free(scratch->memory);
+        scratch->memory = aligned_alloc(CACHE_LINE, bytes);
+        scratch->bytes = scratch->memory ? bytes : 0;
+    }
+    return scratch->memory;
+}
+
+/* Returns false, with the sums untouched, if there is no memory for the scratch. */
+bool team_add(Team *team, const Kernels *kernels, Chunk chunk) {
+    pthread_mutex_lock(&team->turn);
+    chunk.filtered = reserve(&team->filtered, sizeof(float) * chunk.rows * chunk.angles * chunk.plan->line_floats);
+    Point *workspaces = reserve(&team->workspaces, sizeof(Point) * (team->started + 1) * workspace_points(chunk.plan));
+    bool reserved = chunk.filtered && workspaces;
+    if (reserved) run(team, &(Job){.kernels = kernels, .chunk = chunk, .workspaces = workspaces});
+    pthread_mutex_unlock(&team->turn);
+    return reserved;
+}
+
+Team *team_new(int threads) {
+    Team *team = calloc(1, sizeof *team + threads * sizeof(pthread_t));
+    if (!team) return NULL;
+    pthread_mutex_init(&team->turn, NULL);
+    pthread_mutex_init(&team->lock, NULL);
+    pthread_cond_init(&team->posted, NULL);
+    pthread_cond_init(&team->left, NULL);
+    for (; team->started < threads - 1; team->started++)
+        if (pthread_create(&team->threads[team->started], NULL, serve, team)) {
+            team_free(team);
+            return NULL;
+        }
+    return team;
+}
+
+void team_free(Team *team) {
+    pthread_mutex_lock(&team->lock);
+    team->closing = true;
+    pthread_mutex_unlock(&team->lock);
+    pthread_cond_broadcast(&team->posted);
+    for (int thread = 0; thread < team->started; thread++) pthread_join(team->threads[thread], NULL);
+    pthread_mutex_destroy(&team->turn);
+    pthread_mutex_destroy(&team->lock);
+    pthread_cond_destroy(&team->posted);
+    pthread_cond_destroy(&team->left);
+    free(team->filtered.memory);
+    free(team->workspaces.memory);
+    free(team);
+}

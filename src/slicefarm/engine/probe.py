@@ -1,0 +1,35 @@
+"""A small reconstruction by which two machines can tell whether they compute the same bytes."""
+
+from typing import get_args
+
+import numpy as np
+import xxhash
+
+from slicefarm.engine.running_sum import RunningSum
+from slicefarm.engine.threads import Threads
+from slicefarm.model.scan import FRAME_KINDS, FilterName, ScanSettings
+
+VERSION = "float-1"
+"""Change it with anything that changes a slice's bytes."""
+
+ROWS, COLUMNS, ANGLES = 5, 37, 21
+
+
+def fingerprint(instruction_set: str | None = None) -> str:
+    """The engine's version and the digest of the probe's slices."""
+    angles_deg = tuple(index * index * 1.7 - 100 for index in range(ANGLES))
+    # Scrambled by hand, because numpy does not promise to keep its random streams.
+    noise = (np.arange(ANGLES * ROWS * COLUMNS, dtype=np.int64) ** 2 * 7919 % 4001).reshape(ANGLES, ROWS, COLUMNS)
+    frames = {"darks": noise[:2] // 16, "flats": noise[2:5] + 2000, "projections": noise}
+    digest = xxhash.xxh3_64()
+    with Threads(1, instruction_set) as threads:
+        for name in get_args(FilterName):
+            settings = ScanSettings(
+                rows=ROWS, columns=COLUMNS, angles_deg=angles_deg, center=17.3, darks=2, flats=3, filter=name
+            )
+            running = RunningSum(settings, ROWS, threads)
+            for kind in FRAME_KINDS:
+                running.add(kind, frames[kind].astype(np.uint16))
+            for row in range(ROWS):
+                digest.update(running.slice(row).tobytes())
+    return f"{VERSION}:{digest.hexdigest()}"

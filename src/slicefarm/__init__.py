@@ -1,1 +1,16 @@
 """Slicefarm turns streamed tomography scans into final slices on a cluster."""
+
+import importlib
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from slicefarm.client import AsyncClient, Client, Preview, Problem, ScanSettings
+
+__all__ = ["AsyncClient", "Client", "Preview", "Problem", "ScanSettings"]
+
+
+def __getattr__(name: str) -> object:
+    """Every node and command imports this package, and most have no use for the client or for numpy."""
+    if name not in __all__:
+        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+    return getattr(importlib.import_module("slicefarm.client"), name)

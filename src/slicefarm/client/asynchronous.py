@@ -1,0 +1,195 @@
+"""The client for asyncio programs."""
+
+import io
+import math
+import time
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Self, TypeVar
+from urllib.parse import quote
+
+import msgspec
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
+
+from slicefarm.client.access import load_access
+from slicefarm.client.endpoints import Endpoints
+from slicefarm.client.ingest import Ingest
+from slicefarm.client.patience import Patience
+from slicefarm.model.api import Accepted, ClusterStatus, Publication, Publications, ScanStatus
+from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.scan import FrameKind, ScanSettings, scan_name, slot
+from slicefarm.net.calls import open_session
+
+T = TypeVar("T")
+
+PATIENCE_S = 60.0
+_HELD_S = 0.5  # A long wait is many short ones, since a paused coordinator looks like one that is holding its answer.
+
+
+@dataclass(frozen=True)
+class Preview:
+    image: NDArray[np.float32]
+    partial: bool
+    """False once the image is the final slice."""
+    projections: int
+    """How many projections are in the image."""
+
+
+@dataclass(frozen=True)
+class _OpenScan:
+    settings: ScanSettings
+    ingest_urls: list[str]
+
+
+class AsyncClient:
+    """Talks to one cluster. Create it inside a running event loop, and use it with `async with`.
+
+    A scan is named `GROUP/NAME`. Every refusal is raised as a `Problem`. A request that meets silence or a 503 is
+    repeated, wherever else it may succeed, for `patience_s` seconds.
+    """
+
+    def __init__(self, endpoints: Sequence[str], token: str, patience_s: float = PATIENCE_S) -> None:
+        if not endpoints or isinstance(endpoints, str):
+            raise invalid("Give a list of at least one endpoint URL.")
+        self._session = open_session(token)
+        patience = Patience(patience_s)
+        self._endpoints = Endpoints(self._session, endpoints, patience)
+        self._ingest = Ingest(self._session, patience)
+        self._open_scans: dict[str, _OpenScan] = {}
+
+    @classmethod
+    def from_file(cls, cluster_json: Path | str, patience_s: float = PATIENCE_S) -> Self:
+        access = load_access(Path(cluster_json))
+        return cls(access.endpoints, access.token, patience_s)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        await self._session.close()
+
+    async def open(self, scan: str, settings: ScanSettings) -> None:
+        """Declares a scan, or joins one that has the same settings. A 429 carries `extra["retry_after_s"]`."""
+        body = msgspec.json.encode(settings, enc_hook=np.generic.item)
+        accepted = await self._ask(Accepted, "PUT", scan_path(scan), data=body)
+        self._open_scans[scan] = _OpenScan(settings, accepted.ingest)
+
+    async def put_frame(self, scan: str, kind: FrameKind, index: int, pixels: NDArray[Any]) -> None:
+        """Returns once the frame, (row, column), is synced on two machines. Leave `pixels` unchanged until then."""
+        if (opened := self._open_scans.get(scan)) is None:
+            raise invalid(f"Open {scan!r} with this client before you send it frames.")
+        path = f"{scan_path(scan)}/{slot(kind, index)}"
+        await self._ingest.put(opened.ingest_urls, path, _frame_bytes(pixels, opened.settings))
+
+    async def status(self, scan: str) -> ScanStatus:
+        return await self._ask(ScanStatus, "GET", scan_path(scan))
+
+    async def wait(self, scan: str, wait_s: float = math.inf) -> ScanStatus:
+        """The status as soon as the scan is complete, or after `wait_s`. Raises 409 `cancelled` if it never will be."""
+        for held_s in _short_waits(wait_s):
+            status = await self._ask(ScanStatus, "GET", f"{scan_path(scan)}?wait={held_s}", held_s=held_s)
+            if status.state == "cancelled":
+                raise Problem(409, "cancelled", f"Scan {scan!r} was cancelled.")
+            if status.state == "complete":
+                break
+        return status
+
+    async def slice(self, scan: str, row: int, wait_s: float = 0.0) -> NDArray[np.float32]:
+        """The final slice, (y, x). Raises 409 `not_final` if there is none within `wait_s`."""
+        return _image(await self.slice_file(scan, row, wait_s))
+
+    async def slice_file(self, scan: str, row: int, wait_s: float = 0.0) -> bytes:
+        """Like `slice`, as the `.npy` file whose digest is in the publication."""
+        for held_s in _short_waits(wait_s):
+            try:
+                path = f"{scan_path(scan)}/slices/{row}" + (f"?wait={held_s}" if held_s else "")
+                return (await self._endpoints.ask("GET", path, held_s)).body
+            except Problem as problem:
+                if problem.code != "not_final":
+                    raise
+                refusal = problem
+            if held_s:
+                await self.wait(scan, 0)  # A cancelled scan is not worth waiting for.
+        raise refusal
+
+    async def preview(self, scan: str, row: int) -> Preview:
+        """The slice so far. Raises 409 `no_preview` if computing has not begun on that row."""
+        answer = await self._endpoints.ask("GET", f"{scan_path(scan)}/previews/{row}")
+        partial, projections = answer.headers["Slicefarm-Partial"], answer.headers["Slicefarm-Projections"]
+        return Preview(_image(answer.body), partial != "false", int(projections))
+
+    async def publications(self, scan: str, after: int = 0) -> list[Publication]:
+        """Every publication so far whose `seq` is above `after`."""
+        feed: list[Publication] = []
+        path = f"{scan_path(scan)}/publications"
+        while page := (await self._ask(Publications, "GET", f"{path}?after={after}")).publications:
+            feed += page
+            after = page[-1].seq
+        return feed
+
+    async def cancel(self, scan: str) -> None:
+        """Stops the work and keeps the data."""
+        await self._endpoints.ask("POST", f"{scan_path(scan)}/cancel")
+
+    async def delete(self, scan: str) -> None:
+        """Removes the data for good. The name cannot be used again."""
+        try:
+            await self._endpoints.ask("DELETE", scan_path(scan))
+        except Problem as problem:
+            if problem.status != 410:  # An earlier try may have landed although its answer was lost.
+                raise
+        self._open_scans.pop(scan, None)
+
+    async def cluster(self) -> ClusterStatus:
+        return await self._ask(ClusterStatus, "GET", "/v1/cluster")
+
+    async def _ask(self, answer: type[T], method: str, path: str, **options: Any) -> T:
+        body = (await self._endpoints.ask(method, path, **options)).body
+        try:
+            return msgspec.json.decode(body, type=answer)
+        except msgspec.DecodeError as error:
+            raise invalid(f"The answer to {method} {path} is not slicefarm's: {error}. Check the endpoints.") from error
+
+
+def scan_path(scan: str) -> str:
+    """Checks a scan's name and gives its place in the interface."""
+    group, slash, name = scan.partition("/")
+    if not slash:
+        raise invalid(f"A scan is named GROUP/NAME, such as g01/tooth, not {scan!r}.")
+    return f"/v1/scans/{quote(scan_name(group, name))}"
+
+
+def slice_digest(image: NDArray[np.float32]) -> str:
+    """What the publication of this slice must say."""
+    file = io.BytesIO()
+    np.save(file, image)
+    return xxhash.xxh3_128_hexdigest(file.getbuffer())
+
+
+def _image(file: bytes) -> NDArray[np.float32]:
+    image: NDArray[np.float32] = np.load(io.BytesIO(file))
+    return image
+
+
+def _frame_bytes(pixels: NDArray[Any], settings: ScanSettings) -> memoryview:
+    if pixels.shape != (settings.rows, settings.columns) or pixels.dtype.name != settings.dtype:
+        raise invalid(
+            f"The frame is {pixels.dtype.name} {pixels.shape}, "
+            f"but the scan has {settings.dtype} {(settings.rows, settings.columns)}."
+        )
+    return np.ascontiguousarray(pixels, pixels.dtype.newbyteorder("<")).reshape(-1).view(np.uint8).data
+
+
+def _short_waits(wait_s: float) -> Iterator[float]:
+    """Splits a wait into at least one short one, and ends when its time is up."""
+    deadline = time.monotonic() + wait_s
+    while True:
+        yield round(max(0.0, min(_HELD_S, deadline - time.monotonic())), 3)
+        if time.monotonic() >= deadline:
+            return

@@ -1,0 +1,1 @@
+"""Where a scan's frames come from: files and the synthetic scan."""

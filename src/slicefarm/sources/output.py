@@ -1,0 +1,40 @@
+"""Result files, which appear whole or not at all."""
+
+import contextlib
+import os
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import BinaryIO
+
+import numpy as np
+from numpy.typing import NDArray
+
+from slicefarm.model.errors import invalid
+from slicefarm.model.scan import ScanSettings
+
+
+@contextlib.contextmanager
+def whole_file(path: Path) -> Iterator[BinaryIO]:
+    """Yields a new file that replaces `path` once the block has ended well."""
+    if path.exists() and not path.is_file():
+        raise invalid(f"Cannot write {path}, which is a folder or a device. Give the name of a file.")
+    partial = path.with_name(f".{path.name}.{os.getpid()}.partial")
+    try:
+        with contextlib.ExitStack() as cleanup:
+            stream = cleanup.enter_context(partial.open("w+b"))
+            cleanup.callback(partial.unlink, missing_ok=True)
+            yield stream
+            stream.flush()
+            os.fsync(stream.fileno())
+            partial.replace(path)
+    except OSError as error:
+        raise invalid(f"Cannot write {path}: {error.strerror or error}.") from error
+
+
+def write_volume(slices: Iterable[NDArray[np.float32]], settings: ScanSettings, path: Path) -> None:
+    """Writes every slice to one `.npy` file, (row, y, x), holding one of them at a time."""
+    shape = (settings.rows, settings.columns, settings.columns)
+    with whole_file(path) as stream:
+        np.lib.format.write_array_header_1_0(stream, {"descr": "<f4", "fortran_order": False, "shape": shape})
+        for image in slices:
+            stream.write(np.ascontiguousarray(image, "<f4").data)

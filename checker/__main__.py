@@ -1,0 +1,133 @@
+"""The commands. Each exits with 1 if a promise was broken."""
+
+import asyncio
+import contextlib
+import enum
+import pprint
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from checker.campaign import HISTORY, RUN_WITHIN_S, SCRATCH, Tally, describe, run_campaign
+from checker.history import History
+from checker.judge import Verdict, judge
+from checker.judge.overload import judge_overload, measure
+from checker.judge.timing import longest_fetch_s, longest_silence_s
+from checker.lab.cluster import Cluster
+from checker.lab.plan import KINDS, draw_plan
+from checker.lab.system import why_impossible
+from checker.overload import WORKERS, overload_layout, run_overload
+from checker.run import run_against, run_in_lab
+
+
+class Ledger(enum.StrEnum):
+    any = enum.auto()
+    etcd = enum.auto()
+    sqlite = enum.auto()
+
+    @property
+    def is_etcd(self) -> bool | None:
+        return None if self is Ledger.any else self is Ledger.etcd
+
+
+Out = Annotated[Path, typer.Option(help="Where histories and logs are kept.")]
+Kinds = Annotated[str, typer.Option(help="The kinds of fault to draw from, separated by commas.")]
+OUT = Path("build/checker")
+ALL_KINDS = ",".join(KINDS)
+app = typer.Typer(
+    help="Check the cluster's promises from outside.", add_completion=False, pretty_exceptions_enable=False
+)
+
+
+@app.command()
+def campaign(
+    runs: int = 20,
+    first_seed: int = 0,
+    jobs: Annotated[int, typer.Option(help="Runs at once. Allow each a core and a half.")] = 1,
+    kinds: Kinds = ALL_KINDS,
+    ledger: Ledger = Ledger.any,
+    out: Out = OUT,
+) -> None:
+    """Run a cluster on this machine under seeded faults, once for each seed."""
+    for kind in kinds.split(","):
+        if reason := why_impossible(kind) if kind in KINDS else f"the kinds are {', '.join(KINDS)}":
+            raise typer.BadParameter(f"Leave out {kind!r}: {reason}.", param_hint="--kinds")
+    tally = run_campaign(range(first_seed, first_seed + runs), kinds.split(","), out, jobs, ledger.is_etcd)
+    typer.echo(tally)
+    raise typer.Exit(bool(tally.broken))
+
+
+@app.command()
+def watch(
+    cluster: Annotated[Path, typer.Option(exists=True, dir_okay=False, help="Has `endpoints` and `token`.")],
+    seconds: Annotated[float, typer.Option(help="How long to start new scans. Heal every fault by then.")] = 60,
+    seed: int = 0,
+    out: Out = OUT,
+) -> None:
+    """Run the workload against a running cluster, whose faults you inject yourself, and judge it."""
+    with _recording(out) as history:
+        asyncio.run(run_against(cluster, seed, seconds, history))
+    silence_s, fetch_s = longest_silence_s(history, 1, seconds), longest_fetch_s(history, 1, seconds)
+    typer.echo(f"Not judged: longest silence {silence_s:.2f} s, slowest read of a published slice {fetch_s:.2f} s")
+    _conclude(history, judge(history))
+
+
+@app.command()
+def overload(
+    gups: Annotated[float, typer.Option(min=0.005, max=0.1, help="The cap of each of the four workers.")] = 0.015,
+    out: Out = OUT / "overload",
+) -> None:
+    """Offer 1.7 times the work that a cluster can do, and judge its admissions. Takes about three minutes."""
+    with _recording(out) as history, tempfile.TemporaryDirectory(prefix="checker-", dir=SCRATCH) as scratch:
+        cluster = Cluster(overload_layout(gups), Path(scratch), out.resolve(), private=False)
+        asyncio.run(run_overload(cluster, gups, history))
+    spare_updates_per_s = (WORKERS - 1) * gups * 1e9
+    typer.echo(measure(history, spare_updates_per_s))
+    _conclude(history, judge_overload(history, spare_updates_per_s))
+
+
+@app.command(name="judge")
+def judge_file(file: Annotated[Path, typer.Argument(exists=True, dir_okay=False)]) -> None:
+    """Judge the saved history of `campaign` or `watch`, and show all the evidence."""
+    history = History.load(file)
+    _conclude(history, judge(history), examples=len(history.entries))
+
+
+@app.command(hidden=True)
+def lab(
+    scratch: Annotated[Path, typer.Option()],
+    seed: int = 0,
+    kinds: Kinds = "",
+    ledger: Ledger = Ledger.any,
+    out: Out = OUT,
+    private: bool = False,
+) -> None:
+    """One run of a campaign, which starts it in namespaces of its own."""
+    plan = draw_plan(seed, kinds.split(","), ledger.is_etcd)
+    with _recording(out) as history:
+        (out / "plan.txt").write_text(pprint.pformat(plan, width=160))
+        run = run_in_lab(seed, plan, Cluster(plan.layout, scratch, out, private), history)
+        asyncio.run(asyncio.wait_for(run, RUN_WITHIN_S))
+
+
+@contextlib.contextmanager
+def _recording(out: Path) -> Iterator[History]:
+    out.mkdir(parents=True, exist_ok=True)
+    history = History()
+    try:
+        yield history
+    finally:
+        history.save(out / HISTORY)
+
+
+def _conclude(history: History, verdict: Verdict, examples: int = 3) -> None:
+    tally = Tally()
+    tally.add(history, verdict)
+    typer.echo(f"{tally}\n{describe(verdict, examples)}")
+    raise typer.Exit(bool(verdict))
+
+
+app(prog_name="python -m checker")

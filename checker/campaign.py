@@ -1,0 +1,108 @@
+"""Runs many seeds, each in a process of its own, and counts what they covered."""
+
+import shutil
+import subprocess
+import sys
+import tempfile
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor, as_completed
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from checker.history import Call, Declared, Fault, History
+from checker.judge import Verdict, judge
+from checker.judge.timing import lone_outages, longest_fetch_s, longest_silence_s
+from checker.lab.plan import EVERY_ROLE, KINDS
+from checker.lab.system import PRIVATE, why_unprivileged
+
+HISTORY = "history.jsonl"
+SCRATCH = Path("/dev/shm")
+RUN_WITHIN_S = 280
+LEDGER_FLAGS = {None: [], True: ["--ledger", "etcd"], False: ["--ledger", "sqlite"]}
+
+
+def run_seed(seed: int, kinds: list[str], out: Path, etcd: bool | None = None) -> tuple[History, Verdict]:
+    """Leaves the history, the plan and every node's log in `out`."""
+    shutil.rmtree(out, ignore_errors=True)
+    out.mkdir(parents=True)
+    private = why_unprivileged() is None
+    with tempfile.TemporaryDirectory(prefix="checker-", dir=SCRATCH) as scratch, (out / "lab.log").open("w") as log:
+        command = [sys.executable, "-m", "checker", "lab", "--seed", str(seed), "--kinds", ",".join(kinds)]
+        command += ["--out", str(out.resolve()), "--scratch", scratch, *LEDGER_FLAGS[etcd]]
+        command = [*PRIVATE, *command, "--private"] if private else command
+        code = subprocess.run(command, stdout=log, stderr=log, cwd=Path(__file__).parent.parent).returncode
+    history = History.load(out / HISTORY) if (out / HISTORY).exists() else History()
+    verdict = judge(history)
+    if code:
+        verdict["run_failed"] = (out / "lab.log").read_text().splitlines()[-12:] or [f"exit code {code}"]
+    return history, verdict
+
+
+def describe(verdict: Verdict, examples: int = 3) -> str:
+    lines = []
+    for promise, evidence in verdict.items():
+        lines.append(f"  {promise}, {len(evidence)} times")
+        lines += [f"    {line[:400]}" for line in evidence[-examples:]]
+    return "\n".join(lines) or "  every promise kept"
+
+
+@dataclass
+class Tally:
+    totals: Counter[str] = field(default_factory=Counter)
+    calls: Counter[str] = field(default_factory=Counter)
+    faults: Counter[tuple[str, str]] = field(default_factory=Counter)
+    broken: Counter[str] = field(default_factory=Counter)
+    silences_s: list[float] = field(default_factory=list)
+    fetches_s: list[float] = field(default_factory=list)
+
+    def add(self, history: History, verdict: Verdict) -> None:
+        calls, faults = history.all(Call), history.all(Fault)
+        self.totals.update(
+            {
+                "runs": 1,
+                "failed runs": bool(verdict),
+                "scans": len(history.all(Declared)),
+                "operations": len(calls),
+                "of unknown outcome": sum(call.unknown for call in calls),
+                "faults": len(faults),
+            }
+        )
+        self.calls.update(call.action for call in calls)
+        self.faults.update((fault.kind, role) for fault in faults for role in fault.roles)
+        self.broken.update(list(verdict))
+        for fault, until_s in lone_outages(history):
+            self.silences_s.append(longest_silence_s(history, fault.start_s, until_s))
+            self.fetches_s.append(longest_fetch_s(history, fault.start_s, until_s))
+
+    def __str__(self) -> str:
+        lines = [", ".join(f"{count:,} {what}" for what, count in c.items()) for c in (self.totals, self.calls)]
+        if self.faults:
+            lines.append(f"{'':10}" + "".join(f"{role:>12}" for role in EVERY_ROLE))
+            lines += [f"{kind:10}" + "".join(f"{self.faults[kind, r]:12}" for r in EVERY_ROLE) for kind in KINDS]
+        if self.silences_s:
+            lines.append(
+                f"{len(self.silences_s)} timed outages: longest silence {max(self.silences_s):.2f} s, "
+                f"slowest read of a published slice {max(self.fetches_s):.2f} s"
+            )
+        lines += [f"BROKEN {promise}: {runs} runs" for promise, runs in self.broken.items()]
+        return "\n".join(lines)
+
+
+def run_campaign(seeds: range, kinds: list[str], out: Path, jobs: int, etcd: bool | None) -> Tally:
+    """Keeps a folder in `out` for each seed that failed."""
+    tally = Tally()
+    with ThreadPoolExecutor(jobs) as pool:
+        runs = {pool.submit(run_seed, seed, kinds, out / f"seed-{seed}", etcd): seed for seed in seeds}
+        try:
+            for run in as_completed(runs):
+                seed, (history, verdict) = runs.pop(run), run.result()
+                tally.add(history, verdict)
+                folder = out / f"seed-{seed}"
+                if verdict:
+                    print(f"seed {seed} FAILED, see {folder}\n{describe(verdict)}", flush=True)
+                else:
+                    print(f"seed {seed} kept every promise", flush=True)
+                    shutil.rmtree(folder)
+        finally:
+            pool.shutdown(cancel_futures=True)
+    return tally

@@ -1,0 +1,151 @@
+"""The record of a run: one JSON line for each thing that a client saw or the lab did. Times share one clock."""
+
+import time
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Literal, TypeVar
+
+import msgspec
+
+from slicefarm.model.api import Publication, ScanStatus
+
+Action = Literal["open", "reopen", "put", "status", "slice", "preview", "publications", "cancel", "delete"]
+"""`reopen` asks for an accepted name with other settings."""
+
+
+class Entry(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, tag=True):
+    pass
+
+
+class Declared(Entry, frozen=True, kw_only=True):
+    """A scan that a detector set out to send. Frames are named as in their URLs: `projections/7`."""
+
+    scan: str
+    rows: int
+    frames: list[str]
+    updates: float = 0
+    abandoned: bool = False
+    """Its detector falls silent until the scan is reported as stalled."""
+
+
+class Call(Entry, frozen=True, kw_only=True):
+    """One HTTP request, its redirects included."""
+
+    action: Action
+    scan: str
+    start_s: float
+    end_s: float
+    status: int | None
+    """None if no whole answer came. The request may then take effect at any later time, or never."""
+    url: str = ""
+    frame: str = ""
+    row: int = -1
+    after: int = 0
+    pixels: str = ""
+    """The digest of the pixels sent or received."""
+    file: str = ""
+    """The digest of the whole `.npy` file received."""
+    code: str = ""
+    retry_after: bool = False
+    partial: bool | None = None
+    projections: int = 0
+    report: ScanStatus | None = None
+    publications: list[Publication] = []
+    malformed: str = ""
+    """Why the answer could not be read."""
+
+    @property
+    def ok(self) -> bool:
+        return self.status is not None and 200 <= self.status < 300 and not self.malformed
+
+    @property
+    def unknown(self) -> bool:
+        return self.status is None or self.status >= 500
+
+
+class Fetch(Entry, frozen=True, kw_only=True):
+    """How long a reader who tries one endpoint after another needed for a published slice."""
+
+    start_s: float
+    end_s: float
+
+
+class Reference(Entry, frozen=True, kw_only=True):
+    """The digest of each row that `slicefarm reconstruct` made of the frames that won."""
+
+    scan: str
+    rows: list[str]
+
+
+class Fault(Entry, frozen=True, kw_only=True):
+    kind: str
+    roles: list[str]
+    nodes: list[str]
+    start_s: float
+    end_s: float
+    one_machine_down: bool = False
+    """It took out at most one machine, cleanly, so the time limits apply while no other fault is near."""
+    detail: str = ""
+
+
+class Repair(Entry, frozen=True, kw_only=True):
+    """A wait for the cluster to report that everything has its two copies."""
+
+    start_s: float
+    end_s: float
+    done: bool
+
+
+class Exit(Entry, frozen=True, kw_only=True):
+    """A node ended although nobody killed it."""
+
+    node: str
+    at_s: float
+    code: int
+
+
+class Copy(msgspec.Struct, frozen=True, array_like=True):
+    machine: str
+    folder: str
+    file: str
+    content: str
+
+
+class Audit(Entry, frozen=True, kw_only=True):
+    """Every blob on every store's disk, once the cluster has settled."""
+
+    at_s: float
+    copies: list[Copy]
+
+
+class Due(Entry, frozen=True, kw_only=True):
+    """When a scan's last frame was due on the detector's clock."""
+
+    scan: str
+    at_s: float
+
+
+AnyEntry = Declared | Call | Fetch | Reference | Fault | Repair | Exit | Audit | Due
+Kind = TypeVar("Kind", bound=Entry)
+
+
+class History:
+    def __init__(self, entries: Iterable[AnyEntry] = ()) -> None:
+        self.entries = list(entries)
+        self._origin_s = time.monotonic()
+
+    def now_s(self) -> float:
+        return time.monotonic() - self._origin_s
+
+    def add(self, entry: AnyEntry) -> None:
+        self.entries.append(entry)
+
+    def all(self, kind: type[Kind]) -> list[Kind]:
+        return [entry for entry in self.entries if isinstance(entry, kind)]
+
+    def save(self, path: Path) -> None:
+        path.write_bytes(msgspec.json.Encoder().encode_lines(self.entries))
+
+    @classmethod
+    def load(cls, path: Path) -> "History":
+        return cls(msgspec.json.Decoder(AnyEntry).decode_lines(path.read_bytes()))

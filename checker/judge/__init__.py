@@ -1,0 +1,44 @@
+"""Judges a history against each promise. No I/O and no clock: the same history always gets the same verdict.
+
+A rule yields the evidence for each breach, and its name is the promise's name in `docs/promises.md`.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+
+from checker.history import History
+from checker.judge import copies, frames, lifecycle, slices, timing
+from checker.judge.story import Story, stories
+
+Verdict = dict[str, list[str]]
+"""The evidence against each broken promise. Empty if all were kept."""
+
+SCAN_RULES: Sequence[Callable[[Story], Iterator[str]]] = (
+    frames.frames_kept,
+    frames.one_winner,
+    frames.stalls_reported,
+    slices.right_bytes,
+    slices.published_once,
+    slices.lasting_order,
+    slices.final_only_when_whole,
+    slices.seen_stays,
+    lifecycle.documented_answers,
+    lifecycle.explicit_refusal,
+    lifecycle.never_backwards,
+    lifecycle.deleted_for_ever,
+    lifecycle.cancel_stops_work,
+    lifecycle.everything_finishes,
+)
+CLUSTER_RULES: Sequence[Callable[[History], Iterator[str]]] = (
+    copies.two_copies,
+    copies.no_orphans,
+    timing.quick_takeover,
+    timing.readable_with_one_down,
+    timing.nodes_stay_up,
+)
+
+
+def judge(history: History) -> Verdict:
+    scans = stories(history)
+    verdict = {rule.__name__: [breach for story in scans for breach in rule(story)] for rule in SCAN_RULES}
+    verdict |= {rule.__name__: list(rule(history)) for rule in CLUSTER_RULES}
+    return {promise: evidence for promise, evidence in verdict.items() if evidence}

@@ -1,0 +1,61 @@
+"""Promises about what is on the stores' disks once the cluster has settled."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from checker.history import Audit, Copy, History, Repair
+from checker.judge.story import missing, stories
+
+
+def two_copies(history: History) -> Iterator[str]:
+    for repair in history.all(Repair):
+        if not repair.done:
+            yield f"repair had not finished between {repair.start_s:.1f} and {repair.end_s:.1f}"
+    for audit in history.all(Audit):
+        for (folder, blob), copies in _by_blob(audit).items():
+            if len({copy.machine for copy in copies}) < 2:
+                yield f"{folder}/{blob} is on one machine at {audit.at_s:.1f}: {copies}"
+            elif len({(copy.file, copy.content) for copy in copies}) > 1:
+                yield f"the copies of {folder}/{blob} differ at {audit.at_s:.1f}: {copies}"
+        for blobs in _expected(history, audit) - _held(audit):
+            yield f"no folder holds exactly one scan's {_summary(blobs)} at {audit.at_s:.1f}"
+
+
+def no_orphans(history: History) -> Iterator[str]:
+    for audit in history.all(Audit):
+        for (folder, blob), copies in _by_blob(audit).items():
+            if len(copies) > 2:
+                yield f"{folder}/{blob} has {len(copies)} copies at {audit.at_s:.1f}: {copies}"
+        for blobs in _held(audit) - _expected(history, audit):
+            yield f"a folder with {_summary(blobs)} matches no scan at {audit.at_s:.1f}"
+
+
+def _by_blob(audit: Audit) -> dict[tuple[str, str], list[Copy]]:
+    """Files are named KIND.INDEX.DIGEST."""
+    groups = defaultdict(list)
+    for copy in audit.copies:
+        groups[copy.folder, "/".join(copy.file.split(".")[:2])].append(copy)
+    return groups
+
+
+def _held(audit: Audit) -> Counter[frozenset[str]]:
+    """A folder's name does not tell its scan, so scans are compared by which blobs they have."""
+    folders = defaultdict(set)
+    for folder, blob in _by_blob(audit):
+        folders[folder].add(blob)
+    return Counter(frozenset(blobs) for blobs in folders.values())
+
+
+def _expected(history: History, audit: Audit) -> Counter[frozenset[str]]:
+    expected: Counter[frozenset[str]] = Counter()
+    for story in stories(history):
+        reports = [report for call, report in story.reports if call.end_s < audit.at_s]
+        if reports and not story.asked("delete"):
+            slices = {f"slices/{row}" for row, at_s in enumerate(story.published_s) if at_s < audit.at_s}
+            if blobs := (set(story.declared.frames) - missing(reports[-1])) | slices:
+                expected[frozenset(blobs)] += 1
+    return expected
+
+
+def _summary(blobs: frozenset[str]) -> str:
+    return str(dict(sorted(Counter(blob.split("/")[0] for blob in blobs).items())))

@@ -1,0 +1,45 @@
+"""Promises about frames."""
+
+from collections.abc import Iterator
+
+from checker.judge.story import Story, cite, first_start, missing
+
+STATUS_LAG_S = 2.0
+"""The coordinator is not on the frame path, so its count may trail the acknowledgements."""
+
+
+def frames_kept(story: Story) -> Iterator[str]:
+    for call, report in story.reports:
+        saved = {frame for frame, at_s in story.acknowledged_s.items() if at_s + STATUS_LAG_S < call.start_s}
+        if report.saved_frames < len(saved):
+            yield f"{cite(call)} counts {report.saved_frames} frames, after {len(saved)} were acknowledged"
+        if lost := saved & missing(report):
+            yield f"{cite(call)} lists the acknowledged {sorted(lost)} as missing"
+
+
+def one_winner(story: Story) -> Iterator[str]:
+    cancel_s = first_start(story.asked("cancel"))
+    for frame, puts in story.puts.items():
+        taken = {put.pixels for put in puts if put.ok}
+        if len(taken) > 1:
+            yield f"two contents were acknowledged: {'; '.join(cite(put) for put in puts if put.ok)}"
+        # A cancelled scan refuses frames with the same status.
+        conflicts = [put for put in puts if put.status == 409 and put.end_s < cancel_s]
+        possible_winners = {put.pixels for put in puts} - {put.pixels for put in conflicts}
+        for call in conflicts:
+            if call.pixels in taken:
+                yield f"{cite(call)} refused the pixels that won"
+            elif not any(put.pixels in possible_winners and put.start_s < call.end_s for put in puts):
+                yield f"{cite(call)} although no other pixels can have won {frame}"
+
+
+def stalls_reported(story: Story) -> Iterator[str]:
+    stalls = [(call, report) for call, report in story.reports if report.state == "stalled"]
+    if story.declared.abandoned and not stalls:
+        yield f"{story.declared.scan} was abandoned and never shown as stalled"
+    for call, report in stalls:
+        unsent = {frame for frame, at_s in story.sent_s.items() if at_s > call.end_s}
+        if unlisted := unsent - missing(report):
+            yield f"{cite(call)} is stalled and does not list the unsent {sorted(unlisted)}"
+        if not missing(report) or len(missing(report)) != report.frames - report.saved_frames:
+            yield f"{cite(call)} is stalled with a list that does not match its counts: {report}"

@@ -1,0 +1,54 @@
+"""Promises with a time limit, which hold while one machine is down and the others are well."""
+
+from collections.abc import Iterator
+from itertools import pairwise
+
+from checker.history import Call, Exit, Fault, Fetch, History
+
+TAKEOVER_S = 3.0
+READABLE_S = 5.0
+RECOVERY_S = 5.0
+"""After a fault heals, its machine still counts as down for this long."""
+
+
+def lone_outages(history: History) -> Iterator[tuple[Fault, float]]:
+    """Each fault that took one machine out of a healthy cluster, and until when it was the only one."""
+    faults = history.all(Fault)
+    for fault in faults:
+        others = [other for other in faults if other is not fault and other.end_s + RECOVERY_S > fault.start_s]
+        until_s = min([fault.end_s, *(other.start_s for other in others)])
+        if fault.one_machine_down and until_s > fault.start_s:
+            yield fault, until_s
+
+
+def longest_silence_s(history: History, from_s: float, until_s: float) -> float:
+    """The longest time in which no endpoint gave a scan's status, which only a leading coordinator can."""
+    answers = sorted(call.end_s for call in history.all(Call) if call.report and from_s < call.end_s < until_s)
+    return max(later - earlier for earlier, later in pairwise([from_s, *answers, until_s]))
+
+
+def longest_fetch_s(history: History, from_s: float, until_s: float) -> float:
+    return max([0.0, *(min(fetch.end_s, until_s) - max(fetch.start_s, from_s) for fetch in history.all(Fetch))])
+
+
+def quick_takeover(history: History) -> Iterator[str]:
+    for fault, until_s in lone_outages(history):
+        if (silence_s := longest_silence_s(history, fault.start_s, until_s)) > TAKEOVER_S:
+            yield f"no endpoint answered for {silence_s:.2f} s during {fault}"
+
+
+def readable_with_one_down(history: History) -> Iterator[str]:
+    for fault, until_s in lone_outages(history):
+        if (fetch_s := longest_fetch_s(history, fault.start_s, until_s)) > READABLE_S:
+            yield f"a published slice took {fetch_s:.2f} s during {fault}"
+
+
+def nodes_stay_up(history: History) -> Iterator[str]:
+    """A node may stop if its own disk is full, or on finding that the ledger has gone backwards."""
+    for ended in history.all(Exit):
+        if not any(
+            fault.start_s < ended.at_s < fault.end_s + 1
+            and (fault.kind == "rollback" or (fault.kind == "full" and ended.node in fault.nodes))
+            for fault in history.all(Fault)
+        ):
+            yield f"{ended.node} exited by itself with {ended.code} at {ended.at_s:.3f}"

@@ -1,0 +1,192 @@
+"""Writes a cluster's configuration and runs its nodes, each by its public command."""
+
+import asyncio
+import contextlib
+import os
+import secrets
+import signal
+import subprocess
+import time
+from collections.abc import AsyncIterator
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import psutil
+
+from checker.history import Audit, Copy, Exit, History, Repair
+from checker.lab.clock import Clock
+from checker.lab.disks import Folder, Volume
+from checker.lab.layout import Layout, Node
+from checker.lab.network import Bridge, Loopback
+from checker.lab.system import call
+from checker.workload.client import Access, Client, connect
+from checker.workload.scans import SLICEFARM, digest
+from slicefarm.model.credentials import Credentials
+
+START_WITHIN_S = 90
+REPAIR_WITHIN_S = 60
+FIRST_PORT = 21000
+PORTS_PER_NODE = 4
+
+
+class Process:
+    """One node, through all its restarts."""
+
+    def __init__(self, node: Node, command: list[str], disk: Folder, clock: Clock, log: Path) -> None:
+        self.node, self.disk, self.clock = node, disk, clock
+        self._command, self._log = command, log
+        self._child: subprocess.Popen[bytes] | None = None
+
+    def start(self) -> None:
+        if self._child is None:
+            environment = os.environ | self.clock.environment
+            with self._log.open("ab") as log:
+                self._child = subprocess.Popen(
+                    self._command, stdout=log, stderr=log, env=environment, start_new_session=True
+                )
+
+    def note(self, text: str) -> None:
+        with self._log.open("a") as log:
+            log.write(f"---- checker: {text}\n")
+
+    def family(self) -> list[psutil.Process]:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if self._child:
+                leader = psutil.Process(self._child.pid)
+                return [leader, *leader.children(recursive=True)]
+        return []
+
+    def signal(self, number: signal.Signals) -> None:
+        if self._child:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(self._child.pid, number)
+
+    def kill(self) -> None:
+        family = self.family()
+        child, self._child = self._child, None  # First, so that the supervisor takes this for no exit of its own.
+        if child:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(child.pid, signal.SIGKILL)
+            child.wait()
+        for member in family:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                while member.status() != psutil.STATUS_ZOMBIE or member.num_threads() > 1:
+                    time.sleep(0.005)
+
+    def exit_code(self) -> int | None:
+        return self._child.poll() if self._child else None
+
+
+class Cluster:
+    def __init__(self, layout: Layout, scratch: Path, logs: Path, private: bool) -> None:
+        """`private` says that this process runs under `system.PRIVATE`, and may make hosts and disks."""
+        self.layout, nodes = layout, layout.nodes()
+        self.machines = sorted({node.machine for node in nodes})
+        if private:
+            call("ip", "link", "set", "lo", "up")
+        # A cluster on SQLite must have one host.
+        self.network = Bridge(self.machines) if private and layout.etcd else Loopback()
+        self.processes, config_file = [], logs / "config.toml"
+        for node in nodes:
+            command = [*self.network.enter(node.machine), *SLICEFARM, node.role]
+            command += ["--config", str(config_file), "--name", node.name]
+            disk = (Volume if private and node.role != "worker" else Folder)(scratch / node.name)
+            clock = Clock(scratch / f"{node.name}.clock")
+            self.processes.append(Process(node, command, disk, clock, logs / f"{node.name}.log"))
+        config = self._config()
+        config_file.write_bytes(msgspec.toml.encode(config))
+        endpoints = [f"http://{node['host']}:{node['port']}" for node in config["coordinators"]]
+        self.access = Access(endpoints, Credentials(config["secret"]).operator_token)
+
+    def role(self, role: str) -> list[Process]:
+        return [process for process in self.processes if process.node.role == role]
+
+    @contextlib.asynccontextmanager
+    async def running(self, history: History) -> AsyncIterator[Client]:
+        try:
+            for process in self.processes:
+                process.start()
+            async with connect(self.access, history) as client:
+                async with asyncio.timeout(START_WITHIN_S):
+                    while not await self._is_settled(client):
+                        if ended := [p.node.name for p in self.processes if p.exit_code() is not None]:
+                            raise RuntimeError(f"{ended} could not start")
+                        await asyncio.sleep(0.2)
+                yield client
+        finally:
+            for process in self.processes:
+                process.kill()
+
+    async def supervise(self, history: History) -> None:
+        """Records and restarts nodes that end by themselves."""
+        while True:
+            for process in self.processes:
+                if (code := process.exit_code()) is not None:
+                    history.add(Exit(node=process.node.name, at_s=history.now_s(), code=code))
+                    process.kill()
+                    process.start()
+            await asyncio.sleep(0.3)
+
+    async def wait_for_repair(self, client: Client, damaged: dict[Path, bytes]) -> bool:
+        """Until the damaged files are gone, and the cluster has called itself whole for over a second."""
+        start_s = unsettled_s = client.history.now_s()
+        while (now_s := client.history.now_s()) < min(unsettled_s + 1.3, start_s + REPAIR_WITHIN_S):
+            if any(_read(path).startswith(bad) for path, bad in damaged.items()) or not await self._is_settled(client):
+                unsettled_s = client.history.now_s() + 0.2
+            await asyncio.sleep(0.2)
+        done = now_s < start_s + REPAIR_WITHIN_S
+        client.history.add(Repair(start_s=start_s, end_s=now_s, done=done))
+        return done
+
+    def audit(self, at_s: float) -> Audit:
+        copies = [
+            Copy(store.node.machine, folder.name, file.name, digest(_read(file)))
+            for store in self.role("store")
+            for folder in store.disk.data_dir.glob("blobs/*")
+            for file in _listed(folder)
+        ]
+        return Audit(at_s=at_s, copies=copies)
+
+    async def _is_settled(self, client: Client) -> bool:
+        status = await client.cluster()
+        if status is None or not status.admitting or status.audits_pending:
+            return False
+        healthy = {store.name for store in status.stores if store.healthy}
+        healthy |= {worker.name for worker in status.workers if worker.healthy}
+        return healthy >= {process.node.name for process in self.role("store") + self.role("worker")}
+
+    def _config(self) -> dict[str, Any]:
+        layout = self.layout
+        config: dict[str, Any] = {
+            "secret": secrets.token_hex(24),
+            "placement": layout.placement,
+            "stall_after_s": layout.stall_after_s,
+            "workers": {"cores": 1, "memory_mb": 1000} | ({"gups": layout.gups} if layout.gups else {}),
+        } | ({"task_rows": layout.task_rows} if layout.task_rows else {})
+        for index, process in enumerate(self.processes):
+            node, port = process.node, FIRST_PORT + index * PORTS_PER_NODE
+            host, data_dir = self.network.address(node.machine), str(process.disk.data_dir)
+            entry = {"name": node.name, "host": host, "port": port, "data_dir": data_dir}
+            if node.role == "store":
+                entry |= {"machine": node.machine, "zone": node.zone}
+            if node.role == "ledger" and layout.etcd:
+                entry |= {"peer_port": port + 1}
+            if node.role != "worker":
+                config.setdefault(f"{node.role}s", []).append(entry)
+        return config
+
+
+def _read(path: Path) -> bytes:
+    """A running store may remove a file at any moment, and a disk without power cannot be read."""
+    try:
+        return path.read_bytes()
+    except OSError:
+        return b""
+
+
+def _listed(folder: Path) -> list[Path]:
+    try:
+        return list(folder.iterdir())
+    except FileNotFoundError:
+        return []

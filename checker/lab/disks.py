@@ -1,0 +1,128 @@
+"""A node's disk: a plain folder, or an ext4 file system of its own that can fill up, crawl and lose power."""
+
+import contextlib
+import fcntl
+import os
+import random
+import secrets
+import shutil
+import struct
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from checker.lab.system import BLKIO, call
+
+SIZE_BYTES = 4 << 30
+EXT4_IOC_SHUTDOWN = 0x8004587D
+EXT4_GOING_FLAGS_NOLOGFLUSH = 2
+
+
+class Folder:
+    def __init__(self, root: Path) -> None:
+        self.root, self.data_dir, self._old = root, root / "data", root.with_suffix(".old")
+        root.mkdir(parents=True)
+
+    def remember(self) -> None:
+        """Keeps a copy for `go_back`. Pause the node first."""
+        self.data_dir.mkdir(exist_ok=True)
+        call("cp", "-a", "--sparse=always", self.data_dir, self._old)
+
+    def empty(self) -> None:
+        if self.data_dir.exists():
+            shutil.rmtree(self.data_dir)
+        self._sync()
+
+    def go_back(self) -> None:
+        self.empty()
+        call("cp", "-a", self._old, self.data_dir)
+        self._sync()
+
+    def flip_bits(self, pattern: str, rng: random.Random, at_most: int) -> dict[Path, bytes]:
+        """Flips one bit in each of some files, in place. Returns their damaged contents."""
+        files = sorted(path for path in self.data_dir.glob(pattern) if path.is_file())
+        damaged = {}
+        for path in rng.sample(files, min(at_most, len(files))):
+            with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+                # Zeros at the end are space set aside, where a flip would test nothing.
+                if content := bytearray(file.read().rstrip(b"\0")):
+                    offset = rng.randrange(len(content))
+                    content[offset] ^= 1 << rng.randrange(8)
+                    os.pwrite(file.fileno(), content[offset : offset + 1], offset)
+                    os.fsync(file.fileno())
+                    damaged[path] = bytes(content)
+        return damaged
+
+    def _sync(self) -> None:
+        call("sync", "--file-system", self.root)
+
+
+class Volume(Folder):
+    """Use it only under `system.PRIVATE`, which unmounts it and frees its loop device."""
+
+    def __init__(self, root: Path) -> None:
+        super().__init__(root)
+        self._image = root.with_suffix(".ext4")
+        with self._image.open("wb") as image:
+            image.truncate(SIZE_BYTES)
+        call("mkfs.ext4", "-q", "-m", "0", "-E", "lazy_itable_init=1,lazy_journal_init=1", self._image)
+        self._mount()
+
+    def cut_power(self) -> None:
+        """From now on nothing reaches the device, so whatever was not synced is lost."""
+        descriptor = os.open(self.root, os.O_RDONLY)
+        try:
+            fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
+        finally:
+            os.close(descriptor)
+
+    def restore_power(self) -> None:
+        # The last threads of a killed process may hold their files for a moment longer.
+        for _ in range(50):
+            with contextlib.suppress(RuntimeError):
+                call("umount", self.root)
+                return self._mount()
+            time.sleep(0.1)
+        raise RuntimeError(f"Cannot mount {self.root} afresh: something still uses it")
+
+    @contextlib.contextmanager
+    def full(self) -> Iterator[None]:
+        filler = self.root / "filler"
+        with filler.open("wb") as file:
+            size = SIZE_BYTES
+            while size >= 4096:
+                try:
+                    os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, size)
+                except OSError:
+                    size //= 2
+        yield
+        filler.unlink()
+        self._sync()
+
+    @contextlib.contextmanager
+    def slow(self, pids: list[int], writes_per_s: int) -> Iterator[None]:
+        device = self.root.stat().st_dev
+        own = next(line for line in Path("/proc/self/cgroup").read_text().splitlines() if ":blkio:" in line)
+        parent = BLKIO / own.split(":")[2].lstrip("/")
+        group = parent / f"checker-{secrets.token_hex(6)}"
+        group.mkdir()
+        limit = group / "blkio.throttle.write_iops_device"
+        try:
+            limit.write_text(f"{os.major(device)}:{os.minor(device)} {writes_per_s}")
+            _move(pids, group)
+            yield
+        finally:
+            limit.write_text(f"{os.major(device)}:{os.minor(device)} 0")
+            while members := (group / "cgroup.procs").read_text().split():
+                _move([int(pid) for pid in members], parent)
+            group.rmdir()
+
+    def _mount(self) -> None:
+        # A long commit interval, so that only a node's own syncs save anything.
+        call("mount", "-o", "loop,commit=600,noinit_itable,noauto_da_alloc", self._image, self.root)
+
+
+def _move(pids: list[int], group: Path) -> None:
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            (group / "cgroup.procs").write_text(str(pid))

@@ -1,0 +1,175 @@
+"""Carries out a plan's faults. They overlap freely, but a node suffers one at a time, and so does saved data."""
+
+import asyncio
+import contextlib
+import random
+import signal
+from collections.abc import AsyncIterator, Callable, Iterator
+from pathlib import Path
+
+from checker.history import Fault
+from checker.lab.cluster import Cluster, Process
+from checker.lab.disks import Volume
+from checker.lab.network import Bridge
+from checker.lab.plan import DESTRUCTIVE, Plan, Step
+from checker.workload.client import Client
+
+WARM_UP_S = 2.0
+CLOCK_JUMPS_S = [-10 * 365 * 86400, -86400, -20, 20, 3600, 10 * 365 * 86400]
+
+
+class Saboteur:
+    def __init__(self, cluster: Cluster, client: Client, plan: Plan) -> None:
+        self._cluster, self._client, self._plan = cluster, client, plan
+        self._in_use = {process: asyncio.Lock() for process in cluster.processes}
+        self._data_at_risk = asyncio.Lock()
+        self._damaged: dict[Path, bytes] = {}
+        self._unrepaired = False
+
+    async def run(self) -> None:
+        await asyncio.sleep(WARM_UP_S)
+        await self._remember_disks()
+        async with asyncio.TaskGroup() as group:
+            for step in self._plan.steps:
+                group.create_task(self._take(step))
+
+    @contextlib.asynccontextmanager
+    async def rollback(self, restart_everything: bool) -> AsyncIterator[None]:
+        """Puts every ledger on its old disk, which the cluster cannot survive and must notice."""
+        ledgers = self._cluster.role("ledger")
+        stopped = self._cluster.processes if restart_everything else ledgers
+        with self._recorded("rollback", ledgers, f"restart_everything={restart_everything}"):
+            for process in stopped:
+                process.kill()
+            for process in ledgers:
+                await asyncio.to_thread(process.disk.go_back)
+            for process in stopped:
+                process.start()
+            yield
+
+    async def _remember_disks(self) -> None:
+        wanted = any(step.kind == "old" for step in self._plan.steps)
+        for process in self._cluster.processes:
+            if wanted or (self._plan.rollback and process.node.role == "ledger"):
+                process.signal(signal.SIGSTOP)
+                await asyncio.sleep(0.02)
+                await asyncio.to_thread(process.disk.remember)
+                process.signal(signal.SIGCONT)
+        await asyncio.sleep(1)
+
+    async def _take(self, step: Step) -> None:
+        await asyncio.sleep(step.at_s)
+        rng = random.Random(step.seed)
+        targets = await self._targets(step, rng)
+        if step.kind in ("partition", "one_way"):
+            await self._partition(step, targets[0].node.machine, rng)
+        elif step.kind == "clock":
+            offset_s = rng.choice(CLOCK_JUMPS_S)
+            with self._recorded("clock", targets, f"{offset_s} s"):
+                for offset, lasting_s in ((offset_s, step.for_s), (0, 0)):
+                    for process in targets:
+                        process.clock.shift(offset)
+                    await asyncio.sleep(lasting_s)
+        elif step.kind in DESTRUCTIVE:
+            async with self._data_at_risk:
+                if self._unrepaired and not await self._cluster.wait_for_repair(self._client, self._damaged):
+                    return
+                self._unrepaired = any(process.node.role == "store" for process in targets)
+                await self._hurt(step, targets, rng)
+        else:
+            await self._hurt(step, targets, rng)
+
+    async def _targets(self, step: Step, rng: random.Random) -> list[Process]:
+        if step.kind == "power":
+            return self._cluster.processes
+        candidates = self._cluster.role(step.role)
+        chosen = rng.choice(candidates)
+        if step.role == "coordinator" and (step.lone or rng.random() < 0.5) and (now := await self._client.cluster()):
+            chosen = next((process for process in candidates if process.node.name == now.leader), chosen)
+        if not step.whole_machine:
+            return [chosen]
+        on_machine = [process for process in self._cluster.processes if process.node.machine == chosen.node.machine]
+        diskless = step.kind in (*DESTRUCTIVE, "slow", "full")
+        return [process for process in on_machine if not (diskless and process.node.role == "worker")]
+
+    async def _partition(self, step: Step, machine: str, rng: random.Random) -> None:
+        network, others = self._cluster.network, [other for other in self._cluster.machines if other != machine]
+        assert isinstance(network, Bridge)
+        if not step.lone and rng.random() < 0.5:
+            others = rng.sample(others, rng.randint(1, len(others) - 1))
+        sent, received = [(machine, other) for other in others], [(other, machine) for other in others]
+        links = sent + received if step.kind == "partition" else rng.choice([sent, received])
+        cut_off = [process for process in self._cluster.processes if process.node.machine == machine]
+        with self._recorded(step.kind, cut_off, " ".join(f"{a}>{b}" for a, b in links), step.lone):
+            await asyncio.to_thread(network.cut, f"cut{step.seed}", links)
+            await asyncio.sleep(step.for_s)
+            await asyncio.to_thread(network.mend, f"cut{step.seed}")
+
+    async def _hurt(self, step: Step, targets: list[Process], rng: random.Random) -> None:
+        async with contextlib.AsyncExitStack() as held:
+            for process in targets:  # Always in the cluster's order, so that two steps cannot deadlock.
+                await held.enter_async_context(self._in_use[process])
+            held.enter_context(self._recorded(step.kind, targets, "", step.lone))
+            if step.kind == "power":
+                _cut_power(targets)
+            heals = [await self._inflict(step.kind, process, rng) for process in targets]
+            await asyncio.sleep(step.for_s)
+            for heal in heals:
+                await asyncio.to_thread(heal)
+
+    async def _inflict(self, kind: str, process: Process, rng: random.Random) -> Callable[[], object]:
+        """Returns what heals the fault."""
+        disk = process.disk
+        if kind == "pause":
+            process.signal(signal.SIGSTOP)
+            return lambda: process.signal(signal.SIGCONT)
+        if kind in ("slow", "full"):
+            assert isinstance(disk, Volume)
+            pids, lasting = [member.pid for member in process.family()], contextlib.ExitStack()
+            trouble = disk.full() if kind == "full" else disk.slow(pids, writes_per_s=rng.choice([2, 10, 50]))
+            await asyncio.to_thread(lasting.enter_context, trouble)
+            return lasting.close
+        if kind == "flip" and process.node.role == "store":
+            self._damaged |= await asyncio.to_thread(disk.flip_bits, "blobs/*/*", rng, at_most=40)
+            return lambda: None
+        await asyncio.to_thread(process.kill)
+        if kind == "empty":
+            await asyncio.to_thread(disk.empty)
+        elif kind == "old":
+            await asyncio.to_thread(disk.go_back)
+        elif kind == "flip":
+            await asyncio.to_thread(disk.flip_bits, "**/*", rng, at_most=rng.randint(1, 4))
+        elif kind == "power" and isinstance(disk, Volume):
+            await asyncio.to_thread(disk.restore_power)
+        return process.start
+
+    @contextlib.contextmanager
+    def _recorded(self, kind: str, targets: list[Process], detail: str, lone: bool = False) -> Iterator[None]:
+        history = self._client.history
+        start_s, names = history.now_s(), [process.node.name for process in targets]
+        self._announce(f"{start_s:.3f} {kind} {names} {detail}")
+        yield
+        roles = sorted({str(process.node.role) for process in targets})
+        end_s = history.now_s()
+        self._announce(f"{end_s:.3f} healed {kind} {names}")
+        history.add(
+            Fault(
+                kind=kind, roles=roles, nodes=names, start_s=start_s, end_s=end_s, one_machine_down=lone, detail=detail
+            )
+        )
+
+    def _announce(self, text: str) -> None:
+        """Puts the history's clock into every node's log."""
+        for process in self._cluster.processes:
+            process.note(text)
+
+
+def _cut_power(processes: list[Process]) -> None:
+    """Nodes stop first, so that none sees its disk fail and tells a client."""
+    for process in processes:
+        process.signal(signal.SIGSTOP)
+    for process in processes:
+        if isinstance(process.disk, Volume):
+            process.disk.cut_power()
+    for process in processes:
+        process.kill()

@@ -1,0 +1,43 @@
+"""Which node runs on which machine."""
+
+from dataclasses import dataclass
+from typing import Literal
+
+from slicefarm.model.config import Placement
+
+Role = Literal["ledger", "coordinator", "store", "worker"]
+
+
+@dataclass(frozen=True)
+class Node:
+    name: str
+    role: Role
+    machine: str
+    zone: Placement = "tier"
+
+
+@dataclass(frozen=True)
+class Layout:
+    etcd: bool = True
+    placement: Placement = "tier"
+    shared: bool = False
+    """Each tier machine runs a ledger, a coordinator and a store, and the first has a second store."""
+    workers: int = 3
+    gups: float | None = None
+    task_rows: int | None = None
+    stall_after_s: float = 3.0
+
+    def nodes(self) -> list[Node]:
+        counts: dict[Role, int] = {"ledger": 3 if self.etcd else 1, "coordinator": 2 if self.etcd else 1, "store": 3}
+        nodes = [
+            Node(f"{role}-{index}", role, f"tier-{index}" if self.shared else f"{role}-{index}")
+            for role, count in counts.items()
+            for index in range(count)
+        ]
+        if self.shared:
+            nodes.append(Node("store-twin", "store", "tier-0"))
+        for index in range(self.workers):
+            nodes.append(Node(f"worker-{index}", "worker", f"worker-{index}"))
+            if self.placement == "nodes":
+                nodes.append(Node(f"store-near-{index}", "store", f"worker-{index}", zone="nodes"))
+        return nodes

@@ -1,0 +1,95 @@
+"""Draws a run's layout and faults from its seed."""
+
+import random
+from dataclasses import dataclass, replace
+
+from checker.lab.layout import Layout, Role
+
+EVERY_ROLE: tuple[Role, ...] = ("ledger", "coordinator", "store", "worker")
+WITH_DISK: tuple[Role, ...] = ("ledger", "ledger", "coordinator", "store", "store", "store")
+TARGETS: dict[str, tuple[Role, ...]] = {
+    "kill": EVERY_ROLE,
+    "pause": EVERY_ROLE,
+    "partition": EVERY_ROLE,
+    "one_way": EVERY_ROLE,
+    "clock": EVERY_ROLE,
+    "empty": WITH_DISK,
+    "old": WITH_DISK,
+    "flip": WITH_DISK,
+    "slow": WITH_DISK,
+    "full": WITH_DISK,
+    "power": EVERY_ROLE,
+}
+KINDS = [*TARGETS, "rollback"]
+OUTAGES = ("kill", "pause", "partition", "one_way")
+DESTRUCTIVE = ("empty", "old", "flip")
+FAULTS_FOR_S = 12.0
+LONE_OUTAGE_S = 6.0
+"""Longer than every time limit that is judged during it."""
+
+
+@dataclass(frozen=True)
+class Step:
+    kind: str
+    role: Role
+    at_s: float
+    for_s: float
+    seed: int
+    """Decides the node and the details."""
+    whole_machine: bool = False
+    lone: bool = False
+    """Nothing else happens meanwhile. It aims at the leading coordinator, and a partition cuts off its machine."""
+
+
+@dataclass(frozen=True)
+class Plan:
+    layout: Layout
+    steps: list[Step]
+    rollback: bool
+    """At the very end, every ledger goes back to an old disk."""
+
+
+def draw_plan(seed: int, kinds: list[str], etcd: bool | None = None) -> Plan:
+    rng = random.Random(f"plan {seed}")
+    layout = Layout(
+        etcd=rng.random() < 0.85,
+        placement=rng.choice(["tier", "nodes"]),
+        shared=rng.random() < 0.5,
+        # Without a cap the work takes milliseconds, and no fault would meet a lease half done.
+        gups=rng.choice([None, 0.02, 0.02]),
+        task_rows=rng.choice([None, 4, 16]),
+    )
+    layout = layout if etcd is None else replace(layout, etcd=etcd)
+    usable = [kind for kind in kinds if kind in TARGETS and (layout.etcd or kind not in ("partition", "one_way"))]
+    steps, at_s = [], 0.0
+    if layout.etcd and (outages := [kind for kind in usable if kind in OUTAGES]) and rng.random() < 0.6:
+        role = rng.choice((*EVERY_ROLE, "coordinator"))
+        steps.append(Step(rng.choice(outages), role, 0, LONE_OUTAGE_S, rng.getrandbits(32), True, lone=True))
+        at_s = LONE_OUTAGE_S
+    # Dealt like cards, so that a short list of kinds is sure to be covered.
+    deck: list[str] = []
+    while usable and at_s < FAULTS_FOR_S:
+        deck = deck or rng.sample(usable, len(usable))
+        kind = deck.pop()
+        for_s = rng.choice([rng.uniform(0.1, 1), rng.uniform(1, 5), rng.uniform(1, 5)])
+        step = Step(kind, rng.choice(TARGETS[kind]), at_s, for_s, rng.getrandbits(32), rng.random() < 0.4)
+        if _is_survivable(step, steps, layout):
+            steps.append(step)
+        at_s += rng.uniform(0.2, 1.6)
+    return Plan(layout, steps, rollback="rollback" in kinds and (kinds == ["rollback"] or rng.random() < 0.25))
+
+
+def _is_survivable(step: Step, earlier: list[Step], layout: Layout) -> bool:
+    if step.kind == "power":
+        return all(other.kind != "power" for other in earlier)
+    if step.kind not in DESTRUCTIVE:
+        return True
+    losses = [other for other in earlier if other.kind in DESTRUCTIVE]
+    # Nothing public tells when a ledger member has caught up, so only one loses its data in a run.
+    if _may_hit_ledger(step, layout) and (not layout.etcd or any(_may_hit_ledger(loss, layout) for loss in losses)):
+        return False
+    return len(losses) < 3
+
+
+def _may_hit_ledger(step: Step, layout: Layout) -> bool:
+    return step.role == "ledger" or (step.whole_machine and layout.shared)

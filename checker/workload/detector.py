@@ -1,0 +1,98 @@
+"""A detector that sends one scan, as untidily as the interface allows.
+
+It resends a frame only while the outcome is unknown. Duplicates and rivals leave at about the same time as the
+original, so a frame that the cluster loses later stays lost, and the scan never completes.
+"""
+
+import asyncio
+import random
+from typing import Literal
+
+from checker.history import Due
+from checker.workload.client import Client
+from checker.workload.scans import Pixels, Scan, rival
+
+Fate = Literal["complete", "abandon", "cancel", "delete_early", "delete_late"]
+SENDERS = 8
+POLL_S = 0.2
+
+
+class Detector:
+    def __init__(self, client: Client, scan: Scan, rng: random.Random) -> None:
+        self.client, self.scan, self.rng = client, scan, rng
+        self.winners: dict[str, Pixels] = {}
+        self._senders = asyncio.Semaphore(SENDERS)
+
+    async def run_untidily(self, fate: Fate) -> None:
+        name, frames = self.scan.name, self._shuffled()
+        self.client.history.add(self.scan.declared(abandoned=fate == "abandon"))
+        while not (await self.client.insist(self.client.open, self.scan)).ok:
+            await asyncio.sleep(0.5)
+        withheld = self.rng.randint(1, 3)
+        async with asyncio.TaskGroup() as group:
+            if fate in ("cancel", "delete_early"):
+                group.create_task(self._interrupt(fate))
+            await self.stream(frames[withheld:], untidy=True)
+            await self.client.insist(self.client.reopen, self.scan)
+            if fate == "abandon":
+                await self.wait_for("stalled")
+            await asyncio.sleep(self.rng.choice([0, 0.3, 1]))
+            await self.stream(frames[:withheld], untidy=True)
+        await self.wait_for("complete", "cancelled")
+        if fate == "delete_late":
+            await asyncio.sleep(self.rng.uniform(0, 1))
+            await self.client.insist(self.client.delete, name)
+
+    async def run_tidily(self) -> bool:
+        """Asks once, and returns whether the scan was accepted."""
+        history = self.client.history
+        history.add(self.scan.declared())
+        if not (await self.client.insist(self.client.open, self.scan)).ok:
+            return False
+        history.add(Due(scan=self.scan.name, at_s=history.now_s() + (len(self.scan.frames) - 1) / self.scan.fps))
+        await self.stream(list(self.scan.frames), untidy=False)
+        await self.wait_for("complete")
+        return True
+
+    async def stream(self, frames: list[str], untidy: bool) -> None:
+        async with asyncio.TaskGroup() as group:
+            for position, frame in enumerate(frames):
+                pixels, due_s = self.scan.frames[frame], position / self.scan.fps
+                group.create_task(self._send(frame, pixels, due_s))
+                if untidy and self.rng.random() < 0.2:
+                    second = self.rng.choice([pixels, rival(pixels)])
+                    group.create_task(self._send(frame, second, due_s + self.rng.choice([-0.02, 0, 0, 0.02])))
+
+    async def wait_for(self, *states: str) -> None:
+        while True:
+            call = await self.client.insist(self.client.status, self.scan.name)
+            if call.status == 410 or (call.report and call.report.state in states):
+                return
+            await asyncio.sleep(POLL_S)
+
+    async def contest(self) -> None:
+        """Offers other pixels for a frame that was acknowledged long ago."""
+        if self.winners:
+            frame = self.rng.choice(sorted(self.winners))
+            url = self.rng.choice(self.client.ingest[self.scan.name])
+            await self.client.put(url, self.scan.name, frame, rival(self.winners[frame]))
+
+    def _shuffled(self) -> list[str]:
+        frames = list(self.scan.frames)
+        disorder = self.rng.choice([0, 5, len(frames)])
+        if self.rng.random() < 0.3:
+            frames.reverse()
+        places = {frame: place + self.rng.uniform(0, disorder) for place, frame in enumerate(frames)}
+        return sorted(frames, key=places.__getitem__)
+
+    async def _send(self, frame: str, pixels: Pixels, delay_s: float) -> None:
+        await asyncio.sleep(delay_s)
+        async with self._senders:
+            name = self.scan.name
+            call = await self.client.insist(self.client.put, name, frame, pixels, urls=self.client.ingest[name])
+        if call.ok:
+            self.winners.setdefault(frame, pixels)
+
+    async def _interrupt(self, fate: Fate) -> None:
+        await asyncio.sleep(self.rng.uniform(0, 1.5) * len(self.scan.frames) / self.scan.fps)
+        await self.client.insist(self.client.cancel if fate == "cancel" else self.client.delete, self.scan.name)

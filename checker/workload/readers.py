@@ -1,0 +1,77 @@
+"""Readers. All but `read_everything` run until they are cancelled."""
+
+import asyncio
+import itertools
+import random
+
+from checker.history import Fetch
+from checker.workload.client import RETRY_PAUSE_S, Client
+from checker.workload.scans import Scan
+
+FETCH_ATTEMPT_S = 1.0
+
+
+async def browse(client: Client, scans: list[Scan], rng: random.Random, per_s: float) -> None:
+    """Favours new scans and low rows. It does not wait for answers, so requests pile up at a paused node."""
+    async with asyncio.TaskGroup() as group:
+        while True:
+            await asyncio.sleep(rng.expovariate(per_s))
+            scan = scans[-1 - int(rng.expovariate(0.3)) % len(scans)]
+            group.create_task(_read_something(client, scan, rng))
+
+
+async def _read_something(client: Client, scan: Scan, rng: random.Random) -> None:
+    url, row = rng.choice(client.endpoints), int(scan.rows * rng.random() ** 3)
+    match rng.choice(["slice", "slice", "waiting", "slow", "preview", "preview", "status", "publications"]):
+        case "slice":
+            if (await client.slice(url, scan.name, row)).ok:
+                # The moment after a slice first appears is when another endpoint is most likely to deny it.
+                await client.slice(rng.choice(client.endpoints), scan.name, row)
+        case "waiting":
+            await client.slice(url, scan.name, row, wait_s=2)
+        case "slow":
+            await client.slice(url, scan.name, row, dawdle_s=rng.uniform(0.5, 3))
+        case "preview":
+            await client.preview(url, scan.name, row)
+        case "status":
+            await client.status(url, scan.name)
+        case "publications":
+            await client.publications(url, scan.name, rng.choice([0, row]))
+
+
+async def probe_status(client: Client, scan: Scan) -> None:
+    """Asks every endpoint ten times a second, which times takeovers."""
+    async with asyncio.TaskGroup() as group:
+        while True:
+            for url in client.endpoints:
+                group.create_task(client.status(url, scan.name))
+            await asyncio.sleep(0.1)
+
+
+async def probe_slices(client: Client, scan: Scan) -> None:
+    """Starts four readers a second on a complete scan, and records how long each needed."""
+
+    async def fetch(turn: int) -> None:
+        start_s = client.history.now_s()
+        try:
+            for attempt in itertools.count(turn):
+                url = client.endpoints[attempt % len(client.endpoints)]
+                if (await client.slice(url, scan.name, turn % scan.rows, timeout_s=FETCH_ATTEMPT_S)).ok:
+                    return
+                await asyncio.sleep(RETRY_PAUSE_S)
+        finally:
+            client.history.add(Fetch(start_s=start_s, end_s=client.history.now_s()))
+
+    async with asyncio.TaskGroup() as group:
+        for turn in itertools.count():
+            group.create_task(fetch(turn))
+            await asyncio.sleep(0.25)
+
+
+async def read_everything(client: Client, scan: Scan) -> None:
+    await client.insist(client.status, scan.name)
+    after = 0
+    while (page := (await client.insist(client.publications, scan.name, after)).publications) and page[-1].seq > after:
+        after = page[-1].seq
+    for row in range(scan.rows):
+        await client.insist(client.slice, scan.name, row)

@@ -1,0 +1,115 @@
+"""Small noisy scans, and what `slicefarm reconstruct` makes of them."""
+
+import asyncio
+import random
+import sys
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import h5py
+import numpy as np
+import numpy.typing as npt
+import xxhash
+
+from checker.history import Declared, Reference
+
+SLICEFARM = [sys.executable, "-m", "slicefarm"]
+DATASETS = {"darks": "data_dark", "flats": "data_white", "projections": "data"}
+Pixels = npt.NDArray[Any]
+
+
+def digest(data: bytes) -> str:
+    return xxhash.xxh3_128_hexdigest(data)
+
+
+@dataclass(frozen=True)
+class Scan:
+    name: str
+    angles_deg: list[float]
+    center: float
+    fps: float
+    frames: dict[str, Pixels]
+    """In the order in which a tidy detector takes them."""
+
+    @property
+    def rows(self) -> int:
+        return int(self.frames["projections/0"].shape[0])
+
+    @property
+    def columns(self) -> int:
+        return int(self.frames["projections/0"].shape[1])
+
+    @property
+    def updates(self) -> float:
+        return len(self.angles_deg) * self.rows * self.columns**2
+
+    def settings(self) -> dict[str, Any]:
+        return {
+            "rows": self.rows,
+            "columns": self.columns,
+            "dtype": self.frames["projections/0"].dtype.name,
+            "angles_deg": self.angles_deg,
+            "flats": len(stack(self.frames, "flats")),
+            "darks": len(stack(self.frames, "darks")),
+            "fps": self.fps,
+            "center": self.center,
+        }
+
+    def declared(self, abandoned: bool = False) -> Declared:
+        return Declared(
+            scan=self.name, rows=self.rows, frames=list(self.frames), updates=self.updates, abandoned=abandoned
+        )
+
+
+def stack(frames: dict[str, Pixels], kind: str) -> list[Pixels]:
+    return [pixels for frame, pixels in frames.items() if frame.startswith(kind)]
+
+
+def noisy_scan(name: str, seed: int, shape: tuple[int, int, int], seconds: float, dtype: str = "uint16") -> Scan:
+    """A tapering rod off the axis, of `shape` (angle, row, column). Photon noise makes every frame and slice unique."""
+    angles, rows, columns = shape
+    rng = np.random.default_rng(seed)
+    angles_deg = np.arange(angles) * 180 / angles
+    center = columns / 2 + int(rng.integers(-8, 8)) / 4
+    photons = 150 if dtype == "uint8" else 15_000
+    radius = np.linspace(0.1, 0.2, rows)[:, None] * columns
+
+    def expose(transmission: Pixels | float) -> Pixels:
+        return rng.poisson(10 + photons * transmission * np.ones((rows, columns))).astype(dtype)
+
+    frames = {f"darks/{index}": expose(0.0) for index in range(rng.integers(1, 4))}
+    frames |= {f"flats/{index}": expose(1.0) for index in range(rng.integers(1, 5))}
+    for index, axis in enumerate(center + columns / 6 * np.cos(np.radians(angles_deg))):
+        chord = 2 * np.sqrt(np.clip(radius**2 - (np.arange(columns) - axis) ** 2, 0, None))
+        frames[f"projections/{index}"] = expose(np.exp(-2 / columns * chord))
+    return Scan(name, angles_deg.tolist(), center, len(frames) / seconds, frames)
+
+
+def uneven_scan(name: str, rng: random.Random) -> Scan:
+    shape = rng.randint(12, 90), rng.choice([1, 3, 7, 17, 33, 41]), rng.randint(17, 80)
+    dtype = rng.choice(["uint16"] * 5 + ["uint8", "uint32", "float32"])
+    return noisy_scan(name, rng.getrandbits(32), shape, seconds=rng.uniform(1, 3), dtype=dtype)
+
+
+def rival(pixels: Pixels) -> Pixels:
+    """Other pixels for the same frame, which change every row of the result."""
+    return np.asarray(pixels // 2, dtype=pixels.dtype)
+
+
+async def reconstruct(scan: Scan, winners: dict[str, Pixels]) -> Reference:
+    with tempfile.TemporaryDirectory() as folder:
+        source, out = Path(folder, "scan.h5"), Path(folder, "slices.npy")
+        with h5py.File(source, "w") as file:
+            for kind, dataset in DATASETS.items():
+                file[f"exchange/{dataset}"] = np.stack(stack(scan.frames | winners, kind))
+            file["exchange/theta"] = scan.angles_deg
+        command = [*SLICEFARM, "reconstruct", str(source), "--out", str(out), "--center", str(scan.center)]
+        process = await asyncio.create_subprocess_exec(
+            *command, stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.STDOUT
+        )
+        output, _ = await process.communicate()
+        if process.returncode:
+            raise RuntimeError(f"No reference for {scan.name}: {output.decode()}")
+        return Reference(scan=scan.name, rows=[digest(row.tobytes()) for row in np.load(out)])

@@ -1,0 +1,25 @@
+"""A short fixed set of fault runs with real processes. `python -m checker campaign` runs many more."""
+
+import pytest
+
+from checker.campaign import describe, run_seed
+from checker.history import Fault
+from checker.lab.system import why_impossible
+
+RUNS = [
+    (1, "kill,pause,clock", True),
+    (2, "partition,one_way,power", True),
+    (10, "empty,old,flip", True),
+    (4, "slow,full,power", False),
+    (6, "rollback", True),
+]
+
+
+@pytest.mark.parametrize(("seed", "kinds", "etcd"), RUNS)
+def test_faults_break_no_promise(seed, kinds, etcd, tmp_path):
+    for kind in kinds.split(","):
+        if reason := why_impossible(kind):
+            pytest.skip(reason)
+    history, verdict = run_seed(seed, kinds.split(","), tmp_path / "run", etcd)
+    assert not verdict, f"The history and the logs are in {tmp_path / 'run'}\n{describe(verdict)}"
+    assert {fault.kind for fault in history.all(Fault)} == set(kinds.split(","))

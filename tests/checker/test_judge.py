@@ -1,0 +1,165 @@
+"""The judge accepts what a correct cluster could have answered, and rejects a bad history of each kind."""
+
+import pytest
+from msgspec.structs import replace
+
+from checker.history import Audit, Call, Copy, Declared, Exit, Fault, Fetch, History, Reference, Repair
+from checker.judge import CLUSTER_RULES, SCAN_RULES, judge
+from slicefarm.model.api import Publication, ScanStatus
+
+FRAMES = ["flats/0", "projections/0", "projections/1"]
+FEED = [Publication(1, 1, "file-1"), Publication(2, 0, "file-0")]
+BLOBS = ["flats.0.d", "projections.0.d", "projections.1.d", "slices.0.d", "slices.1.d"]
+COPIES = [Copy(machine, "id", blob, blob) for blob in BLOBS for machine in "ab"]
+
+
+def call(at_s, action, status=200, lasting_s=0.1, **facts):
+    return Call(action=action, scan="g/s", start_s=at_s, end_s=at_s + lasting_s, status=status, **facts)
+
+
+def put(at_s, frame, pixels="true", status=201, **facts):
+    return call(at_s, "put", status, frame=frame, pixels=pixels, **facts)
+
+
+def status(at_s, state, saved=3, final=0, missing=None, **facts):
+    return call(at_s, "status", report=ScanStatus(state, 2, 8, final, 3, saved, missing or {}), **facts)
+
+
+def read(at_s, row, action="slice", **facts):
+    return call(at_s, action, **{"row": row, "pixels": f"pixels-{row}", "file": f"file-{row}"} | facts)
+
+
+def fault(kind, start_s, end_s, lone=True):
+    return Fault(kind=kind, roles=["store"], nodes=["a"], start_s=start_s, end_s=end_s, one_machine_down=lone)
+
+
+def good(**changes):
+    """A scan that stalls until 20 s and is complete at 30 s. A keyword replaces, adds or (with None) drops an entry."""
+    entries = {
+        "declared": Declared(scan="g/s", rows=2, frames=FRAMES, abandoned=True),
+        "open": call(1, "open", 201),
+        "flat": put(2, "flats/0"),
+        "first": put(3, "projections/0"),
+        "preview": read(5, 0, "preview", partial=True, projections=1, pixels="rough"),
+        "stalled": status(10, "stalled", saved=2, missing={"projections": [1]}),
+        "last": put(20, "projections/1"),
+        "row_1": read(22, 1),
+        "complete": status(30, "complete", final=2),
+        "feed": call(31, "publications", publications=FEED),
+        "row_0": read(32, 0),
+        "reference": Reference(scan="g/s", rows=["pixels-0", "pixels-1"]),
+    } | changes
+    return History(entry for entry in entries.values() if entry)
+
+
+def cancelled(**changes):
+    stop = {"cancel": call(23, "cancel"), "complete": status(30, "cancelled", final=1), "row_0": None}
+    return good(**stop | {"feed": call(31, "publications", publications=FEED[:1])} | changes)
+
+
+def audited(copies, **changes):
+    return good(audit=Audit(at_s=40, copies=copies), **changes)
+
+
+GOOD = {
+    "plain": good(),
+    "time-outs and 503 say nothing": good(a=call(33, "slice", None, row=0), b=call(34, "status", 503)),
+    "a frame of unknown outcome was saved": good(last=put(20, "projections/1", status=None)),
+    "a frame of unknown outcome was not saved": good(a=put(4, "projections/1", "rival", status=503)),
+    "a frame of unknown outcome wins long after": good(
+        last=put(12, "projections/1", status=None), a=put(19, "projections/1", "rival", status=409)
+    ),
+    "an identical resend and a refused rival": good(a=put(4, "flats/0", status=200), b=put(5, "flats/0", "x", 409)),
+    "a slow read began before the slice was seen": good(a=call(21, "slice", 409, lasting_s=9, row=1)),
+    "a slow status is older than a quick one": good(a=status(15, "acquiring", saved=2, lasting_s=15.5)),
+    "a count trails an acknowledgement briefly": good(a=status(20.5, "acquiring", saved=2)),
+    "publications come in pages": good(
+        a=call(33, "publications", publications=FEED[:1]),
+        b=call(34, "publications", after=1, publications=FEED[1:]),
+        c=call(35, "publications", after=2),
+    ),
+    "refused, then accepted": good(a=call(0, "open", 429, code="overloaded", retry_after=True)),
+    "a delete of unknown outcome lands late": good(a=call(25, "delete", None), b=call(40, "status", 410)),
+    "cancelled half way": cancelled(a=put(24, "flats/0", status=409)),
+    "two copies of everything": audited(COPIES),
+    "a deleted scan left nothing": audited([], a=call(35, "delete", 204)),
+    "a quick takeover": good(a=fault("kill", 28, 33), b=Fetch(start_s=28, end_s=32)),
+    "silence while two machines are down": good(a=fault("kill", 40, 50), b=fault("pause", 41, 50, lone=False)),
+    "an exit on a full disk": good(a=fault("full", 40, 50, lone=False), b=Exit(node="a", at_s=45, code=1)),
+}
+
+BAD = [
+    ("frames_kept", good(a=status(7, "acquiring", saved=1))),
+    ("frames_kept", good(stalled=status(10, "stalled", saved=2, missing={"flats": [0]}))),
+    ("one_winner", good(a=put(35, "flats/0", "rival"))),
+    ("one_winner", good(a=put(35, "flats/0", status=409))),
+    ("one_winner", good(a=put(12, "projections/1", "rival", status=409))),
+    ("stalls_reported", good(stalled=None)),
+    ("stalls_reported", good(stalled=status(10, "stalled", saved=2))),
+    ("right_bytes", good(a=read(33, 0, pixels="flipped"))),
+    ("right_bytes", good(a=read(33, 0, "preview", partial=False, pixels="rough"))),
+    ("right_bytes", good(reference=None)),
+    ("published_once", good(a=call(33, "publications", after=2, publications=[Publication(3, 0, "file-0")]))),
+    ("published_once", good(a=read(33, 0, file="other"))),
+    ("lasting_order", good(a=call(33, "publications", publications=FEED[::-1]))),
+    ("lasting_order", good(a=call(33, "publications", publications=FEED[1:]))),
+    ("lasting_order", good(a=call(33, "publications", publications=[replace(FEED[1], seq=1)]))),
+    ("lasting_order", good(a=call(33, "publications", after=1))),
+    ("final_only_when_whole", good(a=read(15, 0))),
+    ("final_only_when_whole", good(a=read(15, 0, "preview", partial=False))),
+    ("final_only_when_whole", good(a=call(15, "publications", publications=FEED[:1]))),
+    ("final_only_when_whole", good(a=status(15, "reconstructing"))),
+    ("final_only_when_whole", good(a=read(15, 0, "preview", partial=True, projections=2))),
+    ("seen_stays", good(a=call(23, "slice", 409, row=1))),
+    ("seen_stays", good(a=call(30.5, "slice", 404, row=0))),
+    ("seen_stays", good(a=read(23, 1, "preview", partial=True))),
+    ("seen_stays", good(a=status(23, "reconstructing", final=0))),
+    ("documented_answers", good(a=call(33, "status", 500))),
+    ("documented_answers", good(a=call(6, "preview", row=0, malformed="no Slicefarm-Partial"))),
+    ("documented_answers", good(a=call(6, "reopen", 200))),
+    ("explicit_refusal", good(a=call(0, "open", 429, code="overloaded"))),
+    ("explicit_refusal", good(open=call(1, "open", 429, code="overloaded", retry_after=True))),
+    ("never_backwards", good(a=call(33, "status", 404))),
+    ("never_backwards", good(a=call(33, "open", 201))),
+    ("never_backwards", good(a=status(20.2, "reconstructing"), b=status(20.5, "acquiring", saved=2))),
+    ("deleted_for_ever", good(a=call(33, "delete", 204), b=read(34, 0))),
+    ("deleted_for_ever", good(a=call(33, "delete", None), b=call(34, "status", 410), c=call(35, "status", 404))),
+    ("deleted_for_ever", good(a=call(33, "status", 410))),
+    ("cancel_stops_work", cancelled(cancel=None)),
+    ("cancel_stops_work", cancelled(a=status(25, "reconstructing", final=1))),
+    ("cancel_stops_work", cancelled(a=status(35, "cancelled", final=2))),
+    ("everything_finishes", good(complete=status(30, "reconstructing", final=1))),
+    ("everything_finishes", good(feed=call(31, "publications", publications=FEED[:1]))),
+    ("everything_finishes", good(row_0=call(32, "slice", 503, row=0))),
+    ("everything_finishes", History([Declared(scan="g/s", rows=2, frames=FRAMES), call(1, "open", None)])),
+    ("two_copies", audited(COPIES[1:])),
+    ("two_copies", audited(COPIES[2:])),
+    ("two_copies", audited([replace(COPIES[0], machine="b"), *COPIES[1:]])),
+    ("two_copies", audited([replace(COPIES[0], content="flipped"), *COPIES[1:]])),
+    ("two_copies", good(a=Repair(start_s=40, end_s=100, done=False))),
+    ("no_orphans", audited([replace(COPIES[0], machine="c"), *COPIES])),
+    ("no_orphans", audited(COPIES, a=call(35, "delete", 204))),
+    ("quick_takeover", good(a=fault("kill", 28, 34))),
+    ("readable_with_one_down", good(a=fault("pause", 40, 50), b=Fetch(start_s=41, end_s=46.5))),
+    ("nodes_stay_up", good(a=Exit(node="a", at_s=5, code=1))),
+]
+
+
+@pytest.mark.parametrize("history", GOOD.values(), ids=list(GOOD))
+def test_a_possible_history_is_accepted(history):
+    assert judge(history) == {}
+
+
+@pytest.mark.parametrize(("promise", "history"), BAD, ids=[promise for promise, _ in BAD])
+def test_a_broken_promise_is_named(promise, history):
+    assert promise in judge(history)
+
+
+def test_every_rule_has_a_history_that_breaks_it():
+    assert {rule.__name__ for rule in (*SCAN_RULES, *CLUSTER_RULES)} == {promise for promise, _ in BAD}
+
+
+def test_a_saved_history_is_read_back_whole(tmp_path):
+    history = audited(COPIES, a=fault("kill", 28, 33), b=call(33, "slice", None, row=0))
+    history.save(tmp_path / "history.jsonl")
+    assert History.load(tmp_path / "history.jsonl").entries == history.entries

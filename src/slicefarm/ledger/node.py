@@ -4,6 +4,7 @@ from pathlib import Path
 
 from aiohttp import web
 
+from slicefarm.ledger.etcd.launcher import Launcher
 from slicefarm.ledger.protocol import MAX_BYTES, Request
 from slicefarm.ledger.sqlite import SqliteLedger
 from slicefarm.model.config import ClusterConfig, node_named
@@ -14,7 +15,7 @@ from slicefarm.net.server import message_response, read_message, serving
 async def run_ledger(config: ClusterConfig, name: str) -> None:
     """Runs until cancelled."""
     node = node_named(config.ledgers, name)
-    back_end = SqliteLedger(Path(node.data_dir))
+    back_end = Launcher(config, node) if config.uses_etcd else SqliteLedger(Path(node.data_dir))
 
     async def txn(request: web.Request) -> web.Response:
         message = await read_message(request, Request)

@@ -77,6 +77,7 @@ def _open(data_dir: Path) -> sqlite3.Connection:
             if (data_dir / ACCEPT_LOSS_FILE).exists():
                 database.execute("DELETE FROM alarm")
                 (data_dir / ACCEPT_LOSS_FILE).unlink()
+                log.warning("The operator has accepted any loss of data.")
             on_failure.pop_all()
     except (OSError, sqlite3.Error) as error:
         raise invalid(f"Cannot use the ledger {path}: {error}. Make room on its disk, or restore it.") from error

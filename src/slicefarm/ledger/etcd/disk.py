@@ -1,0 +1,58 @@
+"""A member's data_dir.
+
+etcd/        etcd's own files, for one run of one process
+etcd/votes   written before the member may vote. Without it, nothing acknowledged depends on these files
+salvaged     what the run before left, kept until the next one serves
+"""
+
+import asyncio
+import shutil
+from pathlib import Path
+
+from slicefarm.ledger.etcd.keyspace import Contents
+from slicefarm.ledger.files import read_file, sync_directory, write_file
+from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE
+
+
+class Disk:
+    def __init__(self, data_dir: Path) -> None:
+        self._data_dir = data_dir.absolute()
+        self.etcd_dir = self._data_dir / "etcd"
+        self.accept_loss = self._data_dir / ACCEPT_LOSS_FILE
+        self._votes = self.etcd_dir / "votes"
+        self._salvaged = self._data_dir / "salvaged"
+
+    def has_voted(self) -> bool:
+        return self._votes.exists()
+
+    async def note_voting(self) -> None:
+        await asyncio.to_thread(write_file, self._votes, None)
+
+    def has_salvaged(self) -> bool:
+        return self._salvaged.exists()
+
+    async def salvaged(self) -> Contents:
+        return await asyncio.to_thread(read_file, self._salvaged, Contents)
+
+    async def keep_salvaged(self, contents: Contents) -> None:
+        await asyncio.to_thread(write_file, self._salvaged, contents)
+
+    async def drop_salvaged(self) -> None:
+        await asyncio.to_thread(_unlink, self._salvaged)
+
+    async def clear_etcd_dir(self) -> None:
+        def clear() -> None:
+            _unlink(self._votes)  # First, so that half-removed files are never taken for a copy.
+            if self.etcd_dir.exists():
+                shutil.rmtree(self.etcd_dir)
+            self.etcd_dir.mkdir(mode=0o700, parents=True)
+            sync_directory(self._data_dir)
+            sync_directory(self._data_dir.parent)
+
+        await asyncio.to_thread(clear)
+
+
+def _unlink(path: Path) -> None:
+    if path.exists():
+        path.unlink()
+        sync_directory(path.parent)

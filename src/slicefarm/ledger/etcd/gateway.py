@@ -1,0 +1,148 @@
+"""etcd's JSON gateway, over a unix socket.
+
+The gateway ignores a field that it does not know, so a misspelt condition would always hold. Every field name is
+therefore spelt once, here. In its answers, numbers are strings and fields that are zero or false are left out.
+"""
+
+from collections.abc import Sequence
+from typing import Any, Literal, TypeVar
+
+import aiohttp
+import msgspec
+
+from slicefarm.ledger.protocol import Seat
+from slicefarm.model.errors import unavailable
+
+T = TypeVar("T")
+Json = dict[str, Any]
+Span = tuple[bytes, bytes]
+"""Half-open bounds of keys. An empty end means the first key alone."""
+
+_TIMEOUT_S = 10.0
+
+
+class Header(msgspec.Struct):
+    revision: int = 0
+    raft_term: int = 0
+
+
+class Record(msgspec.Struct):
+    key: bytes = b""
+    value: bytes = b""
+    mod_revision: int = 0
+    version: int = 0
+
+
+class Range(msgspec.Struct):
+    header: Header = msgspec.field(default_factory=Header)
+    kvs: list[Record] = []
+    more: bool = False
+
+
+class _Response(msgspec.Struct):
+    response_range: Range | None = None
+    response_txn: "Committed | None" = None
+
+
+class Committed(msgspec.Struct):
+    header: Header = msgspec.field(default_factory=Header)
+    succeeded: bool = False
+    responses: list[_Response] = []
+
+    @property
+    def records(self) -> list[Record]:
+        """All that the transaction's own `get` operations found."""
+        return [record for each in self.responses if each.response_range for record in each.response_range.kvs]
+
+    @property
+    def nested(self) -> "Committed":
+        return next(each.response_txn for each in self.responses if each.response_txn)
+
+
+class _Member(msgspec.Struct):
+    id: int = msgspec.field(name="ID")
+    peer_urls: list[str] = msgspec.field(name="peerURLs")
+    is_learner: bool = msgspec.field(name="isLearner", default=False)
+
+
+class _Members(msgspec.Struct):
+    members: list[_Member] = []
+
+
+def only(key: bytes) -> Span:
+    return key, b""
+
+
+def put(key: bytes, value: bytes) -> Json:
+    return {"request_put": {"key": key, "value": value}}
+
+
+def get(span: Span, limit: int = 0) -> Json:
+    return {"request_range": _bounds(span) | {"limit": limit}}
+
+
+def delete(span: Span) -> Json:
+    return {"request_delete_range": _bounds(span)}
+
+
+def nest(conditions: Sequence[Json], then: Sequence[Json], otherwise: Sequence[Json] = ()) -> Json:
+    return {"request_txn": {"compare": conditions, "success": then, "failure": otherwise}}
+
+
+def holds(key: bytes, value: bytes) -> Json:
+    return {"key": key, "target": "VALUE", "result": "EQUAL", "value": value}
+
+
+def modified(span: Span, result: Literal["LESS", "GREATER"], revision: int) -> Json:
+    """Compares when each key in the span was last written. An empty span counts as written at revision 0."""
+    return _bounds(span) | {"target": "MOD", "result": result, "mod_revision": revision}
+
+
+def absent(span: Span) -> Json:
+    return modified(span, "LESS", 1)
+
+
+def _bounds(span: Span) -> Json:
+    return {"key": span[0], "range_end": span[1]}
+
+
+class Gateway:
+    def __init__(self, session: aiohttp.ClientSession) -> None:
+        self._session = session
+
+    async def commit(
+        self, then: Sequence[Json], conditions: Sequence[Json] = (), otherwise: Sequence[Json] = ()
+    ) -> Committed:
+        return await self._post("kv/txn", nest(conditions, then, otherwise)["request_txn"], Committed)
+
+    async def read_own_copy(self, span: Span, limit: int = 0) -> Range:
+        """Asks no other member, so the answer may be stale."""
+        return await self._post("kv/range", _bounds(span) | {"limit": limit, "serializable": True}, Range)
+
+    async def seats(self) -> list[Seat]:
+        """As far as this member knows. A learner refuses to say."""
+        return await self._membership("list", {})
+
+    async def add_learner(self, peer_url: str) -> list[Seat]:
+        return await self._membership("add", {"peerURLs": [peer_url], "isLearner": True})
+
+    async def promote(self, seat_id: int) -> list[Seat]:
+        return await self._membership("promote", {"ID": seat_id})
+
+    async def remove(self, seat_id: int) -> list[Seat]:
+        return await self._membership("remove", {"ID": seat_id})
+
+    async def _membership(self, verb: str, request: Json) -> list[Seat]:
+        answer = await self._post(f"cluster/member/{verb}", request, _Members)
+        return [Seat(member.id, member.peer_urls[0], not member.is_learner) for member in answer.members]
+
+    async def _post(self, path: str, request: Json, answer: type[T]) -> T:
+        url, timeout = f"http://localhost/v3/{path}", aiohttp.ClientTimeout(_TIMEOUT_S)
+        try:
+            async with self._session.post(url, data=msgspec.json.encode(request), timeout=timeout) as response:
+                body = await response.read()
+        except (aiohttp.ClientError, TimeoutError) as error:
+            raise unavailable(f"No answer from etcd: {str(error) or type(error).__name__}") from error
+        if response.status != 200:
+            raise unavailable(f"etcd refused {path}: {body[:300].decode(errors='replace')}")
+        return msgspec.json.decode(body, type=answer, strict=False)

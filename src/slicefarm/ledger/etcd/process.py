@@ -1,0 +1,147 @@
+"""etcd as a child process that cannot outlive its launcher."""
+
+import asyncio
+import contextlib
+import os
+import shutil
+import socket
+import tempfile
+from collections.abc import AsyncIterator, Iterator, Mapping
+from dataclasses import dataclass
+from pathlib import Path
+
+import aiohttp
+
+from slicefarm.ledger.etcd.certificates import authority_pem, member_pem
+from slicefarm.ledger.etcd.gateway import Gateway, only
+from slicefarm.ledger.protocol import MAX_BYTES, MAX_KEYS
+from slicefarm.model.config import LedgerNode
+from slicefarm.model.credentials import Credentials
+from slicefarm.model.errors import Problem, invalid, unavailable
+
+# etcd wants a URL with a port, and takes `client:0` as the name of a socket in its working directory.
+_CLIENT_SOCKET = "client:0"
+_COMMON_FLAGS = (
+    f"--listen-client-urls=unix://{_CLIENT_SOCKET}",
+    f"--advertise-client-urls=unix://{_CLIENT_SOCKET}",
+    f"--max-txn-ops={2 * MAX_KEYS + 100}",
+    f"--max-request-bytes={2 * MAX_BYTES}",
+    f"--quota-backend-bytes={8 << 30}",
+    "--snapshot-count=10000",
+    "--logger=zap",
+    "--log-level=error",
+)
+_MEMBER_FLAGS = (
+    "--heartbeat-interval=50",
+    "--election-timeout=500",
+    "--pre-vote=true",
+    "--auto-compaction-retention=1m",
+    # The check makes a joiner wait 5 s, and guards against nothing here: only dead seats are ever removed.
+    "--strict-reconfig-check=false",
+    "--peer-client-cert-auth=true",
+    # The certificate is the credential. The address that a peer dials from need not be the one it listens on.
+    "--experimental-peer-skip-client-san-verification=true",
+)
+_SALVAGE_FLAGS = (
+    "--force-new-cluster=true",
+    "--listen-peer-urls=unix://peer:0",
+    "--heartbeat-interval=10",
+    "--election-timeout=50",
+)
+# The shell covers a launcher that died before the kernel was asked to pass its death on.
+_DIE_WITH_PARENT = ("setpriv", "--pdeathsig", "KILL", "sh", "-c", '[ "$PPID" = "$0" ] && exec etcd "$@"')
+
+
+def peer_url(node: LedgerNode) -> str:
+    return f"https://{node.host}:{node.peer_port}"
+
+
+@dataclass(frozen=True)
+class Child:
+    gateway: Gateway
+    process: asyncio.subprocess.Process
+
+    def raise_if_exited(self) -> None:
+        if self.process.returncode is not None:
+            raise unavailable(f"etcd exited with status {self.process.returncode}.")
+
+    async def answers(self) -> None:
+        """Returns once etcd serves, which it does when it has applied the log up to its own arrival."""
+        while True:
+            self.raise_if_exited()
+            with contextlib.suppress(Problem):
+                await self.gateway.read_own_copy(only(b"any"))
+                return
+            await asyncio.sleep(0.02)
+
+
+class Spawner:
+    def __init__(self, node: LedgerNode, credentials: Credentials, etcd_dir: Path) -> None:
+        for program, package in (("etcd", "etcd-server"), ("setpriv", "util-linux")):
+            if not shutil.which(program):
+                raise invalid(f"Three ledgers need `{program}` on PATH. On Debian: apt-get install {package}")
+        self._node, self._credentials, self._etcd_dir = node, credentials, etcd_dir
+
+    @contextlib.asynccontextmanager
+    async def member(self, cluster: str, peer_urls: Mapping[str, str]) -> AsyncIterator[Child]:
+        """Founds a cluster if `peer_urls` names this node alone, and otherwise joins one."""
+        node = self._node
+        found = await asyncio.get_running_loop().getaddrinfo(node.host, node.peer_port, family=socket.AF_INET)
+        with (
+            _memory_file(authority_pem(self._credentials)) as authority,
+            _memory_file(member_pem(self._credentials, node.host)) as identity,
+        ):
+            flags = (
+                *_MEMBER_FLAGS,
+                f"--listen-peer-urls=https://{found[0][4][0]}:{node.peer_port}",
+                f"--initial-advertise-peer-urls={peer_url(node)}",
+                f"--initial-cluster={','.join(f'{name}={url}' for name, url in peer_urls.items())}",
+                f"--initial-cluster-token={cluster}",
+                f"--initial-cluster-state={'new' if len(peer_urls) == 1 else 'existing'}",
+                f"--peer-trusted-ca-file=/proc/self/fd/{authority}",
+                f"--peer-cert-file=/proc/self/fd/{identity}",
+                f"--peer-key-file=/proc/self/fd/{identity}",
+            )
+            async with self._running(flags, (authority, identity)) as child:
+                yield child
+
+    def salvager(self) -> contextlib.AbstractAsyncContextManager[Child]:
+        """Opens what a dead member left, alone. With no peer port and no certificate it can disturb nobody."""
+        return self._running(_SALVAGE_FLAGS, ())
+
+    @contextlib.asynccontextmanager
+    async def _running(self, flags: tuple[str, ...], descriptors: tuple[int, ...]) -> AsyncIterator[Child]:
+        with self._private_directory() as directory:
+            process = await asyncio.create_subprocess_exec(
+                *(*_DIE_WITH_PARENT, str(os.getpid()), *_COMMON_FLAGS, *flags),
+                f"--name={self._node.name}",
+                f"--data-dir={self._etcd_dir}",
+                cwd=directory,
+                pass_fds=descriptors,
+                stdin=asyncio.subprocess.DEVNULL,
+                # Stray ETCD_* and proxy settings must not reach it.
+                env={"PATH": os.pathsep.join(os.get_exec_path())},
+            )
+            try:
+                connector = aiohttp.UnixConnector(f"{directory}/{_CLIENT_SOCKET}", limit=0)
+                async with aiohttp.ClientSession(connector=connector) as session:
+                    yield Child(Gateway(session), process)
+            finally:
+                with contextlib.suppress(ProcessLookupError):
+                    process.kill()
+                await process.wait()
+
+    def _private_directory(self) -> tempfile.TemporaryDirectory[str]:
+        """For the socket, which only this user may open. A data_dir's path can be too long for one."""
+        prefix = f"slicefarm-{self._credentials.derive(f'socket {self._node.url} {self._etcd_dir}').hex()[:16]}-"
+        for left_by_a_crash in Path(tempfile.gettempdir()).glob(f"{prefix}*"):
+            shutil.rmtree(left_by_a_crash, ignore_errors=True)
+        return tempfile.TemporaryDirectory(prefix=prefix)
+
+
+@contextlib.contextmanager
+def _memory_file(content: bytes) -> Iterator[int]:
+    """Keeps keys off the disk, which may be full or damaged."""
+    with os.fdopen(os.memfd_create("pem"), "wb", buffering=0) as file:
+        file.write(content)
+        yield file.fileno()

@@ -1,0 +1,69 @@
+"""The launcher's decisions, free of I/O. Peers are given by name, and those that did not answer are left out.
+
+They rest on two facts. Every acknowledged write is on two disks. A seat lasts for one run of one etcd process, so
+once its launcher says that it has left the seat, that seat never votes again.
+"""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, DiskReport, Rank, Seat, Status
+
+VOUCHING = Rank(0, 0)
+"""The rank of a disk that was cleared while both other members held everything. It is empty, but no loss."""
+
+
+@dataclass(frozen=True)
+class Found:
+    founder: str
+    """The member with the newest disk."""
+
+
+@dataclass(frozen=True)
+class Wait:
+    reason: str
+
+
+def plan_founding(names: list[str], disks: Mapping[str, DiskReport]) -> Found | Wait:
+    """Who starts the next generation, given the disks of the members that have stopped.
+
+    An old disk looks intact, so all three must be heard. If at most one is old, blank or damaged, then the newest of
+    them holds every acknowledged write.
+    """
+    remedy = f"To carry on with what is left, create {ACCEPT_LOSS_FILE!r} in the data_dir of a running ledger node."
+    loss_accepted = any(disk.loss_accepted for disk in disks.values())
+    if len(disks) < (2 if loss_accepted else len(names)):
+        missing = " and ".join(name for name in names if name not in disks)
+        return Wait(f"Waiting for {missing}, whose disk may be the newest." + (f" {remedy}" if len(disks) > 1 else ""))
+    lost = [name for name, disk in disks.items() if disk.rank is None]
+    if len(lost) > 1 and not loss_accepted and not all(map(_is_unused, disks.values())):
+        return Wait(f"The disks of {' and '.join(sorted(lost))} are blank or unreadable. Put one back. {remedy}")
+    return Found(max(disks, key=lambda name: (disks[name].rank or (-1, 0), -names.index(name))))
+
+
+def _is_unused(disk: DiskReport) -> bool:
+    """Blank, or left by a first start that was cut short."""
+    return not disk.damaged and (disk.rank is None or (disk.rank.generation == 1 and disk.keys == 0))
+
+
+def quorum_is_gone(seats: list[Seat], owners: Mapping[str, str], peers: Mapping[str, Status]) -> bool:
+    """Whether so many voters have left for good that no majority can form. Silence proves nothing.
+
+    `owners` maps peer URLs to names. `seats` must have been read before `peers`.
+    """
+    voters = [seat for seat in seats if seat.votes]
+    left = [seat for seat in voters if (peer := peers.get(owners.get(seat.peer_url, ""))) and peer.seat_id != seat.id]
+    return bool(left) and 2 * len(left) >= len(voters)
+
+
+def may_open(cluster: str, seats: list[Seat], followers: set[str], peers: Mapping[str, Status]) -> bool:
+    """Whether a founder may let its new cluster serve.
+
+    Writes must reach two disks, and everyone who was heard at the founding must have given up founding a rival.
+    """
+    following = {name for name, peer in peers.items() if peer.cluster == cluster}
+    return sum(seat.votes for seat in seats) >= 2 and followers <= following
+
+
+def has_rival(cluster: str, peers: Mapping[str, Status]) -> bool:
+    return any(peer.seats and peer.cluster != cluster for peer in peers.values())

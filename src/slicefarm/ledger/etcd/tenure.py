@@ -1,0 +1,139 @@
+"""One run of one etcd process in one seat: catch up, get a vote, serve, and notice when to stop."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import Awaitable, Callable, Mapping
+from typing import NoReturn
+
+from slicefarm.ledger.checksums import DamagedError
+from slicefarm.ledger.etcd import rules
+from slicefarm.ledger.etcd.disk import Disk
+from slicefarm.ledger.etcd.keyspace import Contents, Founding, Keyspace
+from slicefarm.ledger.etcd.peers import Peers
+from slicefarm.ledger.etcd.process import Child
+from slicefarm.ledger.protocol import Reply, Request, Seat
+from slicefarm.model.errors import Problem, unavailable
+from slicefarm.net.loops import run_together
+
+log = logging.getLogger(__name__)
+
+_RETRY_S = 0.03
+_WATCH_S = 0.25
+_CATCH_UP_TIMEOUT_S = 120.0
+_SEATS_TIMEOUT_S = 0.5
+_MOST_UNANSWERED = 20
+"""Counted, not timed, so that a pause of the whole node does not add to it."""
+_AUDIT_EVERY_S = 5.0
+_AUDIT_DUTY = 0.02
+
+
+class Tenure:
+    def __init__(self, child: Child, disk: Disk, peers: Peers, owners: Mapping[str, str], seats: list[Seat]) -> None:
+        self.gateway = child.gateway
+        self._seats = seats
+        self.votes = False
+        self.founding: Founding | None = None
+        """Set once this member serves."""
+        self._child, self._disk, self._peers, self._owners = child, disk, peers, owners
+        self._keyspace = Keyspace(child.gateway)
+        self._damage: DamagedError | None = None
+
+    async def apply(self, request: Request) -> Reply:
+        if self.founding is None or self._damage:
+            raise unavailable("This ledger member is catching up.")
+        try:
+            return await self._keyspace.apply(request, self.founding)
+        except DamagedError as error:
+            self._damage = error
+            raise unavailable(f"This ledger member is damaged. {error}") from error
+
+    async def current_seats(self) -> list[Seat]:
+        """Empty unless etcd votes and answers."""
+        if self.votes:
+            with contextlib.suppress(Problem, TimeoutError):
+                return await asyncio.wait_for(self.gateway.seats(), _SEATS_TIMEOUT_S)
+        return []
+
+    async def load(self, contents: Contents) -> Seat:
+        """Fills a new cluster, of which this member is the only one."""
+        await asyncio.wait_for(self._child.answers(), _CATCH_UP_TIMEOUT_S)
+        await self._keyspace.load(contents)
+        await self._disk.note_voting()
+        self._seats = await self.gateway.seats()
+        return self._seats[0]
+
+    async def run_as_founder(self, cluster: str, contents: Contents, followers: set[str]) -> None:
+        async def opened() -> bool:
+            seats, peers = await self.gateway.seats(), await self._peers.statuses()
+            if rules.has_rival(cluster, peers):
+                raise DamagedError("Another member runs a cluster of its own.")
+            if not rules.may_open(cluster, seats, followers, peers):
+                return False
+            await self._keyspace.open(contents)
+            return True
+
+        self.votes = True
+        await run_together(self._watch(), self._serve_after(lambda: _until(opened)))
+
+    async def run_as_joiner(self, sponsor: str, seat: Seat) -> None:
+        async def promoted() -> bool:
+            with contextlib.suppress(Problem):  # Refused while it lags, and again if only the answer was lost.
+                await self._peers.promote(sponsor, seat)
+            return any(each.id == seat.id and each.votes for each in await self.gateway.seats())
+
+        async def catch_up() -> None:
+            async with asyncio.timeout(_CATCH_UP_TIMEOUT_S):
+                await self._child.answers()
+                await self._keyspace.audit()
+                await self._disk.note_voting()
+                await _until(promoted)
+            self.votes = True
+
+        await run_together(self._watch(), self._serve_after(catch_up))
+
+    async def _serve_after(self, prepare: Callable[[], Awaitable[None]]) -> NoReturn:
+        async def is_open() -> bool:
+            self.founding = await self._keyspace.founding()
+            return self.founding is not None
+
+        await prepare()
+        await _until(is_open)
+        await self._disk.drop_salvaged()
+        log.info("Serving the ledger.")
+        while True:
+            began = time.monotonic()
+            with contextlib.suppress(Problem):
+                await self._heed_operator()
+                await self._keyspace.audit()
+            await asyncio.sleep(max(_AUDIT_EVERY_S, (time.monotonic() - began) / _AUDIT_DUTY))
+
+    async def _heed_operator(self) -> None:
+        if self._disk.accept_loss.exists():
+            await self._keyspace.clear_alarm()
+            self._disk.accept_loss.unlink()
+            log.warning("The operator has accepted any loss of data.")
+
+    async def _watch(self) -> NoReturn:
+        """Raises when this run can do no more good. Stopping is always safe."""
+        unanswered = 0
+        while True:
+            await asyncio.sleep(_WATCH_S)
+            self._child.raise_if_exited()
+            if self._damage:
+                raise self._damage
+            if seats := await self.current_seats():
+                self._seats, unanswered = seats, 0
+            elif self.votes and (unanswered := unanswered + 1) > _MOST_UNANSWERED:
+                raise unavailable("etcd has stopped answering.")
+            if rules.quorum_is_gone(self._seats, self._owners, await self._peers.statuses()):
+                raise unavailable("Too many members have restarted for a quorum to form.")
+
+
+async def _until(condition: Callable[[], Awaitable[bool]]) -> None:
+    while True:
+        with contextlib.suppress(Problem):
+            if await condition():
+                return
+        await asyncio.sleep(_RETRY_S)

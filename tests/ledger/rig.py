@@ -1,0 +1,188 @@
+"""Ledger nodes as real processes, and the faults that befall them."""
+
+import asyncio
+import contextlib
+import os
+import resource
+import shutil
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import msgspec
+import psutil
+
+from slicefarm.ledger.client import open_ledger
+from slicefarm.ledger.protocol import Status
+from slicefarm.local.ports import Ports
+from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
+from slicefarm.model.credentials import Credentials
+from slicefarm.model.errors import Problem
+from slicefarm.net.calls import call, open_session
+
+PATIENCE_S = 90
+ALL = (0, 1, 2)
+
+
+class Rig:
+    def __init__(self, folder, members, ports, host):
+        self.folder = folder
+        self.config = ClusterConfig(
+            secret=os.urandom(16).hex(),
+            ledgers=[
+                LedgerNode(
+                    name=f"ledger-{index}",
+                    host=host,
+                    port=ports.claim_any(),
+                    peer_port=ports.claim_any(),
+                    data_dir=str(folder / f"ledger-{index}"),
+                )
+                for index in range(members)
+            ],
+            coordinators=[Node(name="coordinator", host=host, port=1, data_dir="unused")],
+            stores=[StoreNode(name=name, machine=name, host=host, port=1, data_dir="unused") for name in "ab"],
+        )
+        (folder / "config.toml").write_bytes(msgspec.toml.encode(self.config))
+        self.members = tuple(range(members))
+        self.processes = {}
+
+    def command(self, member):
+        config = self.folder / "config.toml"
+        return [sys.executable, "-m", "slicefarm", "ledger", "--config", str(config), "--name", f"ledger-{member}"]
+
+    def start(self, *members):
+        for member in members:
+            with (self.folder / f"ledger-{member}.log").open("ab") as log:
+                self.processes[member] = subprocess.Popen(
+                    self.command(member), stdout=log, stderr=log, start_new_session=True
+                )
+
+    def signal(self, number, *members):
+        for member in members:
+            os.killpg(self.processes[member].pid, number)
+
+    def kill(self, *members):
+        children = [child for member in members for child in self.children(member)]
+        self.signal(signal.SIGKILL, *members)
+        for member in members:
+            self.processes.pop(member).wait()
+        while any(map(is_alive, children)):
+            os.sched_yield()
+
+    def children(self, member):
+        return psutil.Process(self.processes[member].pid).children()
+
+    def data_dir(self, member):
+        return Path(self.config.ledgers[member].data_dir)
+
+    def log(self, member):
+        return (self.folder / f"ledger-{member}.log").read_text(errors="replace")
+
+    def wipe(self, *members):
+        for member in members:
+            shutil.rmtree(self.data_dir(member))
+
+    def copy_disks(self, *members):
+        """Copies running members' disks, as of one moment."""
+        self.signal(signal.SIGSTOP, *members)
+        for member in members:
+            subprocess.run(["cp", "-a", self.data_dir(member), self.folder / f"copy-{member}"], check=True)
+        self.signal(signal.SIGCONT, *members)
+
+    def put_copies_back(self, *members):
+        self.wipe(*members)
+        for member in members:
+            (self.folder / f"copy-{member}").rename(self.data_dir(member))
+
+    def flip_bits(self, member, inside):
+        """Changes one bit wherever a file holds the bytes `inside`, and returns how many it changed."""
+        flipped = 0
+        for path in filter(Path.is_file, self.data_dir(member).rglob("*")):
+            with path.open("r+b") as file:
+                content, at = file.read(), -1
+                while (at := content.find(inside, at + 1)) >= 0:
+                    os.pwrite(file.fileno(), bytes([content[at] ^ 1]), at)
+                    flipped += 1
+        return flipped
+
+    def limit_files(self, member, size=resource.RLIM_INFINITY):
+        """With a size of 0, every write by the node and its children fails, as on a full disk."""
+        for pid in [self.processes[member].pid, *(child.pid for child in self.children(member))]:
+            resource.prlimit(pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
+
+    def caller(self, name="caller", through=None):
+        """A ledger client, which may be kept to one member."""
+        config = self.config
+        if through is not None:
+            url = config.ledgers[through].url
+            config = msgspec.structs.replace(config, relays={node.url: url for node in config.ledgers})
+        node = Node(name=name, port=1, data_dir=str(self.folder / name))
+        return open_ledger(config, node, "tier" if through is None else "nodes")
+
+    async def post(self, member, path, message, answer):
+        async with open_session(Credentials(self.config.secret).node_token) as session:
+            return await call(session, self.config.ledgers[member].url + path, message, answer, 10)
+
+    async def status(self, member):
+        with contextlib.suppress(Problem):
+            return await self.post(member, "/status", None, Status)
+        return Status()
+
+    async def until(self, member, condition):
+        async with asyncio.timeout(PATIENCE_S):
+            while not condition(await self.status(member)):
+                await asyncio.sleep(0.02)
+
+    async def serving(self, *members):
+        for member in members or self.members:
+            await self.until(member, lambda status: status.serving)
+
+    async def says(self, member, words):
+        async with asyncio.timeout(PATIENCE_S):
+            while words not in self.log(member):
+                await asyncio.sleep(0.02)
+
+
+@contextlib.contextmanager
+def running_rig(folder, members, host="127.0.0.1"):
+    with Ports() as ports:
+        rig = Rig(folder, members, ports, host)
+        try:
+            rig.start(*rig.members)
+            yield rig
+        finally:
+            rig.kill(*rig.processes)
+            for member in rig.members:
+                print(f"--- ledger-{member}\n{rig.log(member)[-6000:]}")
+                shutil.rmtree(rig.data_dir(member), ignore_errors=True)
+
+
+def is_alive(process):
+    try:
+        return process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1
+    except psutil.NoSuchProcess:
+        return False
+
+
+async def eventually(attempt):
+    """Repeats a call while the ledger is unavailable."""
+    async with asyncio.timeout(PATIENCE_S):
+        while True:
+            try:
+                return await attempt()
+            except Problem as problem:
+                if problem.code != "unavailable":
+                    raise
+
+
+async def write_records(ledger, prefix, count):
+    """One transaction a record. Returns what was acknowledged."""
+    records = {f"{prefix}{index}": f"value of {prefix}{index}".encode() for index in range(count)}
+    for key, value in records.items():
+        await eventually(lambda key=key, value=value: ledger.transact(put={key: value}))
+    return records
+
+
+async def everything(ledger):
+    return await eventually(lambda: ledger.read_prefix(""))

@@ -1,0 +1,144 @@
+"""Nothing acknowledged is lost, whatever is on the disk of a member that restarts."""
+
+import asyncio
+
+import pytest
+
+from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE
+from slicefarm.model.errors import Problem
+from tests.ledger.rig import ALL, everything, write_records
+
+FATES = ["intact", "empty", "old", "flipped"]
+
+
+def befall(rig, member, fate):
+    if fate == "empty":
+        rig.wipe(member)
+    elif fate == "old":
+        rig.put_copies_back(member)
+    elif fate == "flipped":
+        assert rig.flip_bits(member, inside=b"value of")
+
+
+async def assert_every_member_has(rig, records):
+    await rig.serving()
+    for member in ALL:
+        async with rig.caller(f"reader-{member}", through=member) as reader:
+            assert await everything(reader) == records
+
+
+async def assert_not_served(rig):
+    async with rig.caller("reader") as reader:
+        with pytest.raises(Problem) as refusal:
+            await reader.read_prefix("")
+    assert refusal.value.code == "unavailable"
+
+
+@pytest.mark.parametrize("fate", FATES)
+async def test_each_member_in_turn_rejoins_the_healthy_two(etcd, fate):
+    cluster = (await etcd.status(0)).cluster
+    async with etcd.caller() as ledger:
+        records = {}
+        for member in ALL:  # The founder leads, so this covers a leader and a follower.
+            etcd.copy_disks(member)
+            records |= await write_records(ledger, f"before {member}/", 10)
+            etcd.kill(member)
+            befall(etcd, member, fate)
+            records |= await write_records(ledger, f"without {member}/", 3)
+            etcd.start(member)
+            await etcd.serving()
+    await assert_every_member_has(etcd, records)
+    assert (await etcd.status(0)).cluster == cluster
+
+
+@pytest.mark.parametrize("fate", FATES)
+async def test_a_member_and_one_that_lagged_wait_for_the_third(etcd, fate):
+    lagging, victim, third = ALL
+    async with etcd.caller() as ledger:
+        records = await write_records(ledger, "early", 10)
+        etcd.copy_disks(victim)
+        etcd.kill(lagging)
+        records |= await write_records(ledger, "late", 50)
+    etcd.kill(victim, third)
+    befall(etcd, victim, fate)
+    etcd.start(lagging, victim)
+    await etcd.says(victim, "Waiting for ledger-2, whose disk may be the newest")
+    await assert_not_served(etcd)
+
+    etcd.start(third)
+    await assert_every_member_has(etcd, records)
+
+
+@pytest.mark.parametrize("lost", ALL)
+async def test_the_very_last_write_survives_all_three_dying_and_one_disk_going(etcd, lost):
+    async with etcd.caller() as ledger:
+        records = await write_records(ledger, "k", 5)
+        etcd.kill(*ALL)
+    etcd.wipe(lost)
+    etcd.start(*ALL)
+    await assert_every_member_has(etcd, records)
+
+
+async def test_a_disk_from_an_earlier_generation_is_not_taken_for_the_newest(etcd):
+    async with etcd.caller() as ledger:
+        records = await write_records(ledger, "many", 60)
+        etcd.copy_disks(0)
+        etcd.kill(*ALL)
+        etcd.start(*ALL)
+        await etcd.serving()
+        records |= await write_records(ledger, "few", 1)
+    etcd.kill(*ALL)
+    etcd.put_copies_back(0)
+    etcd.start(*ALL)
+    await assert_every_member_has(etcd, records)
+
+
+async def test_two_lost_disks_are_not_taken_for_a_first_start(etcd):
+    async with etcd.caller() as ledger:
+        records = await write_records(ledger, "k", 3)
+        await asyncio.sleep(0.5)
+        await write_records(ledger, "k", 3)
+    etcd.kill(*ALL)
+    etcd.wipe(0, 1)
+    etcd.start(*ALL)
+    await etcd.says(2, "The disks of ledger-0 and ledger-1 are blank or unreadable")
+    await assert_not_served(etcd)
+
+    (etcd.data_dir(2) / ACCEPT_LOSS_FILE).touch()
+    await assert_every_member_has(etcd, records)
+
+
+async def test_an_operator_can_carry_on_without_the_third_member(etcd):
+    async with etcd.caller() as ledger:
+        records = await write_records(ledger, "k", 3)
+        etcd.kill(*ALL)
+        (etcd.data_dir(1) / ACCEPT_LOSS_FILE).touch()
+        etcd.start(1, 2)
+        records |= await write_records(ledger, "two", 3)
+    etcd.start(0)
+    await assert_every_member_has(etcd, records)
+
+
+async def test_a_member_with_a_full_disk_holds_nobody_up_and_returns_when_there_is_room(etcd):
+    async with etcd.caller() as ledger:
+        records = await write_records(ledger, "before", 3)
+        etcd.limit_files(0, size=0)
+        records |= await write_records(ledger, "full", 10)
+        await etcd.until(0, lambda status: not status.serving)
+
+        etcd.kill(1, 2)
+        etcd.start(1, 2)
+        records |= await write_records(ledger, "still full", 3)
+    etcd.limit_files(0)
+    await assert_every_member_has(etcd, records)
+
+
+async def test_bits_that_flip_under_a_running_member_are_never_served(etcd):
+    async with etcd.caller() as ledger:
+        records = await write_records(ledger, "k", 10)
+    await asyncio.sleep(0.5)  # etcd writes its database file every 0.1 s.
+    seat_id = (await etcd.status(1)).seat_id
+    assert etcd.flip_bits(1, inside=b"value of")
+
+    await assert_every_member_has(etcd, records)
+    await etcd.until(1, lambda status: status.serving and status.seat_id != seat_id)

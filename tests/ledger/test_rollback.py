@@ -1,0 +1,78 @@
+"""A ledger that has gone backwards is noticed and serves nobody. One that has not raises no alarm."""
+
+import pytest
+
+from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, MARK_FILE
+from slicefarm.model.errors import Problem
+from tests.ledger.rig import eventually, everything, write_records
+
+
+async def restart(rig, between=lambda *members: None):
+    rig.kill(*rig.members)
+    between(*rig.members)
+    rig.start(*rig.members)
+    await rig.serving()
+
+
+async def assert_refused(ledger):
+    for call in (lambda: ledger.transact(put={"late": b""}), lambda: ledger.read_prefix("")):
+        with pytest.raises(Problem) as refusal:
+            await eventually(call)
+        assert (refusal.value.status, refusal.value.code) == (503, "ledger_rolled_back")
+
+
+async def test_old_disks_stop_every_caller_until_the_operator_accepts_the_loss(rig):
+    async with rig.caller("victim") as victim, rig.caller("bystander") as bystander:
+        kept = await write_records(victim, "kept", 3)
+        rig.copy_disks(*rig.members)
+        await write_records(victim, "lost", 1)
+        await restart(rig, rig.put_copies_back)
+        kept |= await write_records(bystander, "new writes that must not hide it", 20)
+
+        await assert_refused(victim)
+        await assert_refused(bystander)
+        await restart(rig)
+        await assert_refused(bystander)
+
+    for caller in ("victim", "bystander"):
+        (rig.folder / caller / MARK_FILE).unlink()
+    (rig.data_dir(0) / ACCEPT_LOSS_FILE).touch()
+    await restart(rig)
+    await rig.says(0, "accepted")
+    async with rig.caller("victim") as victim:
+        assert await everything(victim) == kept
+    assert not (rig.data_dir(0) / ACCEPT_LOSS_FILE).exists()
+
+
+async def test_a_restarted_caller_knows_a_wiped_ledger_from_a_new_one(rig):
+    async with rig.caller() as ledger:
+        await write_records(ledger, "lost", 1)
+    await restart(rig, rig.wipe)
+    async with rig.caller() as ledger:
+        await assert_refused(ledger)
+
+
+async def test_missing_old_damaged_and_foreign_marks_raise_no_alarm(rig):
+    mark = rig.folder / "caller" / MARK_FILE
+    async with rig.caller() as ledger:
+        records = await write_records(ledger, "early", 2)
+    old = mark.read_bytes()
+    await restart(rig)
+    async with rig.caller() as ledger, rig.caller("other") as other:
+        records |= await write_records(ledger, "late", 2) | await write_records(other, "other", 40)
+    current, foreign = mark.read_bytes(), (rig.folder / "other" / MARK_FILE).read_bytes()
+    flipped = [current[:at] + bytes([current[at] ^ 0x40]) + current[at + 1 :] for at in range(len(current))]
+    await restart(rig)
+    await restart(rig)
+
+    for content in [current, old, b"", foreign, *flipped]:
+        mark.write_bytes(content)
+        async with rig.caller() as ledger:
+            assert await everything(ledger) == records
+
+
+async def test_a_caller_that_cannot_save_its_mark_carries_on(rig, caplog):
+    (rig.folder / "caller").write_text("a file where the data_dir should be")
+    async with rig.caller() as ledger:
+        assert await write_records(ledger, "k", 2) == await everything(ledger)
+    assert "Cannot save" in caplog.text

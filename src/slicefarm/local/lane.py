@@ -15,10 +15,9 @@ import time
 
 from slicefarm.local.pacing import FairQueue, Pacer, Sender
 
-MAX_TURN_BYTES = 256 << 10
+MAX_TURN_BYTES = 1 << 20
 _MIN_TURN_BYTES = 1500
 _TURN_S = 0.001
-_PIPE_BYTES = 1 << 20
 
 
 class Flow(Sender):
@@ -44,7 +43,7 @@ class Lane:
         self._waiting: dict[int, Flow] = {}
         self._pipe_out, self._pipe_in = os.pipe()
         with contextlib.suppress(PermissionError):  # Past the user's quota of pipe memory. Turns are then shorter.
-            fcntl.fcntl(self._pipe_in, fcntl.F_SETPIPE_SZ, _PIPE_BYTES)
+            fcntl.fcntl(self._pipe_in, fcntl.F_SETPIPE_SZ, MAX_TURN_BYTES)
 
     def carry(self, flow: Flow) -> None:
         """Takes over a flow between non-blocking sockets, or waits for its next step. Safe from any thread."""

@@ -31,9 +31,10 @@ def lay_out(directory: Path, plan: LocalPlan, previous: ClusterConfig | None, po
     else:
         ledgers = [LedgerNode(**place("ledger-0"))]
     coordinators = [Node(**place(name)) for name in numbered("coordinator", plan.coordinators)]
-    zones = _store_zones(plan)
+    homes = _store_homes(plan)
     stores = [
-        StoreNode(**place(name), machine=name, zone=zone, disk_share=1 / len(zones)) for name, zone in zones.items()
+        StoreNode(**place(name), machine=machine, zone=zone, disk_share=1 / len(homes))
+        for name, (machine, zone) in homes.items()
     ]
     relayed = [*ledgers, *coordinators, *stores] if plan.link_mb_s else []
     config = ClusterConfig(
@@ -58,11 +59,13 @@ def _needs_etcd(plan: LocalPlan) -> bool:
     return plan.coordinators > 1
 
 
-def _store_zones(plan: LocalPlan) -> dict[str, Placement]:
-    zones: dict[str, Placement] = dict.fromkeys(numbered("store", plan.stores), "tier")
+def _store_homes(plan: LocalPlan) -> dict[str, tuple[str, Placement]]:
+    """Each store's machine and zone. A worker finds the store beside it by its own name."""
+    homes: dict[str, tuple[str, Placement]] = {name: (name, "tier") for name in numbered("store", plan.stores)}
     if plan.placement == "nodes":
-        zones.update(dict.fromkeys(numbered("node-store", max(2, plan.workers)), "nodes"))
-    return zones
+        for index, worker in enumerate(numbered("worker", max(2, plan.workers))):
+            homes[f"node-store-{index}"] = (worker, "nodes")
+    return homes
 
 
 def _worker_settings(plan: LocalPlan) -> WorkerSettings:
@@ -81,7 +84,7 @@ def _refuse_to_lose_data(directory: Path, plan: LocalPlan, previous: ClusterConf
     if previous.uses_etcd != _needs_etcd(plan):
         kind, flag = ("etcd", "--coordinators 2 or more") if previous.uses_etcd else ("SQLite", "--coordinators 1")
         raise invalid(f"The scans in {directory} are recorded in {kind}. Reopen it with {flag}, or use a new folder.")
-    wanted = _store_zones(plan)
+    wanted = _store_homes(plan)
     for store in previous.stores:
         if store.name not in wanted:
             flags = "--stores" if store.zone == "tier" else "--placement nodes --workers"
@@ -93,14 +96,12 @@ def _refuse_to_lose_data(directory: Path, plan: LocalPlan, previous: ClusterConf
 
 
 def _reclaim_ports(previous: ClusterConfig, ports: Ports) -> dict[tuple[str, str], int]:
-    """The old ports that are still free, by node and field. Only etcd members cannot move: their data names them."""
+    """The old ports that are free, by node and field. Only peer ports cannot change: etcd's data names them."""
     kept = {}
     for node in [*previous.ledgers, *previous.coordinators, *previous.stores]:
-        for field, port in msgspec.structs.asdict(node).items():
-            if not field.endswith("port") or port is None:
-                continue
-            if ports.claim(port):
+        for field, port in {"port": node.port, "peer_port": getattr(node, "peer_port", None)}.items():
+            if port and ports.claim(port):
                 kept[node.name, field] = port
-            elif previous.uses_etcd and isinstance(node, LedgerNode):
+            elif port and field == "peer_port":
                 raise invalid(f"{node.name} needs port {port} again, but it is in use. Stop what is using it.")
     return kept

@@ -5,7 +5,9 @@ Every node has a second port here, listed in the configuration's `relays`, which
 
 import socket
 import struct
+import sys
 import threading
+import time
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
@@ -33,6 +35,7 @@ def relay(config: Annotated[Path, typer.Option()], shared: bool = False) -> None
         lanes = (to_workers, to_tier) if node.name in beside_workers else (to_tier, to_workers)
         address = urlsplit(cluster.relays[node.url])
         listener = socket.create_server((address.hostname, address.port), backlog=4096)
+        _tune(listener)  # Accepted sockets inherit it.
         jobs.append(partial(_accept, listener, node, *lanes))
     _run_until_one_fails(jobs)
 
@@ -40,20 +43,34 @@ def relay(config: Annotated[Path, typer.Option()], shared: bool = False) -> None
 def _accept(listener: socket.socket, node: Node, to_node: Lane, from_node: Lane) -> None:
     """A thread for each node, so that a paused one, whose backlog fills up, holds up no other."""
     while True:
-        with listener.accept()[0] as caller, socket.socket() as callee:
-            try:
-                callee.connect((node.host, node.port))
-            except OSError:
-                # A reset is the nearest thing to a refusal that an accepted connection allows.
-                caller.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-                continue
-            for end in (caller, callee):
-                end.setblocking(False)
-                end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                # Left to grow, this buffer would swallow megabytes, and hide the cap from the sender.
-                end.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, MAX_TURN_BYTES)
-            to_node.carry(Flow(caller, callee))
-            from_node.carry(Flow(callee, caller))
+        try:
+            with listener.accept()[0] as caller:
+                _join(caller, node, to_node, from_node)
+        except OSError as error:  # Out of file descriptors, most likely. Open connections carry on.
+            print(f"Cannot take a connection to {node.name}: {error}", file=sys.stderr)
+            time.sleep(0.1)
+
+
+def _join(caller: socket.socket, node: Node, to_node: Lane, from_node: Lane) -> None:
+    with socket.socket() as callee:
+        _tune(callee)
+        if callee.connect_ex((node.host, node.port)) != 0:
+            # A reset is the nearest thing to a refusal that an accepted connection allows.
+            caller.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            return
+        caller.setblocking(False)
+        callee.setblocking(False)
+        requests, answers = Flow(caller, callee), Flow(callee, caller)
+    to_node.carry(requests)
+    from_node.carry(answers)
+
+
+def _tune(end: socket.socket) -> None:
+    end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    # The lanes do the pacing. BBR, the default of some machines, would add a timer for every packet.
+    end.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+    # Left to grow, this buffer would swallow megabytes, and hide the cap from the sender.
+    end.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, MAX_TURN_BYTES)
 
 
 def _run_until_one_fails(jobs: list[Callable[[], None]]) -> None:

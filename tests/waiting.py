@@ -1,0 +1,12 @@
+"""Waiting for something that another process does."""
+
+import time
+
+
+def eventually(probe, patience_s=60):
+    """Returns the first true value of `probe()`."""
+    deadline = time.monotonic() + patience_s
+    while not (value := probe()):
+        assert time.monotonic() < deadline, f"still false after {patience_s} s"
+        time.sleep(0.02)
+    return value

@@ -1,5 +1,6 @@
 """The cluster's configuration: one TOML file that every node reads."""
 
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Annotated, Literal, TypeVar
 
@@ -111,6 +112,14 @@ def node_named(nodes: list[AnyNode], name: str) -> AnyNode:
         if node.name == name:
             return node
     raise invalid(f"The configuration has no such node as {name!r}. It lists {', '.join(n.name for n in nodes)}.")
+
+
+def one_a_machine(names: Iterable[str], stores: Mapping[str, StoreNode]) -> list[str]:
+    """The first of these stores on each machine, in the order given."""
+    by_machine: dict[str, str] = {}
+    for name in names:
+        by_machine.setdefault(stores[name].failure_domain, name)
+    return list(by_machine.values())
 
 
 def load_config(path: Path) -> ClusterConfig:

@@ -101,7 +101,7 @@ class ScanSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
         return index + {"darks": 0, "flats": self.darks, "projections": self.darks + self.flats}[kind]
 
 
-def slot(kind: FrameKind | Literal["slices"], index: int) -> str:
+def slot(kind: FrameKind | Literal["slices", "previews"], index: int) -> str:
     return f"{kind}/{index}"
 
 

@@ -6,6 +6,7 @@ from typing import Any, TypeVar
 
 import aiohttp
 import msgspec
+from yarl import URL
 
 from slicefarm.model.errors import Problem, unavailable
 
@@ -24,7 +25,7 @@ def open_session(token: str) -> aiohttp.ClientSession:
 
 @contextlib.asynccontextmanager
 async def exchange(
-    session: aiohttp.ClientSession, method: str, url: str, timeout_s: float, **options: Any
+    session: aiohttp.ClientSession, method: str, url: str | URL, timeout_s: float, **options: Any
 ) -> AsyncIterator[aiohttp.ClientResponse]:
     """One request. Raises the server's `Problem`, or a 503 if no whole answer came within `timeout_s`."""
     if isinstance(body := options.get("data"), bytes | bytearray | memoryview) and len(body) > _PIECE_BYTES:

@@ -1,10 +1,11 @@
 """Serving HTTP: the token check, errors as problem documents, and bodies as msgspec structs."""
 
+import asyncio
 import contextlib
 import hmac
 from collections.abc import AsyncIterator, Iterable
 from http import HTTPStatus
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 from aiohttp import web
@@ -12,13 +13,15 @@ from aiohttp.typedefs import Handler
 
 from slicefarm.model.config import Node
 from slicefarm.model.credentials import Credentials
-from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.scan import scan_name
 
 T = TypeVar("T")
 
 SCAN_PATH = "/v1/scans/{group:[^/]+}/{name:[^/]+}"
 LINK_PATH = "/links/{link}/{signature}"
+
+_BODY_SILENCE_S = 20
 
 
 @contextlib.asynccontextmanager
@@ -52,12 +55,35 @@ def requested_scan(request: web.Request) -> str:
     return scan_name(request.match_info["group"], request.match_info["name"])
 
 
-def parse(text: str, kind: type[T], what: str) -> T:
+def parse(text: str, kind: Any, what: str) -> Any:
     """A number from a path or a query."""
     try:
         return msgspec.convert(text, kind, strict=False)
     except msgspec.ValidationError as error:
         raise invalid(f"{what} cannot be {text[:40]!r}: {error}.") from error
+
+
+async def read_body(request: web.Request, size_bytes: int, exactly: bool = False) -> bytes:
+    """A large body of at most, or exactly, this size. A wrong size is refused as soon as it shows."""
+
+    def check(length: int, whole: bool) -> None:
+        if length > size_bytes or (exactly and whole and length < size_bytes):
+            limit = "exactly" if exactly else "at most"
+            raise invalid(f"The body has {'' if whole else 'over '}{length} bytes, but must have {limit} {size_bytes}.")
+
+    if request.content_length is not None:
+        check(request.content_length, whole=True)
+    pieces, length = [], 0
+    try:
+        async with asyncio.timeout(_BODY_SILENCE_S) as silence:
+            async for piece, _ in request.content.iter_chunks():
+                silence.reschedule(asyncio.get_running_loop().time() + _BODY_SILENCE_S)
+                pieces.append(piece)
+                check(length := length + len(piece), whole=False)
+    except TimeoutError as error:
+        raise unavailable("The body stopped arriving.") from error
+    check(length, whole=True)
+    return b"".join(pieces)
 
 
 async def read_json(request: web.Request, kind: type[T]) -> T:

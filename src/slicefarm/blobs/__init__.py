@@ -1,0 +1,1 @@
+"""Blobs: how frames and slices are packed and checked, and how other nodes ask a store for them."""

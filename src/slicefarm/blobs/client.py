@@ -1,0 +1,72 @@
+"""Requests to stores, which are named as in the configuration."""
+
+from typing import TypeVar
+
+import aiohttp
+import msgspec
+
+from slicefarm.blobs.format import Bytes
+from slicefarm.blobs.protocol import Band, BandRequest, CopyRequest, DropRequest, Listing, ScanRequest
+from slicefarm.model.config import ClusterConfig, Placement
+from slicefarm.net.calls import call, exchange
+
+T = TypeVar("T")
+
+_TIMEOUT_S = 5.0
+_SLOWEST_BYTES_PER_S = 20e3
+"""Hedging deals with slow peers. Timeouts only end requests that nobody is left to hedge."""
+
+
+class Stores:
+    def __init__(self, session: aiohttp.ClientSession, config: ClusterConfig, seen_from: Placement) -> None:
+        self.nodes = {store.name: store for store in config.stores}
+        self.down: set[str] = set()
+        """Those that the coordinator has not heard from just now."""
+        self._session = session
+        self._urls = {store.name: config.url(store, seen_from) for store in config.stores}
+
+    def is_down(self, store: str) -> bool:
+        return store in self.down
+
+    def in_zone(self, zone: Placement) -> list[str]:
+        return [name for name, store in self.nodes.items() if store.zone == zone]
+
+    async def put_copy(self, store: str, scan_id: str, name: str, blob: Bytes) -> None:
+        await self._put(store, f"/copies/{scan_id}/{name}", blob)
+
+    async def put_two_copies(self, store: str, scan_id: str, name: str, blob: Bytes) -> tuple[str, ...]:
+        """Sends the blob once. Returns the two stores that synced it."""
+        return msgspec.msgpack.decode(await self._put(store, f"/pairs/{scan_id}/{name}", blob), type=tuple[str, ...])
+
+    async def put_preview(self, store: str, scan_id: str, name: str, blob: Bytes) -> None:
+        await self._put(store, f"/previews/{scan_id}/{name}", blob)
+
+    async def read_bands(self, store: str, request: BandRequest, size_bytes: int) -> list[Band | None]:
+        """One for each blob asked for: None where this store has no sound copy."""
+        return await self._call(store, "/bands", request, list[Band | None], _timeout_s(size_bytes))
+
+    async def list_scans(self, store: str) -> list[str]:
+        return await self._call(store, "/scans", None, list[str])
+
+    async def list_blobs(self, store: str, scan_id: str) -> Listing:
+        return await self._call(store, "/listings", ScanRequest(scan_id), Listing)
+
+    async def copy(self, store: str, request: CopyRequest, size_bytes: int) -> None:
+        await self._call(store, "/transfers", request, type(None), _TIMEOUT_S + size_bytes / 2e6)
+
+    async def drop(self, store: str, request: DropRequest) -> None:
+        await self._call(store, "/drops", request, type(None))
+
+    async def erase(self, store: str, scan_id: str) -> None:
+        await self._call(store, "/erasures", ScanRequest(scan_id), type(None))
+
+    async def _put(self, store: str, path: str, blob: Bytes) -> bytes:
+        async with exchange(self._session, "PUT", self._urls[store] + path, _timeout_s(len(blob)), data=blob) as reply:
+            return await reply.read()
+
+    async def _call(self, store: str, path: str, message: object, answer: type[T], timeout_s: float = _TIMEOUT_S) -> T:
+        return await call(self._session, self._urls[store] + path, message, answer, timeout_s)
+
+
+def _timeout_s(size_bytes: int) -> float:
+    return _TIMEOUT_S + min(60, size_bytes / _SLOWEST_BYTES_PER_S)

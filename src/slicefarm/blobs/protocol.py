@@ -1,0 +1,64 @@
+"""The messages that a store takes from other nodes, and the links that it takes from readers."""
+
+import base64
+from typing import Annotated
+
+import msgspec
+
+from slicefarm.model.credentials import Credentials
+
+SCAN_ID_PATTERN = "[0-9a-f]+"
+BLOB_PATTERN = r"[a-z]+\.[0-9]+\.[0-9a-f]+"
+
+ScanId = Annotated[str, msgspec.Meta(pattern=rf"\A{SCAN_ID_PATTERN}\Z")]
+BlobName = Annotated[str, msgspec.Meta(pattern=rf"\A{BLOB_PATTERN}\Z")]
+Band = list[memoryview]
+"""Consecutive blocks of one blob, packed."""
+
+
+class BandRequest(msgspec.Struct, frozen=True):
+    scan_id: ScanId
+    blobs: list[BlobName]
+    first_block: Annotated[int, msgspec.Meta(ge=0)]
+    blocks: Annotated[int, msgspec.Meta(ge=1)]
+
+
+class ScanRequest(msgspec.Struct, frozen=True):
+    scan_id: ScanId
+
+
+class Listing(msgspec.Struct, frozen=True):
+    sound: set[str]
+    damaged: set[str]
+    ticket: str
+    """Lets its bearer drop blobs of this scan until anyone else lists it, and so may be counting on them."""
+
+
+class DropRequest(msgspec.Struct, frozen=True):
+    scan_id: ScanId
+    blobs: list[BlobName]
+    ticket: str
+
+
+class CopyRequest(msgspec.Struct, frozen=True):
+    scan_id: ScanId
+    blob: BlobName
+    to: str
+
+
+class Link(msgspec.Struct, frozen=True, array_like=True):
+    """What a reader is redirected to. It is signed, so it needs no token."""
+
+    scan_id: ScanId
+    blob: BlobName
+    holders: list[str]
+    """The store that the link points at, then the others to try."""
+    headers: dict[str, str]
+
+    def path(self, credentials: Credentials) -> str:
+        text = base64.urlsafe_b64encode(msgspec.msgpack.encode(self)).decode()
+        return f"/links/{text}/{credentials.sign(text)}"
+
+    @classmethod
+    def from_text(cls, text: str) -> "Link":
+        return msgspec.msgpack.decode(base64.urlsafe_b64decode(text), type=cls)

@@ -1,0 +1,1 @@
+"""The coordinator's decisions, as a pure state machine. Start at `farm`."""

@@ -1,0 +1,167 @@
+"""Which worker gets which rows.
+
+Every tick, each scan's unleased and late blocks are dealt on paper to whichever worker would finish them first. A worker
+really gets its part only while it is *hungry*: about to run out of work that it could do now. During a live scan every
+worker is hungry, so all rows are staged and summed as frames arrive. In a backlog each takes its next task just before
+it needs it, and the rest is dealt afresh on the next tick.
+
+Leases only steer work. Nothing here can change a result.
+"""
+
+import heapq
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
+from slicefarm.coordinator.core.scan import Scan
+from slicefarm.model.messages import Task
+from slicefarm.model.scan import BLOCK_ROWS, ScanSettings
+
+_HUNGRY_S = 1.5
+_PATIENCE_S = 1.0
+_LATE_FACTOR = 1.5
+_MAX_LEASES_A_BLOCK = 3
+_ONE_WORKER_BYTES_PER_S = 150e6
+"""A guess, used only to judge when a backup could be quicker."""
+
+
+@dataclass(frozen=True)
+class Grant:
+    worker: Worker
+    task: Task
+    is_backup: bool
+
+
+@dataclass(eq=False)
+class _Hand:
+    """A worker's load, counting the scans dealt so far: later ones do not delay them."""
+
+    worker: Worker
+    free_bytes: float
+    stuck: bool
+    busy_s: float = 0
+    runnable_s: float = 0
+
+    def seconds(self, settings: ScanSettings, rows: int, angles: int) -> float:
+        return settings.updates(rows, max(0, angles)) / self.worker.report.updates_per_s
+
+    def take(self, scan: Scan, lease: Lease) -> None:
+        rows = len(lease.task.rows)
+        self.busy_s += self.seconds(scan.settings, rows, scan.settings.angles - lease.projections)
+        self.runnable_s += self.seconds(scan.settings, rows, scan.ready_angles - lease.projections)
+
+
+def default_task_rows(settings: ScanSettings) -> int:
+    """Narrow scans get more rows, so that a task's band of one frame is still worth a read."""
+    return min(128, max(16, 32_768 // settings.columns))
+
+
+def deal(scans: list[Scan], fleet: Fleet, task_rows: int | None) -> list[Grant]:
+    """`scans` are the active ones, earliest first. Sets the due times of leases, and changes nothing else."""
+    workers, slice_bytes = fleet.healthy_workers(), {scan.id: scan.settings.slice_bytes for scan in scans}
+    # When most workers are stuck, the trouble is not theirs.
+    blame = 2 * sum(worker.report.stuck for worker in workers) <= len(workers)
+    hands, leases_by_scan = [], defaultdict(list)
+    for worker in workers:
+        held_bytes = sum(len(task.rows) * slice_bytes[task.scan_id] for task in worker.leases)
+        hands.append(hand := _Hand(worker, worker.report.memory_bytes - held_bytes, blame and worker.report.stuck))
+        for task, lease in worker.leases.items():
+            leases_by_scan[task.scan_id].append((hand, lease))
+    grants: list[Grant] = []
+    for scan in scans:
+        takers = [hand for hand in hands if not hand.stuck and hand.worker.report.engine == scan.header.engine]
+        task_blocks = math.ceil((task_rows or default_task_rows(scan.settings)) / BLOCK_ROWS)
+        grants += _ScanDeal(scan, fleet, takers, leases_by_scan[scan.id]).grants(task_blocks)
+    return grants
+
+
+class _ScanDeal:
+    def __init__(self, scan: Scan, fleet: Fleet, takers: list[_Hand], leases: list[tuple[_Hand, Lease]]) -> None:
+        self._scan, self._fleet, self._takers, self._leases = scan, fleet, takers, leases
+        self._block_rows = min(BLOCK_ROWS, scan.settings.rows)
+        self._finish_s: dict[tuple[_Hand, Task], float] = {}
+        self._holders: defaultdict[int, list[_Hand]] = defaultdict(list)
+        for hand, lease in leases:
+            hand.take(scan, lease)
+            self._finish_s[hand, lease.task] = hand.busy_s
+            for block in lease.task.blocks:
+                self._holders[block].append(hand)
+
+    def grants(self, task_blocks: int) -> Iterator[Grant]:
+        if not self._takers:
+            return
+        unfinished = {row // BLOCK_ROWS for row in self._scan.unpublished}
+        unleased = {block for block in unfinished if not self._holders.get(block)}
+        late = unfinished - unleased - self._blocks_on_time(all_leased=not unleased)
+        backups = {block for block in late if len(self._holders[block]) < _MAX_LEASES_A_BLOCK}
+        waiting = self._most_urgent_first(unleased | backups, task_blocks)
+        # A worker that would only back up its own rows must not keep them from the others.
+        takers = [hand for hand in self._takers if any(hand not in self._holders[block] for block in waiting)]
+        for hand, quota in self._quotas(takers, len(waiting)).items():
+            while quota and hand.runnable_s < _HUNGRY_S and (run := self._run(hand, waiting, min(quota, task_blocks))):
+                task = self._scan.task(run)
+                hand.take(self._scan, Lease(task))
+                hand.free_bytes -= len(task.rows) * self._scan.settings.slice_bytes
+                quota -= len(run)
+                yield Grant(hand.worker, task, is_backup=run.start in backups)
+
+    def _blocks_on_time(self, all_leased: bool) -> set[int]:
+        scan, settings, now_s = self._scan, self._scan.settings, self._fleet.now_s
+        frames_bytes = self._block_rows * settings.row_bytes * settings.frames
+        link_bytes_per_s = self._fleet.link_bytes_per_s()
+        redo_s = min(hand.busy_s + self._block_s(hand) for hand in self._takers)
+        redo_s += frames_bytes / min(link_bytes_per_s, _ONE_WORKER_BYTES_PER_S)
+        slow_s = _LATE_FACTOR * max(redo_s, scan.remaining_s) + _PATIENCE_S
+        # Whatever holds up the last few workers, a backup is worth it once it would have been finished by now.
+        last_few = len({hand for hand, _ in self._leases}) <= max(1, len(self._takers) // 4)
+        return_s = self._block_rows * settings.slice_bytes / _ONE_WORKER_BYTES_PER_S
+        return_s += len(scan.unpublished) * settings.slice_bytes / link_bytes_per_s
+        on_time: set[int] = set()
+        for hand, lease in self._leases:
+            finish_s = self._finish_s[hand, lease.task]
+            if lease.due_s == math.inf and last_few and all_leased and not scan.unsaved:
+                lease.due_s = now_s + _LATE_FACTOR * finish_s + redo_s + return_s + _PATIENCE_S
+            if not hand.stuck and finish_s <= slow_s and now_s <= lease.due_s:
+                on_time.update(lease.task.blocks)
+        return on_time
+
+    def _most_urgent_first(self, blocks: set[int], task_blocks: int) -> list[int]:
+        """Rows that readers wait for, then from the middle outward, keeping whole tasks together."""
+        awaited = {row // BLOCK_ROWS // task_blocks for row in self._scan.readers_by_row}
+        middle = self._scan.settings.blocks // 2 // task_blocks
+
+        def urgency(block: int) -> tuple[bool, int, int]:
+            group = block // task_blocks
+            return group not in awaited, abs(group - middle), block
+
+        return sorted(blocks, key=urgency)
+
+    def _quotas(self, takers: list[_Hand], blocks: int) -> Counter[_Hand]:
+        block_bytes, quotas = self._block_rows * self._scan.settings.slice_bytes, Counter[_Hand]()
+        # Among equals, spread the rows: each must also be returned.
+        queue = [(h.busy_s + self._block_s(h), -h.free_bytes, place) for place, h in enumerate(takers)]
+        heapq.heapify(queue)
+        while queue and blocks:
+            finish_s, tie, place = heapq.heappop(queue)
+            hand = takers[place]
+            if (quotas[hand] + 1) * block_bytes <= hand.free_bytes:
+                quotas[hand] += 1
+                blocks -= 1
+                heapq.heappush(queue, (finish_s + self._block_s(hand), tie, place))
+        return quotas
+
+    def _run(self, hand: _Hand, waiting: list[int], most: int) -> range:
+        """Takes the most urgent consecutive blocks that this worker does not hold out of `waiting`."""
+        run: list[int] = []
+        for block in (block for block in waiting if hand not in self._holders[block]):
+            if len(run) == most or (run and block != run[-1] + 1):
+                break
+            run.append(block)
+        for block in run:
+            waiting.remove(block)
+        return range(run[0], run[-1] + 1) if run else range(0)
+
+    def _block_s(self, hand: _Hand) -> float:
+        return hand.seconds(self._scan.settings, self._block_rows, self._scan.settings.angles)

@@ -1,0 +1,152 @@
+"""Who is alive, and how fast things were measured to be."""
+
+import math
+from collections import deque
+from dataclasses import dataclass, field
+
+from slicefarm.model.api import StoreStatus, WorkerStatus
+from slicefarm.model.config import ClusterConfig, StoreNode
+from slicefarm.model.messages import StoreReport, Task, WorkerReport
+
+LEASE_S = 2.5
+"""A worker that is silent for this long loses its leases."""
+STORE_DOWN_S = 1.0
+"""A store that is silent for this long gets no readers, and writers try it last."""
+STORE_LOST_S = 3.0
+"""After this long its copies are made again elsewhere."""
+_FORGET_WORKER_S = 120.0
+
+
+class Gauge:
+    """A capacity: the best rate seen lately over a few busy seconds. Forgetting lets a bad reading heal itself."""
+
+    _SAMPLE_S, _MEMORY_S = 2.0, 120.0
+
+    def __init__(self) -> None:
+        self._samples: deque[tuple[float, float]] = deque(maxlen=64)
+        self._amount = self._busy_s = 0.0
+
+    def add(self, now_s: float, amount: float, busy_s: float) -> None:
+        self._amount, self._busy_s = self._amount + amount, self._busy_s + busy_s
+        if self._busy_s >= self._SAMPLE_S and self._amount:
+            self._samples.append((now_s, self._amount / self._busy_s))
+            self.interrupt()
+
+    def interrupt(self) -> None:
+        self._amount = self._busy_s = 0.0
+
+    def rate(self, now_s: float) -> float | None:
+        return max((rate for at_s, rate in self._samples if now_s - at_s < self._MEMORY_S), default=None)
+
+
+@dataclass
+class Lease:
+    task: Task
+    projections: int = 0
+    due_s: float = math.inf
+    """Set once the scan waits for little else."""
+
+
+@dataclass(eq=False)
+class Worker:
+    report: WorkerReport
+    heard_s: float
+    leases: dict[Task, Lease] = field(default_factory=dict)
+    has_news: bool = True
+    """Its next orders should not wait."""
+    set_aside: bool = False
+    """It returned other bytes than the published ones."""
+
+
+@dataclass
+class Store:
+    node: StoreNode
+    report: StoreReport | None = None
+    heard_s: float = 0
+    lost: bool = False
+    disk: Gauge = field(default_factory=Gauge)
+
+
+class Fleet:
+    def __init__(self, config: ClusterConfig) -> None:
+        self.now_s = 0.0
+        """Time since this coordinator took over, not counting any for which it was paused or cut off."""
+        self.workers: dict[str, Worker] = {}
+        """By boot."""
+        self.stores = {node.name: Store(node) for node in config.stores}
+        self.stores_down: list[str] = []
+        self._stated_link_bytes_per_s = config.link_mb_s * 1e6 if config.link_mb_s else math.inf
+        self._link, self._returned_bytes = Gauge(), 0
+
+    def worker_reported(self, report: WorkerReport) -> Worker:
+        worker = self.workers.setdefault(report.boot, Worker(report, self.now_s))
+        self._returned_bytes += report.usage.returned_bytes - worker.report.usage.returned_bytes
+        worker.report, worker.heard_s = report, self.now_s
+        return worker
+
+    def store_reported(self, report: StoreReport) -> bool:
+        """Returns whether its disk may have changed behind our back."""
+        store = self.stores[report.name]
+        before = store.report if store.report and store.report.boot == report.boot else None
+        if before:
+            store.disk.add(self.now_s, report.written_bytes - before.written_bytes, report.writing_s - before.writing_s)
+        returned = store.lost or not before
+        store.report, store.heard_s, store.lost = report, self.now_s, False
+        return returned
+
+    def time_passed(self, elapsed_s: float) -> bool:
+        """Returns whether a store has just been given up on."""
+        self.now_s += elapsed_s
+        self.workers = {boot: w for boot, w in self.workers.items() if self.now_s - w.heard_s < _FORGET_WORKER_S}
+        self.stores_down = [name for name, store in self.stores.items() if self.now_s - store.heard_s > STORE_DOWN_S]
+        self._measure_link(elapsed_s)
+        newly_lost = [s for s in self.stores.values() if not s.lost and self.now_s - s.heard_s > STORE_LOST_S]
+        for store in newly_lost:
+            store.lost = True
+        return bool(newly_lost)
+
+    def is_healthy(self, worker: Worker) -> bool:
+        return self.now_s - worker.heard_s <= LEASE_S and not worker.set_aside
+
+    def healthy_workers(self) -> list[Worker]:
+        return [worker for worker in self.workers.values() if self.is_healthy(worker)]
+
+    def is_up(self, name: str) -> bool:
+        store = self.stores.get(name)
+        return bool(store and store.report and self.now_s - store.heard_s <= STORE_DOWN_S)
+
+    def link_bytes_per_s(self) -> float:
+        return self._link.rate(self.now_s) or self._stated_link_bytes_per_s
+
+    def worker_statuses(self) -> list[WorkerStatus]:
+        alive = {worker.report.name for worker in self.healthy_workers()}
+        shown = [w for w in self.workers.values() if self.is_healthy(w) or w.report.name not in alive]
+        return [self._worker_status(worker) for worker in sorted(shown, key=lambda worker: worker.report.name)]
+
+    def store_statuses(self) -> list[StoreStatus]:
+        return [StoreStatus(n, self.is_up(n), s.report.free_bytes if s.report else 0) for n, s in self.stores.items()]
+
+    def _worker_status(self, worker: Worker) -> WorkerStatus:
+        report, usage = worker.report, worker.report.usage
+        return WorkerStatus(
+            name=report.name,
+            healthy=self.is_healthy(worker),
+            cores=report.cores,
+            gups=report.updates_per_s / 1e9,
+            leased_rows=sum(len(task.rows) for task in worker.leases),
+            updates=usage.updates,
+            compute_s=usage.compute_s,
+            starved_s=usage.starved_s,
+            fetched_bytes=usage.fetched_bytes,
+            returned_bytes=usage.returned_bytes,
+        )
+
+    def _measure_link(self, elapsed_s: float) -> None:
+        """The link shows its capacity only while most workers are queueing for it."""
+        reports = [worker.report for worker in self.healthy_workers()]
+        queueing = sum(report.returning and not report.stuck for report in reports)
+        if queueing and queueing >= 0.75 * len(reports) and not self.stores_down:
+            self._link.add(self.now_s, self._returned_bytes, elapsed_s)
+        else:
+            self._link.interrupt()
+        self._returned_bytes = 0

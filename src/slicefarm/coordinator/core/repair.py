@@ -1,0 +1,81 @@
+"""What to copy and what to drop, so that every record of a scan has two sound copies and nothing else remains."""
+
+from collections import Counter, defaultdict
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+
+from slicefarm.blobs.protocol import Listing
+from slicefarm.model.config import StoreNode, one_a_machine
+from slicefarm.model.records import Record, blob_name, blob_slot
+
+
+@dataclass(frozen=True)
+class Copy:
+    blob: str
+    source: str
+    target: str
+
+
+@dataclass
+class Repairs:
+    holders: dict[str, tuple[str, ...]] = field(default_factory=dict)
+    """New holders by slot. They must be settled in the ledger before anything is dropped."""
+    drops: defaultdict[str, list[str]] = field(default_factory=lambda: defaultdict(list))
+    copies: list[Copy] = field(default_factory=list)
+    """Those that restore a second copy come first. Audit again afterwards."""
+    short: int = 0
+    """Records that have one copy, or copies beside the workers, and nowhere to put another."""
+    unreachable: list[str] = field(default_factory=list)
+    """Slots with no sound copy on any store that answered."""
+
+
+def plan_repairs(
+    records: Mapping[str, Record],
+    listings: Mapping[str, Listing],
+    stores: Mapping[str, StoreNode],
+    targets: list[str],
+    ended: bool,
+) -> Repairs:
+    """`records` must have been read before the listings were made, and after the scan had `ended`, if it has.
+
+    `targets` are the listed stores with room for copies. Slices move to the tier once their scan has ended.
+    """
+    repairs, moves, planned = Repairs(), [], Counter[str]()
+    found: defaultdict[str, list[str]] = defaultdict(list)
+    for store, listing in listings.items():
+        for blob in listing.sound:
+            found[blob].append(store)
+    keepers: dict[str, tuple[str, list[str]]] = {}
+    for slot, record in records.items():
+        blob = blob_name(slot, record.digest)
+        best = sorted(found[blob], key=lambda store: (stores[store].zone != "tier", store not in record.holders))
+        kept = one_a_machine(best, stores)[:2]
+        if len(kept) == 2:
+            keepers[slot] = blob, kept
+        if not kept:
+            repairs.unreachable.append(slot)
+            continue
+        if not set(kept) <= set(record.holders):
+            repairs.holders[slot] = tuple(dict.fromkeys([*kept, *record.holders]))[:2]
+        staying = [store for store in kept if stores[store].zone == "tier" or not ended]
+        if len(staying) < 2:
+            taken = {stores[store].failure_domain for store in staying}
+            free = [t for t in targets if stores[t].zone == "tier" and stores[t].failure_domain not in taken]
+            if free:
+                target = min(free, key=lambda store: planned[store] + len(listings[store].sound))
+                planned[target] += 1
+                (repairs.copies if len(kept) < 2 else moves).append(Copy(blob, kept[0], target))
+            else:
+                repairs.short += 1
+    repairs.copies += moves
+
+    for store, listing in listings.items():
+        for blob in sorted(listing.sound | listing.damaged):
+            slot = blob_slot(blob)
+            if slot in keepers:
+                needless = blob != keepers[slot][0] or store not in keepers[slot][1]
+            else:  # With no record yet, a paused writer could still commit this very copy.
+                needless = ended and slot not in records
+            if needless:
+                repairs.drops[store].append(blob)
+    return repairs

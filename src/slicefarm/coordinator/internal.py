@@ -1,0 +1,47 @@
+"""What the leading coordinator answers to stores and workers."""
+
+import logging
+
+from aiohttp import web
+
+from slicefarm.coordinator.term import Term
+from slicefarm.model.messages import HEARTBEAT_S, Preview, Result, StoreOrders, StoreReport, WorkerReport
+from slicefarm.net.server import message_response, read_message
+
+log = logging.getLogger(__name__)
+
+
+async def post_store_report(term: Term, request: web.Request) -> web.Response:
+    term.farm.store_reported(await read_message(request, StoreReport))
+    term.act()
+    return message_response(StoreOrders(term.farm.fleet.stores_down))
+
+
+async def post_worker_report(term: Term, request: web.Request) -> web.Response:
+    """This is how a worker pulls work: the answer is held for a heartbeat, unless there is news that cannot wait."""
+    report = await read_message(request, WorkerReport)
+    worker = term.farm.worker_reported(report)
+    if not worker.has_news:
+        await term.changed(report.boot, HEARTBEAT_S)
+    return message_response(term.farm.orders_for(worker))
+
+
+async def post_results(term: Term, request: web.Request) -> web.Response:
+    """Once this is answered, each of the rows is published, by this result or an earlier one, or no longer wanted."""
+    farm = term.farm
+    for result in await read_message(request, list[Result]):
+        if scan := farm.catalog.in_memory(result.scan_id):
+            if not scan.header.ended:
+                await term.look_for_frames(scan)  # The worker may have heard of frames from an earlier leader.
+            alarms = farm.counters["mismatched_results"]
+            farm.result_stored(scan, result)
+            if farm.counters["mismatched_results"] > alarms:
+                log.error("A worker was set aside: its slice %d of %s is not what it must be.", result.row, scan.name)
+    await term.settle()
+    return message_response(None)
+
+
+async def post_preview(term: Term, request: web.Request) -> web.Response:
+    term.farm.preview_stored(await read_message(request, Preview))
+    term.act()
+    return message_response(None)

@@ -1,0 +1,107 @@
+"""Winning and keeping the lead, through one ledger key.
+
+The leader replaces that key's *beat* in every write, on condition that it still holds its previous one. That fences a
+deposed leader, tells whether a timed-out write landed, and keeps a delayed write from landing after later ones. A standby
+takes over when the beat has stood still for a while. Time decides only when to try; the ledger decides who leads.
+"""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+import time
+
+import msgspec
+
+from slicefarm.coordinator.core.catalog import Write
+from slicefarm.ledger.client import Ledger
+from slicefarm.model.errors import Problem
+from slicefarm.model.records import LEADER_KEY
+from slicefarm.net.loops import Bell
+
+log = logging.getLogger(__name__)
+
+SILENCE_S = 1.2
+"""A standby takes over after this long without a beat."""
+_POLL_S = 0.1
+
+
+class DeposedError(Exception):
+    """This coordinator no longer leads."""
+
+
+class Beat(msgspec.Struct, frozen=True):
+    coordinator: str
+    term: str
+    count: int
+
+
+class Fence:
+    """One term's right to write."""
+
+    def __init__(self, ledger: Ledger, beat: Beat) -> None:
+        self._ledger, self._beat = ledger, beat
+        self._proven_at = time.monotonic()
+        self.term = beat.term
+
+    @property
+    def probably_leads(self) -> bool:
+        """Good enough for steering workers, never for answering clients."""
+        return time.monotonic() - self._proven_at < SILENCE_S
+
+    async def commit(self, write: Write) -> None:
+        """Returns once the write has landed, however long that takes, or raises `DeposedError`."""
+        following = msgspec.structs.replace(self._beat, count=self._beat.count + 1)
+        old, new = msgspec.msgpack.encode(self._beat), msgspec.msgpack.encode(following)
+        while True:
+            began = time.monotonic()
+            try:
+                outcome = await self._ledger.transact(
+                    expect={LEADER_KEY: old},
+                    put=write.put | {LEADER_KEY: new},
+                    delete_prefixes=write.delete_prefixes,
+                    read=[LEADER_KEY],
+                )
+            except Problem as problem:
+                log.warning("Cannot write to the ledger. %s", problem)
+                await asyncio.sleep(_POLL_S)
+                continue
+            if outcome.values.get(LEADER_KEY) != new:
+                raise DeposedError("another coordinator has taken over")
+            self._beat, self._proven_at = following, began
+            return
+
+
+class Standby:
+    def __init__(self, ledger: Ledger, name: str) -> None:
+        self._ledger, self._name = ledger, name
+        self.leader: str | None = None
+        """The other coordinator that was last seen leading."""
+        self.leader_changed = Bell()
+
+    async def win(self, hold_back_s: float = 0) -> Fence:
+        """Watches the beat, and returns once this coordinator has taken over."""
+        mine = Beat(self._name, secrets.token_hex(8), 0)
+        claim, seen, seen_since = msgspec.msgpack.encode(mine), None, time.monotonic()
+        earliest = time.monotonic() + hold_back_s
+        while True:
+            with contextlib.suppress(Problem):
+                asked_at = time.monotonic()
+                value = (await self._ledger.transact(read=[LEADER_KEY])).values.get(LEADER_KEY)
+                # After the ledger itself has stalled, the leader needs time to write again.
+                if value != seen or time.monotonic() - asked_at > SILENCE_S / 2:
+                    seen, seen_since = value, time.monotonic()
+                holder = msgspec.msgpack.decode(value, type=Beat).coordinator if value else self._name
+                # Our own name means an earlier life of ours: we hold its port.
+                self._follow(None if holder == self._name else holder)
+                if asked_at >= earliest and (holder == self._name or asked_at - seen_since > SILENCE_S):
+                    put = {LEADER_KEY: claim}
+                    if (await self._ledger.transact(expect={LEADER_KEY: value}, put=put)).succeeded:
+                        self._follow(None)
+                        return Fence(self._ledger, mine)
+            await asyncio.sleep(_POLL_S)
+
+    def _follow(self, leader: str | None) -> None:
+        if leader != self.leader:
+            self.leader = leader
+            self.leader_changed.ring()

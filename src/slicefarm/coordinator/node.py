@@ -1,0 +1,140 @@
+"""Runs a coordinator: it stands by, leads for a term, and stands by again. It listens all the while."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+
+import aiohttp
+from aiohttp import web
+from aiohttp.typedefs import Handler
+from yarl import URL
+
+from slicefarm import engine
+from slicefarm.blobs.client import Stores
+from slicefarm.coordinator import internal
+from slicefarm.coordinator.auditor import Auditor
+from slicefarm.coordinator.core.catalog import Write
+from slicefarm.coordinator.core.farm import Farm
+from slicefarm.coordinator.leadership import SILENCE_S, DeposedError, Fence, Standby
+from slicefarm.coordinator.public import PublicApi, wait_s
+from slicefarm.coordinator.term import IsolatedError, Term, load_catalog
+from slicefarm.ledger.client import Ledger, open_ledger
+from slicefarm.model.config import ClusterConfig, node_named
+from slicefarm.model.credentials import Credentials
+from slicefarm.model.errors import Problem, unavailable
+from slicefarm.net.calls import exchange, open_session
+from slicefarm.net.loops import run_together
+from slicefarm.net.server import SCAN_PATH, serving
+
+log = logging.getLogger(__name__)
+
+_MAX_BODY_BYTES = 4_000_000
+_FORWARDED = "Slicefarm-Forwarded"
+_FORWARD_S = 5.0
+_LOADING_BEAT_S = 0.3
+
+
+async def run_coordinator(config: ClusterConfig, name: str) -> None:
+    node, credentials = node_named(config.coordinators, name), Credentials(config.secret)
+    async with open_session(credentials.node_token) as session, open_ledger(config, node) as ledger:
+        coordinator = _Coordinator(config, name, session, ledger)
+        async with serving(node, credentials, coordinator.routes(), _MAX_BODY_BYTES):
+            await coordinator.run()
+
+
+class _Coordinator:
+    def __init__(self, config: ClusterConfig, name: str, session: aiohttp.ClientSession, ledger: Ledger) -> None:
+        self._config, self._name, self._session, self._ledger = config, name, session, ledger
+        self._engine = engine.fingerprint()
+        self._standby = Standby(ledger, name)
+        self._api: PublicApi | None = None
+
+    def routes(self) -> list[web.RouteDef]:
+        return [
+            web.put(SCAN_PATH, self._public(PublicApi.put_scan)),
+            web.get(SCAN_PATH, self._public(PublicApi.get_scan)),
+            web.delete(SCAN_PATH, self._public(PublicApi.delete_scan)),
+            web.post(SCAN_PATH + "/cancel", self._public(PublicApi.cancel_scan)),
+            web.get(SCAN_PATH + "/slices/{row}", self._public(PublicApi.get_slice)),
+            web.get(SCAN_PATH + "/previews/{row}", self._public(PublicApi.get_preview)),
+            web.get(SCAN_PATH + "/publications", self._public(PublicApi.get_publications)),
+            web.get("/v1/cluster", self._public(PublicApi.get_cluster)),
+            web.post("/stores", self._internal(internal.post_store_report)),
+            web.post("/workers", self._internal(internal.post_worker_report)),
+            web.post("/results", self._internal(internal.post_results)),
+            web.post("/previews", self._internal(internal.post_preview)),
+        ]
+
+    async def run(self) -> None:
+        hold_back_s = 0.0
+        while True:
+            fence = await self._standby.win(hold_back_s)
+            log.info("Leading, in term %s.", fence.term)
+            try:
+                await self._lead(fence)
+            except (DeposedError, Problem) as reason:
+                log.warning("Standing by: %s", reason)
+                hold_back_s = 2 * SILENCE_S if isinstance(reason, IsolatedError) else 0.1
+
+    async def _lead(self, fence: Fence) -> None:
+        loading = asyncio.create_task(load_catalog(self._ledger))
+        try:
+            while not (await asyncio.wait([loading], timeout=_LOADING_BEAT_S))[0]:
+                await fence.commit(Write({}))
+        finally:
+            loading.cancel()
+        term = Term(Farm(self._config, loading.result(), self._engine, fence.term), fence, self._ledger)
+        auditor = Auditor(term, Stores(self._session, self._config, "tier"))
+        self._api = PublicApi(self._name, term, auditor)
+        try:
+            await run_together(
+                term.keep_writing(), term.keep_time(), term.keep_looking_for_frames(), auditor.keep_auditing()
+            )
+        finally:
+            self._api = None
+            term.end()
+
+    def _public(self, handler: Callable[[PublicApi, web.Request], Awaitable[web.Response]]) -> Handler:
+        """The one place that honours durability: no answer, not even a refusal, leaves before it is settled."""
+
+        async def handle(request: web.Request) -> web.Response:
+            if not (api := self._api):
+                return await self._forward(request)
+            try:
+                response = await handler(api, request)
+            except Problem as problem:
+                if problem.status != 503:
+                    await api.term.settle()
+                raise
+            await api.term.settle()
+            return response
+
+        return handle
+
+    def _internal(self, handler: Callable[[Term, web.Request], Awaitable[web.Response]]) -> Handler:
+        async def handle(request: web.Request) -> web.Response:
+            if not self._api or not self._api.term.fence.probably_leads:
+                raise unavailable("This coordinator does not lead.")
+            return await handler(self._api.term, request)
+
+        return handle
+
+    async def _forward(self, request: web.Request) -> web.Response:
+        """A standby passes requests on, since a redirect would lose the token. It gives up if the leader changes."""
+        if not self._standby.leader or _FORWARDED in request.headers:
+            raise unavailable("No coordinator leads just now.")
+        url = URL(node_named(self._config.coordinators, self._standby.leader).url + request.raw_path, encoded=True)
+        headers = {"Authorization": request.headers["Authorization"], _FORWARDED: self._name}
+        response: web.Response | None = None
+
+        async def ask_leader() -> None:
+            nonlocal response
+            options = {"data": await request.read() or None, "headers": headers, "allow_redirects": False}
+            async with exchange(self._session, request.method, url, wait_s(request) + _FORWARD_S, **options) as reply:
+                kept = {k: v for k, v in reply.headers.items() if k.startswith(("Slicefarm", "Location", "Content-Ty"))}
+                response = web.Response(status=reply.status, body=await reply.read(), headers=kept)
+
+        await run_together(ask_leader(), self._standby.leader_changed.wait())
+        if response is None:
+            raise unavailable("The leading coordinator has changed.")
+        return response

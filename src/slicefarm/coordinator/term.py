@@ -1,0 +1,152 @@
+"""The shell around the state machine, for as long as this coordinator leads: its clock, its writes and its waiters."""
+
+import asyncio
+import contextlib
+import itertools
+import random
+import time
+from collections.abc import Callable
+from weakref import WeakValueDictionary
+
+from slicefarm.coordinator.core.catalog import Catalog, take_batch
+from slicefarm.coordinator.core.farm import Farm, Topic
+from slicefarm.coordinator.core.fleet import STORE_LOST_S
+from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.leadership import DeposedError, Fence
+from slicefarm.ledger.client import Ledger
+from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.records import HEADERS_PREFIX, ScanKeys
+from slicefarm.net.loops import Bell
+
+_TICK_S = 0.1
+_LONGEST_TICK_S = 0.3
+_BEAT_S = 0.2
+_LEAST_WRITE_GAP_S = 0.003
+_SETTLE_S = 2.0
+_LOOK_FOR_FRAMES_S = 0.5
+_FRAMES_A_LOOK = 64
+
+
+class IsolatedError(DeposedError):
+    """It reaches the ledger but hears no store, so another coordinator may do better."""
+
+
+async def load_catalog(ledger: Ledger) -> Catalog:
+    catalog = Catalog(await ledger.read_prefix(HEADERS_PREFIX))
+
+    async def load(name: str, scan_id: str) -> None:
+        catalog.load(name, await ledger.read_prefix(ScanKeys(scan_id).everything))
+
+    await asyncio.gather(*(load(name, header.id) for name, header in catalog.headers.items() if not header.ended))
+    return catalog
+
+
+class Term:
+    def __init__(self, farm: Farm, fence: Fence, ledger: Ledger) -> None:
+        self.farm, self.fence, self._ledger = farm, fence, ledger
+        self.audit_due = Bell()
+        self._over = False
+        self._write_due = asyncio.Event()
+        self._next_write = asyncio.Event()
+        self._topics: WeakValueDictionary[Topic, Bell] = WeakValueDictionary()
+        self._loading = asyncio.Lock()
+
+    def act(self) -> None:
+        """Carries out what the farm's last events asked for."""
+        while self.farm.changed:
+            if bell := self._topics.get(self.farm.changed.pop()):
+                bell.ring()
+        if self.farm.catalog.writes:
+            self._write_due.set()
+        if self.farm.to_audit or self.farm.sweep_due:
+            self.audit_due.ring()
+
+    async def settle(self) -> None:
+        """Returns once every change so far is in the ledger, by a write that began after this call.
+
+        So whatever was read from the farm before the call is durable, and was read while this coordinator led.
+        """
+        self.act()
+        self._write_due.set()
+        try:
+            await asyncio.wait_for(self._next_write.wait(), 0 if self._over else _SETTLE_S)
+        except TimeoutError:
+            raise unavailable("This coordinator cannot prove that it still leads.") from None
+
+    async def changed(self, topic: Topic, timeout_s: float) -> None:
+        self.act()
+        bell = self._topics.setdefault(topic, Bell())
+        await bell.wait(0 if self._over else timeout_s)
+
+    async def until(self, topic: Topic, condition: Callable[[], object], timeout_s: float) -> None:
+        deadline = time.monotonic() + timeout_s
+        while not condition() and not self._over and time.monotonic() < deadline:
+            await self.changed(topic, deadline - time.monotonic())
+
+    def end(self) -> None:
+        self._over = True
+        for bell in list(self._topics.values()):
+            bell.ring()
+
+    async def scan(self, name: str) -> Scan:
+        """Raises 404 or 410. A scan that ended long ago is read from the ledger."""
+        catalog = self.farm.catalog
+        scan_id = catalog.header(name).id
+        if scan := catalog.in_memory(scan_id):
+            return scan
+        async with self._loading:
+            if scan := catalog.in_memory(scan_id):
+                return scan
+            await self.settle()
+            values = await self._ledger.read_prefix(ScanKeys(scan_id).everything)
+            await self.settle()  # Had another leader folded the scan meanwhile, the pages would not add up.
+            return catalog.load(name, values)
+
+    async def look_for_frames(self, scan: Scan, slots: list[str] | None = None) -> None:
+        """Finds saved frames whose store never told us. By default it looks for all that seem to be missing."""
+        keys = ScanKeys(scan.id)
+        if slots is None:
+            values = await self._ledger.read_prefix(keys.records) if scan.unsaved and not scan.folded else {}
+        else:
+            values = (await self._ledger.transact(read=[keys.records + slot for slot in slots])).values
+        self.farm.frames_seen(scan, keys.records_in(values))
+        self.act()
+
+    async def keep_writing(self) -> None:
+        writes = self.farm.catalog.writes
+        while True:
+            self._write_due.clear()
+            written, self._next_write = self._next_write, asyncio.Event()
+            pending = writes.copy()
+            writes.clear()
+            await self.fence.commit(take_batch(pending))
+            while pending:
+                await self.fence.commit(take_batch(pending))
+            written.set()
+            await asyncio.sleep(_LEAST_WRITE_GAP_S)
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._write_due.wait(), _BEAT_S)
+
+    async def keep_time(self) -> None:
+        """The farm's clock stands while this process is paused or cut off, so that it blames nobody for that."""
+        fleet, last = self.farm.fleet, time.monotonic()
+        while True:
+            await asyncio.sleep(_TICK_S)
+            elapsed_s, last = time.monotonic() - last, time.monotonic()
+            if self.fence.probably_leads:
+                self.farm.time_passed(min(elapsed_s, _LONGEST_TICK_S))
+                self.act()
+            if len(self.farm.config.coordinators) > 1 and all(store.lost for store in fleet.stores.values()):
+                raise IsolatedError(f"no store was heard for {STORE_LOST_S:g} s")
+
+    async def keep_looking_for_frames(self) -> None:
+        """Looks where a gap holds up the sums, and at random for the rest. Stalled scans take turns."""
+        while True:
+            await asyncio.sleep(_LOOK_FOR_FRAMES_S)
+            stalled = [scan for scan in self.farm.catalog.open.values() if scan.header.phase == "stalled"]
+            for scan in self.farm.catalog.active() + random.sample(stalled, min(1, len(stalled))):
+                slots = set(itertools.islice(scan.unsaved, _FRAMES_A_LOOK))
+                slots.update(random.sample(list(scan.unsaved), min(_FRAMES_A_LOOK // 4, len(scan.unsaved))))
+                if slots:
+                    with contextlib.suppress(Problem):
+                        await self.look_for_frames(scan, list(slots))

@@ -1,0 +1,117 @@
+"""What stores and workers say to the leading coordinator, and hear back.
+
+Reports and orders state what *is*, not what changed. So any of them may be lost or repeated, and a new coordinator
+learns everything from the next report.
+"""
+
+import msgspec
+
+from slicefarm.model.records import Record
+from slicefarm.model.scan import BLOCK_ROWS, ScanSettings
+
+HEARTBEAT_S = 0.25
+
+
+class Task(msgspec.Struct, frozen=True, array_like=True):
+    """A range of one scan's rows, starting at a block."""
+
+    scan_id: str
+    start: int
+    stop: int
+
+    @property
+    def rows(self) -> range:
+        return range(self.start, self.stop)
+
+    @property
+    def blocks(self) -> range:
+        return range(self.start // BLOCK_ROWS, -(-self.stop // BLOCK_ROWS))
+
+
+class Usage(msgspec.Struct, array_like=True):
+    """Totals since the worker started. `WorkerStatus` explains them."""
+
+    updates: float = 0
+    compute_s: float = 0
+    starved_s: float = 0
+    fetched_bytes: int = 0
+    returned_bytes: int = 0
+
+
+class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
+    name: str
+    boot: str
+    """Differs with every start of a process."""
+    engine: str
+    cores: int
+    memory_bytes: float
+    updates_per_s: float
+    tasks: list[tuple[Task, int]] = []
+    """Each with the number of projections added so far."""
+    stuck: bool = False
+    """A transfer has made no headway for much longer than usual."""
+    returning: bool = False
+    """Large slices are waiting for the network."""
+    term: str = ""
+    cursors: dict[str, int] = {}
+    """How much of each scan's frame feed it has heard in that term."""
+    usage: Usage = msgspec.field(default_factory=Usage)
+
+
+class ScanNews(msgspec.Struct, frozen=True):
+    scan_id: str
+    settings: ScanSettings | None
+    """Sent until the worker reports a cursor for the scan."""
+    frames: list[tuple[int, Record]]
+    """By position. A frame comes again when its holders change."""
+    cursor: int
+    published: list[int]
+    awaited: list[int]
+    to_preview: list[int]
+    """These three list only rows of the worker's own tasks."""
+
+
+class WorkerOrders(msgspec.Struct, frozen=True):
+    term: str
+    tasks: list[Task]
+    """All that the worker should hold, the most urgent first."""
+    scans: list[ScanNews]
+    stores_down: list[str]
+
+
+class Result(msgspec.Struct, frozen=True):
+    """A slice is synced on two stores."""
+
+    boot: str
+    scan_id: str
+    row: int
+    inputs: str
+    engine: str
+    record: Record
+
+
+class Preview(msgspec.Struct, frozen=True):
+    """A running sum is in one store's memory."""
+
+    scan_id: str
+    row: int
+    projections: int
+    digest: str
+    store: str
+
+
+class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
+    name: str
+    boot: str
+    free_bytes: int
+    written_bytes: int = 0
+    writing_s: float = 0
+    """Totals since the store started, for large blobs only."""
+    saved: list[tuple[str, str, Record]] = []
+    """Scan id, slot and record of frames just seen in the ledger."""
+    to_audit: list[str] = []
+    """Scans that may have a damaged, missing or needless copy here."""
+
+
+class StoreOrders(msgspec.Struct, frozen=True):
+    stores_down: list[str]

@@ -1,0 +1,77 @@
+"""Writing copies: one on this disk, or two on different machines."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+from slicefarm.blobs.client import Stores
+from slicefarm.blobs.format import Bytes
+from slicefarm.model.config import StoreNode, one_a_machine
+from slicefarm.model.errors import unavailable
+from slicefarm.net.hedging import Hedger
+from slicefarm.store.disk import Disk
+
+_LARGE_BYTES = 1 << 20
+"""Smaller writes measure the disk's latency and not its rate."""
+
+
+class Allowance:
+    """Bounds the memory that requests hold, so that a slow disk or peer turns into 503s."""
+
+    def __init__(self, limit_bytes: int) -> None:
+        self._left_bytes = limit_bytes
+
+    @contextlib.contextmanager
+    def holding(self, size_bytes: int) -> Iterator[None]:
+        if self._left_bytes <= 0:
+            raise unavailable("This store has too many writes waiting.")
+        self._left_bytes -= size_bytes
+        try:
+            yield
+        finally:
+            self._left_bytes += size_bytes
+
+
+class CopyWriter:
+    def __init__(self, node: StoreNode, disk: Disk, stores: Stores, pool: ThreadPoolExecutor) -> None:
+        self._node, self._disk, self._stores, self._pool = node, disk, stores, pool
+        self._hedger = Hedger(is_down=stores.is_down)
+        self._large_writes, self._counted_until = 0, 0.0
+        self.written_bytes, self.writing_s = 0, 0.0
+
+    async def write_here(self, scan_id: str, name: str, blob: Bytes) -> None:
+        with self._measuring(len(blob)) if len(blob) >= _LARGE_BYTES else contextlib.nullcontext():
+            await asyncio.get_running_loop().run_in_executor(self._pool, self._disk.write, scan_id, name, blob)
+
+    async def write_two(self, scan_id: str, name: str, blob: Bytes) -> tuple[str, ...]:
+        """Returns the two stores that synced it. This one is among them unless its disk is full or slow."""
+
+        async def write(store: str) -> None:
+            if store == self._node.name:
+                await self.write_here(scan_id, name, blob)
+            else:
+                await self._stores.put_copy(store, scan_id, name, blob)
+
+        return tuple(await self._hedger.ask(self._candidates(), write, len(blob), need=2))
+
+    def _candidates(self) -> list[str]:
+        stores = self._hedger.shuffled(self._stores.in_zone(self._node.zone))
+        stores.sort(key=lambda store: (self._hedger.suspects(store), store != self._node.name))
+        return one_a_machine(stores, self._stores.nodes)
+
+    @contextlib.contextmanager
+    def _measuring(self, size_bytes: int) -> Iterator[None]:
+        """Counts the time for which any large write was running."""
+        if not self._large_writes:
+            self._counted_until = time.monotonic()
+        self._large_writes += 1
+        try:
+            yield
+            now = time.monotonic()
+            self.written_bytes += size_bytes
+            self.writing_s += now - self._counted_until
+            self._counted_until = now
+        finally:
+            self._large_writes -= 1

@@ -1,0 +1,90 @@
+"""Saving a frame: sync two copies, then write its record if there is none. The coordinator plays no part."""
+
+import asyncio
+from collections import OrderedDict
+
+import msgspec
+from aiohttp import web
+
+from slicefarm.blobs.format import Bytes, pack_frame
+from slicefarm.ledger.client import Ledger
+from slicefarm.model.errors import Problem, deleted_scan, invalid, unknown_scan
+from slicefarm.model.records import HEADERS_PREFIX, OPEN, Header, Record, ScanKeys, blob_name, digest_of
+from slicefarm.model.scan import BLOCK_ROWS, PIXEL_BYTES, FrameKind, ScanSettings, slot
+from slicefarm.net.server import SCAN_PATH, json_response, parse, read_body, requested_scan
+from slicefarm.store.copies import Allowance, CopyWriter
+from slicefarm.store.heartbeat import Outbox
+
+_REMEMBERED_SCANS = 256
+
+
+class Ingest:
+    def __init__(self, ledger: Ledger, writer: CopyWriter, allowance: Allowance, outbox: Outbox) -> None:
+        self._ledger, self._writer, self._allowance, self._outbox = ledger, writer, allowance, outbox
+        self._scans: OrderedDict[str, tuple[Header, ScanSettings]] = OrderedDict()
+
+    def routes(self) -> list[web.RouteDef]:
+        return [web.put(SCAN_PATH + "/{kind}/{index}", self._put_frame)]
+
+    async def _put_frame(self, request: web.Request) -> web.Response:
+        name = requested_scan(request)
+        header, settings = self._scans.get(name) or await self._look_up(name)
+        frame_slot = _requested_slot(request, settings)
+        with self._allowance.holding(settings.frame_bytes):
+            pixels = await read_body(request, settings.frame_bytes, exactly=True)
+            digest, holders = digest_of(pixels), tuple[str, ...]()
+            if not header.ended:
+                blob = blob_name(frame_slot, digest)
+                packed = await asyncio.to_thread(_pack, blob, pixels, settings)
+                holders = await self._writer.write_two(header.id, blob, packed)
+        # Shielded, so that the coordinator hears of the frame even if the sender has hung up.
+        first, created = await asyncio.shield(self._commit(name, header.id, frame_slot, Record(digest, holders)))
+        if first is None:
+            await self._look_up(name)
+            raise Problem(409, "cancelled", f"Scan {name!r} was cancelled, and takes no more frames.")
+        if first.digest != digest:
+            raise Problem(409, "conflict", f"Other pixels are already saved as {frame_slot} of {name!r}.")
+        return json_response({"digest": digest}, 201 if created else 200)
+
+    async def _commit(self, name: str, scan_id: str, frame_slot: str, record: Record) -> tuple[Record | None, bool]:
+        """Returns the slot's lasting record, if it has one, and whether this call wrote it."""
+        keys = ScanKeys(scan_id)
+        key = keys.records + frame_slot
+        outcome = await self._ledger.transact(
+            expect={keys.open: OPEN, key: None},
+            put={key: msgspec.msgpack.encode(record)},
+            read=[key, keys.open, keys.manifest],
+        )
+        first = keys.records_in(outcome.values).get(frame_slot)
+        if keys.open not in outcome.values:
+            self._scans.pop(name, None)
+        elif first:
+            self._outbox.frame_saved(scan_id, frame_slot, first)
+        return first, outcome.succeeded
+
+    async def _look_up(self, name: str) -> tuple[Header, ScanSettings]:
+        found = (await self._ledger.transact(read=[HEADERS_PREFIX + name])).values
+        if not found:
+            raise unknown_scan(name)
+        header = msgspec.msgpack.decode(found[HEADERS_PREFIX + name], type=Header)
+        key = ScanKeys(header.id).settings
+        if not (found := (await self._ledger.transact(read=[key])).values):
+            raise deleted_scan(name)
+        scan = header, msgspec.msgpack.decode(found[key], type=ScanSettings)
+        if not header.ended:
+            self._scans[name] = scan
+            if len(self._scans) > _REMEMBERED_SCANS:
+                self._scans.popitem(last=False)
+        return scan
+
+
+def _requested_slot(request: web.Request, settings: ScanSettings) -> str:
+    kind: FrameKind = parse(request.match_info["kind"], FrameKind, "The kind of frame")
+    index = parse(request.match_info["index"], int, "The frame's index")
+    if not 0 <= index < settings.count(kind):
+        raise invalid(f"The scan declared {settings.count(kind)} {kind}, counted from 0, so {index} is out of range.")
+    return slot(kind, index)
+
+
+def _pack(blob: str, pixels: Bytes, settings: ScanSettings) -> bytes:
+    return pack_frame(blob, pixels, BLOCK_ROWS * settings.row_bytes, PIXEL_BYTES[settings.dtype])

@@ -1,0 +1,59 @@
+"""Puts a store together and runs it."""
+
+import asyncio
+import contextlib
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from slicefarm.blobs.client import Stores
+from slicefarm.ledger.client import open_ledger
+from slicefarm.model.config import ClusterConfig, node_named
+from slicefarm.model.credentials import Credentials
+from slicefarm.net.calls import open_session
+from slicefarm.net.leader import LeaderLine
+from slicefarm.net.loops import run_together
+from slicefarm.net.server import serving
+from slicefarm.store.copies import Allowance, CopyWriter
+from slicefarm.store.disk import Disk, NoCopyError
+from slicefarm.store.heartbeat import Outbox, keep_reporting
+from slicefarm.store.ingest import Ingest
+from slicefarm.store.peers import PeerService
+from slicefarm.store.readers import READER_THREADS, Previews, ReaderService
+
+_WRITER_THREADS = 16
+_WAITING_BYTES = 750_000_000
+_MAX_MESSAGE_BYTES = 16_000_000
+_SCRUB_BYTES_PER_S = 50e6
+_SCRUB_REST_S = 5.0
+
+
+async def run_store(config: ClusterConfig, name: str) -> None:
+    node, credentials = node_named(config.stores, name), Credentials(config.secret)
+    outbox, previews = Outbox(), Previews()
+    disk = Disk(Path(node.data_dir), outbox.copy_written, outbox.copy_bad)
+    with ThreadPoolExecutor(_WRITER_THREADS) as write_pool, ThreadPoolExecutor(READER_THREADS) as read_pool:
+        async with open_session(credentials.node_token) as session, open_ledger(config, node, node.zone) as ledger:
+            stores = Stores(session, config, node.zone)
+            writer = CopyWriter(node, disk, stores, write_pool)
+            # Frames wait for their second copies, so with one allowance two busy stores could starve each other.
+            routes = [
+                *Ingest(ledger, writer, Allowance(_WAITING_BYTES), outbox).routes(),
+                *PeerService(disk, writer, Allowance(_WAITING_BYTES), previews, stores).routes(),
+                *ReaderService(config, disk, previews, read_pool).routes(),
+            ]
+            async with serving(node, credentials, routes, _MAX_MESSAGE_BYTES):
+                leader = LeaderLine(session, config, node.zone)
+                await run_together(keep_reporting(node, leader, outbox, disk, writer, stores), _keep_scrubbing(disk))
+
+
+async def _keep_scrubbing(disk: Disk) -> None:
+    """Slowly reads every blob, so that damage is found while the other copy is still sound."""
+    while True:
+        began = time.monotonic()
+        for scan_id in await asyncio.to_thread(disk.scans):
+            for name in await asyncio.to_thread(disk.names, scan_id):
+                with contextlib.suppress(NoCopyError):
+                    size_bytes = len(await asyncio.to_thread(disk.read_whole, scan_id, name))
+                    await asyncio.sleep(size_bytes / _SCRUB_BYTES_PER_S)
+        await asyncio.sleep(max(_SCRUB_REST_S, time.monotonic() - began))

@@ -1,0 +1,102 @@
+"""What a store does for other nodes: take copies, serve bands of rows, and help with repair."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator
+
+import msgspec
+from aiohttp import web
+
+from slicefarm.blobs import format as blob_format
+from slicefarm.blobs.client import Stores
+from slicefarm.blobs.format import MAX_BLOB_BYTES, Bytes, DamagedError
+from slicefarm.blobs.protocol import BLOB_PATTERN, SCAN_ID_PATTERN, BandRequest, CopyRequest, DropRequest, ScanRequest
+from slicefarm.model.errors import unavailable
+from slicefarm.net.server import message_response, read_body, read_message
+from slicefarm.store.copies import Allowance, CopyWriter
+from slicefarm.store.disk import Disk, NoCopyError
+from slicefarm.store.readers import Previews
+
+_BLOB_PATH = f"/{{scan_id:{SCAN_ID_PATTERN}}}/{{name:{BLOB_PATTERN}}}"
+
+
+class PeerService:
+    def __init__(
+        self, disk: Disk, writer: CopyWriter, allowance: Allowance, previews: Previews, stores: Stores
+    ) -> None:
+        self._disk, self._writer, self._allowance = disk, writer, allowance
+        self._previews, self._stores = previews, stores
+
+    def routes(self) -> list[web.RouteDef]:
+        return [
+            web.put("/copies" + _BLOB_PATH, self._put_copy),
+            web.put("/pairs" + _BLOB_PATH, self._put_two_copies),
+            web.put("/previews" + _BLOB_PATH, self._put_preview),
+            web.post("/bands", self._read_bands),
+            web.post("/scans", self._list_scans),
+            web.post("/listings", self._list_blobs),
+            web.post("/transfers", self._copy),
+            web.post("/drops", self._drop),
+            web.post("/erasures", self._erase),
+        ]
+
+    async def _put_copy(self, request: web.Request) -> web.Response:
+        async with self._receiving(request) as blob:
+            await self._writer.write_here(*blob)
+        return message_response(None)
+
+    async def _put_two_copies(self, request: web.Request) -> web.Response:
+        async with self._receiving(request) as blob:
+            return message_response(await self._writer.write_two(*blob))
+
+    async def _put_preview(self, request: web.Request) -> web.Response:
+        async with self._receiving(request) as blob:
+            self._previews.keep(*blob)
+        return message_response(None)
+
+    @contextlib.asynccontextmanager
+    async def _receiving(self, request: web.Request) -> AsyncIterator[tuple[str, str, Bytes]]:
+        name = request.match_info["name"]
+        with self._allowance.holding(request.content_length or MAX_BLOB_BYTES):
+            blob = await read_body(request, MAX_BLOB_BYTES)
+            try:
+                blob_format.verify(name, blob_format.in_memory(blob))
+            except DamagedError as error:
+                raise unavailable(f"Damaged on the way: {error}.") from error
+            yield request.match_info["scan_id"], name, blob
+
+    async def _read_bands(self, request: web.Request) -> web.Response:
+        asked = await read_message(request, BandRequest)
+        blocks = range(asked.first_block, asked.first_block + asked.blocks)
+
+        def gather() -> bytes:
+            return msgspec.msgpack.encode([self._disk.read_band(asked.scan_id, name, blocks) for name in asked.blobs])
+
+        return web.Response(body=await asyncio.to_thread(gather))
+
+    async def _list_scans(self, _: web.Request) -> web.Response:
+        return message_response(await asyncio.to_thread(self._disk.scans))
+
+    async def _list_blobs(self, request: web.Request) -> web.Response:
+        asked = await read_message(request, ScanRequest)
+        return message_response(await asyncio.to_thread(self._disk.listing, asked.scan_id))
+
+    async def _copy(self, request: web.Request) -> web.Response:
+        asked = await read_message(request, CopyRequest)
+        try:
+            blob = await asyncio.to_thread(self._disk.read_whole, asked.scan_id, asked.blob)
+        except NoCopyError as error:
+            raise unavailable(f"This store has no sound copy of {asked.blob}.") from error
+        await self._stores.put_copy(asked.to, asked.scan_id, asked.blob, blob)
+        return message_response(None)
+
+    async def _drop(self, request: web.Request) -> web.Response:
+        asked = await read_message(request, DropRequest)
+        await asyncio.to_thread(self._disk.drop, asked.scan_id, asked.blobs, asked.ticket)
+        return message_response(None)
+
+    async def _erase(self, request: web.Request) -> web.Response:
+        asked = await read_message(request, ScanRequest)
+        self._previews.forget(asked.scan_id)
+        await asyncio.to_thread(self._disk.erase, asked.scan_id)
+        return message_response(None)

@@ -1,0 +1,1 @@
+"""The worker. `conveyor` decides what to fetch, compute and return next; the three stages do it."""

@@ -1,0 +1,97 @@
+"""The second stage: adding staged frames to running sums on all cores, and knowing how fast that goes."""
+
+import asyncio
+import contextlib
+import hashlib
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
+from weakref import WeakKeyDictionary
+
+import numpy as np
+from numpy.typing import NDArray
+
+from slicefarm.engine import RunningSum, Threads
+from slicefarm.model.messages import Usage
+from slicefarm.model.scan import ScanSettings
+from slicefarm.worker.conveyor import ComputeChunk, Job
+from slicefarm.worker.fetching import Pixels
+
+T = TypeVar("T")
+
+_SPEED_MEMORY_S = 2.0
+_LEAST_MEASURED_UPDATES_A_CORE = 5e7
+"""Smaller steps measure overheads and not the cores."""
+_FUEL = bytes(1 << 18)
+
+
+class Computer:
+    """All work on the sums runs on one thread, which leads the engine's own."""
+
+    def __init__(self, cores: int, gups: float | None, usage: Usage, stack: contextlib.ExitStack) -> None:
+        self._cores, self._cap, self._usage = cores, gups * 1e9 if gups else None, usage
+        self._threads = stack.enter_context(Threads(cores))
+        self._burners = stack.enter_context(ThreadPoolExecutor(cores))
+        self._thread = stack.enter_context(ThreadPoolExecutor(1))
+        self._sums: WeakKeyDictionary[Job[Pixels], RunningSum] = WeakKeyDictionary()
+        self.updates_per_s = 0.0
+
+    async def add(self, chunk: ComputeChunk[Pixels]) -> None:
+        job = chunk.job
+        if job not in self._sums:
+            self._sums[job] = await self._run(lambda: RunningSum(job.scan.settings, len(job.task.rows), self._threads))
+        updates = job.scan.settings.updates(len(job.task.rows), len(chunk.frames) * (chunk.kind == "projections"))
+        elapsed_s = await self._run(lambda: self._add(chunk, updates))
+        self._usage.updates += updates
+        self._usage.compute_s += elapsed_s
+        if updates >= _LEAST_MEASURED_UPDATES_A_CORE * self._cores:
+            weight = min(1, elapsed_s / _SPEED_MEMORY_S)
+            self.updates_per_s = 1 / ((1 - weight) / self.updates_per_s + weight * elapsed_s / updates)
+
+    def final_slice(self, job: Job[Pixels], row: int) -> NDArray[np.float32]:
+        """Any thread may call this, once the job is summed."""
+        return self._sums[job].slice(row - job.task.start)
+
+    async def preview(self, job: Job[Pixels], row: int) -> tuple[NDArray[np.float32], int]:
+        running = self._sums[job]
+        return await self._run(lambda: (running.slice(row - job.task.start), running.projections))
+
+    async def calibrate(self) -> None:
+        """Measures the speed on a made-up chunk, when there is no real work to go by."""
+        self.updates_per_s = min(await self._run(self._probe_speed), self._cap or np.inf)
+
+    def _add(self, chunk: ComputeChunk[Pixels], updates: float) -> float:
+        began = time.monotonic()
+        self._sums[chunk.job].add(chunk.kind, np.stack(chunk.frames))
+        if self._cap:
+            list(self._burners.map(_burn_until, [began + updates / self._cap] * self._cores))
+        return time.monotonic() - began
+
+    def _probe_speed(self) -> float:
+        rows, columns, angles = 16, 512 if self._cores < 8 else 1024, 64
+        settings = ScanSettings(
+            rows=rows,
+            columns=columns,
+            angles_deg=tuple(np.linspace(0, 179, 3 * angles).tolist()),
+            center=columns / 2,
+            flats=0,
+            flat_value=2,
+        )
+        running, frames = RunningSum(settings, rows, self._threads), np.ones((angles, rows, columns), np.uint16)
+
+        def timings() -> Iterator[float]:
+            for _ in range(3):
+                began = time.monotonic()
+                running.add("projections", frames)
+                yield time.monotonic() - began
+
+        return settings.updates(rows, angles) / min(timings())
+
+    async def _run(self, work: Callable[[], T]) -> T:
+        return await asyncio.get_running_loop().run_in_executor(self._thread, work)
+
+
+def _burn_until(deadline: float) -> None:
+    while time.monotonic() < deadline:
+        hashlib.sha256(_FUEL)  # Releases the GIL.

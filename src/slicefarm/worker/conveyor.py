@@ -1,0 +1,204 @@
+"""What a worker should fetch, compute and return next. Pure: the stages ask for a step, do it, and say how it went.
+
+Frames may be fetched in any order, but are computed strictly by position, which is what makes the bytes the same
+everywhere. Each stage serves the most urgent job that it can, so a job that waits for frames holds no core.
+"""
+
+import functools
+import heapq
+import itertools
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, field
+from typing import Generic, TypeVar
+
+from slicefarm.model.config import WorkerSettings
+from slicefarm.model.messages import ScanNews, Task, WorkerOrders
+from slicefarm.model.records import Record, inputs_digest
+from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
+
+Pixels = TypeVar("Pixels")
+
+_CHUNKS_AHEAD = 3
+_PARTIAL_CHUNK_AFTER_S = 1.0
+_LONGEST_STEP_S = 0.5
+"""A more urgent job waits for at most this much computing."""
+
+
+class KnownScan:
+    def __init__(self, settings: ScanSettings) -> None:
+        self.settings, self.slots = settings, list(settings.frame_slots())
+        self.frames: dict[int, Record] = {}
+        self.cursor = 0
+        self.published: set[int] = set()
+        self.awaited: set[int] = set()
+        self.to_preview: list[int] = []
+
+    @functools.cached_property
+    def inputs(self) -> str:
+        """Once every frame is known."""
+        return inputs_digest(self.frames[position] for position in range(self.settings.frames))
+
+    def kind_at(self, position: int) -> tuple[FrameKind, int]:
+        """The kind of this frame, and the position at which that kind ends."""
+        ends = ((kind, self.settings.position(kind, self.settings.count(kind))) for kind in FRAME_KINDS)
+        return next((kind, end) for kind, end in ends if position < end)
+
+
+@dataclass(eq=False)
+class Job(Generic[Pixels]):
+    """A leased task on its way through the worker."""
+
+    task: Task
+    scan: KnownScan
+    unfetched: list[int]
+    """A heap of the positions that are saved and not yet asked for."""
+    fetching: set[int] = field(default_factory=set)
+    staged: dict[int, Pixels] = field(default_factory=dict)
+    position: int = 0
+    """Every frame before this one is in the running sum."""
+    fetched_at_s: float = float("-inf")
+    started_rows: set[int] = field(default_factory=set)
+    """Rows whose return has begun."""
+
+    @property
+    def projections(self) -> int:
+        return max(0, self.position - self.scan.settings.position("projections", 0))
+
+    @property
+    def summed(self) -> bool:
+        return self.position == self.scan.settings.frames
+
+    @property
+    def held_bytes(self) -> int:
+        return (len(self.staged) + len(self.fetching)) * len(self.task.rows) * self.scan.settings.row_bytes
+
+    def rows_to_return(self) -> list[int]:
+        rows = self.task.rows if self.summed else ()
+        return [row for row in rows if row not in self.started_rows and row not in self.scan.published]
+
+    def lined_up(self, most: int) -> int:
+        """How many frames from the next one on are staged or on their way, without a gap."""
+        coming = (p in self.staged or p in self.fetching for p in range(self.position, self.position + most))
+        return sum(itertools.takewhile(bool, coming))
+
+
+@dataclass(frozen=True)
+class FetchChunk(Generic[Pixels]):
+    job: Job[Pixels]
+    positions: list[int]
+
+
+@dataclass(frozen=True)
+class ComputeChunk(Generic[Pixels]):
+    job: Job[Pixels]
+    kind: FrameKind
+    frames: list[Pixels]
+
+
+class Conveyor(Generic[Pixels]):
+    def __init__(self, settings: WorkerSettings) -> None:
+        self._settings = settings
+        self.jobs: dict[Task, Job[Pixels]] = {}
+        """The most urgent first."""
+        self.scans: dict[str, KnownScan] = {}
+        self.term = ""
+
+    def orders_received(self, orders: WorkerOrders) -> None:
+        self.term = orders.term
+        self.scans = {news.scan_id: self._updated_scan(news) for news in orders.scans}
+        self.jobs = {task: self.jobs.get(task) or self._new_job(task) for task in orders.tasks}
+
+    def holds(self, job: Job[Pixels]) -> bool:
+        return self.jobs.get(job.task) is job
+
+    def next_fetch(self, now_s: float) -> FetchChunk[Pixels] | None:
+        """The next few chunks to be computed are always fetched. The rest are staged while there is room."""
+        chunk, depth = self._settings.chunk_angles, self._settings.prefetch_chunks
+        window = chunk * (1 + (_CHUNKS_AHEAD if depth is None else depth))
+        room = depth is None and sum(job.held_bytes for job in self.jobs.values()) < self._settings.staging_mb * 1e6
+        lined_up = 0
+        for job in self.jobs.values():
+            lined_up += job.lined_up(window)
+            if not job.unfetched:
+                continue
+            needed_soon = lined_up < window and job.unfetched[0] < job.position + window
+            # Near the scan's end nothing waits for a whole chunk: what is left then is part of the tail.
+            ending = job.scan.settings.frames - len(job.scan.frames) < chunk
+            worth_it = len(job.unfetched) >= chunk or ending or now_s - job.fetched_at_s >= _PARTIAL_CHUNK_AFTER_S
+            if worth_it and (needed_soon or room):
+                positions = [heapq.heappop(job.unfetched) for _ in range(min(chunk, len(job.unfetched)))]
+                job.fetching.update(positions)
+                job.fetched_at_s = now_s
+                return FetchChunk(job, positions)
+        return None
+
+    def chunk_fetched(self, fetch: FetchChunk[Pixels], frames: Mapping[int, Pixels]) -> None:
+        """Frames that did not come are asked for again."""
+        fetch.job.staged.update(frames)
+        fetch.job.fetching.difference_update(fetch.positions)
+        for position in set(fetch.positions) - frames.keys():
+            heapq.heappush(fetch.job.unfetched, position)
+
+    def next_compute(self, updates_per_s: float) -> ComputeChunk[Pixels] | None:
+        """One at a time: `chunk_computed` comes before the next."""
+        for job in self.jobs.values():
+            if job.position in job.staged:
+                kind, end = job.scan.kind_at(job.position)
+                affordable = int(_LONGEST_STEP_S * updates_per_s / job.scan.settings.updates(len(job.task.rows), 1))
+                stop = min(end, job.position + min(self._settings.chunk_angles, max(8, affordable)))
+                positions = itertools.takewhile(job.staged.__contains__, range(job.position, stop))
+                return ComputeChunk(job, kind, [job.staged[position] for position in positions])
+        return None
+
+    def chunk_computed(self, chunk: ComputeChunk[Pixels]) -> None:
+        for _ in chunk.frames:
+            del chunk.job.staged[chunk.job.position]
+            chunk.job.position += 1
+
+    def waits_for_data(self) -> bool:
+        """Some job's next frame is saved, but not here."""
+        return any(job.position in job.scan.frames and job.position not in job.staged for job in self.jobs.values())
+
+    def next_return(self, awaited_only: bool = False) -> tuple[Job[Pixels], int] | None:
+        """Within the earliest scan: rows that readers wait for, then from the middle outward."""
+        scan_ids = list(dict.fromkeys(task.scan_id for task in self.jobs))
+
+        def urgency(choice: tuple[Job[Pixels], int]) -> tuple[int, bool, int]:
+            job, row = choice
+            return scan_ids.index(job.task.scan_id), row not in job.scan.awaited, abs(2 * row - job.scan.settings.rows)
+
+        choice = min(self.returnable(), key=urgency, default=None)
+        if not choice or (awaited_only and choice[1] not in choice[0].scan.awaited):
+            return None
+        choice[0].started_rows.add(choice[1])
+        return choice
+
+    def returnable(self) -> Iterator[tuple[Job[Pixels], int]]:
+        return ((job, row) for job in self.jobs.values() for row in job.rows_to_return())
+
+    def next_preview(self) -> tuple[Job[Pixels], int] | None:
+        """Previews give way to final slices."""
+        for job in self.jobs.values() if not any(self.returnable()) else ():
+            for row in job.scan.to_preview:
+                if row in job.task.rows and job.projections and not job.summed:
+                    job.scan.to_preview.remove(row)
+                    return job, row
+        return None
+
+    def _updated_scan(self, news: ScanNews) -> KnownScan:
+        scan = self.scans.get(news.scan_id)
+        if not scan:
+            assert news.settings, "The settings come until a cursor is reported."
+            scan = KnownScan(news.settings)
+        new_positions = {position for position, _ in news.frames} - scan.frames.keys()
+        scan.frames.update(news.frames)
+        for job in self.jobs.values():
+            for position in new_positions if job.scan is scan else ():
+                heapq.heappush(job.unfetched, position)
+        scan.cursor, scan.to_preview = news.cursor, news.to_preview
+        scan.published, scan.awaited = set(news.published), set(news.awaited)
+        return scan
+
+    def _new_job(self, task: Task) -> Job[Pixels]:
+        scan = self.scans[task.scan_id]
+        return Job(task, scan, unfetched=sorted(scan.frames))

@@ -1,0 +1,178 @@
+"""Runs a worker: loops that fetch, compute and return side by side, and one that keeps in touch with the coordinator.
+
+Everything here can be computed again from saved frames, so a worker keeps nothing on disk and may die at any moment.
+"""
+
+import asyncio
+import contextlib
+import os
+import secrets
+import time
+from collections.abc import Awaitable, Callable, Coroutine
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import aiohttp
+import psutil
+
+from slicefarm import engine
+from slicefarm.blobs.client import Stores
+from slicefarm.model.config import ClusterConfig, WorkerSettings
+from slicefarm.model.credentials import Credentials
+from slicefarm.model.errors import Problem
+from slicefarm.model.messages import Preview, Result, Usage, WorkerOrders, WorkerReport
+from slicefarm.model.scan import slot
+from slicefarm.net.calls import open_session
+from slicefarm.net.leader import LeaderLine
+from slicefarm.net.loops import Bell, run_together
+from slicefarm.worker.computing import Computer
+from slicefarm.worker.conveyor import Conveyor, FetchChunk, Job
+from slicefarm.worker.fetching import Fetcher, Pixels
+from slicefarm.worker.returning import MOST_AT_ONCE, Returner, pack
+
+_FETCH_LANES = 3
+_RETRY_S = 0.2
+_CALIBRATE_EVERY_S = 30.0
+_PREVIEW_REST_FACTOR = 3
+_LARGE_SLICE_BYTES = 1 << 19
+
+
+async def run_worker(config: ClusterConfig, name: str, settings: WorkerSettings) -> None:
+    async with open_session(Credentials(config.secret).node_token) as session:
+        with contextlib.ExitStack() as stack:
+            await _Worker(config, name, settings, session, stack).run()
+
+
+class _Worker:
+    def __init__(
+        self,
+        config: ClusterConfig,
+        name: str,
+        settings: WorkerSettings,
+        session: aiohttp.ClientSession,
+        stack: contextlib.ExitStack,
+    ) -> None:
+        self._name, self._boot, self._engine = name, secrets.token_hex(8), engine.fingerprint()
+        self._cores = settings.cores or len(os.sched_getaffinity(0))
+        self._memory_bytes = settings.memory_mb * 1e6 if settings.memory_mb else psutil.virtual_memory().total / 2
+        self._usage, self._conveyor, self._news = Usage(), Conveyor[Pixels](settings), Bell()
+        self._leader, self._stores = LeaderLine(session, config, "nodes"), Stores(session, config, "nodes")
+        self._fetcher = Fetcher(self._stores, self._usage)
+        self._computer = Computer(self._cores, settings.gups, self._usage, stack)
+        self._returner = Returner(name, config.placement, self._stores, self._usage)
+        self._packers = stack.enter_context(ThreadPoolExecutor(self._cores))
+        self._returning: set[tuple[Job[Pixels], int]] = set()
+        self._results: list[Result] = []
+
+    async def run(self) -> None:
+        await self._computer.calibrate()
+        await run_together(
+            self._keep_in_touch(),
+            *(self._keep_stepping(self._fetch_a_chunk) for _ in range(_FETCH_LANES)),
+            self._keep_stepping(self._compute_a_chunk),
+            *(self._keep_stepping(self._return_a_slice) for _ in range(MOST_AT_ONCE)),
+            self._keep_stepping(self._report_results),
+            self._keep_stepping(self._send_a_preview),
+            self._keep_stepping(self._calibrate_if_idle),
+        )
+
+    async def _keep_stepping(self, step: Callable[[], Awaitable[None]]) -> None:
+        """Each step's locals end with it, so a finished job's memory is freed at once."""
+        while True:
+            await step()
+            self._news.ring()
+
+    async def _keep_in_touch(self) -> None:
+        while True:
+            orders = await self._leader.call("/workers", self._report(), WorkerOrders)
+            self._stores.down = set(orders.stores_down)
+            self._conveyor.orders_received(orders)
+            self._news.ring()
+
+    async def _fetch_a_chunk(self) -> None:
+        chunk = await self._news.until(lambda: self._conveyor.next_fetch(time.monotonic()))
+        await self._while_held(chunk.job, self._fetch(chunk))
+
+    async def _fetch(self, chunk: FetchChunk[Pixels]) -> None:
+        frames = await self._fetcher.fetch(chunk)
+        if len(frames) < len(chunk.positions):
+            await asyncio.sleep(_RETRY_S)
+        self._conveyor.chunk_fetched(chunk, frames)
+
+    async def _compute_a_chunk(self) -> None:
+        while not (chunk := self._conveyor.next_compute(self._computer.updates_per_s)):
+            starved, began = self._conveyor.waits_for_data(), time.monotonic()
+            await self._news.wait()
+            self._usage.starved_s += starved * (time.monotonic() - began)
+        await self._computer.add(chunk)
+        self._conveyor.chunk_computed(chunk)
+
+    async def _return_a_slice(self) -> None:
+        job, row = await self._news.until(self._next_return)
+        self._returning.add((job, row))
+        await self._while_held(job, self._return(job, row))
+        self._returning.remove((job, row))
+        if not self._returning and not any(self._conveyor.returnable()):
+            self._returner.start_afresh()
+
+    def _next_return(self) -> tuple[Job[Pixels], int] | None:
+        """A slice that a reader waits for has this worker's share of the link to itself."""
+        hurrying = any(row in job.scan.awaited for job, row in self._returning)
+        return self._conveyor.next_return(awaited_only=hurrying or len(self._returning) >= self._returner.at_once)
+
+    async def _return(self, job: Job[Pixels], row: int) -> None:
+        packed = await asyncio.get_running_loop().run_in_executor(
+            self._packers, lambda: pack(slot("slices", row), self._computer.final_slice(job, row))
+        )
+        while True:
+            try:
+                record = await self._returner.store_slice(job.task.scan_id, packed)
+            except Problem:
+                await asyncio.sleep(_RETRY_S)
+            else:
+                self._results.append(Result(self._boot, job.task.scan_id, row, job.scan.inputs, self._engine, record))
+                return
+
+    async def _report_results(self) -> None:
+        results, self._results = await self._news.until(lambda: self._results or None), []
+        await self._leader.call("/results", results, type(None))
+
+    async def _send_a_preview(self) -> None:
+        job, row = await self._news.until(self._conveyor.next_preview)
+        image, projections = await self._computer.preview(job, row)
+        began, scan_id = time.monotonic(), job.task.scan_id
+        packed = await asyncio.to_thread(pack, slot("previews", row), image)
+        rest_s = _PREVIEW_REST_FACTOR * (time.monotonic() - began)
+        with contextlib.suppress(Problem):
+            store = await self._returner.store_preview(scan_id, packed)
+            await self._leader.call("/previews", Preview(scan_id, row, projections, packed.digest, store), type(None))
+        await asyncio.sleep(rest_s)
+
+    async def _calibrate_if_idle(self) -> None:
+        await asyncio.sleep(_CALIBRATE_EVERY_S)
+        if not self._conveyor.jobs:
+            await self._computer.calibrate()
+
+    async def _while_held(self, job: Job[Pixels], transfer: Coroutine[Any, Any, None]) -> None:
+        async def dropped() -> None:
+            await self._news.until(lambda: None if self._conveyor.holds(job) else job)
+
+        await run_together(transfer, dropped())
+
+    def _report(self) -> WorkerReport:
+        conveyor = self._conveyor
+        large = [job for job, _ in self._returning if job.scan.settings.slice_bytes >= _LARGE_SLICE_BYTES]
+        return WorkerReport(
+            name=self._name,
+            boot=self._boot,
+            engine=self._engine,
+            cores=self._cores,
+            memory_bytes=self._memory_bytes,
+            updates_per_s=self._computer.updates_per_s,
+            tasks=[(task, job.projections) for task, job in conveyor.jobs.items()],
+            stuck=self._fetcher.headway.stuck() or self._returner.headway.stuck(),
+            returning=len(large) >= self._returner.at_once,
+            term=conveyor.term,
+            cursors={scan_id: scan.cursor for scan_id, scan in conveyor.scans.items()},
+            usage=self._usage,
+        )

@@ -1,0 +1,89 @@
+"""The third stage: packing slices and previews, and putting them on stores."""
+
+import io
+import time
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from slicefarm.blobs.client import Stores
+from slicefarm.blobs.format import pack_slice
+from slicefarm.model.config import Placement
+from slicefarm.model.messages import Usage
+from slicefarm.model.records import Record, blob_name, digest_of
+from slicefarm.net.hedging import Hedger
+from slicefarm.worker.headway import Headway
+
+MOST_AT_ONCE = 8
+_LEAST_AT_ONCE = 2
+_QUICK_S, _QUEUEING_S = 0.8, 2.0
+
+
+@dataclass(frozen=True)
+class Packed:
+    name: str
+    digest: str
+    blob: bytes
+
+
+def pack(slot: str, image: NDArray[np.float32]) -> Packed:
+    """A slice is stored as the `.npy` file that readers get."""
+    file = io.BytesIO()
+    np.save(file, image)
+    digest = digest_of(file.getbuffer())
+    name = blob_name(slot, digest)
+    return Packed(name, digest, pack_slice(name, file.getbuffer()))
+
+
+class Returner:
+    def __init__(self, machine: str, placement: Placement, stores: Stores, usage: Usage) -> None:
+        self._machine, self._placement, self._stores, self._usage = machine, placement, stores, usage
+        self._hedger = Hedger(least_patience_s=1.0, is_down=stores.is_down)
+        self.headway = Headway()
+        self.at_once = 0
+        """How many slices may be on their way. More than the link can take would only delay each of them."""
+        self.start_afresh()
+
+    def start_afresh(self) -> None:
+        self.at_once = _LEAST_AT_ONCE + 1 if self._placement == "tier" else MOST_AT_ONCE
+
+    async def store_slice(self, scan_id: str, packed: Packed) -> Record:
+        """The bytes leave this worker once. Raises a 503 if no two machines could sync them."""
+        began = time.monotonic()
+        with self.headway:
+            answers = await self._hedger.ask(
+                self._candidates(self._placement),
+                lambda store: self._stores.put_two_copies(store, scan_id, packed.name, packed.blob),
+                len(packed.blob),
+            )
+        self.headway.made()
+        took_s = time.monotonic() - began
+        self._usage.returned_bytes += len(packed.blob)
+        change = (took_s < _QUICK_S) - (took_s > _QUEUEING_S)
+        self.at_once = min(MOST_AT_ONCE, max(_LEAST_AT_ONCE, self.at_once + change))
+        return Record(packed.digest, answers.popitem()[1])
+
+    async def store_preview(self, scan_id: str, packed: Packed) -> str:
+        """Returns the store that holds it."""
+
+        async def put(store: str) -> None:
+            await self._stores.put_preview(store, scan_id, packed.name, packed.blob)
+
+        return (await self._hedger.ask(self._candidates("tier"), put, len(packed.blob))).popitem()[0]
+
+    def _candidates(self, zone: Placement) -> list[str]:
+        """The store on this machine, then others in the zone, then the tier; but suspects after all of those."""
+
+        def rank(name: str) -> tuple[bool, bool, bool]:
+            store = self._stores.nodes[name]
+            return (
+                self._hedger.suspects(name),
+                store.zone != zone,
+                zone == "tier" or store.failure_domain != self._machine,
+            )
+
+        names = self._hedger.shuffled(
+            name for name, store in self._stores.nodes.items() if store.zone in (zone, "tier")
+        )
+        return sorted(names, key=rank)

@@ -1,0 +1,29 @@
+PYTHON ?= python3
+BIN := .venv/bin
+INSTALLED := .venv/installed
+# Each test process runs clusters of several processes, so more than 8 only get in each other's way.
+JOBS ?= $(shell n=$$(nproc); echo $$((n > 8 ? 8 : n)))
+
+.PHONY: demo test lint
+
+demo: $(INSTALLED)
+	$(BIN)/slicefarm demo
+
+test: $(INSTALLED)
+	sh .ci/install-tools
+	$(BIN)/pytest -n $(JOBS) --dist worksteal $(ARGS)
+
+lint: $(INSTALLED)
+	$(BIN)/ruff check .
+	$(BIN)/ruff format --check .
+	$(BIN)/mypy
+	$(BIN)/lint-imports --no-logo
+
+$(BIN)/pip:
+	@$(PYTHON) -c 'import sys; sys.version_info >= (3, 11) or sys.exit("Python 3.11 or later is needed. Name one: make PYTHON=python3.12")'
+	$(PYTHON) -m venv .venv
+
+# Installing also compiles the kernel, in place.
+$(INSTALLED): pyproject.toml setup.py $(shell find src -name '*.[ch]') | $(BIN)/pip
+	$(BIN)/pip install --quiet --disable-pip-version-check --editable '.[dev]'
+	touch $@

@@ -1,0 +1,136 @@
+"""A running cluster as an outsider sees it: cluster.json, HTTP and signals."""
+
+import io
+import json
+import os
+import signal
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import quote
+
+import numpy as np
+import psutil
+import requests
+
+from tests.waiting import eventually
+
+
+def scan_path(name):
+    return f"/v1/scans/{quote(name)}"
+
+
+def problem_code(reply, status):
+    """Checks that the reply is a problem document with this status."""
+    assert reply.status_code == status, reply.text
+    assert reply.headers["Content-Type"].startswith("application/problem+json")
+    assert reply.json()["status"] == status
+    assert reply.json()["detail"]
+    return reply.json()["code"]
+
+
+class Farm:
+    def __init__(self, file):
+        described = json.loads(file.read_text())
+        self.file, self.endpoints = file, described["endpoints"]
+        self.nodes = {node["name"]: node for node in described["nodes"]}
+        self.http = requests.Session()
+        self.http.trust_env = False
+        self.http.headers["Authorization"] = f"Bearer {described['token']}"
+        self.ingest = []
+        self._restarted = []
+
+    def close(self):
+        self.http.close()
+        for process in self._restarted:
+            process.terminate()
+            process.wait()
+
+    def ask(self, method, path, urls=None, **options):
+        """The first answer other than "try again" from any of the URLs."""
+        deadline = time.monotonic() + 60
+        while True:
+            for url in urls or self.endpoints:
+                try:
+                    reply = self.http.request(method, url + path, timeout=30, **options)
+                except requests.ConnectionError as error:
+                    outcome = error
+                    continue
+                if reply.status_code != 503:
+                    return reply
+                outcome = reply.text
+            assert time.monotonic() < deadline, f"{method} {path}: {outcome}"
+            time.sleep(0.05)
+
+    def get(self, path):
+        reply = self.ask("GET", path)
+        assert reply.status_code == 200, reply.text
+        return reply
+
+    def declare(self, scan):
+        return self.ask("PUT", scan_path(scan.name), json=scan.settings)
+
+    def open(self, scan):
+        reply = self.declare(scan)
+        assert reply.status_code == 201, reply.text
+        self.ingest = reply.json()["ingest"]
+
+    def put(self, scan, kind, index, pixels=None):
+        pixels = scan.frames[kind][index].tobytes() if pixels is None else pixels
+        first = index % len(self.ingest) if isinstance(index, int) else 0
+        urls = self.ingest[first:] + self.ingest[:first]
+        return self.ask("PUT", f"{scan_path(scan.name)}/{kind}/{index}", urls, data=pixels)
+
+    def send(self, scan, slots):
+        with ThreadPoolExecutor(4) as senders:
+            for reply in senders.map(lambda slot: self.put(scan, *slot), slots):
+                assert reply.status_code in (200, 201), reply.text
+
+    def status(self, scan):
+        return self.get(scan_path(scan.name)).json()
+
+    def wait(self, scan, state="complete"):
+        eventually(lambda: self.status(scan)["state"] == state, patience_s=120)
+
+    def slice(self, name, row):
+        return np.load(io.BytesIO(self.get(f"{scan_path(name)}/slices/{row}").content))
+
+    def publications(self, scan):
+        feed, after = [], 0
+        while page := self.get(f"{scan_path(scan.name)}/publications?after={after}").json()["publications"]:
+            feed += page
+            assert page[0]["seq"] > after
+            after = page[-1]["seq"]
+        return feed
+
+    def check(self, scan):
+        """Waits until the scan is complete. Each slice must be published once, with the reference's bytes."""
+        self.wait(scan)
+        for row, expected in enumerate(scan.reference):
+            assert self.slice(scan.name, row).tobytes() == expected.tobytes(), f"slice {row}"
+        assert sorted(entry["row"] for entry in self.publications(scan)) == list(range(scan.rows))
+
+    def run(self, scan):
+        self.open(scan)
+        self.send(scan, scan.slots)
+        self.check(scan)
+
+    def cluster(self):
+        return self.get("/v1/cluster").json()
+
+    def workers(self):
+        return {worker["name"]: worker for worker in self.cluster()["workers"]}
+
+    def total(self, figure):
+        return sum(worker[figure] for worker in self.workers().values())
+
+    def signal(self, name, number):
+        os.killpg(self.nodes[name]["pid"], number)
+
+    def kill(self, name):
+        self.signal(name, signal.SIGKILL)
+        eventually(lambda: not psutil.pid_exists(self.nodes[name]["pid"]))
+
+    def restart(self, name):
+        self._restarted.append(subprocess.Popen(self.nodes[name]["argv"], cwd="/", start_new_session=True))
+        self.nodes[name]["pid"] = self._restarted[-1].pid

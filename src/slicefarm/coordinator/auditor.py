@@ -1,7 +1,7 @@
 """Checks one scan at a time against what the stores really hold, and carries out the repairs.
 
-The order within a round keeps drops safe: read the records, list the stores, prove leadership, and only then drop. A later
-leader's listings come after that proof, and they void this round's tickets.
+The order within a round keeps drops safe: read the records, list the stores, prove leadership, and only then drop.
+A later leader's listings come after that proof, and they void this round's tickets.
 """
 
 import asyncio

@@ -1,8 +1,8 @@
 """Winning and keeping the lead, through one ledger key.
 
 The leader replaces that key's *beat* in every write, on condition that it still holds its previous one. That fences a
-deposed leader, tells whether a timed-out write landed, and keeps a delayed write from landing after later ones. A standby
-takes over when the beat has stood still for a while. Time decides only when to try; the ledger decides who leads.
+deposed leader, tells whether a timed-out write landed, and keeps a delayed write from landing after later ones. A
+standby takes over when the beat has stood still for a while. Time decides when to try; the ledger decides who leads.
 """
 
 import asyncio

@@ -1,6 +1,6 @@
 """The public HTTP interface of the leading coordinator.
 
-These handlers read the farm, which may be ahead of the ledger. The front door holds each answer back until that is settled.
+These handlers read the farm, which may be ahead of the ledger. `node` holds each answer back until it is settled.
 """
 
 import random

@@ -42,19 +42,23 @@ class Hedger:
     async def ask(
         self, peers: Sequence[str], attempt: Callable[[str], Coroutine[Any, Any, T]], size_bytes: int, need: int = 1
     ) -> dict[str, T]:
-        """Returns the first `need` answers by peer, going through `peers` in order, each at most once.
+        """Returns the first `need` answers by peer, going through `peers` in order.
 
         A 503 moves on to the next peer at once, and any other `Problem` is raised. Silence adds an attempt beside the
-        running ones. Raises a 503 once too few peers are left.
+        running ones. Raises a 503 once too few peers are left; but while a silent one is still being waited for, those
+        that refused are asked again now and then.
         """
         untried, answers = deque(peers), dict[str, T]()
         running: dict[asyncio.Task[T], tuple[str, float]] = {}
+        refused, refused_at = list[str](), 0.0
         failure = unavailable("Too few nodes are left to ask.")
         patience_s, answered_attempt_began = self.patience_s(size_bytes), 0.0
         try:
             while (missing := need - len(answers)) > 0:
                 if len(running) + len(untried) < missing:
                     raise failure
+                if not untried and time.monotonic() - refused_at > patience_s:
+                    untried, refused = deque(refused), []
                 while untried and self._wants_another(running.values(), untried[0], missing, patience_s):
                     peer = untried.popleft()
                     running[asyncio.create_task(attempt(peer))] = peer, time.monotonic()
@@ -66,7 +70,8 @@ class Hedger:
                     except Problem as problem:
                         if problem.status != 503:
                             raise
-                        failure = problem
+                        failure, refused_at = problem, time.monotonic()
+                        refused.append(peer)
                         self._avoid(peer)
                     else:
                         self._durations_by_size[size_bytes.bit_length()].append(time.monotonic() - began)

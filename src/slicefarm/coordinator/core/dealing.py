@@ -1,9 +1,9 @@
 """Which worker gets which rows.
 
-Every tick, each scan's unleased and late blocks are dealt on paper to whichever worker would finish them first. A worker
-really gets its part only while it is *hungry*: about to run out of work that it could do now. During a live scan every
-worker is hungry, so all rows are staged and summed as frames arrive. In a backlog each takes its next task just before
-it needs it, and the rest is dealt afresh on the next tick.
+Every tick, each scan's unleased and late blocks are dealt on paper to whichever worker would finish them first. A
+worker really gets its part only while it is *hungry*: about to run out of work that it could do now. During a live scan
+every worker is hungry, so all rows are staged and summed as frames arrive. In a backlog each takes its next task just
+before it needs it, and the rest is dealt afresh on the next tick.
 
 Leases only steer work. Nothing here can change a result.
 """

@@ -174,7 +174,7 @@ class Farm:
             self._wake([grant.worker])
 
     def _adopt(self, worker: Worker, scan: Scan, lease: Lease) -> None:
-        """The task is from before a takeover or a pause. Where it was dealt again, whoever is further along keeps it."""
+        """The task is from before a takeover or a pause. If it was dealt again, the one further along keeps it."""
         blocks = set(lease.task.blocks)
         rivals = [(w, rival) for w, rival in self._leases(scan) if not blocks.isdisjoint(rival.task.blocks)]
         ahead = [rival.task.blocks for _, rival in rivals if rival.projections > lease.projections]

@@ -40,7 +40,7 @@ def plan_repairs(
 
     `targets` are the listed stores with room for copies. Slices move to the tier once their scan has ended.
     """
-    repairs, moves, planned = Repairs(), [], Counter[str]()
+    repairs, moves, planned = Repairs(), list[Copy](), Counter[str]()
     found: defaultdict[str, list[str]] = defaultdict(list)
     for store, listing in listings.items():
         for blob in listing.sound:

@@ -76,7 +76,7 @@ class AsyncClient:
 
     async def open(self, scan: str, settings: ScanSettings) -> None:
         """Declares a scan, or joins one that has the same settings. A 429 carries `extra["retry_after_s"]`."""
-        body = msgspec.json.encode(settings, enc_hook=np.generic.item)
+        body = msgspec.json.encode(settings, enc_hook=lambda numpy_value: numpy_value.tolist())
         accepted = await self._ask(Accepted, "PUT", scan_path(scan), data=body)
         self._open_scans[scan] = _OpenScan(settings, accepted.ingest)
 

@@ -1,0 +1,125 @@
+"""One sender of a benchmark: prepares its share of the frames in memory, and streams them from the start time.
+
+One core makes about 30 Kestrel frames a second. Allow for that in --start-at: the scans that fit in --memory-gb are
+prepared before the start, and each later one as soon as an earlier one has been sent.
+"""
+
+import argparse
+import asyncio
+import os
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+import msgspec
+import psutil
+import uvloop
+
+from benchmarks.flags import add_role_flags, chosen, parser_for, run
+from benchmarks.workload import Scan, Workload
+from slicefarm.client import AsyncClient
+from slicefarm.client.access import load_access
+from slicefarm.detector.prepared import PreparedFrames
+from slicefarm.detector.report import Delivery, SendReport, summarise
+from slicefarm.detector.schedule import Share, schedule
+from slicefarm.detector.simulation import open_and_stream
+from slicefarm.detector.start import CommonStart
+from slicefarm.model.errors import invalid
+
+
+class Sent(msgspec.Struct, frozen=True):
+    """One sender's part in one scan."""
+
+    late_s: float
+    """How long after the scan's start its frames were ready."""
+    deliveries: list[Delivery]
+
+
+class ScanSent(msgspec.Struct, frozen=True):
+    scan: str
+    frames_late_s: float
+    acknowledgements: SendReport
+
+    def __str__(self) -> str:
+        warning = (
+            f"\n  THE SENDERS WERE {self.frames_late_s:.1f} s LATE, which is in every figure. "
+            "Give them more time, cores or memory, or use --same-noise."
+        )
+        return f"{self.scan}: {self.acknowledgements}" + (warning if self.frames_late_s else "")
+
+
+class Sending(msgspec.Struct, frozen=True):
+    scans: list[ScanSent]
+
+    def __str__(self) -> str:
+        return "\n".join(map(str, self.scans))
+
+
+def merged(workload: Workload, senders: Sequence[list[Sent]]) -> Sending:
+    return Sending(
+        [
+            ScanSent(
+                scan.name,
+                max(part.late_s for part in parts),
+                summarise(delivery for part in parts for delivery in part.deliveries),
+            )
+            for scan, *parts in zip(workload.series, *senders, strict=True)
+        ]
+    )
+
+
+def send(
+    cluster: Path, workload: Workload, share: Share, cores: int, memory_bytes: float, agree_start: Callable[[], float]
+) -> list[Sent]:
+    settings, series = workload.settings, workload.series
+    exposures = schedule(settings, share, workload.flats_last)
+    if not exposures:
+        raise invalid(f"{share.count} senders are too many for {settings.frames} frames.")
+    share_bytes = len(exposures) * settings.frame_bytes
+    if share_bytes > memory_bytes:
+        raise invalid(f"A sender needs {share_bytes / 1e9:.1f} GB for its frames, and has {memory_bytes / 1e9:.1f}.")
+    seeds = list(dict.fromkeys(scan.seed for scan in series))
+    buffers = [PreparedFrames(settings, exposures) for _ in seeds[: int(memory_bytes // share_bytes)]]
+    for frames, seed in zip(buffers, seeds, strict=False):
+        frames.fill(seed, cores)
+    start_at = agree_start()
+
+    async def send_scan(
+        client: AsyncClient, scan: Scan, frames: PreparedFrames, user: asyncio.Task[Sent] | None
+    ) -> Sent:
+        """`user` is sending an earlier scan from the same buffer."""
+        if user is not None:
+            await user
+            await asyncio.to_thread(frames.fill, scan.seed, cores)
+        due_at = start_at + scan.start_s
+        late_s = max(0.0, time.time() - due_at)
+        return Sent(late_s, await open_and_stream(client, scan.name, settings, exposures, frames.read, due_at))
+
+    async def send_series() -> list[Sent]:
+        async with AsyncClient.from_file(cluster) as client:
+            tasks: list[asyncio.Task[Sent]] = []
+            for scan in series:
+                turn = seeds.index(scan.seed)
+                user = tasks[turn - len(buffers)] if turn >= len(buffers) else None
+                tasks.append(asyncio.create_task(send_scan(client, scan, buffers[turn % len(buffers)], user)))
+            return await asyncio.gather(*tasks)
+
+    return uvloop.run(send_series())
+
+
+def memory_for_frames(memory_gb: float | None) -> float:
+    return psutil.virtual_memory().available / 2 if memory_gb is None else memory_gb * 1e9
+
+
+def _measure(flags: argparse.Namespace) -> Sending:
+    workload, share = chosen(Workload, flags), Share(flags.index, flags.of)
+    load_access(flags.cluster)
+    cores, start = flags.cores or len(os.sched_getaffinity(0)), CommonStart(1, flags.start_at)
+    return merged(workload, [send(flags.cluster, workload, share, cores, memory_for_frames(flags.memory_gb), start)])
+
+
+if __name__ == "__main__":
+    parser = parser_for(__doc__, Workload)
+    add_role_flags(parser, starts=True, shares=True)
+    parser.add_argument("--memory-gb", type=float, help="for prepared frames (default: half of what is free)")
+    run(parser, _measure)

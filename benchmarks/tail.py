@@ -1,0 +1,136 @@
+"""Streams synthetic scans through a cluster, and prints the tail, the first look and the lost share.
+
+Every slice is checked against the single-machine reference. The cluster is started here unless --cluster is given.
+To put the roles on separate machines, run benchmarks.sender, benchmarks.observer and benchmarks.verifier instead.
+"""
+
+import argparse
+import contextlib
+import functools
+import math
+import os
+import tempfile
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import psutil
+
+from benchmarks.flags import chosen, flag, parser_for, run
+from benchmarks.observer import Observation, Watching, observe
+from benchmarks.sender import Sending, memory_for_frames, merged, send
+from benchmarks.verifier import Verdict, verify
+from benchmarks.workload import Workload
+from slicefarm.detector.children import run_in_children
+from slicefarm.detector.schedule import Share
+from slicefarm.detector.start import CommonStart
+from slicefarm.local.cluster import LocalPlan, local_cluster
+from slicefarm.model.config import Placement, WorkerSettings
+from slicefarm.model.errors import invalid
+
+_BYTES_PER_S_A_SENDER = 300e6
+
+
+@dataclass(frozen=True, kw_only=True)
+class Cluster:
+    cluster: Path | None = flag(None, "use this running cluster, and ignore the other flags in this group", Path)
+    data_in: Path = flag(Path(tempfile.gettempdir()), "where to keep the data meanwhile; /dev/shm is RAM", Path)
+    workers: int = flag(4, "worker processes")
+    worker_cores: int | None = flag(None, "cores of each worker (default: an even share)", int)
+    stores: int = flag(LocalPlan.stores, "stores in the tier")
+    coordinators: int = flag(LocalPlan.coordinators, "more than one needs etcd")
+    placement: Placement = flag(LocalPlan.placement, "tier or nodes")
+    link_mb_s: float | None = flag(None, "cap the workers' link at this many MB/s each way", float)
+    shared_link: bool = flag(False, "both directions share that cap")
+    task_rows: int | None = flag(None, "rows in a lease", int)
+    chunk_angles: int = flag(WorkerSettings().chunk_angles, "angles fetched and computed at a time")
+    prefetch_chunks: int | None = flag(None, "how far fetching may run ahead of computing", int)
+
+    @contextlib.contextmanager
+    def running(self, gups: float | None) -> Iterator[Path]:
+        if self.cluster is not None:
+            yield self.cluster
+            return
+        if not self.data_in.is_dir() or self.placement not in ("tier", "nodes"):
+            raise invalid("--data-in must be a folder, and --placement either tier or nodes.")
+        plan = LocalPlan(
+            workers=self.workers,
+            worker_cores=self.worker_cores,
+            stores=self.stores,
+            coordinators=self.coordinators,
+            placement=self.placement,
+            link_mb_s=self.link_mb_s,
+            shared_link=self.shared_link,
+            gups=gups,
+            task_rows=self.task_rows,
+            worker_settings=WorkerSettings(chunk_angles=self.chunk_angles, prefetch_chunks=self.prefetch_chunks),
+        )
+        with (
+            tempfile.TemporaryDirectory(prefix="slicefarm-", dir=self.data_in) as folder,
+            local_cluster(Path(folder), plan) as cluster,
+        ):
+            yield cluster
+
+    def __str__(self) -> str:
+        if self.cluster is not None:
+            return f"the cluster of {self.cluster}"
+        mounts = [
+            mount for mount in psutil.disk_partitions(True) if self.data_in.resolve().is_relative_to(mount.mountpoint)
+        ]
+        medium = max(mounts, key=lambda mount: len(mount.mountpoint)).fstype
+        link = f"a relay caps the link at {self.link_mb_s:g} MB/s" if self.link_mb_s else "no cap on the link"
+        return (
+            f"{self.workers} workers and {self.stores} stores on this machine, placement {self.placement}, "
+            f"data in {self.data_in} ({medium}), {link}{' for both directions' if self.shared_link else ''}"
+        )
+
+
+class Figures(msgspec.Struct, frozen=True):
+    workload: str
+    cluster: str
+    sent: Sending
+    observed: Observation
+    verdict: Verdict
+
+    @property
+    def wrong_slices(self) -> list[str]:
+        return self.verdict.wrong_slices
+
+    def __str__(self) -> str:
+        return f"Scans: {self.workload}\nCluster: {self.cluster}\n{self.sent}\n{self.observed}\n{self.verdict}"
+
+
+def _measure(flags: argparse.Namespace) -> Figures:
+    workload, watching, setup = chosen(Workload, flags), chosen(Watching, flags), chosen(Cluster, flags)
+    senders = flags.senders or math.ceil(workload.settings.frame_bytes * workload.fps / _BYTES_PER_S_A_SENDER)
+    cores = len(os.sched_getaffinity(0))
+    sender_means = max(1, cores // senders), memory_for_frames(flags.memory_gb) / senders
+    with setup.running(watching.gups) as cluster:
+        start = CommonStart(senders + 1)
+        check = functools.partial(verify, cluster, workload, Share(), cores, watching.delete, math.inf)
+        jobs: list[Callable[[], Any]] = [
+            functools.partial(observe, cluster, workload, watching, start),
+            *(
+                functools.partial(send, cluster, workload, Share(n, senders), *sender_means, start)
+                for n in range(senders)
+            ),
+        ]
+        if watching.delete:  # The verifier must see each scan before it goes.
+            jobs.append(check)
+            observation, *sent, verdict = run_in_children(jobs)
+        else:
+            observation, *sent = run_in_children(jobs)
+            verdict = check()
+    cap = f", each worker capped at {watching.gups:g} GUPS" if watching.gups else ""
+    return Figures(str(workload), f"{setup}{cap}", merged(workload, sent), observation, verdict)
+
+
+if __name__ == "__main__":
+    parser = parser_for(__doc__, Workload, Cluster, Watching)
+    parser.add_argument("--senders", type=int, help="sender processes (default: one for each 300 MB/s)")
+    parser.add_argument(
+        "--memory-gb", type=float, help="for all senders' prepared frames (default: half of what is free)"
+    )
+    run(parser, _measure)

@@ -1,0 +1,123 @@
+"""One verifier of a benchmark: checks its share of every scan's rows against the single-machine reference.
+
+It may start at any time, before the scans or after them. It reads its slices as they are published, and keeps the
+128-bit digest of each one's bytes. Only after the last scan does it recompute them from the seed, so that it takes no
+CPU from the run. If the observer deletes scans, start it beforehand and with --digests-only.
+"""
+
+import argparse
+import asyncio
+import functools
+import math
+import os
+from pathlib import Path
+
+import msgspec
+import uvloop
+
+from benchmarks.flags import add_role_flags, chosen, parser_for, run
+from benchmarks.readers import read_slices
+from benchmarks.workload import Workload
+from slicefarm import engine
+from slicefarm.client import AsyncClient, Problem
+from slicefarm.client.asynchronous import slice_digest
+from slicefarm.detector.children import run_in_children
+from slicefarm.detector.schedule import Share
+from slicefarm.model.scan import ScanSettings
+from slicefarm.sources.synthetic import SyntheticScan
+
+_ROWS_WORTH_A_PROCESS = 16
+_POLL_S = 0.5
+_LOWEST_PRIORITY = 19
+
+
+class Verdict(msgspec.Struct, frozen=True):
+    checked_slices: int
+    wrong_slices: list[str]
+    compared: str
+
+    def __str__(self) -> str:
+        if self.wrong_slices:
+            return f"{len(self.wrong_slices)} of {self.checked_slices} slices are WRONG: {self.wrong_slices[:10]}"
+        return f"All {self.checked_slices} slices match the single-machine reference, by their {self.compared}"
+
+
+def verify(
+    cluster: Path, workload: Workload, share: Share, cores: int, digests_only: bool, timeout_s: float
+) -> Verdict:
+    rows = _part(range(workload.rows), share)
+    served = uvloop.run(_collect(cluster, workload, rows, digests_only, timeout_s))
+    reference = functools.cache(functools.partial(_reference_digests, workload.settings, rows, cores))
+    wrong = [
+        f"{scan.name}/slices/{row}"
+        for scan, digests in zip(workload.series, served, strict=True)
+        for row, expected in zip(rows, reference(scan.seed), strict=True)
+        if digests.get(row) != expected
+    ]
+    return Verdict(len(rows) * workload.scans, wrong, "published digests" if digests_only else "bytes")
+
+
+def _part(rows: range, share: Share) -> range:
+    return rows[len(rows) * share.number // share.count : len(rows) * (share.number + 1) // share.count]
+
+
+async def _collect(
+    cluster: Path, workload: Workload, rows: range, digests_only: bool, timeout_s: float
+) -> list[dict[int, str]]:
+    async def digests_of(client: AsyncClient, scan: str) -> dict[int, str]:
+        await _until_accepted(client, scan)
+        if not digests_only:
+            return await read_slices(client, scan, rows)
+        await client.wait(scan)
+        feed = await client.publications(scan)
+        if sorted(publication.row for publication in feed) != list(range(workload.rows)):
+            raise Problem(500, "wrong_slice", f"The rows of {scan} were not each published once.")
+        return {publication.row: publication.digest for publication in feed}
+
+    async with AsyncClient.from_file(cluster) as client:
+        try:
+            async with asyncio.timeout(timeout_s):
+                return await asyncio.gather(*(digests_of(client, scan.name) for scan in workload.series))
+        except TimeoutError:
+            raise Problem(504, "timeout", f"The scans were not all there after {timeout_s:g} s.") from None
+
+
+async def _until_accepted(client: AsyncClient, scan: str) -> None:
+    while True:
+        try:
+            await client.status(scan)
+            return
+        except Problem as problem:
+            if problem.status != 404:
+                raise
+        await asyncio.sleep(_POLL_S)
+
+
+def _reference_digests(settings: ScanSettings, rows: range, cores: int, seed: int) -> list[str]:
+    """In processes rather than the engine's threads, since making the frames is a good part of the work."""
+    count = min(cores, math.ceil(len(rows) / _ROWS_WORTH_A_PROCESS))
+    jobs = [
+        functools.partial(_digests, settings, _part(rows, Share(number, count)), seed, cores // count)
+        for number in range(count)
+    ]
+    return [digest for digests in run_in_children(jobs) for digest in digests]
+
+
+def _digests(settings: ScanSettings, rows: range, seed: int, cores: int) -> list[str]:
+    os.nice(_LOWEST_PRIORITY)
+    with engine.Threads(cores) as threads:
+        slices = engine.reconstruct(settings, SyntheticScan(settings, seed).read_band, threads, rows)
+        return list(map(slice_digest, slices))
+
+
+def _measure(flags: argparse.Namespace) -> Verdict:
+    share, cores = Share(flags.index, flags.of), flags.cores or len(os.sched_getaffinity(0))
+    return verify(flags.cluster, chosen(Workload, flags), share, cores, flags.digests_only, flags.timeout_s)
+
+
+if __name__ == "__main__":
+    parser = parser_for(__doc__, Workload)
+    add_role_flags(parser, starts=False, shares=True)
+    parser.add_argument("--digests-only", action="store_true", help="compare with the publications, and read no slice")
+    parser.add_argument("--timeout-s", type=float, default=3600, help="give up if the scans take longer to appear")
+    run(parser, _measure)

@@ -1,0 +1,3 @@
+from tests.client.fakes import fakes
+
+__all__ = ["fakes"]

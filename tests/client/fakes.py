@@ -1,0 +1,77 @@
+"""Small servers that stand in for nodes, and can be made to refuse or to hang."""
+
+import asyncio
+import contextlib
+import socket
+
+import msgspec
+import pytest
+from aiohttp import web
+
+from slicefarm.model.api import ScanStatus
+from slicefarm.model.scan import ScanSettings
+
+SETTINGS = ScanSettings(rows=2, columns=4, angles_deg=(0, 60, 120), center=1.5, flats=1, darks=1)
+
+
+def problem(status, code, **extra):
+    document = {"status": status, "code": code, "detail": f"Refused as {code}."} | extra
+    return web.json_response(document, status=status, content_type="application/problem+json")
+
+
+def status(state):
+    return web.Response(body=msgspec.json.encode(ScanStatus(state, 2, 4, 0, 5, 0, {})))
+
+
+class FakeNode:
+    """Answers from `script` while that lasts, and then with `answer`."""
+
+    def __init__(self, answer):
+        self.answer, self.script, self.url = answer, [], None
+        self.requests, self.bodies = [], {}
+        self.running = asyncio.Event()
+        self.running.set()
+
+    async def handle(self, request):
+        self.requests.append(f"{request.method} {request.path_qs}")
+        await self.running.wait()
+        body = await request.read()
+        response = self.script.pop(0) if self.script else await self.answer(request)
+        if response.status < 300:
+            self.bodies[request.path] = body
+        return response
+
+
+class FakeNodes(contextlib.AsyncExitStack):
+    async def node(self, answer):
+        node = FakeNode(answer)
+        runner = web.ServerRunner(web.Server(node.handle, handler_cancellation=True), shutdown_timeout=0.1)
+        await runner.setup()
+        self.push_async_callback(runner.cleanup)
+        await web.TCPSite(runner, "127.0.0.1", 0).start()
+        node.url = f"http://127.0.0.1:{runner.addresses[0][1]}"
+        return node
+
+    def dead_url(self):
+        """A port of our own on which nothing listens."""
+        held = self.enter_context(socket.socket())
+        held.bind(("127.0.0.1", 0))
+        return f"http://127.0.0.1:{held.getsockname()[1]}"
+
+    async def store(self):
+        async def take(_):
+            return web.Response(status=201)
+
+        return await self.node(take)
+
+    async def coordinator(self, ingest_urls=()):
+        async def answer(request):
+            return web.json_response({"ingest": list(ingest_urls)}) if request.method == "PUT" else status("complete")
+
+        return await self.node(answer)
+
+
+@pytest.fixture
+async def fakes():
+    async with FakeNodes() as nodes:
+        yield nodes

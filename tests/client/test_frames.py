@@ -1,0 +1,72 @@
+import asyncio
+import contextlib
+
+import numpy as np
+import pytest
+
+from slicefarm import AsyncClient, Problem
+from tests.client.fakes import SETTINGS, problem
+
+FRAME = np.arange(8, dtype="<u2").reshape(2, 4)
+
+
+@contextlib.asynccontextmanager
+async def opened(fakes, ingest_urls):
+    async with AsyncClient([(await fakes.coordinator(ingest_urls)).url], "t") as client:
+        await client.open("g/s", SETTINGS)
+        yield client
+
+
+@pytest.mark.parametrize("together", [False, True])
+async def test_frames_are_spread_evenly(fakes, together):
+    stores = [await fakes.store() for _ in range(3)]
+    async with opened(fakes, [store.url for store in stores]) as client:
+        puts = [client.put_frame("g/s", "projections", index, FRAME) for index in range(30)]
+        for batch in [puts] if together else [[put] for put in puts]:
+            await asyncio.gather(*batch)
+    assert min(len(store.requests) for store in stores) >= 8
+
+
+async def test_dead_and_paused_stores_are_passed_over_and_then_avoided(fakes):
+    paused, good = await fakes.store(), await fakes.store()
+    paused.running.clear()
+    async with opened(fakes, [fakes.dead_url(), paused.url, good.url]) as client, asyncio.timeout(20):
+        for index in range(40):
+            await client.put_frame("g/s", "projections", index, FRAME)
+    assert len(good.bodies) == 40
+    assert 1 <= len(paused.requests) <= 3
+
+
+async def test_a_store_that_refused_is_asked_again_while_another_is_paused(fakes):
+    paused, busy = await fakes.store(), await fakes.store()
+    paused.running.clear()
+    busy.script = [problem(503, "unavailable")]
+    async with opened(fakes, [paused.url, busy.url]) as client, asyncio.timeout(20):  # An attempt times out at 30.
+        await client.put_frame("g/s", "flats", 0, FRAME)
+    assert busy.bodies == {"/v1/scans/g/s/flats/0": FRAME.tobytes()}
+
+
+async def test_a_conflict_is_raised_and_not_taken_elsewhere(fakes):
+    first, second = await fakes.store(), await fakes.store()
+    first.script = [problem(409, "conflict")]
+    async with opened(fakes, [first.url, second.url]) as client:
+        with pytest.raises(Problem, match="conflict"):
+            await client.put_frame("g/s", "flats", 0, FRAME)
+    assert second.requests == []
+
+
+@pytest.mark.parametrize("pixels", [FRAME.astype(">u2"), np.asfortranarray(FRAME)])
+async def test_pixels_go_out_little_endian_and_row_by_row(fakes, pixels):
+    store = await fakes.store()
+    async with opened(fakes, [store.url]) as client:
+        await client.put_frame("g/s", "darks", 0, pixels)
+    assert list(store.bodies.values()) == [FRAME.tobytes()]
+
+
+@pytest.mark.parametrize(("scan", "pixels"), [("g/s", FRAME.T), ("g/s", FRAME.astype("i2")), ("g/unopened", FRAME)])
+async def test_mistakes_that_a_store_could_not_see_are_refused(fakes, scan, pixels):
+    store = await fakes.store()
+    async with opened(fakes, [store.url]) as client:
+        with pytest.raises(Problem) as caught:
+            await client.put_frame(scan, "darks", 0, pixels)
+    assert (caught.value.status, store.requests) == (422, [])

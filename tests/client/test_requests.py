@@ -1,0 +1,164 @@
+import asyncio
+import io
+import json
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+from aiohttp import web
+
+from slicefarm import AsyncClient, Client, Problem, ScanSettings
+from tests.client.fakes import problem, status
+
+IMAGE = np.arange(16, dtype=np.float32).reshape(4, 4)
+
+
+def npy(image):
+    file = io.BytesIO()
+    np.save(file, image)
+    return file.getvalue()
+
+
+async def test_it_moves_past_dead_refusing_and_paused_endpoints_and_stays_with_the_good_one(fakes):
+    standby, paused, leader = [await fakes.coordinator() for _ in range(3)]
+    standby.script = [problem(503, "unavailable")]
+    paused.running.clear()
+    async with AsyncClient([fakes.dead_url(), standby.url, paused.url, leader.url], "t") as client:
+        for _ in range(3):
+            assert (await client.status("g/s")).state == "complete"
+    assert [len(node.requests) for node in (standby, paused, leader)] == [1, 1, 3]
+
+
+async def test_requests_that_fail_together_move_on_by_one_endpoint(fakes):
+    paused, leader, spare = [await fakes.coordinator() for _ in range(3)]
+    paused.running.clear()
+    async with AsyncClient([paused.url, leader.url, spare.url], "t") as client:
+        await asyncio.gather(*(client.status("g/s") for _ in range(5)))
+    assert (len(leader.requests), len(spare.requests)) == (5, 0)
+
+
+async def test_an_endpoint_that_is_only_slow_gets_to_answer(fakes):
+    async def slowly(_):
+        await asyncio.sleep(1.2)
+        return status("acquiring")
+
+    async with AsyncClient([(await fakes.node(slowly)).url], "t", patience_s=20) as client:
+        assert (await client.status("g/s")).state == "acquiring"
+
+
+async def test_it_gives_up_with_a_503_that_names_the_address(fakes):
+    url = fakes.dead_url()
+    async with AsyncClient([url], "t", patience_s=0.2) as client:
+        with pytest.raises(Problem, match=url) as caught:
+            await client.status("g/s")
+    assert caught.value.status == 503
+
+
+async def test_a_refusal_is_raised_and_not_repeated(fakes):
+    first, second = await fakes.coordinator(), await fakes.coordinator()
+    first.script = [problem(404, "unknown_scan")]
+    async with AsyncClient([first.url, second.url], "t") as client:
+        with pytest.raises(Problem) as caught:
+            await client.status("g/s")
+    assert (caught.value.code, second.requests) == ("unknown_scan", [])
+
+
+async def test_wait_lasts_until_the_scan_is_complete_or_cancelled_or_time_is_up(fakes):
+    node = await fakes.coordinator()
+    async with AsyncClient([node.url], "t") as client:
+        node.script = [status("acquiring"), status("stalled"), status("reconstructing")]
+        assert (await client.wait("g/s")).state == "complete"
+        node.script = [status("acquiring")]
+        assert (await client.wait("g/s", 0)).state == "acquiring"
+        node.script = [status("acquiring"), status("cancelled")]
+        with pytest.raises(Problem, match="cancelled"):
+            await client.wait("g/s")
+
+
+async def test_a_slice_is_asked_for_again_when_its_store_falls_silent_half_way(fakes):
+    async def half(request):
+        response = web.StreamResponse(headers={"Content-Length": str(len(npy(IMAGE)))})
+        await response.prepare(request)
+        await response.write(npy(IMAGE)[:100])
+        await asyncio.Event().wait()
+
+    async def whole(_):
+        return web.Response(body=npy(IMAGE))
+
+    node, stores = await fakes.coordinator(), [await fakes.node(half), await fakes.node(whole)]
+    node.script = [web.Response(status=307, headers={"Location": store.url}) for store in stores]
+    async with AsyncClient([node.url], "t") as client:
+        assert (await client.slice("g/s", 0)).tobytes() == IMAGE.tobytes()
+
+
+async def test_waiting_for_a_slice_ends_when_it_is_final_or_the_scan_is_cancelled(fakes):
+    node = await fakes.coordinator()
+    async with AsyncClient([node.url], "t") as client:
+        node.script = [problem(409, "not_final"), status("acquiring"), web.Response(body=npy(IMAGE))]
+        assert (await client.slice("g/s", 0, wait_s=60) == IMAGE).all()
+        node.script = [problem(409, "not_final"), status("cancelled")]
+        with pytest.raises(Problem, match="cancelled"):
+            await client.slice("g/s", 0, wait_s=60)
+        node.script = [problem(409, "not_final")]
+        with pytest.raises(Problem, match="not_final"):
+            await client.slice("g/s", 0)
+
+
+async def test_publications_are_read_page_by_page(fakes):
+    node = await fakes.coordinator()
+    pages = [[3, 4], [9], []]
+    node.script = [
+        web.json_response({"publications": [{"seq": seq, "row": seq, "digest": "d"} for seq in page]}) for page in pages
+    ]
+    async with AsyncClient([node.url], "t") as client:
+        assert [entry.seq for entry in await client.publications("g/s", after=2)] == [3, 4, 9]
+    assert [request.rpartition("=")[2] for request in node.requests] == ["2", "4", "9"]
+
+
+async def test_a_deletion_whose_answer_was_lost_still_succeeds(fakes):
+    node = await fakes.coordinator()
+    node.script = [problem(503, "unavailable"), problem(410, "deleted")]
+    async with AsyncClient([node.url], "t") as client:
+        await client.delete("g/s")
+    assert node.requests == ["DELETE /v1/scans/g/s"] * 2
+
+
+async def test_awkward_names_and_numpy_numbers_arrive_unchanged(fakes):
+    node, name = await fakes.coordinator(), "g 1/50%2F é?#"
+    settings = ScanSettings(rows=np.int64(1), columns=4, angles_deg=np.arange(3.0), center=np.float32(1.5), flats=1)
+    async with AsyncClient([node.url], "t") as client:
+        await client.open(name, settings)
+    sent = json.loads(node.bodies[f"/v1/scans/{name}"])
+    assert (sent["rows"], sent["angles_deg"], sent["center"]) == (1, [0, 1, 2], 1.5)
+
+
+@pytest.mark.parametrize("name", ["tooth", "g/../x", "g/", "/s", "../s"])
+async def test_a_bad_name_is_never_sent(fakes, name):
+    node = await fakes.coordinator()
+    async with AsyncClient([node.url], "t") as client:
+        with pytest.raises(Problem) as caught:
+            await client.status(name)
+    assert (caught.value.status, node.requests) == (422, [])
+
+
+@pytest.mark.parametrize(
+    "text", [None, "{", "{}", '{"endpoints": [], "token": "t"}', '{"endpoints": ["x"], "token": "t"}']
+)
+def test_a_bad_cluster_file_is_named(tmp_path, text):
+    if text is not None:
+        (tmp_path / "cluster.json").write_text(text)
+    with pytest.raises(Problem, match=f"Cannot use {tmp_path}"):
+        Client.from_file(tmp_path / "cluster.json")
+
+
+async def test_the_blocking_client_works_from_threads_and_beside_a_running_loop(fakes):
+    node = await fakes.coordinator()
+    with Client([node.url], "t") as client:
+        answers = await asyncio.gather(*(asyncio.to_thread(client.wait, "g/s", wait_s=5) for _ in range(4)))
+    assert [answer.state for answer in answers] == ["complete"] * 4
+
+
+def test_importing_the_package_and_its_commands_loads_nothing_heavy():
+    code = "import sys, slicefarm.cli; print(sorted({'numpy', 'h5py', 'aiohttp', 'PIL'} & set(sys.modules)))"
+    assert subprocess.check_output([sys.executable, "-c", code], text=True).strip() == "[]"

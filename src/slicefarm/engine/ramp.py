@@ -47,16 +47,14 @@ def _step_response(lags: np.ndarray) -> np.ndarray:
 def _window(name: FilterName, frequency: np.ndarray) -> np.ndarray:
     """For frequencies from 0 to 1/2 cycle per pixel."""
     cos, sin = cos_sin(180 * frequency)
-    match name:
-        case "ramlak":
-            return np.ones_like(frequency)
-        case "shepp":
-            return np.where(frequency > 0, sin / (math.pi * np.where(frequency > 0, frequency, 1)), 1)
-        case "hann":
-            return np.square(cos)
-        case "parzen":
-            rest = 1 - 2 * frequency
-            return np.where(rest > 0.5, 1 - 24 * frequency * frequency * rest, 2 * rest * rest * rest)
+    rest = 1 - 2 * frequency
+    windows: dict[FilterName, np.ndarray] = {
+        "ramlak": np.ones(len(frequency)),
+        "shepp": np.divide(sin, math.pi * frequency, out=np.ones(len(frequency)), where=frequency > 0),
+        "hann": cos * cos,
+        "parzen": np.where(rest > 0.5, 1 - 24 * frequency * frequency * rest, 2 * rest * rest * rest),
+    }
+    return windows[name]
 
 
 def _spectrum(samples: np.ndarray) -> tuple[np.ndarray, np.ndarray]:

@@ -14,10 +14,8 @@
 
 #define UNROLLED _Pragma("GCC unroll 16")
 
-#ifndef BATCH_ANGLES
-#define BATCH_ANGLES 16
-#endif
 enum {
+    BATCH_ANGLES = 64, /* Added between a load and a store of the sums. */
     PATCH_PIXELS = PATCH * PATCH,
     VECTORS = PATCH_PIXELS / WIDTH,
 };
@@ -49,7 +47,11 @@ TARGET static inline __attribute__((always_inline)) void add_to_patch(const Chun
 
     Floats sums[GROUP_ROWS][VECTORS];
     UNROLLED for (int row = 0; row < rows; row++)
-        UNROLLED for (int v = 0; v < VECTORS; v++) sums[row][v] = load(stored + row * sum_floats + v * WIDTH);
+        UNROLLED for (int v = 0; v < VECTORS; v++) {
+            const float *from = stored + row * sum_floats + v * WIDTH;
+            sums[row][v] = load(from);
+            __builtin_prefetch(from + TILE_PIXELS); /* Sums come from main memory. A prefetch cannot fault. */
+        }
 
     for (; angle < end_angle; angle++, view++, offsets++, line += line_floats) {
         int64_t corner = view->origin + left * view->right + top * view->down;

@@ -11,14 +11,13 @@
 
 #include "engine.h"
 
-#ifndef RUN_TILES
-#define RUN_TILES 64
-#endif
+enum { SHORTEST_RUN = 8, LONGEST_RUN = 64, RUNS_PER_THREAD = 32 };
 
 typedef struct {
     const Kernels *kernels;
     Chunk chunk;
     Point *workspaces;
+    int run_tiles;
     atomic_size_t next_workspace, next_line, filtered_lines, next_run;
 } Job;
 
@@ -56,11 +55,11 @@ static void work_on(Job *job) {
     }
     while (job->filtered_lines < lines) sched_yield(); /* At most one piece long: shorter than a sleep. */
 
-    size_t tiles = chunk->plan->tile_count, runs = (tiles + RUN_TILES - 1) / RUN_TILES;
+    size_t tiles = chunk->plan->tile_count, runs = (tiles + job->run_tiles - 1) / job->run_tiles;
     for (size_t run, row; run = job->next_run++, (row = run / runs * GROUP_ROWS) < (size_t)chunk->rows;) {
-        size_t tile = run % runs * RUN_TILES;
+        size_t tile = run % runs * job->run_tiles;
         job->kernels->backproject(chunk, (int)row, at_most(chunk->rows - row, GROUP_ROWS), (int)tile,
-                                  at_most(tiles - tile, RUN_TILES));
+                                  at_most(tiles - tile, job->run_tiles));
     }
 }
 
@@ -109,13 +108,20 @@ static void *reserve(Scratch *scratch, size_t bytes) {
     return scratch->memory;
 }
 
+/* Long runs reuse the filtered lines in cache. Short ones let the threads finish together. */
+static int run_tiles(const Chunk *chunk, int threads) {
+    size_t tiles = (size_t)chunk->plan->tile_count * chunk->rows / GROUP_ROWS;
+    return SHORTEST_RUN + at_most(tiles / threads / RUNS_PER_THREAD, LONGEST_RUN - SHORTEST_RUN);
+}
+
 /* Returns false, with the sums untouched, if there is no memory for the scratch. */
 bool team_add(Team *team, const Kernels *kernels, Chunk chunk) {
+    int threads = team->started + 1;
     pthread_mutex_lock(&team->turn);
     chunk.filtered = reserve(&team->filtered, sizeof(float) * chunk.rows * chunk.angles * chunk.plan->line_floats);
-    Point *workspaces = reserve(&team->workspaces, sizeof(Point) * (team->started + 1) * workspace_points(chunk.plan));
+    Point *workspaces = reserve(&team->workspaces, sizeof(Point) * threads * workspace_points(chunk.plan));
     bool reserved = chunk.filtered && workspaces;
-    if (reserved) run(team, &(Job){.kernels = kernels, .chunk = chunk, .workspaces = workspaces});
+    if (reserved) run(team, &(Job){kernels, chunk, workspaces, .run_tiles = run_tiles(&chunk, threads)});
     pthread_mutex_unlock(&team->turn);
     return reserved;
 }

@@ -107,15 +107,15 @@ class AsyncClient:
     async def slice_file(self, scan: str, row: int, wait_s: float = 0.0) -> bytes:
         """Like `slice`, as the `.npy` file whose digest is in the publication."""
         for held_s in _short_waits(wait_s):
+            asked_at = time.monotonic()
             try:
-                path = f"{scan_path(scan)}/slices/{row}" + (f"?wait={held_s}" if held_s else "")
-                return (await self._endpoints.ask("GET", path, held_s)).body
+                return (await self._endpoints.ask("GET", f"{scan_path(scan)}/slices/{row}?wait={held_s}", held_s)).body
             except Problem as problem:
                 if problem.code != "not_final":
                     raise
                 refusal = problem
-            if held_s:
-                await self.wait(scan, 0)  # A cancelled scan is not worth waiting for.
+            if time.monotonic() - asked_at < held_s / 2:
+                await self.wait(scan, 0)  # An early refusal means that the scan was cancelled, and this raises that.
         raise refusal
 
     async def preview(self, scan: str, row: int) -> Preview:

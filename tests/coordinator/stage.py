@@ -1,0 +1,104 @@
+"""A farm with a dictionary for a ledger, on which tests play out stories with no sockets and no sleeps."""
+
+from slicefarm.coordinator.core.catalog import Catalog, take_batch
+from slicefarm.coordinator.core.farm import Farm
+from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
+from slicefarm.model.messages import Result, StoreReport, WorkerReport
+from slicefarm.model.records import HEADERS_PREFIX, Record, ScanKeys
+from slicefarm.model.scan import ScanSettings
+
+ENGINE = "engine-1"
+HOLDERS = ("s0", "s1")
+
+
+def config(stores=3, **fields):
+    return ClusterConfig(
+        secret="x" * 32,
+        ledgers=[LedgerNode(name="ledger", port=1, data_dir="")],
+        coordinators=[Node(name="coordinator", port=2, data_dir="")],
+        stores=[StoreNode(name=f"s{n}", machine=f"m{n}", port=10 + n, data_dir="") for n in range(stores)],
+        **fields,
+    )
+
+
+def settings(rows=64, columns=2048, angles=100, **fields):
+    angles_deg = tuple(180 * k / angles for k in range(angles))
+    return ScanSettings(
+        **{"rows": rows, "columns": columns, "angles_deg": angles_deg, "center": 1, "flats": 1} | fields
+    )
+
+
+def kestrel(**fields):
+    return settings(2048, 2048, 3000, **fields)
+
+
+def worker_report(name, gups=50, memory_gb=8, **fields):
+    report = {"engine": ENGINE, "cores": 2, "memory_bytes": memory_gb * 1e9, "updates_per_s": gups * 1e9}
+    return WorkerReport(name=name, boot=name, **report | fields)
+
+
+def apply(ledger, write):
+    assert not any(key.startswith(tuple(write.delete_prefixes)) for key in write.put), "etcd refuses this"
+    for key in [key for key in ledger if key.startswith(tuple(write.delete_prefixes))]:
+        del ledger[key]
+    ledger.update(write.put)
+
+
+def under(ledger, prefix):
+    return {key: value for key, value in ledger.items() if key.startswith(prefix)}
+
+
+def take_over(cluster, ledger, term):
+    catalog = Catalog(under(ledger, HEADERS_PREFIX))
+    for name, header in catalog.headers.items():
+        if header.phase != "deleted":
+            catalog.load(name, under(ledger, ScanKeys(header.id).everything))
+    return Farm(cluster, catalog, ENGINE, term)
+
+
+class Stage:
+    def __init__(self, workers=2, free_gb=1e4, **fields):
+        self.config, self.ledger, self.free_gb = config(**fields), {}, free_gb
+        self.farm = take_over(self.config, self.ledger, "first")
+        self.workers = {f"w{n}": {} for n in range(workers)}
+        """Those that keep reporting, each with the fields of its report that differ from the usual."""
+        self.progress = {}
+        self.wait(1)
+
+    def wait(self, seconds):
+        for _ in range(round(seconds * 10)):
+            for store in self.config.stores:
+                self.farm.store_reported(StoreReport(name=store.name, boot="1", free_bytes=int(self.free_gb * 1e9)))
+            for name in self.workers:
+                self.report(name, [(task, self.progress.get(name, 0)) for task in self.tasks(name)])
+            self.farm.time_passed(0.1)
+
+    def report(self, name, tasks):
+        report = worker_report(name, tasks=tasks, **self.workers.get(name, {}))
+        return self.farm.orders_for(self.farm.worker_reported(report))
+
+    def tasks(self, name):
+        worker = self.farm.fleet.workers.get(name)
+        return list(worker.leases) if worker else []
+
+    def rows(self, name):
+        return sorted(row for task in self.tasks(name) for row in task.rows)
+
+    def accept(self, name, scan_settings):
+        self.farm.scan_requested(name, scan_settings, scan_id := name.encode().hex().ljust(16, "0"))
+        return self.farm.catalog.open[scan_id]
+
+    def save(self, scan, slots=None):
+        slots = list(scan.unsaved) if slots is None else slots
+        self.farm.frames_seen(scan, {slot: Record(slot.encode().hex(), HOLDERS) for slot in slots})
+
+    def result(self, name, scan, row, digest="d1", holders=HOLDERS, **fields):
+        fields = {"inputs": scan.inputs or "", "engine": ENGINE} | fields
+        self.farm.result_stored(scan, Result(name, scan.id, row, record=Record(digest, holders), **fields))
+
+    def settle(self):
+        while self.farm.catalog.writes:
+            apply(self.ledger, take_batch(self.farm.catalog.writes))
+
+    def fail_over(self):
+        self.farm = take_over(self.config, self.ledger, "second")

@@ -1,0 +1,88 @@
+import pytest
+
+from slicefarm.model.errors import Problem
+from slicefarm.model.messages import Usage
+from tests.coordinator.stage import Stage, kestrel, settings
+
+
+def refusal(stage, name, scan_settings):
+    with pytest.raises(Problem) as raised:
+        stage.accept(name, scan_settings)
+    assert (raised.value.status, raised.value.code) == (429, "overloaded")
+    assert name not in stage.farm.catalog.headers
+    return raised.value.extra
+
+
+def test_the_link_carries_two_kestrel_scans_at_once_but_not_three():
+    stage = Stage(workers=64, link_mb_s=1000)
+    stage.accept("g/a", kestrel())
+    stage.accept("g/b", kestrel())
+    assert refusal(stage, "g/c", kestrel())["resource"] == "link"
+
+
+def test_a_kestrel_scan_is_accepted_while_the_last_one_is_being_returned():
+    stage = Stage(workers=64, link_mb_s=1000)
+    stage.save(stage.accept("g/a", kestrel()))
+    stage.progress = dict.fromkeys(stage.workers, 3000)
+    stage.wait(0.1)
+    assert stage.accept("g/b", kestrel()).status().state == "acquiring"
+
+
+def test_compute_is_counted_without_one_worker():
+    fits_on_two = settings(rows=256, angles=3000, fps=1000)  # 64 s of computing on one worker
+    assert refusal(Stage(workers=2), "g/a", fits_on_two) == {
+        "resource": "compute",
+        "retry_after_s": 60,
+        "waiting_may_help": False,
+    }
+    assert Stage(workers=3).accept("g/a", fits_on_two)
+
+
+def test_refusals_end_when_the_backlog_does():
+    stage, scan_settings = Stage(workers=3), settings(rows=256, angles=3000, fps=1000)
+    first = stage.accept("g/a", scan_settings)
+    assert refusal(stage, "g/b", scan_settings)["waiting_may_help"]
+    stage.wait(15.2)
+    assert first.status().state == "stalled"
+    assert stage.accept("g/b", scan_settings)
+
+
+def test_a_long_slow_scan_does_not_keep_short_ones_out():
+    stage = Stage(workers=3)
+    stage.accept("g/slow", settings(rows=512, angles=30_000, fps=10))
+    assert stage.accept("g/b", settings(rows=128, angles=3000, fps=1000))
+
+
+def test_a_later_deadline_admits_more():
+    assert Stage(workers=2).accept("g/a", kestrel(deadline_s=1000))
+
+
+def test_sums_that_do_not_fit_cannot_be_computed_during_the_scan():
+    stage, scan_settings = Stage(workers=2), settings(rows=400, angles=3000, fps=20)
+    stage.workers = {name: {"memory_gb": 0.5} for name in stage.workers}
+    stage.wait(0.1)
+    assert refusal(stage, "g/a", scan_settings)["resource"] == "memory"
+    assert Stage(workers=2).accept("g/a", scan_settings)
+
+
+def test_space_is_reserved_for_accepted_scans():
+    stage = Stage(workers=64, free_gb=70)
+    stage.accept("g/a", kestrel())
+    assert refusal(stage, "g/b", kestrel())["resource"] == "disk"
+
+
+def test_no_worker_means_no_scan():
+    assert refusal(Stage(workers=0), "g/a", settings())["resource"] == "compute"
+
+
+def test_a_measured_link_replaces_the_stated_one_for_a_while():
+    stage = Stage(workers=64, link_mb_s=1000)
+    for tick in range(30):
+        stage.workers = {
+            name: {"returning": True, "usage": Usage(returned_bytes=tick * 300_000)} for name in stage.workers
+        }
+        stage.wait(0.1)
+    assert refusal(stage, "g/a", kestrel())["resource"] == "link"
+    stage.workers = {name: {"usage": Usage(returned_bytes=29 * 300_000)} for name in stage.workers}
+    stage.wait(121)
+    assert stage.accept("g/a", kestrel())

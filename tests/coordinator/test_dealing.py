@@ -1,0 +1,113 @@
+from slicefarm.model.messages import Task
+from tests.coordinator.stage import Stage, kestrel, settings
+
+
+def test_a_live_scan_is_shared_out_evenly_at_once():
+    stage = Stage(workers=64)
+    stage.accept("g/a", kestrel())
+    assert {len(stage.rows(name)) for name in stage.workers} == {32}
+    assert sorted(row for name in stage.workers for row in stage.rows(name)) == list(range(2048))
+
+
+def test_a_faster_worker_gets_more_rows():
+    stage = Stage()
+    stage.workers["w0"] = {"gups": 150}
+    stage.wait(0.1)
+    stage.accept("g/a", settings(rows=128))
+    assert (len(stage.rows("w0")), len(stage.rows("w1"))) == (96, 32)
+
+
+def test_a_backlog_is_pulled_as_needed_with_awaited_rows_first_then_the_middle():
+    stage = Stage(workers=1)
+    stage.workers["w0"] = {"memory_gb": 0.3}
+    stage.wait(0.1)
+    stage.save(scan := stage.accept("g/a", settings(rows=160, angles=3000, deadline_s=600)))
+    assert stage.rows("w0") == list(range(80, 96))
+    stage.workers["w0"] = {}
+    with stage.farm.reader_waiting(scan, 3):
+        stage.wait(1)
+        assert stage.rows("w0") == list(range(80, 96)), "it has seconds of work in hand"
+        stage.progress["w0"] = 2900
+        stage.wait(0.1)
+        assert stage.rows("w0") == [*range(16), *range(80, 96)]
+
+
+def test_a_silent_workers_rows_are_split_among_others_and_not_taken_back():
+    stage = Stage(workers=64)
+    scan = stage.accept("g/a", kestrel())
+    lost = stage.tasks("w7")
+    del stage.workers["w7"]
+    stage.wait(2.7)
+    assert sorted(len(stage.rows(name)) for name in stage.workers) == [32] * 59 + [40] * 4
+    stage.save(scan)
+    stage.progress = dict.fromkeys(stage.workers, 50)
+    stage.wait(0.1)
+    assert stage.report("w7", [(task, 10) for task in lost]).tasks == []
+
+
+def test_a_new_coordinator_adopts_running_tasks_and_deals_nothing_twice():
+    stage = Stage(workers=4)
+    stage.accept("g/a", settings(rows=128))
+    held = {name: stage.tasks(name) for name in stage.workers}
+    stage.settle()
+    stage.fail_over()
+    for name, tasks in held.items():
+        stage.farm.time_passed(0.1)
+        stage.report(name, [(task, 20) for task in tasks])
+    stage.wait(2)
+    assert {name: stage.tasks(name) for name in held} == held
+
+
+def test_a_worker_that_reports_after_the_grace_keeps_its_sums():
+    stage = Stage(workers=1)
+    scan = stage.accept("g/a", settings(rows=32))
+    stage.report("late", [(Task(scan.id, 0, 16), 90)])
+    assert (stage.rows("late"), stage.rows("w0")) == (list(range(16)), list(range(16, 32)))
+
+
+def test_a_worker_that_turns_slow_is_backed_up_during_the_scan():
+    stage = Stage(workers=64)
+    stage.accept("g/a", kestrel())
+    stage.workers["w7"] = {"gups": 2}
+    stage.wait(0.3)
+    others = [row for name in stage.workers if name != "w7" for row in stage.rows(name)]
+    assert sorted(others) == list(range(2048))
+
+
+def test_waiting_for_frames_or_the_link_is_not_being_slow():
+    stage = Stage(workers=64, link_mb_s=1000)
+    scan = stage.accept("g/a", kestrel())
+    stage.wait(10)
+    stage.save(scan)
+    stage.progress = dict.fromkeys(stage.workers, 3000)
+    stage.wait(25)
+    assert stage.farm.counters["backup_leases"] == 0
+
+
+def test_a_stuck_worker_is_backed_up_unless_all_are_stuck():
+    stage = Stage(workers=3)
+    stage.accept("g/a", settings(rows=48))
+    stage.workers = {name: {"stuck": True} for name in stage.workers}
+    stage.wait(0.3)
+    assert stage.farm.counters["backup_leases"] == 0
+    stage.workers |= {"w1": {}, "w2": {}}
+    stage.wait(0.3)
+    assert sorted(stage.rows("w1") + stage.rows("w2")) == list(range(48))
+
+
+def test_a_worker_that_reports_but_never_finishes_is_backed_up():
+    stage = Stage()
+    stage.save(scan := stage.accept("g/a", settings(rows=32)))
+    stage.progress = {"w0": 100, "w1": 100}
+    for row in stage.rows("w0"):
+        stage.result("w0", scan, row)
+    stage.wait(4)
+    assert stage.rows("w0") == stage.rows("w1") == sorted(scan.unpublished)
+
+
+def test_a_worker_with_another_engine_gets_nothing():
+    stage = Stage()
+    stage.workers["w1"] = {"engine": "other"}
+    stage.wait(0.1)
+    stage.accept("g/a", settings())
+    assert (len(stage.rows("w0")), stage.rows("w1")) == (64, [])

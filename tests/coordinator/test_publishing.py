@@ -1,0 +1,81 @@
+import pytest
+
+from slicefarm.model.errors import Problem
+from slicefarm.model.records import ScanKeys
+from tests.coordinator.stage import Stage, settings, under
+
+
+@pytest.fixture
+def stage():
+    return Stage()
+
+
+def test_the_first_result_wins_and_a_second_writes_nothing(stage):
+    stage.save(scan := stage.accept("g/a", settings()))
+    stage.result("w0", scan, 5)
+    stage.settle()
+    stage.result("w1", scan, 5, holders=("s1", "s2"))
+    assert not stage.farm.catalog.writes
+    assert [(p.seq, p.row) for p in scan.publications] == [(1, 5)]
+    assert scan.published(5).holders == ("s0", "s1")
+    assert stage.farm.counters["duplicate_results"] == 1
+
+
+def test_a_worker_with_other_bytes_is_set_aside(stage):
+    stage.save(scan := stage.accept("g/a", settings()))
+    stage.result("w0", scan, 5)
+    stage.result("w1", scan, 5, digest="d2")
+    stage.wait(1)
+    assert scan.published(5).digest == "d1"
+    assert stage.rows("w1") == []
+    assert stage.rows("w0") == list(range(64))
+
+
+@pytest.mark.parametrize("flaw", [{"inputs": "other"}, {"engine": "other"}, {"holders": ("s0", "s0")}])
+def test_a_result_must_name_the_exact_frames_and_engine_and_two_machines(stage, flaw):
+    stage.save(scan := stage.accept("g/a", settings()))
+    stage.result("w0", scan, 5, **flaw)
+    assert not scan.publications
+
+
+def test_nothing_is_published_while_a_frame_is_missing(stage):
+    scan = stage.accept("g/a", settings())
+    stage.save(scan, list(scan.unsaved)[:-1])
+    stage.result("w0", scan, 5)
+    assert not scan.publications
+
+
+def test_the_order_of_publications_survives_folding_and_takeover(stage):
+    stage.save(scan := stage.accept("g/a", settings(rows=12)))
+    rows = [11, 2, 10, 0, 1, 3, 9, 8, 7, 6, 5, 4]
+    for row in rows:
+        stage.result("w0", scan, row)
+    stage.farm.catalog.fold(scan)
+    stage.settle()
+    stage.fail_over()
+    again = stage.farm.catalog.in_memory(scan.id)
+    assert [p.row for p in again.publications] == rows
+    assert again.status().state == "complete"
+    assert not under(stage.ledger, ScanKeys(scan.id).records)
+
+
+def test_a_deleted_name_is_gone_for_ever(stage):
+    stage.farm.scan_deleted(scan := stage.accept("g/a", settings()))
+    stage.farm.catalog.fold(scan)
+    stage.settle()
+    stage.fail_over()
+    with pytest.raises(Problem) as refusal:
+        stage.farm.catalog.header("g/a")
+    assert refusal.value.status == 410
+    assert not under(stage.ledger, ScanKeys(scan.id).everything)
+
+
+def test_a_silent_scan_stalls_and_resumes_behind_later_ones(stage):
+    first = stage.accept("g/a", settings())
+    stage.save(first, [slot for slot in first.unsaved if slot != "projections/7"])
+    stage.wait(15.2)
+    assert (first.status().state, first.status().missing_frames) == ("stalled", {"projections": [7]})
+    assert stage.rows("w0") == stage.rows("w1") == []
+    second = stage.accept("g/b", settings())
+    stage.save(first)
+    assert stage.farm.catalog.active() == [second, first]

@@ -1,0 +1,35 @@
+import pytest
+
+from slicefarm.model.config import load_config
+from slicefarm.model.errors import Problem
+
+ONE_MACHINE = """secret = "0123456789abcdef0123456789abcdef"
+ledgers = [{name = "ledger", port = 7000, data_dir = "l"}]
+coordinators = [{name = "coordinator", port = 7001, data_dir = "c"}]
+stores = [
+    {name = "a", port = 7002, data_dir = "a", machine = "a"},
+    {name = "b", port = 7003, data_dir = "b", machine = "b"},
+]
+"""
+
+
+def test_a_file_saved_on_windows_loads(tmp_path):
+    (path := tmp_path / "config.toml").write_text(ONE_MACHINE, "utf-8-sig", newline="\r\n")
+    assert [store.url for store in load_config(path).stores] == ["http://127.0.0.1:7002", "http://127.0.0.1:7003"]
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "message"),
+    [
+        ('machine = "b"', 'host = "elsewhere"', "several machines needs three ledgers"),
+        ('machine = "b"', 'machine = "a"', "two machines"),
+        ('name = "b"', 'name = "a"', "name of its own"),
+        ("port = 7003", "prot = 7003", "unknown field `prot`"),
+        ("0123456789abcdef0", "", "secret"),
+        ("secret =", "secret", "line 1"),
+    ],
+)
+def test_a_mistake_is_named(tmp_path, old, new, message):
+    (path := tmp_path / "config.toml").write_text(ONE_MACHINE.replace(old, new))
+    with pytest.raises(Problem, match=message):
+        load_config(path)

@@ -1,0 +1,55 @@
+import asyncio
+
+import pytest
+
+from slicefarm.model.errors import Problem, invalid, unavailable
+from slicefarm.net.hedging import Hedger
+
+
+class Peers:
+    """Each behaves as its name says. "late" refuses once."""
+
+    def __init__(self):
+        self.asked, self.cancelled = [], []
+
+    async def ask(self, peer):
+        self.asked.append(peer)
+        if peer == "paused":
+            try:
+                await asyncio.Future()
+            finally:
+                self.cancelled.append(peer)
+        if peer == "dead" or (peer == "late" and self.asked.count(peer) == 1):
+            raise unavailable(peer)
+        if peer == "strict":
+            raise invalid(peer)
+        return peer.upper()
+
+
+async def test_only_as_many_peers_are_asked_as_are_needed():
+    peers = Peers()
+    assert await Hedger(least_patience_s=60).ask(["a", "b", "c"], peers.ask, 1, need=2) == {"a": "A", "b": "B"}
+    assert peers.asked == ["a", "b"]
+
+
+async def test_dead_and_paused_peers_are_passed_over_and_then_asked_last():
+    hedger, peers = Hedger(), Peers()
+    assert await hedger.ask(["paused", "dead", "a"], peers.ask, 1) == {"a": "A"}
+    assert peers.cancelled == ["paused"]
+    assert hedger.shuffled(["paused", "dead", "a"])[0] == "a"
+
+
+async def test_a_peer_known_to_be_down_is_not_waited_for():
+    hedger = Hedger(least_patience_s=3600, is_down=lambda peer: peer == "paused")
+    assert await hedger.ask(["paused", "a"], Peers().ask, 1) == {"a": "A"}
+
+
+async def test_a_peer_that_refused_is_asked_again_while_another_is_silent():
+    assert await Hedger().ask(["paused", "late"], Peers().ask, 1) == {"late": "LATE"}
+
+
+@pytest.mark.parametrize(("names", "status"), [(["dead", "a"], 503), (["strict", "a", "b"], 422)])
+async def test_too_few_answers_and_outright_refusals_are_raised(names, status):
+    with pytest.raises(Problem) as raised:
+        await Hedger().ask(names, Peers().ask, 1, need=2)
+    assert raised.value.status == status

@@ -1,0 +1,67 @@
+from slicefarm.model.config import WorkerSettings
+from slicefarm.model.messages import ScanNews, Task, WorkerOrders
+from slicefarm.model.records import Record
+from slicefarm.worker.conveyor import Conveyor
+from tests.coordinator.stage import settings
+
+SETTINGS = settings(rows=16, angles=40)  # Position 0 is the flat.
+
+
+def conveyor_with(saved_by_scan, awaited=(), **worker_settings):
+    conveyor = Conveyor(WorkerSettings(chunk_angles=4, **worker_settings))
+    news = [
+        ScanNews(scan, SETTINGS, [(position, Record("d", ())) for position in saved], 0, [], list(awaited), [])
+        for scan, saved in saved_by_scan.items()
+    ]
+    conveyor.orders_received(WorkerOrders("term", [Task(scan, 0, 16) for scan in saved_by_scan], news, []))
+    return conveyor
+
+
+def fetch_all(conveyor):
+    fetched = []
+    while chunk := conveyor.next_fetch(now_s=10 * len(fetched)):
+        conveyor.chunk_fetched(chunk, {position: position for position in chunk.positions})
+        fetched += [(chunk.job.task.scan_id, position) for position in chunk.positions]
+    return fetched
+
+
+def compute_all(conveyor):
+    computed = []
+    while chunk := conveyor.next_compute(1e12):
+        conveyor.chunk_computed(chunk)
+        computed.append((chunk.job.task.scan_id, chunk.kind, chunk.frames))
+    return computed
+
+
+def test_it_stages_past_a_missing_frame_but_computes_only_up_to_it():
+    saved = [position for position in range(41) if position != 3]
+    conveyor = conveyor_with({"a": saved})
+    assert [position for _, position in fetch_all(conveyor)] == saved
+    assert compute_all(conveyor) == [("a", "flats", [0]), ("a", "projections", [1, 2])]
+    assert not conveyor.waits_for_data()
+
+
+def test_a_scan_that_waits_for_its_flats_holds_no_core():
+    conveyor = conveyor_with({"a": range(1, 41), "b": range(3)})
+    assert len(fetch_all(conveyor)) == 43
+    assert {scan for scan, _, _ in compute_all(conveyor)} == {"b"}
+
+
+def test_without_room_only_the_next_chunks_of_the_most_urgent_job_are_fetched():
+    conveyor = conveyor_with({"a": range(41), "b": range(41)}, prefetch_chunks=1)
+    assert fetch_all(conveyor) == [("a", position) for position in range(8)]
+
+
+def test_frames_that_did_not_come_are_asked_for_again():
+    conveyor = conveyor_with({"a": range(41)})
+    conveyor.chunk_fetched(conveyor.next_fetch(0), {0: 0, 2: 2})
+    assert conveyor.next_fetch(0).positions == [1, 3, 4, 5]
+
+
+def test_awaited_slices_return_first_then_from_the_middle_outward():
+    conveyor = conveyor_with({"a": range(41)}, awaited=[15])
+    fetch_all(conveyor)
+    assert conveyor.next_return() is None
+    compute_all(conveyor)
+    assert [conveyor.next_return()[1] for _ in range(4)] == [15, 8, 7, 9]
+    assert conveyor.next_return(awaited_only=True) is None

@@ -138,3 +138,21 @@ async def test_only_the_node_token_is_let_in(rig, ledger, path):
         for headers in ({}, operator):
             async with session.post(rig.config.ledgers[0].url + path, headers=headers) as response:
                 assert response.status == 401
+
+
+async def test_concurrent_transactions_that_overlap_act_as_if_one_at_a_time(rig, ledger):
+    async def claim_if_other_is_free(caller, mine, other):
+        outcome = await caller.transact(expect={other: None}, put={mine: b"claimed"}, read=[mine])
+        return mine in outcome.values
+
+    async with rig.caller("second") as second:
+        pairs = [
+            asyncio.gather(
+                claim_if_other_is_free(ledger, f"left{index}", f"right{index}"),
+                claim_if_other_is_free(second, f"right{index}", f"left{index}"),
+                second.transact(put={"shared": b"%d" % index}),
+                ledger.transact(delete_prefixes=["shared"]),
+            )
+            for index in range(10)
+        ]
+        assert [left + right for left, right, *_ in await asyncio.gather(*pairs)] == [1] * 10

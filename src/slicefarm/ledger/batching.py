@@ -11,13 +11,14 @@ Result = TypeVar("Result")
 
 
 class Batcher(Generic[Item, Result]):
-    def __init__(self, step: Callable[[list[Item]], Awaitable[Sequence[Result | Problem]]]) -> None:
-        """`step` gives a result or a problem for each item, or raises one problem for all."""
-        self._step = step
+    def __init__(
+        self, step: Callable[[list[Item]], Awaitable[Sequence[Result | Problem]]], overtake_after_s: float | None = None
+    ) -> None:
+        """`step` gives a result or a problem for each item. One that hangs can be overtaken by the next."""
+        self._step, self._overtake_after_s = step, overtake_after_s
         self._waiting: asyncio.Queue[tuple[Item, asyncio.Future[Result | Problem]]] = asyncio.Queue()
 
     async def submit(self, item: Item) -> Result:
-        """The result of a step that began after this call."""
         future: asyncio.Future[Result | Problem] = asyncio.get_running_loop().create_future()
         self._waiting.put_nowait((item, future))
         result = await future
@@ -26,13 +27,14 @@ class Batcher(Generic[Item, Result]):
         return result
 
     async def run(self) -> NoReturn:
-        while True:
-            batch = [await self._waiting.get()]
-            batch += [self._waiting.get_nowait() for _ in range(self._waiting.qsize())]
-            try:
-                results = await self._step([item for item, _ in batch])
-            except Problem as problem:
-                results = [problem] * len(batch)
-            for (_, future), result in zip(batch, results, strict=True):
-                if not future.cancelled():
-                    future.set_result(result)
+        async with asyncio.TaskGroup() as steps:
+            while True:
+                batch = [await self._waiting.get()]
+                batch += [self._waiting.get_nowait() for _ in range(self._waiting.qsize())]
+                if wanted := [(item, future) for item, future in batch if not future.cancelled()]:
+                    await asyncio.wait([steps.create_task(self._answer(wanted))], timeout=self._overtake_after_s)
+
+    async def _answer(self, batch: list[tuple[Item, asyncio.Future[Result | Problem]]]) -> None:
+        for (_, future), result in zip(batch, await self._step([item for item, _ in batch]), strict=True):
+            if not future.cancelled():
+                future.set_result(result)

@@ -25,6 +25,8 @@ _SHORT_ATTEMPT_S = 0.25
 _ELECTION_OVER_S = 1.5
 _LONG_ATTEMPT_S = 1.5
 _PAUSE_S = 0.02
+_MOST_IN_FLIGHT = 128
+"""A burst waits here, where waiting is not mistaken for a dead member and answered with retries."""
 _BYTES_PER_S = 2e6
 _KEYS_PER_S = 4000
 
@@ -41,6 +43,7 @@ class Ledger:
 
     def __init__(self, session: aiohttp.ClientSession, urls: list[str], caller: str, mark: Mark) -> None:
         self._session, self._urls, self._caller, self._mark = session, urls, caller, mark
+        self._slots = asyncio.Semaphore(_MOST_IN_FLIGHT)
         self._member = 0
         self._round = 0
         self._latency_s = 0.0
@@ -75,28 +78,33 @@ class Ledger:
             start = max(page) + "\0"
 
     async def _apply(self, txn: Txn) -> Applied:
-        keys = PAGE_KEYS if txn.page else len(txn.expect) + len(txn.put) + len(txn.read)
-        work_s = txn.checked_size() / _BYTES_PER_S + keys / _KEYS_PER_S
+        work_s = txn.checked_size() / _BYTES_PER_S + txn.key_count() / _KEYS_PER_S
         began = time.monotonic()
-        failure = f"Another process calls itself {self._caller}."
-        while (waited_s := time.monotonic() - began) < _RETRY_FOR_S + 2 * work_s:
-            member = self._member
-            request = Request(caller=self._caller, floor=self._mark.stamp, round=self._round, txn=txn)
-            try:
-                reply = await self._attempt(member, request, self._patience_s(waited_s) + work_s)
-            except Problem as problem:
-                self._raise_if_final(problem)
-                failure = problem.detail
-                self._round = max(self._round, request.round + 1)
-                if self._member == member:  # Concurrent calls that fail together move on by one member, not by many.
-                    self._member = (member + 1) % len(self._urls)
-                await asyncio.sleep(_PAUSE_S)
-                continue
+        failure = "Too many calls are waiting for it."
+        while True:
+            async with self._slots:
+                if (waited_s := time.monotonic() - began) > _RETRY_FOR_S + 2 * work_s:
+                    raise unavailable(f"The ledger cannot be reached. {failure}")
+                member = self._member
+                request = Request(caller=self._caller, floor=self._mark.stamp, round=self._round, txn=txn)
+                try:
+                    reply = await self._attempt(member, request, self._patience_s(waited_s) + work_s)
+                except Problem as problem:
+                    self._raise_if_final(problem)
+                    self._give_up(member, request)
+                    failure = problem.detail
+                    await asyncio.sleep(_PAUSE_S)
+                    continue
             if isinstance(reply, Applied):
                 self._mark.stamp = max(self._mark.stamp, reply.stamp)
                 return reply
             self._round = max(self._round, reply.round)
-        raise unavailable(f"The ledger cannot be reached. {failure}")
+
+    def _give_up(self, member: int, request: Request) -> None:
+        """Concurrent calls that fail together move on by one member and one round, not by many."""
+        self._round = max(self._round, request.round + 1)
+        if self._member == member:
+            self._member = (member + 1) % len(self._urls)
 
     def _patience_s(self, waited_s: float) -> float:
         """Short while another member, or a new leader, may do better. After that the ledger may just be slow."""

@@ -32,6 +32,10 @@ class Txn(msgspec.Struct, frozen=True, kw_only=True):
     read: list[str] = []
     page: Page | None = None
 
+    def key_count(self) -> int:
+        listed = len(self.expect) + len(self.put) + len(self.delete_prefixes) + len(self.read)
+        return listed + (PAGE_KEYS if self.page else 0)
+
     def checked_size(self) -> int:
         """The bytes in all keys and values. Raises if a back end could not take this transaction."""
         keys = [*self.expect, *self.put, *self.delete_prefixes, *self.read]
@@ -40,7 +44,7 @@ class Txn(msgspec.Struct, frozen=True, kw_only=True):
             size = sum(len(key.encode()) for key in keys) + sum(len(value or b"") for value in values)
         except UnicodeError as error:
             raise invalid(f"A ledger key must be valid Unicode: {error}.") from error
-        if len(keys) > MAX_KEYS or size > MAX_BYTES:
+        if self.key_count() > MAX_KEYS or size > MAX_BYTES:
             raise invalid(f"A transaction holds at most {MAX_KEYS} keys and {MAX_BYTES >> 20} MiB. Split it.")
         prefixes = tuple(self.delete_prefixes)
         if any(key.startswith(prefixes) for key in self.put):

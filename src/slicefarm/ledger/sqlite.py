@@ -91,7 +91,7 @@ def _commit(database: sqlite3.Connection, requests: list[Request]) -> list[Reply
             return [_answer(database, request) for request in requests]
     except sqlite3.Error as error:
         log.error("The ledger cannot commit: %s", error)
-        raise unavailable(f"The ledger cannot commit: {error}.") from error
+        return [unavailable(f"The ledger cannot commit: {error}.")] * len(requests)
 
 
 def _answer(database: sqlite3.Connection, request: Request) -> Reply | Problem:

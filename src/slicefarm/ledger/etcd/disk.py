@@ -9,7 +9,7 @@ import asyncio
 import shutil
 from pathlib import Path
 
-from slicefarm.ledger.etcd.keyspace import Contents
+from slicefarm.ledger.etcd.layout import Contents
 from slicefarm.ledger.files import read_file, sync_directory, write_file
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE
 

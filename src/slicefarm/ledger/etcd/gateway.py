@@ -55,8 +55,8 @@ class Committed(msgspec.Struct):
         return [record for each in self.responses if each.response_range for record in each.response_range.kvs]
 
     @property
-    def nested(self) -> "Committed":
-        return next(each.response_txn for each in self.responses if each.response_txn)
+    def nested(self) -> "list[Committed]":
+        return [each.response_txn for each in self.responses if each.response_txn]
 
 
 class _Member(msgspec.Struct):
@@ -110,10 +110,8 @@ class Gateway:
     def __init__(self, session: aiohttp.ClientSession) -> None:
         self._session = session
 
-    async def commit(
-        self, then: Sequence[Json], conditions: Sequence[Json] = (), otherwise: Sequence[Json] = ()
-    ) -> Committed:
-        return await self._post("kv/txn", nest(conditions, then, otherwise)["request_txn"], Committed)
+    async def commit(self, steps: Sequence[Json]) -> Committed:
+        return await self._post("kv/txn", nest([], steps)["request_txn"], Committed)
 
     async def read_own_copy(self, span: Span, limit: int = 0) -> Range:
         """Asks no other member, so the answer may be stale."""

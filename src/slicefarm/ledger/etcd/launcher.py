@@ -10,6 +10,7 @@ etcd restarted on an empty or old disk votes, and acknowledged writes vanish. So
 
 import asyncio
 import logging
+import math
 import random
 import secrets
 import time
@@ -23,7 +24,7 @@ from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.etcd import rules
 from slicefarm.ledger.etcd.disk import Disk
 from slicefarm.ledger.etcd.gateway import Gateway
-from slicefarm.ledger.etcd.keyspace import Contents
+from slicefarm.ledger.etcd.layout import Contents
 from slicefarm.ledger.etcd.peers import Peers, sponsor_routes
 from slicefarm.ledger.etcd.process import Spawner, peer_url
 from slicefarm.ledger.etcd.salvage import salvage
@@ -38,8 +39,9 @@ log = logging.getLogger(__name__)
 
 _LOOK_AGAIN_S = 0.05
 _SALVAGE_AGAIN_S = 5.0
-_SEAT_KNOWN_TIMEOUT_S = 5.0
+_ADMISSION_TIMEOUT_S = 5.0
 _BACK_OFF_S = 1.0
+_BRIEF_WAIT_S = 2.0
 
 
 class Launcher:
@@ -54,8 +56,9 @@ class Launcher:
         self._tenure: Tenure | None = None
         self._report: DiskReport | None = None
         self._salvaged_at = 0.0
-        self._failed_to_start = False
+        self._back_off_until = 0.0
         self._reason = "Starting."
+        self._log_at = math.inf
 
     def routes(self) -> list[web.RouteDef]:
         return sponsor_routes(self._gateway)
@@ -88,10 +91,11 @@ class Launcher:
                 try:
                     await self._step(peers)
                 except (Problem, DamagedError, OSError) as error:
-                    self._explain(str(error) or "etcd did not catch up in time.")
+                    self._explain(str(error) or "etcd did not catch up in time.", log_after_s=0)
                 finally:
-                    if self._seat:
-                        self._failed_to_start = not (self._tenure and self._tenure.votes)
+                    if self._seat and not (self._tenure and self._tenure.votes):
+                        # etcd takes one learner at a time, so one that cannot start must leave room for another.
+                        self._back_off_until = time.monotonic() + _BACK_OFF_S
                     self._tenure = self._seat = None  # Only now that etcd is dead may the others count on it.
                 await asyncio.sleep(_LOOK_AGAIN_S)
 
@@ -124,6 +128,7 @@ class Launcher:
     async def _found(self, peers: Peers, report: DiskReport, followers: set[str]) -> None:
         self._cluster, self._report = secrets.token_hex(8), None
         contents = await self._disk.salvaged() if report.rank else Contents()
+        self._explain("Starting etcd.")
         log.info("Founding an etcd cluster from this disk: %d keys, %s.", len(contents.records), contents.rank)
         await self._start_afresh(contents)
         async with self._spawner.member(self._cluster, {self._node.name: peer_url(self._node)}) as child:
@@ -134,36 +139,42 @@ class Launcher:
     async def _join(self, peers: Peers, sponsor: str, status: Status) -> None:
         assert status.cluster
         self._cluster = status.cluster
-        seats = await self._take_new_seat(peers, sponsor, status.seats)
-        assert self._seat
+        self._seat, seats = await self._take_new_seat(peers, sponsor, status.seats)
         self._report = None
+        self._explain("Catching up.")
         log.info("Joining etcd through %s.", sponsor)
         await self._start_afresh(Contents(rules.VOUCHING if status.serving else None))
         async with self._spawner.member(status.cluster, {self._owners[s.peer_url]: s.peer_url for s in seats}) as child:
             self._tenure = Tenure(child, self._disk, peers, self._owners, seats)
             await self._tenure.run_as_joiner(sponsor, self._seat)
 
-    async def _take_new_seat(self, peers: Peers, sponsor: str, seats: list[Seat]) -> list[Seat]:
-        """Both changes need every other voter, which proves that they hold all that this disk does."""
-        own_url = peer_url(self._node)
-        for seat in seats:
-            if seat.peer_url == own_url:
-                await peers.remove(sponsor, seat)
-        if self._failed_to_start:  # etcd takes one learner at a time, so leave room for another.
-            self._failed_to_start = False
-            await asyncio.sleep(_BACK_OFF_S)
-        seats = await peers.add_learner(sponsor, own_url)
-        self._seat = next(seat for seat in seats if seat.peer_url == own_url)
-        # etcd asks any member which seat is its own. One that lagged would name the old seat, which has a vote.
-        voters = {self._owners[seat.peer_url] for seat in seats if seat.votes}
-        async with asyncio.timeout(_SEAT_KNOWN_TIMEOUT_S):
-            while True:
-                statuses = await peers.statuses()
-                if voters <= {name for name, status in statuses.items() if self._seat in status.seats}:
-                    return seats
-                if rules.quorum_is_gone(seats, self._owners, statuses):
-                    raise unavailable("Another member restarted while this one was joining.")
+    async def _take_new_seat(self, peers: Peers, sponsor: str, old_seats: list[Seat]) -> tuple[Seat, list[Seat]]:
+        """Gives up the old seat for a learner's. That takes every other voter, so they hold all that this disk does.
+
+        etcd silently drops a change that overlaps another, so this goes by the list of seats and not by the answers.
+        """
+        own_url, failure = peer_url(self._node), "Not every other member answers."
+        deadline = time.monotonic() + _ADMISSION_TIMEOUT_S
+        while time.monotonic() < deadline:
+            statuses = await peers.statuses()
+            status = statuses.get(sponsor, Status())
+            if not status.seats or status.cluster != self._cluster:
+                raise unavailable(f"{sponsor} stopped while this member was joining.")
+            own = next((seat for seat in status.seats if seat.peer_url == own_url), None)
+            try:
+                if own is None:
+                    await asyncio.sleep(self._back_off_until - time.monotonic())
+                    await peers.add_learner(sponsor, own_url)
+                elif own.votes or own in old_seats:
+                    await peers.remove(sponsor, own)
+                elif rules.all_voters_know(own, status.seats, self._owners, statuses):
+                    return own, status.seats
+                else:
+                    await asyncio.sleep(_LOOK_AGAIN_S)
+            except Problem as problem:
+                failure = problem.detail
                 await asyncio.sleep(_LOOK_AGAIN_S)
+        raise unavailable(f"Cannot join etcd yet, which needs both other members. {failure}")
 
     async def _start_afresh(self, fallback: Contents) -> None:
         """Clears etcd's files. If the coming run is cut short, the disk counts as what was salvaged, or `fallback`."""
@@ -171,7 +182,10 @@ class Launcher:
         if not self._disk.has_salvaged():
             await self._disk.keep_salvaged(fallback)
 
-    def _explain(self, reason: str) -> None:
+    def _explain(self, reason: str, log_after_s: float = _BRIEF_WAIT_S) -> None:
+        """Callers are told at once why this member does not serve. The log gets each lasting reason once."""
         if reason != self._reason:
+            self._reason, self._log_at = reason, time.monotonic() + log_after_s
+        if time.monotonic() >= self._log_at:
             log.warning("%s", reason)
-        self._reason = reason
+            self._log_at = math.inf

@@ -15,9 +15,8 @@ from slicefarm.net.calls import call
 from slicefarm.net.server import message_response, read_message
 
 _STATUS_TIMEOUT_S = 1.0
-_REPEATABLE_TIMEOUT_S = 0.5
-"""A request that went to a dead leader is never answered, and one that was only slow still takes effect."""
-_ADD_TIMEOUT_S = 5.0
+_CHANGE_TIMEOUT_S = 0.3
+"""A change that etcd dropped is never answered, and one that was only slow still takes effect."""
 
 
 def sponsor_routes(gateway: Callable[[], Gateway]) -> list[web.RouteDef]:
@@ -49,11 +48,14 @@ class Peers:
         await asyncio.gather(*(ask(name, url) for name, url in self._urls.items()))
         return answers
 
-    async def add_learner(self, sponsor: str, peer_url: str) -> list[Seat]:
-        return await call(self._session, f"{self._urls[sponsor]}/seats/add", peer_url, list[Seat], _ADD_TIMEOUT_S)
+    async def add_learner(self, sponsor: str, peer_url: str) -> None:
+        await self._change(sponsor, "add", peer_url)
 
     async def promote(self, sponsor: str, seat: Seat) -> None:
-        await call(self._session, f"{self._urls[sponsor]}/seats/promote", seat.id, list[Seat], _REPEATABLE_TIMEOUT_S)
+        await self._change(sponsor, "promote", seat.id)
 
     async def remove(self, sponsor: str, seat: Seat) -> None:
-        await call(self._session, f"{self._urls[sponsor]}/seats/remove", seat.id, list[Seat], _REPEATABLE_TIMEOUT_S)
+        await self._change(sponsor, "remove", seat.id)
+
+    async def _change(self, sponsor: str, verb: str, subject: str | int) -> None:
+        await call(self._session, f"{self._urls[sponsor]}/seats/{verb}", subject, list[Seat], _CHANGE_TIMEOUT_S)

@@ -56,6 +56,12 @@ def quorum_is_gone(seats: list[Seat], owners: Mapping[str, str], peers: Mapping[
     return bool(left) and 2 * len(left) >= len(voters)
 
 
+def all_voters_know(seat: Seat, seats: list[Seat], owners: Mapping[str, str], peers: Mapping[str, Status]) -> bool:
+    """A starting etcd asks any member which seat is its own. One that lagged would name the old one, with its vote."""
+    knowing = {name for name, peer in peers.items() if seat in peer.seats}
+    return all(owners.get(voter.peer_url) in knowing for voter in seats if voter.votes)
+
+
 def may_open(cluster: str, seats: list[Seat], followers: set[str], peers: Mapping[str, Status]) -> bool:
     """Whether a founder may let its new cluster serve.
 

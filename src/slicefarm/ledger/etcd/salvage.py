@@ -5,7 +5,8 @@ import logging
 
 from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.etcd.disk import Disk
-from slicefarm.ledger.etcd.keyspace import Contents, Keyspace
+from slicefarm.ledger.etcd.keyspace import Keyspace
+from slicefarm.ledger.etcd.layout import Contents
 from slicefarm.ledger.etcd.process import Spawner
 from slicefarm.model.errors import Problem
 

@@ -7,10 +7,12 @@ import time
 from collections.abc import Awaitable, Callable, Mapping
 from typing import NoReturn
 
+from slicefarm.ledger.batching import Batcher
 from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.etcd import rules
 from slicefarm.ledger.etcd.disk import Disk
-from slicefarm.ledger.etcd.keyspace import Contents, Founding, Keyspace
+from slicefarm.ledger.etcd.keyspace import Keyspace
+from slicefarm.ledger.etcd.layout import Contents, Founding
 from slicefarm.ledger.etcd.peers import Peers
 from slicefarm.ledger.etcd.process import Child
 from slicefarm.ledger.protocol import Reply, Request, Seat
@@ -21,6 +23,8 @@ log = logging.getLogger(__name__)
 
 _RETRY_S = 0.03
 _WATCH_S = 0.25
+_OVERTAKE_AFTER_S = 0.05
+"""A commit that went to a dead leader is never answered."""
 _CATCH_UP_TIMEOUT_S = 120.0
 _SEATS_TIMEOUT_S = 0.5
 _MOST_UNANSWERED = 20
@@ -39,15 +43,18 @@ class Tenure:
         self._child, self._disk, self._peers, self._owners = child, disk, peers, owners
         self._keyspace = Keyspace(child.gateway)
         self._damage: DamagedError | None = None
+        self._commits = Batcher(self._apply_together, _OVERTAKE_AFTER_S)
 
     async def apply(self, request: Request) -> Reply:
-        if self.founding is None or self._damage:
-            raise unavailable("This ledger member is catching up.")
-        try:
-            return await self._keyspace.apply(request, self.founding)
-        except DamagedError as error:
-            self._damage = error
-            raise unavailable(f"This ledger member is damaged. {error}") from error
+        return await self._commits.submit(request)
+
+    async def _apply_together(self, requests: list[Request]) -> list[Reply | Problem]:
+        if self.founding and not self._damage:
+            try:
+                return await self._keyspace.apply(requests, self.founding)
+            except DamagedError as error:
+                self._damage = error
+        return [unavailable("This ledger member is catching up.")] * len(requests)
 
     async def current_seats(self) -> list[Seat]:
         """Empty unless etcd votes and answers."""
@@ -75,7 +82,7 @@ class Tenure:
             return True
 
         self.votes = True
-        await run_together(self._watch(), self._serve_after(lambda: _until(opened)))
+        await run_together(self._watch(), self._commits.run(), self._serve_after(lambda: _until(opened)))
 
     async def run_as_joiner(self, sponsor: str, seat: Seat) -> None:
         async def promoted() -> bool:
@@ -91,7 +98,7 @@ class Tenure:
                 await _until(promoted)
             self.votes = True
 
-        await run_together(self._watch(), self._serve_after(catch_up))
+        await run_together(self._watch(), self._commits.run(), self._serve_after(catch_up))
 
     async def _serve_after(self, prepare: Callable[[], Awaitable[None]]) -> NoReturn:
         async def is_open() -> bool:

@@ -1,0 +1,49 @@
+"""How the ledger lies in etcd's keys. Every value is sealed with a checksum.
+
+data/KEY               a caller's record
+witness/CALLER/ROUND   one a caller, rewritten by each of its transactions, so its revision gives the caller's stamp
+alarm/CALLER           this caller found that the ledger had gone backwards
+founding               the generation, and the stamps given out by earlier ones. Nothing is served without it
+tick                   rewritten by every transaction, which forces reads through the log
+"""
+
+import msgspec
+
+from slicefarm.ledger.checksums import seal, unseal
+from slicefarm.ledger.etcd import gateway as etcd
+from slicefarm.ledger.protocol import Rank
+
+DATA, WITNESS, ALARM, FOUNDING, TICK = b"data/", b"witness/", b"alarm/", b"founding", b"tick"
+
+_REVISIONS = 1 << 44
+
+
+class Founding(msgspec.Struct, frozen=True):
+    generation: int
+    stamps: dict[str, int]
+
+    def stamp(self, revision: int) -> int:
+        return self.generation * _REVISIONS + revision
+
+    def least_revision(self, caller: str, floor: int) -> int:
+        """How recent the caller's witness must be, for the ledger to hold the write that was stamped `floor`."""
+        generation, revision = divmod(floor, _REVISIONS)
+        if generation == self.generation:
+            return revision
+        return 0 if floor <= self.stamps.get(caller, 0) else _REVISIONS
+
+
+class Contents(msgspec.Struct, frozen=True):
+    """All that one generation hands to the next."""
+
+    rank: Rank | None = None
+    records: dict[bytes, bytes] = {}
+    stamps: dict[str, int] = {}
+
+
+def sealed_put(key: bytes, value: bytes) -> etcd.Json:
+    return etcd.put(key, seal(key, value))
+
+
+def unsealed(records: list[etcd.Record]) -> dict[bytes, bytes]:
+    return {record.key: unseal(record.key, record.value) for record in records}

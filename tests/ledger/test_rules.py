@@ -1,0 +1,105 @@
+"""The launcher's decisions, and the packing of requests, without processes."""
+
+import itertools
+
+import pytest
+
+from slicefarm.ledger.etcd import rules
+from slicefarm.ledger.etcd.bundles import pack
+from slicefarm.ledger.etcd.rules import Found, Wait
+from slicefarm.ledger.protocol import MAX_BYTES, DiskReport, Rank, Request, Seat, Status, Txn
+
+NAMES = ["a", "b", "c"]
+OWNERS = {f"url-{name}": name for name in NAMES}
+SEATS = [Seat(number, f"url-{name}", votes=True) for number, name in enumerate(NAMES)]
+BLANK, DAMAGED, VOUCHING = DiskReport(), DiskReport(damaged=True), DiskReport(rules.VOUCHING)
+
+
+def holding(generation, writes):
+    return DiskReport(Rank(generation, writes), keys=1)
+
+
+def plan(*disks):
+    return rules.plan_founding(NAMES, dict(zip(NAMES, disks, strict=False)))
+
+
+@pytest.mark.parametrize("third", [BLANK, DAMAGED, VOUCHING, holding(2, 3), holding(1, 999)])
+def test_the_newest_disk_founds_wherever_it_is(third):
+    newest = holding(2, 9)
+    for disks in itertools.permutations([newest, holding(2, 8), third]):
+        assert plan(*disks) == Found(NAMES[disks.index(newest)])
+
+
+def test_everyone_breaks_a_tie_the_same_way():
+    for order in itertools.permutations(NAMES):
+        assert rules.plan_founding(NAMES, dict.fromkeys(order, BLANK)) == Found("a")
+
+
+@pytest.mark.parametrize(
+    "disks",
+    [
+        [BLANK, BLANK],
+        [holding(1, 5), holding(1, 5)],
+        [holding(1, 5), BLANK, BLANK],
+        [holding(1, 5), DAMAGED, BLANK],
+        [DAMAGED, BLANK, BLANK],
+        [VOUCHING, BLANK, BLANK],
+        [DiskReport(Rank(1, 5), keys=1, loss_accepted=True)],
+    ],
+)
+def test_without_proof_nobody_founds(disks):
+    assert isinstance(plan(*disks), Wait)
+
+
+def test_a_disk_cleared_for_a_rejoin_does_not_count_as_lost():
+    assert plan(VOUCHING, BLANK, holding(1, 5)) == Found("c")
+
+
+def test_a_first_start_that_was_cut_short_goes_on():
+    assert plan(BLANK, DiskReport(Rank(1, 1)), BLANK) == Found("b")
+
+
+def test_a_quorum_is_gone_only_when_enough_voters_say_that_they_left():
+    left, stays = Status(), Status(seat_id=2)
+    assert not rules.quorum_is_gone(SEATS, OWNERS, {})
+    assert not rules.quorum_is_gone(SEATS, OWNERS, {"b": left, "c": stays})
+    assert rules.quorum_is_gone(SEATS, OWNERS, {"b": left, "c": Status(seat_id=7)})
+    assert rules.quorum_is_gone(SEATS[:2], OWNERS, {"b": left})
+    assert not rules.quorum_is_gone([SEATS[0], Seat(1, "url-b", votes=False)], OWNERS, {"b": left})
+
+
+def test_a_new_cluster_serves_only_with_two_voters_and_no_possible_rival():
+    following = Status(cluster="new")
+    assert rules.may_open("new", SEATS[:2], {"b", "c"}, {"b": following, "c": following})
+    assert not rules.may_open("new", SEATS[:1], {"b", "c"}, {"b": following, "c": following})
+    assert not rules.may_open("new", SEATS[:2], {"b", "c"}, {"b": following})
+    assert not rules.may_open("new", SEATS[:2], {"b", "c"}, {"b": following, "c": Status(cluster="other")})
+
+
+def test_a_joiner_starts_only_when_every_voter_lists_its_new_seat():
+    seats = [*SEATS[:2], seat := Seat(9, "url-c", votes=False)]
+    assert rules.all_voters_know(seat, seats, OWNERS, {"a": Status(seats=seats), "b": Status(seats=seats)})
+    assert not rules.all_voters_know(seat, seats, OWNERS, {"a": Status(seats=seats), "b": Status(seats=SEATS)})
+
+
+def request(caller="x", round_=0, **txn):
+    return Request(caller=caller, floor=0, round=round_, txn=Txn(**txn))
+
+
+def test_frame_commits_that_expect_the_same_scan_share_one_bundle():
+    commits = [request(f"store-{n % 7}", expect={"scan": b"", f"f{n}": None}, put={f"f{n}": b""}) for n in range(100)]
+    assert len(pack(commits)) == 1
+
+
+@pytest.mark.parametrize(
+    "pair",
+    [
+        [request(put={"k": b""}), request("y", put={"k": b""})],
+        [request(put={"k": b""}), request("y", expect={"k": None})],
+        [request(put={"k": b""}), request("y", delete_prefixes=["k"])],
+        [request(round_=1), request(round_=2)],
+        [request(put={"a": bytes(MAX_BYTES - 1)}), request(put={"b": b""})],
+    ],
+)
+def test_requests_that_conflict_or_are_too_large_travel_apart(pair):
+    assert len(pack(pair)) == len(pack(pair[::-1])) == 2

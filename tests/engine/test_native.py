@@ -1,5 +1,9 @@
 """The native module checks its arguments itself, so a mistake in Python cannot corrupt memory."""
 
+import sys
+import threading
+import time
+
 import numpy as np
 import pytest
 
@@ -18,7 +22,7 @@ def floats(*shape):
     return np.zeros(shape, np.float32)
 
 
-def add(**changes):
+def add_arguments(**changes):
     arguments = {
         "team": _native.new_team(2),
         "instruction_set": "portable",
@@ -29,7 +33,7 @@ def add(**changes):
         "gain": floats(3, 16),
         "sums": floats(3, 256),
     }
-    return _native.add(*(arguments | changes).values())
+    return (arguments | changes).values()
 
 
 @pytest.mark.parametrize(
@@ -79,12 +83,39 @@ def test_tables_that_do_not_fit_are_refused(changes):
     ],
 )
 def test_buffers_that_do_not_fit_are_refused(changes):
-    add()
+    _native.add(*add_arguments())
     with pytest.raises((ValueError, TypeError)):
-        add(**changes)
+        _native.add(*add_arguments(**changes))
 
 
 @pytest.mark.parametrize(("tiled_sum", "image"), [(floats(255), floats(16, 16)), (floats(256), floats(15, 16))])
 def test_a_slice_is_only_unpacked_between_buffers_that_fit(tiled_sum, image):
     with pytest.raises(ValueError, match="must fit"):
         _native.unpack(_native.new_plan(*PLAN.values()), tiled_sum, 1.0, image)
+
+
+@pytest.mark.parametrize(
+    ("function", "arguments"),
+    [
+        (_native.add, add_arguments()),
+        (_native.unpack, (_native.new_plan(*PLAN.values()), floats(256), 1.0, floats(16, 16))),
+    ],
+    ids=["add", "unpack"],
+)
+def test_other_threads_run_during_a_native_call(function, arguments):
+    noticed, deadline = threading.Event(), time.monotonic() + 20
+
+    def call_until_noticed():
+        while not noticed.is_set() and time.monotonic() < deadline:
+            function(*arguments)
+
+    calling = threading.Thread(target=call_until_noticed)
+    interval = sys.getswitchinterval()
+    sys.setswitchinterval(1000)  # Now a thread runs until it gives up the GIL by itself.
+    try:
+        calling.start()
+        assert time.monotonic() < deadline
+    finally:
+        noticed.set()
+        calling.join()
+        sys.setswitchinterval(interval)

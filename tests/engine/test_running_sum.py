@@ -1,5 +1,3 @@
-import sys
-import threading
 import weakref
 from concurrent.futures import ThreadPoolExecutor
 
@@ -68,29 +66,6 @@ def test_no_frames_are_kept(threads):
         reference = weakref.ref(frames[kind])
         running.add(kind, frames.pop(kind))
         assert reference() is None
-
-
-@pytest.mark.parametrize("call", ["add", "slice"])
-def test_python_keeps_running_while_the_engine_computes(call, threads):
-    settings, frames = noisy_scan(rows=1, columns=1024, angles=400)
-    running = ready_for_projections(settings, frames, threads)
-    running.add("projections", frames["projections"][:1])
-    steps = []
-
-    def compute():
-        for frame in frames["projections"][1:]:
-            steps.append(running.add("projections", frame[None]) if call == "add" else running.slice(0).size)
-
-    interval = sys.getswitchinterval()
-    sys.setswitchinterval(1000)  # Now a thread runs until it gives up the GIL by itself.
-    try:
-        computing = threading.Thread(target=compute)
-        computing.start()
-        steps_when_this_thread_ran = len(steps)
-        computing.join()
-    finally:
-        sys.setswitchinterval(interval)
-    assert steps_when_this_thread_ran < len(steps) == 399
 
 
 def test_wrong_frames_are_refused_and_spoil_nothing(threads):

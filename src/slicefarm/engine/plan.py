@@ -15,12 +15,13 @@ from slicefarm.model.scan import ScanSettings
 class Plan:
     def __init__(self, settings: ScanSettings) -> None:
         degrees = np.array(settings.angles_deg, np.float64)
+        center = float(settings.center)  # A numpy float32 would round differently below.
         weights = angle_weights(degrees)
         # Filtered lines cover the circle's shadow, which overhangs the detector when the axis is off its middle.
-        first_column = math.floor(settings.center - settings.columns / 2)
+        first_column = math.floor(center - settings.columns / 2)
         self.native = _native.new_plan(
             settings.columns,
-            settings.center - first_column,
+            center - first_column,
             np.column_stack([*cos_sin(degrees), weights]).tobytes(),
             *filter_tables(settings.filter, settings.columns, first_column),
         )

@@ -12,8 +12,6 @@
 
 #include "engine.h"
 
-#define UNROLLED _Pragma("GCC unroll 16")
-
 enum {
     BATCH_ANGLES = 64, /* Added between a load and a store of the sums. */
     PATCH_PIXELS = PATCH * PATCH,
@@ -37,18 +35,18 @@ TARGET static inline Floats fraction_of(Ints position) {
 TARGET static inline __attribute__((always_inline)) void add_to_patch(const Chunk *chunk, int first_row, const int rows,
                                                                       int tile, int pixel, int angle, int end_angle) {
     const Plan *plan = chunk->plan;
-    const size_t sum_floats = (size_t)plan->tile_count * TILE_PIXELS;
-    const size_t line_floats = plan->line_floats, row_floats = chunk->angles * line_floats;
+    const size_t sum_stride = sum_floats(plan);
+    const size_t line_floats = plan->line_floats, row_stride = chunk->angles * line_floats;
     const int64_t top = plan->tiles[tile].top + pixel_down(pixel), left = plan->tiles[tile].left + pixel_right(pixel);
     const View *view = plan->views + chunk->first_angle + angle;
     const Offsets *offsets = plan->offsets + chunk->first_angle + angle;
-    const float *line = chunk->filtered + first_row * row_floats + angle * line_floats;
-    float *stored = chunk->sums + first_row * sum_floats + (size_t)tile * TILE_PIXELS + pixel;
+    const float *line = chunk->filtered + first_row * row_stride + angle * line_floats;
+    float *stored = chunk->sums + first_row * sum_stride + (size_t)tile * TILE_PIXELS + pixel;
 
     Floats sums[GROUP_ROWS][VECTORS];
     UNROLLED for (int row = 0; row < rows; row++)
         UNROLLED for (int v = 0; v < VECTORS; v++) {
-            const float *from = stored + row * sum_floats + v * WIDTH;
+            const float *from = stored + row * sum_stride + v * WIDTH;
             sums[row][v] = load(from);
             __builtin_prefetch(from + TILE_PIXELS); /* Sums come from main memory. A prefetch cannot fault. */
         }
@@ -67,7 +65,7 @@ TARGET static inline __attribute__((always_inline)) void add_to_patch(const Chun
             fraction[v] = fraction_of(position);
         }
         UNROLLED for (int row = 0; row < rows; row++) {
-            const float *window = line + row * row_floats + start;
+            const float *window = line + row * row_stride + start;
             Floats values = load(window), slopes = load(window + 1) - values;
             UNROLLED for (int v = 0; v < VECTORS; v++)
                 sums[row][v] += fused(fraction[v], pick(slopes, index[v]), pick(values, index[v]));
@@ -77,7 +75,7 @@ TARGET static inline __attribute__((always_inline)) void add_to_patch(const Chun
     UNROLLED for (int row = 0; row < rows; row++)
         UNROLLED for (int v = 0; v < VECTORS; v++) {
             Floats sum = sums[row][v];
-            memcpy(stored + row * sum_floats + v * WIDTH, &sum, sizeof sum);
+            memcpy(stored + row * sum_stride + v * WIDTH, &sum, sizeof sum);
         }
 }
 

@@ -10,6 +10,8 @@
 #error "Every float operation must round as IEEE 754 says. Build without -ffast-math and x87 arithmetic."
 #endif
 
+#define UNROLLED _Pragma("GCC unroll 16")
+
 enum {
     MAX_COLUMNS = 8192,
     TILE = 8, /* Sums are kept in square tiles of this side. */
@@ -53,6 +55,7 @@ typedef struct {
     int points;      /* Of the complex FFT: a power of two, at least `columns`. */
     int line_floats; /* From one filtered line to the next. */
     Tile *tiles;     /* Those that touch the circle, neighbours close together. */
+    int *tile_at;    /* Their places in that list, by (top, left) / TILE. -1 outside the circle. */
     View *views;
     Offsets *offsets;
     Complex *twiddles; /* exp(-2 pi i k / points) for k below points / 2. */
@@ -76,7 +79,7 @@ typedef struct {
     PixelType pixel_type;
     const float *dark, *gain; /* (row, column) */
     float *filtered;          /* (row, angle, line_floats) */
-    float *sums;              /* (row, tile, pixel) */
+    float *sums;              /* (row, tile, pixel). All zero if `first_angle` is 0. */
 } Chunk;
 
 /* The same arithmetic, compiled for one instruction set. */
@@ -86,6 +89,8 @@ typedef struct {
 } Kernels;
 
 extern const Kernels portable_kernels, avx2_kernels, avx512_kernels;
+
+static inline size_t sum_floats(const Plan *plan) { return (size_t)plan->tile_count * TILE_PIXELS; }
 
 /* Enough for `points` of the FFT, followed by LANES corrected lines. */
 static inline size_t workspace_points(const Plan *plan) { return 2 * (size_t)plan->points; }

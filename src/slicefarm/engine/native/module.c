@@ -28,8 +28,6 @@ static bool holds_floats(const Py_buffer *buffer, size_t count) {
     return (size_t)buffer->len == count * sizeof(float) && (uintptr_t)buffer->buf % sizeof(float) == 0;
 }
 
-static size_t sum_floats(const Plan *plan) { return (size_t)plan->tile_count * TILE_PIXELS; }
-
 static int to_plan(PyObject *capsule, void *plan) { return !!(*(Plan **)plan = PyCapsule_GetPointer(capsule, PLAN)); }
 static int to_team(PyObject *capsule, void *team) { return !!(*(Team **)team = PyCapsule_GetPointer(capsule, TEAM)); }
 static void drop_plan(PyObject *capsule) { plan_free(PyCapsule_GetPointer(capsule, PLAN)); }

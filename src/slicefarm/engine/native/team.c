@@ -11,14 +11,14 @@
 
 #include "engine.h"
 
-enum { SHORTEST_RUN = 8, LONGEST_RUN = 64, RUNS_PER_THREAD = 32 };
+enum { SHORTEST_RUN = 8, LONGEST_RUN = 64, RUNS_PER_THREAD = 32, HUGE_PAGE_FLOATS = (2 << 20) / sizeof(float) };
 
 typedef struct {
     const Kernels *kernels;
     Chunk chunk;
     Point *workspaces;
     int run_tiles;
-    atomic_size_t next_workspace, next_line, filtered_lines, next_run;
+    atomic_size_t next_workspace, next_page, next_line, prepared, next_run;
 } Job;
 
 typedef struct {
@@ -47,13 +47,17 @@ static void work_on(Job *job) {
     const Chunk *chunk = &job->chunk;
     Point *workspace = job->workspaces + job->next_workspace++ * workspace_points(chunk->plan);
 
+    /* Threads that meet on an untouched huge page each clear one, and all but one throw theirs away. */
+    size_t pages = chunk->first_angle ? 0 : chunk->rows * sum_floats(chunk->plan) / HUGE_PAGE_FLOATS;
+    for (size_t page; (page = job->next_page++) < pages; job->prepared++) chunk->sums[page * HUGE_PAGE_FLOATS] = 0;
+
     size_t lines = (size_t)chunk->rows * chunk->angles;
     for (size_t line; (line = atomic_fetch_add(&job->next_line, LANES)) < lines;) {
         int count = at_most(lines - line, LANES);
         job->kernels->filter(chunk, line, count, workspace);
-        job->filtered_lines += count;
+        job->prepared += count;
     }
-    while (job->filtered_lines < lines) sched_yield(); /* At most one piece long: shorter than a sleep. */
+    while (job->prepared < pages + lines) sched_yield(); /* At most one piece long: shorter than a sleep. */
 
     size_t tiles = chunk->plan->tile_count, runs = (tiles + job->run_tiles - 1) / job->run_tiles;
     for (size_t run, row; run = job->next_run++, (row = run / runs * GROUP_ROWS) < (size_t)chunk->rows;) {

@@ -20,7 +20,7 @@ SPAWN = multiprocessing.get_context("spawn")  # Forking is not safe beside an ev
 def run_in_children(jobs: Sequence[Callable[[], T]]) -> list[T]:
     """Runs each job in a process of its own. They all end when one fails, or when this process does.
 
-    A process pool offers neither, and cannot pass shared memory or barriers to a job.
+    A process pool offers neither, and cannot pass a barrier to a job.
     """
     results: dict[object, T] = {}
     receivers = []

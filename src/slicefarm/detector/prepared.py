@@ -1,13 +1,16 @@
 """Synthetic frames made before the scan, since one core makes about 240 MB/s and a detector sends 839."""
 
-import ctypes
 import functools
 import math
+import mmap
+import os
+import weakref
 from collections.abc import Sequence
+from pathlib import Path
 
 import numpy as np
 
-from slicefarm.detector.children import SPAWN, run_in_children
+from slicefarm.detector.children import run_in_children
 from slicefarm.detector.schedule import Exposure
 from slicefarm.model.scan import FrameKind, ScanSettings
 from slicefarm.sources.source import Pixels, read_frame
@@ -15,29 +18,41 @@ from slicefarm.sources.synthetic import SyntheticScan
 
 _BYTES_WORTH_A_PROCESS = 64 << 20
 
+_Offsets = dict[tuple[FrameKind, int], int]
+
 
 class PreparedFrames:
-    """Room for one sender's frames, in memory that it shares with the processes that make them."""
+    """One sender's frames, in a nameless file in memory, which is freed however the sender ends."""
 
     def __init__(self, settings: ScanSettings, exposures: Sequence[Exposure]) -> None:
-        self._settings = settings
-        self._places = {(kind, index): place for place, (kind, index, _) in enumerate(exposures)}
-        self._memory = SPAWN.RawArray(ctypes.c_uint8, len(exposures) * settings.frame_bytes)
+        self._settings, self._size = settings, len(exposures) * settings.frame_bytes
+        self._offsets = {(kind, index): n * settings.frame_bytes for n, (kind, index, _) in enumerate(exposures)}
+        self._descriptor = os.memfd_create("frames")
+        weakref.finalize(self, os.close, self._descriptor)
+        self._memory: mmap.mmap | bytes = b""
 
     def fill(self, seed: int, cores: int) -> None:
-        """Replaces the frames with those of another seed."""
-        count = min(cores, math.ceil(len(self._memory) / _BYTES_WORTH_A_PROCESS))
-        if count > 1:
-            run_in_children([functools.partial(self._fill_part, seed, part, count) for part in range(count)])
+        """Makes the frames of this seed, in place of any earlier ones."""
+        if not self._size:
+            return
+        path = Path(f"/proc/{os.getpid()}/fd/{self._descriptor}")
+        count, offsets = min(cores, math.ceil(self._size / _BYTES_WORTH_A_PROCESS)), list(self._offsets.items())
+        jobs = [functools.partial(_write, path, self._settings, seed, dict(offsets[n::count])) for n in range(count)]
+        if self._size > _BYTES_WORTH_A_PROCESS:
+            run_in_children(jobs)
         else:
-            self._fill_part(seed, 0, 1)
+            jobs[0]()
+        if not self._memory:  # Populated now, so that sending meets no page faults.
+            self._memory = mmap.mmap(self._descriptor, self._size, mmap.MAP_SHARED | mmap.MAP_POPULATE, mmap.PROT_READ)
 
     def read(self, kind: FrameKind, index: int) -> Pixels:
-        size = self._settings.frame_bytes
-        frame = np.frombuffer(memoryview(self._memory), np.uint8, size, self._places[kind, index] * size)
-        return frame.view("<u2").reshape(self._settings.rows, self._settings.columns)
+        shape = self._settings.rows, self._settings.columns
+        return np.frombuffer(self._memory, "<u2", math.prod(shape), self._offsets[kind, index]).reshape(shape)
 
-    def _fill_part(self, seed: int, part: int, parts: int) -> None:
-        source = SyntheticScan(self._settings, seed)
-        for kind, index in list(self._places)[part::parts]:
-            self.read(kind, index)[:] = read_frame(source, kind, index)
+
+def _write(path: Path, settings: ScanSettings, seed: int, offsets: _Offsets) -> None:
+    source = SyntheticScan(settings, seed)
+    with path.open("r+b") as file:
+        for (kind, index), offset in offsets.items():
+            file.seek(offset)
+            file.write(read_frame(source, kind, index).data)

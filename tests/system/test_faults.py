@@ -61,4 +61,4 @@ def test_a_coordinator_killed_mid_scan_loses_no_task_and_little_work(start_farm,
 
     farm.check(scan)
     eventually(lambda: len(farm.workers()) == 3 and farm.total("leased_rows") == 0)
-    assert scan.updates <= farm.total("updates") < 1.05 * scan.updates
+    assert scan.updates <= farm.total("updates") < 1.05 * scan.updates, farm.cluster()["counters"]

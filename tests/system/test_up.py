@@ -1,5 +1,6 @@
 """`slicefarm up` and the node commands."""
 
+import json
 import os
 import shutil
 import signal
@@ -138,6 +139,20 @@ def test_a_worker_joins_under_its_host_name_with_its_flags_and_leaves_on_sigterm
         finally:
             worker.terminate()
     assert worker.returncode == 0
+
+
+def test_describe_gives_clients_what_up_does(cluster_file):
+    described = json.loads(slicefarm("describe", "--config", cluster_file.with_name("config.toml")).stdout)
+    assert described == {key: json.loads(cluster_file.read_text())[key] for key in ("endpoints", "token")}
+
+
+def test_the_documented_configuration_is_valid_once_it_has_a_secret(tmp_path):
+    page = (Path(__file__).parents[2] / "docs/running.md").read_text()
+    example, config = page.split("```toml")[1].split("```")[0], tmp_path / "cluster.toml"
+    config.write_text(example)
+    assert "secret" in refusal("describe", "--config", config)
+    config.write_text(example.replace("REPLACE", "0" * 64))
+    assert load_config(config).uses_etcd
 
 
 def test_the_command_line_loads_no_heavy_module():

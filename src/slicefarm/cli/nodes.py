@@ -54,6 +54,13 @@ def up(
             signal.pause()
 
 
+def describe(config: ConfigFile) -> None:
+    """Print a cluster.json, with the operator's token, for a cluster whose nodes are started one by one."""
+    from slicefarm.local.cluster import client_access
+
+    typer.echo(msgspec.json.encode(client_access(load_config(config))))
+
+
 def coordinator(config: ConfigFile, name: NodeName) -> None:
     """Run a coordinator, which admits scans, leases work and publishes slices."""
     cluster = _prepare(config)

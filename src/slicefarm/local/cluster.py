@@ -19,7 +19,7 @@ from slicefarm.model.config import ClusterConfig, load_config
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import invalid
 
-__all__ = ["LocalPlan", "local_cluster"]
+__all__ = ["LocalPlan", "client_access", "local_cluster"]
 
 
 @contextlib.contextmanager
@@ -45,6 +45,11 @@ def local_cluster(directory: Path, plan: LocalPlan) -> Iterator[Path]:
             yield folder.cluster_file
 
 
+def client_access(config: ClusterConfig) -> dict[str, object]:
+    """The part of cluster.json that clients need."""
+    return {"endpoints": [node.url for node in config.coordinators], "token": Credentials(config.secret).operator_token}
+
+
 def _configure(folder: Folder, plan: LocalPlan, ports: Ports) -> ClusterConfig:
     previous = load_config(folder.config_file) if folder.config_file.exists() else None
     config = lay_out(folder.path, plan, previous, ports)
@@ -62,8 +67,7 @@ def _program(folder: Folder, name: str, module: str, *arguments: str) -> Program
 
 def _description(folder: Folder, config: ClusterConfig, nodes: list[Program], roles: dict[str, str]) -> bytes:
     description = {
-        "endpoints": [node.url for node in config.coordinators],
-        "token": Credentials(config.secret).operator_token,
+        **client_access(config),
         "nodes": [
             {
                 "name": node.name,

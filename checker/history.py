@@ -94,6 +94,8 @@ class Repair(Entry, frozen=True, kw_only=True):
     start_s: float
     end_s: float
     done: bool
+    obstacle: str = ""
+    """The last thing that it waited for."""
 
 
 class Exit(Entry, frozen=True, kw_only=True):

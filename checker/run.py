@@ -6,7 +6,7 @@ from pathlib import Path
 
 import msgspec
 
-from checker.history import Audit, History
+from checker.history import Audit, Call, Declared, History
 from checker.judge.copies import no_orphans, two_copies
 from checker.lab.cluster import REPAIR_WITHIN_S, Cluster
 from checker.lab.faults import Saboteur
@@ -40,7 +40,7 @@ async def _settled_audit(cluster: Cluster, client: Client, workload: Workload) -
     deadline_s = history.now_s() + REPAIR_WITHIN_S
     while True:
         audit = cluster.audit(history.now_s())
-        trial = History([*history.entries, audit])
+        trial = History([*history.all(Declared), *history.all(Call), audit])
         if audit.at_s > deadline_s or not [*two_copies(trial), *no_orphans(trial)]:
             return audit
         await asyncio.sleep(1)

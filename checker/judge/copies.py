@@ -10,7 +10,7 @@ from checker.judge.story import missing, stories
 def two_copies(history: History) -> Iterator[str]:
     for repair in history.all(Repair):
         if not repair.done:
-            yield f"repair had not finished between {repair.start_s:.1f} and {repair.end_s:.1f}"
+            yield f"repair had not finished between {repair.start_s:.1f} and {repair.end_s:.1f}: {repair.obstacle}"
     for audit in history.all(Audit):
         for (folder, blob), copies in _by_blob(audit).items():
             if len({copy.machine for copy in copies}) < 2:

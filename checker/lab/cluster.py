@@ -109,7 +109,7 @@ class Cluster:
                 process.start()
             async with connect(self.access, history) as client:
                 async with asyncio.timeout(START_WITHIN_S):
-                    while not await self._is_settled(client):
+                    while await self._why_unsettled(client):
                         if ended := [p.node.name for p in self.processes if p.exit_code() is not None]:
                             raise RuntimeError(f"{ended} could not start")
                         await asyncio.sleep(0.2)
@@ -131,12 +131,14 @@ class Cluster:
     async def wait_for_repair(self, client: Client, damaged: dict[Path, bytes]) -> bool:
         """Until the damaged files are gone, and the cluster has called itself whole for over a second."""
         start_s = unsettled_s = client.history.now_s()
+        obstacle = ""
         while (now_s := client.history.now_s()) < min(unsettled_s + 1.3, start_s + REPAIR_WITHIN_S):
-            if any(_read(path).startswith(bad) for path, bad in damaged.items()) or not await self._is_settled(client):
-                unsettled_s = client.history.now_s() + 0.2
+            unmended = [path for path, bad in damaged.items() if _read(path).startswith(bad)]
+            if found := f"{len(unmended)} damaged files" if unmended else await self._why_unsettled(client):
+                obstacle, unsettled_s = found, client.history.now_s() + 0.2
             await asyncio.sleep(0.2)
         done = now_s < start_s + REPAIR_WITHIN_S
-        client.history.add(Repair(start_s=start_s, end_s=now_s, done=done))
+        client.history.add(Repair(start_s=start_s, end_s=now_s, done=done, obstacle=obstacle))
         return done
 
     def audit(self, at_s: float) -> Audit:
@@ -148,13 +150,15 @@ class Cluster:
         ]
         return Audit(at_s=at_s, copies=copies)
 
-    async def _is_settled(self, client: Client) -> bool:
+    async def _why_unsettled(self, client: Client) -> str | None:
         status = await client.cluster()
-        if status is None or not status.admitting or status.audits_pending:
-            return False
+        if status is None or not status.admitting:
+            return "no coordinator is admitting"
         healthy = {store.name for store in status.stores if store.healthy}
         healthy |= {worker.name for worker in status.workers if worker.healthy}
-        return healthy >= {process.node.name for process in self.role("store") + self.role("worker")}
+        if unhealthy := {process.node.name for process in self.role("store") + self.role("worker")} - healthy:
+            return f"{sorted(unhealthy)} are not healthy"
+        return f"{status.audits_pending} audits are pending" if status.audits_pending else None
 
     def _config(self) -> dict[str, Any]:
         layout = self.layout

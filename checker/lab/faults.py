@@ -7,7 +7,7 @@ import signal
 from collections.abc import AsyncIterator, Callable, Iterator
 from pathlib import Path
 
-from checker.history import Fault
+from checker.history import Fault, Repair
 from checker.lab.cluster import Cluster, Process
 from checker.lab.disks import Volume
 from checker.lab.network import Bridge
@@ -72,12 +72,17 @@ class Saboteur:
                     await asyncio.sleep(lasting_s)
         elif step.kind in DESTRUCTIVE:
             async with self._data_at_risk:
-                if self._unrepaired and not await self._cluster.wait_for_repair(self._client, self._damaged):
+                if self._unrepaired and not await self._is_repaired():
                     return
                 self._unrepaired = any(process.node.role == "store" for process in targets)
                 await self._hurt(step, targets, rng)
         else:
             await self._hurt(step, targets, rng)
+
+    async def _is_repaired(self) -> bool:
+        """One wait in vain has already failed the run, so there is no second."""
+        on_time = all(repair.done for repair in self._client.history.all(Repair))
+        return on_time and await self._cluster.wait_for_repair(self._client, self._damaged)
 
     async def _targets(self, step: Step, rng: random.Random) -> list[Process]:
         if step.kind == "power":

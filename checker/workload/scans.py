@@ -1,6 +1,7 @@
 """Small noisy scans, and what `slicefarm reconstruct` makes of them."""
 
 import asyncio
+import os
 import random
 import sys
 import tempfile
@@ -106,8 +107,9 @@ async def reconstruct(scan: Scan, winners: dict[str, Pixels]) -> Reference:
                 file[f"exchange/{dataset}"] = np.stack(stack(scan.frames | winners, kind))
             file["exchange/theta"] = scan.angles_deg
         command = [*SLICEFARM, "reconstruct", str(source), "--out", str(out), "--center", str(scan.center)]
+        environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}  # Its idle threads cost more than a small scan.
         process = await asyncio.create_subprocess_exec(
-            *command, stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.STDOUT
+            *command, stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.STDOUT, env=environment
         )
         output, _ = await process.communicate()
         if process.returncode:

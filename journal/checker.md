@@ -1,0 +1,34 @@
+# An outside checker
+
+## The problem
+
+The promises are about what clients see while machines fail. Tests of single modules share their author's picture of
+what can go wrong, so the checker was written from the public interface alone, before the cluster could run.
+
+## Judging
+
+| Option | Verdict |
+|---|---|
+| Search for a linearization, as Porcupine does | Not tried. Every fact here is written once and never changes, so there is nothing to search for |
+| Compare the final state only | Misses a slice that is denied for a moment, and a count that falls during a takeover |
+| Two time bounds for each fact | Chosen. A fact *must* show once it was confirmed before a call started, and *may* show once a request for it started before the call ended. Unknown outcomes need no special case |
+
+The detector resends a frame only while its outcome is unknown. So it always learns which of two contents won, the
+reference can be made from the winners, and a lost frame shows as a scan that never completes.
+
+That two copies exist at the moment of an acknowledgement cannot be seen through HTTP. It is tested by wiping a machine
+at an arbitrary moment, and by listing the stores' files at the end.
+
+## Injecting faults
+
+| Fault | Options | Chosen |
+|---|---|---|
+| Power loss | A preloaded library or a FUSE layer that holds back unsynced writes; ext4's shutdown ioctl on a loop device | The ioctl. It is one call, and works for etcd, which is written in Go and bypasses the C library |
+| Slow disk | Freezing the file system in pulses; a cgroup write limit | The cgroup. Freezing syncs the disk, and a checker that died meanwhile would leave processes that cannot be killed |
+| Partition | Proxies; nftables on a bridge between network namespaces | nftables. It needs no help from the configuration, cuts etcd's peers too, and drops silently |
+| Clock | libfaketime; a small preloaded library that maps its offset from a file | The library: the jump is instant, and it needs neither a package nor root. Neither reaches etcd |
+
+Only the chosen options were built. Each run lives in its own mount, network and process namespaces, so its disks,
+hosts and processes end with it. `tests/checker/test_lab.py` shows that the faults take effect.
+
+A seed fixes the layout, the faults and the scans, but not the interleaving. That is why a failed run keeps its history and logs.

@@ -111,3 +111,14 @@ def test_a_worker_with_another_engine_gets_nothing():
     stage.wait(0.1)
     stage.accept("g/a", settings())
     assert (len(stage.rows("w0")), stage.rows("w1")) == (64, [])
+
+
+def test_the_last_worker_is_not_backed_up_while_it_publishes_steadily():
+    stage = Stage()
+    stage.save(scan := stage.accept("g/a", settings(rows=400, columns=24)))
+    stage.progress = {"w0": 100, "w1": 100}
+    for name in ("w0", "w1"):
+        for row in stage.rows(name):
+            stage.result(name, scan, row)
+            stage.wait(0.1)
+    assert (scan.status().state, stage.farm.counters["backup_leases"]) == ("complete", 0)

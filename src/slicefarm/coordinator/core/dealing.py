@@ -77,6 +77,14 @@ def deal(scans: list[Scan], fleet: Fleet, task_rows: int | None) -> list[Grant]:
     return grants
 
 
+def extend_for_publishing(worker: Worker, scan: Scan, fleet: Fleet) -> None:
+    """A worker that publishes at even half the usual pace is not late, however much it has left."""
+    usual_s = (fleet.now_s - scan.last_frame_s) * len(fleet.workers) / len(scan.publications)
+    for lease in worker.leases.values():
+        if lease.task.scan_id == scan.id:
+            lease.due_s += 2 * usual_s
+
+
 class _ScanDeal:
     def __init__(self, scan: Scan, fleet: Fleet, takers: list[_Hand], leases: list[tuple[_Hand, Lease]]) -> None:
         self._scan, self._fleet, self._takers, self._leases = scan, fleet, takers, leases

@@ -11,7 +11,7 @@ from collections.abc import Iterable, Iterator, Mapping
 
 from slicefarm.coordinator.core.admission import admit
 from slicefarm.coordinator.core.catalog import Catalog
-from slicefarm.coordinator.core.dealing import deal
+from slicefarm.coordinator.core.dealing import deal, extend_for_publishing
 from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.config import ClusterConfig
@@ -138,6 +138,8 @@ class Farm:
             self.changed.add((scan.id, result.row))
             if scan.header.ended:
                 self._release(scan)
+            elif worker := self.fleet.workers.get(result.boot):
+                extend_for_publishing(worker, scan, self.fleet)
 
     @contextlib.contextmanager
     def reader_waiting(self, scan: Scan, row: int) -> Iterator[None]:

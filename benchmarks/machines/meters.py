@@ -1,0 +1,48 @@
+"""What the operating system says of one machine while the scans run."""
+
+import asyncio
+import contextlib
+import time
+
+import msgspec
+import psutil
+
+from slicefarm.local.processes import Program
+
+_EVERY_S = 0.5
+
+
+class Sample(msgspec.Struct, frozen=True, array_like=True):
+    at_s: float
+    """From the start of the first scan."""
+    machine_cpu_s: float
+    cpu_s: dict[str, float]
+    resident_mb: dict[str, int]
+    """Both by role."""
+
+
+async def keep_sampling(programs: list[Program], start_at: float, samples: list[Sample]) -> None:
+    processes = {program.name: psutil.Process(program.pid) for program in programs}
+    while True:
+        machine, cpu_s, resident_mb = psutil.cpu_times(), {}, {}
+        for role, process in processes.items():
+            with contextlib.suppress(psutil.Error):
+                cpu_s[role], resident_mb[role] = sum(process.cpu_times()[:2]), process.memory_info().rss // 10**6
+        busy_s = machine.user + machine.nice + machine.system + machine.irq + machine.softirq
+        samples.append(Sample(time.time() - start_at, busy_s, cpu_s, resident_mb))
+        await asyncio.sleep(_EVERY_S)
+
+
+def summary(samples_by_host: dict[str, list[Sample]]) -> list[str]:
+    """For each role: the CPU of its node and of its whole machine, as median and most, and its largest size."""
+    lines = []
+    for role in ("worker", "store", "coordinator"):
+        series = [kept for samples in samples_by_host.values() if (kept := [s for s in samples if role in s.cpu_s])]
+        own = sorted(samples[-1].cpu_s[role] - samples[0].cpu_s[role] for samples in series)
+        whole = sorted(samples[-1].machine_cpu_s - samples[0].machine_cpu_s for samples in series)
+        largest = max(sample.resident_mb[role] for samples in series for sample in samples)
+        lines.append(
+            f"{role}: {own[len(own) // 2]:.0f} CPU s (most {own[-1]:.0f}) of its machine's "
+            f"{whole[len(whole) // 2]:.0f} (most {whole[-1]:.0f}); at most {largest} MB resident"
+        )
+    return lines

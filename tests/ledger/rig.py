@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import os
 import resource
 import shutil
@@ -87,6 +88,7 @@ class Rig:
         """Copies running members' disks, as of one moment."""
         self.signal(signal.SIGSTOP, *members)
         for member in members:
+            shutil.rmtree(self.folder / f"copy-{member}", ignore_errors=True)
             subprocess.run(["cp", "-a", self.data_dir(member), self.folder / f"copy-{member}"], check=True)
         self.signal(signal.SIGCONT, *members)
 
@@ -154,8 +156,9 @@ def running_rig(folder, members, host="127.0.0.1"):
         finally:
             rig.kill(*rig.processes)
             for member in rig.members:
-                print(f"--- ledger-{member}\n{rig.log(member)[-6000:]}")
+                print(f"--- ledger-{member}\n{rig.log(member)[-20000:]}")
                 shutil.rmtree(rig.data_dir(member), ignore_errors=True)
+                shutil.rmtree(folder / f"copy-{member}", ignore_errors=True)
 
 
 def is_alive(process):
@@ -186,3 +189,29 @@ async def write_records(ledger, prefix, count):
 
 async def everything(ledger):
     return await eventually(lambda: ledger.read_prefix(""))
+
+
+@contextlib.asynccontextmanager
+async def nothing_lost_under_load(rig):
+    """Writers count upwards by compare-and-set, so each notices at once if its last write is gone."""
+    acknowledged, stop = {}, asyncio.Event()
+
+    async def count(ledger, key):
+        for number in itertools.takewhile(lambda _: not stop.is_set(), itertools.count()):
+            put = {key: b"%d" % number, f"{key}/{number}": b""}
+            outcome = await eventually(
+                lambda put=put: ledger.transact(expect={key: acknowledged.get(key)}, put=put, read=[key])
+            )
+            assert outcome.values == {key: put[key]}
+            acknowledged.update(put)
+            await asyncio.sleep(0.01)
+
+    async with rig.caller() as ledger:
+        async with asyncio.TaskGroup() as writers:
+            for index in range(4):
+                writers.create_task(count(ledger, f"counter-{index}"))
+            yield
+            await rig.serving()
+            stop.set()
+        assert acknowledged
+        assert await everything(ledger) == acknowledged

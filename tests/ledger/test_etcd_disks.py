@@ -1,6 +1,7 @@
 """Nothing acknowledged is lost, whatever is on the disk of a member that restarts."""
 
 import asyncio
+import signal
 
 import pytest
 
@@ -73,7 +74,8 @@ async def test_a_member_and_one_that_lagged_wait_for_the_third(etcd, fate):
 async def test_the_very_last_write_survives_all_three_dying_and_one_disk_going(etcd, lost):
     async with etcd.caller() as ledger:
         records = await write_records(ledger, "k", 5)
-        etcd.kill(*ALL)
+        etcd.signal(signal.SIGSTOP, *ALL)  # Killing takes long enough for etcd to flush what it had not synced.
+    etcd.kill(*ALL)
     etcd.wipe(lost)
     etcd.start(*ALL)
     await assert_every_member_has(etcd, records)
@@ -96,8 +98,7 @@ async def test_a_disk_from_an_earlier_generation_is_not_taken_for_the_newest(etc
 async def test_two_lost_disks_are_not_taken_for_a_first_start(etcd):
     async with etcd.caller() as ledger:
         records = await write_records(ledger, "k", 3)
-        await asyncio.sleep(0.5)
-        await write_records(ledger, "k", 3)
+        await assert_every_member_has(etcd, records)
     etcd.kill(*ALL)
     etcd.wipe(0, 1)
     etcd.start(*ALL)

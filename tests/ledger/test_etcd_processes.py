@@ -1,8 +1,6 @@
 """Members die, pause and restart at awkward moments while callers keep writing."""
 
 import asyncio
-import contextlib
-import itertools
 import os
 import signal
 import ssl
@@ -15,38 +13,20 @@ import pytest
 from slicefarm.ledger.etcd.certificates import authority_pem, member_pem
 from slicefarm.ledger.etcd.process import peer_url
 from slicefarm.model.credentials import Credentials
-from tests.ledger.rig import ALL, PATIENCE_S, eventually, everything, is_alive, running_rig, write_records
+from tests.ledger.rig import (
+    ALL,
+    PATIENCE_S,
+    everything,
+    is_alive,
+    nothing_lost_under_load,
+    running_rig,
+    write_records,
+)
 
 STAGES = {
     "given a seat": lambda status: status.seat_id,
     "given a vote": lambda status: status.seats,
 }
-
-
-@contextlib.asynccontextmanager
-async def nothing_lost_under_load(rig):
-    """Writers count upwards by compare-and-set, so each notices at once if its last write is gone."""
-    acknowledged, stop = {}, asyncio.Event()
-
-    async def count(ledger, key):
-        for number in itertools.takewhile(lambda _: not stop.is_set(), itertools.count()):
-            put = {key: b"%d" % number, f"{key}/{number}": b""}
-            outcome = await eventually(
-                lambda put=put: ledger.transact(expect={key: acknowledged.get(key)}, put=put, read=[key])
-            )
-            assert outcome.values == {key: put[key]}
-            acknowledged.update(put)
-            await asyncio.sleep(0.01)
-
-    async with rig.caller() as ledger:
-        async with asyncio.TaskGroup() as writers:
-            for index in range(4):
-                writers.create_task(count(ledger, f"counter-{index}"))
-            yield
-            await rig.serving()
-            stop.set()
-        assert acknowledged
-        assert await everything(ledger) == acknowledged
 
 
 async def test_a_member_survives_being_killed_at_each_stage_of_its_rejoin(etcd):

@@ -103,3 +103,11 @@ def test_frame_commits_that_expect_the_same_scan_share_one_bundle():
 )
 def test_requests_that_conflict_or_are_too_large_travel_apart(pair):
     assert len(pack(pair)) == len(pack(pair[::-1])) == 2
+
+
+def test_the_lead_goes_to_a_much_quicker_disk_and_stays_if_all_are_slow():
+    def peers(*syncs_s):
+        return {str(seat): Status(serving=True, seat_id=seat, sync_s=each) for seat, each in enumerate(syncs_s, 1)}
+
+    assert rules.quicker_seat(0.3, peers(0.05, 0.002)) == 2
+    assert rules.quicker_seat(0.3, peers(0.2, None)) is None

@@ -109,6 +109,8 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     seat_id: int | None = None
     seats: list[Seat] = []
     """Empty unless this node's etcd is a voter, and so can let others in."""
+    sync_s: float | None = None
+    """How long its etcd lately took to sync the log."""
     disk: DiskReport | None = None
     """Set only while this node runs no member."""
 

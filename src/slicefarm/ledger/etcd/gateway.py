@@ -4,6 +4,7 @@ The gateway ignores a field that it does not know, so a misspelt condition would
 therefore spelt once, here. In its answers, numbers are strings and fields that are zero or false are left out.
 """
 
+import re
 from collections.abc import Sequence
 from typing import Any, Literal, TypeVar
 
@@ -130,17 +131,31 @@ class Gateway:
     async def remove(self, seat_id: int) -> list[Seat]:
         return await self._membership("remove", {"ID": seat_id})
 
+    async def hand_lead_to(self, seat_id: int) -> None:
+        """Refused unless this member leads."""
+        await self._post("maintenance/transfer-leadership", {"targetID": seat_id}, Json)
+
+    async def log_syncs(self) -> tuple[float, float]:
+        """The seconds that this member has spent syncing its log, and how many times it has."""
+        metrics = await self._request("GET", "metrics")
+        totals = dict(re.findall(rb"\netcd_disk_wal_fsync_duration_seconds_(sum|count) (\S+)", metrics))
+        return float(totals[b"sum"]), float(totals[b"count"])
+
     async def _membership(self, verb: str, request: Json) -> list[Seat]:
         answer = await self._post(f"cluster/member/{verb}", request, _Members)
         return [Seat(member.id, member.peer_urls[0], not member.is_learner) for member in answer.members]
 
     async def _post(self, path: str, request: Json, answer: type[T]) -> T:
-        url, timeout = f"http://localhost/v3/{path}", aiohttp.ClientTimeout(_TIMEOUT_S)
+        body = await self._request("POST", f"v3/{path}", msgspec.json.encode(request))
+        return msgspec.json.decode(body, type=answer, strict=False)
+
+    async def _request(self, method: str, path: str, content: bytes = b"") -> bytes:
+        url, timeout = f"http://localhost/{path}", aiohttp.ClientTimeout(_TIMEOUT_S)
         try:
-            async with self._session.post(url, data=msgspec.json.encode(request), timeout=timeout) as response:
+            async with self._session.request(method, url, data=content, timeout=timeout) as response:
                 body = await response.read()
         except (aiohttp.ClientError, TimeoutError) as error:
             raise unavailable(f"No answer from etcd: {str(error) or type(error).__name__}") from error
         if response.status != 200:
             raise unavailable(f"etcd refused {path}: {body[:300].decode(errors='replace')}")
-        return msgspec.json.decode(body, type=answer, strict=False)
+        return body

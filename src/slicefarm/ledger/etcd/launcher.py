@@ -70,6 +70,7 @@ class Launcher:
             cluster=self._cluster,
             seat_id=self._seat.id if self._seat else None,
             seats=await tenure.current_seats() if tenure else [],
+            sync_s=tenure.sync_s if tenure else None,
             disk=self._report,
         )
 

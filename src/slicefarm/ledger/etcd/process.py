@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import fcntl
 import os
 import shutil
 import socket
@@ -21,6 +22,7 @@ from slicefarm.model.errors import Problem, invalid, unavailable
 
 # etcd wants a URL with a port, and takes `client:0` as the name of a socket in its working directory.
 _CLIENT_SOCKET = "client:0"
+_DIRECTORY_PREFIX = "slicefarm-etcd-"
 _COMMON_FLAGS = (
     f"--listen-client-urls=unix://{_CLIENT_SOCKET}",
     f"--advertise-client-urls=unix://{_CLIENT_SOCKET}",
@@ -111,7 +113,7 @@ class Spawner:
 
     @contextlib.asynccontextmanager
     async def _running(self, flags: tuple[str, ...], descriptors: tuple[int, ...]) -> AsyncIterator[Child]:
-        with self._private_directory() as directory:
+        with _socket_directory() as (directory, socket_path):
             process = await asyncio.create_subprocess_exec(
                 *(*_DIE_WITH_PARENT, str(os.getpid()), *_COMMON_FLAGS, *flags),
                 f"--name={self._node.name}",
@@ -123,7 +125,7 @@ class Spawner:
                 env={"PATH": os.pathsep.join(os.get_exec_path())},
             )
             try:
-                connector = aiohttp.UnixConnector(f"{directory}/{_CLIENT_SOCKET}", limit=0)
+                connector = aiohttp.UnixConnector(socket_path, limit=0)
                 async with aiohttp.ClientSession(connector=connector) as session:
                     yield Child(Gateway(session), process)
             finally:
@@ -131,12 +133,33 @@ class Spawner:
                     process.kill()
                 await process.wait()
 
-    def _private_directory(self) -> tempfile.TemporaryDirectory[str]:
-        """For the socket, which only this user may open. A data_dir's path can be too long for one."""
-        prefix = f"slicefarm-{self._credentials.derive(f'socket {self._node.url} {self._etcd_dir}').hex()[:16]}-"
-        for left_by_a_crash in Path(tempfile.gettempdir()).glob(f"{prefix}*"):
-            shutil.rmtree(left_by_a_crash, ignore_errors=True)
-        return tempfile.TemporaryDirectory(prefix=prefix)
+
+@contextlib.contextmanager
+def _socket_directory() -> Iterator[tuple[str, str]]:
+    """A directory that only this user may open, and a path to the socket in it that is never too long to dial.
+
+    It is not in the data_dir, where a socket would trip tools that copy it.
+    """
+    for other in Path(tempfile.gettempdir()).glob(f"{_DIRECTORY_PREFIX}*"):
+        with contextlib.suppress(OSError):
+            if (other / _CLIENT_SOCKET).exists():
+                with _locked(other):  # In use and yet not locked, so its launcher was killed.
+                    shutil.rmtree(other)
+    with (
+        tempfile.TemporaryDirectory(prefix=_DIRECTORY_PREFIX, ignore_cleanup_errors=True) as directory,
+        _locked(Path(directory)) as descriptor,
+    ):
+        yield directory, f"/proc/self/fd/{descriptor}/{_CLIENT_SOCKET}"
+
+
+@contextlib.contextmanager
+def _locked(directory: Path) -> Iterator[int]:
+    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        yield descriptor
+    finally:
+        os.close(descriptor)
 
 
 @contextlib.contextmanager

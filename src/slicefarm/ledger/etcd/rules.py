@@ -12,6 +12,8 @@ from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, DiskReport, Rank, Seat, 
 VOUCHING = Rank(0, 0)
 """The rank of a disk that was cleared while both other members held everything. It is empty, but no loss."""
 
+SLOW_SYNC_S = 0.03
+
 
 @dataclass(frozen=True)
 class Found:
@@ -73,3 +75,9 @@ def may_open(cluster: str, seats: list[Seat], followers: set[str], peers: Mappin
 
 def has_rival(cluster: str, peers: Mapping[str, Status]) -> bool:
     return any(peer.seats and peer.cluster != cluster for peer in peers.values())
+
+
+def quicker_seat(own_sync_s: float, peers: Mapping[str, Status]) -> int | None:
+    """Who should lead instead. Every commit waits for the leader's disk, but only for the quicker follower's."""
+    quicker = [peer for peer in peers.values() if peer.serving and peer.sync_s and 4 * peer.sync_s < own_sync_s]
+    return min(quicker, key=lambda peer: peer.sync_s or 0).seat_id if quicker else None

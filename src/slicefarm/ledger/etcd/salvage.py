@@ -13,6 +13,8 @@ from slicefarm.model.errors import Problem
 log = logging.getLogger(__name__)
 
 _START_TIMEOUT_S = 30.0
+_UNSERVED_START_TIMEOUT_S = 5.0
+"""For a run that never served. If it died unaware of its promotion, its files never start."""
 
 
 async def salvage(disk: Disk, spawner: Spawner) -> Contents | None:
@@ -34,7 +36,7 @@ async def salvage(disk: Disk, spawner: Spawner) -> Contents | None:
 
 async def _extract(disk: Disk, spawner: Spawner) -> None:
     async with spawner.salvager() as child:
-        await asyncio.wait_for(child.answers(), _START_TIMEOUT_S)
+        await asyncio.wait_for(child.answers(), _UNSERVED_START_TIMEOUT_S if disk.has_salvaged() else _START_TIMEOUT_S)
         contents = await Keyspace(child.gateway).dump()
     if contents is None:
         raise DamagedError("etcd's files hold no ledger.")

@@ -29,6 +29,7 @@ _CATCH_UP_TIMEOUT_S = 120.0
 _SEATS_TIMEOUT_S = 0.5
 _MOST_UNANSWERED = 20
 """Counted, not timed, so that a pause of the whole node does not add to it."""
+_TIME_SYNCS_EVERY_S = 1.0
 _AUDIT_EVERY_S = 5.0
 _AUDIT_DUTY = 0.02
 
@@ -40,6 +41,7 @@ class Tenure:
         self.votes = False
         self.founding: Founding | None = None
         """Set once this member serves."""
+        self.sync_s: float | None = None
         self._child, self._disk, self._peers, self._owners = child, disk, peers, owners
         self._keyspace = Keyspace(child.gateway)
         self._damage: DamagedError | None = None
@@ -100,7 +102,7 @@ class Tenure:
 
         await run_together(self._watch(), self._commits.run(), self._serve_after(catch_up))
 
-    async def _serve_after(self, prepare: Callable[[], Awaitable[None]]) -> NoReturn:
+    async def _serve_after(self, prepare: Callable[[], Awaitable[None]]) -> None:
         async def is_open() -> bool:
             self.founding = await self._keyspace.founding()
             return self.founding is not None
@@ -109,6 +111,24 @@ class Tenure:
         await _until(is_open)
         await self._disk.drop_salvaged()
         log.info("Serving the ledger.")
+        await run_together(self._audit(), self._shun_the_lead_while_slow())
+
+    async def _shun_the_lead_while_slow(self) -> NoReturn:
+        last_s = last_count = 0.0
+        while True:
+            await asyncio.sleep(_TIME_SYNCS_EVERY_S)
+            with contextlib.suppress(Problem):
+                total_s, count = await self.gateway.log_syncs()
+                if count == last_count:
+                    continue
+                self.sync_s, last_s, last_count = (total_s - last_s) / (count - last_count), total_s, count
+                if self.sync_s > rules.SLOW_SYNC_S and (
+                    seat := rules.quicker_seat(self.sync_s, await self._peers.statuses())
+                ):
+                    await self.gateway.hand_lead_to(seat)
+                    log.warning("Gave up the lead, because this disk takes %.2f s to sync.", self.sync_s)
+
+    async def _audit(self) -> NoReturn:
         while True:
             began = time.monotonic()
             with contextlib.suppress(Problem):

@@ -120,6 +120,12 @@ class Audit(Entry, frozen=True, kw_only=True):
     copies: list[Copy]
 
 
+class Remains(Entry, frozen=True, kw_only=True):
+    """Every blob on every store's disk, some time after the audit and a rollback of the ledger."""
+
+    copies: list[Copy]
+
+
 class Due(Entry, frozen=True, kw_only=True):
     """When a scan's last frame was due on the detector's clock."""
 
@@ -127,7 +133,7 @@ class Due(Entry, frozen=True, kw_only=True):
     at_s: float
 
 
-AnyEntry = Declared | Call | Fetch | Reference | Fault | Repair | Exit | Audit | Due
+AnyEntry = Declared | Call | Fetch | Reference | Fault | Repair | Exit | Audit | Remains | Due
 Kind = TypeVar("Kind", bound=Entry)
 
 

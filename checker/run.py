@@ -6,7 +6,7 @@ from pathlib import Path
 
 import msgspec
 
-from checker.history import Audit, Call, Declared, History
+from checker.history import Audit, Call, Declared, History, Remains
 from checker.judge.copies import no_orphans, two_copies
 from checker.lab.cluster import REPAIR_WITHIN_S, Cluster
 from checker.lab.faults import Saboteur
@@ -29,7 +29,7 @@ async def run_in_lab(seed: int, plan: Plan, cluster: Cluster, history: History) 
             async with saboteur.rollback(restart_everything=seed % 2 == 0):
                 await workload.revisit(ROLLBACK_WATCH_S)
                 # An old ledger does not know the newer blobs, and must not get them removed as orphans.
-                history.add(cluster.audit(history.now_s()))
+                history.add(Remains(copies=cluster.copies()))
                 supervisor.cancel()
         supervisor.cancel()
 
@@ -39,7 +39,7 @@ async def _settled_audit(cluster: Cluster, client: Client, workload: Workload) -
     history = client.history
     deadline_s = history.now_s() + REPAIR_WITHIN_S
     while True:
-        audit = cluster.audit(history.now_s())
+        audit = Audit(at_s=history.now_s(), copies=cluster.copies())
         trial = History([*history.all(Declared), *history.all(Call), audit])
         if audit.at_s > deadline_s or not [*two_copies(trial), *no_orphans(trial)]:
             return audit

@@ -31,6 +31,7 @@ SCAN_RULES: Sequence[Callable[[Story], Iterator[str]]] = (
 CLUSTER_RULES: Sequence[Callable[[History], Iterator[str]]] = (
     copies.two_copies,
     copies.no_orphans,
+    copies.rollback_removes_nothing,
     timing.quick_takeover,
     timing.readable_with_one_down,
     timing.nodes_stay_up,

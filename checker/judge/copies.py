@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from checker.history import Audit, Copy, History, Repair
+from checker.history import Audit, Copy, History, Remains, Repair
 from checker.judge.story import missing, stories
 
 
@@ -28,6 +28,14 @@ def no_orphans(history: History) -> Iterator[str]:
                 yield f"{folder}/{blob} has {len(copies)} copies at {audit.at_s:.1f}: {copies}"
         for blobs in _held(audit) - _expected(history, audit):
             yield f"a folder with {_summary(blobs)} matches no scan at {audit.at_s:.1f}"
+
+
+def rollback_removes_nothing(history: History) -> Iterator[str]:
+    """Copies may be added: without a ledger nobody can tell that a refused frame lost, so its copies stay."""
+    audited = {copy for audit in history.all(Audit) for copy in audit.copies}
+    for remains in history.all(Remains):
+        for copy in audited - set(remains.copies):
+            yield f"{copy} was removed or changed after the ledger went back"
 
 
 def _by_blob(audit: Audit) -> dict[tuple[str, str], list[Copy]]:

@@ -14,7 +14,7 @@ from typing import Any
 import msgspec
 import psutil
 
-from checker.history import Audit, Copy, Exit, History, Repair
+from checker.history import Copy, Exit, History, Repair
 from checker.lab.clock import Clock
 from checker.lab.disks import Folder, Volume
 from checker.lab.layout import Layout, Node
@@ -141,14 +141,13 @@ class Cluster:
         client.history.add(Repair(start_s=start_s, end_s=now_s, done=done, obstacle=obstacle))
         return done
 
-    def audit(self, at_s: float) -> Audit:
-        copies = [
+    def copies(self) -> list[Copy]:
+        return [
             Copy(store.node.machine, folder.name, file.name, digest(_read(file)))
             for store in self.role("store")
             for folder in store.disk.data_dir.glob("blobs/*")
             for file in _listed(folder)
         ]
-        return Audit(at_s=at_s, copies=copies)
 
     async def _why_unsettled(self, client: Client) -> str | None:
         status = await client.cluster()

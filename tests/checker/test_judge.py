@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from checker.history import Audit, Call, Copy, Declared, Exit, Fault, Fetch, History, Reference, Repair
+from checker.history import Audit, Call, Copy, Declared, Exit, Fault, Fetch, History, Reference, Remains, Repair
 from checker.judge import CLUSTER_RULES, SCAN_RULES, judge
 from slicefarm.model.api import Publication, ScanStatus
 
@@ -83,6 +83,9 @@ GOOD = {
     "cancelled half way": cancelled(a=put(24, "flats/0", status=409)),
     "two copies of everything": audited(COPIES),
     "a deleted scan left nothing": audited([], a=call(35, "delete", 204)),
+    "a refused frame's copy outlives a rollback": audited(
+        COPIES, a=Remains(copies=[*COPIES, Copy("c", "id", "x", "x")])
+    ),
     "a quick takeover": good(a=fault("kill", 28, 33), b=Fetch(start_s=28, end_s=32)),
     "silence while two machines are down": good(a=fault("kill", 40, 50), b=fault("pause", 41, 50, lone=False)),
     "an exit on a full disk": good(a=fault("full", 40, 50, lone=False), b=Exit(node="a", at_s=45, code=1)),
@@ -139,6 +142,7 @@ BAD = [
     ("two_copies", good(a=Repair(start_s=40, end_s=100, done=False))),
     ("no_orphans", audited([replace(COPIES[0], machine="c"), *COPIES])),
     ("no_orphans", audited(COPIES, a=call(35, "delete", 204))),
+    ("rollback_removes_nothing", audited(COPIES, a=Remains(copies=COPIES[1:]))),
     ("quick_takeover", good(a=fault("kill", 28, 34))),
     ("readable_with_one_down", good(a=fault("pause", 40, 50), b=Fetch(start_s=41, end_s=46.5))),
     ("nodes_stay_up", good(a=Exit(node="a", at_s=5, code=1))),

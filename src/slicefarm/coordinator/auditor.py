@@ -1,4 +1,4 @@
-"""Checks one scan at a time against what the stores really hold, and carries out the repairs.
+"""Checks scans against what the stores really hold, and carries out the repairs.
 
 The order within a round keeps drops safe: read the records, list the stores, prove leadership, and only then drop.
 A later leader's listings come after that proof, and they void this round's tickets.
@@ -15,16 +15,20 @@ from msgspec.structs import replace
 
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.protocol import CopyRequest, DropRequest
+from slicefarm.coordinator.core.audits import Outcome
 from slicefarm.coordinator.core.repair import Copy, plan_repairs
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import Problem
+from slicefarm.net.loops import run_together
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 _SWEEP_EVERY_S = 600.0
 _RETRY_S = 1.0
+_IDLE_S = 0.1
+_SCANS_AT_ONCE = 4
 _AVOID_TARGET_S = 5.0
 _COPIES_A_ROUND = 512
 
@@ -32,57 +36,55 @@ _COPIES_A_ROUND = 512
 class Auditor:
     def __init__(self, term: Term, stores: Stores) -> None:
         self._term, self._farm, self._stores = term, term.farm, stores
-        self._queue: dict[str, float] = {}
-        """Scan ids in the order of their turn, each with the earliest time for it."""
-        self._busy = False
         self._failed_targets: dict[str, float] = {}
 
-    @property
-    def pending(self) -> int:
-        return len(self._queue.keys() | self._farm.to_audit) + self._busy + self._farm.sweep_due
-
     async def keep_auditing(self) -> None:
-        farm, next_sweep = self._farm, 0.0
+        while not self._farm.admitting:  # Stores are still reporting in.
+            await asyncio.sleep(_IDLE_S)
+        await run_together(self._keep_sweeping(), *(self._keep_taking_turns() for _ in range(_SCANS_AT_ONCE)))
+
+    async def _keep_sweeping(self) -> None:
+        """Queues every scan: open ones first, then the newest. Deleted ones only if some store still has them."""
+        audits, next_sweep = self._farm.audits, 0.0
         while True:
-            self._busy = True
-            if farm.admitting and (farm.sweep_due or time.monotonic() > next_sweep):
-                farm.sweep_due, next_sweep = False, time.monotonic() + _SWEEP_EVERY_S
-                if not await self._queue_everything():
-                    next_sweep = time.monotonic() + _RETRY_S
-            self._queue = dict.fromkeys(farm.to_audit - self._queue.keys(), 0.0) | self._queue
-            farm.to_audit.clear()
-            scan_id = next((scan_id for scan_id, due in self._queue.items() if due <= time.monotonic()), None)
-            if scan_id and farm.admitting:
-                del self._queue[scan_id]
-                if (again_in_s := await self._audit_or_wait(scan_id)) is not None:
-                    self._queue[scan_id] = time.monotonic() + again_in_s
+            if audits.sweep_due or time.monotonic() > next_sweep:
+                for header in sorted(self._farm.catalog.headers.values(), key=lambda h: (h.ended, -h.order)):
+                    if header.phase != "deleted":
+                        audits.add(header.id, repair=audits.sweep_due)
+                audits.sweep_due, next_sweep = False, time.monotonic() + _SWEEP_EVERY_S
+                for scan_ids in (await self._ask_stores(self._stores.list_scans))[0].values():
+                    for scan_id in scan_ids:
+                        if self._is_deleted(scan_id):
+                            audits.add(scan_id)
+            await asyncio.sleep(_IDLE_S)
+
+    async def _keep_taking_turns(self) -> None:
+        audits, fleet = self._farm.audits, self._farm.fleet
+        while True:
+            if scan_id := audits.begin_next(fleet.now_s):
+                outcome = await self._take_turn(scan_id)
+                audits.finished(scan_id, outcome, fleet.now_s)
             else:
-                self._busy = False
-                await self._term.audit_due.wait(_RETRY_S / 4)
+                await asyncio.sleep(_IDLE_S)
 
-    async def _queue_everything(self) -> bool:
-        """Newest first. Deleted scans are queued only if some store still has them."""
-        held, all_answered = await self._ask_stores(self._stores.list_scans)
-        on_disk = {scan_id for scan_ids in held.values() for scan_id in scan_ids}
-        headers = sorted(self._farm.catalog.headers.values(), key=lambda header: (header.ended, -header.order))
-        self._queue = {header.id: 0.0 for header in headers if header.phase != "deleted" or header.id in on_disk}
-        return all_answered
-
-    async def _audit_or_wait(self, scan_id: str) -> float | None:
-        """Returns how long to wait before another round, or None if the scan is in order."""
+    def _is_deleted(self, scan_id: str) -> bool:
         catalog = self._farm.catalog
-        if scan_id not in catalog.names:
-            return None  # Whatever it is, it is not ours to remove.
+        return scan_id in catalog.names and catalog.headers[catalog.names[scan_id]].phase == "deleted"
+
+    async def _take_turn(self, scan_id: str) -> Outcome:
+        names = self._farm.catalog.names
+        if scan_id not in names:
+            return Outcome()  # Whatever it is, it is not ours to remove.
         try:
-            if catalog.headers[catalog.names[scan_id]].phase != "deleted":
-                return await self._audit(await self._term.scan(catalog.names[scan_id]))
+            if not self._is_deleted(scan_id):
+                return await self._audit(await self._term.scan(names[scan_id]))
             await self._term.settle()
             _, all_erased = await self._ask_stores(lambda store: self._stores.erase(store, scan_id))
         except Problem:
-            return _RETRY_S
-        return None if all_erased else _RETRY_S
+            return Outcome(again_in_s=_RETRY_S, at_risk=None)
+        return Outcome(again_in_s=None if all_erased else _RETRY_S)
 
-    async def _audit(self, scan: Scan) -> float | None:
+    async def _audit(self, scan: Scan) -> Outcome:
         ended = scan.header.ended
         await self._term.settle()
         await self._term.look_for_frames(scan)
@@ -93,7 +95,7 @@ class Auditor:
         targets = [store for store in listings if self._has_room(store, blob_bytes)]
         repairs = await asyncio.to_thread(plan_repairs, records, listings, self._stores.nodes, targets, ended)
         if self._farm.catalog.in_memory(scan.id) is not scan:
-            return 0  # Deleted or put out of memory meanwhile.
+            return Outcome(again_in_s=0, at_risk=None)  # Deleted or put out of memory meanwhile.
 
         for slot, holders in repairs.holders.items():
             scan.remember(slot, replace(records[slot], holders=holders))
@@ -112,7 +114,8 @@ class Auditor:
         if repairs.unreachable and len(listings) == len(self._stores.nodes):
             log.error("No store has a sound copy of %s of %s.", ", ".join(repairs.unreachable[:20]), scan.name)
             self._farm.counters["blobs_without_a_copy"] += len(repairs.unreachable)
-        return 0 if copied else _RETRY_S if repairs.copies or repairs.short or not all_listed else None
+        unfinished = repairs.copies or repairs.short or not all_listed
+        return Outcome(0 if copied else _RETRY_S if unfinished else None, at_risk=repairs.at_risk or not all_listed)
 
     async def _copy(self, scan_id: str, copies: list[Copy], blob_bytes: int, streams: int) -> int:
         waiting, copied, failed = iter(copies), 0, set[str]()

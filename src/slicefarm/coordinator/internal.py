@@ -1,14 +1,10 @@
 """What the leading coordinator answers to stores and workers."""
 
-import logging
-
 from aiohttp import web
 
 from slicefarm.coordinator.term import Term
 from slicefarm.model.messages import HEARTBEAT_S, Preview, Result, StoreOrders, StoreReport, WorkerReport
 from slicefarm.net.server import message_response, read_message
-
-log = logging.getLogger(__name__)
 
 
 async def post_store_report(term: Term, request: web.Request) -> web.Response:
@@ -33,10 +29,7 @@ async def post_results(term: Term, request: web.Request) -> web.Response:
         if scan := farm.catalog.in_memory(result.scan_id):
             if not scan.header.ended:
                 await term.look_for_frames(scan)  # The worker may have heard of frames from an earlier leader.
-            alarms = farm.counters["mismatched_results"]
             farm.result_stored(scan, result)
-            if farm.counters["mismatched_results"] > alarms:
-                log.error("A worker was set aside: its slice %d of %s is not what it must be.", result.row, scan.name)
     await term.settle()
     return message_response(None)
 

@@ -85,7 +85,7 @@ class _Coordinator:
             loading.cancel()
         term = Term(Farm(self._config, loading.result(), self._engine, fence.term), fence, self._ledger)
         auditor = Auditor(term, Stores(self._session, self._config, "tier"))
-        self._api = PublicApi(self._name, term, auditor)
+        self._api = PublicApi(self._name, term)
         try:
             await run_together(
                 term.keep_writing(), term.keep_time(), term.keep_looking_for_frames(), auditor.keep_auditing()

@@ -11,7 +11,6 @@ import msgspec
 from aiohttp import web
 
 from slicefarm.blobs.protocol import Link
-from slicefarm.coordinator.auditor import Auditor
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.term import Term
 from slicefarm.model.api import Accepted, ClusterStatus, Publications
@@ -30,9 +29,9 @@ _Natural = Annotated[int, msgspec.Meta(ge=0)]
 
 
 class PublicApi:
-    def __init__(self, name: str, term: Term, auditor: Auditor) -> None:
+    def __init__(self, name: str, term: Term) -> None:
         self.term = term
-        self._name, self._farm, self._auditor = name, term.farm, auditor
+        self._name, self._farm = name, term.farm
         self._credentials = Credentials(term.farm.config.secret)
 
     async def put_scan(self, request: web.Request) -> web.Response:
@@ -92,9 +91,8 @@ class PublicApi:
     async def get_cluster(self, _: web.Request) -> web.Response:
         farm, fleet = self._farm, self._farm.fleet
         workers, stores = fleet.worker_statuses(), fleet.store_statuses()
-        return json_response(
-            ClusterStatus(self._name, farm.admitting, workers, stores, self._auditor.pending, farm.counters)
-        )
+        pending = farm.audits.repairs_pending, farm.audits.pending
+        return json_response(ClusterStatus(self._name, farm.admitting, workers, stores, *pending, farm.counters))
 
     async def _scan(self, request: web.Request) -> Scan:
         return await self.term.scan(requested_scan(request))

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import logging
 import random
 import time
 from collections.abc import Callable
@@ -17,6 +18,8 @@ from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.records import HEADERS_PREFIX, ScanKeys
 from slicefarm.net.loops import Bell
+
+log = logging.getLogger(__name__)
 
 _TICK_S = 0.1
 _LONGEST_TICK_S = 0.3
@@ -44,7 +47,6 @@ async def load_catalog(ledger: Ledger) -> Catalog:
 class Term:
     def __init__(self, farm: Farm, fence: Fence, ledger: Ledger) -> None:
         self.farm, self.fence, self._ledger = farm, fence, ledger
-        self.audit_due = Bell()
         self._over = False
         self._write_due = asyncio.Event()
         self._next_write = asyncio.Event()
@@ -58,8 +60,9 @@ class Term:
                 bell.ring()
         if self.farm.catalog.writes:
             self._write_due.set()
-        if self.farm.to_audit or self.farm.sweep_due:
-            self.audit_due.ring()
+        for note in self.farm.notes:
+            log.log(logging.ERROR if note.startswith("ALARM") else logging.INFO, note)
+        self.farm.notes.clear()
 
     async def settle(self) -> None:
         """Returns once every change so far is in the ledger, by a write that began after this call.

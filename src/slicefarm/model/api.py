@@ -46,7 +46,7 @@ class WorkerStatus(msgspec.Struct, frozen=True):
     compute_s: float
     """Seconds for which its cores were computing."""
     starved_s: float
-    """Seconds for which its cores stood idle although saved frames were waiting to be fetched."""
+    """Seconds for which its cores stood idle while the frames that they needed next were being fetched."""
     fetched_bytes: int
     returned_bytes: int
 
@@ -65,7 +65,9 @@ class ClusterStatus(msgspec.Struct, frozen=True):
     """False for a moment after a takeover, while nodes report in."""
     workers: list[WorkerStatus]
     stores: list[StoreStatus]
+    repairs_pending: int
+    """Scans that a fault may have cost a copy. At 0, everything saved is on two machines, or has no copy in reach."""
     audits_pending: int
-    """Scans whose copies are still to be checked, repaired or moved. At 0, everything saved has its two copies."""
+    """Those, and scans whose copies are still to be moved to the tier or tidied up."""
     counters: dict[str, int]
     """Since this leader took over: `duplicate_results`, `mismatched_results`, `expired_leases` and so on."""

@@ -109,8 +109,10 @@ class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     """Totals since the store started, for large blobs only."""
     saved: list[tuple[str, str, Record]] = []
     """Scan id, slot and record of frames just seen in the ledger."""
-    to_audit: list[str] = []
-    """Scans that may have a damaged, missing or needless copy here."""
+    to_repair: list[str] = []
+    """Scans with a copy that turned out damaged or missing here."""
+    to_tidy: list[str] = []
+    """Scans that were written to, and so may have a needless copy here."""
 
 
 class StoreOrders(msgspec.Struct, frozen=True):

@@ -21,27 +21,23 @@ _QUIET_S = 2.0
 class Outbox:
     def __init__(self) -> None:
         self.saved: deque[tuple[str, str, Record]] = deque(maxlen=10_000)
-        self._audit_due: dict[str, float] = {}
+        self.to_repair: set[str] = set()
+        self._written_at: dict[str, float] = {}
         self.news = Bell()
 
     def frame_saved(self, scan_id: str, slot: str, record: Record) -> None:
         self.saved.append((scan_id, slot, record))
         self.news.ring()
 
-    def copy_bad(self, scan_id: str) -> None:
-        """Any thread may call this and the next."""
-        self._audit_due[scan_id] = 0
-
     def copy_written(self, scan_id: str) -> None:
-        """It may turn out to be needless, so ask for an audit once the writes have stopped."""
-        if self._audit_due.get(scan_id) != 0:
-            self._audit_due[scan_id] = time.monotonic() + _QUIET_S
+        """Any thread may call this, and add to `to_repair`."""
+        self._written_at[scan_id] = time.monotonic()
 
-    def take_scans_to_audit(self) -> list[str]:
-        due = [scan_id for scan_id, due_s in self._audit_due.copy().items() if due_s <= time.monotonic()]
-        for scan_id in due:
-            del self._audit_due[scan_id]
-        return due
+    def take_quiet_scans(self) -> list[str]:
+        quiet = [scan_id for scan_id, at in self._written_at.copy().items() if time.monotonic() - at > _QUIET_S]
+        for scan_id in quiet:
+            del self._written_at[scan_id]
+        return quiet
 
 
 async def keep_reporting(
@@ -56,7 +52,8 @@ async def keep_reporting(
             written_bytes=writer.written_bytes,
             writing_s=writer.writing_s,
             saved=[outbox.saved.popleft() for _ in range(len(outbox.saved))],
-            to_audit=outbox.take_scans_to_audit(),
+            to_repair=[outbox.to_repair.pop() for _ in range(len(outbox.to_repair))],
+            to_tidy=outbox.take_quiet_scans(),
         )
         stores.down = set((await leader.call("/stores", report, StoreOrders)).stores_down)
         await asyncio.sleep(_LEAST_GAP_S)

@@ -37,8 +37,7 @@ class Ingest:
                 blob = blob_name(frame_slot, digest)
                 packed = await asyncio.to_thread(_pack, blob, pixels, settings)
                 holders = await self._writer.write_two(header.id, blob, packed)
-        # Shielded, so that the coordinator hears of the frame even if the sender has hung up.
-        first, created = await asyncio.shield(self._commit(name, header.id, frame_slot, Record(digest, holders)))
+        first, created = await self._commit(name, header.id, frame_slot, Record(digest, holders))
         if first is None:
             await self._look_up(name)
             raise Problem(409, "cancelled", f"Scan {name!r} was cancelled, and takes no more frames.")

@@ -31,7 +31,7 @@ _SCRUB_REST_S = 5.0
 async def run_store(config: ClusterConfig, name: str) -> None:
     node, credentials = node_named(config.stores, name), Credentials(config.secret)
     outbox, previews = Outbox(), Previews()
-    disk = Disk(Path(node.data_dir), outbox.copy_written, outbox.copy_bad)
+    disk = Disk(Path(node.data_dir), outbox.copy_written, outbox.to_repair.add)
     with ThreadPoolExecutor(_WRITER_THREADS) as write_pool, ThreadPoolExecutor(READER_THREADS) as read_pool:
         async with open_session(credentials.node_token) as session, open_ledger(config, node, node.zone) as ledger:
             stores = Stores(session, config, node.zone)

@@ -20,9 +20,9 @@ from slicefarm.worker.fetching import Pixels
 
 T = TypeVar("T")
 
-_SPEED_MEMORY_S = 2.0
-_LEAST_MEASURED_UPDATES_A_CORE = 5e7
-"""Smaller steps measure overheads and not the cores."""
+_SPEED_MEMORY_S = 1.5
+_LEAST_MEASURED_S = 0.02
+"""Shorter steps measure overheads and not the cores."""
 _FUEL = bytes(1 << 18)
 
 
@@ -41,13 +41,15 @@ class Computer:
         job = chunk.job
         if job not in self._sums:
             self._sums[job] = await self._run(lambda: RunningSum(job.scan.settings, len(job.task.rows), self._threads))
+        running = self._sums[job]
         updates = job.scan.settings.updates(len(job.task.rows), len(chunk.frames) * (chunk.kind == "projections"))
-        elapsed_s = await self._run(lambda: self._add(chunk, updates))
+        began = time.monotonic()
+        await self._run(lambda: self._add(running, chunk, updates))
+        elapsed_s = time.monotonic() - began
         self._usage.updates += updates
         self._usage.compute_s += elapsed_s
-        if updates >= _LEAST_MEASURED_UPDATES_A_CORE * self._cores:
-            weight = min(1, elapsed_s / _SPEED_MEMORY_S)
-            self.updates_per_s = 1 / ((1 - weight) / self.updates_per_s + weight * elapsed_s / updates)
+        if updates and elapsed_s >= _LEAST_MEASURED_S:
+            self.updates_per_s += min(1, elapsed_s / _SPEED_MEMORY_S) * (updates / elapsed_s - self.updates_per_s)
 
     def final_slice(self, job: Job[Pixels], row: int) -> NDArray[np.float32]:
         """Any thread may call this, once the job is summed."""
@@ -61,12 +63,11 @@ class Computer:
         """Measures the speed on a made-up chunk, when there is no real work to go by."""
         self.updates_per_s = min(await self._run(self._probe_speed), self._cap or np.inf)
 
-    def _add(self, chunk: ComputeChunk[Pixels], updates: float) -> float:
+    def _add(self, running: RunningSum, chunk: ComputeChunk[Pixels], updates: float) -> None:
         began = time.monotonic()
-        self._sums[chunk.job].add(chunk.kind, np.stack(chunk.frames))
+        running.add(chunk.kind, np.stack(chunk.frames))
         if self._cap:
             list(self._burners.map(_burn_until, [began + updates / self._cap] * self._cores))
-        return time.monotonic() - began
 
     def _probe_speed(self) -> float:
         rows, columns, angles = 16, 512 if self._cores < 8 else 1024, 64

@@ -156,8 +156,8 @@ class Conveyor(Generic[Pixels]):
             chunk.job.position += 1
 
     def waits_for_data(self) -> bool:
-        """Some job's next frame is saved, but not here."""
-        return any(job.position in job.scan.frames and job.position not in job.staged for job in self.jobs.values())
+        """Some job's next frame is on its way here."""
+        return any(job.position in job.fetching for job in self.jobs.values())
 
     def next_return(self, awaited_only: bool = False) -> tuple[Job[Pixels], int] | None:
         """Within the earliest scan: rows that readers wait for, then from the middle outward."""

@@ -91,6 +91,7 @@ class _Worker:
 
     async def _fetch_a_chunk(self) -> None:
         chunk = await self._news.until(lambda: self._conveyor.next_fetch(time.monotonic()))
+        self._news.ring()  # An idle compute stage is starved from now on.
         await self._while_held(chunk.job, self._fetch(chunk))
 
     async def _fetch(self, chunk: FetchChunk[Pixels]) -> None:

@@ -1,7 +1,7 @@
 """The coordinator's state machine, for one term of leadership.
 
-Each method is an event. It changes the state and leaves three kinds of instruction for the shell: `catalog.writes` to
-put in the ledger, `changed` topics to wake waiters on, and `to_audit` scans. Time comes only from `time_passed`.
+Each method is an event. It changes the state and leaves instructions for the shell: `catalog.writes` to put in the
+ledger, `changed` topics to wake waiters on, `audits` to make and `notes` to log. Time comes only from `time_passed`.
 """
 
 import contextlib
@@ -10,6 +10,7 @@ from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 
 from slicefarm.coordinator.core.admission import admit
+from slicefarm.coordinator.core.audits import Audits
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.dealing import deal, extend_for_publishing
 from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
@@ -33,9 +34,8 @@ class Farm:
     def __init__(self, config: ClusterConfig, catalog: Catalog, engine: str, term: str) -> None:
         self.config, self.catalog, self.fleet = config, catalog, Fleet(config)
         self.changed: set[Topic] = set()
-        self.to_audit: set[str] = set()
-        self.sweep_due = False
-        """Every scan needs an audit."""
+        self.audits = Audits()
+        self.notes: list[str] = []
         self.counters = Counter(duplicate_results=0, mismatched_results=0, expired_leases=0, backup_leases=0)
         self._engine, self._term = engine, term
 
@@ -44,7 +44,7 @@ class Farm:
         return self.fleet.now_s >= GRACE_S
 
     def time_passed(self, elapsed_s: float) -> None:
-        self.sweep_due |= self.fleet.time_passed(elapsed_s)
+        self.audits.sweep_due |= self.fleet.time_passed(elapsed_s)
         now_s = self.fleet.now_s
         for scan in self.catalog.active():
             silence_s = max(self.config.stall_after_s, 3 / scan.settings.fps)
@@ -55,6 +55,7 @@ class Farm:
         for worker in self.fleet.workers.values():
             if worker.leases and not self.fleet.is_healthy(worker):
                 self.counters["expired_leases"] += len(worker.leases)
+                self.notes.append(f"Worker {worker.report.name!r} has gone silent, and loses its leases.")
                 worker.leases.clear()
             for task in [task for task in worker.leases if not self.catalog.open[task.scan_id].needs(task)]:
                 del worker.leases[task]
@@ -66,10 +67,12 @@ class Farm:
             raise unavailable("This coordinator has just taken over.")
         try:
             admit(settings, self.catalog.active(), self.fleet, self._engine, self.config.placement)
-        except Problem:
+        except Problem as refusal:
+            self.notes.append(f"Scan {name!r} is refused. {refusal}")
             self.counters["refused_scans"] += 1
             raise
         self.catalog.accept(name, new_id, settings, self._engine).last_frame_s = self.fleet.now_s
+        self.notes.append(f"Scan {name!r} is accepted, with the id {new_id}.")
         self._deal()
 
     def scan_cancelled(self, scan: Scan) -> None:
@@ -95,8 +98,12 @@ class Farm:
     def store_reported(self, report: StoreReport) -> None:
         if report.name not in self.fleet.stores:
             raise invalid(f"The coordinator's configuration has no store named {report.name!r}.")
-        self.sweep_due |= self.fleet.store_reported(report)
-        self.to_audit.update(report.to_audit)
+        self.audits.sweep_due |= self.fleet.store_reported(report)
+        for scan_id in report.to_repair:
+            self.audits.add(scan_id, repair=True)
+        for scan_id in report.to_tidy:
+            if not ((scan := self.catalog.open.get(scan_id)) and scan.header.phase == "active"):
+                self.audits.add(scan_id)  # An active scan gets its audit when it ends or stalls.
         for scan_id, slot, record in report.saved:
             if scan := self.catalog.in_memory(scan_id):
                 self.frames_seen(scan, {slot: record})
@@ -128,11 +135,11 @@ class Farm:
         if first := scan.published(result.row):
             self.counters["duplicate_results"] += 1
             if first.digest != result.record.digest:
-                self._set_aside(result.boot)
+                self._set_aside(result)
         elif scan.header.ended:
             return
         elif result.inputs != scan.inputs or result.engine != scan.header.engine or not self._is_safe(result.record):
-            self._set_aside(result.boot)
+            self._set_aside(result)
         else:
             self.catalog.publish(scan, result.row, result.record)
             self.changed.add((scan.id, result.row))
@@ -172,7 +179,9 @@ class Farm:
     def _deal(self) -> None:
         for grant in deal(self.catalog.active(), self.fleet, self.config.task_rows) if self.admitting else ():
             grant.worker.leases[grant.task] = Lease(grant.task)
-            self.counters["backup_leases"] += grant.is_backup
+            if grant.is_backup:
+                self.counters["backup_leases"] += 1
+                self.notes.append(f"{grant.task} is late, so {grant.worker.report.name!r} backs it up.")
             self._wake([grant.worker])
 
     def _adopt(self, worker: Worker, scan: Scan, lease: Lease) -> None:
@@ -208,9 +217,10 @@ class Farm:
         stores = self.fleet.stores
         return len({stores[name].node.failure_domain for name in record.holders if name in stores}) >= 2
 
-    def _set_aside(self, boot: str) -> None:
+    def _set_aside(self, result: Result) -> None:
         self.counters["mismatched_results"] += 1
-        if worker := self.fleet.workers.get(boot):
+        if worker := self.fleet.workers.get(result.boot):
+            self.notes.append(f"ALARM: worker {worker.report.name!r} is set aside for the wrong {result}.")
             worker.set_aside = True
             worker.leases.clear()
 
@@ -232,4 +242,5 @@ class Farm:
             del worker.leases[lease.task]
         scan.previews.clear()
         self.changed.update([scan.id, *((scan.id, row) for row in [*scan.readers_by_row, *scan.to_preview])])
-        self.to_audit.add(scan.id)
+        self.audits.add(scan.id)
+        self.notes.append(f"Scan {scan.name!r} is {scan.header.phase}.")

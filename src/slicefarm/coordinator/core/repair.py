@@ -23,6 +23,8 @@ class Repairs:
     drops: defaultdict[str, list[str]] = field(default_factory=lambda: defaultdict(list))
     copies: list[Copy] = field(default_factory=list)
     """Those that restore a second copy come first. Audit again afterwards."""
+    at_risk: bool = False
+    """Some record is down to one machine."""
     short: int = 0
     """Records that have one copy, or copies beside the workers, and nowhere to put another."""
     unreachable: list[str] = field(default_factory=list)
@@ -55,6 +57,7 @@ def plan_repairs(
         if not kept:
             repairs.unreachable.append(slot)
             continue
+        repairs.at_risk |= len(kept) < 2
         if not set(kept) <= set(record.holders):
             repairs.holders[slot] = tuple(dict.fromkeys([*kept, *record.holders]))[:2]
         staying = [store for store in kept if stores[store].zone == "tier" or not ended]

@@ -1,0 +1,49 @@
+"""Which scan is audited next. Scans take turns, and those that may have lost a copy go first."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Outcome:
+    again_in_s: float | None = None
+    at_risk: bool | None = False
+    """Whether something may still be on only one machine. None if the audit could not tell."""
+
+
+@dataclass
+class _Turn:
+    repair: bool
+    not_before_s: float = 0
+
+
+class Audits:
+    def __init__(self) -> None:
+        self.sweep_due = True
+        """Stores came or went, so every scan needs a turn."""
+        self._waiting: dict[str, _Turn] = {}
+        self._running: dict[str, _Turn] = {}
+
+    @property
+    def pending(self) -> int:
+        return len(self._waiting) + len(self._running) + self.sweep_due
+
+    @property
+    def repairs_pending(self) -> int:
+        return sum(turn.repair for turn in [*self._waiting.values(), *self._running.values()]) + self.sweep_due
+
+    def add(self, scan_id: str, repair: bool = False, not_before_s: float = 0) -> None:
+        """A scan that is waiting keeps its place. One that is being audited gets another turn."""
+        self._waiting.setdefault(scan_id, _Turn(repair, not_before_s)).repair |= repair
+
+    def begin_next(self, now_s: float) -> str | None:
+        for repair in (True, False):
+            for scan_id, turn in self._waiting.items():
+                if turn.repair == repair and turn.not_before_s <= now_s and scan_id not in self._running:
+                    self._running[scan_id] = self._waiting.pop(scan_id)
+                    return scan_id
+        return None
+
+    def finished(self, scan_id: str, outcome: Outcome, now_s: float) -> None:
+        turn = self._running.pop(scan_id)
+        if outcome.again_in_s is not None:
+            self.add(scan_id, turn.repair if outcome.at_risk is None else outcome.at_risk, now_s + outcome.again_in_s)

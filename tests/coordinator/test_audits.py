@@ -1,0 +1,23 @@
+from slicefarm.coordinator.core.audits import Audits, Outcome
+
+
+def test_scans_that_keep_asking_cannot_starve_an_old_one_that_lost_a_copy():
+    audits, turns = Audits(), []
+    audits.add("busy")
+    audits.add("old", repair=True)
+    audits.add("older", repair=True)
+    for _ in range(4):
+        turns.append(audits.begin_next(0))
+        audits.add("busy")
+        audits.finished(turns[-1], Outcome(again_in_s=0, at_risk=len(turns) == 1), 0)
+    assert turns == ["old", "older", "old", "busy"]
+
+
+def test_a_repair_stays_pending_until_an_audit_finds_nothing_at_risk():
+    audits = Audits()
+    audits.sweep_due = False
+    audits.add("a", repair=True)
+    audits.finished(audits.begin_next(0), Outcome(again_in_s=1, at_risk=None), 0)
+    assert (audits.repairs_pending, audits.begin_next(0.5)) == (1, None)
+    audits.finished(audits.begin_next(1), Outcome(again_in_s=0), 1)
+    assert (audits.repairs_pending, audits.pending) == (0, 1)

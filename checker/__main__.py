@@ -35,7 +35,7 @@ class Ledger(enum.StrEnum):
 
 Out = Annotated[Path, typer.Option(help="Where histories and logs are kept.")]
 Kinds = Annotated[str, typer.Option(help="The kinds of fault to draw from, separated by commas.")]
-OUT = Path("build/checker")
+RESULTS = Path("build/checker")
 ALL_KINDS = ",".join(KINDS)
 app = typer.Typer(
     help="Check the cluster's promises from outside.", add_completion=False, pretty_exceptions_enable=False
@@ -49,7 +49,7 @@ def campaign(
     jobs: Annotated[int, typer.Option(help="Runs at once. Allow each a core and a half.")] = 1,
     kinds: Kinds = ALL_KINDS,
     ledger: Ledger = Ledger.any,
-    out: Out = OUT,
+    out: Out = RESULTS,
 ) -> None:
     """Run a cluster on this machine under seeded faults, once for each seed."""
     for kind in kinds.split(","):
@@ -65,7 +65,7 @@ def watch(
     cluster: Annotated[Path, typer.Option(exists=True, dir_okay=False, help="Has `endpoints` and `token`.")],
     seconds: Annotated[float, typer.Option(help="How long to start new scans. Heal every fault by then.")] = 60,
     seed: int = 0,
-    out: Out = OUT,
+    out: Out = RESULTS,
 ) -> None:
     """Run the workload against a running cluster, whose faults you inject yourself, and judge it."""
     with _recording(out) as history:
@@ -78,7 +78,7 @@ def watch(
 @app.command()
 def overload(
     gups: Annotated[float, typer.Option(min=0.005, max=0.1, help="The cap of each of the four workers.")] = 0.015,
-    out: Out = OUT / "overload",
+    out: Out = RESULTS / "overload",
 ) -> None:
     """Offer 1.7 times the work that a cluster can do, and judge its admissions. Takes about three minutes."""
     with _recording(out) as history, tempfile.TemporaryDirectory(prefix="checker-", dir=SCRATCH) as scratch:
@@ -102,7 +102,7 @@ def lab(
     seed: int = 0,
     kinds: Kinds = "",
     ledger: Ledger = Ledger.any,
-    out: Out = OUT,
+    out: Out = RESULTS,
     private: bool = False,
 ) -> None:
     """One run of a campaign, which starts it in namespaces of its own."""

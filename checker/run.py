@@ -23,7 +23,7 @@ async def run_in_lab(seed: int, plan: Plan, cluster: Cluster, history: History) 
         workload, saboteur = Workload(client, seed), Saboteur(cluster, client, plan)
         await workload.run(saboteur.run)
         group.create_task(workload.add_references())
-        await cluster.wait_for_repair(client, damaged={})
+        await cluster.wait_for_repair(client, damaged={}, tidy=True)
         history.add(await _settled_audit(cluster, client, workload))
         if plan.rollback:
             async with saboteur.rollback(restart_everything=seed % 2 == 0):

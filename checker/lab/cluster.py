@@ -109,7 +109,7 @@ class Cluster:
                 process.start()
             async with connect(self.access, history) as client:
                 async with asyncio.timeout(START_WITHIN_S):
-                    while await self._why_unsettled(client):
+                    while await self._why_unsettled(client, tidy=True):
                         if ended := [p.node.name for p in self.processes if p.exit_code() is not None]:
                             raise RuntimeError(f"{ended} could not start")
                         await asyncio.sleep(0.2)
@@ -128,13 +128,13 @@ class Cluster:
                     process.start()
             await asyncio.sleep(0.3)
 
-    async def wait_for_repair(self, client: Client, damaged: dict[Path, bytes]) -> bool:
-        """Until the damaged files are gone, and the cluster has called itself whole for over a second."""
+    async def wait_for_repair(self, client: Client, damaged: dict[Path, bytes], tidy: bool = False) -> bool:
+        """Until the damaged files are gone, and the cluster has called itself whole (or `tidy`) for over a second."""
         start_s = unsettled_s = client.history.now_s()
         obstacle = ""
         while (now_s := client.history.now_s()) < min(unsettled_s + 1.3, start_s + REPAIR_WITHIN_S):
             unmended = [path for path, bad in damaged.items() if _read(path).startswith(bad)]
-            if found := f"{len(unmended)} damaged files" if unmended else await self._why_unsettled(client):
+            if found := f"{len(unmended)} damaged files" if unmended else await self._why_unsettled(client, tidy):
                 obstacle, unsettled_s = found, client.history.now_s() + 0.2
             await asyncio.sleep(0.2)
         done = now_s < start_s + REPAIR_WITHIN_S
@@ -149,7 +149,7 @@ class Cluster:
             for file in _listed(folder)
         ]
 
-    async def _why_unsettled(self, client: Client) -> str | None:
+    async def _why_unsettled(self, client: Client, tidy: bool) -> str | None:
         status = await client.cluster()
         if status is None or not status.admitting:
             return "no coordinator is admitting"
@@ -157,7 +157,9 @@ class Cluster:
         healthy |= {worker.name for worker in status.workers if worker.healthy}
         if unhealthy := {process.node.name for process in self.role("store") + self.role("worker")} - healthy:
             return f"{sorted(unhealthy)} are not healthy"
-        return f"{status.audits_pending} audits are pending" if status.audits_pending else None
+        if status.repairs_pending or (tidy and status.audits_pending):
+            return f"{status.repairs_pending} repairs and {status.audits_pending} audits are pending"
+        return None
 
     def _config(self) -> dict[str, Any]:
         layout = self.layout

@@ -25,10 +25,10 @@ class Bridge:
     """
 
     def __init__(self, machines: list[str]) -> None:
-        self._addresses = {machine: f"10.77.0.{index + 10}" for index, machine in enumerate(machines)}
+        self._addresses = {machine: f"172.29.0.{index + 10}" for index, machine in enumerate(machines)}
         call("mkdir", "-p", "/run/netns")
         call("mount", "-t", "tmpfs", "netns", "/run/netns")
-        hub = ["link add hub type bridge", "addr add 10.77.0.1/24 dev hub", "link set hub up"]
+        hub = ["link add hub type bridge", "addr add 172.29.0.1/24 dev hub", "link set hub up"]
         for machine in machines:
             hub += [
                 f"netns add {machine}",

@@ -1,7 +1,8 @@
+import msgspec
 import pytest
 
 from slicefarm.model.errors import Problem
-from slicefarm.model.records import ScanKeys
+from slicefarm.model.records import Record, ScanKeys
 from tests.coordinator.stage import Stage, settings, under
 
 
@@ -79,3 +80,15 @@ def test_a_silent_scan_stalls_and_resumes_behind_later_ones(stage):
     second = stage.accept("g/b", settings())
     stage.save(first)
     assert stage.farm.catalog.active() == [second, first]
+
+
+def test_a_stalled_scan_whose_last_frame_came_during_a_takeover_resumes(stage):
+    scan = stage.accept("g/a", settings())
+    stage.wait(15.2)
+    stage.settle()
+    for slot in scan.unsaved:
+        stage.ledger[ScanKeys(scan.id).records + slot] = msgspec.msgpack.encode(Record("d", ("s0", "s1")))
+    stage.fail_over()
+    stage.wait(1)
+    assert stage.farm.catalog.open[scan.id].status().state == "reconstructing"
+    assert sorted(stage.rows("w0") + stage.rows("w1")) == list(range(64))

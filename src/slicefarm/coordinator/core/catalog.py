@@ -66,6 +66,8 @@ class Catalog:
             scan = Scan(name, header, settings, keys.records_in(values))
             scan.folded = keys.manifest in values
             self._file(scan)
+            if header.phase == "stalled" and not scan.unsaved:  # Its last frames came while nobody led.
+                self.change_phase(scan, "active")
         return scan
 
     def accept(self, name: str, scan_id: str, settings: ScanSettings, engine: str) -> Scan:

@@ -31,7 +31,7 @@ def cluster_status(*counters):
         WorkerStatus(f"worker-{number}", True, 2, 1.0, 0, updates, compute_s, starved_s, 0, 0)
         for number, (updates, compute_s, starved_s) in enumerate(counters)
     ]
-    return ClusterStatus("coordinator-0", True, workers, [], 0, {})
+    return ClusterStatus("coordinator-0", True, workers, [], 0, 0, {})
 
 
 @pytest.mark.parametrize("cap", [None, 1.0])

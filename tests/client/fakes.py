@@ -35,6 +35,8 @@ class FakeNode:
     async def handle(self, request):
         self.requests.append(f"{request.method} {request.path_qs}")
         await self.running.wait()
+        if request.method == "HEAD":
+            return web.Response(status=404)
         body = await request.read()
         response = self.script.pop(0) if self.script else await self.answer(request)
         if response.status < 300:

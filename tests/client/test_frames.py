@@ -37,6 +37,20 @@ async def test_dead_and_paused_stores_are_passed_over_and_then_avoided(fakes):
     assert 1 <= len(paused.requests) <= 3
 
 
+async def test_a_paused_store_gets_no_more_frames_until_it_answers_again(fakes):
+    paused, good = await fakes.store(), await fakes.store()
+    paused.running.clear()
+    async with opened(fakes, [paused.url, good.url]) as client:
+        for index in range(40):  # For longer than a store is avoided after one failure.
+            await client.put_frame("g/s", "projections", index, FRAME)
+            await asyncio.sleep(0.1)
+        assert sum(request.startswith("PUT") for request in paused.requests) == 1
+        paused.running.set()
+        async with asyncio.timeout(20):
+            while FRAME.tobytes() not in paused.bodies.values():
+                await client.put_frame("g/s", "flats", 0, FRAME)
+
+
 async def test_a_store_that_refused_is_asked_again_while_another_is_paused(fakes):
     paused, busy = await fakes.store(), await fakes.store()
     paused.running.clear()

@@ -72,6 +72,7 @@ class AsyncClient:
         await self.close()
 
     async def close(self) -> None:
+        await self._ingest.close()
         await self._session.close()
 
     async def open(self, scan: str, settings: ScanSettings) -> None:

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 import aiohttp
 
 from slicefarm.client.patience import Patience
+from slicefarm.client.pulse import Pulses
 from slicefarm.net.calls import exchange
 from slicefarm.net.hedging import Hedger
 
@@ -16,13 +17,17 @@ _SLOWEST_BYTES_PER_S = 1e6
 class Ingest:
     def __init__(self, session: aiohttp.ClientSession, patience: Patience) -> None:
         self._session, self._patience = session, patience
-        self._hedger = Hedger()
+        self._pulses = Pulses(session)
+        self._hedger = Hedger(is_down=self._pulses.is_silent)
         self._under_way: Counter[str] = Counter()
         self._last_turn: Counter[str] = Counter()
         self._turns = 0
 
     async def put(self, urls: Sequence[str], path: str, body: memoryview) -> None:
         await self._patience.persist(lambda: self._offer(self._best_first(urls), path, body))
+
+    async def close(self) -> None:
+        await self._pulses.close()
 
     def _best_first(self, urls: Sequence[str]) -> list[str]:
         """The least busy store that has not let us down lately. Stores that are equally busy take turns."""
@@ -35,8 +40,9 @@ class Ingest:
         timeout_s = _ATTEMPT_TIMEOUT_S + len(body) / _SLOWEST_BYTES_PER_S
 
         async def put_to(url: str) -> None:
-            async with exchange(self._session, "PUT", url.rstrip("/") + path, timeout_s, data=body) as response:
-                await response.read()
+            with self._pulses.watching(url):
+                async with exchange(self._session, "PUT", url + path, timeout_s, data=body) as response:
+                    await response.read()
 
         self._under_way[urls[0]] += 1
         try:

@@ -16,8 +16,8 @@ app = typer.Typer(
 )
 for command in (demo.demo, nodes.up, scans.simulate, scans.submit, scans.reconstruct):
     app.command()(command)
-for command in (nodes.coordinator, nodes.store, nodes.worker, nodes.ledger, nodes.describe):
-    app.command(rich_help_panel="A cluster on several machines")(command)
+for node_command in (nodes.coordinator, nodes.store, nodes.worker, nodes.ledger, nodes.describe):
+    app.command(rich_help_panel="A cluster on several machines")(node_command)
 
 
 def main() -> None:

@@ -40,6 +40,11 @@ class Layout:
         return {self.observer, *self.control, *self.stores, *self.senders, *self.workers}
 
     @property
+    def worker_names(self) -> list[str]:
+        """As the coordinator knows them."""
+        return list(self.workers)
+
+    @property
     def cluster_file(self) -> Path:
         return self.data_dir / "cluster.json"
 
@@ -77,3 +82,6 @@ class Layout:
         return [
             Program(role, [*command, role, *flags, name], self.log_dir / f"{role}.log") for role, name in roles.items()
         ]
+
+    def __str__(self) -> str:
+        return f"{len(self.workers)} workers and {len(self.stores)} stores, placement {self.placement}"

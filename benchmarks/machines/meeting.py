@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import sys
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator
@@ -11,6 +12,7 @@ import msgspec
 from aiohttp import web
 
 from benchmarks.machines.layout import Layout
+from slicefarm.local.processes import Program
 from slicefarm.model.config import Node
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem
@@ -18,6 +20,7 @@ from slicefarm.net.calls import call, open_session
 from slicefarm.net.server import message_response, read_message, serving
 
 _TIMEOUT_S = 900
+_FAILURE_TIMEOUT_S = 10
 
 
 class Meeting:
@@ -25,6 +28,8 @@ class Meeting:
         self._layout, self._credentials = layout, Credentials(layout.secret)
         self._place = Node(name="meeting", host=layout.observer, port=layout.port + 4, data_dir="")
         self._all_here: defaultdict[str, asyncio.Future[float]] = defaultdict(asyncio.Future)
+        self._met = False
+        self._failure: asyncio.Future[str] = asyncio.Future()
         self.handed_in: defaultdict[str, dict[str, Any]] = defaultdict(dict)
         """By stage and host. Only the observer has them."""
 
@@ -32,26 +37,55 @@ class Meeting:
     async def hosted(self) -> AsyncIterator[None]:
         async with contextlib.AsyncExitStack() as stack:
             if self._layout.me == self._layout.observer:
-                routes = [web.post("/{stage}/{host}", self._arrive)]
+                routes = [web.post("/failure", self._hear_failure), web.post("/{stage}/{host}", self._arrive)]
                 await stack.enter_async_context(serving(self._place, self._credentials, routes, 10**8))
                 stack.push_async_callback(asyncio.sleep, 1)  # The last answers are still on their way.
             yield
 
+    @contextlib.asynccontextmanager
+    async def sharing_failure(self, programs: list[Program]) -> AsyncIterator[None]:
+        """An error here ends every other machine's next meeting, so that none waits for this one in vain."""
+        try:
+            yield
+        except Exception as error:
+            if self._layout.me == self._layout.observer or getattr(error, "code", None) != "gave_up":
+                for program in programs:
+                    print(f"The end of {program.log_file}:\n{program.log_end()}", file=sys.stderr)
+            async with open_session(self._credentials.node_token) as session:
+                with contextlib.suppress(Problem):
+                    reason = f"{self._layout.me} gave up: {error}"
+                    await call(session, f"{self._place.url}/failure", reason, type(None), _FAILURE_TIMEOUT_S)
+            raise
+
     async def meet(self, stage: str, figures: object = None) -> float:
         """Returns, once every machine has come, the time at which the last did."""
-        deadline, url = time.monotonic() + _TIMEOUT_S, f"{self._place.url}/{stage}/{self._layout.me}"
+        url = f"{self._place.url}/{stage}/{self._layout.me}"
+        # Once the observer has been met, its silence means that it has gone.
+        deadline = time.monotonic() + (_FAILURE_TIMEOUT_S if self._met else _TIMEOUT_S)
         async with open_session(self._credentials.node_token) as session:
             while True:
                 try:
-                    return await call(session, url, msgspec.to_builtins(figures), float, _TIMEOUT_S)
-                except Problem:
-                    if time.monotonic() > deadline:
+                    met_at = await call(session, url, msgspec.to_builtins(figures), float, _TIMEOUT_S)
+                except Problem as problem:
+                    if problem.status != 503 or time.monotonic() > deadline:
                         raise
                     await asyncio.sleep(0.2)
+                else:
+                    self._met = True
+                    return met_at
 
     async def _arrive(self, request: web.Request) -> web.Response:
         stage = request.match_info["stage"]
         self.handed_in[stage][request.match_info["host"]] = await read_message(request, object)
         if self.handed_in[stage].keys() == self._layout.hosts and not self._all_here[stage].done():
             self._all_here[stage].set_result(time.time())
-        return message_response(await asyncio.shield(self._all_here[stage]))
+        await asyncio.wait([self._all_here[stage], self._failure], return_when=asyncio.FIRST_COMPLETED)
+        if self._failure.done():
+            raise Problem(409, "gave_up", self._failure.result())
+        return message_response(self._all_here[stage].result())
+
+    async def _hear_failure(self, request: web.Request) -> web.Response:
+        reason = await read_message(request, str)
+        if not self._failure.done():
+            self._failure.set_result(reason)
+        return message_response(None)

@@ -112,6 +112,9 @@ class Launcher:
 
     async def _found_or_wait(self, peers: Peers, report: DiskReport, statuses: dict[str, Status]) -> None:
         self._report = msgspec.structs.replace(report, loss_accepted=self._disk.accept_loss.exists())
+        if busy := [name for name, status in statuses.items() if not status.disk]:
+            self._explain(f"Waiting for {' and '.join(sorted(busy))} to read a disk or start etcd.")
+            return
         disks = {name: status.disk for name, status in statuses.items() if status.disk}
         match rules.plan_founding([member.name for member in self._members], disks | {self._node.name: self._report}):
             case rules.Wait(reason):

@@ -1,0 +1,51 @@
+# An etcd member is never restarted
+
+## The problem
+
+etcd trusts its disk. A member that comes back empty or old votes at once, and with one lagging peer it drops
+acknowledged writes. An old disk looks like any restart. Yet one command must be right for every disk, and the cluster
+must come back by itself after a power loss.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Restart on the old files when they look intact | An old copy looks intact |
+| After a total outage, restart the two newest disks as they are | Ranking them means parsing etcd's log, and an outage during a rejoin leaves disks that disagree on the membership. Not built |
+| Keep serving from `--force-new-cluster` on the newest disk | It cuts the log at the commit index while the database may be ahead of it, so joiners could diverge. Not built |
+| Use `--force-new-cluster` only to read each disk, then load the newest copy into a new cluster | Chosen. It uses only etcd's public interface, checks every record on the way, and makes a first start the same case as a recovery. 1.9 to 3.7 s with 6,600 keys. With 100,000 keys, 15 s until all three serve, and 3.2 to 4.6 s for one member's rejoin |
+
+Callers could have spoken to etcd directly. They go through the node's process instead, because a new cluster starts
+with one voter and must not serve until it has two. That also gave both back ends one protocol, and needs no third port.
+
+The price is that a member cannot restart while another is down, even on an intact disk.
+
+## What measuring changed
+
+All on one shared 32-core machine with etcd 3.4.23.
+
+- **Each commit is followed by a second.** Salvage keeps only what a disk knows to be committed, and etcd syncs that
+  knowledge with the next entry. Without the second commit, the last acknowledged write was lost in 6 of 6 runs of
+  `test_the_very_last_write_survives_all_three_dying_and_one_disk_going`. The first form of that test passed either
+  way, since killing took long enough for etcd to flush. It now freezes the members first.
+- **Requests share etcd transactions.** With one each, 300 a second took 4.2 cores at a median of 10 ms, and 1,000 a
+  second had a p99 of 2 s or failed. Bundled, they took 2.4 cores at 15 ms, and 1,000 a second had a p99 of 34 ms.
+  2,000 a second from one caller still failed, so a caller now keeps at most 128 calls in flight.
+- **Wrong guess: Go's scheduler was burning the CPU.** `GOMAXPROCS=2` gave 3.4 cores for 4.2, and collapsed at 600 a
+  second. With bundles it saved a tenth, with `GOGC=400`. Neither is set.
+- **Wrong guess: a membership change is always answered.** When two members joined at once, one request was never
+  answered, which cost a 5 s timeout. A joiner now asks briefly and goes by the list of members.
+- **A slow leader hands over.** With 0.2 s added to each sync of the leader, the longest call was 3.0 s in the first
+  stretch, and under 0.08 s once it had given up the lead, about 2.6 s in.
+
+## Retries and rollbacks
+
+A request given up on can sit in a paused member's socket and land after its retry, over newer writes. So each retry
+raises the caller's round, and the ledger refuses lower rounds. For the same reason attempts run one after another and
+are not hedged.
+
+One global revision cannot show a rollback, because new writes carry it past the old mark. Each caller has a witness
+key that only it writes. Revisions restart with each new cluster, so the last stamp of every caller is handed on.
+
+Five seeds of `tests.ledger.soak` ran 92 storms of kills, pauses and harmed disks. No write was lost, and all three
+members served again within 3.6 s of each storm's end.

@@ -57,5 +57,7 @@ def run(parser: argparse.ArgumentParser, measure: Callable[[argparse.Namespace],
         figures = measure(flags)
     except Problem as problem:
         sys.exit(f"Error: {problem}")
+    except KeyboardInterrupt:
+        sys.exit(128 + signal.SIGINT)
     print(msgspec.json.encode(figures).decode() if flags.json else figures)
     sys.exit(1 if getattr(figures, "wrong_slices", None) else 0)

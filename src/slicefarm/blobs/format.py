@@ -44,12 +44,18 @@ class Index:
         return len(self.offsets) - 1
 
 
-def pack_frame(name: str, pixels: Bytes, block_bytes: int, pixel_bytes: int) -> bytes:
-    return _pack(name, pixels, block_bytes, lambda b: blosc.compress(b, b"lz4", 5, blosc.BITSHUFFLE, 0, pixel_bytes))
+def pack_frame(name: str, payload: Bytes, block_bytes: int, pixel_bytes: int) -> bytes:
+    view = memoryview(payload)
+    pieces = (view[start : start + block_bytes] for start in range(0, len(view), block_bytes))
+    chunks = [blosc.compress(piece, b"lz4", 9, blosc.BITSHUFFLE, 0, pixel_bytes) for piece in pieces]
+    ends = itertools.accumulate(_CHECKSUM_BYTES + len(chunk) for chunk in chunks)
+    index = _HEADER.pack(_MAGIC, len(chunks), len(view)) + struct.pack(f"<{len(chunks)}I", *ends)
+    blocks = (part for place, chunk in enumerate(chunks) for part in (_checksum(name, place, chunk), chunk))
+    return b"".join([index, _checksum(name, -1, index), *blocks])
 
 
 def pack_slice(name: str, npy: Bytes) -> bytes:
-    return _pack(name, npy, _SLICE_BLOCK_BYTES, lambda b: blosc.compress(b, b"zstd", 1, blosc.SHUFFLE, 0, 4))
+    return pack_frame(name, npy, _SLICE_BLOCK_BYTES, pixel_bytes=4)
 
 
 def read_index(name: str, read_at: ReadAt) -> Index:
@@ -99,15 +105,6 @@ def unpack(name: str, read_at: ReadAt, index: Index) -> Iterator[Bytes]:
 
 def in_memory(blob: Bytes) -> ReadAt:
     return lambda size, offset: memoryview(blob)[offset : offset + size]
-
-
-def _pack(name: str, payload: Bytes, block_bytes: int, compress: Callable[[memoryview], bytes]) -> bytes:
-    view = memoryview(payload)
-    chunks = [compress(view[start : start + block_bytes]) for start in range(0, len(view), block_bytes)]
-    ends = itertools.accumulate(_CHECKSUM_BYTES + len(chunk) for chunk in chunks)
-    index = _HEADER.pack(_MAGIC, len(chunks), len(view)) + struct.pack(f"<{len(chunks)}I", *ends)
-    blocks = (part for place, chunk in enumerate(chunks) for part in (_checksum(name, place, chunk), chunk))
-    return b"".join([index, _checksum(name, -1, index), *blocks])
 
 
 def _checksum(name: str, place: int, data: Bytes) -> bytes:

@@ -121,7 +121,7 @@ class Conveyor(Generic[Pixels]):
             lined_up += job.lined_up(window)
             if not job.unfetched:
                 continue
-            needed_soon = lined_up < window and job.unfetched[0] < job.position + window
+            needed_soon = lined_up <= window - chunk and job.unfetched[0] < job.position + window
             # Near the scan's end nothing waits for a whole chunk: what is left then is part of the tail.
             ending = job.scan.settings.frames - len(job.scan.frames) < chunk
             worth_it = len(job.unfetched) >= chunk or ending or now_s - job.fetched_at_s >= _PARTIAL_CHUNK_AFTER_S

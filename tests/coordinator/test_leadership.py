@@ -1,4 +1,5 @@
 import asyncio
+import types
 
 import pytest
 
@@ -51,3 +52,20 @@ async def test_a_standby_leaves_a_beating_leader_alone():
         await asyncio.sleep(0.05)
     assert (standby.leader, challenge.done()) == ("a", False)
     await challenge
+
+
+async def test_a_stalled_ledger_and_a_silent_leader_are_waited_for_together_not_in_turn(monkeypatch):
+    ledger, now_s, polls = MemoryLedger(), 0, 0
+    await Standby(ledger, "a").win()
+    answer = ledger.transact
+
+    async def transact(**request):
+        nonlocal now_s, polls
+        polls += 1
+        now_s += 1.5 if polls == 2 else 0.1
+        return await answer(**request)
+
+    ledger.transact = transact
+    monkeypatch.setattr("slicefarm.coordinator.leadership.time", types.SimpleNamespace(monotonic=lambda: now_s))
+    await Standby(ledger, "b").win()
+    assert 2 < now_s < 2.4

@@ -23,6 +23,8 @@ log = logging.getLogger(__name__)
 
 SILENCE_S = 1.2
 """A standby takes over after this long without a beat."""
+_AFTER_STALL_S = 0.4
+"""When the ledger itself has stalled, the leader gets only this long to write again: its machine may be the cause."""
 _POLL_S = 0.1
 
 
@@ -63,6 +65,8 @@ class Fence:
                     read=[LEADER_KEY],
                 )
             except Problem as problem:
+                if problem.code == "ledger_rolled_back":
+                    raise
                 log.warning("Cannot write to the ledger. %s", problem)
                 await asyncio.sleep(_POLL_S)
                 continue
@@ -82,19 +86,23 @@ class Standby:
     async def win(self, hold_back_s: float = 0) -> Fence:
         """Watches the beat, and returns once this coordinator has taken over."""
         mine = Beat(self._name, secrets.token_hex(8), 0)
-        claim, seen, seen_since = msgspec.msgpack.encode(mine), None, time.monotonic()
-        earliest = time.monotonic() + hold_back_s
+        claim, seen, excused = msgspec.msgpack.encode(mine), None, False
+        answered_at = due = time.monotonic()
+        earliest = answered_at + hold_back_s
         while True:
             with contextlib.suppress(Problem):
                 asked_at = time.monotonic()
                 value = (await self._ledger.transact(read=[LEADER_KEY])).values.get(LEADER_KEY)
-                # After the ledger itself has stalled, the leader needs time to write again.
-                if value != seen or time.monotonic() - asked_at > SILENCE_S / 2:
-                    seen, seen_since = value, time.monotonic()
+                stalled, answered_at = time.monotonic() - answered_at > _AFTER_STALL_S, time.monotonic()
+                if value != seen:
+                    seen, due = value, answered_at + SILENCE_S
+                elif stalled and not excused:
+                    due = max(due, answered_at + _AFTER_STALL_S)
+                excused = stalled
                 holder = msgspec.msgpack.decode(value, type=Beat).coordinator if value else self._name
                 # Our own name means an earlier life of ours: we hold its port.
                 self._follow(None if holder == self._name else holder)
-                if asked_at >= earliest and (holder == self._name or asked_at - seen_since > SILENCE_S):
+                if asked_at >= earliest and (holder == self._name or asked_at > due):
                     put = {LEADER_KEY: claim}
                     if (await self._ledger.transact(expect={LEADER_KEY: value}, put=put)).succeeded:
                         self._follow(None)

@@ -72,7 +72,7 @@ class Farm:
             self.counters["refused_scans"] += 1
             raise
         self.catalog.accept(name, new_id, settings, self._engine).last_frame_s = self.fleet.now_s
-        self.notes.append(f"Scan {name!r} is accepted, with the id {new_id}.")
+        self.notes.append(f"Accepting scan {name!r}, with the id {new_id}.")
         self._deal()
 
     def scan_cancelled(self, scan: Scan) -> None:

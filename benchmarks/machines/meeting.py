@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import sys
 import time
 from collections import defaultdict
@@ -29,7 +30,7 @@ class Meeting:
         self._place = Node(name="meeting", host=layout.observer, port=layout.port + 4, data_dir="")
         self._all_here: defaultdict[str, asyncio.Future[float]] = defaultdict(asyncio.Future)
         self._met = False
-        self._failure: asyncio.Future[str] = asyncio.Future()
+        self._failure = ""
         self.handed_in: defaultdict[str, dict[str, Any]] = defaultdict(dict)
         """By stage and host. Only the observer has them."""
 
@@ -61,12 +62,13 @@ class Meeting:
         """Returns, once every machine has come, the time at which the last did."""
         url = f"{self._place.url}/{stage}/{self._layout.me}"
         # Once the observer has been met, its silence means that it has gone.
-        deadline = time.monotonic() + (_FAILURE_TIMEOUT_S if self._met else _TIMEOUT_S)
+        patience_s, deadline = _FAILURE_TIMEOUT_S if self._met else _TIMEOUT_S, math.inf
         async with open_session(self._credentials.node_token) as session:
             while True:
                 try:
                     met_at = await call(session, url, msgspec.to_builtins(figures), float, _TIMEOUT_S)
                 except Problem as problem:
+                    deadline = min(deadline, time.monotonic() + patience_s)
                     if problem.status != 503 or time.monotonic() > deadline:
                         raise
                     await asyncio.sleep(0.2)
@@ -79,13 +81,15 @@ class Meeting:
         self.handed_in[stage][request.match_info["host"]] = await read_message(request, object)
         if self.handed_in[stage].keys() == self._layout.hosts and not self._all_here[stage].done():
             self._all_here[stage].set_result(time.time())
-        await asyncio.wait([self._all_here[stage], self._failure], return_when=asyncio.FIRST_COMPLETED)
-        if self._failure.done():
-            raise Problem(409, "gave_up", self._failure.result())
+        if not self._failure:
+            await asyncio.shield(self._all_here[stage])
+        if self._failure:
+            raise Problem(409, "gave_up", self._failure)
         return message_response(self._all_here[stage].result())
 
     async def _hear_failure(self, request: web.Request) -> web.Response:
-        reason = await read_message(request, str)
-        if not self._failure.done():
-            self._failure.set_result(reason)
+        self._failure = self._failure or await read_message(request, str)
+        for all_here in self._all_here.values():
+            if not all_here.done():
+                all_here.set_result(time.time())
         return message_response(None)

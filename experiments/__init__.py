@@ -1,0 +1,1 @@
+"""Alternatives to the design, built to be measured against it. See README.md."""

@@ -1,0 +1,136 @@
+"""What runs on Dask's workers. Frames and slices cross the link packed, as they do for slicefarm."""
+
+import asyncio
+import random
+import threading
+from collections import Counter, defaultdict
+from collections.abc import Coroutine, Iterator
+from concurrent.futures import Future
+from dataclasses import dataclass
+from typing import Any, TypeVar
+
+import numpy as np
+import uvloop
+from distributed import Worker, WorkerPlugin, get_worker
+
+from experiments.dask.layout import DaskLayout
+from experiments.dask.saved import Chunk, SavedFrames
+from slicefarm import engine
+from slicefarm.blobs.client import Stores
+from slicefarm.blobs.format import check_block, unpack_block
+from slicefarm.blobs.protocol import Band, BandRequest
+from slicefarm.model.credentials import Credentials
+from slicefarm.model.errors import unavailable
+from slicefarm.model.messages import Task
+from slicefarm.model.records import Record
+from slicefarm.model.scan import BLOCK_ROWS, FrameKind, ScanSettings, slot
+from slicefarm.net.calls import open_session
+from slicefarm.worker.returning import pack
+
+T = TypeVar("T")
+
+ENGINE = "engine"
+"""A resource of which each worker has one: the engine uses all its cores."""
+_CHUNK_BYTES = 1 << 23
+
+
+class Toolbox(WorkerPlugin):  # type: ignore[misc]
+    """What a worker's tasks share: the engine's threads, and connections to the stores on a loop of their own."""
+
+    name = "toolbox"
+
+    def __init__(self, layout: DaskLayout) -> None:
+        self.layout = layout
+
+    def setup(self, worker: Worker) -> None:
+        self.threads, self._loop = engine.Threads(self.layout.worker_cores), uvloop.new_event_loop()
+        threading.Thread(target=self._loop.run_forever, daemon=True).start()
+        self.stores = self.begin(self._connect()).result()
+
+    def begin(self, transfer: Coroutine[Any, Any, T]) -> Future[T]:
+        return asyncio.run_coroutine_threadsafe(transfer, self._loop)
+
+    async def _connect(self) -> Stores:
+        config = self.layout.config(None)
+        return Stores(open_session(Credentials(config.secret).node_token), config, "nodes")
+
+
+@dataclass
+class Sum:
+    """Each task of a chain hands it on, changed in place. It cannot be pickled, so its tasks are pinned to a worker."""
+
+    task: Task
+    settings: ScanSettings
+    running: engine.RunningSum
+
+    def __sizeof__(self) -> int:
+        return len(self.task.rows) * self.settings.slice_bytes
+
+    def __getitem__(self, row: int) -> np.ndarray:
+        return self.running.slice(row - self.task.start)
+
+
+def begin_sum(task: Task, settings: ScanSettings) -> Sum:
+    return Sum(task, settings, engine.RunningSum(settings, len(task.rows), _toolbox().threads))
+
+
+def fetch(task: Task, chunk: Chunk) -> list[list[bytes]]:
+    toolbox = _toolbox()
+    return [list(map(bytes, band)) for band in toolbox.begin(_read(toolbox.stores, task, chunk)).result()]
+
+
+def add(total: Sum, kind: FrameKind, bands: list[Band]) -> Sum:
+    settings = total.settings
+    pixels = np.empty((len(bands), len(total.task.rows), settings.columns), settings.dtype)
+    for frame, band in zip(pixels, bands, strict=True):
+        for place, block in enumerate(band):
+            unpack_block(memoryview(block), frame[place * BLOCK_ROWS : (place + 1) * BLOCK_ROWS].data)
+    total.running.add(kind, pixels)
+    return total
+
+
+def reconstruct(task: Task, packed_frames: bytes) -> dict[int, np.ndarray]:
+    """A whole band in one task, which any worker may run. It fetches each chunk while it adds the one before."""
+    frames, toolbox = SavedFrames.unpacked(packed_frames), _toolbox()
+    angles = max(1, _CHUNK_BYTES // (len(task.rows) * frames.settings.row_bytes))
+    chunks = [frames.chunk(span) for span in frames.spans(angles)]
+    reads: Iterator[Future[list[Band]]] = (toolbox.begin(_read(toolbox.stores, task, chunk)) for chunk in chunks)
+    total, coming = begin_sum(task, frames.settings), next(reads)
+    for chunk in chunks:
+        bands, coming = coming.result(), next(reads, coming)
+        add(total, chunk.kind, bands)
+    return {row: total[row] for row in task.rows}
+
+
+def store(row: int, slices: Sum | dict[int, np.ndarray], scan_id: str) -> tuple[int, Record]:
+    toolbox, packed = _toolbox(), pack(slot("slices", row), slices[row])
+    stores, layout = toolbox.stores, toolbox.layout
+    first = f"store-{layout.me}" if layout.placement == "nodes" else random.choice(stores.in_zone("tier"))
+    holders = toolbox.begin(stores.put_two_copies(first, scan_id, packed.name, packed.blob)).result()
+    return row, Record(packed.digest, holders)
+
+
+async def _read(stores: Stores, task: Task, chunk: Chunk) -> list[Band]:
+    """One request a store, preferring those that hold many of the frames. Dask retries a task that fails."""
+    held, names_by_store = Counter(store for holders in chunk.holders.values() for store in holders), defaultdict(list)
+    for name, holders in chunk.holders.items():
+        names_by_store[max(holders, key=lambda store: held[store] * random.uniform(1, 2))].append(name)
+    bands: dict[str, Band] = {}
+
+    async def read_from(store: str, names: list[str]) -> None:
+        request = BandRequest(task.scan_id, names, task.blocks.start, len(task.blocks))
+        for name, band in zip(names, await stores.read_bands(store, request, _CHUNK_BYTES), strict=True):
+            if not band:
+                raise unavailable(f"{store} has no sound copy of {name}.")
+            for place, block in zip(task.blocks, band, strict=True):
+                check_block(name, place, block)
+            bands[name] = band
+
+    await asyncio.gather(*(read_from(*group) for group in names_by_store.items()))
+    return [bands[name] for name in chunk.holders]
+
+
+def _toolbox() -> Toolbox:
+    toolbox = get_worker().plugins[Toolbox.name]
+    assert isinstance(toolbox, Toolbox)
+    return toolbox

@@ -69,7 +69,7 @@ def watch(
 ) -> None:
     """Run the workload against a running cluster, whose faults you inject yourself, and judge it."""
     with _recording(out) as history:
-        asyncio.run(run_against(cluster, seed, seconds, history))
+        asyncio.run(run_against(cluster, seed, seconds, history, out / HISTORY))
     silence_s, fetch_s = longest_silence_s(history, 1, seconds), longest_fetch_s(history, 1, seconds)
     typer.echo(f"Not judged: longest silence {silence_s:.2f} s, slowest read of a published slice {fetch_s:.2f} s")
     _conclude(history, judge(history))

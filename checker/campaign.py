@@ -103,6 +103,8 @@ def run_campaign(seeds: range, kinds: list[str], out: Path, jobs: int, etcd: boo
                 else:
                     print(f"seed {seed} kept every promise", flush=True)
                     shutil.rmtree(folder)
+        except KeyboardInterrupt:
+            tally.totals["runs cut short or not started"] = len(runs)
         finally:
             pool.shutdown(cancel_futures=True)
     return tally

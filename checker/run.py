@@ -1,6 +1,7 @@
 """One run of the workload: in the lab under seeded faults, or against a cluster that someone else hurts."""
 
 import asyncio
+import os
 import secrets
 from pathlib import Path
 
@@ -22,7 +23,7 @@ async def run_in_lab(seed: int, plan: Plan, cluster: Cluster, history: History) 
         supervisor = group.create_task(cluster.supervise(history))
         workload, saboteur = Workload(client, seed), Saboteur(cluster, client, plan)
         await workload.run(saboteur.run)
-        group.create_task(workload.add_references())
+        group.create_task(workload.add_references(at_once=2))
         await cluster.wait_for_repair(client, damaged={}, tidy=True)
         history.add(await _settled_audit(cluster, client, workload))
         if plan.rollback:
@@ -47,9 +48,10 @@ async def _settled_audit(cluster: Cluster, client: Client, workload: Workload) -
         await asyncio.gather(*(client.status(client.endpoints[0], scan.name) for scan in workload.scans))
 
 
-async def run_against(cluster_file: Path, seed: int, seconds: float, history: History) -> None:
+async def run_against(cluster_file: Path, seed: int, seconds: float, history: History, history_file: Path) -> None:
     async with connect(msgspec.json.decode(cluster_file.read_bytes(), type=Access), history) as client:
         # A name is never used twice, so each run has a group of its own.
         workload = Workload(client, seed, group=f"check-{secrets.token_hex(3)}")
         await workload.run(lambda: asyncio.sleep(seconds))
-        await workload.add_references()
+        history.save(history_file)  # The references take a while, and the cluster's answers cannot be had again.
+        await workload.add_references(at_once=len(os.sched_getaffinity(0)))

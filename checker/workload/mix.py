@@ -60,10 +60,14 @@ class Workload:
                     group.create_task(self.client.reopen(self._rng.choice(self.client.endpoints), detector.scan))
                     await asyncio.sleep(0.1)
 
-    async def add_references(self) -> None:
-        for detector in self._detectors:
-            if self.client.ingest.get(detector.scan.name):
+    async def add_references(self, at_once: int) -> None:
+        waiting = (detector for detector in self._detectors if detector.scan.name in self.client.ingest)
+
+        async def work() -> None:
+            for detector in waiting:
                 self.client.history.add(await reconstruct(detector.scan, detector.winners))
+
+        await asyncio.gather(*(work() for _ in range(at_once)))
 
     async def _start_scans(self, detectors: asyncio.TaskGroup) -> None:
         room = asyncio.Semaphore(SCANS_AT_ONCE)

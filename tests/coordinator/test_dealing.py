@@ -9,6 +9,14 @@ def test_a_live_scan_is_shared_out_evenly_at_once():
     assert sorted(row for name in stage.workers for row in stage.rows(name)) == list(range(2048))
 
 
+def test_workers_that_cannot_keep_up_get_small_tasks():
+    stage = Stage(workers=64)
+    stage.workers = {name: {"gups": 10} for name in stage.workers}
+    stage.wait(0.1)
+    stage.accept("g/a", kestrel())
+    assert {tuple(len(task.rows) for task in stage.tasks(name)) for name in stage.workers} == {(8, 8, 8, 8)}
+
+
 def test_a_faster_worker_gets_more_rows():
     stage = Stage()
     stage.workers["w0"] = {"gups": 150}
@@ -19,17 +27,17 @@ def test_a_faster_worker_gets_more_rows():
 
 def test_a_backlog_is_pulled_as_needed_with_awaited_rows_first_then_the_middle():
     stage = Stage(workers=1)
-    stage.workers["w0"] = {"memory_gb": 0.3}
+    stage.workers["w0"] = {"memory_gb": 0.15}
     stage.wait(0.1)
     stage.save(scan := stage.accept("g/a", settings(rows=160, angles=3000, deadline_s=600)))
-    assert stage.rows("w0") == list(range(80, 96))
+    assert stage.rows("w0") == list(range(80, 88))
     stage.workers["w0"] = {}
     with stage.farm.reader_waiting(scan, 3):
         stage.wait(1)
-        assert stage.rows("w0") == list(range(80, 96)), "it has seconds of work in hand"
+        assert stage.rows("w0") == list(range(80, 88)), "it has seconds of work in hand"
         stage.progress["w0"] = 2900
         stage.wait(0.1)
-        assert stage.rows("w0") == [*range(16), *range(80, 96)]
+        assert stage.rows("w0") == [*range(8), *range(80, 88)]
 
 
 def test_a_silent_workers_rows_are_split_among_others_and_not_taken_back():

@@ -5,6 +5,7 @@ Everything here can be computed again from saved frames, so a worker keeps nothi
 
 import asyncio
 import contextlib
+import logging
 import os
 import secrets
 import time
@@ -29,6 +30,8 @@ from slicefarm.worker.computing import Computer
 from slicefarm.worker.conveyor import Conveyor, FetchChunk, Job
 from slicefarm.worker.fetching import Fetcher, Pixels
 from slicefarm.worker.returning import MOST_AT_ONCE, Returner, pack
+
+log = logging.getLogger(__name__)
 
 _FETCH_LANES = 3
 _RETRY_S = 0.2
@@ -128,7 +131,8 @@ class _Worker:
         while True:
             try:
                 record = await self._returner.store_slice(job.task.scan_id, packed)
-            except Problem:
+            except Problem as problem:
+                log.warning("Cannot return slice %d yet. %s", row, problem)
                 await asyncio.sleep(_RETRY_S)
             else:
                 self._results.append(Result(self._boot, job.task.scan_id, row, job.scan.inputs, self._engine, record))

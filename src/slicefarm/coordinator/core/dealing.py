@@ -108,12 +108,18 @@ class _ScanDeal:
         # A worker that would only back up its own rows must not keep them from the others.
         takers = [hand for hand in self._takers if any(hand not in self._holders[block] for block in waiting)]
         for hand, quota in self._quotas(takers, len(waiting)).items():
-            while quota and hand.runnable_s < _HUNGRY_S and (run := self._run(hand, waiting, min(quota, task_blocks))):
+            most = 1 if self._ends_late(hand, quota) else task_blocks
+            while quota and hand.runnable_s < _HUNGRY_S and (run := self._run(hand, waiting, min(quota, most))):
                 task = self._scan.task(run)
                 hand.take(self._scan, Lease(task))
                 hand.free_bytes -= len(task.rows) * self._scan.settings.slice_bytes
                 quota -= len(run)
                 yield Grant(hand.worker, task, is_backup=run.start in backups)
+
+    def _ends_late(self, hand: _Hand, blocks: int) -> bool:
+        """Then small tasks are best: each is returned while the next is computed, and only the last one shows."""
+        block_s = self._block_s(hand)
+        return block_s > _HUNGRY_S and hand.busy_s + blocks * block_s > self._scan.remaining_s
 
     def _blocks_on_time(self, all_leased: bool) -> set[int]:
         scan, settings, now_s = self._scan, self._scan.settings, self._fleet.now_s

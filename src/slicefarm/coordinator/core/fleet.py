@@ -77,6 +77,7 @@ class Fleet:
         self.stores_down: list[str] = []
         self._stated_link_bytes_per_s = config.link_mb_s * 1e6 if config.link_mb_s else math.inf
         self._link, self._returned_bytes = Gauge(), 0
+        self._returns_cross_link = config.placement == "tier"
 
     def worker_reported(self, report: WorkerReport) -> Worker:
         worker = self.workers.setdefault(report.boot, Worker(report, self.now_s))
@@ -145,7 +146,7 @@ class Fleet:
         """The link shows its capacity only while most workers are queueing for it."""
         reports = [worker.report for worker in self.healthy_workers()]
         queueing = sum(report.returning and not report.stuck for report in reports)
-        if queueing and queueing >= 0.75 * len(reports) and not self.stores_down:
+        if queueing and queueing >= 0.75 * len(reports) and self._returns_cross_link and not self.stores_down:
             self._link.add(self.now_s, self._returned_bytes, elapsed_s)
         else:
             self._link.interrupt()

@@ -34,6 +34,7 @@ class Watching:
     readers: int = flag(0, "readers who keep looking at the newest scan, mostly near its middle")
     read_volume: bool = flag(False, "also time one reader who takes every slice as it is published")
     delete: bool = flag(False, "delete each scan once that reader has checked its slices against their digests")
+    read_every: int = flag(1, "that reader takes only every Nth slice, where it could not keep up with all")
     gups: float | None = flag(None, "each worker's cap, in 10^9 updates a second", float)
     timeout_s: float = flag(600.0, "give up on a scan this long after its last frame")
 
@@ -139,7 +140,7 @@ class _Observer:
         self._newest = scan.name
         events: list[Awaitable[object]] = [client.wait(scan.name), client.slice_file(scan.name, self._look_row, np.inf)]
         if watching.read_volume or watching.delete:
-            events.append(read_slices(client, scan.name, range(settings.rows)))
+            events.append(read_slices(client, scan.name, range(0, settings.rows, watching.read_every)))
         tail, *reads = (asyncio.create_task(seconds_until(event)) for event in events)
         try:
             async with asyncio.timeout(last_due_at + watching.timeout_s - time.time()):

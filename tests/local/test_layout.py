@@ -71,14 +71,13 @@ def test_reopening_with_more_keeps_the_secret_and_the_addresses(tmp_path):
     assert second.coordinators[:2] == first.coordinators
 
 
-def test_a_node_whose_port_was_taken_moves_but_an_etcd_peer_cannot(configure):
+def test_a_node_whose_port_was_taken_moves(configure):
     first = configure(coordinators=2)
     with Ports() as other:
         other.claim(first.stores[0].port)
         assert configure(first, coordinators=2).stores[0].port != first.stores[0].port
         other.claim(first.ledgers[1].peer_port)
-        with pytest.raises(Problem, match="ledger-1 needs port"):
-            configure(first, coordinators=2)
+        assert configure(first, coordinators=2).ledgers[1].peer_port != first.ledgers[1].peer_port
 
 
 @pytest.mark.parametrize(

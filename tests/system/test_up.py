@@ -13,6 +13,7 @@ from pathlib import Path
 import psutil
 import pytest
 
+from slicefarm.local.ports import Ports
 from slicefarm.model.config import load_config
 from tests.system.commands import refusal, slicefarm, starting_up, up
 from tests.system.scans import random_scan
@@ -68,6 +69,19 @@ def test_reopening_keeps_the_token_the_slices_and_an_unfinished_scan(tmp_path, c
     config = (tmp_path / "config.toml").read_bytes()
     assert "--stores 3 or more" in refusal("up", "--dir", tmp_path, "--coordinators", coordinators, "--stores", "2")
     assert (tmp_path / "config.toml").read_bytes() == config
+
+
+def test_reopening_keeps_the_slices_when_the_ports_of_etcd_were_taken_meanwhile(tmp_path):
+    scan = random_scan()
+    with up(tmp_path, "--coordinators", "2") as (farm, _):
+        farm.run(scan)
+    with Ports() as other_cluster:
+        for member in load_config(tmp_path / "config.toml").ledgers:
+            other_cluster.claim(member.port)
+            other_cluster.claim(member.peer_port)
+        with up(tmp_path, "--coordinators", "2") as (farm, _):
+            farm.check(scan)
+            farm.run(random_scan())
 
 
 def test_a_folder_is_refused_while_its_cluster_or_a_stray_node_runs(tmp_path):

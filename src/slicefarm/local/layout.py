@@ -96,12 +96,7 @@ def _refuse_to_lose_data(directory: Path, plan: LocalPlan, previous: ClusterConf
 
 
 def _reclaim_ports(previous: ClusterConfig, ports: Ports) -> dict[tuple[str, str], int]:
-    """The old ports that are free, by node and field. Only peer ports cannot change: etcd's data names them."""
-    kept = {}
-    for node in [*previous.ledgers, *previous.coordinators, *previous.stores]:
-        for field, port in {"port": node.port, "peer_port": getattr(node, "peer_port", None)}.items():
-            if port and ports.claim(port):
-                kept[node.name, field] = port
-            elif port and field == "peer_port":
-                raise invalid(f"{node.name} needs port {port} again, but it is in use. Stop what is using it.")
-    return kept
+    """The old ports that are free, by node and field. Any may change, since the ledgers found etcd anew at a start."""
+    old = {(node.name, "port"): node.port for node in [*previous.ledgers, *previous.coordinators, *previous.stores]}
+    old |= {(node.name, "peer_port"): node.peer_port for node in previous.ledgers if node.peer_port}
+    return {place: port for place, port in old.items() if ports.claim(port)}

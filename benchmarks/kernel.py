@@ -1,7 +1,8 @@
-"""Times the engine alone, from raw counts to sums: `python benchmarks/kernel.py`.
+"""Times the engine alone, from raw counts to sums and slices: `python benchmarks/kernel.py`.
 
 Costs are core-seconds for one slice of 3,000 angles. Each is measured on several chunks, spread over the half turn,
 and printed as "median (best)". On a shared machine the gap between the two is the neighbours' doing.
+The tables time `add` alone. The line above them has the rest.
 """
 
 import os
@@ -79,9 +80,6 @@ def by_shape(columns: int) -> Table:
     table = Table("instruction set", "rows", *(f"{angles} angles" for angles in CHUNK_ANGLES), title="One thread")
     for name in instruction_sets():
         with Threads(1, name) as threads:
-            if name == "portable":  # Too slow for the whole table.
-                table.add_row(name, "8", str(chunk_cost(threads, columns, 8, CHUNK_ANGLES[0], chunks=2)))
-                continue
             for rows in ROWS:
                 costs = (chunk_cost(threads, columns, rows, angles, chunks=5) for angles in CHUNK_ANGLES)
                 table.add_row(name, str(rows), *map(str, costs))

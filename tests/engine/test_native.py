@@ -8,18 +8,43 @@ import numpy as np
 import pytest
 
 from slicefarm.engine import _native
+from slicefarm.engine.running_sum import _aligned
 
+ONE = 1 << 32
+RAY = np.dtype("i8, i8, f4, f4")
 PLAN = {
     "columns": 16,
-    "axis": 8.5,
-    "angles": np.array([[1.0, 0, 1], [0, 1, 1]]).tobytes(),
-    "twiddles": bytes(8 * 8),
-    "response": bytes(16 * 16),
+    "ray_origin": -2.5,
+    "rays": np.array([(ONE // 2, 0, 1, 1), (0, -ONE // 2, 1, 1)], RAY).tobytes(),
+    "tiles": np.array([-8, -32], np.int32).tobytes(),
+    "line_twiddles": bytes(32 * 8),
+    "response": bytes(32 * 16),
+    "grid_twiddles": bytes(40 * 8),
+    "kernel": bytes(129 * 16 * 4),
+    "unblur": bytes(10 * 4),
 }
+SUM_FLOATS = 72 * 72 * 2
 
 
 def floats(*shape):
     return np.zeros(shape, np.float32)
+
+
+def workspace(extra=0, misalignment=0):
+    count = _native.workspace_floats(_native.new_plan(*PLAN.values())) + extra
+    return _aligned(np.zeros, count + misalignment)[misalignment:]
+
+
+def invert_arguments(**changes):
+    arguments = {
+        "instruction_set": "portable",
+        "plan": _native.new_plan(*PLAN.values()),
+        "grid": floats(SUM_FLOATS),
+        "scale": 1.0,
+        "image": floats(16, 16),
+        "workspace": workspace(),
+    }
+    return (arguments | changes).values()
 
 
 def add_arguments(**changes):
@@ -31,7 +56,7 @@ def add_arguments(**changes):
         "frames": floats(2, 3, 16),
         "dark": floats(3, 16),
         "gain": floats(3, 16),
-        "sums": floats(3, 256),
+        "sums": floats(3, SUM_FLOATS),
     }
     return (arguments | changes).values()
 
@@ -39,18 +64,28 @@ def add_arguments(**changes):
 @pytest.mark.parametrize(
     "changes",
     [
-        {"columns": 1, "axis": 1.0},
-        {"columns": 17},
-        {"columns": 2**20, "axis": 2.0**19},
-        {"axis": 7.9},
-        {"axis": 9.1},
-        {"axis": np.nan},
-        {"angles": b""},
-        {"angles": np.array([1.0, 1, 1]).tobytes()},
-        {"angles": np.array([np.nan, 0, 1]).tobytes()},
-        {"twiddles": bytes(8 * 7)},
-        {"response": bytes(16 * 15)},
-        {"twiddles": bytes(8 * 12), "response": bytes(16 * 24)},
+        {"columns": 1, "unblur": bytes(2 * 4)},
+        {"columns": 18},
+        {"columns": 33, "unblur": bytes(18 * 4)},
+        {"columns": 2**20},
+        {"ray_origin": -9.0},
+        {"ray_origin": 1e30},
+        {"ray_origin": np.nan},
+        {"rays": b""},
+        {"rays": bytes(25)},
+        {"rays": np.array([(ONE + 1, 0, 1, 1)], RAY).tobytes()},
+        {"rays": np.array([(0, -(2**63), 1, 1)], RAY).tobytes()},
+        {"tiles": b""},
+        {"tiles": np.array([-9, 0], np.int32).tobytes()},
+        {"tiles": np.array([0, 2**31 - 1], np.int32).tobytes()},
+        {"line_twiddles": bytes(36 * 8)},
+        {"response": bytes(31 * 16)},
+        {"line_twiddles": bytes(35 * 8), "response": bytes(35 * 16)},
+        {"line_twiddles": b"", "response": b""},
+        {"grid_twiddles": bytes(36 * 8)},
+        {"grid_twiddles": bytes(44 * 8)},
+        {"kernel": bytes(128 * 16 * 4)},
+        {"unblur": bytes(9 * 4)},
     ],
 )
 def test_tables_that_do_not_fit_are_refused(changes):
@@ -77,9 +112,9 @@ def test_tables_that_do_not_fit_are_refused(changes):
         {"frames": np.frombuffer(bytes(385), np.float32, offset=1).reshape(2, 3, 16)},
         {"dark": floats(2, 16)},
         {"gain": floats(3, 15)},
-        {"sums": floats(3, 255)},
-        {"sums": floats(3, 512)[:, ::2]},
-        {"sums": bytes(3 * 256 * 4)},
+        {"sums": floats(3, SUM_FLOATS - 1)},
+        {"sums": floats(3, 2 * SUM_FLOATS)[:, ::2]},
+        {"sums": bytes(3 * SUM_FLOATS * 4)},
     ],
 )
 def test_buffers_that_do_not_fit_are_refused(changes):
@@ -88,19 +123,25 @@ def test_buffers_that_do_not_fit_are_refused(changes):
         _native.add(*add_arguments(**changes))
 
 
-@pytest.mark.parametrize(("tiled_sum", "image"), [(floats(255), floats(16, 16)), (floats(256), floats(15, 16))])
-def test_a_slice_is_only_unpacked_between_buffers_that_fit(tiled_sum, image):
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"grid": floats(SUM_FLOATS - 1)},
+        {"image": floats(15, 16)},
+        {"workspace": workspace(extra=-1)},
+        {"workspace": workspace(misalignment=4)},
+    ],
+)
+def test_a_grid_is_only_inverted_between_buffers_that_fit(changes):
+    _native.invert(*invert_arguments())
     with pytest.raises(ValueError, match="must fit"):
-        _native.unpack(_native.new_plan(*PLAN.values()), tiled_sum, 1.0, image)
+        _native.invert(*invert_arguments(**changes))
 
 
 @pytest.mark.parametrize(
     ("function", "arguments"),
-    [
-        (_native.add, add_arguments()),
-        (_native.unpack, (_native.new_plan(*PLAN.values()), floats(256), 1.0, floats(16, 16))),
-    ],
-    ids=["add", "unpack"],
+    [(_native.add, add_arguments()), (_native.invert, invert_arguments())],
+    ids=["add", "invert"],
 )
 def test_other_threads_run_during_a_native_call(function, arguments):
     noticed, deadline = threading.Event(), time.monotonic() + 20

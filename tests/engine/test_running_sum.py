@@ -1,3 +1,4 @@
+import tracemalloc
 import weakref
 from concurrent.futures import ThreadPoolExecutor
 
@@ -5,7 +6,7 @@ import numpy as np
 import psutil
 import pytest
 
-from slicefarm.engine import RunningSum, Threads, reconstruct
+from slicefarm.engine import RunningSum, Threads, reconstruct, sum_bytes
 from slicefarm.model.errors import Problem
 from slicefarm.model.scan import FRAME_KINDS
 from tests.engine.scans import grid, half_turn, noisy_scan, scan_of, slices_of
@@ -57,6 +58,21 @@ def test_final_slices_are_fresh_arrays_that_many_threads_can_take_at_once(thread
     spoilt[:] = 7
     with ThreadPoolExecutor(8) as readers:
         assert np.stack(list(readers.map(running.slice, range(8)))).tobytes() == slices_of(settings, frames).tobytes()
+
+
+@pytest.mark.parametrize("columns", [2, 100, 1000])
+def test_a_sum_holds_the_memory_that_sum_bytes_states(columns, threads):
+    settings, frames = noisy_scan(rows=8, columns=columns)
+    slices_of(settings, frames)  # Makes the tables, which all sums of a scan share.
+    tracemalloc.start()
+    try:
+        running = ready_for_projections(settings, frames, threads)
+        running.add("projections", frames["projections"])
+        running.slice(0)
+        held, _ = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert held == pytest.approx(sum_bytes(settings, 8), abs=20_000)
 
 
 def test_no_frames_are_kept(threads):

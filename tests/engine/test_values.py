@@ -1,5 +1,6 @@
 import numpy as np
 import pytest
+from scipy.signal import resample
 from scipy.signal.windows import parzen
 
 from slicefarm.engine.angles import angle_weights, cos_sin
@@ -10,11 +11,14 @@ ATTENUATION = 0.01
 
 
 def plain_slice(settings, frames, row):
-    """The textbook method in float64, for evenly spaced angles. It shares no code with the engine."""
+    """The textbook method in float64, for evenly spaced angles. It shares no code with the engine.
+
+    Lines are padded a long way, and resampled so finely that interpolating between the samples loses nothing.
+    """
     dark, flat = (frames[kind][:, row].mean(axis=0, dtype=float) for kind in ("darks", "flats"))
     sinogram = -np.log((frames["projections"][:, row] - dark) / (flat - dark))
-    size = 1 << 17
-    left = (size - settings.columns) // 2
+    size, finer = 1 << 17, 128
+    left, reach = (size - settings.columns) // 2, 2048
     f = np.fft.rfftfreq(size)
     window = {
         "ramlak": 1,
@@ -22,12 +26,15 @@ def plain_slice(settings, frames, row):
         "hann": (1 + np.cos(2 * np.pi * f)) / 2,
         "parzen": parzen(size + 1)[size // 2 :],
     }[settings.filter]
+    roll_off = np.where(f < 0.3, 1, (1 + np.cos(np.pi * (f - 0.3) / 0.2)) / 2)
     x, y = grid(settings.columns)
     image = np.zeros(x.shape)
     for line, angle in zip(sinogram, np.radians(settings.angles_deg), strict=True):
         padded = np.pad(line, (left, size - left - settings.columns), "edge")
-        filtered = np.fft.irfft(np.fft.rfft(padded) * f * window)
-        image += np.interp(left + settings.center + x * np.cos(angle) + y * np.sin(angle), np.arange(size), filtered)
+        filtered = np.fft.irfft(np.fft.rfft(padded) * f * window * roll_off)
+        fine = resample(filtered[left - reach // 2 : left + reach // 2], reach * finer)
+        u = settings.center + x * np.cos(angle) + y * np.sin(angle)
+        image += np.interp(u, np.arange(len(fine)) / finer - reach // 2, fine)
     return np.where(outside_circle(settings.columns), 0, image * np.pi / settings.angles)
 
 
@@ -81,6 +88,32 @@ def test_attenuation_is_true_within_one_percent_however_the_angles_are_spread(an
 def test_attenuation_is_true_for_an_object_that_fills_the_view(name):
     scan, inside = ellipse_scan(half_turn(200), a=125, b=125, x=0, y=0, columns=256, center=127.5, filter=name)
     assert slices_of(*scan)[0][inside] == pytest.approx(ATTENUATION, rel=0.002)
+
+
+@pytest.mark.parametrize("towards_deg", range(0, 360, 45))
+def test_attenuation_is_true_at_the_rim_of_the_view(towards_deg):
+    x, y = 222 * np.cos(np.radians(towards_deg)), 222 * np.sin(np.radians(towards_deg))
+    scan, inside = ellipse_scan(half_turn(800), a=30, b=30, x=x, y=y, columns=512, center=255.5)
+    assert slices_of(*scan)[0][inside] == pytest.approx(ATTENUATION, rel=0.005)
+
+
+def test_attenuation_is_true_for_a_faint_sample_without_noise():
+    (settings, frames), inside = ellipse_scan(half_turn(300))
+    frames["projections"] **= 1e-4  # The thickest part now takes one photon in 10,000.
+    assert slices_of(settings, frames)[0][inside] == pytest.approx(ATTENUATION * 1e-4, rel=0.01)
+
+
+@pytest.mark.parametrize("columns", [*range(25, 140, 3), 250, 455, 911, 1279])
+def test_a_smooth_spot_keeps_its_place_and_its_values_at_any_width(columns):
+    width, center = max(columns / 40, 2.5), (columns - 1) / 2
+    spot_x, spot_y = max(columns / 2 - 5 * width, 0) * np.array([-0.6, 0.8])
+    angles = np.radians(half_turn(160))[:, None]
+    across = np.arange(columns) - center - spot_x * np.cos(angles) - spot_y * np.sin(angles)
+    sinogram = ATTENUATION * np.sqrt(2 * np.pi) * width * np.exp(-((across / width) ** 2) / 2)
+    settings, frames = scan_of(sinogram, half_turn(160), center, filter="ramlak")
+    x, y = grid(columns)
+    spot = ATTENUATION * np.exp(-((np.hypot(x - spot_x, y - spot_y) / width) ** 2) / 2) * ~outside_circle(columns)
+    assert np.abs(slices_of(settings, frames)[0] - spot).max() < 1e-3 * ATTENUATION
 
 
 @pytest.mark.parametrize(

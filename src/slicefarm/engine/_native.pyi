@@ -7,8 +7,19 @@ Plan = NewType("Plan", object)
 
 def instruction_sets() -> list[str]: ...
 def new_team(threads: int, /) -> Team: ...
-def new_plan(columns: int, axis: float, angles: bytes, twiddles: bytes, response: bytes, /) -> Plan: ...
-def floats_per_sum(plan: Plan, /) -> int: ...
+def new_plan(
+    columns: int,
+    ray_origin: float,
+    rays: bytes,
+    tiles: bytes,
+    line_twiddles: bytes,
+    response: bytes,
+    grid_twiddles: bytes,
+    kernel: bytes,
+    unblur: bytes,
+    /,
+) -> Plan: ...
+def workspace_floats(plan: Plan, /) -> int: ...
 def add(
     team: Team,
     instruction_set: str,
@@ -20,4 +31,6 @@ def add(
     sums: np.ndarray,
     /,
 ) -> None: ...
-def unpack(plan: Plan, tiled_sum: np.ndarray, scale: float, image: np.ndarray, /) -> None: ...
+def invert(
+    instruction_set: str, plan: Plan, grid: np.ndarray, scale: float, image: np.ndarray, workspace: np.ndarray, /
+) -> None: ...

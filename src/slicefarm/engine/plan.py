@@ -1,36 +1,59 @@
 """The tables that all the sums of one scan share."""
 
 import functools
-import math
 from itertools import accumulate
 
 import numpy as np
 
-from slicefarm.engine import _native
+from slicefarm.engine import _native, grid
 from slicefarm.engine.angles import angle_weights, cos_sin
-from slicefarm.engine.ramp import filter_tables
+from slicefarm.engine.fourier import twiddles
+from slicefarm.engine.ramp import response
 from slicefarm.model.scan import ScanSettings
+
+_RAY = np.dtype([("across", np.int64), ("down", np.int64), ("re_weight", np.float32), ("im_weight", np.float32)])
+_FIXED_ONE = 1 << 32
 
 
 class Plan:
+    """native/engine.h says how each table is laid out."""
+
     def __init__(self, settings: ScanSettings) -> None:
         degrees = np.array(settings.angles_deg, np.float64)
         center = float(settings.center)  # A numpy float32 would round differently below.
         weights = angle_weights(degrees)
-        # Filtered lines cover the circle's shadow, which overhangs the detector when the axis is off its middle.
-        first_column = math.floor(center - settings.columns / 2)
-        self.native = _native.new_plan(
-            settings.columns,
-            center - first_column,
-            np.column_stack([*cos_sin(degrees), weights]).tobytes(),
-            *filter_tables(settings.filter, settings.columns, first_column),
+        columns = settings.columns
+        cells, points = grid.cells_for(columns), grid.points_for(columns)
+        floats = (
+            twiddles(points),
+            response(settings.filter, columns, center, points),
+            twiddles(cells),
+            grid.kernel(),
+            grid.unblur(columns),
         )
-        self.floats_per_sum = _native.floats_per_sum(self.native)
+        self.native = _native.new_plan(
+            columns,
+            grid.RAY_ORIGIN,
+            _rays(degrees, weights, cells / (2 * points)).tobytes(),
+            np.array(grid.tiles(columns), np.int32).tobytes(),
+            *(table.astype(np.float32).tobytes() for table in floats),
+        )
         self._weight_so_far: list[float] = list(accumulate(weights.tolist()))
 
     def scale(self, projections: int) -> float:
         """Makes up for the weight of the projections still to come. Exactly 1 when there are none."""
-        return self._weight_so_far[-1] / self._weight_so_far[projections - 1] if projections else 0.0
+        return self._weight_so_far[-1] / self._weight_so_far[projections - 1]
+
+
+def _rays(degrees: np.ndarray, weights: np.ndarray, step_cells: float) -> np.ndarray:
+    """A ray that points out of the half that is kept is mirrored through the origin, and its samples conjugated."""
+    cos, sin = cos_sin(degrees)
+    side = np.where(sin < 0, -1, 1)
+    rays = np.empty(len(degrees), _RAY)
+    rays["across"] = np.rint(side * sin * step_cells * _FIXED_ONE)
+    rays["down"] = np.rint(-side * cos * step_cells * _FIXED_ONE)
+    rays["re_weight"], rays["im_weight"] = weights, side * weights
+    return rays
 
 
 @functools.lru_cache(maxsize=16)

@@ -9,10 +9,11 @@ from slicefarm.engine.running_sum import RunningSum
 from slicefarm.engine.threads import Threads
 from slicefarm.model.scan import FRAME_KINDS, FilterName, ScanSettings
 
-VERSION = "float-1"
+VERSION = "fourier-1"
 """Change it with anything that changes a slice's bytes."""
 
-ROWS, COLUMNS, ANGLES = 5, 37, 21
+ROWS, COLUMNS, ANGLES = 5, 101, 21
+"""This width needs several tiles, and FFT passes of every radix."""
 
 
 def fingerprint(instruction_set: str | None = None) -> str:
@@ -25,7 +26,7 @@ def fingerprint(instruction_set: str | None = None) -> str:
     with Threads(1, instruction_set) as threads:
         for name in get_args(FilterName):
             settings = ScanSettings(
-                rows=ROWS, columns=COLUMNS, angles_deg=angles_deg, center=17.3, darks=2, flats=3, filter=name
+                rows=ROWS, columns=COLUMNS, angles_deg=angles_deg, center=47.3, darks=2, flats=3, filter=name
             )
             running = RunningSum(settings, ROWS, threads)
             for kind in FRAME_KINDS:

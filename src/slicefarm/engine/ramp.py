@@ -2,8 +2,6 @@
 
 The native code convolves the *differences* of a line with the filter's *step response*. That equals filtering the
 line with its edge values repeated for ever, so the length of the FFT adds no offset to the slice.
-
-Complex numbers are pairs of real arrays here, because numpy fuses complex products on some CPUs and not on others.
 """
 
 import math
@@ -12,28 +10,31 @@ from itertools import accumulate
 import numpy as np
 
 from slicefarm.engine.angles import cos_sin
+from slicefarm.engine.fourier import product, sinc, spectrum
 from slicefarm.model.scan import FilterName
 
+ROLL_OFF_FROM = 0.3
+"""In cycles per pixel. From here, about as much noise passes as with linear interpolation."""
 
-def filter_tables(name: FilterName, columns: int, first_column: int) -> tuple[bytes, bytes]:
-    """Twiddles and response, as native/engine.h lays them out, for filtered lines that begin at `first_column`."""
-    points = 1 << (columns - 1).bit_length()
+
+def response(name: FilterName, columns: int, center: float, points: int) -> np.ndarray:
+    """Two complex factors for each frequency below 1/2, for lines that are padded to `2 * points` samples."""
     size = 2 * points
-    lags = np.arange(1 - columns, size + 1 - columns)
+    # The lags that lead from any column to the circle's shadow, which overhangs the detector if the axis is off centre.
+    lags = np.arange(size) + math.floor(center - columns / 2) + 1 - points
     taps = np.empty(size)
-    taps[lags] = _step_response(lags + first_column)
-    index = np.arange(size)
-    window = _window(name, np.minimum(index, size - index) / size)
-    re, im = (part * window / size for part in _spectrum(taps))
+    taps[lags % size] = _step_response(lags)
+    frequency = np.arange(points) / size
+    gain = _window(name, frequency) * _roll_off(frequency) / (2 * size)
+    gain[0] /= 2  # Every other frequency gets a mirror image.
+    cos, sin = cos_sin(360 * center * frequency)
+    re, im = spectrum(taps)
+    filtering = product((re[:points], im[:points]), (gain * cos, gain * sin))
 
-    # A real line of `size` samples goes through a complex FFT of half that length. Unpacking its spectrum, multiplying
-    # and packing again come to one factor for each frequency and one for the conjugate of its mirror image.
-    sum_re, sum_im = re[:points] + re[points:], im[:points] + im[points:]
-    gap_re, gap_im = re[:points] - re[points:], im[:points] - im[points:]
-    cos, sin = cos_sin(index[:points] * (360 / size))
-    response = np.column_stack([sum_re - sin * gap_re, sum_im - sin * gap_im, -cos * gap_im, cos * gap_re])
-    twiddles = np.column_stack([cos[::2], -sin[::2]])
-    return twiddles.astype(np.float32).tobytes(), response[_bit_reversal(points)].astype(np.float32).tobytes()
+    # A real line goes through a complex FFT of half its length. Unpacking its spectrum takes one factor for each
+    # frequency and one for the conjugate of its mirror image.
+    cos, sin = cos_sin(360 * frequency)
+    return np.column_stack([*product(filtering, (1 - sin, -cos)), *product(filtering, (1 + sin, cos))])
 
 
 def _step_response(lags: np.ndarray) -> np.ndarray:
@@ -44,33 +45,20 @@ def _step_response(lags: np.ndarray) -> np.ndarray:
     return np.where(lags < 0, -totals, totals)
 
 
+def _roll_off(frequency: np.ndarray) -> np.ndarray:
+    """Cut off sharply at 1/2, the spectrum of an edge would ring across the whole slice."""
+    cos, _ = cos_sin(90 * np.maximum(frequency - ROLL_OFF_FROM, 0) / (0.5 - ROLL_OFF_FROM))
+    return np.asarray(cos * cos)
+
+
 def _window(name: FilterName, frequency: np.ndarray) -> np.ndarray:
     """For frequencies from 0 to 1/2 cycle per pixel."""
-    cos, sin = cos_sin(180 * frequency)
+    cos, _ = cos_sin(180 * frequency)
     rest = 1 - 2 * frequency
     windows: dict[FilterName, np.ndarray] = {
         "ramlak": np.ones(len(frequency)),
-        "shepp": np.divide(sin, math.pi * frequency, out=np.ones(len(frequency)), where=frequency > 0),
+        "shepp": sinc(frequency),
         "hann": cos * cos,
         "parzen": np.where(rest > 0.5, 1 - 24 * frequency * frequency * rest, 2 * rest * rest * rest),
     }
     return windows[name]
-
-
-def _spectrum(samples: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    """The discrete Fourier transform in float64. Each column holds the transform of one interleaved subsequence."""
-    cos, sin = cos_sin(np.arange(len(samples) // 2)[:, None] * (360 / len(samples)))
-    re, im = samples[None], np.zeros((1, len(samples)))
-    while half := re.shape[1] // 2:
-        turned_re = re[:, half:] * cos[::half] + im[:, half:] * sin[::half]
-        turned_im = im[:, half:] * cos[::half] - re[:, half:] * sin[::half]
-        re = np.vstack([re[:, :half] + turned_re, re[:, :half] - turned_re])
-        im = np.vstack([im[:, :half] + turned_im, im[:, :half] - turned_im])
-    return re[:, 0], im[:, 0]
-
-
-def _bit_reversal(count: int) -> np.ndarray:
-    order = np.zeros(1, np.int64)
-    while len(order) < count:
-        order = np.concatenate([2 * order, 2 * order + 1])
-    return order

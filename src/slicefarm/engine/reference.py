@@ -1,10 +1,11 @@
 """A whole scan on one machine, in bounded memory."""
 
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
-from slicefarm.engine.running_sum import RunningSum
+from slicefarm.engine.running_sum import RunningSum, sum_bytes
 from slicefarm.engine.threads import Threads
 from slicefarm.model.errors import invalid
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
@@ -23,7 +24,7 @@ def reconstruct(
     rows = range(settings.rows) if rows is None else rows
     if rows.step != 1 or not 0 <= rows.start <= rows.stop <= settings.rows:
         raise invalid(f"Cannot reconstruct {rows}. Choose consecutive rows from 0 to {settings.rows - 1}.")
-    for band in _pieces(rows, max(4, SUM_BYTES // settings.slice_bytes // 4 * 4)):
+    for band in _pieces(rows, max(4, SUM_BYTES // sum_bytes(settings, 1) // 4 * 4)):
         running = RunningSum(settings, len(band), threads)
         for kind in FRAME_KINDS:
             for indices in _pieces(range(settings.count(kind)), max(1, READ_BYTES // (len(band) * settings.row_bytes))):
@@ -31,7 +32,10 @@ def reconstruct(
                 if len(frames) != len(indices):
                     raise invalid(f"Asked for {len(indices)} {kind} from {indices.start} on, but got {len(frames)}.")
                 running.add(kind, frames)
-        yield from map(running.slice, range(len(band)))
+        with ThreadPoolExecutor(threads.count) as inverters:
+            for some_rows in _pieces(range(len(band)), threads.count):
+                yield from inverters.map(running.slice, some_rows)
+        del running  # Before the next one is allocated.
 
 
 def _pieces(whole: range, size: int) -> Iterator[range]:

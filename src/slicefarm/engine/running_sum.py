@@ -2,18 +2,25 @@
 
 import functools
 import threading
+from collections.abc import Callable
 
 import numpy as np
 
 from slicefarm.engine import _native
+from slicefarm.engine.grid import floats_per_sum
 from slicefarm.engine.plan import plan_for
 from slicefarm.engine.threads import Threads
 from slicefarm.model.errors import invalid
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
 
-PASS_PIXELS = 1 << 24
+PASS_PIXELS = 1 << 22
 """Projections are filtered and summed in passes of about this many pixels, which bounds the scratch memory."""
 CACHE_LINE_FLOATS = 16
+
+
+def sum_bytes(settings: ScanSettings, rows: int) -> int:
+    """The memory that a `RunningSum` holds: a grid, and darks and flats in float64 and float32, for each row."""
+    return rows * (4 * floats_per_sum(settings.columns) + 24 * settings.columns)
 
 
 class RunningSum:
@@ -26,7 +33,7 @@ class RunningSum:
         self._plan = plan_for(settings)
         self._added = dict.fromkeys(FRAME_KINDS, 0)
         self._totals = {kind: np.zeros((rows, settings.columns)) for kind in ("darks", "flats")}
-        self._sums = _aligned_zeros(rows * self._plan.floats_per_sum).reshape(rows, -1)
+        self._sums = _aligned(np.zeros, rows * floats_per_sum(settings.columns)).reshape(rows, -1)
         self._changing = threading.Lock()
 
     @property
@@ -50,13 +57,17 @@ class RunningSum:
         if not 0 <= row < self._rows:
             raise invalid(f"This sum holds rows 0 to {self._rows - 1}, not {row}.")
         if self.projections == self._settings.angles:
-            return self._unpack(row)
+            return self._invert(row)
         with self._changing:
-            return self._unpack(row)
+            return self._invert(row)
 
-    def _unpack(self, row: int) -> np.ndarray:
-        image = np.zeros((self._settings.columns, self._settings.columns), np.float32)
-        _native.unpack(self._plan.native, self._sums[row], self._plan.scale(self.projections), image)
+    def _invert(self, row: int) -> np.ndarray:
+        shape, plan = (self._settings.columns, self._settings.columns), self._plan
+        if not self.projections:
+            return np.zeros(shape, np.float32)
+        image, workspace = np.empty(shape, np.float32), _aligned(np.empty, _native.workspace_floats(plan.native))
+        scale = plan.scale(self.projections)
+        _native.invert(self._threads.instruction_set, plan.native, self._sums[row], scale, image, workspace)
         return image
 
     def _check(self, kind: FrameKind, frames: np.ndarray) -> None:
@@ -103,8 +114,8 @@ class RunningSum:
             return dark.astype(np.float32), gain.astype(np.float32)
 
 
-def _aligned_zeros(count: int) -> np.ndarray:
+def _aligned(allocate: Callable[[int, type], np.ndarray], count: int) -> np.ndarray:
     """Vectors that straddle two cache lines are slower to load and store."""
-    floats = np.zeros(count + CACHE_LINE_FLOATS, np.float32)
+    floats = allocate(count + CACHE_LINE_FLOATS, np.float32)
     start = -floats.ctypes.data // floats.itemsize % CACHE_LINE_FLOATS
     return floats[start : start + count]

@@ -1,18 +1,8 @@
-#include "engine.h"
-
 #ifdef __x86_64__
-#include <immintrin.h>
-
+#define KERNELS avx512_kernels
 #define TARGET __attribute__((target("avx512f")))
-enum { WIDTH = 16, PATCH = 8 };
-typedef __m512 Floats;
-typedef int32_t Ints __attribute__((vector_size(sizeof(Floats))));
-
-TARGET static inline Floats pick(Floats window, Ints index) { return _mm512_permutexvar_ps((__m512i)index, window); }
-TARGET static inline Floats fused(Floats a, Floats b, Floats c) { return _mm512_fmadd_ps(a, b, c); }
-
-#include "backproject.h"
-#include "filter.h"
-
-const Kernels avx512_kernels = {filter, backproject};
+#define LANES 16
+#define EACH_LANE(f) \
+    f(0), f(1), f(2), f(3), f(4), f(5), f(6), f(7), f(8), f(9), f(10), f(11), f(12), f(13), f(14), f(15)
+#include "kernels.h"
 #endif

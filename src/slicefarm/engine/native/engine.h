@@ -1,4 +1,8 @@
-/* What the native files share. docs/engine.md has the geometry and the formulas. */
+/* What the native files share. docs/engine.md has the geometry and the formulas.
+ *
+ * A row's sum is half of its slice's spectrum, on a grid of complex cells. A cell's `across` is the frequency that
+ * belongs to the slice's first index, and its `down` belongs to the second: the way back transposes once.
+ */
 #pragma once
 
 #include <float.h>
@@ -12,65 +16,62 @@
 
 #define UNROLLED _Pragma("GCC unroll 16")
 
+/* grid.py has these too. */
 enum {
-    MAX_COLUMNS = 8192,
-    TILE = 8, /* Sums are kept in square tiles of this side. */
-    TILE_PIXELS = TILE * TILE,
-    MARGIN = 16,        /* Filtered samples before the circle's first. A tile on the rim reaches 10 beyond it. */
-    FRACTION_BITS = 23, /* Detector positions are fixed-point numbers. Their fraction fills a float's mantissa. */
-    LANES = 16,         /* Lines that are filtered side by side. A line is one row of one projection. */
-    GROUP_ROWS = 4,     /* Rows that share one calculation of the geometry. */
-    CACHE_LINE = 64,
+    WINDOW = 8,       /* A sample is spread over a square of cells of this side. */
+    BUNCH = 2,        /* Neighbouring samples that share one window. */
+    TILE = 64,        /* A tile takes the windows whose first cell is in a square of this side. */
+    PHASES = 64,      /* The kernel is tabulated at this many offsets a cell, */
+    OFFSET_CELLS = 2, /* up to this many cells. */
 };
 
-/* A tile holds its four quarters one after another, so that a vector of any width covers a compact patch. */
-static inline int pixel_right(int pixel) { return (pixel >> 2 & 4) | (pixel & 3); }
-static inline int pixel_down(int pixel) { return (pixel >> 3 & 4) | (pixel >> 2 & 3); }
-
-/* The slice coordinates of a tile's top left pixel. */
-typedef struct {
-    int16_t top, left;
-} Tile;
-
-/* One angle's geometry, as fixed-point positions along a filtered line. */
-typedef struct {
-    int64_t origin;      /* Of the slice's top left pixel. */
-    int32_t right, down; /* The change from one pixel to the next. */
-    int32_t backward;    /* The sum of those two steps that are negative. */
-    float weight;
-} View;
-
-/* The pixels' positions relative to the first in their tile. */
-typedef struct {
-    _Alignas(CACHE_LINE) int32_t of[TILE_PIXELS];
-} Offsets;
+enum {
+    SIDE = TILE + WINDOW, /* A tile has room for the whole of its windows, so no two threads write the same cell. */
+    TILE_FLOATS = 2 * SIDE * SIDE,
+    FRACTION_BITS = 32, /* Positions on the grid are fixed-point numbers. */
+    GROUP_ROWS = 8, /* Rows that share one calculation of the weights. */
+    MAX_LANES = 16,
+    MAX_COLUMNS = 8192,
+    CACHE_LINE = 64,
+};
 
 typedef struct {
     float re, im;
 } Complex;
 
-/* Everything that follows from a scan's settings. It never changes once it is built. */
+typedef struct {
+    int size;                /* Has no prime factor above 5. */
+    const Complex *twiddles; /* exp(-2 pi i k / size) */
+    int *place;              /* Where the transform leaves each frequency. */
+} Fft;
+
+/* The grid coordinates of a tile's first cell. */
+typedef struct {
+    int32_t across, down;
+} Tile;
+
+/* One projection's spectrum lies along a ray from the grid's origin. */
+typedef struct {
+    int64_t across, down;       /* From one sample to the next. */
+    float re_weight, im_weight; /* Opposite if the ray was mirrored into the half that is kept. */
+} Ray;
+
+/* Everything that follows from a scan's settings. plan.py makes the tables, and they never change. */
 typedef struct {
     int columns, angles, tile_count;
-    int points;      /* Of the complex FFT: a power of two, at least `columns`. */
-    int line_floats; /* From one filtered line to the next. */
-    Tile *tiles;     /* Those that touch the circle, neighbours close together. */
-    int *tile_at;    /* Their places in that list, by (top, left) / TILE. -1 outside the circle. */
-    View *views;
-    Offsets *offsets;
-    Complex *twiddles; /* exp(-2 pi i k / points) for k below points / 2. */
-    Complex *response; /* Two factors a frequency, in bit-reversed order: for itself, and for its mirror image. */
+    int samples;        /* On a ray: a whole number of bunches. */
+    int64_t ray_origin; /* On both axes. Rounding a sample's position down then gives the first cell that it reaches. */
+    Fft line_fft, grid_fft;
+    const Ray *rays;
+    const Tile *tiles;       /* Those that touch the half disc of frequencies. */
+    const Complex *response; /* Two factors a sample: for its frequency in the line's FFT, and for the mirrored one. */
+    const float *kernel;     /* (offset, cell, 2): each weight twice, for a real and an imaginary part. */
+    const float *unblur;     /* Undoes the kernel, by distance from the axis. */
 } Plan;
 
 typedef enum { UINT8, UINT16, UINT32, FLOAT32 } PixelType;
 
-/* One FFT point of LANES lines. */
-typedef struct {
-    _Alignas(CACHE_LINE) float re[LANES];
-    float im[LANES];
-} Point;
-
-/* Consecutive projections on their way into the sums of consecutive rows. */
+/* Consecutive projections on their way into the sums of consecutive rows. A line is one row of one projection. */
 typedef struct {
     const Plan *plan;
     int first_angle, angles, rows;
@@ -78,28 +79,47 @@ typedef struct {
     ptrdiff_t frame_stride, row_stride; /* In bytes. */
     PixelType pixel_type;
     const float *dark, *gain; /* (row, column) */
-    float *filtered;          /* (row, angle, line_floats) */
-    float *sums;              /* (row, tile, pixel). All zero if `first_angle` is 0. */
+    Complex *spectra;         /* (line / lanes, sample, line % lanes), with line = angle * rows + row */
+    float *sums;              /* (row, tile, down, across, 2). All zero if `first_angle` is 0. */
 } Chunk;
 
-/* The same arithmetic, compiled for one instruction set. */
+/* The same arithmetic, compiled for one instruction set. Workspaces are aligned to cache lines. */
 typedef struct {
-    void (*filter)(const Chunk *chunk, size_t first_line, int lines, Point *workspace);
-    void (*backproject)(const Chunk *chunk, int first_row, int rows, int first_tile, int tiles);
+    int lanes;
+    void (*transform_lines)(const Chunk *chunk, size_t first_line, int lines, void *workspace);
+    void (*spread)(const Chunk *chunk, int tile, int first_row, int rows);
+    void (*invert)(const Plan *plan, const float *sum, float scale, float *slice, void *workspace);
 } Kernels;
 
 extern const Kernels portable_kernels, avx2_kernels, avx512_kernels;
 
-static inline size_t sum_floats(const Plan *plan) { return (size_t)plan->tile_count * TILE_PIXELS; }
+static inline int smaller(int a, int b) { return a < b ? a : b; }
+static inline size_t round_up(size_t value, size_t unit) { return (value + unit - 1) / unit * unit; }
+static inline int wrap(int index, int size) { return (index % size + size) % size; }
 
-/* Enough for `points` of the FFT, followed by LANES corrected lines. */
-static inline size_t workspace_points(const Plan *plan) { return 2 * (size_t)plan->points; }
+/* The FFT's passes. Ending on 4 rather than 2 halves the number of the shortest loops. */
+static inline int radix_of(int size) { return size % 5 == 0 ? 5 : size % 3 == 0 ? 3 : size == 8 || size == 2 ? 2 : 4; }
 
-/* plan.c. `angles` holds a cosine, a sine and a weight each. `axis` is the axis's position past MARGIN. */
-Plan *plan_new(int columns, double axis, const double *angles, int angle_count, const Complex *twiddles,
-               const Complex *response, int points);
-void plan_free(Plan *plan);
-void plan_unpack(const Plan *plan, const float *sum, float scale, float *slice);
+static inline size_t sum_floats(const Plan *plan) { return (size_t)plan->tile_count * TILE_FLOATS; }
+
+/* A corrected line with room on both sides. An odd number of cache lines spreads lines over the cache's sets. */
+static inline size_t line_floats(const Plan *plan) { return (round_up(plan->columns, MAX_LANES) + 2 * MAX_LANES) | 16; }
+
+/* The FFT's points, then the corrected lines. */
+static inline size_t lines_workspace_bytes(const Plan *plan) {
+    return MAX_LANES * (plan->line_fft.size * sizeof(Complex) + line_floats(plan) * sizeof(float));
+}
+
+/* The cells from the first tile's `across` to beyond the highest frequency's window. */
+static inline size_t cells_across(const Plan *plan) {
+    return round_up(plan->grid_fft.size / 2 + 2 * WINDOW, MAX_LANES);
+}
+
+/* The FFT's points, then the grid after its first transform. */
+static inline size_t invert_workspace_bytes(const Plan *plan) {
+    return sizeof(Complex) *
+           (MAX_LANES * plan->grid_fft.size + cells_across(plan) * round_up(plan->columns, 2 * MAX_LANES));
+}
 
 /* team.c */
 typedef struct Team Team;

@@ -1,6 +1,7 @@
 /* The Python face of the native code, typed in _native.pyi. Whatever could move a pointer is checked here. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
+#include <stdlib.h>
 #include <string.h>
 
 #include "engine.h"
@@ -14,7 +15,7 @@ static const char *const INSTRUCTION_SETS[] = {"avx512", "avx2", "portable"};
 static const Kernels *kernels_named(const char *name) {
 #ifdef __x86_64__
     if (!strcmp(name, "avx512") && __builtin_cpu_supports("avx512f")) return &avx512_kernels;
-    if (!strcmp(name, "avx2") && __builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma")) return &avx2_kernels;
+    if (!strcmp(name, "avx2") && __builtin_cpu_supports("avx2")) return &avx2_kernels;
 #endif
     return strcmp(name, "portable") ? NULL : &portable_kernels;
 }
@@ -28,9 +29,13 @@ static bool holds_floats(const Py_buffer *buffer, size_t count) {
     return (size_t)buffer->len == count * sizeof(float) && (uintptr_t)buffer->buf % sizeof(float) == 0;
 }
 
+static int to_kernels(PyObject *name, void *kernels) {
+    const char *text = PyUnicode_AsUTF8AndSize(name, NULL);
+    return text && require((*(const Kernels **)kernels = kernels_named(text)), "This CPU lacks that instruction set");
+}
+
 static int to_plan(PyObject *capsule, void *plan) { return !!(*(Plan **)plan = PyCapsule_GetPointer(capsule, PLAN)); }
 static int to_team(PyObject *capsule, void *team) { return !!(*(Team **)team = PyCapsule_GetPointer(capsule, TEAM)); }
-static void drop_plan(PyObject *capsule) { plan_free(PyCapsule_GetPointer(capsule, PLAN)); }
 static void drop_team(PyObject *capsule) { team_free(PyCapsule_GetPointer(capsule, TEAM)); }
 
 static PyObject *instruction_sets(PyObject *module, PyObject *unused) {
@@ -54,41 +59,101 @@ static PyObject *new_team(PyObject *module, PyObject *arguments) {
     return capsule;
 }
 
-/* A longer direction would lead positions off the filtered line. */
-static bool are_directions(const double *angles, size_t count) {
-    for (; count--; angles += 3)
-        if (!(angles[0] * angles[0] + angles[1] * angles[1] <= 1 + 1e-9)) return false;
+/* The number of items in a table, or -1 if it is not whole or is absurdly long. */
+static int items_in(PyObject *table, size_t item_bytes) {
+    size_t bytes = PyBytes_Size(table);
+    return bytes % item_bytes || bytes / item_bytes > 1 << 20 ? -1 : (int)(bytes / item_bytes);
+}
+
+static bool suits_fft(int size, int columns) {
+    if (size < columns || size < 2 * MAX_LANES || size > 2 * MAX_COLUMNS) return false;
+    while (size % radix_of(size) == 0) size /= radix_of(size);
+    return size == 1;
+}
+
+/* A longer step would lead a bunch's last sample off the kernel's table. */
+static bool steps_fit(const Plan *plan) {
+    const int64_t longest = ((OFFSET_CELLS - 1ll) << FRACTION_BITS) / (BUNCH - 1);
+    for (const Ray *ray = plan->rays; ray < plan->rays + plan->angles; ray++)
+        if (ray->across < -longest || ray->across > longest || ray->down < -longest || ray->down > longest)
+            return false;
     return true;
 }
 
-/* The tables are bytes objects, so nothing can change them between the check and the use. */
+static bool tiles_fit(const Plan *plan) {
+    const int size = plan->grid_fft.size;
+    for (const Tile *tile = plan->tiles; tile < plan->tiles + plan->tile_count; tile++)
+        if (tile->across < -WINDOW || tile->across > size || tile->down < -size || tile->down > size) return false;
+    return true;
+}
+
+static void list_places(Fft *fft, int *place) {
+    fft->place = place;
+    for (int k = 0; k < fft->size; k++) {
+        place[k] = 0;
+        for (int size = fft->size, digits = k, radix; size > 1; digits /= radix) {
+            size /= radix = radix_of(size);
+            place[k] += digits % radix * size;
+        }
+    }
+}
+
+static void drop_plan(PyObject *capsule) {
+    Py_DecRef(PyCapsule_GetContext(capsule));
+    free(PyCapsule_GetPointer(capsule, PLAN));
+}
+
+/* The plan keeps its arguments. The tables are bytes objects, so nothing can change them after the checks. */
 static PyObject *new_plan(PyObject *module, PyObject *arguments) {
     int columns;
-    double axis;
-    PyObject *angles, *twiddles, *response;
-    if (!PyArg_ParseTuple(arguments, "idSSS", &columns, &axis, &angles, &twiddles, &response)) return NULL;
-    const double *directions = (const double *)PyBytes_AsString(angles);
-    size_t angle_count = PyBytes_Size(angles) / (3 * sizeof(double));
-    size_t points = PyBytes_Size(response) / (2 * sizeof(Complex));
-    if (!require(columns >= 2 && columns <= MAX_COLUMNS, "The number of columns is out of range") ||
-        !require(axis >= columns / 2.0 && axis <= columns / 2.0 + 1, "The axis must be in the middle of the line") ||
-        !require(angle_count >= 1 && angle_count <= 1 << 20 && are_directions(directions, angle_count),
-                 "Each angle needs a cosine, a sine and a weight") ||
-        !require(points >= (size_t)columns && points <= MAX_COLUMNS && !(points & (points - 1)) &&
-                     (size_t)PyBytes_Size(twiddles) == points / 2 * sizeof(Complex),
-                 "The filter's tables do not fit the columns"))
+    double origin;
+    PyObject *rays, *tiles, *line_twiddles, *response, *grid_twiddles, *kernel, *unblur;
+    if (!PyArg_ParseTuple(arguments, "idSSSSSSS", &columns, &origin, &rays, &tiles, &line_twiddles, &response,
+                          &grid_twiddles, &kernel, &unblur))
         return NULL;
-    Plan *plan = plan_new(columns, axis, directions, (int)angle_count, (const Complex *)PyBytes_AsString(twiddles),
-                          (const Complex *)PyBytes_AsString(response), (int)points);
+    Plan draft = {
+        .columns = columns,
+        .angles = items_in(rays, sizeof(Ray)),
+        .tile_count = items_in(tiles, sizeof(Tile)),
+        .line_fft = {items_in(line_twiddles, sizeof(Complex)), (const Complex *)PyBytes_AsString(line_twiddles), NULL},
+        .grid_fft = {items_in(grid_twiddles, sizeof(Complex)), (const Complex *)PyBytes_AsString(grid_twiddles), NULL},
+        .rays = (const Ray *)PyBytes_AsString(rays),
+        .tiles = (const Tile *)PyBytes_AsString(tiles),
+        .response = (const Complex *)PyBytes_AsString(response),
+        .kernel = (const float *)PyBytes_AsString(kernel),
+        .unblur = (const float *)PyBytes_AsString(unblur),
+    };
+    const int line_size = draft.line_fft.size, grid_size = draft.grid_fft.size;
+    if (!require(columns >= 2 && columns <= MAX_COLUMNS, "The number of columns is out of range") ||
+        !require(origin >= -WINDOW && origin <= 0, "The rays must start within a window of the axis") ||
+        !require(draft.angles >= 1 && steps_fit(&draft), "Each angle needs a ray with short steps") ||
+        !require(suits_fft(line_size, columns) && items_in(response, 2 * sizeof(Complex)) == line_size,
+                 "The filter's tables do not fit the columns") ||
+        !require(suits_fft(grid_size, columns) && cells_across(&draft) <= (size_t)grid_size + WINDOW &&
+                     draft.tile_count >= 1 && tiles_fit(&draft) &&
+                     items_in(kernel, 2 * WINDOW * sizeof(float)) == OFFSET_CELLS * PHASES + 1 &&
+                     items_in(unblur, sizeof(float)) == columns / 2 + 2,
+                 "The grid's tables do not fit the columns"))
+        return NULL;
+    draft.samples = (int)round_up(line_size, BUNCH);
+    draft.ray_origin = (int64_t)(origin * (1ll << FRACTION_BITS));
+
+    Plan *plan = malloc(sizeof *plan + (line_size + grid_size) * sizeof(int));
     if (!plan) return PyErr_NoMemory();
+    *plan = draft;
+    list_places(&plan->line_fft, (int *)(plan + 1));
+    list_places(&plan->grid_fft, (int *)(plan + 1) + line_size);
     PyObject *capsule = PyCapsule_New(plan, PLAN, drop_plan);
-    if (!capsule) plan_free(plan);
+    if (capsule)
+        PyCapsule_SetContext(capsule, Py_NewRef(arguments));
+    else
+        free(plan);
     return capsule;
 }
 
-static PyObject *floats_per_sum(PyObject *module, PyObject *capsule) {
+static PyObject *workspace_floats(PyObject *module, PyObject *capsule) {
     Plan *plan;
-    return to_plan(capsule, &plan) ? PyLong_FromSize_t(sum_floats(plan)) : NULL;
+    return to_plan(capsule, &plan) ? PyLong_FromSize_t(invert_workspace_bytes(plan) / sizeof(float)) : NULL;
 }
 
 static bool describe_frames(const Py_buffer *frames, Chunk *chunk) {
@@ -114,16 +179,14 @@ static bool describe_frames(const Py_buffer *frames, Chunk *chunk) {
 
 static PyObject *add(PyObject *module, PyObject *arguments) {
     Team *team;
-    const char *instruction_set;
+    const Kernels *kernels;
     Chunk chunk = {0};
     PyObject *frames_object;
     Py_buffer frames = {0}, dark, gain, sums;
-    if (!PyArg_ParseTuple(arguments, "O&sO&iOy*y*w*", to_team, &team, &instruction_set, to_plan, &chunk.plan,
+    if (!PyArg_ParseTuple(arguments, "O&O&O&iOy*y*w*", to_team, &team, to_kernels, &kernels, to_plan, &chunk.plan,
                           &chunk.first_angle, &frames_object, &dark, &gain, &sums))
         return NULL;
-    const Kernels *kernels = kernels_named(instruction_set);
-    bool done = require(kernels, "This CPU lacks that instruction set") &&
-                !PyObject_GetBuffer(frames_object, &frames, PyBUF_RECORDS_RO) && describe_frames(&frames, &chunk) &&
+    bool done = !PyObject_GetBuffer(frames_object, &frames, PyBUF_RECORDS_RO) && describe_frames(&frames, &chunk) &&
                 require(holds_floats(&dark, (size_t)chunk.rows * chunk.plan->columns) &&
                             holds_floats(&gain, (size_t)chunk.rows * chunk.plan->columns) &&
                             holds_floats(&sums, chunk.rows * sum_floats(chunk.plan)),
@@ -144,20 +207,26 @@ static PyObject *add(PyObject *module, PyObject *arguments) {
     return done ? Py_NewRef(Py_None) : NULL;
 }
 
-static PyObject *unpack(PyObject *module, PyObject *arguments) {
+static PyObject *invert(PyObject *module, PyObject *arguments) {
+    const Kernels *kernels;
     Plan *plan;
     float scale;
-    Py_buffer sum, slice;
-    if (!PyArg_ParseTuple(arguments, "O&y*fw*", to_plan, &plan, &sum, &scale, &slice)) return NULL;
-    bool fits = require(holds_floats(&sum, sum_floats(plan)) && holds_floats(&slice, plan->columns * plan->columns),
-                        "The sum and the slice must fit the plan");
+    Py_buffer sum, slice, workspace;
+    if (!PyArg_ParseTuple(arguments, "O&O&y*fw*w*", to_kernels, &kernels, to_plan, &plan, &sum, &scale, &slice,
+                          &workspace))
+        return NULL;
+    bool fits = require(holds_floats(&sum, sum_floats(plan)) && holds_floats(&slice, plan->columns * plan->columns) &&
+                            (size_t)workspace.len == invert_workspace_bytes(plan) &&
+                            (uintptr_t)workspace.buf % CACHE_LINE == 0,
+                        "The sum, the slice and the aligned workspace must fit the plan");
     if (fits) {
         PyThreadState *state = PyEval_SaveThread();
-        plan_unpack(plan, sum.buf, scale, slice.buf);
+        kernels->invert(plan, sum.buf, scale, slice.buf, workspace.buf);
         PyEval_RestoreThread(state);
     }
     PyBuffer_Release(&sum);
     PyBuffer_Release(&slice);
+    PyBuffer_Release(&workspace);
     return fits ? Py_NewRef(Py_None) : NULL;
 }
 
@@ -165,9 +234,9 @@ static PyMethodDef functions[] = {
     {"instruction_sets", instruction_sets, METH_NOARGS, NULL},
     {"new_team", new_team, METH_VARARGS, NULL},
     {"new_plan", new_plan, METH_VARARGS, NULL},
-    {"floats_per_sum", floats_per_sum, METH_O, NULL},
+    {"workspace_floats", workspace_floats, METH_O, NULL},
     {"add", add, METH_VARARGS, NULL},
-    {"unpack", unpack, METH_VARARGS, NULL},
+    {"invert", invert, METH_VARARGS, NULL},
     {0},
 };
 

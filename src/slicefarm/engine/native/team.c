@@ -1,6 +1,6 @@
 /* The threads that share a chunk, and their scratch memory.
  *
- * A chunk is cut into small pieces, which threads take from a counter: first lines to filter, then runs of tiles. No
+ * A chunk is cut into small pieces, which threads take from a counter: first lines to transform, then tiles. No
  * two pieces write the same memory, so it does not matter who takes which. The caller works too, and never waits for
  * a thread that has yet to wake up.
  */
@@ -11,14 +11,13 @@
 
 #include "engine.h"
 
-enum { SHORTEST_RUN = 8, LONGEST_RUN = 64, RUNS_PER_THREAD = 32, HUGE_PAGE_FLOATS = (2 << 20) / sizeof(float) };
+enum { HUGE_PAGE_FLOATS = (2 << 20) / sizeof(float) };
 
 typedef struct {
     const Kernels *kernels;
     Chunk chunk;
-    Point *workspaces;
-    int run_tiles;
-    atomic_size_t next_workspace, next_page, next_line, prepared, next_run;
+    char *workspaces;
+    atomic_size_t next_workspace, next_page, next_line, prepared, next_piece;
 } Job;
 
 typedef struct {
@@ -28,7 +27,7 @@ typedef struct {
 
 struct Team {
     pthread_mutex_t turn; /* Held for a whole chunk. Guards the scratch memory. */
-    Scratch filtered, workspaces;
+    Scratch spectra, workspaces;
 
     pthread_mutex_t lock; /* Guards the fields below. */
     pthread_cond_t posted, left;
@@ -45,25 +44,25 @@ static int at_most(size_t value, int limit) { return value < (size_t)limit ? (in
 
 static void work_on(Job *job) {
     const Chunk *chunk = &job->chunk;
-    Point *workspace = job->workspaces + job->next_workspace++ * workspace_points(chunk->plan);
+    const int lanes = job->kernels->lanes;
+    char *workspace = job->workspaces + job->next_workspace++ * lines_workspace_bytes(chunk->plan);
 
     /* Threads that meet on an untouched huge page each clear one, and all but one throw theirs away. */
     size_t pages = chunk->first_angle ? 0 : chunk->rows * sum_floats(chunk->plan) / HUGE_PAGE_FLOATS;
     for (size_t page; (page = job->next_page++) < pages; job->prepared++) chunk->sums[page * HUGE_PAGE_FLOATS] = 0;
 
     size_t lines = (size_t)chunk->rows * chunk->angles;
-    for (size_t line; (line = atomic_fetch_add(&job->next_line, LANES)) < lines;) {
-        int count = at_most(lines - line, LANES);
-        job->kernels->filter(chunk, line, count, workspace);
+    for (size_t line; (line = atomic_fetch_add(&job->next_line, lanes)) < lines;) {
+        int count = at_most(lines - line, lanes);
+        job->kernels->transform_lines(chunk, line, count, workspace);
         job->prepared += count;
     }
     while (job->prepared < pages + lines) sched_yield(); /* At most one piece long: shorter than a sleep. */
 
-    size_t tiles = chunk->plan->tile_count, runs = (tiles + job->run_tiles - 1) / job->run_tiles;
-    for (size_t run, row; run = job->next_run++, (row = run / runs * GROUP_ROWS) < (size_t)chunk->rows;) {
-        size_t tile = run % runs * job->run_tiles;
-        job->kernels->backproject(chunk, (int)row, at_most(chunk->rows - row, GROUP_ROWS), (int)tile,
-                                  at_most(tiles - tile, job->run_tiles));
+    size_t groups = round_up(chunk->rows, GROUP_ROWS) / GROUP_ROWS;
+    for (size_t piece; (piece = job->next_piece++) < groups * chunk->plan->tile_count;) {
+        int row = (int)(piece % groups) * GROUP_ROWS;
+        job->kernels->spread(chunk, (int)(piece / groups), row, smaller(chunk->rows - row, GROUP_ROWS));
     }
 }
 
@@ -112,20 +111,15 @@ static void *reserve(Scratch *scratch, size_t bytes) {
     return scratch->memory;
 }
 
-/* Long runs reuse the filtered lines in cache. Short ones let the threads finish together. */
-static int run_tiles(const Chunk *chunk, int threads) {
-    size_t tiles = (size_t)chunk->plan->tile_count * chunk->rows / GROUP_ROWS;
-    return SHORTEST_RUN + at_most(tiles / threads / RUNS_PER_THREAD, LONGEST_RUN - SHORTEST_RUN);
-}
-
 /* Returns false, with the sums untouched, if there is no memory for the scratch. */
 bool team_add(Team *team, const Kernels *kernels, Chunk chunk) {
     int threads = team->started + 1;
     pthread_mutex_lock(&team->turn);
-    chunk.filtered = reserve(&team->filtered, sizeof(float) * chunk.rows * chunk.angles * chunk.plan->line_floats);
-    Point *workspaces = reserve(&team->workspaces, sizeof(Point) * threads * workspace_points(chunk.plan));
-    bool reserved = chunk.filtered && workspaces;
-    if (reserved) run(team, &(Job){kernels, chunk, workspaces, .run_tiles = run_tiles(&chunk, threads)});
+    size_t lines = round_up((size_t)chunk.rows * chunk.angles, MAX_LANES);
+    chunk.spectra = reserve(&team->spectra, sizeof(Complex) * lines * chunk.plan->samples);
+    char *workspaces = reserve(&team->workspaces, threads * lines_workspace_bytes(chunk.plan));
+    bool reserved = chunk.spectra && workspaces;
+    if (reserved) run(team, &(Job){.kernels = kernels, .chunk = chunk, .workspaces = workspaces});
     pthread_mutex_unlock(&team->turn);
     return reserved;
 }
@@ -155,7 +149,7 @@ void team_free(Team *team) {
     pthread_mutex_destroy(&team->lock);
     pthread_cond_destroy(&team->posted);
     pthread_cond_destroy(&team->left);
-    free(team->filtered.memory);
+    free(team->spectra.memory);
     free(team->workspaces.memory);
     free(team);
 }

@@ -1,0 +1,77 @@
+"""The frequency grid that a row is summed on, and the kernel that spreads samples over its cells."""
+
+import functools
+import math
+
+import numpy as np
+
+from slicefarm.engine.fourier import fft_size, sinc
+
+WINDOW, BUNCH, TILE, PHASES, OFFSET_CELLS = 8, 2, 64, 64, 2
+"""As in native/engine.h."""
+
+OVERSAMPLING = 1.125
+"""The grid stands for an image this much wider than the slice. The margin takes what the kernel lets wrap around."""
+LEAST_COLUMNS = 48
+"""Narrower slices get the same grid, so that a window and a vector always fit."""
+
+KERNEL_CELLS = WINDOW - (BUNCH - 1) * OVERSAMPLING / 2
+"""As wide as it can be, if a bunch of samples is to fit in one window."""
+RAY_ORIGIN = 1 - KERNEL_CELLS / 2
+_SHAPE = 0.98 * math.pi * KERNEL_CELLS * (1 - 0.5 / OVERSAMPLING)
+"""The kernel's spectrum dies out just before the nearest part of the image that wraps into the slice."""
+_SERIES_TERMS = 40
+
+
+def cells_for(columns: int) -> int:
+    """The side of the whole grid."""
+    return fft_size(math.ceil(OVERSAMPLING * max(columns, LEAST_COLUMNS)))
+
+
+def points_for(columns: int) -> int:
+    """The samples on a ray. A line is padded to twice as many, so they are at most OVERSAMPLING / 2 cells apart."""
+    return fft_size(math.ceil(cells_for(columns) / OVERSAMPLING))
+
+
+@functools.lru_cache(maxsize=64)
+def tiles(columns: int) -> tuple[tuple[int, int], ...]:
+    """The first cells, (across, down), of the tiles that touch the half disc of frequencies up to 1/2."""
+    radius = cells_for(columns) // 2 + 1
+
+    def gap(start: int) -> int:
+        return max(start, 0, -(start + TILE + WINDOW))
+
+    return tuple(
+        (across, down)
+        for across in range(-WINDOW, radius, TILE)
+        for down in range(-radius - WINDOW, radius, TILE)
+        if gap(across) ** 2 + gap(down) ** 2 <= radius**2
+    )
+
+
+def floats_per_sum(columns: int) -> int:
+    return len(tiles(columns)) * 2 * (TILE + WINDOW) ** 2
+
+
+def kernel() -> np.ndarray:
+    """A Kaiser-Bessel window, lowered to end at zero, as (offset, cell, 2)."""
+    offsets = np.arange(OFFSET_CELLS * PHASES + 1)[:, None] / PHASES
+    distance = (np.arange(WINDOW) + RAY_ORIGIN - offsets) / (KERNEL_CELLS / 2)
+    square = _SHAPE * _SHAPE / 4 * np.maximum(1 - distance * distance, 0)
+    bessel = np.ones_like(square)
+    for term in range(_SERIES_TERMS, 0, -1):
+        bessel = 1 + bessel * square / (term * term)
+    return np.stack([bessel - 1, bessel - 1], axis=-1)
+
+
+def unblur(columns: int) -> np.ndarray:
+    """One over the spectrum of the kernel as it is interpolated from its table, by distance from the axis."""
+    frequency = np.arange(columns // 2 + 2) / cells_for(columns)
+    phase = math.pi * KERNEL_CELLS * frequency
+    square = _SHAPE * _SHAPE - phase * phase
+    sinh_ratio = np.ones_like(square)
+    for term in range(2 * _SERIES_TERMS, 0, -2):
+        sinh_ratio = 1 + sinh_ratio * square / (term * (term + 1))
+    interpolation = sinc(frequency / PHASES)
+    spectrum = KERNEL_CELLS * (sinh_ratio - sinc(KERNEL_CELLS * frequency)) * interpolation * interpolation
+    return np.asarray(1 / spectrum)

@@ -1,0 +1,84 @@
+/* From one row's grid to its slice. The grid is only read, so a preview leaves the sum as it is. */
+
+/* Two neighbouring columns of the slice in each lane, after the first transform. */
+typedef struct {
+    Point even, odd;
+} Pair;
+
+/* Fetches LANES columns of the grid, adding up the cells that tiles have in common. */
+TARGET static void gather_strip(const Plan *plan, const float *sum, int across, Point *points) {
+    const int size = plan->grid_fft.size;
+    Floats(*halves)[2] = (Floats(*)[2])points;
+    memset(points, 0, size * sizeof *points);
+    for (const Tile *tile = plan->tiles; tile < plan->tiles + plan->tile_count; tile++, sum += TILE_FLOATS) {
+        int left = across - tile->across;
+        if (left < 0 || left + LANES / 2 > SIDE) continue;
+        for (int top = 0, down = wrap(tile->down, size); top < SIDE; top++, down = down + 1 < size ? down + 1 : 0) {
+            const float *cells = sum + 2 * (top * SIDE + left);
+            halves[down][0] += load(cells);
+            if (left + LANES <= SIDE) halves[down][1] += load(cells + LANES);
+        }
+    }
+    for (int down = 0; down < size; down++) points[down] = unzip(halves[down][0], halves[down][1]);
+}
+
+/* Moves the strip's cells out of the lanes, and 2 * LANES columns of the slice into them. */
+TARGET static void turn_strip(const Plan *plan, const Point *points, int first_column, Pair *pairs) {
+    const int columns = plan->columns, size = plan->grid_fft.size;
+    for (int part = 0; part < 4; part++) {
+        Floats square[LANES];
+        UNROLLED for (int lane = 0; lane < LANES; lane++) {
+            int x = smaller(first_column + 2 * lane + part / 2, columns - 1) - columns / 2;
+            const Floats *point = (const Floats *)(points + plan->grid_fft.place[x < 0 ? x + size : x]);
+            square[lane] = point[part % 2] * plan->unblur[abs(x)];
+        }
+        transpose(square);
+        UNROLLED for (int cell = 0; cell < LANES; cell++) ((Floats *)(pairs + cell))[part] = square[cell];
+    }
+}
+
+/* Adds the mirrored half of the spectrum. Columns are then real, so one transform does two of them. */
+TARGET static void complete_columns(const Plan *plan, const Pair *pairs, Point *points) {
+    const int size = plan->grid_fft.size;
+    memset(points, 0, size * sizeof *points);
+    for (int across = -WINDOW; across < (int)cells_across(plan) - WINDOW; across++, pairs++) {
+        int own = across < 0 ? across + size : across, mirrored = own ? size - own : 0;
+        points[own] = plus(points[own], plus_i(pairs->even, pairs->odd));
+        points[mirrored] = plus(points[mirrored], conjugate(minus_i(pairs->even, pairs->odd)));
+    }
+}
+
+static inline bool in_circle(int columns, int x, int y) { return 4 * (x * x + y * y) <= columns * columns; }
+
+TARGET static void write_columns(const Plan *plan, const Point *points, int first_column, float scale, float *slice) {
+    const int columns = plan->columns, size = plan->grid_fft.size, count = smaller(2 * LANES, columns - first_column);
+    const int x = first_column - columns / 2;
+    for (int row = 0; row < columns; row++) {
+        int y = columns / 2 - 1 - row;
+        Point point = scaled(points[plan->grid_fft.place[y > 0 ? size - y : -y]], scale * plan->unblur[abs(y)]);
+        float *to = slice + (size_t)row * columns + first_column, pixels[2 * LANES];
+        if (count == 2 * LANES && in_circle(columns, x, y) && in_circle(columns, x + count - 1, y)) {
+            store_zipped(to, point.re, point.im);
+            continue;
+        }
+        store_zipped(pixels, point.re, point.im);
+        for (int next = 0; next < count; next++) to[next] = in_circle(columns, x + next, y) ? pixels[next] : 0;
+    }
+}
+
+TARGET static void invert(const Plan *plan, const float *sum, float scale, float *slice, void *workspace) {
+    const int cells = (int)cells_across(plan);
+    Point *points = workspace;
+    Pair *pairs = (Pair *)(points + plan->grid_fft.size); /* (column / (2 * LANES), cell) */
+    for (int cell = 0; cell < cells; cell += LANES) {
+        gather_strip(plan, sum, cell - WINDOW, points);
+        transform(&plan->grid_fft, points);
+        for (int column = 0; column < plan->columns; column += 2 * LANES)
+            turn_strip(plan, points, column, pairs + column / (2 * LANES) * cells + cell);
+    }
+    for (int column = 0; column < plan->columns; column += 2 * LANES, pairs += cells) {
+        complete_columns(plan, pairs, points);
+        transform(&plan->grid_fft, points);
+        write_columns(plan, points, column, scale, slice);
+    }
+}

@@ -1,0 +1,50 @@
+/* From raw counts to the weighted spectra of filtered lines, with one line in each lane. */
+
+/* Writes ln T, with the edge values repeated on both sides. */
+TARGET static void read_line(const Chunk *chunk, ptrdiff_t angle, ptrdiff_t row, float *line) {
+    const int columns = chunk->plan->columns;
+    const char *pixels = chunk->frames + angle * chunk->frame_stride + row * chunk->row_stride;
+    read_counts(pixels, chunk->pixel_type, columns, line);
+    correct(line, chunk->dark + row * columns, chunk->gain + row * columns, columns);
+    line[-1] = line[0];
+    for (int column = columns; column < columns + LANES; column++) line[column] = line[columns - 1];
+}
+
+/* A line's even samples are the real parts and its odd samples the imaginary parts. Packing two lines into one
+ * transform instead would make the rounding of each depend on the other. */
+TARGET static void transform_lines(const Chunk *chunk, size_t first_line, int lines, void *workspace) {
+    const Plan *plan = chunk->plan;
+    const int size = plan->line_fft.size, *place = plan->line_fft.place, stride = (int)line_floats(plan);
+    Point *points = workspace;
+    Floats *samples = workspace, re_weights = {0}, im_weights = {0};
+    float *logarithms = (float *)(points + size) + MAX_LANES;
+
+    for (int lane = 0; lane < lines; lane++) {
+        ptrdiff_t angle = (first_line + lane) / chunk->rows, row = (first_line + lane) % chunk->rows;
+        read_line(chunk, angle, row, logarithms + lane * stride);
+        re_weights[lane] = plan->rays[chunk->first_angle + angle].re_weight;
+        im_weights[lane] = plan->rays[chunk->first_angle + angle].im_weight;
+    }
+
+    /* The differences of -ln T. Zeros after them stand for edge values that repeat for ever. */
+    int column = 0;
+    for (; column < plan->columns; column += LANES) {
+        Floats square[LANES];
+        UNROLLED for (int lane = 0; lane < LANES; lane++) {
+            const float *from = logarithms + smaller(lane, lines - 1) * stride + column;
+            square[lane] = load(from - 1) - load(from);
+        }
+        transpose(square);
+        UNROLLED for (int next = 0; next < LANES; next++) samples[column + next] = square[next];
+    }
+    memset(samples + column, 0, (2 * size - column) * sizeof *samples);
+    transform(&plan->line_fft, points);
+
+    Complex *spectra = chunk->spectra + first_line * plan->samples;
+    for (int k = 0; k < size; k++) {
+        Point own = times(points[place[k]], plan->response[2 * k]);
+        Point sample = plus(own, times(conjugate(points[place[k ? size - k : 0]]), plan->response[2 * k + 1]));
+        store_zipped(spectra + k * LANES, sample.re * re_weights, sample.im * im_weights);
+    }
+    memset(spectra + size * LANES, 0, (plan->samples - size) * LANES * sizeof *spectra);
+}

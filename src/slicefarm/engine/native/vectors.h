@@ -1,0 +1,73 @@
+/* Vectors of LANES floats. The including file defines
+ *
+ *   TARGET, LANES     the functions' attribute, and the size of a register
+ *   EACH_LANE(f)      f(0), f(1) and so on
+ *
+ * Lanes are only ever moved, never combined, so their number changes no result.
+ */
+#include <string.h>
+
+#include "engine.h"
+
+#define INLINE TARGET static inline __attribute__((always_inline))
+
+typedef float Floats __attribute__((vector_size(LANES * sizeof(float))));
+typedef int32_t Ints __attribute__((vector_size(sizeof(Floats))));
+
+/* A complex number in each lane. */
+typedef struct {
+    Floats re, im;
+} Point;
+
+#ifdef __clang__
+#define SHUFFLE(a, b, source) __builtin_shufflevector(a, b, EACH_LANE(source))
+#else
+#define SHUFFLE(a, b, source) __builtin_shuffle(a, b, (Ints){EACH_LANE(source)})
+#endif
+#define ZIP_LOW(lane) lane / 2 + lane % 2 * LANES
+#define ZIP_HIGH(lane) ZIP_LOW(lane) + LANES / 2
+#define EVEN(lane) 2 * lane
+#define ODD(lane) 2 * lane + 1
+
+INLINE Floats load(const void *from) {
+    Floats vector;
+    memcpy(&vector, from, sizeof vector);
+    return vector;
+}
+
+INLINE void store(void *to, Floats vector) { memcpy(to, &vector, sizeof vector); }
+
+/* Writes a[0], b[0], a[1], b[1] and so on. */
+INLINE void store_zipped(void *to, Floats a, Floats b) {
+    store(to, SHUFFLE(a, b, ZIP_LOW));
+    store((Floats *)to + 1, SHUFFLE(a, b, ZIP_HIGH));
+}
+
+INLINE Point unzip(Floats low, Floats high) { return (Point){SHUFFLE(low, high, EVEN), SHUFFLE(low, high, ODD)}; }
+
+/* One number in every pair of lanes. */
+INLINE Floats repeat(const Complex *number) {
+    typedef int64_t Pairs __attribute__((vector_size(sizeof(Floats))));
+    int64_t pair;
+    memcpy(&pair, number, sizeof pair);
+    return (Floats)((Pairs){0} + pair);
+}
+
+INLINE void transpose(Floats square[LANES]) {
+    UNROLLED for (int round = 0; round < __builtin_ctz(LANES); round++) {
+        Floats zipped[LANES];
+        UNROLLED for (int row = 0; row < LANES / 2; row++) {
+            zipped[2 * row] = SHUFFLE(square[row], square[row + LANES / 2], ZIP_LOW);
+            zipped[2 * row + 1] = SHUFFLE(square[row], square[row + LANES / 2], ZIP_HIGH);
+        }
+        UNROLLED for (int row = 0; row < LANES; row++) square[row] = zipped[row];
+    }
+}
+
+INLINE Point plus(Point a, Point b) { return (Point){a.re + b.re, a.im + b.im}; }
+INLINE Point minus(Point a, Point b) { return (Point){a.re - b.re, a.im - b.im}; }
+INLINE Point plus_i(Point a, Point b) { return (Point){a.re - b.im, a.im + b.re}; }
+INLINE Point minus_i(Point a, Point b) { return (Point){a.re + b.im, a.im - b.re}; }
+INLINE Point conjugate(Point a) { return (Point){a.re, -a.im}; }
+INLINE Point scaled(Point a, float factor) { return (Point){a.re * factor, a.im * factor}; }
+INLINE Point times(Point a, Complex b) { return (Point){a.re * b.re - a.im * b.im, a.re * b.im + a.im * b.re}; }

@@ -1,0 +1,37 @@
+"""The other tests of the engine, again, on a module built with the address and undefined-behaviour sanitizers."""
+
+import os
+import shutil
+import subprocess
+import sys
+import sysconfig
+from pathlib import Path
+
+import slicefarm
+
+FLAGS = ["-O1", "-g1", "-ffp-contract=off", "-Wno-psabi", "-fno-sanitize-recover=all", "-shared", "-fPIC"]
+SANITIZERS = "-fsanitize=address,undefined,float-cast-overflow"
+
+
+def test_the_native_code_is_clean_under_the_sanitizers(tmp_path):
+    package = shutil.copytree(
+        Path(slicefarm.__file__).parent, tmp_path / "slicefarm", ignore=shutil.ignore_patterns("*.so", "__pycache__")
+    )
+    module, sources = package / "engine/_native.abi3.so", (package / "engine/native").glob("*.c")
+    subprocess.run(
+        ["gcc", *FLAGS, SANITIZERS, f"-I{sysconfig.get_path('include')}", *sources, "-o", module], check=True
+    )
+    environment = os.environ | {
+        "PYTHONPATH": str(tmp_path),
+        "LD_PRELOAD": subprocess.check_output(["gcc", "-print-file-name=libasan.so"], text=True).strip(),
+        "ASAN_OPTIONS": "detect_leaks=0",  # Python does not free everything when it exits.
+        "PYTHONMALLOC": "malloc",  # Small tables get guards too.
+    }
+
+    def python(*arguments):
+        result = subprocess.run([sys.executable, *arguments], env=environment, text=True, capture_output=True)
+        assert result.returncode == 0, result.stdout + result.stderr
+        return result.stdout
+
+    assert python("-c", "from slicefarm.engine import _native; print(_native.__file__)").strip() == str(module)
+    python("-m", "pytest", "-qx", "--capture=sys", f"--ignore={__file__}", Path(__file__).parent)

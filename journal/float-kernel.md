@@ -1,5 +1,7 @@
 # The float32 kernel
 
+This kernel is now in `experiments/engines/`. `engine-choice.md` says what replaced it.
+
 A Kestrel slice (3000 x 2048) must take at most 1 s on one AVX-512 core, with the same bytes on every machine. Lost
 ranges are split into 8 rows, so 8 rows must cost about as much a row as 32.
 

@@ -32,3 +32,21 @@ Only the chosen options were built. Each run lives in its own mount, network and
 hosts and processes end with it. `tests/checker/test_lab.py` shows that the faults take effect.
 
 A seed fixes the layout, the faults and the scans, but not the interleaving. That is why a failed run keeps its history and logs.
+
+## What it found
+
+| Where | Seen from outside | Cause |
+|---|---|---|
+| Seeds 4, 5, 8 and 31 | Damaged and lost copies were not rebuilt in 60 s while scans kept coming | Routine audits of live scans went ahead of repairs |
+| Seed 29 | A scan stayed `stalled` with 17 of 17 frames saved | Its last frames came during a takeover, and only a frame that was new to the leader resumed a scan |
+| Seed 31 | A takeover of 3.15 s, the one failure in 94 runs on saturated cores | The standby's wait began only after etcd's election |
+| Overload | Tails of up to 70 s | With a deep queue, healthy workers were called late and backed up: 61 times in a run without faults. A scan took 6.2 s instead of 3.5 s |
+
+## Wrong guesses
+
+- The overload failure was first blamed on a busy machine. A second run slowed to the same 6.2 s a scan, and the workers'
+  own counters showed them computing all the time at exactly their cap.
+- The audit after a rollback first demanded exactly two copies and nothing else. But frames that a cluster without a ledger
+  refuses leave copies, which it is right to keep. The rule is now that no copy from before the rollback may go or change.
+- Between two losses of data the lab first waited for `audits_pending` to stay at 0, which also counts tidying and
+  need never happen on a busy cluster. It now waits for `repairs_pending`, and so strikes again sooner.

@@ -35,6 +35,10 @@ The grid loses only with very few angles on a wide detector, and then by 14 ms. 
 10 ms more a slice after the scan. With 32 rows on 2 threads the first slice came 0.015 s after the last `add` and all
 of them after 0.24 s; on 4 threads, 0.016 and 0.30 s. One run of the five stalled, and took 0.45 and 0.96 s.
 
+Those turns reuse memory that the machine has just freed. The first sum in a new process often cost 0.11 to 0.2 s a
+slice, and profiles of such runs showed up to half of the time in the kernel, clearing pages. In `benchmarks/kernel.py`,
+2 threads were idle for at most 4% of `add`, and 8 threads for 5 to 23%: a short chunk touches few tiles.
+
 A hierarchical back-projection was not built, because the grid had already passed the goal. The engines were not
 compared on a running cluster.
 

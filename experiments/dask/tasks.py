@@ -64,7 +64,7 @@ class Sum:
     running: engine.RunningSum
 
     def __sizeof__(self) -> int:
-        return len(self.task.rows) * self.settings.slice_bytes
+        return engine.sum_bytes(self.settings, len(self.task.rows))
 
     def __getitem__(self, row: int) -> np.ndarray:
         return self.running.slice(row - self.task.start)

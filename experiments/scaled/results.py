@@ -41,6 +41,7 @@ _COLUMNS: dict[str, Callable[[Run], float | None]] = {
     "Whole volume, s": lambda run: (seconds := run.observed.scans[0].whole_volume_s) and seconds * run.shrink,
     "Lost, s": lambda run: run.lost_s if run.observed.usage.compute_bound else None,
     "Waiting for data, %": lambda run: run.idle_percent,
+    "Computing, s": lambda run: run.observed.usage.computing_share * run.observed.usage.actual_s * run.shrink,
     "Repeated, %": lambda run: 100 * run.observed.usage.repeated_share,
     "Stores' CPU, s (unscaled)": lambda run: run.observed.usage.os_cpu_s["store"],
     "Load": lambda run: run.load,

@@ -15,7 +15,7 @@ class Point:
     case: str
     varied: str
     """The field that the series changes from point to point."""
-    compute_s: float = 8
+    compute_s: float = 2
     """What one scan costs each worker. 4 s is 100 GUPS, and 40 s is 10."""
     after_scan: bool = False
     task_rows: int = 16
@@ -63,13 +63,13 @@ def _strategies() -> list[Point]:
         Point(case="double-buffered after", varied="compute_s", after_scan=True, prefetch_chunks=1),
         Point(case="during", varied="compute_s"),
     ]
-    return [replace(case, compute_s=cost_s) for case in cases for cost_s in (4, 10, 16, 25, 40, 60)]
+    return [replace(case, compute_s=cost_s) for case in cases for cost_s in (2, 8, 13, 20, 30, 40, 60)]
 
 
 def _sizes() -> list[Point]:
     cases = [
         Point(case="live", varied=""),
-        Point(case="cold", varied="", flats_last=True),
+        Point(case="cold", varied="", compute_s=8, flats_last=True),
         Point(case="backlog", varied="", compute_s=40, scans=2, period_s=0),
     ]
     points = []

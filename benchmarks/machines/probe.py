@@ -21,7 +21,7 @@ from benchmarks.flags import chosen, parser_for, run
 from benchmarks.machines.layout import Layout
 from benchmarks.machines.meeting import Meeting
 
-_SECONDS = 4.0
+_SECONDS = 6.0
 _BLOB = os.urandom(11_000_000)
 """The size of a packed Kestrel slice."""
 
@@ -39,7 +39,7 @@ def _send(address: tuple[str, int]) -> float:
         while time.monotonic() - began < _SECONDS:
             connection.sendall(_BLOB)
             blobs += len(connection.recv(1))
-        return blobs * len(_BLOB) / (time.monotonic() - began)
+        return blobs * len(_BLOB)
 
 
 def _write(folder: Path) -> float:
@@ -50,7 +50,7 @@ def _write(folder: Path) -> float:
             file.write(_BLOB)
             os.fsync(file.fileno())
         blobs += 1
-    return blobs * len(_BLOB) / (time.monotonic() - began)
+    return blobs * len(_BLOB)
 
 
 def _stream(layout: Layout, sources: tuple[str, ...], sinks: tuple[str, ...], streams: int) -> float:
@@ -75,16 +75,18 @@ async def _probe(layout: Layout) -> str:
     async with meeting.hosted():
         for number, (title, (sources, sinks, streams)) in enumerate(trials.items()):
             await meeting.meet(f"ready-{number}")
-            rate = 0.0
+            moved, began = 0.0, time.monotonic()
             if layout.me in sources and sinks:
-                rate = await asyncio.to_thread(_stream, layout, sources, sinks, streams)
+                moved = await asyncio.to_thread(_stream, layout, sources, sinks, streams)
             elif layout.me in sources:
                 writes = (asyncio.to_thread(_write, layout.data_dir / str(n)) for n in range(streams))
-                rate = sum(await asyncio.gather(*writes))
-            await meeting.meet(f"done-{number}", rate / 1e6)
-            if rates := sorted(filter(None, meeting.handed_in[f"done-{number}"].values())):
+                moved = sum(await asyncio.gather(*writes))
+            await meeting.meet(f"done-{number}", (moved / 1e6, time.monotonic() - began))
+            if parts := [part for part in meeting.handed_in[f"done-{number}"].values() if part[0]]:
+                rates = sorted(mb / seconds for mb, seconds in parts)
+                total = sum(mb for mb, _ in parts) / max(seconds for _, seconds in parts)
                 each = f"least {rates[0]:.0f}, median {statistics.median(rates):.0f}, most {rates[-1]:.0f}"
-                lines.append(f"{title}: {sum(rates):.0f} MB/s in all; a machine with {streams} streams: {each}")
+                lines.append(f"{title}: {total:.0f} MB/s in all; a machine with {streams} streams: {each}")
     return "\n".join(lines)
 
 

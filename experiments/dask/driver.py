@@ -23,6 +23,7 @@ from slicefarm.model.errors import Problem
 from slicefarm.model.messages import Result, WorkerOrders, WorkerReport
 from slicefarm.model.records import HEADERS_PREFIX, Header, ScanKeys
 from slicefarm.model.scan import ScanSettings
+from slicefarm.model.speed import Speed
 from slicefarm.net.calls import open_session
 from slicefarm.net.leader import LeaderLine
 from slicefarm.net.loops import run_together
@@ -58,7 +59,7 @@ class _Driver:
 
     async def keep_reporting(self) -> None:
         report = WorkerReport(
-            name=DRIVER, boot=DRIVER, engine=self._engine, cores=1, memory_bytes=_PLENTY, updates_per_s=_PLENTY
+            name=DRIVER, boot=DRIVER, engine=self._engine, cores=1, memory_bytes=_PLENTY, speed=Speed(_PLENTY)
         )
         while True:
             orders = await self._leader.call("/workers", report, WorkerOrders)

@@ -6,6 +6,7 @@ from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
 from slicefarm.model.messages import Result, StoreReport, WorkerReport
 from slicefarm.model.records import HEADERS_PREFIX, Record, ScanKeys
 from slicefarm.model.scan import ScanSettings
+from slicefarm.model.speed import Speed
 
 ENGINE = "engine-1"
 HOLDERS = ("s0", "s1")
@@ -33,7 +34,7 @@ def kestrel(**fields):
 
 
 def worker_report(name, gups=50, memory_gb=8, **fields):
-    report = {"engine": ENGINE, "cores": 2, "memory_bytes": memory_gb * 1e9, "updates_per_s": gups * 1e9}
+    report = {"engine": ENGINE, "cores": 2, "memory_bytes": memory_gb * 1e9, "speed": Speed(1e12, gups * 1e9)}
     return WorkerReport(name=name, boot=name, **report | fields)
 
 
@@ -67,11 +68,14 @@ class Stage:
 
     def wait(self, seconds):
         for _ in range(round(seconds * 10)):
-            for store in self.config.stores:
-                self.farm.store_reported(StoreReport(name=store.name, boot="1", free_bytes=int(self.free_gb * 1e9)))
+            self.stores_report()
             for name in self.workers:
                 self.report(name, [(task, self.progress.get(name, 0)) for task in self.tasks(name)])
             self.farm.time_passed(0.1)
+
+    def stores_report(self):
+        for store in self.config.stores:
+            self.farm.store_reported(StoreReport(name=store.name, boot="1", free_bytes=int(self.free_gb * 1e9)))
 
     def report(self, name, tasks):
         report = worker_report(name, tasks=tasks, **self.workers.get(name, {}))

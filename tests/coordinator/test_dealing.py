@@ -1,3 +1,5 @@
+import pytest
+
 from slicefarm.model.messages import Task
 from tests.coordinator.stage import Stage, kestrel, settings
 
@@ -17,17 +19,18 @@ def test_workers_that_cannot_keep_up_get_small_tasks():
     assert {tuple(len(task.rows) for task in stage.tasks(name)) for name in stage.workers} == {(8, 8, 8, 8)}
 
 
-def test_a_faster_worker_gets_more_rows():
+@pytest.mark.parametrize(("fps", "rows"), [(1000, (96, 32)), (10, (64, 64))])
+def test_a_faster_worker_gets_more_rows_only_if_computing_sets_the_tail(fps, rows):
     stage = Stage()
-    stage.workers["w0"] = {"gups": 150}
+    stage.workers = {"w0": {"gups": 30}, "w1": {"gups": 10}}
     stage.wait(0.1)
-    stage.accept("g/a", settings(rows=128))
-    assert (len(stage.rows("w0")), len(stage.rows("w1"))) == (96, 32)
+    stage.accept("g/a", settings(rows=128, angles=3000, fps=fps, deadline_s=600))
+    assert (len(stage.rows("w0")), len(stage.rows("w1"))) == rows
 
 
 def test_a_backlog_is_pulled_as_needed_with_awaited_rows_first_then_the_middle():
     stage = Stage(workers=1)
-    stage.workers["w0"] = {"memory_gb": 0.15}
+    stage.workers["w0"] = {"memory_gb": 0.2}
     stage.wait(0.1)
     stage.save(scan := stage.accept("g/a", settings(rows=160, angles=3000, deadline_s=600)))
     assert stage.rows("w0") == list(range(80, 88))
@@ -130,3 +133,24 @@ def test_the_last_worker_is_not_backed_up_while_it_publishes_steadily():
             stage.result(name, scan, row)
             stage.wait(0.1)
     assert (scan.status().state, stage.farm.counters["backup_leases"]) == ("complete", 0)
+
+
+def test_a_deep_queue_of_healthy_workers_does_each_row_once():
+    stage, added = Stage(workers=4), {}
+    stage.workers = {name: {"gups": 0.015} for name in stage.workers}
+    stage.wait(0.1)
+    scans = []
+    for tick in range(600):
+        if tick % 20 == 0 and len(scans) < 12:
+            scans.append(stage.accept(f"g/{tick}", settings(50 + tick // 7, 128, 200, deadline_s=600)))
+            stage.save(scans[-1])
+        for name in stage.workers:
+            tasks = stage.report(name, [(task, int(added.get((name, task), 0))) for task in stage.tasks(name)]).tasks
+            if task := next((task for task in tasks if added.get((name, task), 0) < 200), None):
+                added[name, task] = added.get((name, task), 0) + 0.015e9 * 0.1 / (len(task.rows) * 128**2)
+                for row in task.rows if added[name, task] >= 200 else ():
+                    stage.result(name, stage.farm.catalog.in_memory(task.scan_id), row)
+        stage.stores_report()
+        stage.farm.time_passed(0.1)
+    assert sum(scan.header.ended for scan in scans) >= 10
+    assert stage.farm.counters["backup_leases"] == 0

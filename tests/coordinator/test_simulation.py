@@ -15,6 +15,7 @@ from slicefarm.model.config import WorkerSettings
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages import Result, StoreReport
 from slicefarm.model.records import HEADERS_PREFIX, Header, Record, ScanKeys, digest_of
+from slicefarm.model.speed import Speed
 from slicefarm.worker.conveyor import Conveyor
 from tests.coordinator.stage import ENGINE, HOLDERS, apply, config, settings, take_over, under, worker_report
 
@@ -42,7 +43,7 @@ class SimulatedWorker:
         return chunk
 
     def compute(self):
-        if chunk := self.conveyor.next_compute(1e12):
+        if chunk := self.conveyor.next_compute(Speed(1e12)):
             self.sums.setdefault(chunk.job, []).extend(chunk.frames)
             self.conveyor.chunk_computed(chunk)
         return chunk

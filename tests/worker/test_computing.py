@@ -15,7 +15,7 @@ async def test_the_reported_speed_follows_what_small_steps_really_achieve(monkey
     with contextlib.ExitStack() as stack:
         computer = Computer(1, gups=0.01, usage=Usage(), stack=stack)
         await computer.calibrate()
-        before = computer.updates_per_s
+        before = computer.speed.updates_per_s
         for _ in range(4):
             await computer.add(ComputeChunk(job, "projections", [np.ones((8, 32), np.uint16)]))
-    assert computer.updates_per_s < before / 2
+    assert computer.speed.updates_per_s < before / 2

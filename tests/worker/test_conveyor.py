@@ -1,6 +1,7 @@
 from slicefarm.model.config import WorkerSettings
 from slicefarm.model.messages import ScanNews, Task, WorkerOrders
 from slicefarm.model.records import Record
+from slicefarm.model.speed import Speed
 from slicefarm.worker.conveyor import Conveyor
 from tests.coordinator.stage import settings
 
@@ -27,7 +28,7 @@ def fetch_all(conveyor):
 
 def compute_all(conveyor):
     computed = []
-    while chunk := conveyor.next_compute(1e12):
+    while chunk := conveyor.next_compute(Speed(1e12)):
         conveyor.chunk_computed(chunk)
         computed.append((chunk.job.task.scan_id, chunk.kind, chunk.frames))
     return computed

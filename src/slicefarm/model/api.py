@@ -40,6 +40,7 @@ class WorkerStatus(msgspec.Struct, frozen=True):
     healthy: bool
     cores: int
     gups: float
+    """Its measured speed, as 10^9 updates a second on a scan of 2,048 columns."""
     leased_rows: int
     updates: float
     """Done since the worker started, wasted ones included. So are the figures below."""

@@ -8,6 +8,7 @@ import msgspec
 
 from slicefarm.model.records import Record
 from slicefarm.model.scan import BLOCK_ROWS, ScanSettings
+from slicefarm.model.speed import Speed
 
 HEARTBEAT_S = 0.25
 
@@ -45,7 +46,7 @@ class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
     engine: str
     cores: int
     memory_bytes: float
-    updates_per_s: float
+    speed: Speed
     tasks: list[tuple[Task, int]] = []
     """Each with the number of projections added so far."""
     stuck: bool = False

@@ -90,7 +90,7 @@ class ScanSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
         return {"darks": self.darks, "flats": self.flats, "projections": self.angles}[kind]
 
     def updates(self, rows: float, angles: float) -> float:
-        """The unit of computing: one update adds one projection to one pixel of one slice."""
+        """The usual unit of tomography's cost: one update adds one projection to one pixel of one slice."""
         return rows * angles * self.columns**2
 
     def frame_slots(self) -> Iterator[str]:

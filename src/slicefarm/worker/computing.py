@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import hashlib
+import math
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -15,6 +16,7 @@ from numpy.typing import NDArray
 from slicefarm.engine import RunningSum, Threads
 from slicefarm.model.messages import Usage
 from slicefarm.model.scan import ScanSettings
+from slicefarm.model.speed import Speed
 from slicefarm.worker.conveyor import ComputeChunk, Job
 from slicefarm.worker.fetching import Pixels
 
@@ -30,26 +32,27 @@ class Computer:
     """All work on the sums runs on one thread, which leads the engine's own."""
 
     def __init__(self, cores: int, gups: float | None, usage: Usage, stack: contextlib.ExitStack) -> None:
-        self._cores, self._cap, self._usage = cores, gups * 1e9 if gups else None, usage
+        self._cores, self._cap, self._usage = cores, gups * 1e9 if gups else math.inf, usage
         self._threads = stack.enter_context(Threads(cores))
         self._burners = stack.enter_context(ThreadPoolExecutor(cores))
         self._thread = stack.enter_context(ThreadPoolExecutor(1))
         self._sums: WeakKeyDictionary[Job[Pixels], RunningSum] = WeakKeyDictionary()
-        self.updates_per_s = 0.0
+        self.speed = Speed(math.inf, self._cap)
 
     async def add(self, chunk: ComputeChunk[Pixels]) -> None:
         job = chunk.job
         if job not in self._sums:
             self._sums[job] = await self._run(lambda: RunningSum(job.scan.settings, len(job.task.rows), self._threads))
         running = self._sums[job]
-        updates = job.scan.settings.updates(len(job.task.rows), len(chunk.frames) * (chunk.kind == "projections"))
+        work = len(job.task.rows), len(chunk.frames) * (chunk.kind == "projections")
+        updates, expected_s = job.scan.settings.updates(*work), self.speed.adding_s(job.scan.settings, *work)
         began = time.monotonic()
         await self._run(lambda: self._add(running, chunk, updates))
         elapsed_s = time.monotonic() - began
         self._usage.updates += updates
         self._usage.compute_s += elapsed_s
         if updates and elapsed_s >= _LEAST_MEASURED_S:
-            self.updates_per_s += min(1, elapsed_s / _SPEED_MEMORY_S) * (updates / elapsed_s - self.updates_per_s)
+            self.speed = self.speed.times(1 + min(1, elapsed_s / _SPEED_MEMORY_S) * (expected_s / elapsed_s - 1))
 
     def final_slice(self, job: Job[Pixels], row: int) -> NDArray[np.float32]:
         """Any thread may call this, once the job is summed."""
@@ -61,16 +64,16 @@ class Computer:
 
     async def calibrate(self) -> None:
         """Measures the speed on a made-up chunk, when there is no real work to go by."""
-        self.updates_per_s = min(await self._run(self._probe_speed), self._cap or np.inf)
+        self.speed = Speed(await self._run(self._probe_samples_per_s), self._cap)
 
     def _add(self, running: RunningSum, chunk: ComputeChunk[Pixels], updates: float) -> None:
         began = time.monotonic()
         running.add(chunk.kind, np.stack(chunk.frames))
-        if self._cap:
+        if self._cap < math.inf:
             list(self._burners.map(_burn_until, [began + updates / self._cap] * self._cores))
 
-    def _probe_speed(self) -> float:
-        rows, columns, angles = 16, 512 if self._cores < 8 else 1024, 64
+    def _probe_samples_per_s(self) -> float:
+        rows, columns, angles = 16, 1024, 64
         settings = ScanSettings(
             rows=rows,
             columns=columns,
@@ -87,7 +90,7 @@ class Computer:
                 running.add("projections", frames)
                 yield time.monotonic() - began
 
-        return settings.updates(rows, angles) / min(timings())
+        return frames.size / min(timings())
 
     async def _run(self, work: Callable[[], T]) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._thread, work)

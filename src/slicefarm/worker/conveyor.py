@@ -15,6 +15,7 @@ from slicefarm.model.config import WorkerSettings
 from slicefarm.model.messages import ScanNews, Task, WorkerOrders
 from slicefarm.model.records import Record, inputs_digest
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
+from slicefarm.model.speed import Speed
 
 Pixels = TypeVar("Pixels")
 
@@ -139,12 +140,12 @@ class Conveyor(Generic[Pixels]):
         for position in set(fetch.positions) - frames.keys():
             heapq.heappush(fetch.job.unfetched, position)
 
-    def next_compute(self, updates_per_s: float) -> ComputeChunk[Pixels] | None:
+    def next_compute(self, speed: Speed) -> ComputeChunk[Pixels] | None:
         """One at a time: `chunk_computed` comes before the next."""
         for job in self.jobs.values():
             if job.position in job.staged:
                 kind, end = job.scan.kind_at(job.position)
-                affordable = int(_LONGEST_STEP_S * updates_per_s / job.scan.settings.updates(len(job.task.rows), 1))
+                affordable = int(_LONGEST_STEP_S / speed.adding_s(job.scan.settings, len(job.task.rows), 1))
                 stop = min(end, job.position + min(self._settings.chunk_angles, max(8, affordable)))
                 positions = itertools.takewhile(job.staged.__contains__, range(job.position, stop))
                 return ComputeChunk(job, kind, [job.staged[position] for position in positions])

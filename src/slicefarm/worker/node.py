@@ -104,7 +104,7 @@ class _Worker:
         self._conveyor.chunk_fetched(chunk, frames)
 
     async def _compute_a_chunk(self) -> None:
-        while not (chunk := self._conveyor.next_compute(self._computer.updates_per_s)):
+        while not (chunk := self._conveyor.next_compute(self._computer.speed)):
             starved, began = self._conveyor.waits_for_data(), time.monotonic()
             await self._news.wait()
             self._usage.starved_s += starved * (time.monotonic() - began)
@@ -173,7 +173,7 @@ class _Worker:
             engine=self._engine,
             cores=self._cores,
             memory_bytes=self._memory_bytes,
-            updates_per_s=self._computer.updates_per_s,
+            speed=self._computer.speed,
             tasks=[(task, job.projections) for task, job in conveyor.jobs.items()],
             stuck=self._fetcher.headway.stuck() or self._returner.headway.stuck(),
             returning=len(large) >= self._returner.at_once,

@@ -9,6 +9,7 @@ from dataclasses import dataclass, replace
 
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.engine import sum_bytes
 from slicefarm.model.config import Placement
 from slicefarm.model.errors import Problem
 from slicefarm.model.scan import BLOCK_ROWS, ScanSettings
@@ -26,7 +27,6 @@ class Capacity:
     disk: float
     """Bytes a second, of data that is then written twice."""
     link: float
-    compute: float
     memory: float
     returns_cross_link: bool
 
@@ -36,9 +36,19 @@ class Demand:
     """A scan's remaining work. The shares are the parts of it that have passed each stage."""
 
     settings: ScanSettings
+    compute_s: float
+    """For the whole scan, on the whole cluster."""
     saved: float = 0
     computed: float = 0
     returned: float = 0
+
+    @property
+    def frames_bytes(self) -> float:
+        return self.settings.frames * self.settings.frame_bytes
+
+    @property
+    def slices_bytes(self) -> float:
+        return self.settings.rows * self.settings.slice_bytes * _PACKED_SLICE
 
 
 def admit(settings: ScanSettings, earlier: list[Scan], fleet: Fleet, engine: str, placement: Placement) -> None:
@@ -48,18 +58,22 @@ def admit(settings: ScanSettings, earlier: list[Scan], fleet: Fleet, engine: str
         raise _refusal("compute", "No worker is running.")
     if len(earlier) >= MAX_ACTIVE_SCANS:
         raise _refusal("scans", f"{MAX_ACTIVE_SCANS} scans are running already.")
-    block_bytes = min(BLOCK_ROWS, settings.rows) * settings.slice_bytes
+    block_bytes = sum_bytes(settings, min(BLOCK_ROWS, settings.rows))
     workers = [worker for worker in workers if worker.memory_bytes >= block_bytes]
     if not workers:
         raise _refusal("memory", f"No worker has the {block_bytes / 1e6:.0f} MB that the least task needs.", idle=False)
-    demands = [*(_demand(scan, fleet) for scan in earlier), Demand(settings)]
+
+    def compute_s(scan_settings: ScanSettings) -> float:
+        return 1 / _without_largest([1 / worker.speed.whole_scan_s(scan_settings) for worker in workers])
+
+    demands = [_demand(scan, compute_s(scan.settings), fleet) for scan in earlier]
+    demands.append(Demand(settings, compute_s(settings)))
     _check_space(demands, fleet)
     disks = [store.disk.rate(fleet.now_s) for name, store in fleet.stores.items() if fleet.is_up(name)]
     measured = [rate for rate in disks if rate]
     capacity = Capacity(
         disk=sum(measured) / len(measured) * max(2, len(disks) - 1) / 2 if measured else math.inf,
         link=fleet.link_bytes_per_s(),
-        compute=_without_largest([worker.updates_per_s for worker in workers]),
         memory=_without_largest([worker.memory_bytes for worker in workers]),
         returns_cross_link=placement == "tier",
     )
@@ -71,7 +85,7 @@ def forecast_tail_s(demands: list[Demand], capacity: Capacity) -> float:
     flows, last = [_Flow(demand) for demand in demands], demands[-1].settings
     end_s = last.frames / last.fps
     for now_s, step_s in _steps(end_s, 2 * last.deadline_s):
-        budget = _Budget(*(rate * step_s for rate in (capacity.disk, capacity.link, capacity.compute, capacity.link)))
+        budget = _Budget(capacity.disk * step_s, capacity.link * step_s, step_s, capacity.link * step_s)
         if not capacity.returns_cross_link:
             budget.returns = math.inf
         memory_bytes = capacity.memory
@@ -93,7 +107,7 @@ def _steps(end_s: float, tail_s: float) -> list[tuple[float, float]]:
 class _Budget:
     disk: float
     fetches: float
-    compute: float
+    compute_s: float
     returns: float
 
 
@@ -101,9 +115,9 @@ class _Flow:
     def __init__(self, demand: Demand) -> None:
         settings, self._saved_at_first = demand.settings, demand.saved
         self._duration_s = settings.frames / settings.fps
-        self._frames_bytes = settings.frames * settings.frame_bytes
-        self._updates = settings.updates(settings.rows, settings.angles)
-        self.sums_bytes = settings.rows * settings.slice_bytes
+        self._frames_bytes = demand.frames_bytes
+        self._compute_s, self._slices_bytes = demand.compute_s, demand.slices_bytes
+        self.sums_bytes = sum_bytes(settings, settings.rows)
         self._saved, self._fetched, self._computed = demand.saved, demand.computed, demand.computed
         self.returned = demand.returned
 
@@ -113,9 +127,9 @@ class _Flow:
         self._saved, budget.disk = _flow(self._saved, taken, self._frames_bytes, budget.disk)
         workable = self._saved * resident if self._saved < 1 else math.ceil(resident)
         self._fetched, budget.fetches = _flow(self._fetched, workable, self._frames_bytes, budget.fetches)
-        self._computed, budget.compute = _flow(self._computed, self._fetched, self._updates, budget.compute)
+        self._computed, budget.compute_s = _flow(self._computed, self._fetched, self._compute_s, budget.compute_s)
         finished = self._computed if self._saved >= 1 else 0
-        self.returned, budget.returns = _flow(self.returned, finished, self.sums_bytes * _PACKED_SLICE, budget.returns)
+        self.returned, budget.returns = _flow(self.returned, finished, self._slices_bytes, budget.returns)
 
 
 def _flow(share: float, limit: float, whole: float, budget: float) -> tuple[float, float]:
@@ -141,18 +155,13 @@ def _scarcest(demands: list[Demand], capacity: Capacity) -> str:
     allowed_s = demands[-1].settings.deadline_s * _USABLE_DEADLINE
     if forecast_tail_s(demands, replace(capacity, memory=math.inf)) <= allowed_s:
         return "memory"
-    seconds = dict.fromkeys(["compute", "link", "disk"], 0.0)
-    for demand in demands:
-        settings = demand.settings
-        frames_bytes = settings.frames * settings.frame_bytes
-        slices_bytes = settings.rows * settings.slice_bytes * _PACKED_SLICE * capacity.returns_cross_link
-        seconds["compute"] += (
-            (1 - demand.computed) * settings.updates(settings.rows, settings.angles) / capacity.compute
-        )
-        seconds["link"] += (
-            max((1 - demand.computed) * frames_bytes, (1 - demand.returned) * slices_bytes) / capacity.link
-        )
-        seconds["disk"] += (1 - demand.saved) * frames_bytes / capacity.disk
+    fetched = sum((1 - d.computed) * d.frames_bytes for d in demands)
+    returned = sum((1 - d.returned) * d.slices_bytes for d in demands) * capacity.returns_cross_link
+    seconds = {
+        "compute": sum((1 - d.computed) * d.compute_s for d in demands),
+        "link": max(fetched, returned) / capacity.link,
+        "disk": sum((1 - d.saved) * d.frames_bytes for d in demands) / capacity.disk,
+    }
     return max(seconds, key=lambda resource: seconds[resource])
 
 
@@ -168,17 +177,13 @@ def _check_space(demands: list[Demand], fleet: Fleet) -> None:
     if len(free) > 2 and free[-3] > free[-2] / 2:  # A machine to spare, unless the others are nearly full.
         free.pop()
     room_bytes = min(sum(free) / 2, sum(free[:-1]))
-    needed_bytes = sum(
-        (1 - d.saved) * d.settings.frames * d.settings.frame_bytes
-        + (1 - d.returned) * d.settings.rows * d.settings.slice_bytes * _PACKED_SLICE
-        for d in demands
-    )
+    needed_bytes = sum((1 - d.saved) * d.frames_bytes + (1 - d.returned) * d.slices_bytes for d in demands)
     if needed_bytes > room_bytes:
         detail = f"The stores have room for {room_bytes / 1e9:.3g} GB, and {needed_bytes / 1e9:.3g} GB are needed."
         raise _refusal("disk", detail + " Delete scans or add disks.", wait_s=30)
 
 
-def _demand(scan: Scan, fleet: Fleet) -> Demand:
+def _demand(scan: Scan, compute_s: float, fleet: Fleet) -> Demand:
     settings = scan.settings
     projections = dict.fromkeys(scan.unpublished, 0)
     for worker in fleet.healthy_workers():
@@ -187,7 +192,7 @@ def _demand(scan: Scan, fleet: Fleet) -> Demand:
                 projections[row] = max(projections[row], lease.projections)
     returned = len(scan.publications) / settings.rows
     computed = returned + sum(projections.values()) / settings.angles / settings.rows
-    return Demand(settings, 1 - len(scan.unsaved) / settings.frames, min(1, computed), returned)
+    return Demand(settings, compute_s, 1 - len(scan.unsaved) / settings.frames, min(1, computed), returned)
 
 
 def _without_largest(amounts: list[float]) -> float:

@@ -10,21 +10,24 @@ Leases only steer work. Nothing here can change a result.
 
 import heapq
 import math
+import statistics
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 
 from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.engine import sum_bytes
 from slicefarm.model.messages import Task
 from slicefarm.model.scan import BLOCK_ROWS, ScanSettings
 
 _HUNGRY_S = 1.5
 _PATIENCE_S = 1.0
 _LATE_FACTOR = 1.5
+_SLOW_FACTOR = 2.5
 _MAX_LEASES_A_BLOCK = 3
 _ONE_WORKER_BYTES_PER_S = 150e6
-"""A guess, used only to judge when a backup could be quicker."""
+"""A guess, used only to compare workers and to judge when a backup could be quicker."""
 
 
 @dataclass(frozen=True)
@@ -45,7 +48,7 @@ class _Hand:
     runnable_s: float = 0
 
     def seconds(self, settings: ScanSettings, rows: int, angles: int) -> float:
-        return settings.updates(rows, max(0, angles)) / self.worker.report.updates_per_s
+        return self.worker.report.speed.adding_s(settings, rows, max(0, angles))
 
     def take(self, scan: Scan, lease: Lease) -> None:
         rows = len(lease.task.rows)
@@ -60,12 +63,12 @@ def default_task_rows(settings: ScanSettings) -> int:
 
 def deal(scans: list[Scan], fleet: Fleet, task_rows: int | None) -> list[Grant]:
     """`scans` are the active ones, earliest first. Sets the due times of leases, and changes nothing else."""
-    workers, slice_bytes = fleet.healthy_workers(), {scan.id: scan.settings.slice_bytes for scan in scans}
+    workers, row_bytes = fleet.healthy_workers(), {scan.id: sum_bytes(scan.settings, 1) for scan in scans}
     # When most workers are stuck, the trouble is not theirs.
     blame = 2 * sum(worker.report.stuck for worker in workers) <= len(workers)
     hands, leases_by_scan = [], defaultdict(list)
     for worker in workers:
-        held_bytes = sum(len(task.rows) * slice_bytes[task.scan_id] for task in worker.leases)
+        held_bytes = sum(len(task.rows) * row_bytes[task.scan_id] for task in worker.leases)
         hands.append(hand := _Hand(worker, worker.report.memory_bytes - held_bytes, blame and worker.report.stuck))
         for task, lease in worker.leases.items():
             leases_by_scan[task.scan_id].append((hand, lease))
@@ -89,8 +92,10 @@ class _ScanDeal:
     def __init__(self, scan: Scan, fleet: Fleet, takers: list[_Hand], leases: list[tuple[_Hand, Lease]]) -> None:
         self._scan, self._fleet, self._takers, self._leases = scan, fleet, takers, leases
         self._block_rows = min(BLOCK_ROWS, scan.settings.rows)
+        self._return_s = self._block_rows * scan.settings.slice_bytes / _ONE_WORKER_BYTES_PER_S
         self._finish_s: dict[tuple[_Hand, Task], float] = {}
         self._holders: defaultdict[int, list[_Hand]] = defaultdict(list)
+        self._busy_with_earlier = {hand for hand, _ in leases if hand.runnable_s}
         for hand, lease in leases:
             hand.take(scan, lease)
             self._finish_s[hand, lease.task] = hand.busy_s
@@ -108,18 +113,19 @@ class _ScanDeal:
         # A worker that would only back up its own rows must not keep them from the others.
         takers = [hand for hand in self._takers if any(hand not in self._holders[block] for block in waiting)]
         for hand, quota in self._quotas(takers, len(waiting)).items():
-            most = 1 if self._ends_late(hand, quota) else task_blocks
+            most = self._blocks_a_task(hand, quota, task_blocks)
             while quota and hand.runnable_s < _HUNGRY_S and (run := self._run(hand, waiting, min(quota, most))):
                 task = self._scan.task(run)
                 hand.take(self._scan, Lease(task))
-                hand.free_bytes -= len(task.rows) * self._scan.settings.slice_bytes
+                hand.free_bytes -= sum_bytes(self._scan.settings, len(task.rows))
                 quota -= len(run)
                 yield Grant(hand.worker, task, is_backup=run.start in backups)
 
-    def _ends_late(self, hand: _Hand, blocks: int) -> bool:
-        """Then small tasks are best: each is returned while the next is computed, and only the last one shows."""
-        block_s = self._block_s(hand)
-        return block_s > _HUNGRY_S and hand.busy_s + blocks * block_s > self._scan.remaining_s
+    def _blocks_a_task(self, hand: _Hand, quota: int, usual: int) -> int:
+        """Work that outlasts the scan goes in short tasks: workers end together, and returns overlap computing."""
+        if hand.busy_s + quota * self._block_s(hand) <= self._scan.remaining_s:
+            return usual
+        return min(usual, max(1, int(_HUNGRY_S / self._block_s(hand))))
 
     def _blocks_on_time(self, all_leased: bool) -> set[int]:
         scan, settings, now_s = self._scan, self._scan.settings, self._fleet.now_s
@@ -127,17 +133,21 @@ class _ScanDeal:
         link_bytes_per_s = self._fleet.link_bytes_per_s()
         redo_s = min(hand.busy_s + self._block_s(hand) for hand in self._takers)
         redo_s += frames_bytes / min(link_bytes_per_s, _ONE_WORKER_BYTES_PER_S)
+        # Only a worker that is much slower than the rest is backed up for its speed: a backup costs other scans time.
+        usual_block_s = statistics.median_low(map(self._block_s, self._takers))
         slow_s = _LATE_FACTOR * max(redo_s, scan.remaining_s) + _PATIENCE_S
         # Whatever holds up the last few workers, a backup is worth it once it would have been finished by now.
         last_few = len({hand for hand, _ in self._leases}) <= max(1, len(self._takers) // 4)
-        return_s = self._block_rows * settings.slice_bytes / _ONE_WORKER_BYTES_PER_S
-        return_s += len(scan.unpublished) * settings.slice_bytes / link_bytes_per_s
+        return_s = self._return_s + len(scan.unpublished) * settings.slice_bytes / link_bytes_per_s
         on_time: set[int] = set()
         for hand, lease in self._leases:
             finish_s = self._finish_s[hand, lease.task]
-            if lease.due_s == math.inf and last_few and all_leased and not scan.unsaved:
+            if hand in self._busy_with_earlier:
+                lease.due_s = math.inf
+            elif lease.due_s == math.inf and last_few and all_leased and not scan.unsaved:
                 lease.due_s = now_s + _LATE_FACTOR * finish_s + redo_s + return_s + _PATIENCE_S
-            if not hand.stuck and finish_s <= slow_s and now_s <= lease.due_s:
+            slow = finish_s > slow_s and self._block_s(hand) > _SLOW_FACTOR * usual_block_s
+            if not hand.stuck and not slow and now_s <= lease.due_s:
                 on_time.update(lease.task.blocks)
         return on_time
 
@@ -153,17 +163,23 @@ class _ScanDeal:
         return sorted(blocks, key=urgency)
 
     def _quotas(self, takers: list[_Hand], blocks: int) -> Counter[_Hand]:
-        block_bytes, quotas = self._block_rows * self._scan.settings.slice_bytes, Counter[_Hand]()
-        # Among equals, spread the rows: each must also be returned.
-        queue = [(h.busy_s + self._block_s(h), -h.free_bytes, place) for place, h in enumerate(takers)]
+        block_bytes, quotas = sum_bytes(self._scan.settings, self._block_rows), Counter[_Hand]()
+        held = Counter(hand for hand, lease in self._leases for _ in lease.task.blocks)
+
+        def finish_s(hand: _Hand) -> float:
+            """With one more block. While workers keep up with the detector, only returning is left to even out."""
+            computed_s = max(hand.busy_s + (quotas[hand] + 1) * self._block_s(hand), self._scan.remaining_s)
+            return computed_s + (held[hand] + quotas[hand]) * self._return_s
+
+        queue = [(finish_s(hand), -hand.free_bytes, place) for place, hand in enumerate(takers)]
         heapq.heapify(queue)
         while queue and blocks:
-            finish_s, tie, place = heapq.heappop(queue)
+            _, tie, place = heapq.heappop(queue)
             hand = takers[place]
             if (quotas[hand] + 1) * block_bytes <= hand.free_bytes:
                 quotas[hand] += 1
                 blocks -= 1
-                heapq.heappush(queue, (finish_s + self._block_s(hand), tie, place))
+                heapq.heappush(queue, (finish_s(hand), tie, place))
         return quotas
 
     def _run(self, hand: _Hand, waiting: list[int], most: int) -> range:

@@ -133,7 +133,7 @@ class Fleet:
             name=report.name,
             healthy=self.is_healthy(worker),
             cores=report.cores,
-            gups=report.updates_per_s / 1e9,
+            gups=report.speed.gups(columns=2048),
             leased_rows=sum(len(task.rows) for task in worker.leases),
             updates=usage.updates,
             compute_s=usage.compute_s,

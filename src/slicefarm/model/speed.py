@@ -1,0 +1,29 @@
+"""How long a worker takes over some work."""
+
+import math
+
+import msgspec
+
+from slicefarm.model.scan import ScanSettings
+
+
+class Speed(msgspec.Struct, frozen=True, array_like=True):
+    samples_per_s: float
+    """The engine's cost follows the detector pixels that it takes in."""
+    updates_per_s: float = math.inf
+    """Under a `gups` cap, which stands for an engine whose cost follows updates."""
+
+    def adding_s(self, settings: ScanSettings, rows: float, angles: float) -> float:
+        by_engine_s = rows * angles * settings.columns / self.samples_per_s
+        return max(by_engine_s, settings.updates(rows, angles) / self.updates_per_s)
+
+    def whole_scan_s(self, settings: ScanSettings) -> float:
+        """Finishing, packing and sending a pixel of a slice costs about as much as adding a sample."""
+        with_finishing_s = settings.rows * (settings.angles + settings.columns) * settings.columns / self.samples_per_s
+        return max(with_finishing_s, self.adding_s(settings, settings.rows, settings.angles))
+
+    def gups(self, columns: int) -> float:
+        return min(self.updates_per_s, self.samples_per_s * columns) / 1e9
+
+    def times(self, factor: float) -> "Speed":
+        return Speed(self.samples_per_s * factor, self.updates_per_s * factor)

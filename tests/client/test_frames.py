@@ -84,3 +84,11 @@ async def test_mistakes_that_a_store_could_not_see_are_refused(fakes, scan, pixe
         with pytest.raises(Problem) as caught:
             await client.put_frame(scan, "darks", 0, pixels)
     assert (caught.value.status, store.requests) == (422, [])
+
+
+async def test_senders_do_not_all_begin_with_the_same_store(fakes):
+    stores = [await fakes.store() for _ in range(8)]
+    for index in range(12):
+        async with opened(fakes, [store.url for store in stores]) as client:
+            await client.put_frame("g/s", "projections", index, FRAME)
+    assert sum(bool(store.bodies) for store in stores) > 1

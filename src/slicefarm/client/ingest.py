@@ -30,8 +30,12 @@ class Ingest:
         await self._pulses.close()
 
     def _best_first(self, urls: Sequence[str]) -> list[str]:
-        """The least busy store that has not let us down lately. Stores that are equally busy take turns."""
-        order = sorted(urls, key=lambda url: (self._hedger.suspects(url), self._under_way[url], self._last_turn[url]))
+        """The least busy store that has not let us down lately. Stores that are equally busy take turns.
+
+        Each sender has its own order of turns. With one order, all senders would hit the same store at the same time.
+        """
+        order = self._hedger.shuffled(urls)
+        order.sort(key=lambda url: (self._hedger.suspects(url), self._under_way[url], self._last_turn[url]))
         self._turns += 1
         self._last_turn[order[0]] = self._turns
         return order

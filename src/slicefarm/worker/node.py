@@ -130,7 +130,7 @@ class _Worker:
         )
         while True:
             try:
-                record = await self._returner.store_slice(job.task.scan_id, packed)
+                record = await self._returner.store_slice(job.task.scan_id, packed, awaited=row in job.scan.awaited)
             except Problem as problem:
                 log.warning("Cannot return slice %d yet. %s", row, problem)
                 await asyncio.sleep(_RETRY_S)

@@ -48,12 +48,15 @@ class Returner:
     def start_afresh(self) -> None:
         self.at_once = _LEAST_AT_ONCE + 1 if self._placement == "tier" else MOST_AT_ONCE
 
-    async def store_slice(self, scan_id: str, packed: Packed) -> Record:
-        """The bytes leave this worker once. Raises a 503 if no two machines could sync them."""
+    async def store_slice(self, scan_id: str, packed: Packed, awaited: bool) -> Record:
+        """The bytes leave this worker once. Raises a 503 if no two machines could sync them.
+
+        An awaited slice must cross the link to its reader anyway, so it goes to the tier whatever the placement.
+        """
         began = time.monotonic()
         with self.headway:
             answers = await self._hedger.ask(
-                self._candidates(self._placement),
+                self._candidates("tier" if awaited else self._placement),
                 lambda store: self._stores.put_two_copies(store, scan_id, packed.name, packed.blob),
                 len(packed.blob),
             )

@@ -5,8 +5,12 @@ import pytest
 
 from slicefarm.coordinator.core.catalog import Write
 from slicefarm.coordinator.leadership import DeposedError, Standby
+from slicefarm.coordinator.node import _Coordinator
 from slicefarm.ledger.client import Outcome
-from slicefarm.model.errors import unavailable
+from slicefarm.ledger.protocol import rolled_back
+from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.records import HEADERS_PREFIX, LEADER_KEY
+from tests.coordinator.stage import Stage, settings, under
 
 
 class MemoryLedger:
@@ -69,3 +73,33 @@ async def test_a_stalled_ledger_and_a_silent_leader_are_waited_for_together_not_
     monkeypatch.setattr("slicefarm.coordinator.leadership.time", types.SimpleNamespace(monotonic=lambda: now_s))
     await Standby(ledger, "b").win()
     assert 2 < now_s < 2.4
+
+
+async def test_a_leader_gives_up_on_a_ledger_that_has_gone_backwards():
+    ledger = MemoryLedger()
+    fence = await Standby(ledger, "a").win()
+
+    async def refuse(**_):
+        raise rolled_back("a store")
+
+    ledger.transact = refuse
+    with pytest.raises(Problem, match="a store"):
+        await asyncio.wait_for(fence.commit(Write({})), 5)
+
+
+async def test_a_leader_that_is_deposed_while_it_loads_a_scan_stands_by():
+    stage, ledger = Stage(), MemoryLedger()
+    scan = stage.accept("g/a", settings())
+    stage.settle()
+    fence = await Standby(ledger, "coordinator").win()
+
+    async def read_prefix(prefix):
+        if prefix != HEADERS_PREFIX:  # Another coordinator has taken over by now, and deleted the scan.
+            ledger.values[LEADER_KEY] = b"another"
+            stage.farm.scan_deleted(scan)
+            stage.settle()
+        return under(stage.ledger, prefix)
+
+    ledger.read_prefix = read_prefix
+    with pytest.raises(DeposedError):
+        await _Coordinator(stage.config, "coordinator", None, ledger)._lead(fence)

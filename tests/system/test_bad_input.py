@@ -146,3 +146,29 @@ def test_oversized_settings_are_refused(farm, scan):
 def test_an_unknown_path_or_method_gets_a_problem_document(farm, scan):
     problem_code(farm.ask("GET", "/v1/nothing"), 404)
     problem_code(farm.ask("PATCH", scan_path(scan.name)), 405)
+
+
+def test_frames_with_no_body_are_refused_however_many_come(farm, scan):
+    for _ in range(3):
+        with raw_request(farm, farm.ingest[0], f"{scan_path(scan.name)}/darks/0", b"", 0) as connection:
+            assert raw_problem(connection)["status"] == 422
+
+
+def test_a_body_that_is_not_in_its_stated_encoding_is_refused(farm, scan):
+    options = {
+        "data": scan.frames["darks"][0].tobytes(),
+        "headers": {"Content-Encoding": "gzip", "Connection": "close"},
+    }
+    for urls, rest in ((farm.endpoints, ""), (farm.ingest, "/darks/0")):
+        assert problem_code(farm.ask("PUT", scan_path(scan.name) + rest, urls, **options), 422) == "invalid"
+
+
+def test_a_standby_answers_head_and_absolute_urls_as_the_leader_does(start_farm):
+    farm, scan = start_farm(coordinators=2), random_scan()
+    farm.open(scan)
+    for url in farm.endpoints:
+        assert farm.ask("HEAD", scan_path("no/such"), [url]).status_code == 404
+        assert farm.ask("HEAD", f"{scan_path(scan.name)}/slices/0", [url]).status_code == 409
+        settings = json.dumps(scan.settings).encode()
+        with raw_request(farm, url, url + scan_path(scan.name), settings, len(settings)) as connection:
+            assert connection.getresponse().status == 200

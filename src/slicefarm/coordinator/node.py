@@ -81,6 +81,7 @@ class _Coordinator:
         try:
             while not (await asyncio.wait([loading], timeout=_LOADING_BEAT_S))[0]:
                 await fence.commit(Write({}))
+            await fence.commit(Write({}))  # Had another leader written meanwhile, the pages would not add up.
         finally:
             loading.cancel()
         term = Term(Farm(self._config, loading.result(), self._engine, fence.term), fence, self._ledger)
@@ -123,7 +124,8 @@ class _Coordinator:
         """A standby passes requests on, since a redirect would lose the token. It gives up if the leader changes."""
         if not self._standby.leader or _FORWARDED in request.headers:
             raise unavailable("No coordinator leads just now.")
-        url = URL(node_named(self._config.coordinators, self._standby.leader).url + request.raw_path, encoded=True)
+        leader = node_named(self._config.coordinators, self._standby.leader)
+        url = URL(leader.url + request.rel_url.raw_path_qs, encoded=True)
         headers = {"Authorization": request.headers["Authorization"], _FORWARDED: self._name}
         response: web.Response | None = None
 

@@ -55,6 +55,8 @@ async def _pieces(body: memoryview) -> AsyncIterator[memoryview]:
 async def _problem(response: aiohttp.ClientResponse) -> Problem:
     if response.content_type != "application/problem+json":
         return unavailable(f"{response.url} answered {response.status} {response.reason}.")
+    if response.method == "HEAD":  # The document is left out.
+        return Problem(response.status, "refused", f"{response.url} answered {response.status} {response.reason}.")
     document = await response.json(content_type=None)
     extra = {key: value for key, value in document.items() if key not in ("title", "status", "code", "detail")}
     return Problem(response.status, document["code"], document["detail"], extra)

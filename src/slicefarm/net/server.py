@@ -37,6 +37,8 @@ async def serving(
             return await handler(request)
         except web.HTTPError as error:
             return _problem_response(Problem(error.status, HTTPStatus(error.status).name.lower(), error.text or ""))
+        except web.RequestPayloadError:
+            return _problem_response(invalid("The body is not encoded as its headers say."))
         except Problem as problem:
             return _problem_response(problem)
 
@@ -76,7 +78,8 @@ async def read_body(request: web.Request, size_bytes: int, exactly: bool = False
     pieces, length = [], 0
     try:
         async with asyncio.timeout(_BODY_SILENCE_S) as silence:
-            async for piece, _ in request.content.iter_chunks():
+            while not request.content.at_eof():  # aiohttp's `iter_chunks` can spin for ever on an empty body.
+                piece, _ = await request.content.readchunk()
                 silence.reschedule(asyncio.get_running_loop().time() + _BODY_SILENCE_S)
                 pieces.append(piece)
                 check(length := length + len(piece), whole=False)

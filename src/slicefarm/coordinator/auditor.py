@@ -102,19 +102,19 @@ class Auditor:
         if ended:
             self._farm.catalog.fold(scan)
         await self._term.settle()
-        await asyncio.gather(
-            *(
-                self._stores.drop(store, DropRequest(scan.id, blobs, listings[store].ticket))
-                for store, blobs in repairs.drops.items()
-            )
-        )
-        self._farm.counters["dropped_copies"] += sum(map(len, repairs.drops.values()))
+
+        async def drop(store: str) -> None:
+            if blobs := repairs.drops.get(store):
+                await self._stores.drop(store, DropRequest(scan.id, blobs, listings[store].ticket))
+                self._farm.counters["dropped_copies"] += len(blobs)
+
+        _, all_dropped = await self._ask_stores(drop)
         copied = await self._copy(scan.id, repairs.copies[:_COPIES_A_ROUND], blob_bytes, streams=len(listings))
 
         if repairs.unreachable and len(listings) == len(self._stores.nodes):
             log.error("No store has a sound copy of %s of %s.", ", ".join(repairs.unreachable[:20]), scan.name)
             self._farm.counters["blobs_without_a_copy"] += len(repairs.unreachable)
-        unfinished = repairs.copies or repairs.short or not all_listed
+        unfinished = repairs.copies or repairs.short or not (all_listed and all_dropped)
         return Outcome(0 if copied else _RETRY_S if unfinished else None, at_risk=repairs.at_risk or not all_listed)
 
     async def _copy(self, scan_id: str, copies: list[Copy], blob_bytes: int, streams: int) -> int:

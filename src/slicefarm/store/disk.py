@@ -58,7 +58,8 @@ class Disk:
             _sync(folder)
         except OSError as error:
             self._synced_folders.discard(scan_id)
-            draft.unlink(missing_ok=True)
+            with contextlib.suppress(OSError):
+                draft.unlink()
             raise unavailable(f"The disk refused a write: {error.strerror}.") from error
         self._damaged.discard((scan_id, name))
         self._on_write(scan_id)

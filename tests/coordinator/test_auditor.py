@@ -1,0 +1,53 @@
+import asyncio
+
+from slicefarm.blobs.client import Stores
+from slicefarm.blobs.protocol import Listing
+from slicefarm.coordinator.auditor import Auditor
+from slicefarm.model.errors import unavailable
+from slicefarm.model.records import blob_name
+from tests.coordinator.stage import Stage, settings
+
+
+class SettledTerm:
+    def __init__(self, farm):
+        self.farm = farm
+
+    async def scan(self, name):
+        return self.farm.catalog.in_memory(self.farm.catalog.header(name).id)
+
+    async def settle(self):
+        pass
+
+    async def look_for_frames(self, scan):
+        pass
+
+
+class StoresThatCannotDrop(Stores):
+    def __init__(self, config, blobs):
+        super().__init__(None, config, "tier")
+        self.blobs, self.copied = blobs, asyncio.Event()
+
+    async def list_scans(self, store):
+        return []
+
+    async def list_blobs(self, store, scan_id):
+        return Listing(set(self.blobs[store]), set(), "ticket")
+
+    async def drop(self, store, request):
+        raise unavailable("Read-only file system")
+
+    async def copy(self, store, request, size_bytes):
+        self.blobs[request.to].add(request.blob)
+        self.copied.set()
+
+
+async def test_a_store_that_cannot_drop_an_orphan_does_not_hold_up_repair():
+    stage = Stage()
+    stage.save(scan := stage.accept("g/a", settings()), ["flats/0"])
+    stage.farm.scan_cancelled(scan)
+    saved = blob_name("flats/0", scan.records["flats/0"].digest)
+    stores = StoresThatCannotDrop(stage.config, {"s0": {saved}, "s1": set(), "s2": {"projections.0.bad"}})
+    auditing = asyncio.create_task(Auditor(SettledTerm(stage.farm), stores).keep_auditing())
+    await asyncio.wait_for(stores.copied.wait(), 5)
+    auditing.cancel()
+    assert saved in stores.blobs["s1"]

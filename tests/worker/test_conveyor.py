@@ -1,9 +1,11 @@
+import pytest
+
 from slicefarm.model.config import WorkerSettings
 from slicefarm.model.messages import ScanNews, Task, WorkerOrders
 from slicefarm.model.records import Record
 from slicefarm.model.speed import Speed
 from slicefarm.worker.conveyor import Conveyor
-from tests.coordinator.stage import settings
+from tests.coordinator.stage import Stage, settings, worker_report
 
 SETTINGS = settings(rows=16, angles=40)  # Position 0 is the flat.
 
@@ -66,3 +68,24 @@ def test_awaited_slices_return_first_then_from_the_middle_outward():
     compute_all(conveyor)
     assert [conveyor.next_return()[1] for _ in range(4)] == [15, 8, 7, 9]
     assert conveyor.next_return(awaited_only=True) is None
+
+
+@pytest.mark.parametrize("depth", [0, 1])
+def test_nothing_is_fetched_until_a_whole_chunk_fits_the_window(depth):
+    conveyor = conveyor_with({"a": range(41)}, prefetch_chunks=depth)
+    assert len(fetch_all(conveyor)) == 4 * (depth + 1)
+    conveyor.chunk_computed(conveyor.next_compute(Speed(1e12)))  # Only the flat.
+    assert fetch_all(conveyor) == []
+    conveyor.chunk_computed(conveyor.next_compute(Speed(1e12)))
+    assert len(fetch_all(conveyor)) == 4
+
+
+def test_orders_that_answer_a_delayed_report_cost_one_heartbeat_and_not_the_worker():
+    stage, conveyor = Stage(workers=1), Conveyor(WorkerSettings())
+    scan = stage.accept("g/a", SETTINGS)
+    waiting = stage.farm.worker_reported(worker_report("w0", term="first"))
+    stage.farm.worker_reported(worker_report("w0", term="first", cursors={scan.id: 0}))  # From before a partition.
+    conveyor.orders_received(stage.farm.orders_for(waiting))
+    assert (conveyor.jobs, conveyor.scans) == ({}, {})
+    conveyor.orders_received(stage.report("w0", []))
+    assert list(conveyor.jobs) == stage.tasks("w0") != []

@@ -23,6 +23,8 @@ from slicefarm.worker.fetching import Pixels
 T = TypeVar("T")
 
 _SPEED_MEMORY_S = 1.5
+_MOST_WEIGHT = 0.5
+"""One step cannot replace the speed: the process may have been paused during it."""
 _LEAST_MEASURED_S = 0.02
 """Shorter steps measure overheads and not the cores."""
 _FUEL = bytes(1 << 18)
@@ -52,7 +54,8 @@ class Computer:
         self._usage.updates += updates
         self._usage.compute_s += elapsed_s
         if updates and elapsed_s >= _LEAST_MEASURED_S:
-            self.speed = self.speed.times(1 + min(1, elapsed_s / _SPEED_MEMORY_S) * (expected_s / elapsed_s - 1))
+            weight = min(_MOST_WEIGHT, elapsed_s / _SPEED_MEMORY_S)
+            self.speed = self.speed.times(1 + weight * (expected_s / elapsed_s - 1))
 
     def final_slice(self, job: Job[Pixels], row: int) -> NDArray[np.float32]:
         """Any thread may call this, once the job is summed."""

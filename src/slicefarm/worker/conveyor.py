@@ -106,8 +106,9 @@ class Conveyor(Generic[Pixels]):
 
     def orders_received(self, orders: WorkerOrders) -> None:
         self.term = orders.term
-        self.scans = {news.scan_id: self._updated_scan(news) for news in orders.scans}
-        self.jobs = {task: self.jobs.get(task) or self._new_job(task) for task in orders.tasks}
+        self.scans = {news.scan_id: scan for news in orders.scans if (scan := self._updated_scan(news))}
+        tasks = [task for task in orders.tasks if task.scan_id in self.scans]
+        self.jobs = {task: self.jobs.get(task) or self._new_job(task) for task in tasks}
 
     def holds(self, job: Job[Pixels]) -> bool:
         return self.jobs.get(job.task) is job
@@ -186,10 +187,11 @@ class Conveyor(Generic[Pixels]):
                     return job, row
         return None
 
-    def _updated_scan(self, news: ScanNews) -> KnownScan:
+    def _updated_scan(self, news: ScanNews) -> KnownScan | None:
         scan = self.scans.get(news.scan_id)
         if not scan:
-            assert news.settings, "The settings come until a cursor is reported."
+            if not news.settings:
+                return None  # A delayed report told the coordinator that we know it. The next one puts that right.
             scan = KnownScan(news.settings)
         new_positions = {position for position, _ in news.frames} - scan.frames.keys()
         scan.frames.update(news.frames)

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 from checker.history import Audit, Copy, History, Remains, Repair
 from checker.judge.story import missing, stories
+from slicefarm.model.scan import FRAME_KINDS
 
 
 def two_copies(history: History) -> Iterator[str]:
@@ -31,11 +32,14 @@ def no_orphans(history: History) -> Iterator[str]:
 
 
 def rollback_removes_nothing(history: History) -> Iterator[str]:
-    """Copies may be added: without a ledger nobody can tell that a refused frame lost, so its copies stay."""
+    """Only frames may be added: without a ledger nobody can tell that a refused frame lost, so its copies stay."""
     audited = {copy for audit in history.all(Audit) for copy in audit.copies}
     for remains in history.all(Remains):
         for copy in audited - set(remains.copies):
             yield f"{copy} was removed or changed after the ledger went back"
+        for copy in set(remains.copies) - audited:
+            if not copy.file.startswith(FRAME_KINDS):
+                yield f"{copy} was made after the ledger went back"
 
 
 def _by_blob(audit: Audit) -> dict[tuple[str, str], list[Copy]]:

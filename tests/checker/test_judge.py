@@ -84,7 +84,7 @@ GOOD = {
     "two copies of everything": audited(COPIES),
     "a deleted scan left nothing": audited([], a=call(35, "delete", 204)),
     "a refused frame's copy outlives a rollback": audited(
-        COPIES, a=Remains(copies=[*COPIES, Copy("c", "id", "x", "x")])
+        COPIES, a=Remains(copies=[*COPIES, Copy("c", "id", "flats.0.x", "x")])
     ),
     "a quick takeover": good(a=fault("kill", 28, 33), b=Fetch(start_s=28, end_s=32)),
     "silence while two machines are down": good(a=fault("kill", 40, 50), b=fault("pause", 41, 50, lone=False)),
@@ -143,6 +143,7 @@ BAD = [
     ("no_orphans", audited([replace(COPIES[0], machine="c"), *COPIES])),
     ("no_orphans", audited(COPIES, a=call(35, "delete", 204))),
     ("rollback_removes_nothing", audited(COPIES, a=Remains(copies=COPIES[1:]))),
+    ("rollback_removes_nothing", audited(COPIES, a=Remains(copies=[*COPIES, Copy("c", "id", "slices.0.x", "x")]))),
     ("quick_takeover", good(a=fault("kill", 28, 34))),
     ("readable_with_one_down", good(a=fault("pause", 40, 50), b=Fetch(start_s=41, end_s=46.5))),
     ("nodes_stay_up", good(a=Exit(node="a", at_s=5, code=1))),

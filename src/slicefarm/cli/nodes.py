@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import errno
+import gc
 import logging
 import os
 import signal
@@ -66,6 +67,9 @@ def coordinator(config: ConfigFile, name: NodeName) -> None:
     cluster = _prepare(config)
     from slicefarm.coordinator.node import run_coordinator
 
+    # Held requests outlive young collections, so at the default a crowd of workers causes a full one every second.
+    gc.freeze()
+    gc.set_threshold(100_000)
     _run(name, run_coordinator(cluster, name))
 
 

@@ -3,7 +3,7 @@
 from aiohttp import web
 
 from slicefarm.coordinator.term import Term
-from slicefarm.model.messages import HEARTBEAT_S, Preview, Result, StoreOrders, StoreReport, WorkerReport
+from slicefarm.model.messages import Preview, Result, StoreOrders, StoreReport, WorkerReport
 from slicefarm.net.server import message_response, read_message
 
 
@@ -14,11 +14,11 @@ async def post_store_report(term: Term, request: web.Request) -> web.Response:
 
 
 async def post_worker_report(term: Term, request: web.Request) -> web.Response:
-    """This is how a worker pulls work: the answer is held for a heartbeat, unless there is news that cannot wait."""
+    """This is how a worker pulls work: the answer is held for a moment, unless there is news that cannot wait."""
     report = await read_message(request, WorkerReport)
     worker = term.farm.worker_reported(report)
     if not worker.has_news:
-        await term.changed(report.boot, HEARTBEAT_S)
+        await term.changed(report.boot, term.farm.fleet.hold_of(worker))
     return message_response(term.farm.orders_for(worker))
 
 

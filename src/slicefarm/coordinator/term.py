@@ -21,8 +21,9 @@ from slicefarm.net.loops import Bell
 
 log = logging.getLogger(__name__)
 
-_TICK_S = 0.1
-_LONGEST_TICK_S = 0.3
+_TICK_HOLDS = 0.4
+"""A tick's work grows with the workers, and so does the hold."""
+_LONGEST_DELAY_S = 0.2
 _BEAT_S = 0.2
 _LEAST_WRITE_GAP_S = 0.003
 _SETTLE_S = 2.0
@@ -72,7 +73,8 @@ class Term:
         self.act()
         self._write_due.set()
         try:
-            await asyncio.wait_for(self._next_write.wait(), 0 if self._over else _SETTLE_S)
+            async with asyncio.timeout(0 if self._over else _SETTLE_S):
+                await self._next_write.wait()
         except TimeoutError:
             raise unavailable("This coordinator cannot prove that it still leads.") from None
 
@@ -134,10 +136,10 @@ class Term:
         """The farm's clock stands while this process is paused or cut off, so that it blames nobody for that."""
         fleet, last = self.farm.fleet, time.monotonic()
         while True:
-            await asyncio.sleep(_TICK_S)
+            await asyncio.sleep(tick_s := _TICK_HOLDS * fleet.hold_s)
             elapsed_s, last = time.monotonic() - last, time.monotonic()
             if self.fence.probably_leads:
-                self.farm.time_passed(min(elapsed_s, _LONGEST_TICK_S))
+                self.farm.time_passed(min(elapsed_s, tick_s + _LONGEST_DELAY_S))
                 self.act()
             if len(self.farm.config.coordinators) > 1 and all(store.lost for store in fleet.stores.values()):
                 raise IsolatedError(f"no store was heard for {STORE_LOST_S:g} s")

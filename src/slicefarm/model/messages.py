@@ -13,6 +13,11 @@ from slicefarm.model.speed import Speed
 HEARTBEAT_S = 0.25
 
 
+def results_gap_s(hold_s: float) -> float:
+    """In a crowd, a worker lets its next results gather for this long."""
+    return hold_s - HEARTBEAT_S
+
+
 class Task(msgspec.Struct, frozen=True, array_like=True):
     """A range of one scan's rows, starting at a block."""
 
@@ -78,6 +83,8 @@ class WorkerOrders(msgspec.Struct, frozen=True):
     """All that the worker should hold, the most urgent first."""
     scans: list[ScanNews]
     stores_down: list[str]
+    hold_s: float = HEARTBEAT_S
+    """How long its next report will be held if there is no news."""
 
 
 class Result(msgspec.Struct, frozen=True):

@@ -43,7 +43,7 @@ class Header(msgspec.Struct, frozen=True):
         return self.phase not in ("active", "stalled")
 
 
-class Record(msgspec.Struct, frozen=True, array_like=True):
+class Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
     digest: str
     holders: tuple[str, ...]
     """Names of stores. Only a hint: repair moves copies."""

@@ -8,13 +8,14 @@ import aiohttp
 
 from slicefarm.model.config import ClusterConfig, Placement
 from slicefarm.model.errors import Problem
+from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.net.calls import call
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
 
-_HEAD_START_S = 0.6
-_RETRY_S = 0.1
+_HEAD_START_BEYOND_HOLD_S = 0.35
+_RETRY_AFTER_HOLDS = 0.4
 _TIMEOUT_S = 3.0
 _COMPLAIN_EVERY = 100
 
@@ -24,6 +25,8 @@ class LeaderLine:
         self._session = session
         self._urls = [config.url(node, seen_from) for node in config.coordinators]
         self._leader = self._urls[0]
+        self.hold_s = HEARTBEAT_S
+        """How long the leader may hold an answer. Retries slow down with it, or a crowd's would swamp a coordinator."""
 
     async def call(self, path: str, message: object, answer: type[T]) -> T:
         """Keeps asking until a coordinator answers. The last leader gets a head start; then all are asked at once."""
@@ -37,7 +40,7 @@ class LeaderLine:
 
     async def _keep_asking(self, url: str, path: str, message: object, answer: type[T]) -> T:
         if url != self._leader:
-            await asyncio.sleep(_HEAD_START_S)
+            await asyncio.sleep(self.hold_s + _HEAD_START_BEYOND_HOLD_S)
         failures = 0
         while True:
             try:
@@ -48,7 +51,7 @@ class LeaderLine:
                 failures += 1
                 if failures % _COMPLAIN_EVERY == 0:
                     log.warning("Still looking for the leading coordinator. %s", problem)
-                await asyncio.sleep(_RETRY_S)
+                await asyncio.sleep(self.hold_s * _RETRY_AFTER_HOLDS)
             else:
                 self._leader = url
                 return reply

@@ -21,7 +21,7 @@ from slicefarm.blobs.client import Stores
 from slicefarm.model.config import ClusterConfig, WorkerSettings
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem
-from slicefarm.model.messages import Preview, Result, Usage, WorkerOrders, WorkerReport
+from slicefarm.model.messages import Preview, Result, Usage, WorkerOrders, WorkerReport, results_gap_s
 from slicefarm.model.scan import slot
 from slicefarm.net.calls import open_session
 from slicefarm.net.leader import LeaderLine
@@ -88,7 +88,7 @@ class _Worker:
     async def _keep_in_touch(self) -> None:
         while True:
             orders = await self._leader.call("/workers", self._report(), WorkerOrders)
-            self._stores.down = set(orders.stores_down)
+            self._stores.down, self._leader.hold_s = set(orders.stores_down), orders.hold_s
             self._conveyor.orders_received(orders)
             self._news.ring()
 
@@ -141,6 +141,7 @@ class _Worker:
     async def _report_results(self) -> None:
         results, self._results = await self._news.until(lambda: self._results or None), []
         await self._leader.call("/results", results, type(None))
+        await asyncio.sleep(results_gap_s(self._leader.hold_s))
 
     async def _send_a_preview(self) -> None:
         job, row = await self._news.until(self._conveyor.next_preview)

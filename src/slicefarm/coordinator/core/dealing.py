@@ -8,6 +8,7 @@ before it needs it, and the rest is dealt afresh on the next tick.
 Leases only steer work. Nothing here can change a result.
 """
 
+import functools
 import heapq
 import math
 import statistics
@@ -50,10 +51,10 @@ class _Hand:
     def seconds(self, settings: ScanSettings, rows: int, angles: int) -> float:
         return self.worker.report.speed.adding_s(settings, rows, max(0, angles))
 
-    def take(self, scan: Scan, lease: Lease) -> None:
-        rows = len(lease.task.rows)
-        self.busy_s += self.seconds(scan.settings, rows, scan.settings.angles - lease.projections)
-        self.runnable_s += self.seconds(scan.settings, rows, scan.ready_angles - lease.projections)
+    def take(self, scan: Scan, lease: Lease, ready_angles: int) -> None:
+        angle_s = self.seconds(scan.settings, len(lease.task.rows), 1)
+        self.busy_s += angle_s * max(0, scan.settings.angles - lease.projections)
+        self.runnable_s += angle_s * max(0, ready_angles - lease.projections)
 
 
 def default_task_rows(settings: ScanSettings) -> int:
@@ -93,11 +94,12 @@ class _ScanDeal:
         self._scan, self._fleet, self._takers, self._leases = scan, fleet, takers, leases
         self._block_rows = min(BLOCK_ROWS, scan.settings.rows)
         self._return_s = self._block_rows * scan.settings.slice_bytes / _ONE_WORKER_BYTES_PER_S
+        self._ready_angles = scan.ready_angles
         self._finish_s: dict[tuple[_Hand, Task], float] = {}
         self._holders: defaultdict[int, list[_Hand]] = defaultdict(list)
         self._busy_with_earlier = {hand for hand, _ in leases if hand.runnable_s}
         for hand, lease in leases:
-            hand.take(scan, lease)
+            hand.take(scan, lease, self._ready_angles)
             self._finish_s[hand, lease.task] = hand.busy_s
             for block in lease.task.blocks:
                 self._holders[block].append(hand)
@@ -109,14 +111,15 @@ class _ScanDeal:
         unleased = {block for block in unfinished if not self._holders.get(block)}
         late = unfinished - unleased - self._blocks_on_time(all_leased=not unleased)
         backups = {block for block in late if len(self._holders[block]) < _MAX_LEASES_A_BLOCK}
-        waiting = self._most_urgent_first(unleased | backups, task_blocks)
+        if not (waiting := self._most_urgent_first(unleased | backups, task_blocks)):
+            return
         # A worker that would only back up its own rows must not keep them from the others.
         takers = [hand for hand in self._takers if any(hand not in self._holders[block] for block in waiting)]
         for hand, quota in self._quotas(takers, len(waiting)).items():
             most = self._blocks_a_task(hand, quota, task_blocks)
             while quota and hand.runnable_s < _HUNGRY_S and (run := self._run(hand, waiting, min(quota, most))):
                 task = self._scan.task(run)
-                hand.take(self._scan, Lease(task))
+                hand.take(self._scan, Lease(task), self._ready_angles)
                 hand.free_bytes -= sum_bytes(self._scan.settings, len(task.rows))
                 quota -= len(run)
                 yield Grant(hand.worker, task, is_backup=run.start in backups)
@@ -129,27 +132,37 @@ class _ScanDeal:
 
     def _blocks_on_time(self, all_leased: bool) -> set[int]:
         scan, settings, now_s = self._scan, self._scan.settings, self._fleet.now_s
-        frames_bytes = self._block_rows * settings.row_bytes * settings.frames
-        link_bytes_per_s = self._fleet.link_bytes_per_s()
-        redo_s = min(hand.busy_s + self._block_s(hand) for hand in self._takers)
-        redo_s += frames_bytes / min(link_bytes_per_s, _ONE_WORKER_BYTES_PER_S)
-        # Only a worker that is much slower than the rest is backed up for its speed: a backup costs other scans time.
-        usual_block_s = statistics.median_low(map(self._block_s, self._takers))
-        slow_s = _LATE_FACTOR * max(redo_s, scan.remaining_s) + _PATIENCE_S
+        in_good_time_s = _LATE_FACTOR * scan.remaining_s + _PATIENCE_S
         # Whatever holds up the last few workers, a backup is worth it once it would have been finished by now.
         last_few = len({hand for hand, _ in self._leases}) <= max(1, len(self._takers) // 4)
-        return_s = self._return_s + len(scan.unpublished) * settings.slice_bytes / link_bytes_per_s
+        return_s = self._return_s + len(scan.unpublished) * settings.slice_bytes / self._fleet.link_bytes_per_s()
         on_time: set[int] = set()
         for hand, lease in self._leases:
             finish_s = self._finish_s[hand, lease.task]
             if hand in self._busy_with_earlier:
                 lease.due_s = math.inf
             elif lease.due_s == math.inf and last_few and all_leased and not scan.unsaved:
-                lease.due_s = now_s + _LATE_FACTOR * finish_s + redo_s + return_s + _PATIENCE_S
-            slow = finish_s > slow_s and self._block_s(hand) > _SLOW_FACTOR * usual_block_s
+                lease.due_s = now_s + _LATE_FACTOR * finish_s + self._redo_s + return_s + _PATIENCE_S
+            slow = finish_s > in_good_time_s and self._is_slow(hand, finish_s)
             if not hand.stuck and not slow and now_s <= lease.due_s:
                 on_time.update(lease.task.blocks)
         return on_time
+
+    def _is_slow(self, hand: _Hand, finish_s: float) -> bool:
+        """Only a worker that is much slower than the rest is backed up for its speed: that costs other scans time."""
+        worth_redoing = finish_s > _LATE_FACTOR * self._redo_s + _PATIENCE_S
+        return worth_redoing and self._block_s(hand) > _SLOW_FACTOR * self._usual_block_s
+
+    @functools.cached_property
+    def _redo_s(self) -> float:
+        """This and the next look at every worker, and most ticks need neither."""
+        frames_bytes = self._block_rows * self._scan.settings.row_bytes * self._scan.settings.frames
+        fetch_s = frames_bytes / min(self._fleet.link_bytes_per_s(), _ONE_WORKER_BYTES_PER_S)
+        return min(hand.busy_s + self._block_s(hand) for hand in self._takers) + fetch_s
+
+    @functools.cached_property
+    def _usual_block_s(self) -> float:
+        return statistics.median_low(map(self._block_s, self._takers))
 
     def _most_urgent_first(self, blocks: set[int], task_blocks: int) -> list[int]:
         """Rows that readers wait for, then from the middle outward, keeping whole tasks together."""

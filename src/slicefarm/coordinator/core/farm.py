@@ -128,7 +128,7 @@ class Farm:
         worker.leases = {task: worker.leases[task] for task in sorted(worker.leases, key=urgency)}
         worker.has_news = False
         news = [self._news(worker, scan) for scan in scans.values()]
-        return WorkerOrders(self._term, list(worker.leases), news, self.fleet.stores_down)
+        return WorkerOrders(self._term, list(worker.leases), news, self.fleet.stores_down, self.fleet.hold_of(worker))
 
     def result_stored(self, scan: Scan, result: Result) -> None:
         """The first result for a row is published, whoever holds the lease. The shell has looked for unseen frames."""

@@ -1,12 +1,13 @@
 """Who is alive, and how fast things were measured to be."""
 
 import math
+import zlib
 from collections import deque
 from dataclasses import dataclass, field
 
 from slicefarm.model.api import StoreStatus, WorkerStatus
 from slicefarm.model.config import ClusterConfig, StoreNode
-from slicefarm.model.messages import StoreReport, Task, WorkerReport
+from slicefarm.model.messages import HEARTBEAT_S, StoreReport, Task, WorkerReport
 
 LEASE_S = 2.5
 """A worker that is silent for this long loses its leases."""
@@ -15,6 +16,9 @@ STORE_DOWN_S = 1.0
 STORE_LOST_S = 3.0
 """After this long its copies are made again elsewhere."""
 _FORGET_WORKER_S = 120.0
+_REPORTS_PER_S = 1000
+_LONGEST_HOLD_S = 1.0
+"""In a crowd, reports are held for longer, but well inside a lease."""
 
 
 class Gauge:
@@ -75,6 +79,7 @@ class Fleet:
         """By boot."""
         self.stores = {node.name: Store(node) for node in config.stores}
         self.stores_down: list[str] = []
+        self.hold_s = HEARTBEAT_S
         self._stated_link_bytes_per_s = config.link_mb_s * 1e6 if config.link_mb_s else math.inf
         self._link, self._returned_bytes = Gauge(), 0
         self._returns_cross_link = config.placement == "tier"
@@ -100,11 +105,17 @@ class Fleet:
         self.now_s += elapsed_s
         self.workers = {boot: w for boot, w in self.workers.items() if self.now_s - w.heard_s < _FORGET_WORKER_S}
         self.stores_down = [name for name, store in self.stores.items() if self.now_s - store.heard_s > STORE_DOWN_S]
+        self.hold_s = min(_LONGEST_HOLD_S, max(HEARTBEAT_S, len(self.healthy_workers()) / _REPORTS_PER_S))
         self._measure_link(elapsed_s)
         newly_lost = [s for s in self.stores.values() if not s.lost and self.now_s - s.heard_s > STORE_LOST_S]
         for store in newly_lost:
             store.lost = True
         return bool(newly_lost)
+
+    def hold_of(self, worker: Worker) -> float:
+        """Workers of a crowd differ, or those that were woken together would keep reporting together."""
+        share = zlib.crc32(worker.report.boot.encode()) / 2**32
+        return self.hold_s - share * (self.hold_s - HEARTBEAT_S) / 3
 
     def is_healthy(self, worker: Worker) -> bool:
         return self.now_s - worker.heard_s <= LEASE_S and not worker.set_aside

@@ -1,0 +1,56 @@
+"""A cluster on this machine whose nodes a benchmark starts one by one, or stands in for."""
+
+import contextlib
+import sys
+import tempfile
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+import psutil
+
+from slicefarm.client import AsyncClient
+from slicefarm.local.layout import lay_out
+from slicefarm.local.limits import raise_open_file_limit
+from slicefarm.local.plan import LocalPlan
+from slicefarm.local.ports import Ports
+from slicefarm.local.processes import Program, supervising
+from slicefarm.model.config import ClusterConfig, Node
+from slicefarm.model.credentials import Credentials
+
+
+@dataclass(frozen=True)
+class BareCluster:
+    folder: Path
+    config: ClusterConfig
+    _stack: contextlib.ExitStack
+
+    def start(self, role: str, name: str) -> psutil.Process:
+        argv = [sys.executable, "-m", "slicefarm", role, "--name", name, "--config", str(self.folder / "cluster.toml")]
+        program = Program(name, argv, self.folder / f"{name}.log")
+        supervised = self._stack.enter_context(supervising([program]))
+        while not supervised.all_running():
+            pass
+        return psutil.Process(program.pid)
+
+    def client(self) -> AsyncClient:
+        urls = [node.url for node in self.config.coordinators]
+        return AsyncClient(urls, Credentials(self.config.secret).operator_token)
+
+    def outsider(self) -> Node:
+        """The benchmark's own name towards the ledger."""
+        (self.folder / "benchmark").mkdir(exist_ok=True)
+        return Node(name="benchmark", port=0, data_dir=str(self.folder / "benchmark"))
+
+
+@contextlib.contextmanager
+def bare_cluster(plan: LocalPlan) -> Iterator[BareCluster]:
+    """Only the ledger runs at first."""
+    raise_open_file_limit()
+    with tempfile.TemporaryDirectory(prefix="slicefarm-") as folder, Ports() as ports, contextlib.ExitStack() as stack:
+        cluster = BareCluster(Path(folder), lay_out(Path(folder), plan, None, ports), stack)
+        (cluster.folder / "cluster.toml").write_bytes(msgspec.toml.encode(cluster.config))
+        for node in cluster.config.ledgers:
+            cluster.start("ledger", node.name)
+        yield cluster

@@ -16,7 +16,7 @@ from benchmarks.machines.layout import Layout
 from slicefarm.local.processes import Program
 from slicefarm.model.config import Node
 from slicefarm.model.credentials import Credentials
-from slicefarm.model.errors import Problem
+from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.calls import call, open_session
 from slicefarm.net.server import message_response, read_message, serving
 
@@ -78,6 +78,8 @@ class Meeting:
 
     async def _arrive(self, request: web.Request) -> web.Response:
         stage = request.match_info["stage"]
+        if self._all_here[stage].done() and not self._failure:
+            raise unavailable("That meeting is over. The caller must belong to the next run.")
         self.handed_in[stage][request.match_info["host"]] = await read_message(request, object)
         if self.handed_in[stage].keys() == self._layout.hosts and not self._all_here[stage].done():
             self._all_here[stage].set_result(time.time())

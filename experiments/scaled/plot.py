@@ -35,6 +35,8 @@ def draw(runs: list[Run], picture: Path) -> None:
             axes.set(xlabel=label, ylabel=title)
             axes.grid(alpha=0.3)
             axes.label_outer()
+    grid[0][0].set_ylim(min(grid[0][0].get_ylim()) - 1, max(grid[1][0].get_ylim()))
+    grid[1][0].set_ylim(grid[0][0].get_ylim())  # On a scale of its own, the live tail would seem to vary.
     figure.savefig(picture, dpi=80)
 
 

@@ -21,3 +21,14 @@ def test_a_repair_stays_pending_until_an_audit_finds_nothing_at_risk():
     assert (audits.repairs_pending, audits.begin_next(0.5)) == (1, None)
     audits.finished(audits.begin_next(1), Outcome(again_in_s=0), 1)
     assert (audits.repairs_pending, audits.pending) == (0, 1)
+
+
+def test_a_known_repair_overtakes_a_sweep_in_every_round():
+    audits, turns = Audits(), []
+    for scan_id in ("new", "old", "damaged"):
+        audits.add(scan_id, repair=True, routine=True)
+    audits.add("damaged", repair=True)
+    for outcome in (Outcome(again_in_s=0, at_risk=True), Outcome(), Outcome(), Outcome()):
+        turns.append(audits.begin_next(0))
+        audits.finished(turns[-1], outcome, 0)
+    assert turns == ["damaged", "damaged", "new", "old"]

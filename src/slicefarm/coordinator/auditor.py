@@ -50,7 +50,7 @@ class Auditor:
             if audits.sweep_due or time.monotonic() > next_sweep:
                 for header in sorted(self._farm.catalog.headers.values(), key=lambda h: (h.ended, -h.order)):
                     if header.phase != "deleted":
-                        audits.add(header.id, repair=audits.sweep_due)
+                        audits.add(header.id, repair=audits.sweep_due, routine=header.ended)
                 audits.sweep_due, next_sweep = False, time.monotonic() + _SWEEP_EVERY_S
                 for scan_ids in (await self._ask_stores(self._stores.list_scans))[0].values():
                     for scan_id in scan_ids:

@@ -1,5 +1,9 @@
-"""Which scan is audited next. Scans take turns, and those that may have lost a copy go first."""
+"""Which scan is audited next. Scans take turns, and those that may have lost a copy go first.
 
+A sweep of a long history takes minutes, so among those a scan with a reason of its own overtakes it.
+"""
+
+import itertools
 from dataclasses import dataclass
 
 
@@ -14,6 +18,8 @@ class Outcome:
 class _Turn:
     repair: bool
     not_before_s: float = 0
+    routine: bool = False
+    """Only a sweep asked for it."""
 
 
 class Audits:
@@ -31,14 +37,17 @@ class Audits:
     def repairs_pending(self) -> int:
         return sum(turn.repair for turn in [*self._waiting.values(), *self._running.values()]) + self.sweep_due
 
-    def add(self, scan_id: str, repair: bool = False, not_before_s: float = 0) -> None:
+    def add(self, scan_id: str, repair: bool = False, not_before_s: float = 0, routine: bool = False) -> None:
         """A scan that is waiting keeps its place. One that is being audited gets another turn."""
-        self._waiting.setdefault(scan_id, _Turn(repair, not_before_s)).repair |= repair
+        turn = self._waiting.setdefault(scan_id, _Turn(repair, not_before_s, routine))
+        turn.repair |= repair
+        turn.routine &= routine
 
     def begin_next(self, now_s: float) -> str | None:
-        for repair in (True, False):
+        for repair, routine in itertools.product((True, False), (False, True)):
             for scan_id, turn in self._waiting.items():
-                if turn.repair == repair and turn.not_before_s <= now_s and scan_id not in self._running:
+                due = turn.repair == repair and turn.routine == routine and turn.not_before_s <= now_s
+                if due and scan_id not in self._running:
                     self._running[scan_id] = self._waiting.pop(scan_id)
                     return scan_id
         return None

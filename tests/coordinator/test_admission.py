@@ -86,3 +86,10 @@ def test_a_measured_link_replaces_the_stated_one_for_a_while():
     stage.workers = {name: {"usage": Usage(returned_bytes=29 * 300_000)} for name in stage.workers}
     stage.wait(121)
     assert stage.accept("g/a", kestrel())
+
+
+def test_tiny_slices_are_not_free():
+    stage, many_slices = Stage(workers=2), settings(rows=8192, columns=2, angles=2)
+    stage.accept("g/a", many_slices)
+    assert refusal(stage, "g/b", many_slices)["waiting_may_help"]
+    assert stage.accept("g/c", settings(rows=64, columns=64))

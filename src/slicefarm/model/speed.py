@@ -6,6 +6,9 @@ import msgspec
 
 from slicefarm.model.scan import ScanSettings
 
+_LEAST_SLICE_S = 0.005
+"""However small, a slice takes a worker's time for its requests and two syncs."""
+
 
 class Speed(msgspec.Struct, frozen=True, array_like=True):
     samples_per_s: float
@@ -20,7 +23,9 @@ class Speed(msgspec.Struct, frozen=True, array_like=True):
     def whole_scan_s(self, settings: ScanSettings) -> float:
         """Finishing, packing and sending a pixel of a slice costs about as much as adding a sample."""
         with_finishing_s = settings.rows * (settings.angles + settings.columns) * settings.columns / self.samples_per_s
-        return max(with_finishing_s, self.adding_s(settings, settings.rows, settings.angles))
+        return max(
+            with_finishing_s, settings.rows * _LEAST_SLICE_S, self.adding_s(settings, settings.rows, settings.angles)
+        )
 
     def gups(self, columns: int) -> float:
         return min(self.updates_per_s, self.samples_per_s * columns) / 1e9

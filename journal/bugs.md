@@ -1,0 +1,131 @@
+# Bugs
+
+Each bug found in the store, the coordinator or the worker, with the test that keeps it out. Tests are under `tests/`.
+
+## Found by fault runs, system tests and benchmarks
+
+### A steady publisher was backed up
+- Symptom: 16.4% of a scan was computed twice.
+- Found by: the system test that kills a coordinator, on 2,048 slices of 24 columns. The kill turned out to be irrelevant.
+- Cause: a lease's due time counted bytes, but tiny slices are bound by syncs and commits.
+- Fix: each publication extends the due time.
+- Test: `coordinator/test_dealing.py::test_the_last_worker_is_not_backed_up_while_it_publishes_steadily`
+
+### Repair starved while frames came in
+- Symptom: 29 damaged files were not replaced in 60 s, with every node up.
+- Found by: the fault campaign, seeds 4, 5, 8 and 31.
+- Cause: scans were audited one at a time, and live ones kept going to the front of the queue.
+- Fix: scans take turns, four at once, and those that may have lost a copy go first.
+- Test: `coordinator/test_audits.py::test_scans_that_keep_asking_cannot_starve_an_old_one_that_lost_a_copy`
+
+### Speed was not measured on small steps
+- Symptom: a worker on a crowded machine went on reporting its full speed.
+- Found by: looking into the overload check's late scans. It was wrongly taken for their cause, which is the next bug.
+- Cause: steps with little work were left out of the measurement.
+- Fix: every step of 20 ms or more counts, by elapsed time.
+- Test: `worker/test_computing.py::test_the_reported_speed_follows_what_small_steps_really_achieve`
+
+### Healthy workers were backed up under overload
+- Symptom: accepted scans had tails of 66 to 70 s, with 61 backups in a run without faults.
+- Found by: `python -m checker overload`.
+- Cause: in a deep queue, leases looked late because they waited behind other work.
+- Fix: a worker is backed up for its speed only if it is much slower than the rest, and no lease is due while its worker
+  is busy with earlier scans. The worst tail was then 37.3 s.
+- Test: `coordinator/test_dealing.py::test_a_deep_queue_of_healthy_workers_does_each_row_once`
+
+### A stalled scan never resumed after a takeover
+- Symptom: `stalled` for ever, with 17 of 17 frames saved.
+- Found by: the fault campaign, seed 29.
+- Cause: only a new frame resumed a scan, and the new leader had loaded the last two with the rest.
+- Fix: loading a stalled scan that has all its frames makes it active.
+- Test: `coordinator/test_publishing.py::test_a_stalled_scan_whose_last_frame_came_during_a_takeover_resumes`
+
+### A takeover took 3.15 s
+- Symptom: no status for 3.15 s after the machine that led both the coordinators and etcd was cut off.
+- Found by: the fault campaign, seed 31.
+- Cause: the standby began its 1.2 s wait afresh after etcd's election.
+- Fix: the waits overlap, and the leader gets 0.4 s after a stall.
+- Test: `coordinator/test_leadership.py::test_a_stalled_ledger_and_a_silent_leader_are_waited_for_together_not_in_turn`
+
+### Requests hung after a rollback
+- Symptom: with every ledger on an old disk, coordinators took 2 s over each request.
+- Found by: the fault campaign, seed 23.
+- Cause: the leader retried its write for ever, and every answer waited for that write.
+- Fix: a rolled-back ledger ends the term, so requests get 503 at once.
+- Test: `coordinator/test_leadership.py::test_a_leader_gives_up_on_a_ledger_that_has_gone_backwards`
+
+### A hedge waited out a paused peer
+- Symptom: with one store paused, a brief 503 from the others cost the paused one's whole timeout.
+- Found by: sending frames during a ledger election.
+- Cause: a peer that had refused was never asked again.
+- Fix: while a silent peer is waited for, those that refused are asked again.
+- Test: `net/test_hedging.py::test_a_peer_that_refused_is_asked_again_while_another_is_silent`
+
+### The prefetch window overflowed
+- Symptom: `prefetch_chunks = 0` still fetched beside computing, and a depth of 1 held three chunks.
+- Found by: tracing the experiment that fetches on demand.
+- Cause: one free place in the window started a whole chunk.
+- Fix: the whole chunk must fit.
+- Test: `worker/test_conveyor.py::test_nothing_is_fetched_until_a_whole_chunk_fits_the_window`
+
+## Found by sending odd requests to a local cluster
+
+### Two empty frames hung a store
+- Symptom: the second `PUT` of a frame with no body froze the store, which grew to 10 GB in under two minutes.
+- Cause: aiohttp shares one reader among all empty bodies, and its `iter_chunks` ends only the first time.
+- Fix: read until `at_eof`.
+- Test: `system/test_bad_input.py::test_frames_with_no_body_are_refused_however_many_come`
+
+### A false `Content-Encoding` got 500
+- Symptom: 500 for a body that claimed to be gzip and was not.
+- Cause: aiohttp's error for it is not an HTTP error.
+- Fix: it becomes 422.
+- Test: `system/test_bad_input.py::test_a_body_that_is_not_in_its_stated_encoding_is_refused`
+
+### A standby answered 500 where the leader did not
+- Symptom: 500 for any `HEAD` that the leader refused, and for a request line with an absolute URL.
+- Cause: it parsed the problem document that `HEAD` leaves out, and appended the whole URL to the leader's.
+- Fix: pass on the status alone, and forward only the path and query.
+- Test: `system/test_bad_input.py::test_a_standby_answers_head_and_absolute_urls_as_the_leader_does`
+
+### Admission took tiny slices to be free
+- Symptom: two workers accepted three scans of 8,192 rows and 2 columns with a deadline of 10 s. The first was unfinished
+  after 15 s, and the third had no slice after 45 s.
+- Cause: cost followed pixels alone, but every slice takes requests and two syncs.
+- Fix: a slice costs a worker at least 5 ms. That is a constant: those two, on a crowded machine, took 6 to 9 ms each.
+- Test: `coordinator/test_admission.py::test_tiny_slices_are_not_free`
+
+## Found by reading the code
+
+Each was shown by its test before it was fixed. None was seen on a running cluster.
+
+### A read-only disk made a store answer 500
+- Symptom: frames failed although two other stores could have taken them.
+- Cause: removing the failed draft failed too, and that error went past the hedge.
+- Fix: a draft that cannot be removed is left for the next start.
+- Test: `store/test_copies.py::test_a_store_whose_disk_turned_read_only_puts_both_copies_elsewhere`
+
+### One failed drop stopped a scan's repair
+- Symptom: a frame stayed on one machine for as long as any store could not remove an orphan of its scan.
+- Cause: drops come before copies, and their failure ended the audit.
+- Fix: the audit goes on, and is repeated.
+- Test: `coordinator/test_auditor.py::test_a_store_that_cannot_drop_an_orphan_does_not_hold_up_repair`
+
+### One pause erased a worker's speed
+- Symptom: after a pause in a small step, the worker reported almost no speed until its next long step or idle
+  calibration. Admission counts on the slower of two workers.
+- Cause: a step of 1.5 s or more replaced the speed outright.
+- Fix: one step can at most halve it.
+- Test: `worker/test_computing.py::test_one_pause_does_not_make_a_worker_report_almost_no_speed`
+
+### A delayed report crashed its worker
+- Symptom: an assertion failed on orders for an unknown scan that came without its settings.
+- Cause: a report from before a partition can arrive while a newer one's answer is held, and claim a scan since dropped.
+- Fix: the worker skips that scan, and its next report gets the settings.
+- Test: `worker/test_conveyor.py::test_orders_that_answer_a_delayed_report_cost_one_heartbeat_and_not_the_worker`
+
+### A leader deposed while loading crashed
+- Symptom: `KeyError`, if its successor deleted a scan between the reading of headers and of that scan.
+- Cause: what it had loaded was used before its lead was proven again.
+- Fix: one fenced write after loading.
+- Test: `coordinator/test_leadership.py::test_a_leader_that_is_deposed_while_it_loads_a_scan_stands_by`

@@ -62,11 +62,11 @@ async def test_a_store_that_refused_is_asked_again_while_another_is_paused(fakes
 
 async def test_a_conflict_is_raised_and_not_taken_elsewhere(fakes):
     first, second = await fakes.store(), await fakes.store()
-    first.script = [problem(409, "conflict")]
+    first.script, second.script = [problem(409, "conflict")], [problem(409, "conflict")]  # Either may be asked.
     async with opened(fakes, [first.url, second.url]) as client:
         with pytest.raises(Problem, match="conflict"):
             await client.put_frame("g/s", "flats", 0, FRAME)
-    assert second.requests == []
+    assert len(first.requests + second.requests) == 1
 
 
 @pytest.mark.parametrize("pixels", [FRAME.astype(">u2"), np.asfortranarray(FRAME)])

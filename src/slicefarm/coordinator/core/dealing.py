@@ -23,6 +23,8 @@ from slicefarm.model.messages import Task
 from slicefarm.model.scan import BLOCK_ROWS, ScanSettings
 
 _HUNGRY_S = 1.5
+_TASK_S = 0.5
+"""Tasks are cut to about this much computing: workers end together, and each task is returned while the next runs."""
 _PATIENCE_S = 1.0
 _LATE_FACTOR = 1.5
 _SLOW_FACTOR = 2.5
@@ -77,7 +79,7 @@ def deal(scans: list[Scan], fleet: Fleet, task_rows: int | None) -> list[Grant]:
     for scan in scans:
         takers = [hand for hand in hands if not hand.stuck and hand.worker.report.engine == scan.header.engine]
         task_blocks = math.ceil((task_rows or default_task_rows(scan.settings)) / BLOCK_ROWS)
-        grants += _ScanDeal(scan, fleet, takers, leases_by_scan[scan.id]).grants(task_blocks)
+        grants += _ScanDeal(scan, fleet, takers, leases_by_scan[scan.id]).grants(task_blocks, fixed=bool(task_rows))
     return grants
 
 
@@ -104,7 +106,7 @@ class _ScanDeal:
             for block in lease.task.blocks:
                 self._holders[block].append(hand)
 
-    def grants(self, task_blocks: int) -> Iterator[Grant]:
+    def grants(self, task_blocks: int, fixed: bool) -> Iterator[Grant]:
         if not self._takers:
             return
         unfinished = {row // BLOCK_ROWS for row in self._scan.unpublished}
@@ -116,19 +118,13 @@ class _ScanDeal:
         # A worker that would only back up its own rows must not keep them from the others.
         takers = [hand for hand in self._takers if any(hand not in self._holders[block] for block in waiting)]
         for hand, quota in self._quotas(takers, len(waiting)).items():
-            most = self._blocks_a_task(hand, quota, task_blocks)
+            most = task_blocks if fixed else min(task_blocks, max(1, int(_TASK_S / self._block_s(hand))))
             while quota and hand.runnable_s < _HUNGRY_S and (run := self._run(hand, waiting, min(quota, most))):
                 task = self._scan.task(run)
                 hand.take(self._scan, Lease(task), self._ready_angles)
                 hand.free_bytes -= sum_bytes(self._scan.settings, len(task.rows))
                 quota -= len(run)
                 yield Grant(hand.worker, task, is_backup=run.start in backups)
-
-    def _blocks_a_task(self, hand: _Hand, quota: int, usual: int) -> int:
-        """Work that outlasts the scan goes in short tasks: workers end together, and returns overlap computing."""
-        if hand.busy_s + quota * self._block_s(hand) <= self._scan.remaining_s:
-            return usual
-        return min(usual, max(1, int(_HUNGRY_S / self._block_s(hand))))
 
     def _blocks_on_time(self, all_leased: bool) -> set[int]:
         scan, settings, now_s = self._scan, self._scan.settings, self._fleet.now_s

@@ -34,7 +34,7 @@ class Watching:
     readers: int = flag(0, "readers who keep looking at the newest scan, mostly near its middle")
     read_volume: bool = flag(False, "also time one reader who takes every slice as it is published")
     delete: bool = flag(False, "delete each scan once that reader has checked its slices against their digests")
-    read_every: int = flag(1, "that reader takes only every Nth slice, where it could not keep up with all")
+    read_every: int = flag(1, "readers take only every Nth slice, to save time")
     gups: float | None = flag(None, "each worker's cap, in 10^9 updates a second", float)
     timeout_s: float = flag(600.0, "give up on a scan this long after its last frame")
 

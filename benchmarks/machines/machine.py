@@ -100,10 +100,10 @@ class _Machine:
             arguments = layout.cluster_file, workload, self._share(layout.workers), self._cores, True, math.inf
             self._part.verdict = await asyncio.to_thread(verify, *arguments)
         elif layout.me in layout.senders and not self._watching.delete:  # Otherwise the observer has read them all.
-            share = self._share(layout.senders)
+            share, every = self._share(layout.senders), self._watching.read_every
             async with AsyncClient.from_file(layout.cluster_file) as client:
                 for scan in workload.series:
-                    await read_slices(client, scan.name, range(share.number, workload.rows, share.count))
+                    await read_slices(client, scan.name, range(0, workload.rows, every)[share.number :: share.count])
 
     def _share(self, hosts: tuple[str, ...]) -> Share:
         return Share(hosts.index(self._layout.me), len(hosts))
@@ -117,13 +117,15 @@ class _Machine:
         samples = {host: part.samples for host, part in parts.items()}
         cluster = str(layout)
         cluster += f"; {fault.fault} one {fault.victim} at {fault.fault_at_s:+g} s" if fault.fault else ""
+        every = self._watching.read_every
+        compared = "bytes" if every == 1 else f"published digests, and one in {every} by its bytes"
         assert self._part.observed
         figures = Figures(
             str(self._workload),
             "\n  ".join([cluster, *meters.summary(samples)]),
             sent,
             self._part.observed,
-            Verdict(sum(verdict.checked_slices for verdict in verdicts), wrong, "bytes"),
+            Verdict(sum(verdict.checked_slices for verdict in verdicts), wrong, compared),
         )
         if self._record_to:
             record = {"figures": figures, "timeline": self._timeline, "machines": samples}

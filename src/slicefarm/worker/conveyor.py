@@ -163,6 +163,8 @@ class Conveyor(Generic[Pixels]):
 
     def next_return(self, awaited_only: bool = False) -> tuple[Job[Pixels], int] | None:
         """Within the earliest scan: rows that readers wait for, then from the middle outward."""
+        if awaited_only and not any(scan.awaited for scan in self.scans.values()):
+            return None  # Every idle lane asks after every step, and there may be thousands of rows to rank.
         scan_ids = list(dict.fromkeys(task.scan_id for task in self.jobs))
 
         def urgency(choice: tuple[Job[Pixels], int]) -> tuple[int, bool, int]:

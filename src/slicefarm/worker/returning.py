@@ -29,11 +29,12 @@ class Packed:
 
 def pack(slot: str, image: NDArray[np.float32]) -> Packed:
     """A slice is stored as the `.npy` file that readers get."""
-    file = io.BytesIO()
-    np.save(file, image)
-    digest = digest_of(file.getbuffer())
+    header = io.BytesIO()  # `np.save` would copy the pixels twice, holding the GIL.
+    np.lib.format.write_array_header_1_0(header, np.lib.format.header_data_from_array_1_0(image))
+    file = np.concatenate([np.frombuffer(header.getvalue(), np.uint8), image.reshape(-1).view(np.uint8)]).data
+    digest = digest_of(file)
     name = blob_name(slot, digest)
-    return Packed(name, digest, pack_slice(name, file.getbuffer()))
+    return Packed(name, digest, pack_slice(name, file))
 
 
 class Returner:

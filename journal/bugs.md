@@ -8,7 +8,7 @@ Each bug found in the store, the coordinator or the worker, with the test that k
 - Symptom: 16.4% of a scan was computed twice.
 - Found by: the system test that kills a coordinator, on 2,048 slices of 24 columns. The kill turned out to be irrelevant.
 - Cause: a lease's due time counted bytes, but tiny slices are bound by syncs and commits.
-- Fix: each publication extends the due time.
+- Fix: each publication restarts the due time, and a worker that publishes is judged by its pace.
 - Test: `coordinator/test_dealing.py::test_the_last_worker_is_not_backed_up_while_it_publishes_steadily`
 
 ### Repair starved while frames came in

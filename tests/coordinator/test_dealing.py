@@ -154,3 +154,18 @@ def test_a_deep_queue_of_healthy_workers_does_each_row_once():
         stage.farm.time_passed(0.1)
     assert sum(scan.header.ended for scan in scans) >= 10
     assert stage.farm.counters["backup_leases"] == 0
+
+
+def test_a_worker_that_returns_ten_times_slower_than_the_rest_is_backed_up_when_they_finish():
+    stage = Stage(workers=8)
+    stage.workers = {name: {"gups": 500} for name in stage.workers}
+    stage.wait(0.1)
+    stage.save(scan := stage.accept("g/a", settings(rows=256)))
+    stage.progress = dict.fromkeys(stage.workers, 100)
+    stage.wait(0.1)
+    rows = {name: stage.rows(name) for name in stage.workers}
+    for tick in range(32):
+        for name in stage.workers.keys() - ({"w0"} if tick % 10 else set()):
+            stage.result(name, scan, rows[name].pop())
+        stage.wait(0.1)
+    assert {row for name in stage.workers.keys() - {"w0"} for row in stage.rows(name)} >= scan.unpublished != set()

@@ -17,7 +17,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
-from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.scan import Pace, Scan
 from slicefarm.engine import sum_bytes
 from slicefarm.model.messages import Task
 from slicefarm.model.scan import BLOCK_ROWS, ScanSettings
@@ -28,6 +28,7 @@ _TASK_S = 0.5
 _PATIENCE_S = 1.0
 _LATE_FACTOR = 1.5
 _SLOW_FACTOR = 2.5
+_SLICES_TO_JUDGE = 3
 _MAX_LEASES_A_BLOCK = 3
 _ONE_WORKER_BYTES_PER_S = 150e6
 """A guess, used only to compare workers and to judge when a backup could be quicker."""
@@ -83,12 +84,16 @@ def deal(scans: list[Scan], fleet: Fleet, task_rows: int | None) -> list[Grant]:
     return grants
 
 
-def extend_for_publishing(worker: Worker, scan: Scan, fleet: Fleet) -> None:
-    """A worker that publishes at even half the usual pace is not late, however much it has left."""
-    usual_s = (fleet.now_s - scan.last_frame_s) * len(fleet.workers) / len(scan.publications)
-    for lease in worker.leases.values():
-        if lease.task.scan_id == scan.id:
-            lease.due_s += 2 * usual_s
+def note_publication(worker: Worker, scan: Scan, now_s: float) -> None:
+    """A worker that publishes is not overdue, however much it has left. It is judged by its pace instead."""
+    leases = [lease for lease in worker.leases.values() if lease.task.scan_id == scan.id]
+    for lease in leases:
+        lease.due_s = math.inf
+    pace = scan.paces.get(worker.report.boot)
+    if pace and all(lease.projections == scan.settings.angles for lease in leases):
+        pace.last_s, pace.slices = now_s, pace.slices + 1
+    else:  # Time spent computing says nothing about returning.
+        scan.paces[worker.report.boot] = Pace(now_s, now_s)
 
 
 class _ScanDeal:
@@ -140,7 +145,8 @@ class _ScanDeal:
             elif lease.due_s == math.inf and last_few and all_leased and not scan.unsaved:
                 lease.due_s = now_s + _LATE_FACTOR * finish_s + self._redo_s + return_s + _PATIENCE_S
             slow = finish_s > in_good_time_s and self._is_slow(hand, finish_s)
-            if not hand.stuck and not slow and now_s <= lease.due_s:
+            trickling = lease.due_s < math.inf and self._is_trickling(hand, self._redo_s + return_s + _PATIENCE_S)
+            if not hand.stuck and not slow and not trickling and now_s <= lease.due_s:
                 on_time.update(lease.task.blocks)
         return on_time
 
@@ -148,6 +154,19 @@ class _ScanDeal:
         """Only a worker that is much slower than the rest is backed up for its speed: that costs other scans time."""
         worth_redoing = finish_s > _LATE_FACTOR * self._redo_s + _PATIENCE_S
         return worth_redoing and self._block_s(hand) > _SLOW_FACTOR * self._usual_block_s
+
+    def _is_trickling(self, hand: _Hand, backup_s: float) -> bool:
+        """It returns slices much more slowly than the rest did, and a backup would be finished first."""
+        pace = self._scan.paces.get(hand.worker.report.boot)
+        if not pace or pace.slices < _SLICES_TO_JUDGE:
+            return False
+        rows = [row for task in hand.worker.leases if task.scan_id == self._scan.id for row in task.rows]
+        left_s = len(self._scan.unpublished.intersection(rows)) * pace.slice_s
+        return left_s > backup_s and pace.slice_s > _SLOW_FACTOR * self._usual_slice_s
+
+    @functools.cached_property
+    def _usual_slice_s(self) -> float:
+        return statistics.median_low(pace.slice_s for pace in self._scan.paces.values() if pace.slices)
 
     @functools.cached_property
     def _redo_s(self) -> float:

@@ -12,7 +12,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from slicefarm.coordinator.core.admission import admit
 from slicefarm.coordinator.core.audits import Audits
 from slicefarm.coordinator.core.catalog import Catalog
-from slicefarm.coordinator.core.dealing import deal, extend_for_publishing
+from slicefarm.coordinator.core.dealing import deal, note_publication
 from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.config import ClusterConfig
@@ -146,7 +146,7 @@ class Farm:
             if scan.header.ended:
                 self._release(scan)
             elif worker := self.fleet.workers.get(result.boot):
-                extend_for_publishing(worker, scan, self.fleet)
+                note_publication(worker, scan, self.fleet.now_s)
 
     @contextlib.contextmanager
     def reader_waiting(self, scan: Scan, row: int) -> Iterator[None]:

@@ -2,11 +2,25 @@
 
 from collections import Counter
 from collections.abc import Mapping
+from dataclasses import dataclass
 
 from slicefarm.model.api import Publication, ScanState, ScanStatus
 from slicefarm.model.messages import Preview, Task
 from slicefarm.model.records import Header, Record, inputs_digest
 from slicefarm.model.scan import BLOCK_ROWS, FRAME_KINDS, ScanSettings, slot
+
+
+@dataclass
+class Pace:
+    """How quickly one worker has returned slices, not counting its first."""
+
+    first_s: float
+    last_s: float
+    slices: int = 0
+
+    @property
+    def slice_s(self) -> float:
+        return (self.last_s - self.first_s) / self.slices
 
 
 class Scan:
@@ -23,6 +37,8 @@ class Scan:
         self.inputs: str | None = None
         """Known once every frame is saved."""
         self.last_frame_s = 0.0
+        self.paces: dict[str, Pace] = {}
+        """By the worker's boot."""
         self.readers_by_row: Counter[int] = Counter()
         self.previews: dict[int, tuple[Preview, float]] = {}
         self.to_preview: dict[int, float] = {}

@@ -32,7 +32,7 @@ from slicefarm.net.leader import LeaderLine
 from slicefarm.net.loops import run_together
 from slicefarm.sources.synthetic import synthetic_settings
 
-_WORKERS_A_PROCESS = 125
+_PROCESSES = 8
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -65,9 +65,8 @@ def _measure(flags: argparse.Namespace) -> Figures:
     crowd, done = chosen(Crowd, flags), SPAWN.Event()
     with bare_cluster(LocalPlan(coordinators=2)) as cluster:
         leader = cluster.start("coordinator", "coordinator-0")
-        numbers = range(crowd.workers)
-        shares = [numbers[start : start + _WORKERS_A_PROCESS] for start in numbers[::_WORKERS_A_PROCESS]]
-        jobs = [partial(_run_workers, cluster.config, share, inputs_of(crowd.settings), done) for share in shares]
+        shares = [range(first, crowd.workers, _PROCESSES) for first in range(_PROCESSES)]
+        jobs = [partial(_run_workers, cluster.config, share, crowd.settings, done) for share in shares]
         driver = _Driver(crowd, leader.pid)
 
         async def both() -> list[Timings]:
@@ -145,14 +144,14 @@ class _Driver:
         )
 
 
-def _run_workers(config: ClusterConfig, numbers: range, inputs: str, done: Event) -> Timings:
-    timings, fingerprint = Timings(), engine.fingerprint()
+def _run_workers(config: ClusterConfig, numbers: range, settings: ScanSettings, done: Event) -> Timings:
+    timings, fingerprint, inputs = Timings(), engine.fingerprint(), inputs_of(settings)
 
     async def be(number: int) -> None:
         await asyncio.sleep(number % 1000 / 1000)  # Machines do not start in step.
         async with open_session(Credentials(config.secret).node_token) as session:
             leader = LeaderLine(session, config, "nodes")
-            await StandInWorker(f"worker-{number}", leader, fingerprint, timings).run(inputs)
+            await StandInWorker(f"worker-{number}", leader, fingerprint, settings, timings).run(inputs)
 
     async def until_done() -> None:
         await asyncio.to_thread(done.wait)

@@ -19,7 +19,6 @@ from slicefarm.model.messages import (
     StoreOrders,
     StoreReport,
     Task,
-    WorkerOrders,
     WorkerReport,
     results_gap_s,
 )
@@ -47,13 +46,27 @@ class Timings:
     """When a worker first heard of each of its leases, with the scan's id."""
 
 
+class _News(msgspec.Struct):
+    scan_id: str
+    cursor: int
+
+
+class _Orders(msgspec.Struct):
+    """`WorkerOrders` without the frames and settings, whose decoding would hold up the others in this process."""
+
+    term: str
+    tasks: list[Task]
+    scans: list[_News]
+    hold_s: float
+
+
 class StandInWorker:
     """Adds each frame the moment that it hears of it, and finishes ten slices a second."""
 
-    def __init__(self, name: str, leader: LeaderLine, engine: str, timings: Timings) -> None:
+    def __init__(self, name: str, leader: LeaderLine, engine: str, settings: ScanSettings, timings: Timings) -> None:
         self._name, self._leader, self._engine, self._timings = name, leader, engine, timings
-        self._orders = WorkerOrders("", [], [], [])
-        self._settings: dict[str, ScanSettings] = {}
+        self._orders = _Orders("", [], [], HEARTBEAT_S)
+        self._settings = settings
         self._summed: set[Task] = set()
         self._to_return: asyncio.Queue[tuple[str, int]] = asyncio.Queue()
         self._results, self._news = list[Result](), Bell()
@@ -64,13 +77,12 @@ class StandInWorker:
     async def _keep_in_touch(self) -> None:
         while True:
             report, began = self._report(), time.monotonic()
-            orders = await self._leader.call("/workers", report, WorkerOrders)
+            orders = await self._leader.call("/workers", report, _Orders)
             self._timings.polls.append((began, time.monotonic() - began - self._leader.hold_s))
             new_tasks = set(orders.tasks) - set(self._orders.tasks)
             self._timings.granted_at += [(task.scan_id, time.monotonic()) for task in new_tasks]
-            self._settings |= {news.scan_id: news.settings for news in orders.scans if news.settings}
             self._orders, self._leader.hold_s = orders, orders.hold_s
-            ended = {news.scan_id for news in orders.scans if news.cursor >= self._settings[news.scan_id].frames}
+            ended = {news.scan_id for news in orders.scans if news.cursor >= self._settings.frames}
             for task in orders.tasks:
                 if task.scan_id in ended and task not in self._summed:
                     self._summed.add(task)
@@ -95,7 +107,7 @@ class StandInWorker:
 
     def _report(self) -> WorkerReport:
         cursors = {news.scan_id: news.cursor for news in self._orders.scans}
-        references = {scan_id: self._settings[scan_id].position("projections", 0) for scan_id in cursors}
+        references = self._settings.position("projections", 0)
         return WorkerReport(
             name=self._name,
             boot=self._name,
@@ -103,7 +115,7 @@ class StandInWorker:
             cores=4,
             memory_bytes=8e9,
             speed=_SPEED,
-            tasks=[(task, max(0, cursors[task.scan_id] - references[task.scan_id])) for task in self._orders.tasks],
+            tasks=[(task, max(0, cursors[task.scan_id] - references)) for task in self._orders.tasks],
             term=self._orders.term,
             cursors=cursors,
         )

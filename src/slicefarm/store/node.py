@@ -25,6 +25,8 @@ _WRITER_THREADS = 16
 _WAITING_BYTES = 750_000_000
 _MAX_MESSAGE_BYTES = 16_000_000
 _SCRUB_BYTES_PER_S = 50e6
+_SCRUB_LEAST_BYTES = 100_000
+"""What opening a file counts as, or scrubbing tiny blobs would take most of a core."""
 _SCRUB_REST_S = 5.0
 
 
@@ -55,5 +57,5 @@ async def _keep_scrubbing(disk: Disk) -> None:
             for name in await asyncio.to_thread(disk.names, scan_id):
                 with contextlib.suppress(NoCopyError):
                     size_bytes = len(await asyncio.to_thread(disk.read_whole, scan_id, name))
-                    await asyncio.sleep(size_bytes / _SCRUB_BYTES_PER_S)
+                    await asyncio.sleep(max(size_bytes, _SCRUB_LEAST_BYTES) / _SCRUB_BYTES_PER_S)
         await asyncio.sleep(max(_SCRUB_REST_S, time.monotonic() - began))

@@ -1,0 +1,154 @@
+"""Times a takeover and a store's start with thousands of finished scans in etcd, and what the sweep after it delays.
+
+The scans are written straight to the ledger and the disks, as a coordinator leaves them. Their blobs are tiny.
+"""
+
+import argparse
+import asyncio
+import contextlib
+import time
+from collections.abc import Awaitable, Callable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import psutil
+import uvloop
+
+from benchmarks.bare_cluster import BareCluster, bare_cluster
+from benchmarks.flags import chosen, flag, parser_for, run
+from slicefarm import engine
+from slicefarm.blobs.format import pack_slice
+from slicefarm.client import AsyncClient
+from slicefarm.ledger.client import Ledger, open_ledger
+from slicefarm.local.plan import LocalPlan
+from slicefarm.model.api import ClusterStatus
+from slicefarm.model.errors import Problem
+from slicefarm.model.records import HEADERS_PREFIX, Header, Record, ScanKeys, blob_name, digest_of, encode_manifest
+from slicefarm.model.scan import FRAME_KINDS, slot
+from slicefarm.sources.synthetic import synthetic_settings
+
+_HOLDERS = ("store-0", "store-1")
+_TINY = synthetic_settings(8, 64, 30, 2, 1, fps=1000, deadline_s=60)
+
+
+@dataclass(frozen=True, kw_only=True)
+class History:
+    scans: int = flag(5000, "finished scans")
+    angles: int = flag(30, "projections of each; the Kestrel scan has 3000")
+    rows: int = flag(8, "slices of each; the Kestrel scan has 2048")
+
+
+class Figures(msgspec.Struct):
+    values: dict[str, float] = {}
+
+    @contextlib.contextmanager
+    def timing(self, what: str) -> Iterator[None]:
+        began = time.monotonic()
+        yield
+        self.values[f"{what}, s"] = time.monotonic() - began
+
+    def __str__(self) -> str:
+        return "\n".join(f"{what}: {value:.2f}" for what, value in self.values.items())
+
+
+async def _fill(cluster: BareCluster, ledger: Ledger, history: History) -> None:
+    settings = synthetic_settings(history.rows, 64, history.angles, 2, 1, fps=100, deadline_s=60)
+    sequence = dict.fromkeys(settings.frame_slots(), 0) | {slot("slices", row): row + 1 for row in range(settings.rows)}
+    records = {place: Record(digest_of(place.encode()), _HOLDERS, seq) for place, seq in sequence.items()}
+    manifest, fingerprint, originals = encode_manifest(records), engine.fingerprint(), list[Path]()
+    for place, record in records.items():
+        originals.append(original := cluster.folder / blob_name(place, record.digest))
+        original.write_bytes(pack_slice(original.name, place.encode().ljust(64)))
+    puts: dict[str, bytes] = {}
+    for number in range(history.scans):
+        header, keys = Header(f"{number:016x}", "complete", number + 1, fingerprint), ScanKeys(f"{number:016x}")
+        puts[f"{HEADERS_PREFIX}old/{number}"] = msgspec.msgpack.encode(header)
+        puts |= {keys.settings: msgspec.msgpack.encode(settings), keys.manifest: manifest}
+        if len(puts) >= 300 or sum(map(len, puts.values())) > 500_000 or number == history.scans - 1:
+            await ledger.transact(put=puts)
+            puts = {}
+        for store in _HOLDERS:
+            (folder := cluster.folder / store / "blobs" / header.id).mkdir(parents=True)
+            for original in originals:
+                (folder / original.name).hardlink_to(original)
+
+
+async def _until(condition: Callable[[], Awaitable[object]]) -> None:
+    while True:
+        with contextlib.suppress(Problem):
+            if await condition():
+                return
+        await asyncio.sleep(0.02)
+
+
+async def _tiny_scan(client: AsyncClient, name: str) -> None:
+    await client.open(name, _TINY)
+    pixels = np.ones((_TINY.rows, _TINY.columns), np.uint16)
+    frames = [(kind, index) for kind in FRAME_KINDS for index in range(_TINY.count(kind))]
+    await asyncio.gather(*(client.put_frame(name, kind, index, pixels) for kind, index in frames))
+    await client.wait(name)
+
+
+async def _run(cluster: BareCluster, history: History) -> Figures:
+    figures = Figures()
+    async with open_ledger(cluster.config, cluster.outsider()) as ledger, cluster.client() as client:
+
+        async def until(condition: Callable[[ClusterStatus], object]) -> None:
+            async def holds() -> object:
+                return condition(await client.cluster())
+
+            await _until(holds)
+
+        await _until(lambda: ledger.transact(read=["leader"]))
+        await _fill(cluster, ledger, history)
+        first = cluster.start("coordinator", "coordinator-0")
+        await until(lambda status: status.admitting)
+        second, _ = cluster.start("coordinator", "coordinator-1"), cluster.start("worker", "worker-0")
+        with figures.timing("Stores start, until the coordinator has heard all three"):
+            stores = [cluster.start("store", store.name) for store in cluster.config.stores]
+            await until(lambda status: all(store.healthy for store in status.stores))
+        await until(lambda status: status.workers)
+        await asyncio.sleep(2)
+
+        cpu_s = _cpu_s([second]), _cpu_s(stores)
+        with figures.timing("From the kill until every scan is audited"):
+            with figures.timing("From the leader's kill until its standby admits scans"):
+                first.kill()
+                await until(lambda status: status.leader == "coordinator-1" and status.admitting)
+            with figures.timing("A tiny scan during the sweep, from opening to complete"):
+                await _tiny_scan(client, "new/during")
+            with figures.timing("The oldest scan's status during the sweep"):
+                await client.status("old/0")
+            with figures.timing("Repairing a copy that a reader found missing during the sweep"):
+                await _lose_a_copy(cluster, client)
+            await until(lambda status: not status.audits_pending)
+        figures.values["Coordinator's core-seconds until then"] = _cpu_s([second]) - cpu_s[0]
+        figures.values["Stores' core-seconds until then"] = _cpu_s(stores) - cpu_s[1]
+        with figures.timing("A tiny scan after the sweep"):
+            await _tiny_scan(client, "new/after")
+    return figures
+
+
+async def _lose_a_copy(cluster: BareCluster, client: AsyncClient) -> None:
+    """It is of the oldest scan, which the sweep comes to last. Returns once there are two copies again."""
+    pattern = f"store-*/blobs/{0:016x}/slices.0.*"
+    next(cluster.folder.glob(pattern)).unlink()
+    for _ in range(16):  # Each goes to either holder first.
+        await client.slice_file("old/0", 0)
+    while len(list(cluster.folder.glob(pattern))) < len(_HOLDERS):
+        await asyncio.sleep(0.02)
+
+
+def _cpu_s(processes: list[psutil.Process]) -> float:
+    return sum(sum(process.cpu_times()[:2]) for process in processes)
+
+
+def _measure(flags: argparse.Namespace) -> Figures:
+    with bare_cluster(LocalPlan(coordinators=2, worker_cores=2)) as cluster:
+        return uvloop.run(_run(cluster, chosen(History, flags)))
+
+
+if __name__ == "__main__":
+    run(parser_for(__doc__, History), _measure)

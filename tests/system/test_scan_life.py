@@ -120,6 +120,7 @@ def test_a_deleted_scan_is_gone_for_every_request_and_from_the_disks(start_farm,
 
     replies = [farm.ask("GET", path + rest) for rest in ("", "/slices/0", "/previews/0", "/publications")]
     replies += [farm.declare(scan), farm.ask("POST", f"{path}/cancel"), farm.ask("DELETE", path)]
+    replies += [farm.put(scan, *slot, b"short") for slot in scan.slots[-3:]]
     replies += [farm.put(scan, *slot) for slot in scan.slots[-3:]]
     assert {problem_code(reply, 410) for reply in replies} == {"deleted"}
     eventually(lambda: stored_bytes() < one_frame / 2)

@@ -28,6 +28,14 @@ class Ingest:
 
     async def _put_frame(self, request: web.Request) -> web.Response:
         name = requested_scan(request)
+        try:
+            return await self._save(request, name)
+        except Problem as problem:
+            if problem.status == 422:  # That went by remembered settings, and a deleted scan answers only 410.
+                await self._look_up(name)
+            raise
+
+    async def _save(self, request: web.Request, name: str) -> web.Response:
         header, settings = self._scans.get(name) or await self._look_up(name)
         frame_slot = _requested_slot(request, settings)
         with self._allowance.holding(settings.frame_bytes):

@@ -33,6 +33,19 @@ Each bug found in the store, the coordinator or the worker, with the test that k
   is busy with earlier scans. The worst tail was then 37.3 s.
 - Test: `coordinator/test_dealing.py::test_a_deep_queue_of_healthy_workers_does_each_row_once`
 
+### The next Kestrel scan was refused for lack of link
+- Symptom: in a series with one scan every 35 s, the second got 429 although the link had room.
+- Found by: the benchmark on separate machines.
+- Cause: it came 4 s into the first scan's return, when the link had one sample. Transfers count only when they end, so that read low.
+- Fix: a measured rate is believed only after three samples.
+- Test: `coordinator/test_admission.py::test_the_first_seconds_of_returning_are_not_taken_for_a_slow_link`
+
+### A malformed frame of a deleted scan got 422
+- Symptom: not 410, from a store that remembered the scan's settings.
+- Found by: reading.
+- Fix: a store looks the scan up again before it refuses a frame as invalid.
+- Test: the deletion test in `system/test_scan_life.py`
+
 ### A stalled scan never resumed after a takeover
 - Symptom: `stalled` for ever, with 17 of 17 frames saved.
 - Found by: the fault campaign, seed 29.

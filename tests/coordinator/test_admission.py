@@ -77,13 +77,13 @@ def test_no_worker_means_no_scan():
 
 def test_a_measured_link_replaces_the_stated_one_for_a_while():
     stage = Stage(workers=64, link_mb_s=1000)
-    for tick in range(30):
+    for tick in range(70):
         stage.workers = {
             name: {"returning": True, "usage": Usage(returned_bytes=tick * 300_000)} for name in stage.workers
         }
         stage.wait(0.1)
     assert refusal(stage, "g/a", kestrel())["resource"] == "link"
-    stage.workers = {name: {"usage": Usage(returned_bytes=29 * 300_000)} for name in stage.workers}
+    stage.workers = {name: {"usage": Usage(returned_bytes=69 * 300_000)} for name in stage.workers}
     stage.wait(121)
     assert stage.accept("g/a", kestrel())
 
@@ -93,3 +93,12 @@ def test_tiny_slices_are_not_free():
     stage.accept("g/a", many_slices)
     assert refusal(stage, "g/b", many_slices)["waiting_may_help"]
     assert stage.accept("g/c", settings(rows=64, columns=64))
+
+
+def test_the_first_seconds_of_returning_are_not_taken_for_a_slow_link():
+    stage = Stage(workers=64, link_mb_s=1000)
+    for tick in range(40):  # Each worker's first three slices arrive together, after 2.2 s.
+        usage = Usage(returned_bytes=0 if tick < 15 else 3_000_000 if tick < 22 else 35_000_000)
+        stage.workers = {name: {"returning": True, "usage": usage} for name in stage.workers}
+        stage.wait(0.1)
+    assert stage.accept("g/a", kestrel())

@@ -25,6 +25,8 @@ class Gauge:
     """A capacity: the best rate seen lately over a few busy seconds. Forgetting lets a bad reading heal itself."""
 
     _SAMPLE_S, _MEMORY_S = 2.0, 120.0
+    _LEAST_SAMPLES = 3
+    """The first reads low, since transfers count only when they end."""
 
     def __init__(self) -> None:
         self._samples: deque[tuple[float, float]] = deque(maxlen=64)
@@ -40,7 +42,8 @@ class Gauge:
         self._amount = self._busy_s = 0.0
 
     def rate(self, now_s: float) -> float | None:
-        return max((rate for at_s, rate in self._samples if now_s - at_s < self._MEMORY_S), default=None)
+        rates = [rate for at_s, rate in self._samples if now_s - at_s < self._MEMORY_S]
+        return max(rates) if len(rates) >= self._LEAST_SAMPLES else None
 
 
 @dataclass

@@ -1,6 +1,7 @@
 """Calling HTTP: one session type, and every failure as a `Problem`."""
 
 import contextlib
+import socket
 from collections.abc import AsyncIterator
 from typing import Any, TypeVar
 
@@ -13,12 +14,21 @@ from slicefarm.model.errors import Problem, unavailable
 T = TypeVar("T")
 
 _PIECE_BYTES = 1 << 20
+_SEND_BUFFER_BYTES = 1 << 19
 
 
-def open_session(token: str) -> aiohttp.ClientSession:
+def open_session(token: str, behind_link: bool = False) -> aiohttp.ClientSession:
+    """Behind the link, each connection may have little in flight: heartbeats wait in the link's queue behind it."""
+
+    def open_socket(address: aiohttp.AddrInfoType) -> socket.socket:
+        opened = socket.socket(*address[:3])
+        if behind_link:
+            opened.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SEND_BUFFER_BYTES)
+        return opened
+
     return aiohttp.ClientSession(
         headers={"Authorization": f"Bearer {token}"},
-        connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=120),
+        connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=120, socket_factory=open_socket),
         read_bufsize=1 << 20,
     )
 

@@ -35,7 +35,10 @@ async def run_store(config: ClusterConfig, name: str) -> None:
     outbox, previews = Outbox(), Previews()
     disk = Disk(Path(node.data_dir), outbox.copy_written, outbox.to_repair.add)
     with ThreadPoolExecutor(_WRITER_THREADS) as write_pool, ThreadPoolExecutor(READER_THREADS) as read_pool:
-        async with open_session(credentials.node_token) as session, open_ledger(config, node, node.zone) as ledger:
+        async with (
+            open_session(credentials.node_token, behind_link=node.zone == "nodes") as session,
+            open_ledger(config, node, node.zone) as ledger,
+        ):
             stores = Stores(session, config, node.zone)
             writer = CopyWriter(node, disk, stores, write_pool)
             # Frames wait for their second copies, so with one allowance two busy stores could starve each other.

@@ -41,7 +41,7 @@ _LARGE_SLICE_BYTES = 1 << 19
 
 
 async def run_worker(config: ClusterConfig, name: str, settings: WorkerSettings) -> None:
-    async with open_session(Credentials(config.secret).node_token) as session:
+    async with open_session(Credentials(config.secret).node_token, behind_link=True) as session:
         with contextlib.ExitStack() as stack:
             await _Worker(config, name, settings, session, stack).run()
 

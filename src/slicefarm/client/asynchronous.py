@@ -18,7 +18,7 @@ from slicefarm.client.access import load_access
 from slicefarm.client.endpoints import Endpoints
 from slicefarm.client.ingest import Ingest
 from slicefarm.client.patience import Patience
-from slicefarm.model.api import Accepted, ClusterStatus, Publication, Publications, ScanStatus
+from slicefarm.model.api import PREVIEW_WAIT_S, Accepted, ClusterStatus, Publication, Publications, ScanStatus
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.scan import FrameKind, ScanSettings, scan_name, slot
 from slicefarm.net.calls import open_session
@@ -121,7 +121,7 @@ class AsyncClient:
 
     async def preview(self, scan: str, row: int) -> Preview:
         """The slice so far. Raises 409 `no_preview` if computing has not begun on that row."""
-        answer = await self._endpoints.ask("GET", f"{scan_path(scan)}/previews/{row}")
+        answer = await self._endpoints.ask("GET", f"{scan_path(scan)}/previews/{row}", PREVIEW_WAIT_S)
         partial, projections = answer.headers["Slicefarm-Partial"], answer.headers["Slicefarm-Projections"]
         return Preview(_image(answer.body), partial != "false", int(projections))
 

@@ -13,7 +13,7 @@ from aiohttp import web
 from slicefarm.blobs.protocol import Link
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.term import Term
-from slicefarm.model.api import Accepted, ClusterStatus, Publications
+from slicefarm.model.api import PREVIEW_WAIT_S, Accepted, ClusterStatus, Publications
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.records import Record, blob_name
@@ -21,7 +21,6 @@ from slicefarm.model.scan import ScanSettings, slot
 from slicefarm.net.server import json_response, parse, read_json, requested_scan
 
 MAX_WAIT_S = 300.0
-_PREVIEW_WAIT_S = 1.5
 _PUBLICATIONS_A_PAGE = 2048
 
 _Seconds = Annotated[float, msgspec.Meta(ge=0)]
@@ -67,7 +66,7 @@ class PublicApi:
             return scan.published(row) or scan.header.ended or farm.preview(scan, row, fresh=True)
 
         if not ready() and farm.preview_requested(scan, row):
-            await self.term.until((scan.id, row), ready, _PREVIEW_WAIT_S)
+            await self.term.until((scan.id, row), ready, PREVIEW_WAIT_S)
             scan = await self._scan(request)
         if record := scan.published(row):
             return self._redirect(scan, slot("slices", row), record, _marks(False, scan.settings.angles))

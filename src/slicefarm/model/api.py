@@ -6,6 +6,9 @@ import msgspec
 
 from slicefarm.model.scan import FrameKind
 
+PREVIEW_WAIT_S = 1.5
+"""How long a request for a preview may be held while a worker makes one."""
+
 ScanState = Literal["acquiring", "reconstructing", "complete", "stalled", "cancelled"]
 
 

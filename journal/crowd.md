@@ -1,0 +1,29 @@
+# Serving 1,000 workers
+
+`benchmarks.crowd` puts 1,000 stand-in workers and 8 scans on one coordinator. The first run never finished. Reports came
+4,000 times a second and a tick ran every 0.1 s, so the leader could not prove its lead in time. Every worker then retried
+every 0.1 s at both coordinators, and a client got no answer for 60 s.
+
+Each row adds to the one before. The machine was shared, so only large differences mean anything.
+
+| Change | Cores | Beyond the hold, p50 / p99 | Load |
+|---|---|---|---|
+| None | collapse | | 45 |
+| Hold, tick and retries grow with the fleet; a tick skips sums over all workers that it does not need | 0.69 | 138 / 594 ms | 46 |
+| Collect garbage every 100,000 objects; results gather between reports | 0.44 | 53 / 326 ms | 43 |
+| Holds differ by worker, so that those woken together drift apart | 0.68 | 20 / 200 ms | 22 |
+| Stand-ins skip decoding settings; scans of 30 s, not 12 | 0.70 | 7 / 196 ms | 8 |
+| Collect every 10,000 objects (dropped) | 0.69 | 8 / 207 ms | 11 |
+| Collect every 1,000,000 objects (kept) | 0.69 | 10 / 238 ms | 9 |
+
+Nothing changes for up to 250 workers. The hold stops at 1 s so that two reports fit in a lease. It costs a crowd's tail
+up to 0.75 s, for which results gather.
+
+The goal of 50 ms at p99 is missed. Wrong guesses:
+
+- That the collector made the p99. It did pause for 100 to 140 ms at 100,000 objects, and for 50 to 100 ms far more often
+  at 10,000, to free at most 54 objects. Making it rare left the p99 where it was.
+- That the stand-ins made it, by spending 3 ms on each scan's settings. They did not.
+
+What is left is queueing on a loop that is 70% busy. In a profile, encoding answers took 20% of the samples, and ticks 9%.
+Not tried: encoding each frame's record once for all workers, and splitting acceptance into shorter steps.

@@ -27,3 +27,8 @@ The goal of 50 ms at p99 is missed. Wrong guesses:
 
 What is left is queueing on a loop that is 70% busy. In a profile, encoding answers took 20% of the samples, and ticks 9%.
 Not tried: encoding each frame's record once for all workers, and splitting acceptance into shorter steps.
+
+## Afterwards
+
+Collecting garbage only every 1,000,000 objects was a mistake. A refusal that a standby passes on leaves a reference cycle,
+and standbys grew from 73 to 250 MB under readers. At 100,000 they stay under 100 MB, and the crowd's p99 was no worse: 197 ms.

@@ -67,8 +67,8 @@ def coordinator(config: ConfigFile, name: NodeName) -> None:
     cluster = _prepare(config)
     from slicefarm.coordinator.node import run_coordinator
 
-    # Each collection walks all held requests, 60 ms for 1,000 workers, and there are next to no cycles to find.
-    gc.set_threshold(1_000_000)
+    # Each collection walks all held requests, 60 ms for 1,000 workers. A higher threshold lets refusals pile up.
+    gc.set_threshold(100_000)
     _run(name, run_coordinator(cluster, name))
 
 

@@ -25,7 +25,8 @@ from slicefarm.net.loops import run_together
 T = TypeVar("T")
 log = logging.getLogger(__name__)
 
-_SWEEP_EVERY_S = 600.0
+_SWEEP_EVERY_S = 6 * 3600.0
+"""Only a safety net, and it costs minutes of CPU: every known cause of a lost copy asks for its own audit."""
 _RETRY_S = 1.0
 _IDLE_S = 0.1
 _SCANS_AT_ONCE = 4

@@ -35,12 +35,12 @@ def test_a_backlog_is_pulled_as_needed_with_awaited_rows_first_then_the_middle()
     stage.save(scan := stage.accept("g/a", settings(rows=160, angles=3000, deadline_s=600)))
     assert stage.rows("w0") == list(range(80, 88))
     stage.workers["w0"] = {}
-    with stage.farm.reader_waiting(scan, 3):
-        stage.wait(1)
-        assert stage.rows("w0") == list(range(80, 88)), "it has seconds of work in hand"
-        stage.progress["w0"] = 2900
-        stage.wait(0.1)
-        assert stage.rows("w0") == [*range(8), *range(80, 88)]
+    stage.farm.reader_waits(scan, 3, wait_s=60)
+    stage.wait(1)
+    assert stage.rows("w0") == list(range(80, 88)), "it has seconds of work in hand"
+    stage.progress["w0"] = 2900
+    stage.wait(0.1)
+    assert stage.rows("w0") == [*range(8), *range(80, 88)]
 
 
 def test_a_silent_workers_rows_are_split_among_others_and_not_taken_back():
@@ -169,3 +169,12 @@ def test_a_worker_that_returns_ten_times_slower_than_the_rest_is_backed_up_when_
             stage.result(name, scan, rows[name].pop())
         stage.wait(0.1)
     assert {row for name in stage.workers.keys() - {"w0"} for row in stage.rows(name)} >= scan.unpublished != set()
+
+
+def test_a_row_stays_awaited_between_a_readers_short_waits():
+    stage = Stage(workers=1)
+    stage.farm.reader_waits(stage.accept("g/a", settings()), 3, wait_s=0.5)
+    stage.wait(0.7)
+    assert stage.report("w0", []).scans[0].awaited == [3]
+    stage.wait(1)
+    assert stage.report("w0", []).scans[0].awaited == []

@@ -52,8 +52,8 @@ class PublicApi:
     async def get_slice(self, request: web.Request) -> web.Response:
         scan, row = await self._scan_and_row(request)
         if wait_s(request) and not scan.published(row):
-            with self._farm.reader_waiting(scan, row):
-                await self.term.until((scan.id, row), lambda: scan.published(row) or scan.header.ended, wait_s(request))
+            self._farm.reader_waits(scan, row, wait_s(request))
+            await self.term.until((scan.id, row), lambda: scan.published(row) or scan.header.ended, wait_s(request))
             scan = await self._scan(request)
         if not (record := scan.published(row)):
             raise Problem(409, "not_final", f"Slice {row} is not final: the scan is {scan.status().state}.")

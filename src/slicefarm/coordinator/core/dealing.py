@@ -181,7 +181,7 @@ class _ScanDeal:
 
     def _most_urgent_first(self, blocks: set[int], task_blocks: int) -> list[int]:
         """Rows that readers wait for, then from the middle outward, keeping whole tasks together."""
-        awaited = {row // BLOCK_ROWS // task_blocks for row in self._scan.readers_by_row}
+        awaited = {row // BLOCK_ROWS // task_blocks for row in self._scan.awaited}
         middle = self._scan.settings.blocks // 2 // task_blocks
 
         def urgency(block: int) -> tuple[bool, int, int]:

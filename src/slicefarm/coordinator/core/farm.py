@@ -4,10 +4,9 @@ Each method is an event. It changes the state and leaves instructions for the sh
 ledger, `changed` topics to wake waiters on, `audits` to make and `notes` to log. Time comes only from `time_passed`.
 """
 
-import contextlib
 import itertools
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Mapping
 
 from slicefarm.coordinator.core.admission import admit
 from slicefarm.coordinator.core.audits import Audits
@@ -26,6 +25,7 @@ Topic = str | tuple[str, int]
 
 GRACE_S = 0.8
 """After a takeover, nodes get this long to report what they hold before anything is dealt or admitted."""
+_READER_RETURNS_S = 1.0
 _PREVIEW_FRESH_S = 1.0
 _PREVIEW_KEPT_S = 5.0
 
@@ -51,6 +51,7 @@ class Farm:
             if scan.unsaved and now_s - scan.last_frame_s > silence_s:
                 self.catalog.change_phase(scan, "stalled")
                 self._release(scan)
+            scan.awaited = {row: until_s for row, until_s in scan.awaited.items() if now_s < until_s}
             scan.to_preview = {row: at_s for row, at_s in scan.to_preview.items() if now_s - at_s < _PREVIEW_KEPT_S}
         for worker in self.fleet.workers.values():
             if worker.leases and not self.fleet.is_healthy(worker):
@@ -123,7 +124,7 @@ class Farm:
 
         def urgency(task: Task) -> tuple[int, bool]:
             scan = scans[task.scan_id]
-            return scan.header.order, scan.readers_by_row.keys().isdisjoint(task.rows)
+            return scan.header.order, scan.awaited.keys().isdisjoint(task.rows)
 
         worker.leases = {task: worker.leases[task] for task in sorted(worker.leases, key=urgency)}
         worker.has_news = False
@@ -148,15 +149,11 @@ class Farm:
             elif worker := self.fleet.workers.get(result.boot):
                 note_publication(worker, scan, self.fleet.now_s)
 
-    @contextlib.contextmanager
-    def reader_waiting(self, scan: Scan, row: int) -> Iterator[None]:
-        if not scan.readers_by_row[row]:
+    def reader_waits(self, scan: Scan, row: int, wait_s: float) -> None:
+        """The row stays awaited a little longer, since a long wait is usually many short ones."""
+        if row not in scan.awaited:
             self._wake_holders(scan, row)
-        scan.readers_by_row[row] += 1
-        try:
-            yield
-        finally:
-            scan.readers_by_row -= Counter([row])
+        scan.awaited[row] = max(scan.awaited.get(row, 0), self.fleet.now_s + wait_s + _READER_RETURNS_S)
 
     def preview(self, scan: Scan, row: int, fresh: bool) -> Preview | None:
         preview, at_s = scan.previews.get(row, (None, 0.0))
@@ -206,7 +203,7 @@ class Farm:
             frames=scan.feed[cursor or 0 :],
             cursor=len(scan.feed),
             published=[row for row in rows if row not in scan.unpublished],
-            awaited=[row for row in rows if row in scan.readers_by_row],
+            awaited=[row for row in rows if row in scan.awaited],
             to_preview=sorted(scan.to_preview.keys() & rows, key=lambda row: scan.to_preview[row]),
         )
 
@@ -241,6 +238,6 @@ class Farm:
         for worker, lease in self._leases(scan):
             del worker.leases[lease.task]
         scan.previews.clear()
-        self.changed.update([scan.id, *((scan.id, row) for row in [*scan.readers_by_row, *scan.to_preview])])
+        self.changed.update([scan.id, *((scan.id, row) for row in scan.unpublished)])
         self.audits.add(scan.id)
         self.notes.append(f"Scan {scan.name!r} is {scan.header.phase}.")

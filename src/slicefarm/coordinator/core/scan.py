@@ -1,6 +1,5 @@
 """What the coordinator knows of one scan: its records, and what follows from them."""
 
-from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass
 
@@ -39,7 +38,8 @@ class Scan:
         self.last_frame_s = 0.0
         self.paces: dict[str, Pace] = {}
         """By the worker's boot."""
-        self.readers_by_row: Counter[int] = Counter()
+        self.awaited: dict[int, float] = {}
+        """Rows that readers wait for, and until when."""
         self.previews: dict[int, tuple[Preview, float]] = {}
         self.to_preview: dict[int, float] = {}
         """Both by row, with the time at which it arrived or was asked for."""

@@ -84,7 +84,9 @@ def test_a_measured_link_replaces_the_stated_one_for_a_while():
         stage.wait(0.1)
     assert refusal(stage, "g/a", kestrel())["resource"] == "link"
     stage.workers = {name: {"usage": Usage(returned_bytes=69 * 300_000)} for name in stage.workers}
-    stage.wait(121)
+    stage.wait(110)
+    assert refusal(stage, "g/a", kestrel())["resource"] == "link"
+    stage.wait(7)  # The first sample is then 122 s old.
     assert stage.accept("g/a", kestrel())
 
 
@@ -95,10 +97,11 @@ def test_tiny_slices_are_not_free():
     assert stage.accept("g/c", settings(rows=64, columns=64))
 
 
-def test_the_first_seconds_of_returning_are_not_taken_for_a_slow_link():
+@pytest.mark.parametrize("ticks", [35, 70], ids=["the low sample alone", "the low sample among three"])
+def test_the_first_seconds_of_returning_are_not_taken_for_a_slow_link(ticks):
     stage = Stage(workers=64, link_mb_s=1000)
-    for tick in range(40):  # Each worker's first three slices arrive together, after 2.2 s.
-        usage = Usage(returned_bytes=0 if tick < 15 else 3_000_000 if tick < 22 else 35_000_000)
+    for tick in range(ticks):  # Each worker's slices arrive three together, after 2.2 s each time.
+        usage = Usage(returned_bytes=0 if tick < 15 else 3_000_000 if tick < 22 else tick // 22 * 35_000_000)
         stage.workers = {name: {"returning": True, "usage": usage} for name in stage.workers}
         stage.wait(0.1)
     assert stage.accept("g/a", kestrel())

@@ -23,6 +23,9 @@ def one_winner(story: Story) -> Iterator[str]:
         taken = {put.pixels for put in puts if put.ok}
         if len(taken) > 1:
             yield f"two contents were acknowledged: {'; '.join(cite(put) for put in puts if put.ok)}"
+        created = [put for put in puts if put.status == 201]
+        if len(created) > 1 or any(put.start_s > story.acknowledged_s[frame] for put in created):
+            yield f"{cite(created[-1])} saved {frame} anew, so its first record was lost"
         # A cancelled scan refuses frames with the same status.
         conflicts = [put for put in puts if put.status == 409 and put.end_s < cancel_s]
         possible_winners = {put.pixels for put in puts} - {put.pixels for put in conflicts}

@@ -15,8 +15,15 @@ STATUSES: dict[Action, set[int]] = {
     "slice": {200, 409},
     "preview": {200, 409},
     "publications": {200},
-    "cancel": {200, 202, 204, 409},
-    "delete": {200, 202, 204},
+    "cancel": {200},
+    "delete": {200},
+}
+CODES = {
+    404: {"unknown_scan"},
+    409: {"conflict", "not_final", "no_preview", "cancelled"},
+    410: {"deleted"},
+    429: {"overloaded"},
+    503: {"unavailable", "ledger_rolled_back", "ledger_damaged"},
 }
 
 
@@ -24,6 +31,8 @@ def documented_answers(story: Story) -> Iterator[str]:
     for call in story.calls:
         if call.malformed or call.status not in STATUSES[call.action] | ANY_REQUEST:
             yield f"{cite(call)} {call.malformed}"
+        elif call.status in CODES and call.code and call.code not in CODES[call.status]:
+            yield f"{cite(call)} has a code that does not go with its status"
 
 
 def explicit_refusal(story: Story) -> Iterator[str]:
@@ -48,6 +57,8 @@ def never_backwards(story: Story) -> Iterator[str]:
             saved, final = max(saved, earlier.saved_frames), max(final, earlier.final_slices)
         if report.saved_frames < saved or report.final_slices < final:
             yield f"{cite(call)} fell from {saved} frames and {final} slices to {report}"
+        if call.start_s > story.complete_s and report.state != "complete":
+            yield f"{cite(call)} is {report.state}, but was complete at {story.complete_s:.3f}"
 
 
 def deleted_for_ever(story: Story) -> Iterator[str]:
@@ -72,6 +83,9 @@ def cancel_stops_work(story: Story) -> Iterator[str]:
         # A scan may complete just before its cancellation arrives.
         if call.start_s > stopped_s and report.state not in ("cancelled", "complete"):
             yield f"{cite(call)} is {report.state}, but was cancelled at {stopped_s:.3f}"
+    for call in story.asked("put"):
+        if call.start_s > stopped_s and call.status == 201:
+            yield f"{cite(call)} saved a new frame, but the scan was cancelled at {stopped_s:.3f}"
 
 
 def everything_finishes(story: Story) -> Iterator[str]:

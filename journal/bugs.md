@@ -46,6 +46,13 @@ Each bug found in the store, the coordinator or the worker, with the test that k
 - Fix: a store looks the scan up again before it refuses a frame as invalid.
 - Test: the deletion test in `system/test_scan_life.py`
 
+### A cancelled scan listed an acknowledged frame as missing
+- Symptom: for about 3 s, until its audit. No data was lost.
+- Found by: the fault campaign, seed 103. The store was paused between its acknowledgement and its report.
+- Cause: only open scans were searched for unreported frames.
+- Fix: a cancelled scan's status reads the ledger until its records are folded.
+- Test: `coordinator/test_public.py::test_a_cancelled_scans_status_counts_a_frame_that_no_store_reported`
+
 ### A stalled scan never resumed after a takeover
 - Symptom: `stalled` for ever, with 17 of 17 frames saved.
 - Found by: the fault campaign, seed 29.

@@ -47,7 +47,7 @@ class PublicApi:
     async def get_scan(self, request: web.Request) -> web.Response:
         scan = await self._scan(request)
         await self.term.until(scan.id, lambda: scan.header.ended, wait_s(request))
-        return json_response((await self._scan(request)).status())
+        return await self._status(request)
 
     async def get_slice(self, request: web.Request) -> web.Response:
         scan, row = await self._scan_and_row(request)
@@ -80,8 +80,8 @@ class PublicApi:
         return json_response(Publications(scan.publications[after : after + _PUBLICATIONS_A_PAGE]))
 
     async def cancel_scan(self, request: web.Request) -> web.Response:
-        self._farm.scan_cancelled(scan := await self._scan(request))
-        return json_response(scan.status())
+        self._farm.scan_cancelled(await self._scan(request))
+        return await self._status(request)
 
     async def delete_scan(self, request: web.Request) -> web.Response:
         self._farm.scan_deleted(await self._scan(request))
@@ -92,6 +92,13 @@ class PublicApi:
         workers, stores = fleet.worker_statuses(), fleet.store_statuses()
         pending = farm.audits.repairs_pending, farm.audits.pending
         return json_response(ClusterStatus(self._name, farm.admitting, workers, stores, *pending, farm.counters))
+
+    async def _status(self, request: web.Request) -> web.Response:
+        scan = await self._scan(request)
+        if scan.header.phase == "cancelled" and not scan.folded:  # Nothing else looks for its unreported frames.
+            await self.term.settle()
+            await self.term.look_for_frames(scan)
+        return json_response((await self._scan(request)).status())
 
     async def _scan(self, request: web.Request) -> Scan:
         return await self.term.scan(requested_scan(request))

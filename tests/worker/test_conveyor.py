@@ -89,3 +89,14 @@ def test_orders_that_answer_a_delayed_report_cost_one_heartbeat_and_not_the_work
     assert (conveyor.jobs, conveyor.scans) == ({}, {})
     conveyor.orders_received(stage.report("w0", []))
     assert list(conveyor.jobs) == stage.tasks("w0") != []
+
+
+def test_other_slices_wait_for_an_awaited_one_that_is_a_chunk_behind():
+    conveyor, frames = Conveyor(WorkerSettings(chunk_angles=4)), [(position, Record("d", ())) for position in range(41)]
+    news = ScanNews("a", SETTINGS, frames, 0, [], [3], [])
+    conveyor.orders_received(WorkerOrders("term", [Task("a", 0, 8), Task("a", 8, 16)], [news], []))
+    behind, ahead = conveyor.jobs.values()
+    behind.position, ahead.position = 37, 41
+    assert conveyor.next_return() is None
+    behind.position = 41
+    assert [conveyor.next_return()[1] for _ in range(2)] == [3, 8]

@@ -172,6 +172,7 @@ class Conveyor(Generic[Pixels]):
             return scan_ids.index(job.task.scan_id), row not in job.scan.awaited, abs(2 * row - job.scan.settings.rows)
 
         choice = min(self.returnable(), key=urgency, default=None)
+        awaited_only |= any(map(self._awaited_and_nearly_summed, self.jobs.values()))
         if not choice or (awaited_only and choice[1] not in choice[0].scan.awaited):
             return None
         choice[0].started_rows.add(choice[1])
@@ -188,6 +189,12 @@ class Conveyor(Generic[Pixels]):
                     job.scan.to_preview.remove(row)
                     return job, row
         return None
+
+    def _awaited_and_nearly_summed(self, job: Job[Pixels]) -> bool:
+        """Slices that set out now would be in the awaited one's way a moment later."""
+        frames = job.scan.settings.frames
+        nearly = len(job.scan.frames) == frames and 0 < frames - job.position <= 2 * self._settings.chunk_angles
+        return nearly and not job.scan.awaited.isdisjoint(job.task.rows)
 
     def _updated_scan(self, news: ScanNews) -> KnownScan | None:
         scan = self.scans.get(news.scan_id)

@@ -39,8 +39,8 @@ Those turns reuse memory that the machine has just freed. The first sum in a new
 slice, and profiles of such runs showed up to half of the time in the kernel, clearing pages. In `benchmarks/kernel.py`,
 2 threads were idle for at most 4% of `add`, and 8 threads for 5 to 23%: a short chunk touches few tiles.
 
-A hierarchical back-projection was not built, because the grid had already passed the goal. The engines were not
-compared on a running cluster.
+A hierarchical back-projection was not built, because the grid had already passed the goal. On a running cluster the
+float kernel is the baseline commit, which `docs/performance.md` sets beside today's figures.
 
 ## Why not integers
 

@@ -31,7 +31,9 @@ busy taking other workers' copies. That slice must cross the link anyway, so it 
 
 In the first series of ten scans the first look was usually under 1.2 s, but also 2.3, 2.9 and 4.5 s. A long wait is many
 short requests, and orders made between two of them let the worker send other slices beside the awaited one. A row now
-stays awaited for a second longer.
+stays awaited for a second longer. That was not all of it: a later run still gave 3.1 s. A worker has two tasks, and when
+the other one finishes first, three of its slices are already on their way. They now wait for a task that holds an awaited
+row and is within two chunks of its end. Both causes were inferred from the code, and not seen in a trace.
 
 ## Heartbeats drowned in the link's queue
 

@@ -14,6 +14,7 @@ from pathlib import Path
 from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.format import Bytes, DamagedError, ReadAt
 from slicefarm.blobs.protocol import Band, Listing
+from slicefarm.ledger.files import sync_directory
 from slicefarm.model.errors import unavailable
 
 log = logging.getLogger(__name__)
@@ -36,8 +37,8 @@ class Disk:
         shutil.rmtree(self._incoming, ignore_errors=True)
         self._incoming.mkdir()
         self._blobs.mkdir(exist_ok=True)
-        _sync(folder)
-        _sync(folder.parent)
+        sync_directory(folder)
+        sync_directory(folder.parent)
 
     def free_bytes(self) -> int:
         return shutil.disk_usage(self._blobs).free
@@ -52,10 +53,10 @@ class Disk:
                 os.fsync(file.fileno())
             if scan_id not in self._synced_folders:
                 folder.mkdir(exist_ok=True)
-                _sync(self._blobs)
+                sync_directory(self._blobs)
                 self._synced_folders.add(scan_id)
             draft.replace(folder / name)
-            _sync(folder)
+            sync_directory(folder)
         except OSError as error:
             self._synced_folders.discard(scan_id)
             with contextlib.suppress(OSError):
@@ -107,7 +108,7 @@ class Disk:
             names = self.names(scan_id)
         if names:  # A writer may have died between its rename and its sync.
             with contextlib.suppress(FileNotFoundError):
-                _sync(self._blobs / scan_id)
+                sync_directory(self._blobs / scan_id)
         damaged = {name for name in names if (scan_id, name) in self._damaged}
         return Listing(names - damaged, damaged, ticket)
 
@@ -123,11 +124,3 @@ class Disk:
         self._synced_folders.discard(scan_id)
         self._tickets.pop(scan_id, None)
         shutil.rmtree(self._blobs / scan_id, ignore_errors=True)
-
-
-def _sync(folder: Path) -> None:
-    descriptor = os.open(folder, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

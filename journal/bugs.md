@@ -46,12 +46,13 @@ Each bug found in the store, the coordinator or the worker, with the test that k
 - Fix: a store looks the scan up again before it refuses a frame as invalid.
 - Test: the deletion test in `system/test_scan_life.py`
 
-### A cancelled scan listed an acknowledged frame as missing
-- Symptom: for about 3 s, until its audit. No data was lost.
-- Found by: the fault campaign, seed 103. The store was paused between its acknowledgement and its report.
-- Cause: only open scans were searched for unreported frames.
-- Fix: a cancelled scan's status reads the ledger until its records are folded.
-- Test: `coordinator/test_public.py::test_a_cancelled_scans_status_counts_a_frame_that_no_store_reported`
+### A status trailed an acknowledgement by over 2 s
+- Symptom: a saved frame was counted as missing for 2 to 4 s. No data was lost.
+- Found by: the fault campaign. In seed 103 a store was paused before its report, and the scan then cancelled. The first fix
+  covered only cancelled scans, and seed 187 then showed the same for a leader that woke from a pause.
+- Cause: a status came from memory, and nothing bounded how old that was.
+- Fix: a status of a scan with missing frames needs a look at the ledger that began in the last 1.5 s.
+- Test: `coordinator/test_public.py::test_a_status_counts_a_frame_that_no_store_reported`
 
 ### A stalled scan never resumed after a takeover
 - Symptom: `stalled` for ever, with 17 of 17 frames saved.

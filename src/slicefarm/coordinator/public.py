@@ -94,10 +94,7 @@ class PublicApi:
         return json_response(ClusterStatus(self._name, farm.admitting, workers, stores, *pending, farm.counters))
 
     async def _status(self, request: web.Request) -> web.Response:
-        scan = await self._scan(request)
-        if scan.header.phase == "cancelled" and not scan.folded:  # Nothing else looks for its unreported frames.
-            await self.term.settle()
-            await self.term.look_for_frames(scan)
+        await self.term.catch_up_on_frames(await self._scan(request))
         return json_response((await self._scan(request)).status())
 
     async def _scan(self, request: web.Request) -> Scan:

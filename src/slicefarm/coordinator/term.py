@@ -4,10 +4,11 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import math
 import random
 import time
 from collections.abc import Callable
-from weakref import WeakValueDictionary
+from weakref import WeakKeyDictionary, WeakValueDictionary
 
 from slicefarm.coordinator.core.catalog import Catalog, take_batch
 from slicefarm.coordinator.core.farm import Farm, Topic
@@ -29,6 +30,7 @@ _LEAST_WRITE_GAP_S = 0.003
 _SETTLE_S = 2.0
 _LOOK_FOR_FRAMES_S = 0.5
 _FRAMES_A_LOOK = 64
+_STATUS_LAG_S = 1.5
 
 
 class IsolatedError(DeposedError):
@@ -53,6 +55,8 @@ class Term:
         self._next_write = asyncio.Event()
         self._topics: WeakValueDictionary[Topic, Bell] = WeakValueDictionary()
         self._loading = asyncio.Lock()
+        self._looking: WeakKeyDictionary[Scan, asyncio.Lock] = WeakKeyDictionary()
+        self._looked_at: WeakKeyDictionary[Scan, float] = WeakKeyDictionary()
 
     def act(self) -> None:
         """Carries out what the farm's last events asked for."""
@@ -116,6 +120,15 @@ class Term:
             values = (await self._ledger.transact(read=[keys.records + slot for slot in slots])).values
         self.farm.frames_seen(scan, keys.records_in(values))
         self.act()
+
+    async def catch_up_on_frames(self, scan: Scan) -> None:
+        """Bounds how far a status can trail an acknowledgement. Pollers share one look, timed by the real clock."""
+        oldest = time.monotonic() - _STATUS_LAG_S
+        async with self._looking.setdefault(scan, asyncio.Lock()):
+            if self._looked_at.get(scan, -math.inf) < oldest:
+                began = time.monotonic()
+                await self.look_for_frames(scan)
+                self._looked_at[scan] = began
 
     async def keep_writing(self) -> None:
         writes = self.farm.catalog.writes

@@ -1,4 +1,5 @@
 import json
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -11,10 +12,10 @@ from tests.coordinator.stage import HOLDERS, Stage, settings, under
 
 
 @pytest.mark.parametrize("state", ["acquiring", "cancelled"])
-async def test_a_status_counts_a_frame_that_no_store_reported(state):
-    stage = Stage()
+async def test_a_status_counts_a_frame_that_no_store_reported(state, monkeypatch):
+    stage, now_s = Stage(), 0.0
     scan = stage.accept("g/a", settings())
-    stage.ledger[ScanKeys(scan.id).records + "projections/5"] = msgspec.msgpack.encode(Record("d", HOLDERS))
+    monkeypatch.setattr("slicefarm.coordinator.term.time", SimpleNamespace(monotonic=lambda: now_s))
 
     class Ledger:
         async def read_prefix(self, prefix):
@@ -25,9 +26,12 @@ async def test_a_status_counts_a_frame_that_no_store_reported(state):
             stage.settle()
 
     api = PublicApi("coordinator", SettlingAtOnce(stage.farm, None, Ledger()))
-    for handler in (api.cancel_scan if state == "cancelled" else api.get_scan, api.get_scan):
-        status = json.loads(
-            (await handler(make_mocked_request("GET", "/", match_info={"group": "g", "name": "a"}))).body
-        )
-        assert (status["state"], status["saved_frames"]) == (state, 1)
-        assert 5 not in status["missing_frames"].get("projections", [])
+    for saved, index in enumerate([5, 9], start=1):
+        stage.ledger[ScanKeys(scan.id).records + f"projections/{index}"] = msgspec.msgpack.encode(Record("d", HOLDERS))
+        now_s += 2  # As in a pause, the farm's own clock stands.
+        for handler in (api.cancel_scan if state == "cancelled" else api.get_scan, api.get_scan):
+            status = json.loads(
+                (await handler(make_mocked_request("GET", "/", match_info={"group": "g", "name": "a"}))).body
+            )
+            assert (status["state"], status["saved_frames"]) == (state, saved)
+            assert index not in status["missing_frames"].get("projections", [])

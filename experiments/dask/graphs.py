@@ -1,6 +1,7 @@
 """The tasks that one scan becomes, in either mode."""
 
 import asyncio
+import functools
 import itertools
 import logging
 import math
@@ -93,9 +94,11 @@ class ScanGraph:
 
     def _submit_unpinned(self, rows: range, band_rows: int) -> None:
         bands = sorted(self._bands(rows, band_rows), key=lambda band: self._awaited().isdisjoint(band.rows))
-        options = {"packed_frames": self._frames.packed(), "resources": {tasks.ENGINE: 1}, "retries": _RETRIES}
-        slices = self._client.map(tasks.reconstruct, bands[:1], priority=_AWAITED, pure=False, **options)
-        slices += self._client.map(tasks.reconstruct, bands[1:], priority=_COMPUTE, pure=False, **options)
+        # As a keyword of `map`, a value over 100 kB becomes a task of its own, which the scheduler then fails on.
+        reconstruct = functools.partial(tasks.reconstruct, packed_frames=self._frames.packed())
+        options = {"resources": {tasks.ENGINE: 1}, "retries": _RETRIES}
+        slices = self._client.map(reconstruct, bands[:1], priority=_AWAITED, pure=False, **options)
+        slices += self._client.map(reconstruct, bands[1:], priority=_COMPUTE, pure=False, **options)
         for band, band_slices in zip(bands, slices, strict=True):
             self._submit_stores(band, band_slices)
 

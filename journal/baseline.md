@@ -1,0 +1,33 @@
+# The baseline
+
+**b05c6ae** is the first commit that takes a streamed scan to final slices, through separate processes, sockets and disks. It
+already staged and computed during the scan, with the float back-projection. It has no benchmark of its own: copy
+`benchmarks/` from a later commit into its checkout. Every slice matched that commit's own reference in every run.
+
+## Full size, on separate machines
+
+One run of `python -m benchmarks.machines`, with the machines and flags in `docs/performance.md`, placement `tier`.
+
+| Tail | First look | Acknowledgement p50, p99 | CPU seconds a worker |
+|---|---|---|---|
+| 23.7 s | 1.7 s | 0.33 s, 0.61 s | 23 |
+
+So the first version was at the link's floor for this case, and later work could not shorten it. The gains since are in
+acknowledgements, CPU, the cold tail and faults.
+
+## An eighth of the scan with flats last, on one machine
+
+```
+python -m benchmarks.tail --data-in /dev/shm --rows 256 --columns 2048 --angles 3000 --workers 8 --worker-cores 3 \
+    --stores 4 --link-mb-s 125 --flats-last --seed 7
+```
+
+On an otherwise idle 32-core AMD EPYC virtual machine, with the data in RAM and the link capped by the relay. The two commits
+ran in turn, three times each. Lost share is left out for the later commit, which is bound by the link and not by computing.
+
+| Commit | Tail, s | First look, s | Lost share | Workers' CPU, s |
+|---|---|---|---|---|
+| b05c6ae | 36.3, 34.0, 36.2 | 14.9, 12.8, 14.1 | 26%, 26%, 24% | 698, 667, 724 |
+| 3b110b4 | 24.3, 24.3, 24.4 | 2.8, 2.0, 3.0 | | 67, 63, 65 |
+
+The baseline's kernel took 0.62 core-seconds a Kestrel slice alone on one AVX-512 core. Here, on 24 busy cores, it took about 2.5.

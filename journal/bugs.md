@@ -54,6 +54,14 @@ Each bug found in the store, the coordinator or the worker, with the test that k
 - Fix: a status of a scan with missing frames needs a look at the ledger that began in the last 1.5 s.
 - Test: `coordinator/test_public.py::test_a_status_counts_a_frame_that_no_store_reported`
 
+### The two waits of a takeover still ran in turn under load
+- Symptom: a takeover took 3.06 s when the leader and a ledger member were cut off together.
+- Found by: the fault campaign, seed 188.
+- Cause: a busy leader nearly always beats once more after the standby's last poll. The standby saw that beat only after
+  the ledger's election, and started its wait afresh.
+- Fix: a beat first seen after a stall counts as being as old as the answer before it.
+- Test: `coordinator/test_leadership.py::test_a_stalled_ledger_and_a_silent_leader_are_waited_for_together_not_in_turn`
+
 ### A stalled scan never resumed after a takeover
 - Symptom: `stalled` for ever, with 17 of 17 frames saved.
 - Found by: the fault campaign, seed 29.

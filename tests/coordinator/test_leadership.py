@@ -58,15 +58,18 @@ async def test_a_standby_leaves_a_beating_leader_alone():
     await challenge
 
 
-async def test_a_stalled_ledger_and_a_silent_leader_are_waited_for_together_not_in_turn(monkeypatch):
+@pytest.mark.parametrize("beats_just_before", [False, True])
+async def test_a_stalled_ledger_and_a_silent_leader_are_waited_for_together_not_in_turn(beats_just_before, monkeypatch):
     ledger, now_s, polls = MemoryLedger(), 0, 0
-    await Standby(ledger, "a").win()
+    fence = await Standby(ledger, "a").win()
     answer = ledger.transact
 
     async def transact(**request):
         nonlocal now_s, polls
         polls += 1
         now_s += 1.5 if polls == 2 else 0.1
+        if polls == 2 and beats_just_before:
+            await fence.commit(Write({}))
         return await answer(**request)
 
     ledger.transact = transact

@@ -93,8 +93,11 @@ class Standby:
             with contextlib.suppress(Problem):
                 asked_at = time.monotonic()
                 value = (await self._ledger.transact(read=[LEADER_KEY])).values.get(LEADER_KEY)
-                stalled, answered_at = time.monotonic() - answered_at > _AFTER_STALL_S, time.monotonic()
-                if value != seen:
+                previous_at, answered_at = answered_at, time.monotonic()
+                stalled = answered_at - previous_at > _AFTER_STALL_S
+                if value != seen and stalled and seen is not None:  # This beat may be from before the stall.
+                    seen, due = value, max(previous_at + SILENCE_S, answered_at + _AFTER_STALL_S)
+                elif value != seen:
                     seen, due = value, answered_at + SILENCE_S
                 elif stalled and not excused:
                     due = max(due, answered_at + _AFTER_STALL_S)

@@ -35,6 +35,9 @@ tail, for as long as the workers' disks last. Under `tier` the tails of one run 
 in order would give about 25, 33, 41 and 50; the likely cause of the rest is that later scans' fetches compete with an
 earlier scan's returns. These scans asked for a deadline of an hour, and admission counts each direction by itself.
 
+At full size, with synced disks, `nodes` has a tail of 3.4 to 4.1 s and `tier` of 23.4 s (`docs/performance.md`). The whole
+volume and the shared link were measured only at the scale above.
+
 ## Choice
 
 `tier` stays the default: it gives a reader the whole volume soonest, and needs neither disks on the workers nor a

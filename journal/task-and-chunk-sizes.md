@@ -64,6 +64,9 @@ scan on four threads, best of three, at a load average of 10.
   But with flats last every chunk that is not staged is fetched during the tail. So staging must hold a worker's whole
   share of the frames: 397 MB with 64 workers, which the default of 600 MB covers down to 43 workers.
 
+The rules for rows and depth are the defaults. Chunks stay at 64 angles, which is 4 MB for the Kestrel scan's tasks; the
+rule in bytes was not adopted.
+
 ## Beside other systems
 
 | System | Rows | Angles | Depth | Reason given |

@@ -49,7 +49,7 @@ Each bug found in the store, the coordinator or the worker, with the test that k
 ### A status trailed an acknowledgement by over 2 s
 - Symptom: a saved frame was counted as missing for 2 to 4 s. No data was lost.
 - Found by: the fault campaign. In seed 103 a store was paused before its report, and the scan then cancelled. The first fix
-  covered only cancelled scans, and seed 187 then showed the same for a leader that woke from a pause.
+  covered only cancelled scans, and seeds 187 and 95 then showed the same for a leader that was paused or cut off.
 - Cause: a status came from memory, and nothing bounded how old that was.
 - Fix: a status of a scan with missing frames needs a look at the ledger that began in the last 1.5 s.
 - Test: `coordinator/test_public.py::test_a_status_counts_a_frame_that_no_store_reported`

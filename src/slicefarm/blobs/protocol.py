@@ -54,6 +54,8 @@ class Link(msgspec.Struct, frozen=True, array_like=True):
     holders: list[str]
     """The store that the link points at, then the others to try."""
     headers: dict[str, str]
+    size: int | None = None
+    """Asks for the picture reduced to at most this many pixels a side."""
 
     def path(self, credentials: Credentials) -> str:
         text = base64.urlsafe_b64encode(msgspec.msgpack.encode(self)).decode()

@@ -5,7 +5,7 @@ import sys
 
 import typer
 
-from slicefarm.cli import demo, nodes, scans
+from slicefarm.cli import access, bridges, demo, export, manage, nodes, scans
 from slicefarm.model.errors import Problem
 
 app = typer.Typer(
@@ -14,10 +14,8 @@ app = typer.Typer(
     add_completion=False,
     pretty_exceptions_enable=False,  # Rich tracebacks can show locals, which hold the secret.
 )
-for command in (demo.demo, nodes.up, scans.simulate, scans.submit, scans.reconstruct):
-    app.command()(command)
-for node_command in (nodes.coordinator, nodes.store, nodes.worker, nodes.ledger, nodes.describe):
-    app.command(rich_help_panel="A cluster on several machines")(node_command)
+for module in (demo, nodes, scans, export, manage, bridges, access):
+    module.add_commands(app)
 
 
 def main() -> None:

@@ -13,3 +13,7 @@ def demo(
     from slicefarm.cli.demo_run import run_demo
 
     run_demo(picture)
+
+
+def add_commands(app: typer.Typer) -> None:
+    app.command()(demo)

@@ -161,3 +161,9 @@ def _explained(name: str, error: Exception) -> Problem | None:
     if isinstance(error, PermissionError | NotADirectoryError | FileExistsError):
         return invalid(f"{name} cannot use its port or its data_dir: {error}")
     return error if isinstance(error, Problem) else None
+
+
+def add_commands(app: typer.Typer) -> None:
+    app.command()(up)
+    for command in (coordinator, store, worker, ledger, describe):
+        app.command(rich_help_panel="A cluster on several machines")(command)

@@ -158,3 +158,8 @@ def _report_tail(cluster: Path, scan: str, settings: ScanSettings, started_at: f
                 return time.time() - started_at - last_due_s(settings)
 
     typer.echo(f"All {settings.rows} slices of {scan} were final {uvloop.run(tail_s()):.2f} s after the last frame.")
+
+
+def add_commands(app: typer.Typer) -> None:
+    for command in (simulate, submit, reconstruct):
+        app.command()(command)

@@ -7,7 +7,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Self, TypeVar
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 import msgspec
 import numpy as np
@@ -18,8 +18,9 @@ from slicefarm.client.access import load_access
 from slicefarm.client.endpoints import Endpoints
 from slicefarm.client.ingest import Ingest
 from slicefarm.client.patience import Patience
-from slicefarm.model.api import PREVIEW_WAIT_S, Accepted, ClusterStatus, Publication, Publications, ScanStatus
+from slicefarm.model.api import PREVIEW_WAIT_S, Accepted, ClusterStatus, Publication, Publications, ScanList, ScanStatus
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.recipe import Recipe, Rerun
 from slicefarm.model.scan import FrameKind, ScanSettings, scan_name, slot
 from slicefarm.net.calls import open_session
 
@@ -77,9 +78,16 @@ class AsyncClient:
 
     async def open(self, scan: str, settings: ScanSettings) -> None:
         """Declares a scan, or joins one that has the same settings. A 429 carries `extra["retry_after_s"]`."""
-        body = msgspec.json.encode(settings, enc_hook=lambda numpy_value: numpy_value.tolist())
-        accepted = await self._ask(Accepted, "PUT", scan_path(scan), data=body)
+        accepted = await self._ask(Accepted, "PUT", scan_path(scan), data=_json(settings))
         self._open_scans[scan] = _OpenScan(settings, accepted.ingest)
+
+    async def rerun(self, scan: str, name: str, changes: Rerun) -> ScanStatus:
+        """Reconstructs the frames of `scan` again, as the scan `name` of the same group. It can be refused with 429."""
+        group, _, own_name = name.rpartition("/")
+        if group not in ("", scan.partition("/")[0]):
+            raise invalid(f"A re-run of {scan} stays in its group, so it cannot be named {name!r}.")
+        scan_name(scan.partition("/")[0], own_name)
+        return await self._ask(ScanStatus, "PUT", f"{scan_path(scan)}/reruns/{quote(own_name)}", data=_json(changes))
 
     async def put_frame(self, scan: str, kind: FrameKind, index: int, pixels: NDArray[Any]) -> None:
         """Returns once the frame, (row, column), is synced on two machines. Leave `pixels` unchanged until then."""
@@ -87,6 +95,19 @@ class AsyncClient:
             raise invalid(f"Open {scan!r} with this client before you send it frames.")
         path = f"{scan_path(scan)}/{slot(kind, index)}"
         await self._ingest.put(opened.ingest_urls, path, _frame_bytes(pixels, opened.settings))
+
+    async def frame(self, scan: str, kind: FrameKind, index: int, settings: ScanSettings) -> NDArray[Any]:
+        """A saved frame, (row, column). `settings` are those of the scan's recipe. Raises 409 `not_saved`."""
+        body = (await self._endpoints.ask("GET", f"{scan_path(scan)}/{slot(kind, index)}")).body
+        return np.frombuffer(body, np.dtype(settings.dtype).newbyteorder("<")).reshape(settings.rows, settings.columns)
+
+    async def scans(self, group: str | None = None, match: str = "", limit: int = 50, skip: int = 0) -> ScanList:
+        """The newest scans whose names contain `match`: of one group, or of all that the token reaches."""
+        path = "/v1/scans" if group is None else f"/v1/scans/{quote(group, safe='')}"
+        return await self._ask(ScanList, "GET", f"{path}?{urlencode({'match': match, 'limit': limit, 'skip': skip})}")
+
+    async def recipe(self, scan: str) -> Recipe:
+        return await self._ask(Recipe, "GET", f"{scan_path(scan)}/recipe")
 
     async def status(self, scan: str) -> ScanStatus:
         return await self._ask(ScanStatus, "GET", scan_path(scan))
@@ -171,6 +192,10 @@ def slice_digest(image: NDArray[np.float32]) -> str:
     file = io.BytesIO()
     np.save(file, image)
     return xxhash.xxh3_128_hexdigest(file.getbuffer())
+
+
+def _json(value: object) -> bytes:
+    return msgspec.json.encode(value, enc_hook=lambda numpy_value: numpy_value.tolist())
 
 
 def _image(file: bytes) -> NDArray[np.float32]:

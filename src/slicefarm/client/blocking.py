@@ -62,6 +62,10 @@ class Client:
 
     open = _blocking(AsyncClient.open)
     put_frame = _blocking(AsyncClient.put_frame)
+    rerun = _blocking(AsyncClient.rerun)
+    frame = _blocking(AsyncClient.frame)
+    scans = _blocking(AsyncClient.scans)
+    recipe = _blocking(AsyncClient.recipe)
     status = _blocking(AsyncClient.status)
     wait = _blocking(AsyncClient.wait)
     slice = _blocking(AsyncClient.slice)

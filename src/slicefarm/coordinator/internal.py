@@ -38,3 +38,11 @@ async def post_preview(term: Term, request: web.Request) -> web.Response:
     term.farm.preview_stored(await read_message(request, Preview))
     term.act()
     return message_response(None)
+
+
+ROUTES = [
+    ("/stores", post_store_report),
+    ("/workers", post_worker_report),
+    ("/results", post_results),
+    ("/previews", post_preview),
+]

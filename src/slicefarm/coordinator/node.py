@@ -11,7 +11,7 @@ from yarl import URL
 
 from slicefarm import engine
 from slicefarm.blobs.client import Stores
-from slicefarm.coordinator import internal
+from slicefarm.coordinator import internal, public
 from slicefarm.coordinator.auditor import Auditor
 from slicefarm.coordinator.core.catalog import Write
 from slicefarm.coordinator.core.farm import Farm
@@ -24,7 +24,7 @@ from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.calls import exchange, open_session
 from slicefarm.net.loops import run_together
-from slicefarm.net.server import SCAN_PATH, serving
+from slicefarm.net.server import serving
 
 log = logging.getLogger(__name__)
 
@@ -51,18 +51,8 @@ class _Coordinator:
 
     def routes(self) -> list[web.RouteDef]:
         return [
-            web.put(SCAN_PATH, self._public(PublicApi.put_scan)),
-            web.get(SCAN_PATH, self._public(PublicApi.get_scan)),
-            web.delete(SCAN_PATH, self._public(PublicApi.delete_scan)),
-            web.post(SCAN_PATH + "/cancel", self._public(PublicApi.cancel_scan)),
-            web.get(SCAN_PATH + "/slices/{row}", self._public(PublicApi.get_slice)),
-            web.get(SCAN_PATH + "/previews/{row}", self._public(PublicApi.get_preview)),
-            web.get(SCAN_PATH + "/publications", self._public(PublicApi.get_publications)),
-            web.get("/v1/cluster", self._public(PublicApi.get_cluster)),
-            web.post("/stores", self._internal(internal.post_store_report)),
-            web.post("/workers", self._internal(internal.post_worker_report)),
-            web.post("/results", self._internal(internal.post_results)),
-            web.post("/previews", self._internal(internal.post_preview)),
+            *(web.route(method, path, self._public(handler)) for method, path, handler in public.ROUTES),
+            *(web.post(path, self._internal(handler)) for path, handler in internal.ROUTES),
         ]
 
     async def run(self) -> None:

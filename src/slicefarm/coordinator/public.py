@@ -18,7 +18,7 @@ from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.records import Record, blob_name
 from slicefarm.model.scan import ScanSettings, slot
-from slicefarm.net.server import json_response, parse, read_json, requested_scan
+from slicefarm.net.server import SCAN_PATH, json_response, parse, read_json, requested_scan
 
 MAX_WAIT_S = 300.0
 _PUBLICATIONS_A_PAGE = 2048
@@ -115,6 +115,18 @@ class PublicApi:
         path = Link(scan.id, blob_name(place, record.digest), holders, headers).path(self._credentials)
         url = self._farm.config.url(fleet.stores[holders[0]].node, "tier")
         return web.Response(status=307, headers={"Location": url + path, **headers})
+
+
+ROUTES = [
+    ("PUT", SCAN_PATH, PublicApi.put_scan),
+    ("GET", SCAN_PATH, PublicApi.get_scan),
+    ("DELETE", SCAN_PATH, PublicApi.delete_scan),
+    ("POST", SCAN_PATH + "/cancel", PublicApi.cancel_scan),
+    ("GET", SCAN_PATH + "/slices/{row}", PublicApi.get_slice),
+    ("GET", SCAN_PATH + "/previews/{row}", PublicApi.get_preview),
+    ("GET", SCAN_PATH + "/publications", PublicApi.get_publications),
+    ("GET", "/v1/cluster", PublicApi.get_cluster),
+]
 
 
 def wait_s(request: web.Request) -> float:

@@ -20,7 +20,7 @@ class Plan:
 
     def __init__(self, settings: ScanSettings) -> None:
         degrees = np.array(settings.angles_deg, np.float64)
-        center = float(settings.center)  # A numpy float32 would round differently below.
+        center = float(settings.known_center)  # A numpy float32 would round differently below.
         weights = angle_weights(degrees)
         columns = settings.columns
         cells, points = grid.cells_for(columns), grid.points_for(columns)

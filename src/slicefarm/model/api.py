@@ -25,6 +25,34 @@ class ScanStatus(msgspec.Struct, frozen=True):
     saved_frames: int
     missing_frames: dict[FrameKind, list[int]]
     """Listed while the scan is stalled or cancelled, and empty otherwise."""
+    name: str = ""
+    accepted_at: float | None = None
+    """Unix time, by the clock of the coordinator that accepted it."""
+    center: float | None = None
+    """None until it is found."""
+    rerun_of: str | None = None
+    is_sweep: bool = False
+    incomplete: bool = False
+    """It is a re-run that does without some frames."""
+    time_left_s: float | None = None
+    """A forecast of the time until it is complete, while it runs."""
+    warnings: list[str] = []
+
+
+class Refusal(msgspec.Struct, frozen=True):
+    name: str
+    at: float
+    detail: str
+
+
+class ScanList(msgspec.Struct, frozen=True):
+    """The answer to `GET /v1/scans` and `GET /v1/scans/{group}`."""
+
+    scans: list[ScanStatus]
+    """The newest first, without `missing_frames`."""
+    more: bool
+    refusals: list[Refusal]
+    """The latest scans that this leader refused and has not accepted since."""
 
 
 class Publication(msgspec.Struct, frozen=True):

@@ -24,6 +24,8 @@ MAX_ANGLES = 30_000
 MAX_REFERENCE_FRAMES = 500
 MAX_NAME_LENGTH = 100
 MAX_DEADLINE_S = 86_400
+MAX_NOTES = 50
+MAX_NOTE_LENGTH = 1000
 
 BLOCK_ROWS = 8
 """Frames are packed, checked, fetched and leased in blocks of this many rows."""
@@ -35,14 +37,19 @@ class ScanSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     rows: int
     columns: int
     angles_deg: tuple[float, ...]
-    center: float
+    center: float | None = None
+    """Without one, the centre is searched for once every frame is there."""
     flats: int
     darks: int = 0
     dtype: PixelType = "uint16"
     flat_value: float | None = None
     filter: FilterName = "shepp"
+    remove_rings: bool = False
     fps: float = 100.0
     deadline_s: float = 60.0
+    pixel_size_um: float | None = None
+    notes: tuple[str, ...] = ()
+    """What the sender assumed or reused. These two are only recorded with the result."""
 
     def __post_init__(self) -> None:
         _require_within("rows", self.rows, 1, MAX_SIDE)
@@ -50,9 +57,13 @@ class ScanSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
         _require_within("The number of angles", len(self.angles_deg), 1, MAX_ANGLES)
         _require_within("flats", self.flats, 0, MAX_REFERENCE_FRAMES)
         _require_within("darks", self.darks, 0, MAX_REFERENCE_FRAMES)
-        _require_within("center", self.center, 0, self.columns - 1)
+        _require_within("center", self.center or 0, 0, self.columns - 1)
         _require_within("fps", self.fps, 0.001, 1e6)
         _require_within("deadline_s", self.deadline_s, 1, MAX_DEADLINE_S)
+        _require_within("The number of notes", len(self.notes), 0, MAX_NOTES)
+        _require_within("The length of a note", max(map(len, self.notes), default=0), 0, MAX_NOTE_LENGTH)
+        if self.pixel_size_um is not None:
+            _require_within("pixel_size_um", self.pixel_size_um, 1e-6, 1e6)
         for index, angle in enumerate(self.angles_deg):
             _require_within(f"angles_deg[{index}]", angle, -1e6, 1e6)
         if len(self.angles_deg) > 1 and len(set(self.angles_deg)) == 1:
@@ -61,6 +72,12 @@ class ScanSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
             raise invalid("Give either flats or, with flats: 0, flat_value (the counts of the open beam).")
         if self.flat_value is not None:
             _require_within("flat_value", self.flat_value, 1e-30, 1e30)
+
+    @property
+    def known_center(self) -> float:
+        if self.center is None:
+            raise invalid("The centre is not known yet. Give it, or search for it first.")
+        return self.center
 
     @property
     def angles(self) -> int:

@@ -51,7 +51,7 @@ class SyntheticScan:
         self.settings, self.seed = settings, seed
         self._parts = seed_pod()
         self._heights = (np.arange(settings.rows, dtype=np.float32) + 0.5) / (settings.rows / 2) - 1
-        self._offsets = (np.arange(settings.columns, dtype=np.float32) - settings.center) / (settings.columns / 2)
+        self._offsets = (np.arange(settings.columns, dtype=np.float32) - settings.known_center) / (settings.columns / 2)
         profile = (1 - 0.25 * np.square(self._heights))[:, None] * (1 - 0.1 * np.square(self._offsets))
         gains = 1 + _GAIN_SPREAD * self._deviates(_GAIN_STREAM, range(settings.rows))
         self._beam: Floats = BEAM_COUNTS * profile * gains

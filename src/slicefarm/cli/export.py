@@ -1,0 +1,7 @@
+"""The command that takes results home."""
+
+import typer
+
+
+def add_commands(app: typer.Typer) -> None:
+    """None yet."""

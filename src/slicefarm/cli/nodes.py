@@ -35,6 +35,7 @@ def up(
     placement: Annotated[Placement, typer.Option(help="Where slices are saved first.")] = LocalPlan.placement,
     link_mb_s: Annotated[float | None, typer.Option(help="Cap the workers' link at this many MB/s each way.")] = None,
     gups: Gups = None,
+    archive_dir: Annotated[Path | None, typer.Option(help="The folder that scans are archived to.")] = None,
 ) -> None:
     """Run a cluster on this machine until SIGINT or SIGTERM."""
     from slicefarm.local.cluster import local_cluster
@@ -47,6 +48,7 @@ def up(
         placement=placement,
         link_mb_s=link_mb_s,
         gups=gups,
+        archive_dir=archive_dir,
     )
     _log_to_stderr()
     with contextlib.suppress(KeyboardInterrupt), local_cluster(directory, plan) as cluster_file:

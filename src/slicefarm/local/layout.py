@@ -45,7 +45,11 @@ def lay_out(directory: Path, plan: LocalPlan, previous: ClusterConfig | None, po
         workers=_worker_settings(plan),
         placement=plan.placement,
         link_mb_s=plan.link_mb_s,
+        link_shared=plan.shared_link,
         task_rows=plan.task_rows,
+        archive_dir=_archive_dir(plan, previous),
+        archive_after_s=plan.archive_after_s,
+        group_share=plan.group_share,
         relays={node.url: f"http://{HOST}:{ports.claim_any()}" for node in relayed},
     )
     return msgspec.structs.replace(config, stall_after_s=plan.stall_after_s or config.stall_after_s)
@@ -57,6 +61,18 @@ def numbered(prefix: str, count: int) -> list[str]:
 
 def _needs_etcd(plan: LocalPlan) -> bool:
     return plan.coordinators > 1
+
+
+def _archive_dir(plan: LocalPlan, previous: ClusterConfig | None) -> str | None:
+    """Unlike the other flags, this one is remembered: archived scans cannot be read without it."""
+    if plan.archive_dir is None:
+        return previous.archive_dir if previous else None
+    folder = Path(plan.archive_dir).resolve()
+    try:
+        folder.mkdir(parents=True, exist_ok=True)
+    except OSError as error:
+        raise invalid(f"Cannot keep an archive in {folder}: {error.strerror}. Choose another folder.") from error
+    return str(folder)
 
 
 def _store_homes(plan: LocalPlan) -> dict[str, tuple[str, Placement]]:

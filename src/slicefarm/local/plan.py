@@ -2,8 +2,9 @@
 
 import math
 from dataclasses import dataclass
+from pathlib import Path
 
-from slicefarm.model.config import Placement, WorkerSettings
+from slicefarm.model.config import GROUP_SHARE, Placement, WorkerSettings
 from slicefarm.model.errors import invalid
 
 MAX_NODES_IN_A_ROLE = 1024
@@ -22,6 +23,8 @@ class LocalPlan:
     placement: Placement = "tier"
     link_mb_s: float | None = None
     gups: float | None = None
+    archive_dir: Path | str | None = None
+    """It is created. Defaults to the one that the cluster had before, if any."""
 
     shared_link: bool = False
     """Whether `link_mb_s` caps the sum of both directions, rather than each."""
@@ -29,6 +32,8 @@ class LocalPlan:
     """Where it leaves cores, memory or gups open, they follow from the fields above and the machine."""
     task_rows: int | None = None
     stall_after_s: float | None = None
+    archive_after_s: float | None = None
+    group_share: float = GROUP_SHARE
 
     def __post_init__(self) -> None:
         for field, least in {"workers": 1, "stores": 2, "coordinators": 1}.items():

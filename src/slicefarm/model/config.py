@@ -12,6 +12,8 @@ Placement = Literal["tier", "nodes"]
 Positive = Annotated[float, msgspec.Meta(gt=0)]
 Count = Annotated[int, msgspec.Meta(ge=1)]
 
+GROUP_SHARE = 0.5
+
 
 class Node(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
     """A node that listens and keeps files."""
@@ -72,9 +74,17 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     placement: Placement = "tier"
     link_mb_s: Positive | None = None
     """What the link between the workers and the tier carries each way. Admission uses it until it has measured."""
+    link_shared: bool = False
+    """Whether the link's two directions share `link_mb_s`."""
     task_rows: Count | None = None
     """Rows in a lease. By default they follow from the scan and the cluster."""
     stall_after_s: Positive = 15.0
+    archive_dir: str | None = None
+    """A folder on the facility's file system that every store of the tier has mounted."""
+    archive_after_s: Positive | None = None
+    """Scans are archived by themselves this long after they end. By default, only when someone asks."""
+    group_share: Annotated[float, msgspec.Meta(gt=0, le=1)] = GROUP_SHARE
+    """The part of capacity and disk that one group may take while others use the cluster."""
     relays: dict[str, str] = {}
     """Maps a node's URL to the URL by which it is reached from the other side of the link."""
 
@@ -90,6 +100,8 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
             raise ValueError("Each etcd member needs a peer_port")
         if not self.uses_etcd and len({node.host for node in nodes}) > 1:
             raise ValueError("A SQLite ledger dies with its disk, so a cluster of several machines needs three ledgers")
+        if self.archive_after_s and not self.archive_dir:
+            raise ValueError("archive_after_s needs an archive_dir")
         for zone in {"tier", self.placement}:
             if len({store.failure_domain for store in self.stores if store.zone == zone}) < 2:
                 raise ValueError(f"Two copies need stores on two machines in the zone {zone!r}")

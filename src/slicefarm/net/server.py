@@ -20,6 +20,8 @@ T = TypeVar("T")
 
 SCAN_PATH = "/v1/scans/{group:[^/]+}/{name:[^/]+}"
 LINK_PATH = "/links/{link}/{signature}"
+GROUP = web.RequestKey[str | None]("group")
+"""The one group that the request's token reaches. None for the operator, who reaches all."""
 
 _BODY_SILENCE_S = 20
 
@@ -34,6 +36,7 @@ async def serving(
     async def guard(request: web.Request, handler: Handler) -> web.StreamResponse:
         try:
             _authenticate(request, credentials)
+            request[GROUP] = None
             return await handler(request)
         except web.HTTPError as error:
             return _problem_response(Problem(error.status, HTTPStatus(error.status).name.lower(), error.text or ""))

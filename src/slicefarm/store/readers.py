@@ -1,20 +1,24 @@
 """Serving slices and previews to readers who follow a signed link.
 
 Readers have two threads of their own, and each holds one block at a time, so neither many nor slow ones hold up a scan.
+Pictures are reduced one at a time, which leaves the other thread to those who read whole slices.
 """
 
 import asyncio
 import contextlib
+import io
 from collections import OrderedDict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
 import msgspec
+import numpy as np
 from aiohttp import web
 
 from slicefarm.blobs import format as blob_format
-from slicefarm.blobs.format import Bytes, ReadAt
+from slicefarm.blobs.format import Bytes, Index, ReadAt
+from slicefarm.blobs.pictures import reduced
 from slicefarm.blobs.protocol import Link
 from slicefarm.model.config import ClusterConfig, node_named
 from slicefarm.model.credentials import Credentials
@@ -28,22 +32,28 @@ READER_THREADS = 2
 _MAX_READERS = 256
 _READER_SILENCE_S = 30
 _PREVIEW_BYTES = 256_000_000
+_REDUCED_BYTES = 128_000_000
+_NPY_HEADER_BYTES = 128
+_PIECE_BYTES = 1 << 20
 
 
 class Previews:
-    """The latest previews, in memory only."""
+    """The pictures that were used last, in memory only."""
 
-    def __init__(self) -> None:
+    def __init__(self, limit_bytes: int = _PREVIEW_BYTES) -> None:
+        self._limit_bytes = limit_bytes
         self._blobs: OrderedDict[tuple[str, str], Bytes] = OrderedDict()
         self._size_bytes = 0
 
     def get(self, scan_id: str, name: str) -> Bytes | None:
-        return self._blobs.get((scan_id, name))
+        if blob := self._blobs.get((scan_id, name)):
+            self._blobs.move_to_end((scan_id, name))
+        return blob
 
     def keep(self, scan_id: str, name: str, blob: Bytes) -> None:
         self._size_bytes += len(blob) - len(self._blobs.pop((scan_id, name), b""))
         self._blobs[scan_id, name] = blob
-        while self._size_bytes > _PREVIEW_BYTES and len(self._blobs) > 1:
+        while self._size_bytes > self._limit_bytes and len(self._blobs) > 1:
             self._size_bytes -= len(self._blobs.popitem(last=False)[1])
 
     def forget(self, scan_id: str) -> None:
@@ -56,6 +66,7 @@ class ReaderService:
         self._config, self._disk, self._previews, self._pool = config, disk, previews, pool
         self._credentials = Credentials(config.secret)
         self._readers = asyncio.Semaphore(_MAX_READERS)
+        self._reductions, self._reducing = Previews(_REDUCED_BYTES), asyncio.Lock()
 
     def routes(self) -> list[web.RouteDef]:
         return [web.get(LINK_PATH, self._get)]
@@ -68,7 +79,7 @@ class ReaderService:
             response = web.StreamResponse(headers={"Content-Type": "application/octet-stream", **link.headers})
             try:
                 with self._open(link) as read_at, contextlib.suppress(ConnectionError):
-                    await self._stream(request, response, link.blob, read_at)
+                    await self._stream(request, response, link, read_at)
             except NoCopyError:
                 if not response.prepared:
                     return self._send_elsewhere(link)
@@ -80,17 +91,39 @@ class ReaderService:
             return contextlib.nullcontext(blob_format.in_memory(preview))
         return self._disk.reading(link.scan_id, link.blob)
 
-    async def _stream(self, request: web.Request, response: web.StreamResponse, name: str, read_at: ReadAt) -> None:
-        index = await self._in_thread(lambda: blob_format.verify(name, read_at))
-        response.content_length = index.payload_bytes
+    async def _stream(self, request: web.Request, response: web.StreamResponse, link: Link, read_at: ReadAt) -> None:
+        response.content_length, blocks = await self._content(link, read_at)
         await response.prepare(request)
-        blocks = blob_format.unpack(name, read_at, index)
         while request.method == "GET" and (block := await self._in_thread(lambda: next(blocks, None))):
             try:
                 await asyncio.wait_for(response.write(block), _READER_SILENCE_S)
             except TimeoutError:
                 return response.force_close()
         return None
+
+    async def _content(self, link: Link, read_at: ReadAt) -> tuple[int, Iterator[Bytes]]:
+        """The size in bytes and the pieces. Damage shows here, while the reader can still be sent elsewhere."""
+        if link.size:
+            index = await self._in_thread(lambda: blob_format.read_index(link.blob, read_at))
+            if index.payload_bytes > _NPY_HEADER_BYTES + 4 * link.size**2:
+                file = memoryview(await self._reduction(link, link.size, read_at, index))
+                return len(file), (file[start : start + _PIECE_BYTES] for start in range(0, len(file), _PIECE_BYTES))
+        index = await self._in_thread(lambda: blob_format.verify(link.blob, read_at))
+        return index.payload_bytes, blob_format.unpack(link.blob, read_at, index)
+
+    async def _reduction(self, link: Link, size: int, read_at: ReadAt, index: Index) -> Bytes:
+        def reduce() -> bytes:
+            whole, small = io.BytesIO(b"".join(blob_format.unpack(link.blob, read_at, index))), io.BytesIO()
+            np.save(small, reduced(np.load(whole), size))
+            return small.getvalue()
+
+        key = link.scan_id, f"{link.blob} {size}"
+        if file := self._reductions.get(*key):
+            return file
+        async with self._reducing:
+            file = self._reductions.get(*key) or await self._in_thread(reduce)  # Another reader may have made it.
+            self._reductions.keep(*key, file)
+            return file
 
     async def _in_thread(self, work: Callable[[], T]) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._pool, work)

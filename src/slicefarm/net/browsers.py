@@ -1,0 +1,32 @@
+"""Letting a page from one node call the others: it follows links to stores, and turns to another coordinator.
+
+Any origin is allowed. Nothing here goes by cookies, so a page can do only what its token or its link allows.
+"""
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+_ON_EVERY_ANSWER = {"Access-Control-Allow-Origin": "*", "Access-Control-Expose-Headers": "*"}
+_PREFLIGHT = {
+    "Access-Control-Allow-Methods": "*",
+    "Access-Control-Allow-Headers": "Authorization, *",  # The star does not cover Authorization.
+    "Access-Control-Max-Age": "7200",
+}
+
+
+def admit_browsers(app: web.Application) -> None:
+    app.middlewares.insert(0, _answer_preflight)
+    app.on_response_prepare.append(_allow_origin)
+
+
+@web.middleware
+async def _answer_preflight(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """A browser asks before it sends a token, so this comes before the token check."""
+    if request.method == "OPTIONS" and "Access-Control-Request-Method" in request.headers:
+        return web.Response(status=204, headers=_PREFLIGHT)
+    return await handler(request)
+
+
+async def _allow_origin(request: web.Request, response: web.StreamResponse) -> None:
+    if "Origin" in request.headers:
+        response.headers.update(_ON_EVERY_ANSWER)

@@ -22,7 +22,8 @@ from checker.lab.network import Bridge, Loopback
 from checker.lab.system import call
 from checker.workload.client import Access, Client, connect
 from checker.workload.scans import SLICEFARM, digest
-from slicefarm.model.credentials import Credentials
+from slicefarm.client.access import operator_access
+from slicefarm.model.config import load_config
 
 START_WITHIN_S = 90
 REPAIR_WITHIN_S = 60
@@ -94,10 +95,8 @@ class Cluster:
             disk = (Volume if private and node.role != "worker" else Folder)(scratch / node.name)
             clock = Clock(scratch / f"{node.name}.clock")
             self.processes.append(Process(node, command, disk, clock, logs / f"{node.name}.log"))
-        config = self._config()
-        config_file.write_bytes(msgspec.toml.encode(config))
-        endpoints = [f"http://{node['host']}:{node['port']}" for node in config["coordinators"]]
-        self.access = Access(endpoints, Credentials(config["secret"]).operator_token)
+        config_file.write_bytes(msgspec.toml.encode(self._config()))
+        self.access = msgspec.convert(operator_access(load_config(config_file)), Access, from_attributes=True)
 
     def role(self, role: str) -> list[Process]:
         return [process for process in self.processes if process.node.role == role]

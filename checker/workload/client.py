@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import io
 import random
+import ssl
 from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import Any
 
@@ -24,6 +25,7 @@ class Access(msgspec.Struct, frozen=True):
 
     endpoints: list[str]
     token: str
+    authority: str | None = None
 
 
 class Client:
@@ -144,5 +146,6 @@ def _image(content: bytes) -> dict[str, Any]:
 
 @contextlib.asynccontextmanager
 async def connect(access: Access, history: History) -> AsyncIterator[Client]:
-    async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as http:
+    verifying = ssl.create_default_context(cadata=access.authority)
+    async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, ssl=verifying)) as http:
         yield Client(http, access, history)

@@ -10,9 +10,9 @@ import aiohttp
 import psutil
 import pytest
 
-from slicefarm.ledger.etcd.certificates import authority_pem, member_pem
 from slicefarm.ledger.etcd.process import peer_url
 from slicefarm.model.credentials import Credentials
+from slicefarm.net.certificates import authority_pem, node_pem
 from tests.ledger.rig import (
     ALL,
     PATIENCE_S,
@@ -111,7 +111,7 @@ async def test_etcd_listens_only_on_its_peer_port_and_wants_this_clusters_certif
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.load_verify_locations(cadata=authority_pem(ours).decode())
         if credentials:
-            (etcd.folder / "client.pem").write_bytes(member_pem(credentials, node.host))
+            (etcd.folder / "client.pem").write_bytes(node_pem(credentials, [node.host]))
             context.load_cert_chain(etcd.folder / "client.pem")
         async with aiohttp.ClientSession() as session, session.get(f"{peer_url(node)}/members", ssl=context) as answer:
             return await answer.json()

@@ -59,9 +59,9 @@ def up(
 
 def describe(config: ConfigFile) -> None:
     """Print a cluster.json, with the operator's token, for a cluster whose nodes are started one by one."""
-    from slicefarm.local.cluster import client_access
+    from slicefarm.client.access import operator_access
 
-    typer.echo(msgspec.json.encode(client_access(load_config(config))))
+    typer.echo(msgspec.json.encode(operator_access(load_config(config))))
 
 
 def coordinator(config: ConfigFile, name: NodeName) -> None:

@@ -5,14 +5,24 @@ from typing import Annotated
 
 import msgspec
 
+from slicefarm.model.config import ClusterConfig
+from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import invalid
+from slicefarm.net.tls import authorities
 
 _Url = Annotated[str, msgspec.Meta(pattern="^https?://[^/ ]")]
 
 
-class Access(msgspec.Struct, frozen=True):
+class Access(msgspec.Struct, frozen=True, omit_defaults=True):
     endpoints: Annotated[list[_Url], msgspec.Meta(min_length=1)]
     token: Annotated[str, msgspec.Meta(pattern=r"^[!-~]+\Z")]
+    authority: str | None = None
+    """The PEM text of those that vouch for the cluster's certificates. Defaults to the system's authorities."""
+
+
+def operator_access(config: ClusterConfig) -> Access:
+    endpoints = [node.url for node in config.coordinators]
+    return Access(endpoints, Credentials(config.secret).operator_token, authorities(config))
 
 
 def load_access(path: Path) -> Access:

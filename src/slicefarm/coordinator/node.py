@@ -10,6 +10,7 @@ from aiohttp.typedefs import Handler
 from yarl import URL
 
 from slicefarm import engine
+from slicefarm import web as web_page
 from slicefarm.blobs.client import Stores
 from slicefarm.coordinator import internal, public
 from slicefarm.coordinator.auditor import Auditor
@@ -22,7 +23,7 @@ from slicefarm.ledger.client import Ledger, open_ledger
 from slicefarm.model.config import ClusterConfig, node_named
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.net.calls import exchange, open_session
+from slicefarm.net.calls import exchange, node_session
 from slicefarm.net.loops import run_together
 from slicefarm.net.server import serving
 
@@ -36,9 +37,9 @@ _LOADING_BEAT_S = 0.3
 
 async def run_coordinator(config: ClusterConfig, name: str) -> None:
     node, credentials = node_named(config.coordinators, name), Credentials(config.secret)
-    async with open_session(credentials.node_token) as session, open_ledger(config, node) as ledger:
+    async with node_session(config) as session, open_ledger(config, node) as ledger:
         coordinator = _Coordinator(config, name, session, ledger)
-        async with serving(node, credentials, coordinator.routes(), _MAX_BODY_BYTES):
+        async with serving(node, credentials, coordinator.routes(), _MAX_BODY_BYTES, config.aliases(node)):
             await coordinator.run()
 
 
@@ -53,6 +54,7 @@ class _Coordinator:
         return [
             *(web.route(method, path, self._public(handler)) for method, path, handler in public.ROUTES),
             *(web.post(path, self._internal(handler)) for path, handler in internal.ROUTES),
+            *web_page.routes(self._config),
         ]
 
     async def run(self) -> None:

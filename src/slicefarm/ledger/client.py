@@ -14,9 +14,8 @@ import msgspec
 from slicefarm.ledger.mark import Mark, kept_mark
 from slicefarm.ledger.protocol import MARK_FILE, PAGE_KEYS, ROLLED_BACK, Applied, Page, Reply, Request, Txn
 from slicefarm.model.config import ClusterConfig, Node, Placement
-from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.net.calls import exchange, open_session
+from slicefarm.net.calls import exchange, node_session
 
 log = logging.getLogger(__name__)
 
@@ -136,6 +135,6 @@ async def open_ledger(config: ClusterConfig, node: Node, seen_from: Placement = 
     urls = [config.url(member, seen_from) for member in config.ledgers]
     async with (
         kept_mark(Path(node.data_dir) / MARK_FILE, node.name) as mark,
-        open_session(Credentials(config.secret).node_token) as session,
+        node_session(config) as session,
     ):
         yield Ledger(session, urls, node.name, mark)

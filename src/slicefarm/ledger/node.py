@@ -27,5 +27,5 @@ async def run_ledger(config: ClusterConfig, name: str) -> None:
 
     routes = [web.post("/txn", txn), web.post("/status", status), *back_end.routes()]
     # The port is taken first, so that a second copy of this node stops before it touches the disk.
-    async with serving(node, Credentials(config.secret), routes, 2 * MAX_BYTES):
+    async with serving(node, Credentials(config.secret), routes, 2 * MAX_BYTES, config.aliases(node)):
         await back_end.run()

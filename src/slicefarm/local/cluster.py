@@ -8,6 +8,7 @@ from pathlib import Path
 
 import msgspec
 
+from slicefarm.client.access import operator_access
 from slicefarm.local.folder import Folder, occupying, write_private
 from slicefarm.local.layout import lay_out, numbered
 from slicefarm.local.limits import raise_open_file_limit
@@ -16,10 +17,9 @@ from slicefarm.local.ports import Ports
 from slicefarm.local.processes import Program, supervising
 from slicefarm.local.readiness import wait_until_ready
 from slicefarm.model.config import ClusterConfig, load_config
-from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import invalid
 
-__all__ = ["LocalPlan", "client_access", "local_cluster"]
+__all__ = ["LocalPlan", "local_cluster"]
 
 
 @contextlib.contextmanager
@@ -45,11 +45,6 @@ def local_cluster(directory: Path, plan: LocalPlan) -> Iterator[Path]:
             yield folder.cluster_file
 
 
-def client_access(config: ClusterConfig) -> dict[str, object]:
-    """The part of cluster.json that clients need."""
-    return {"endpoints": [node.url for node in config.coordinators], "token": Credentials(config.secret).operator_token}
-
-
 def _configure(folder: Folder, plan: LocalPlan, ports: Ports) -> ClusterConfig:
     previous = load_config(folder.config_file) if folder.config_file.exists() else None
     config = lay_out(folder.path, plan, previous, ports)
@@ -67,7 +62,7 @@ def _program(folder: Folder, name: str, module: str, *arguments: str) -> Program
 
 def _description(folder: Folder, config: ClusterConfig, nodes: list[Program], roles: dict[str, str]) -> bytes:
     description = {
-        **client_access(config),
+        **msgspec.to_builtins(operator_access(config)),
         "nodes": [
             {
                 "name": node.name,

@@ -1,8 +1,10 @@
 """The cluster's configuration: one TOML file that every node reads."""
 
+import ipaddress
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Annotated, Literal, TypeVar
+from urllib.parse import urlsplit
 
 import msgspec
 
@@ -23,10 +25,25 @@ class Node(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid
     """The name or address that others dial, and the node listens on."""
     port: int
     data_dir: str
+    tls: bool | None = None
+    """By default every node uses TLS unless its host is loopback. The cluster's `tls` overrides this."""
+    certificate: str | None = None
+    """A PEM file from the facility, to show instead of the cluster's own certificate."""
+    private_key: str | None = None
+    """Its key, if that is in a file of its own."""
+
+    @property
+    def uses_tls(self) -> bool:
+        return bool(self.tls)
+
+    @property
+    def address(self) -> str:
+        """The host as a URL has it."""
+        return f"[{self.host}]" if ":" in self.host else self.host
 
     @property
     def url(self) -> str:
-        return f"http://{self.host}:{self.port}"
+        return f"{'https' if self.uses_tls else 'http'}://{self.address}:{self.port}"
 
 
 class LedgerNode(Node, frozen=True, kw_only=True):
@@ -70,6 +87,10 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     """One is a SQLite ledger. Three are etcd members."""
     coordinators: list[Node]
     stores: list[StoreNode]
+    tls: bool | None = None
+    """Turns TLS on or off for every node."""
+    authority: str | None = None
+    """A PEM file with the root that signed the facility's certificates."""
     workers: WorkerSettings = WorkerSettings()
     placement: Placement = "tier"
     link_mb_s: Positive | None = None
@@ -89,7 +110,11 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     """Maps a node's URL to the URL by which it is reached from the other side of the link."""
 
     def __post_init__(self) -> None:
-        nodes = [*self.ledgers, *self.coordinators, *self.stores]
+        if self.tls is not None:
+            for role in ("ledgers", "coordinators", "stores"):
+                told = [msgspec.structs.replace(node, tls=self.tls) for node in getattr(self, role)]
+                msgspec.structs.force_setattr(self, role, told)
+        nodes = self.nodes
         if len({node.name for node in nodes}) < len(nodes):
             raise ValueError("Every node needs a name of its own")
         if not self.coordinators:
@@ -107,6 +132,18 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
                 raise ValueError(f"Two copies need stores on two machines in the zone {zone!r}")
 
     @property
+    def nodes(self) -> list[Node]:
+        return [*self.ledgers, *self.coordinators, *self.stores]
+
+    @property
+    def uses_tls(self) -> bool:
+        return any(node.uses_tls for node in self.nodes)
+
+    def aliases(self, node: Node) -> list[str]:
+        """The other host by which `node` is dialled, if it has a relay."""
+        return [urlsplit(self.relays[node.url]).hostname or ""] if node.url in self.relays else []
+
+    @property
     def uses_etcd(self) -> bool:
         return len(self.ledgers) > 1
 
@@ -117,6 +154,13 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
 
 
 AnyNode = TypeVar("AnyNode", bound=Node)
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
 
 
 def node_named(nodes: list[AnyNode], name: str) -> AnyNode:

@@ -9,7 +9,10 @@ import aiohttp
 import msgspec
 from yarl import URL
 
+from slicefarm.model.config import ClusterConfig
+from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.net.tls import authorities, trusting
 
 T = TypeVar("T")
 
@@ -17,8 +20,17 @@ _PIECE_BYTES = 1 << 20
 _SEND_BUFFER_BYTES = 1 << 19
 
 
-def open_session(token: str, behind_link: bool = False) -> aiohttp.ClientSession:
-    """Behind the link, each connection may have little in flight: heartbeats wait in the link's queue behind it."""
+def node_session(config: ClusterConfig, behind_link: bool = False) -> aiohttp.ClientSession:
+    """For one node to call others."""
+    return open_session(Credentials(config.secret).node_token, behind_link, authorities(config))
+
+
+def open_session(token: str, behind_link: bool = False, authority: str | None = None) -> aiohttp.ClientSession:
+    """Behind the link, each connection may have little in flight: heartbeats wait in the link's queue behind it.
+
+    `authority` is the PEM text of those that vouch for the servers. It defaults to the system's.
+    """
+    verifying = trusting(authority) if authority else True
 
     def open_socket(address: aiohttp.AddrInfoType) -> socket.socket:
         opened = socket.socket(*address[:3])
@@ -28,7 +40,7 @@ def open_session(token: str, behind_link: bool = False) -> aiohttp.ClientSession
 
     return aiohttp.ClientSession(
         headers={"Authorization": f"Bearer {token}"},
-        connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=120, socket_factory=open_socket),
+        connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=120, socket_factory=open_socket, ssl=verifying),
         read_bufsize=1 << 20,
     )
 

@@ -15,6 +15,8 @@ from slicefarm.model.config import Node
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.scan import scan_name
+from slicefarm.net.browsers import admit_browsers
+from slicefarm.net.tls import showing
 
 T = TypeVar("T")
 
@@ -28,7 +30,11 @@ _BODY_SILENCE_S = 20
 
 @contextlib.asynccontextmanager
 async def serving(
-    node: Node, credentials: Credentials, routes: Iterable[web.AbstractRouteDef], max_body_bytes: int
+    node: Node,
+    credentials: Credentials,
+    routes: Iterable[web.AbstractRouteDef],
+    max_body_bytes: int,
+    aliases: Iterable[str] = (),
 ) -> AsyncIterator[None]:
     """Listens as `node`. Paths under /v1/ need the operator's token, links their signature, and all else the nodes'."""
 
@@ -46,11 +52,13 @@ async def serving(
             return _problem_response(problem)
 
     app = web.Application(middlewares=[guard], client_max_size=max_body_bytes)
+    admit_browsers(app)
     app.add_routes(routes)
     runner = web.AppRunner(app, access_log=None, handler_cancellation=True, shutdown_timeout=0.1, read_bufsize=1 << 20)
     await runner.setup()
     try:
-        await web.TCPSite(runner, node.host, node.port, backlog=4096).start()
+        context = showing(node, credentials, aliases) if node.uses_tls else None
+        await web.TCPSite(runner, node.host, node.port, ssl_context=context, backlog=4096).start()
         yield
     finally:
         await runner.cleanup()
@@ -115,6 +123,8 @@ def message_response(value: object) -> web.Response:
 
 
 def _authenticate(request: web.Request, credentials: Credentials) -> None:
+    if request.path == "/" or request.path.startswith("/page/"):
+        return
     if "signature" in request.match_info:
         given, expected = request.match_info["signature"], credentials.sign(request.match_info["link"])
     else:

@@ -10,7 +10,7 @@ from slicefarm.blobs.client import Stores
 from slicefarm.ledger.client import open_ledger
 from slicefarm.model.config import ClusterConfig, node_named
 from slicefarm.model.credentials import Credentials
-from slicefarm.net.calls import open_session
+from slicefarm.net.calls import node_session
 from slicefarm.net.leader import LeaderLine
 from slicefarm.net.loops import run_together
 from slicefarm.net.server import serving
@@ -36,7 +36,7 @@ async def run_store(config: ClusterConfig, name: str) -> None:
     disk = Disk(Path(node.data_dir), outbox.copy_written, outbox.to_repair.add)
     with ThreadPoolExecutor(_WRITER_THREADS) as write_pool, ThreadPoolExecutor(READER_THREADS) as read_pool:
         async with (
-            open_session(credentials.node_token, behind_link=node.zone == "nodes") as session,
+            node_session(config, behind_link=node.zone == "nodes") as session,
             open_ledger(config, node, node.zone) as ledger,
         ):
             stores = Stores(session, config, node.zone)
@@ -47,7 +47,7 @@ async def run_store(config: ClusterConfig, name: str) -> None:
                 *PeerService(disk, writer, Allowance(_WAITING_BYTES), previews, stores).routes(),
                 *ReaderService(config, disk, previews, read_pool).routes(),
             ]
-            async with serving(node, credentials, routes, _MAX_MESSAGE_BYTES):
+            async with serving(node, credentials, routes, _MAX_MESSAGE_BYTES, config.aliases(node)):
                 leader = LeaderLine(session, config, node.zone)
                 await run_together(keep_reporting(node, leader, outbox, disk, writer, stores), _keep_scrubbing(disk))
 

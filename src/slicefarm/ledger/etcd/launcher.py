@@ -33,7 +33,7 @@ from slicefarm.ledger.protocol import DiskReport, Reply, Request, Seat, Status
 from slicefarm.model.config import ClusterConfig, LedgerNode
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.net.calls import open_session
+from slicefarm.net.calls import node_session
 
 log = logging.getLogger(__name__)
 
@@ -46,11 +46,10 @@ _BRIEF_WAIT_S = 2.0
 
 class Launcher:
     def __init__(self, config: ClusterConfig, node: LedgerNode) -> None:
-        self._node, self._members = node, config.ledgers
+        self._config, self._node, self._members = config, node, config.ledgers
         self._owners = {peer_url(member): member.name for member in config.ledgers}
-        self._credentials = Credentials(config.secret)
         self._disk = Disk(Path(node.data_dir))
-        self._spawner = Spawner(node, self._credentials, self._disk.etcd_dir)
+        self._spawner = Spawner(node, Credentials(config.secret), self._disk.etcd_dir)
         self._cluster: str | None = None
         self._seat: Seat | None = None
         self._tenure: Tenure | None = None
@@ -86,7 +85,7 @@ class Launcher:
         return self._tenure
 
     async def run(self) -> NoReturn:
-        async with open_session(self._credentials.node_token) as session:
+        async with node_session(self._config) as session:
             peers = Peers(session, [member for member in self._members if member != self._node])
             while True:
                 try:

@@ -13,12 +13,13 @@ from pathlib import Path
 
 import aiohttp
 
-from slicefarm.ledger.etcd.certificates import authority_pem, member_pem
 from slicefarm.ledger.etcd.gateway import Gateway, only
 from slicefarm.ledger.protocol import MAX_BYTES, MAX_KEYS
 from slicefarm.model.config import LedgerNode
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, invalid, unavailable
+from slicefarm.net.certificates import authority_pem, node_pem
+from slicefarm.net.tls import memory_file
 
 # etcd wants a URL with a port, and takes `client:0` as the name of a socket in its working directory.
 _CLIENT_SOCKET = "client:0"
@@ -90,8 +91,8 @@ class Spawner:
         node = self._node
         found = await asyncio.get_running_loop().getaddrinfo(node.host, node.peer_port, family=socket.AF_INET)
         with (
-            _memory_file(authority_pem(self._credentials)) as authority,
-            _memory_file(member_pem(self._credentials, node.host)) as identity,
+            memory_file(authority_pem(self._credentials)) as authority,
+            memory_file(node_pem(self._credentials, [node.host])) as identity,
         ):
             flags = (
                 *_MEMBER_FLAGS,
@@ -160,11 +161,3 @@ def _locked(directory: Path) -> Iterator[int]:
         yield descriptor
     finally:
         os.close(descriptor)
-
-
-@contextlib.contextmanager
-def _memory_file(content: bytes) -> Iterator[int]:
-    """Keeps keys off the disk, which may be full or damaged."""
-    with os.fdopen(os.memfd_create("pem"), "wb", buffering=0) as file:
-        file.write(content)
-        yield file.fileno()

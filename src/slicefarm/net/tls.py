@@ -1,0 +1,71 @@
+"""What nodes show, and whom nodes and clients believe."""
+
+import contextlib
+import functools
+import os
+import ssl
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+from slicefarm.model.config import ClusterConfig, Node
+from slicefarm.model.credentials import Credentials
+from slicefarm.model.errors import invalid
+
+
+def authorities(config: ClusterConfig) -> str | None:
+    """Those that vouch for the cluster's nodes, as PEM: its own, and the facility's. None if no node uses TLS."""
+    if not config.uses_tls:
+        return None
+    from slicefarm.net.certificates import authority_pem  # Clients and plain clusters start sooner without it.
+
+    return authority_pem(Credentials(config.secret)).decode() + facility_authority(config)
+
+
+def facility_authority(config: ClusterConfig) -> str:
+    if not config.authority:
+        return ""
+    from cryptography import x509
+    from cryptography.hazmat.primitives.serialization import Encoding
+
+    try:  # Only the certificates are taken, since the text goes into every cluster.json.
+        found = x509.load_pem_x509_certificates(Path(config.authority).read_bytes())
+    except (OSError, ValueError) as error:
+        raise invalid(f"authority must name a file of PEM certificates, but {config.authority}: {error}") from error
+    return b"".join(certificate.public_bytes(Encoding.PEM) for certificate in found).decode()
+
+
+@functools.lru_cache(maxsize=8)
+def trusting(authority: str) -> ssl.SSLContext:
+    """Verifies certificates and host names, against these authorities alone."""
+    try:
+        return ssl.create_default_context(cadata=authority)
+    except (ssl.SSLError, TypeError, ValueError) as error:
+        raise invalid(f"The authority is not the text of a PEM certificate: {error}") from error
+
+
+def showing(node: Node, credentials: Credentials, aliases: Iterable[str] = ()) -> ssl.SSLContext:
+    """With the facility's certificate if the node has one, or else with the cluster's own."""
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    context.num_tickets = 0  # asyncio's clients never resume a session.
+    if node.certificate:
+        try:
+            context.load_cert_chain(node.certificate, node.private_key, password="")
+        except OSError as error:
+            raise invalid(
+                f"{node.name} cannot use its certificate {node.certificate} and private_key {node.private_key}. "
+                f"They must be PEM files that belong together, with no passphrase: {error}"
+            ) from error
+        return context
+    from slicefarm.net.certificates import node_pem
+
+    with memory_file(node_pem(credentials, [node.host, *aliases])) as descriptor:
+        context.load_cert_chain(f"/proc/self/fd/{descriptor}")
+    return context
+
+
+@contextlib.contextmanager
+def memory_file(content: bytes) -> Iterator[int]:
+    """Keeps keys off the disk, which may be full or damaged."""
+    with os.fdopen(os.memfd_create("pem"), "wb", buffering=0) as file:
+        file.write(content)
+        yield file.fileno()

@@ -49,13 +49,16 @@ class AsyncClient:
     """Talks to one cluster. Create it inside a running event loop, and use it with `async with`.
 
     A scan is named `GROUP/NAME`. Every refusal is raised as a `Problem`. A request that meets silence or a 503 is
-    repeated, wherever else it may succeed, for `patience_s` seconds.
+    repeated, wherever else it may succeed, for `patience_s` seconds. `authority` is the certificate, as PEM text, that a
+    cluster's own are signed by.
     """
 
-    def __init__(self, endpoints: Sequence[str], token: str, patience_s: float = PATIENCE_S) -> None:
+    def __init__(
+        self, endpoints: Sequence[str], token: str, patience_s: float = PATIENCE_S, authority: str | None = None
+    ) -> None:
         if not endpoints or isinstance(endpoints, str):
             raise invalid("Give a list of at least one endpoint URL.")
-        self._session = open_session(token)
+        self._session = open_session(token, authority=authority)
         patience = Patience(patience_s)
         self._endpoints = Endpoints(self._session, endpoints, patience)
         self._ingest = Ingest(self._session, patience)
@@ -64,7 +67,7 @@ class AsyncClient:
     @classmethod
     def from_file(cls, cluster_json: Path | str, patience_s: float = PATIENCE_S) -> Self:
         access = load_access(Path(cluster_json))
-        return cls(access.endpoints, access.token, patience_s)
+        return cls(access.endpoints, access.token, patience_s, access.authority)
 
     async def __aenter__(self) -> Self:
         return self

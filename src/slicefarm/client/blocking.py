@@ -30,9 +30,11 @@ class Client:
     Its event loop has a thread of its own, so it also works where a loop is already running, as in Jupyter.
     """
 
-    def __init__(self, endpoints: Sequence[str], token: str, patience_s: float = PATIENCE_S) -> None:
+    def __init__(
+        self, endpoints: Sequence[str], token: str, patience_s: float = PATIENCE_S, authority: str | None = None
+    ) -> None:
         async def connect() -> AsyncClient:
-            return AsyncClient(endpoints, token, patience_s)
+            return AsyncClient(endpoints, token, patience_s, authority)
 
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, name="slicefarm-client", daemon=True)
@@ -46,7 +48,7 @@ class Client:
     @classmethod
     def from_file(cls, cluster_json: Path | str, patience_s: float = PATIENCE_S) -> Self:
         access = load_access(Path(cluster_json))
-        return cls(access.endpoints, access.token, patience_s)
+        return cls(access.endpoints, access.token, patience_s, access.authority)
 
     def __enter__(self) -> Self:
         return self
@@ -75,6 +77,10 @@ class Client:
     cancel = _blocking(AsyncClient.cancel)
     delete = _blocking(AsyncClient.delete)
     cluster = _blocking(AsyncClient.cluster)
+
+    def run(self, work: Callable[[AsyncClient], Coroutine[Any, Any, T]]) -> T:
+        """Runs code that is written for `AsyncClient`."""
+        return self._run(work(self._client))
 
     def _run(self, work: Coroutine[Any, Any, T]) -> T:
         future = asyncio.run_coroutine_threadsafe(work, self._loop)

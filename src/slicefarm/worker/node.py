@@ -19,11 +19,10 @@ import psutil
 from slicefarm import engine
 from slicefarm.blobs.client import Stores
 from slicefarm.model.config import ClusterConfig, WorkerSettings
-from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages import Preview, Result, Usage, WorkerOrders, WorkerReport, results_gap_s
 from slicefarm.model.scan import slot
-from slicefarm.net.calls import open_session
+from slicefarm.net.calls import node_session
 from slicefarm.net.leader import LeaderLine
 from slicefarm.net.loops import Bell, run_together
 from slicefarm.worker.computing import Computer
@@ -41,7 +40,7 @@ _LARGE_SLICE_BYTES = 1 << 19
 
 
 async def run_worker(config: ClusterConfig, name: str, settings: WorkerSettings) -> None:
-    async with open_session(Credentials(config.secret).node_token, behind_link=True) as session:
+    async with node_session(config, behind_link=True) as session:
         with contextlib.ExitStack() as stack:
             await _Worker(config, name, settings, session, stack).run()
 

@@ -13,7 +13,7 @@ from slicefarm.engine import RunningSum, Threads, fingerprint, instruction_sets,
 from slicefarm.model.scan import FRAME_KINDS, PIXEL_BYTES
 from tests.engine.scans import noisy_scan, slices_of
 
-FINGERPRINT = "fourier-1:c4a319a991de3aa5"
+FINGERPRINT = "fourier-2:f4846589f3069f10"
 """If a change alters this, it alters slices: give the engine a new version too."""
 
 

@@ -173,7 +173,7 @@ def test_frames_of_random_bits_give_finite_slices_that_all_instruction_sets_agre
 def test_a_pixel_whose_flat_equals_its_dark_takes_its_neighbours_value(column):
     settings, frames = noisy_scan(rows=1)
     for stack in frames.values():
-        stack[..., column] = stack[..., abs(column - 1)]
+        stack[..., max(column - 1, 0) : column + 2] = stack[..., [column]]
     expected = slices_of(settings, frames)
     frames["darks"][..., column] = frames["flats"][..., column] = 100
     assert slices_of(settings, frames).tobytes() == expected.tobytes()

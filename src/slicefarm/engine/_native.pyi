@@ -13,13 +13,15 @@ def new_plan(
     rays: bytes,
     tiles: bytes,
     line_twiddles: bytes,
-    response: bytes,
     grid_twiddles: bytes,
     kernel: bytes,
     unblur: bytes,
     /,
 ) -> Plan: ...
 def workspace_floats(plan: Plan, /) -> int: ...
+def correct(
+    instruction_set: str, frames: np.ndarray, dark: np.ndarray, gain: np.ndarray, lines: np.ndarray, /
+) -> None: ...
 def add(
     team: Team,
     instruction_set: str,
@@ -28,6 +30,9 @@ def add(
     frames: np.ndarray,
     dark: np.ndarray,
     gain: np.ndarray,
+    response: np.ndarray,
+    shares: np.ndarray,
+    mended: np.ndarray,
     sums: np.ndarray,
     /,
 ) -> None: ...

@@ -8,29 +8,19 @@ import numpy as np
 from slicefarm.engine import _native, grid
 from slicefarm.engine.angles import angle_weights, cos_sin
 from slicefarm.engine.fourier import twiddles
-from slicefarm.engine.ramp import response
-from slicefarm.model.scan import ScanSettings
 
 _RAY = np.dtype([("across", np.int64), ("down", np.int64), ("re_weight", np.float32), ("im_weight", np.float32)])
 _FIXED_ONE = 1 << 32
 
 
 class Plan:
-    """native/engine.h says how each table is laid out."""
+    """native/engine.h says how each table is laid out. None depends on the centre."""
 
-    def __init__(self, settings: ScanSettings) -> None:
-        degrees = np.array(settings.angles_deg, np.float64)
-        center = float(settings.known_center)  # A numpy float32 would round differently below.
+    def __init__(self, columns: int, angles_deg: tuple[float, ...]) -> None:
+        degrees = np.array(angles_deg, np.float64)
         weights = angle_weights(degrees)
-        columns = settings.columns
         cells, points = grid.cells_for(columns), grid.points_for(columns)
-        floats = (
-            twiddles(points),
-            response(settings.filter, columns, center, points),
-            twiddles(cells),
-            grid.kernel(),
-            grid.unblur(columns),
-        )
+        floats = twiddles(points), twiddles(cells), grid.kernel(), grid.unblur(columns)
         self.native = _native.new_plan(
             columns,
             grid.RAY_ORIGIN,
@@ -56,6 +46,4 @@ def _rays(degrees: np.ndarray, weights: np.ndarray, step_cells: float) -> np.nda
     return rays
 
 
-@functools.lru_cache(maxsize=16)
-def plan_for(settings: ScanSettings) -> Plan:
-    return Plan(settings)
+plan_for = functools.lru_cache(maxsize=16)(Plan)

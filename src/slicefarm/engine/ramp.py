@@ -4,37 +4,52 @@ The native code convolves the *differences* of a line with the filter's *step re
 line with its edge values repeated for ever, so the length of the FFT adds no offset to the slice.
 """
 
+import functools
 import math
 from itertools import accumulate
 
 import numpy as np
 
 from slicefarm.engine.angles import cos_sin
-from slicefarm.engine.fourier import product, sinc, spectrum
+from slicefarm.engine.fourier import Complex, product, sinc, spectrum
+from slicefarm.engine.grid import points_for
 from slicefarm.model.scan import FilterName
 
 ROLL_OFF_FROM = 0.3
 """In cycles per pixel. From here, about as much noise passes as with linear interpolation."""
 
 
-def response(name: FilterName, columns: int, center: float, points: int) -> np.ndarray:
-    """Two complex factors for each frequency below 1/2, for lines that are padded to `2 * points` samples."""
-    size = 2 * points
+@functools.lru_cache(maxsize=16)
+def response(name: FilterName, columns: int, center: float) -> np.ndarray:
+    """Two complex factors for each frequency below 1/2. Lines are padded to twice as many samples as there are."""
+    points = points_for(columns)
     # The lags that lead from any column to the circle's shadow, which overhangs the detector if the axis is off centre.
-    lags = np.arange(size) + math.floor(center - columns / 2) + 1 - points
-    taps = np.empty(size)
-    taps[lags % size] = _step_response(lags)
-    frequency = np.arange(points) / size
-    gain = _window(name, frequency) * _roll_off(frequency) / (2 * size)
-    gain[0] /= 2  # Every other frequency gets a mirror image.
+    ramp = _ramp(points, math.floor(center - columns / 2) + 1 - points)
+    frequency, gain, (turn_cos, turn_sin) = _shared_by_centers(name, points)
     cos, sin = cos_sin(360 * center * frequency)
-    re, im = spectrum(taps)
-    filtering = product((re[:points], im[:points]), (gain * cos, gain * sin))
+    filtering = product(ramp, (gain * cos, gain * sin))
 
     # A real line goes through a complex FFT of half its length. Unpacking its spectrum takes one factor for each
     # frequency and one for the conjugate of its mirror image.
-    cos, sin = cos_sin(360 * frequency)
-    return np.column_stack([*product(filtering, (1 - sin, -cos)), *product(filtering, (1 + sin, cos))])
+    factors = *product(filtering, (1 - turn_sin, -turn_cos)), *product(filtering, (1 + turn_sin, turn_cos))
+    return np.column_stack(factors).astype(np.float32)
+
+
+@functools.lru_cache(maxsize=16)
+def _shared_by_centers(name: FilterName, points: int) -> tuple[np.ndarray, np.ndarray, Complex]:
+    frequency = np.arange(points) / (2 * points)
+    gain = _window(name, frequency) * _roll_off(frequency) / (4 * points)
+    gain[0] /= 2  # Every other frequency gets a mirror image.
+    return frequency, gain, cos_sin(360 * frequency)
+
+
+@functools.lru_cache(maxsize=16)
+def _ramp(points: int, first_lag: int) -> Complex:
+    lags = np.arange(2 * points) + first_lag
+    taps = np.empty(len(lags))
+    taps[lags % len(lags)] = _step_response(lags)
+    re, im = spectrum(taps)
+    return re[:points], im[:points]
 
 
 def _step_response(lags: np.ndarray) -> np.ndarray:

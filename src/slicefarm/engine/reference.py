@@ -1,41 +1,83 @@
 """A whole scan on one machine, in bounded memory."""
 
+import functools
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
-from slicefarm.engine.running_sum import RunningSum, sum_bytes
+from slicefarm.engine.full_turn import check_geometry
+from slicefarm.engine.running_sum import RunningSum, SweepSum, sum_bytes
 from slicefarm.engine.threads import Threads
 from slicefarm.model.errors import invalid
+from slicefarm.model.recipe import Flaws, Sweep
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
 
 SUM_BYTES = 1 << 29
 READ_BYTES = 1 << 26
 
+ReadBand = Callable[[FrameKind, range, range], np.ndarray]
+OnFlaws = Callable[[Flaws], object]
+
 
 def reconstruct(
     settings: ScanSettings,
-    read_band: Callable[[FrameKind, range, range], np.ndarray],
+    read_band: ReadBand,
     threads: Threads,
     rows: range | None = None,
+    on_flaws: OnFlaws | None = None,
 ) -> Iterator[np.ndarray]:
-    """Yields the slices of `rows` in order. `read_band(kind, frame_indices, rows)` gives (frame, row, column)."""
+    """Yields the slices of `rows` in order. `read_band(kind, frame_indices, rows)` gives (frame, row, column).
+
+    `on_flaws` is told of each row's flaws before its slice is yielded.
+    """
     rows = range(settings.rows) if rows is None else rows
     if rows.step != 1 or not 0 <= rows.start <= rows.stop <= settings.rows:
         raise invalid(f"Cannot reconstruct {rows}. Choose consecutive rows from 0 to {settings.rows - 1}.")
-    for band in _pieces(rows, max(4, SUM_BYTES // sum_bytes(settings, 1) // 4 * 4)):
+    check_geometry(settings)
+    for band in _batches(settings, rows):
         running = RunningSum(settings, len(band), threads)
-        for kind in FRAME_KINDS:
-            for indices in _pieces(range(settings.count(kind)), max(1, READ_BYTES // (len(band) * settings.row_bytes))):
-                frames = read_band(kind, indices, band)
-                if len(frames) != len(indices):
-                    raise invalid(f"Asked for {len(indices)} {kind} from {indices.start} on, but got {len(frames)}.")
-                running.add(kind, frames)
-        with ThreadPoolExecutor(threads.count) as inverters:
-            for some_rows in _pieces(range(len(band)), threads.count):
-                yield from inverters.map(running.slice, some_rows)
+        _feed(running, settings, read_band, band)
+        yield from _slices(running, len(band), threads, on_flaws)
         del running  # Before the next one is allocated.
+
+
+def reconstruct_sweep(
+    settings: ScanSettings, read_band: ReadBand, threads: Threads, sweep: Sweep, on_flaws: OnFlaws | None = None
+) -> Iterator[np.ndarray]:
+    """Yields one row's slice for each of the sweep's centres, in order. The settings' own centre is not used."""
+    if not 0 <= sweep.row < settings.rows:
+        raise invalid(f"Cannot sweep row {sweep.row}. Choose a row from 0 to {settings.rows - 1}.")
+    read_once = functools.cache(read_band)
+    for batch in _batches(settings, range(len(sweep.centers))):
+        running = SweepSum(settings, sweep.centers[batch.start : batch.stop], threads)
+        _feed(running, settings, read_once, range(sweep.row, sweep.row + 1))
+        yield from _slices(running, len(batch), threads, on_flaws)
+        del running
+
+
+def _feed(running: RunningSum | SweepSum, settings: ScanSettings, read_band: ReadBand, band: range) -> None:
+    for kind in FRAME_KINDS:
+        for indices in _pieces(range(settings.count(kind)), max(1, READ_BYTES // (len(band) * settings.row_bytes))):
+            frames = read_band(kind, indices, band)
+            if len(frames) != len(indices):
+                raise invalid(f"Asked for {len(indices)} {kind} from {indices.start} on, but got {len(frames)}.")
+            running.add(kind, frames)
+
+
+def _slices(
+    running: RunningSum | SweepSum, count: int, threads: Threads, on_flaws: OnFlaws | None
+) -> Iterator[np.ndarray]:
+    with ThreadPoolExecutor(threads.count) as inverters:
+        for rows in _pieces(range(count), threads.count):
+            for row, image in zip(rows, inverters.map(running.slice, rows), strict=True):
+                if on_flaws:
+                    on_flaws(running.flaws(row))
+                yield image
+
+
+def _batches(settings: ScanSettings, slices: range) -> Iterator[range]:
+    return _pieces(slices, max(4, SUM_BYTES // sum_bytes(settings, 1) // 4 * 4))
 
 
 def _pieces(whole: range, size: int) -> Iterator[range]:

@@ -1,16 +1,20 @@
 """Slices that grow as frames arrive."""
 
-import functools
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
 from slicefarm.engine import _native
+from slicefarm.engine.flat_field import Exposures, FlatField, flat_field, readable
+from slicefarm.engine.full_turn import column_shares
 from slicefarm.engine.grid import floats_per_sum
 from slicefarm.engine.plan import plan_for
+from slicefarm.engine.ramp import response
+from slicefarm.engine.rings import Stripes
 from slicefarm.engine.threads import Threads
 from slicefarm.model.errors import invalid
+from slicefarm.model.recipe import Flaws
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
 
 PASS_PIXELS = 1 << 22
@@ -19,21 +23,26 @@ CACHE_LINE_FLOATS = 16
 
 
 def sum_bytes(settings: ScanSettings, rows: int) -> int:
-    """The memory that a `RunningSum` holds: a grid, and darks and flats in float64 and float32, for each row."""
-    return rows * (4 * floats_per_sum(settings.columns) + 24 * settings.columns)
+    """The memory that a `RunningSum` holds: a grid, a dark and a gain for each row, and the centre's tables."""
+    return rows * (4 * floats_per_sum(settings.columns) + 8 * settings.columns) + 20 * settings.columns
 
 
-class RunningSum:
-    """The sums of `rows` consecutive detector rows. Feed it all darks, then all flats, then the projections."""
+class _Sums:
+    """Sums of detector rows about centres. There is one row for all centres, or one centre for all rows."""
 
-    def __init__(self, settings: ScanSettings, rows: int, threads: Threads) -> None:
-        if not 1 <= rows <= settings.rows:
-            raise invalid(f"A sum of this scan holds 1 to {settings.rows} rows, not {rows}.")
+    def __init__(self, settings: ScanSettings, rows: int, centers: Sequence[float], threads: Threads) -> None:
         self._settings, self._rows, self._threads = settings, rows, threads
-        self._plan = plan_for(settings)
+        self._centers = list(map(float, centers))  # A numpy float32 would round differently.
+        self._plan = plan_for(settings.columns, settings.angles_deg)
+        self._response = np.stack([response(settings.filter, settings.columns, center) for center in self._centers])
+        self._shares = column_shares(settings, self._centers)
         self._added = dict.fromkeys(FRAME_KINDS, 0)
-        self._totals = {kind: np.zeros((rows, settings.columns)) for kind in ("darks", "flats")}
-        self._sums = _aligned(np.zeros, rows * floats_per_sum(settings.columns)).reshape(rows, -1)
+        self._exposures = {kind: Exposures(rows, settings.columns) for kind in ("darks", "flats")}
+        self._field: FlatField | None = None
+        self._stripes = Stripes(settings, rows) if settings.remove_rings else None
+        count = rows * len(centers)
+        self._mended = np.zeros(count, np.int64)
+        self._sums = _aligned(np.zeros, count * floats_per_sum(settings.columns)).reshape(count, -1)
         self._changing = threading.Lock()
 
     @property
@@ -46,16 +55,19 @@ class RunningSum:
             self._check(kind, frames)
             if kind == "projections":
                 self._add_projections(frames)
-                return
-            with np.errstate(invalid="ignore"):
-                for frame in frames:  # One by one, because numpy chooses its own order for a sum.
-                    self._totals[kind] += frame
-            self._added[kind] += len(frames)
+            elif len(frames):
+                self._exposures[kind].add(frames)
+                self._added[kind] += len(frames)
+
+    def flaws(self, row: int) -> Flaws:
+        """What was mended in the projections so far."""
+        self._check_row(row)
+        bad_pixels = np.isnan(self._field.gain[row]).sum() if self._field else 0
+        return Flaws(int(bad_pixels), int(self._mended[row]))
 
     def slice(self, row: int) -> np.ndarray:
         """The final slice once every projection is in. Until then a preview, which waits for a running `add`."""
-        if not 0 <= row < self._rows:
-            raise invalid(f"This sum holds rows 0 to {self._rows - 1}, not {row}.")
+        self._check_row(row)
         if self.projections == self._settings.angles:
             return self._invert(row)
         with self._changing:
@@ -69,6 +81,10 @@ class RunningSum:
         scale = plan.scale(self.projections)
         _native.invert(self._threads.instruction_set, plan.native, self._sums[row], scale, image, workspace)
         return image
+
+    def _check_row(self, row: int) -> None:
+        if not 0 <= row < len(self._sums):
+            raise invalid(f"This sum holds rows 0 to {len(self._sums) - 1}, not {row}.")
 
     def _check(self, kind: FrameKind, frames: np.ndarray) -> None:
         settings = self._settings
@@ -86,32 +102,63 @@ class RunningSum:
             raise invalid(f"The scan has {settings.count(kind)} {kind}, not {self._added[kind] + len(frames)}.")
 
     def _add_projections(self, frames: np.ndarray) -> None:
-        step = max(16, PASS_PIXELS // (self._rows * self._settings.columns))
+        if self._field is None:
+            field = flat_field(self._settings, self._exposures.pop("darks"), self._exposures.pop("flats"))
+            self._field = FlatField(*(np.repeat(table, len(self._centers), axis=0) for table in field))
+        if self._stripes:
+            watched, frames = np.split(frames, [self._stripes.wanted])
+            self._stripes.watch(watched, FlatField(self._field.dark[: self._rows], self._field.gain[: self._rows]))
+            self._spread(watched, self.projections, self._field, self._mended)
+            self._added["projections"] += len(watched)
+            if not self._stripes.wanted:
+                self._field, self._stripes = self._cancel(self._stripes.factors(self._centers), self._field), None
+        self._spread(frames, self.projections, self._field, self._mended)
+        self._added["projections"] += len(frames)
+
+    def _cancel(self, factors: np.ndarray, field: FlatField) -> FlatField:
+        """Multiplies every projection by `factors`: those to come through the gain, and those that are already in the
+        sum by adding, at each of their angles, a projection of the factors alone."""
+        ones = np.broadcast_to(np.ones(self._settings.columns, np.uint8), (self.projections, *factors.shape))
+        alone = FlatField(np.zeros_like(factors), np.where(np.isnan(field.gain), field.gain, factors))
+        self._spread(ones, 0, alone, np.zeros_like(self._mended))
+        with np.errstate(over="ignore"):
+            return FlatField(field.dark, field.gain * factors)
+
+    def _spread(self, frames: np.ndarray, first_angle: int, field: FlatField, mended: np.ndarray) -> None:
+        step = max(16, PASS_PIXELS // field.gain.size)
         for start in range(0, len(frames), step):
-            part = frames[start : start + step]
-            if not part.flags.aligned or part.strides[2] != part.itemsize:
-                part = part.copy()
+            part = readable(frames[start : start + step])
             _native.add(
                 self._threads.team,
                 self._threads.instruction_set,
                 self._plan.native,
-                self.projections,
-                part.view(self._settings.dtype),  # Drops an explicit byte order, as h5py gives.
-                *self._dark_and_gain,
+                first_angle + start,
+                np.broadcast_to(part, (len(part), *field.gain.shape)),
+                field.dark,
+                field.gain,
+                self._response,
+                self._shares,
+                mended,
                 self._sums,
             )
-            self._added["projections"] += len(part)
 
-    @functools.cached_property
-    def _dark_and_gain(self) -> tuple[np.ndarray, np.ndarray]:
-        """A pixel whose flat is not above its dark measures nothing, and gets NaN for its gain."""
-        settings = self._settings
-        with np.errstate(all="ignore"):
-            dark = self._totals["darks"] / max(settings.darks, 1)
-            flat = self._totals["flats"] / settings.flats if settings.flat_value is None else settings.flat_value
-            beam = flat - dark
-            gain = np.where((beam > 0) & np.isfinite(beam), 1 / beam, np.nan)
-            return dark.astype(np.float32), gain.astype(np.float32)
+
+class RunningSum(_Sums):
+    """The sums of `rows` consecutive detector rows. Feed it all darks, then all flats, then the projections."""
+
+    def __init__(self, settings: ScanSettings, rows: int, threads: Threads) -> None:
+        if not 1 <= rows <= settings.rows:
+            raise invalid(f"A sum of this scan holds 1 to {settings.rows} rows, not {rows}.")
+        super().__init__(settings, rows, [settings.known_center], threads)
+
+
+class SweepSum(_Sums):
+    """One detector row about many centres. Slice k has the bytes that a `RunningSum` gives with `centers[k]`."""
+
+    def __init__(self, settings: ScanSettings, centers: Sequence[float], threads: Threads) -> None:
+        if not len(centers) or not all(0 <= center <= settings.columns - 1 for center in centers):
+            raise invalid(f"A sweep needs one or more centres, each from 0 to {settings.columns - 1}.")
+        super().__init__(settings, 1, centers, threads)
 
 
 def _aligned(allocate: Callable[[int, type], np.ndarray], count: int) -> np.ndarray:

@@ -4,6 +4,13 @@
 
 static const float MIN_TRANSMISSION = 1e-6f, MAX_TRANSMISSION = 1e6f;
 
+/* A count at the type's maximum is the open beam overflowing if it means no more than this. Otherwise it is a marker. */
+static const float MAX_OVERFLOW = 1.25f;
+static const float CEILINGS[] = {[UINT8] = 255, [UINT16] = 65535, [UINT32] = 0x1p32f, [FLOAT32] = INFINITY};
+
+/* Up to this many pixels side by side that see nothing are dead. More are the shadow of something opaque. */
+enum { MAX_DEAD_RUN = 3 };
+
 /* For positive, normal x. With x = m 2^e and m near 1, ln m = 2 atanh((m - 1) / (m + 1)), a short series. */
 TARGET static inline float logarithm(float x) {
     const uint32_t one = 0x3f800000, root_of_half = 0x3f3504f3;
@@ -26,25 +33,67 @@ TARGET static void read_counts(const void *pixels, PixelType type, int columns, 
         }
 }
 
-/* A pixel that says nothing takes its neighbour's value. Any constant would draw a streak or a ring. */
-TARGET static void fill_gaps(float *line, int columns) {
-    int first = 0;
-    while (first < columns && !isfinite(line[first])) first++;
-    float last = first < columns ? line[first] : 1;
-    for (int column = 0; column < columns; column++) line[column] = last = isfinite(line[column]) ? line[column] : last;
+/* The least signal above the dark: half a count, where counts are whole. */
+static inline float least_signal(PixelType type) { return type == FLOAT32 ? FLT_MIN : .5f; }
+
+/* Moves [start, end) on to the next run of marked columns. */
+static inline bool next_run(const char *marked, int columns, int *start, int *end) {
+    const char *found = memchr(marked + *end, 1, columns - *end);
+    if (!found) return false;
+    for (*end = *start = (int)(found - marked); *end < columns && marked[*end];) ++*end;
+    return true;
 }
 
-/* Turns counts into the logarithm of the transmission, in place. */
-TARGET static void correct(float *restrict line, const float *dark, const float *gain, int columns) {
-    int gaps = 0;
-    for (int column = 0; column < columns; column++) {
-        line[column] = (line[column] - dark[column]) * gain[column];
-        gaps |= !(fabsf(line[column]) <= FLT_MAX);
+/* Takes the mark off the suspects whose clamped value is the best guess. Counts all but the known bad pixels. */
+TARGET static int acquit(char *suspect, const float *counts, const float *dark, const float *gain, const Frames *frames) {
+    const float least = least_signal(frames->pixel_type), ceiling = CEILINGS[frames->pixel_type];
+    int mended = 0;
+    for (int start, end = 0; next_run(suspect, frames->columns, &start, &end);) {
+        int starved = 0;
+        for (int column = start; column < end; column++) starved += counts[column] - dark[column] < least;
+        bool opaque = starved > MAX_DEAD_RUN || starved == frames->columns;
+        for (int column = start; column < end; column++) {
+            if (isnan(gain[column])) continue;
+            mended++;
+            float signal = counts[column] - dark[column];
+            if (isfinite(signal))
+                suspect[column] =
+                    signal < least ? !opaque : !(counts[column] >= ceiling && signal * gain[column] <= MAX_OVERFLOW);
+        }
     }
-    if (gaps) fill_gaps(line, columns);
+    return mended;
+}
+
+/* Draws a straight line across each gap, or a level one at a row's end. Any constant would draw a streak or a ring. */
+TARGET static void fill_gaps(float *line, const char *gap, int columns) {
+    for (int start, end = 0; next_run(gap, columns, &start, &end);) {
+        float left = start ? line[start - 1] : end < columns ? line[end] : 0, right = end < columns ? line[end] : left;
+        float step = (right - left) / (float)(end - start + 1);
+        for (int column = start; column < end; column++) line[column] = left + step * (float)(column - start + 1);
+    }
+}
+
+/* Writes the logarithm of one line's transmission, and returns the number of counts that it had to mend. */
+TARGET static int correct(const Frames *frames, ptrdiff_t angle, ptrdiff_t row, float *restrict line) {
+    const int columns = frames->columns;
+    const float *dark = frames->dark + row * columns, *gain = frames->gain + row * columns;
+    const float least = least_signal(frames->pixel_type), ceiling = CEILINGS[frames->pixel_type];
+    float counts[MAX_COLUMNS];
+    read_counts(frames->pixels + angle * frames->frame_stride + row * frames->row_stride, frames->pixel_type, columns,
+                counts);
+    char suspect[MAX_COLUMNS];
     for (int column = 0; column < columns; column++) {
-        float floored = line[column] > MIN_TRANSMISSION ? line[column] : MIN_TRANSMISSION;
+        float signal = counts[column] - dark[column];
+        line[column] = signal > least ? signal : least;
+        suspect[column] = !((signal >= least) & (counts[column] < ceiling) & (signal * gain[column] <= FLT_MAX));
+    }
+    for (int column = 0; column < columns; column++) {
+        float transmission = line[column] * gain[column];
+        float floored = transmission > MIN_TRANSMISSION ? transmission : MIN_TRANSMISSION;
         line[column] = floored < MAX_TRANSMISSION ? floored : MAX_TRANSMISSION;
     }
     for (int column = 0; column < columns; column++) line[column] = logarithm(line[column]);
+    int mended = acquit(suspect, counts, dark, gain, frames);
+    fill_gaps(line, suspect, columns);
+    return mended;
 }

@@ -56,36 +56,46 @@ typedef struct {
     float re_weight, im_weight; /* Opposite if the ray was mirrored into the half that is kept. */
 } Ray;
 
-/* Everything that follows from a scan's settings. plan.py makes the tables, and they never change. */
+/* Everything that follows from a scan's width and angles. plan.py makes the tables, and they never change. */
 typedef struct {
     int columns, angles, tile_count;
     int samples;        /* On a ray: a whole number of bunches. */
     int64_t ray_origin; /* On both axes. Rounding a sample's position down then gives the first cell that it reaches. */
     Fft line_fft, grid_fft;
     const Ray *rays;
-    const Tile *tiles;       /* Those that touch the half disc of frequencies. */
-    const Complex *response; /* Two factors a sample: for its frequency in the line's FFT, and for the mirrored one. */
-    const float *kernel;     /* (offset, cell, 2): each weight twice, for a real and an imaginary part. */
-    const float *unblur;     /* Undoes the kernel, by distance from the axis. */
+    const Tile *tiles;   /* Those that touch the half disc of frequencies. */
+    const float *kernel; /* (offset, cell, 2): each weight twice, for a real and an imaginary part. */
+    const float *unblur; /* Undoes the kernel, by distance from the axis. */
 } Plan;
 
 typedef enum { UINT8, UINT16, UINT32, FLOAT32 } PixelType;
 
-/* Consecutive projections on their way into the sums of consecutive rows. A line is one row of one projection. */
+/* Raw projections, and what corrects them. A line is one row of one projection. */
 typedef struct {
-    const Plan *plan;
-    int first_angle, angles, rows;
-    const char *frames;
+    int angles, rows, columns;
+    const char *pixels;
     ptrdiff_t frame_stride, row_stride; /* In bytes. */
     PixelType pixel_type;
-    const float *dark, *gain; /* (row, column) */
-    Complex *spectra;         /* (line / lanes, sample, line % lanes), with line = angle * rows + row */
-    float *sums;              /* (row, tile, down, across, 2). All zero if `first_angle` is 0. */
+    const float *dark, *gain; /* (row, column). A bad pixel's gain is NaN. */
+} Frames;
+
+/* Consecutive projections on their way into the sums of consecutive rows. */
+typedef struct {
+    const Plan *plan;
+    int first_angle;
+    Frames frames;
+    bool sweep;              /* Each row has a centre, and so the next two tables, of its own. */
+    const Complex *response; /* Two factors a sample: for its frequency in the line's FFT, and for the mirrored one. */
+    const float *shares;     /* A factor for each column. */
+    _Atomic int64_t *mended; /* A count for each row. */
+    Complex *spectra;        /* (line / lanes, sample, line % lanes), with line = angle * rows + row */
+    float *sums;             /* (row, tile, down, across, 2) */
 } Chunk;
 
 /* The same arithmetic, compiled for one instruction set. Workspaces are aligned to cache lines. */
 typedef struct {
     int lanes;
+    int (*correct)(const Frames *frames, ptrdiff_t angle, ptrdiff_t row, float *line);
     void (*transform_lines)(const Chunk *chunk, size_t first_line, int lines, void *workspace);
     void (*spread)(const Chunk *chunk, int tile, int first_row, int rows);
     void (*invert)(const Plan *plan, const float *sum, float scale, float *slice, void *workspace);

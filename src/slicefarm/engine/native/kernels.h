@@ -10,4 +10,4 @@
 #include "lines.h"
 #include "spread.h"
 
-const Kernels KERNELS = {LANES, transform_lines, spread, invert};
+const Kernels KERNELS = {LANES, correct, transform_lines, spread, invert};

@@ -3,11 +3,21 @@
 /* Writes ln T, with the edge values repeated on both sides. */
 TARGET static void read_line(const Chunk *chunk, ptrdiff_t angle, ptrdiff_t row, float *line) {
     const int columns = chunk->plan->columns;
-    const char *pixels = chunk->frames + angle * chunk->frame_stride + row * chunk->row_stride;
-    read_counts(pixels, chunk->pixel_type, columns, line);
-    correct(line, chunk->dark + row * columns, chunk->gain + row * columns, columns);
+    int mended = correct(&chunk->frames, angle, row, line);
+    if (mended) chunk->mended[row] += mended;
+    const float *shares = chunk->shares + chunk->sweep * row * columns;
+    for (int column = 0; column < columns; column++) line[column] *= shares[column];
     line[-1] = line[0];
     for (int column = columns; column < columns + LANES; column++) line[column] = line[columns - 1];
+}
+
+/* Multiplies each lane by one of the response's factors. The products are the same in a sweep and outside one. */
+INLINE Point filtered(Point a, const Complex *const responses[LANES], bool sweep, int factor) {
+    if (!sweep) return times(a, responses[0][factor]);
+#define RE(lane) responses[lane][factor].re
+#define IM(lane) responses[lane][factor].im
+    Floats re = {EACH_LANE(RE)}, im = {EACH_LANE(IM)};
+    return (Point){a.re * re - a.im * im, a.re * im + a.im * re};
 }
 
 /* A line's even samples are the real parts and its odd samples the imaginary parts. Packing two lines into one
@@ -18,9 +28,13 @@ TARGET static void transform_lines(const Chunk *chunk, size_t first_line, int li
     Point *points = workspace;
     Floats *samples = workspace, re_weights = {0}, im_weights = {0};
     float *logarithms = (float *)(points + size) + MAX_LANES;
+    const bool sweep = chunk->sweep;
+    const Complex *responses[LANES];
+    for (int lane = 0; lane < LANES; lane++)
+        responses[lane] = chunk->response + sweep * ((first_line + lane) % chunk->frames.rows) * 2 * size;
 
     for (int lane = 0; lane < lines; lane++) {
-        ptrdiff_t angle = (first_line + lane) / chunk->rows, row = (first_line + lane) % chunk->rows;
+        ptrdiff_t angle = (first_line + lane) / chunk->frames.rows, row = (first_line + lane) % chunk->frames.rows;
         read_line(chunk, angle, row, logarithms + lane * stride);
         re_weights[lane] = plan->rays[chunk->first_angle + angle].re_weight;
         im_weights[lane] = plan->rays[chunk->first_angle + angle].im_weight;
@@ -42,8 +56,8 @@ TARGET static void transform_lines(const Chunk *chunk, size_t first_line, int li
 
     Complex *spectra = chunk->spectra + first_line * plan->samples;
     for (int k = 0; k < size; k++) {
-        Point own = times(points[place[k]], plan->response[2 * k]);
-        Point sample = plus(own, times(conjugate(points[place[k ? size - k : 0]]), plan->response[2 * k + 1]));
+        Point own = filtered(points[place[k]], responses, sweep, 2 * k);
+        Point sample = plus(own, filtered(conjugate(points[place[k ? size - k : 0]]), responses, sweep, 2 * k + 1));
         store_zipped(spectra + k * LANES, sample.re * re_weights, sample.im * im_weights);
     }
     memset(spectra + size * LANES, 0, (plan->samples - size) * LANES * sizeof *spectra);

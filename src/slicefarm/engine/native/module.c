@@ -107,9 +107,9 @@ static void drop_plan(PyObject *capsule) {
 static PyObject *new_plan(PyObject *module, PyObject *arguments) {
     int columns;
     double origin;
-    PyObject *rays, *tiles, *line_twiddles, *response, *grid_twiddles, *kernel, *unblur;
-    if (!PyArg_ParseTuple(arguments, "idSSSSSSS", &columns, &origin, &rays, &tiles, &line_twiddles, &response,
-                          &grid_twiddles, &kernel, &unblur))
+    PyObject *rays, *tiles, *line_twiddles, *grid_twiddles, *kernel, *unblur;
+    if (!PyArg_ParseTuple(arguments, "idSSSSSS", &columns, &origin, &rays, &tiles, &line_twiddles, &grid_twiddles,
+                          &kernel, &unblur))
         return NULL;
     Plan draft = {
         .columns = columns,
@@ -119,7 +119,6 @@ static PyObject *new_plan(PyObject *module, PyObject *arguments) {
         .grid_fft = {items_in(grid_twiddles, sizeof(Complex)), (const Complex *)PyBytes_AsString(grid_twiddles), NULL},
         .rays = (const Ray *)PyBytes_AsString(rays),
         .tiles = (const Tile *)PyBytes_AsString(tiles),
-        .response = (const Complex *)PyBytes_AsString(response),
         .kernel = (const float *)PyBytes_AsString(kernel),
         .unblur = (const float *)PyBytes_AsString(unblur),
     };
@@ -127,8 +126,7 @@ static PyObject *new_plan(PyObject *module, PyObject *arguments) {
     if (!require(columns >= 2 && columns <= MAX_COLUMNS, "The number of columns is out of range") ||
         !require(origin >= -WINDOW && origin <= 0, "The rays must start within a window of the axis") ||
         !require(draft.angles >= 1 && steps_fit(&draft), "Each angle needs a ray with short steps") ||
-        !require(suits_fft(line_size, columns) && items_in(response, 2 * sizeof(Complex)) == line_size,
-                 "The filter's tables do not fit the columns") ||
+        !require(suits_fft(line_size, columns), "The line's table does not fit the columns") ||
         !require(suits_fft(grid_size, columns) && cells_across(&draft) <= (size_t)grid_size + WINDOW &&
                      draft.tile_count >= 1 && tiles_fit(&draft) &&
                      items_in(kernel, 2 * WINDOW * sizeof(float)) == OFFSET_CELLS * PHASES + 1 &&
@@ -156,54 +154,87 @@ static PyObject *workspace_floats(PyObject *module, PyObject *capsule) {
     return to_plan(capsule, &plan) ? PyLong_FromSize_t(invert_workspace_bytes(plan) / sizeof(float)) : NULL;
 }
 
-static bool describe_frames(const Py_buffer *frames, Chunk *chunk) {
+static bool describe_frames(const Py_buffer *pixels, const Py_buffer *dark, const Py_buffer *gain, Frames *frames) {
     static const char formats[] = {[UINT8] = 'B', [UINT16] = 'H', [UINT32] = 'I', [FLOAT32] = 'f', 0};
-    const Plan *plan = chunk->plan;
-    const char *format = strlen(frames->format) == 1 ? strchr(formats, frames->format[0]) : NULL;
+    const char *format = strlen(pixels->format) == 1 ? strchr(formats, pixels->format[0]) : NULL;
+    const Py_ssize_t *shape = pixels->shape, *strides = pixels->strides;
     if (!require(format, "Frames must be aligned uint8, uint16, uint32 or float32") ||
-        !require(frames->ndim == 3 && frames->strides && frames->shape[1] >= 1 && frames->shape[1] <= 1 << 20 &&
-                     frames->shape[2] == plan->columns && frames->strides[2] == frames->itemsize,
-                 "Frames must be (frame, row, column) with contiguous rows of the plan's width") ||
-        !require(chunk->first_angle >= 0 && frames->shape[0] >= 1 &&
-                     frames->shape[0] <= plan->angles - chunk->first_angle,
-                 "The frames must be among the plan's angles"))
+        !require(pixels->ndim == 3 && strides && shape[0] >= 1 && shape[0] <= 1 << 20 && shape[1] >= 1 &&
+                     shape[1] <= 1 << 20 && shape[2] >= 2 && shape[2] <= MAX_COLUMNS && strides[2] == pixels->itemsize,
+                 "Frames must be (frame, row, column) with contiguous rows") ||
+        !require(holds_floats(dark, shape[1] * shape[2]) && holds_floats(gain, shape[1] * shape[2]),
+                 "The dark and the gain must fit the frames"))
         return false;
-    chunk->frames = frames->buf;
-    chunk->pixel_type = (PixelType)(format - formats);
-    chunk->angles = (int)frames->shape[0];
-    chunk->rows = (int)frames->shape[1];
-    chunk->frame_stride = frames->strides[0];
-    chunk->row_stride = frames->strides[1];
+    *frames = (Frames){
+        .angles = (int)shape[0],
+        .rows = (int)shape[1],
+        .columns = (int)shape[2],
+        .pixels = pixels->buf,
+        .frame_stride = strides[0],
+        .row_stride = strides[1],
+        .pixel_type = (PixelType)(format - formats),
+        .dark = dark->buf,
+        .gain = gain->buf,
+    };
     return true;
+}
+
+static void release(Py_buffer *const buffers[]) {
+    while (*buffers) PyBuffer_Release(*buffers++);
+}
+
+static PyObject *correct(PyObject *module, PyObject *arguments) {
+    const Kernels *kernels;
+    Frames frames;
+    PyObject *array;
+    Py_buffer pixels = {0}, dark, gain, lines;
+    if (!PyArg_ParseTuple(arguments, "O&Oy*y*w*", to_kernels, &kernels, &array, &dark, &gain, &lines)) return NULL;
+    bool fits = !PyObject_GetBuffer(array, &pixels, PyBUF_RECORDS_RO) &&
+                describe_frames(&pixels, &dark, &gain, &frames) &&
+                require(holds_floats(&lines, (size_t)frames.angles * frames.rows * frames.columns),
+                        "The lines must fit the frames");
+    if (fits) {
+        PyThreadState *state = PyEval_SaveThread();
+        float *line = lines.buf;
+        for (int angle = 0; angle < frames.angles; angle++)
+            for (int row = 0; row < frames.rows; row++, line += frames.columns)
+                kernels->correct(&frames, angle, row, line);
+        PyEval_RestoreThread(state);
+    }
+    release((Py_buffer *[]){&pixels, &dark, &gain, &lines, NULL});
+    return fits ? Py_NewRef(Py_None) : NULL;
 }
 
 static PyObject *add(PyObject *module, PyObject *arguments) {
     Team *team;
     const Kernels *kernels;
-    Chunk chunk = {0};
-    PyObject *frames_object;
-    Py_buffer frames = {0}, dark, gain, sums;
-    if (!PyArg_ParseTuple(arguments, "O&O&O&iOy*y*w*", to_team, &team, to_kernels, &kernels, to_plan, &chunk.plan,
-                          &chunk.first_angle, &frames_object, &dark, &gain, &sums))
+    const Plan *plan;
+    int first_angle;
+    Frames frames;
+    PyObject *array;
+    Py_buffer pixels = {0}, dark, gain, response, shares, mended, sums;
+    if (!PyArg_ParseTuple(arguments, "O&O&O&iOy*y*y*y*w*w*", to_team, &team, to_kernels, &kernels, to_plan, &plan,
+                          &first_angle, &array, &dark, &gain, &response, &shares, &mended, &sums))
         return NULL;
-    bool done = !PyObject_GetBuffer(frames_object, &frames, PyBUF_RECORDS_RO) && describe_frames(&frames, &chunk) &&
-                require(holds_floats(&dark, (size_t)chunk.rows * chunk.plan->columns) &&
-                            holds_floats(&gain, (size_t)chunk.rows * chunk.plan->columns) &&
-                            holds_floats(&sums, chunk.rows * sum_floats(chunk.plan)),
-                        "The dark, the gain and the sums must fit the frames");
+    const size_t centers = shares.len / sizeof(float) / plan->columns;
+    bool done =
+        !PyObject_GetBuffer(array, &pixels, PyBUF_RECORDS_RO) && describe_frames(&pixels, &dark, &gain, &frames) &&
+        require(frames.columns == plan->columns && first_angle >= 0 && frames.angles <= plan->angles - first_angle,
+                "The frames must have the plan's width, and be among its angles") &&
+        require((centers == 1 || centers == (size_t)frames.rows) && holds_floats(&shares, centers * plan->columns) &&
+                    holds_floats(&response, centers * plan->line_fft.size * 4),
+                "There must be a response and shares for all rows, or for each") &&
+        require(holds_floats(&sums, frames.rows * sum_floats(plan)) &&
+                    (size_t)mended.len == frames.rows * sizeof(int64_t) && (uintptr_t)mended.buf % sizeof(int64_t) == 0,
+                "The counts and the sums must fit the frames");
     if (done) {
-        chunk.dark = dark.buf;
-        chunk.gain = gain.buf;
-        chunk.sums = sums.buf;
+        Chunk chunk = {plan, first_angle, frames, centers > 1, response.buf, shares.buf, mended.buf, NULL, sums.buf};
         PyThreadState *state = PyEval_SaveThread();
         done = team_add(team, kernels, chunk);
         PyEval_RestoreThread(state);
         if (!done) PyErr_NoMemory();
     }
-    PyBuffer_Release(&frames);
-    PyBuffer_Release(&dark);
-    PyBuffer_Release(&gain);
-    PyBuffer_Release(&sums);
+    release((Py_buffer *[]){&pixels, &dark, &gain, &response, &shares, &mended, &sums, NULL});
     return done ? Py_NewRef(Py_None) : NULL;
 }
 
@@ -224,9 +255,7 @@ static PyObject *invert(PyObject *module, PyObject *arguments) {
         kernels->invert(plan, sum.buf, scale, slice.buf, workspace.buf);
         PyEval_RestoreThread(state);
     }
-    PyBuffer_Release(&sum);
-    PyBuffer_Release(&slice);
-    PyBuffer_Release(&workspace);
+    release((Py_buffer *[]){&sum, &slice, &workspace, NULL});
     return fits ? Py_NewRef(Py_None) : NULL;
 }
 
@@ -235,6 +264,7 @@ static PyMethodDef functions[] = {
     {"new_team", new_team, METH_VARARGS, NULL},
     {"new_plan", new_plan, METH_VARARGS, NULL},
     {"workspace_floats", workspace_floats, METH_O, NULL},
+    {"correct", correct, METH_VARARGS, NULL},
     {"add", add, METH_VARARGS, NULL},
     {"invert", invert, METH_VARARGS, NULL},
     {0},

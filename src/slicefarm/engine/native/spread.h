@@ -53,16 +53,17 @@ TARGET static void spread(const Chunk *chunk, int tile_index, int first_row, int
     float *cells = chunk->sums + first_row * row_floats + (size_t)tile_index * TILE_FLOATS;
     const int64_t one = 1ll << FRACTION_BITS;
 
-    for (int angle = 0; angle < chunk->angles; angle++) {
+    for (int angle = 0; angle < chunk->frames.angles; angle++) {
         const Ray ray = plan->rays[chunk->first_angle + angle];
         int first = 0, end = plan->samples / BUNCH;
         clip(ray.across, tile.across, &first, &end);
         clip(ray.down, tile.down, &first, &end);
         if (first == end) continue;
-        const size_t first_line = (size_t)angle * chunk->rows + first_row;
+        const size_t first_line = (size_t)angle * chunk->frames.rows + first_row;
         const Complex *spectra[GROUP_ROWS];
         for (int row = 0; row < rows; row++) spectra[row] = line_spectrum(chunk, first_line + row);
-        const Complex *next_angle = line_spectrum(chunk, first_line + (angle + 1 < chunk->angles) * chunk->rows);
+        const Complex *next_angle =
+            line_spectrum(chunk, first_line + (angle + 1 < chunk->frames.angles) * chunk->frames.rows);
 
         for (int sample = first * BUNCH; sample < end * BUNCH; sample += BUNCH) {
             int64_t across = plan->ray_origin + sample * ray.across - tile.across * one;

@@ -48,10 +48,11 @@ static void work_on(Job *job) {
     char *workspace = job->workspaces + job->next_workspace++ * lines_workspace_bytes(chunk->plan);
 
     /* Threads that meet on an untouched huge page each clear one, and all but one throw theirs away. */
-    size_t pages = chunk->first_angle ? 0 : chunk->rows * sum_floats(chunk->plan) / HUGE_PAGE_FLOATS;
-    for (size_t page; (page = job->next_page++) < pages; job->prepared++) chunk->sums[page * HUGE_PAGE_FLOATS] = 0;
+    size_t pages = chunk->first_angle ? 0 : chunk->frames.rows * sum_floats(chunk->plan) / HUGE_PAGE_FLOATS;
+    for (size_t page; (page = job->next_page++) < pages; job->prepared++)
+        atomic_fetch_or((atomic_uint *)(chunk->sums + page * HUGE_PAGE_FLOATS), 0); /* A write that changes nothing. */
 
-    size_t lines = (size_t)chunk->rows * chunk->angles;
+    size_t lines = (size_t)chunk->frames.rows * chunk->frames.angles;
     for (size_t line; (line = atomic_fetch_add(&job->next_line, lanes)) < lines;) {
         int count = at_most(lines - line, lanes);
         job->kernels->transform_lines(chunk, line, count, workspace);
@@ -59,10 +60,10 @@ static void work_on(Job *job) {
     }
     while (job->prepared < pages + lines) sched_yield(); /* At most one piece long: shorter than a sleep. */
 
-    size_t groups = round_up(chunk->rows, GROUP_ROWS) / GROUP_ROWS;
+    size_t groups = round_up(chunk->frames.rows, GROUP_ROWS) / GROUP_ROWS;
     for (size_t piece; (piece = job->next_piece++) < groups * chunk->plan->tile_count;) {
         int row = (int)(piece % groups) * GROUP_ROWS;
-        job->kernels->spread(chunk, (int)(piece / groups), row, smaller(chunk->rows - row, GROUP_ROWS));
+        job->kernels->spread(chunk, (int)(piece / groups), row, smaller(chunk->frames.rows - row, GROUP_ROWS));
     }
 }
 
@@ -115,7 +116,7 @@ static void *reserve(Scratch *scratch, size_t bytes) {
 bool team_add(Team *team, const Kernels *kernels, Chunk chunk) {
     int threads = team->started + 1;
     pthread_mutex_lock(&team->turn);
-    size_t lines = round_up((size_t)chunk.rows * chunk.angles, MAX_LANES);
+    size_t lines = round_up((size_t)chunk.frames.rows * chunk.frames.angles, MAX_LANES);
     chunk.spectra = reserve(&team->spectra, sizeof(Complex) * lines * chunk.plan->samples);
     char *workspaces = reserve(&team->workspaces, threads * lines_workspace_bytes(chunk.plan));
     bool reserved = chunk.spectra && workspaces;

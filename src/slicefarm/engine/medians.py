@@ -1,0 +1,23 @@
+"""Robust statistics along the last axis. They pick values and add none up, so their bits are the same on every CPU."""
+
+import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
+
+_SIGMAS_PER_MEDIAN_DEVIATION = 1.4826
+
+
+def middle(values: np.ndarray) -> np.ndarray:
+    """The median, or the upper of two, with the axis kept."""
+    index = values.shape[-1] // 2
+    return np.sort(values)[..., index : index + 1].copy()
+
+
+def running_median(values: np.ndarray, reach: int) -> np.ndarray:
+    """Of each value and `reach` neighbours on either side. Past the ends, the neighbours are mirror images."""
+    padded = np.pad(values, [(0, 0)] * (values.ndim - 1) + [(reach, reach)], "reflect")
+    return middle(sliding_window_view(padded, 2 * reach + 1, axis=-1))[..., 0]
+
+
+def scatter(deviations: np.ndarray) -> np.ndarray:
+    """The standard deviation about zero, if a few values are wild."""
+    return np.asarray(middle(np.abs(deviations)) * _SIGMAS_PER_MEDIAN_DEVIATION)

@@ -45,7 +45,8 @@ class _Machine:
     def __init__(self, layout: Layout, flags: argparse.Namespace) -> None:
         self._layout, self._workload = layout, chosen(Workload, flags)
         self._watching, self._fault, self._record_to = chosen(Watching, flags), chosen(Fault, flags), flags.record
-        self._meeting, self._part, self._cores = Meeting(self._layout), Part(), len(os.sched_getaffinity(0))
+        self._meeting = Meeting(layout, self._workload.seed)
+        self._part, self._cores = Part(), len(os.sched_getaffinity(0))
         self._timeline: list[Moment] = []
 
     async def run(self) -> object:

@@ -25,8 +25,9 @@ _FAILURE_TIMEOUT_S = 10
 
 
 class Meeting:
-    def __init__(self, layout: Layout) -> None:
-        self._layout, self._credentials = layout, Credentials(layout.secret)
+    def __init__(self, layout: Layout, run: int = 0) -> None:
+        """Where runs follow each other, a higher number marks a later one."""
+        self._layout, self._run, self._credentials = layout, run, Credentials(layout.secret)
         self._place = Node(name="meeting", host=layout.observer, port=layout.port + 4, data_dir="")
         self._all_here: defaultdict[str, asyncio.Future[float]] = defaultdict(asyncio.Future)
         self._met = False
@@ -38,7 +39,10 @@ class Meeting:
     async def hosted(self) -> AsyncIterator[None]:
         async with contextlib.AsyncExitStack() as stack:
             if self._layout.me == self._layout.observer:
-                routes = [web.post("/failure", self._hear_failure), web.post("/{stage}/{host}", self._arrive)]
+                routes = [
+                    web.post(f"/{self._run}/failure", self._hear_failure),
+                    web.post("/{run}/{stage}/{host}", self._arrive),
+                ]
                 await stack.enter_async_context(serving(self._place, self._credentials, routes, 10**8))
                 stack.push_async_callback(asyncio.sleep, 1)  # The last answers are still on their way.
             yield
@@ -55,12 +59,12 @@ class Meeting:
             async with open_session(self._credentials.node_token) as session:
                 with contextlib.suppress(Problem):
                     reason = f"{self._layout.me} gave up: {error}"
-                    await call(session, f"{self._place.url}/failure", reason, type(None), _FAILURE_TIMEOUT_S)
+                    await call(session, f"{self._place.url}/{self._run}/failure", reason, type(None), _FAILURE_TIMEOUT_S)
             raise
 
     async def meet(self, stage: str, figures: object = None) -> float:
         """Returns, once every machine has come, the time at which the last did."""
-        url = f"{self._place.url}/{stage}/{self._layout.me}"
+        url = f"{self._place.url}/{self._run}/{stage}/{self._layout.me}"
         # Once the observer has been met, its silence means that it has gone.
         patience_s, deadline = _FAILURE_TIMEOUT_S if self._met else _TIMEOUT_S, math.inf
         async with open_session(self._credentials.node_token) as session:
@@ -77,9 +81,11 @@ class Meeting:
                     return met_at
 
     async def _arrive(self, request: web.Request) -> web.Response:
-        stage = request.match_info["stage"]
-        if self._all_here[stage].done() and not self._failure:
-            raise unavailable("That meeting is over. The caller must belong to the next run.")
+        run, stage = int(request.match_info["run"]), request.match_info["stage"]
+        if run < self._run:
+            raise Problem(409, "gave_up", "The observer has gone on to a later run.")
+        if run > self._run or (self._all_here[stage].done() and not self._failure):
+            raise unavailable("The observer has not begun the caller's run yet.")
         self.handed_in[stage][request.match_info["host"]] = await read_message(request, object)
         if self.handed_in[stage].keys() == self._layout.hosts and not self._all_here[stage].done():
             self._all_here[stage].set_result(time.time())

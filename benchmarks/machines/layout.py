@@ -7,9 +7,9 @@ from pathlib import Path
 import msgspec
 
 from benchmarks.flags import flag
+from slicefarm.client.access import operator_access
 from slicefarm.local.processes import Program
 from slicefarm.model.config import ClusterConfig, LedgerNode, Node, Placement, StoreNode, WorkerSettings
-from slicefarm.model.credentials import Credentials
 
 
 def _hosts(text: str) -> tuple[str, ...]:
@@ -30,6 +30,7 @@ class Layout:
     port: int = flag(7100, "the first of five ports")
     placement: Placement = flag("tier", "tier or nodes")
     link_mb_s: float | None = flag(None, "tells admission the link's rate; cap the link from outside", float)
+    plain: bool = flag(False, "turn TLS off")
     task_rows: int | None = flag(None, "rows in a lease", int)
     chunk_angles: int = flag(WorkerSettings().chunk_angles, "angles fetched and computed at a time")
     prefetch_chunks: int | None = flag(None, "how far fetching may run ahead of computing", int)
@@ -62,6 +63,7 @@ class Layout:
             coordinators=msgspec.convert([place("coordinator", h, self.port + 2) for h in self.control], list[Node]),
             stores=msgspec.convert(stores, list[StoreNode]),
             workers=WorkerSettings(gups=gups, chunk_angles=self.chunk_angles, prefetch_chunks=self.prefetch_chunks),
+            tls=not self.plain,
             placement=self.placement,
             link_mb_s=self.link_mb_s,
             task_rows=self.task_rows,
@@ -73,10 +75,8 @@ class Layout:
         for folder in (self.data_dir, self.log_dir):
             folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         config_file.write_bytes(msgspec.toml.encode(config))
-        endpoints, token = [node.url for node in config.coordinators], Credentials(self.secret).operator_token
-        self.cluster_file.write_bytes(msgspec.json.encode({"endpoints": endpoints, "token": token}))
-        listed = [*config.ledgers, *config.coordinators, *config.stores]
-        roles = {node.name.partition("-")[0]: node.name for node in listed if node.host == self.me}
+        self.cluster_file.write_bytes(msgspec.json.encode(operator_access(config)))
+        roles = {node.name.partition("-")[0]: node.name for node in config.nodes if node.host == self.me}
         roles |= {"worker": self.me} if self.me in self.workers else {}
         command, flags = [sys.executable, "-m", self.node_module], ["--config", str(config_file), "--name"]
         return [
@@ -84,4 +84,5 @@ class Layout:
         ]
 
     def __str__(self) -> str:
-        return f"{len(self.workers)} workers and {len(self.stores)} stores, placement {self.placement}"
+        security = "no TLS" if self.plain else "TLS"
+        return f"{len(self.workers)} workers and {len(self.stores)} stores, placement {self.placement}, {security}"

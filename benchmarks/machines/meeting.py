@@ -28,7 +28,7 @@ class Meeting:
     def __init__(self, layout: Layout, run: int = 0) -> None:
         """Where runs follow each other, a higher number marks a later one."""
         self._layout, self._run, self._credentials = layout, run, Credentials(layout.secret)
-        self._place = Node(name="meeting", host=layout.observer, port=layout.port + 4, data_dir="")
+        self._place = Node(name="meeting", host=layout.observer, port=layout.port + 4, data_dir="", tls=False)
         self._all_here: defaultdict[str, asyncio.Future[float]] = defaultdict(asyncio.Future)
         self._met = False
         self._failure = ""
@@ -59,7 +59,9 @@ class Meeting:
             async with open_session(self._credentials.node_token) as session:
                 with contextlib.suppress(Problem):
                     reason = f"{self._layout.me} gave up: {error}"
-                    await call(session, f"{self._place.url}/{self._run}/failure", reason, type(None), _FAILURE_TIMEOUT_S)
+                    await call(
+                        session, f"{self._place.url}/{self._run}/failure", reason, type(None), _FAILURE_TIMEOUT_S
+                    )
             raise
 
     async def meet(self, stage: str, figures: object = None) -> float:

@@ -78,7 +78,9 @@ def _run_all(flags: argparse.Namespace, passed_on: list[str]) -> bool:
             results[case].append(None)
         elif record.exists():  # Only the observer has it.
             results[case].append(msgspec.json.decode(record.read_bytes(), type=_Record).figures)
-    print("\nThe worst run of each case, and every run, in seconds:", *itertools.starmap(_line, results.items()), sep="\n")
+    print(
+        "\nThe worst run of each case, and every run, in seconds:", *itertools.starmap(_line, results.items()), sep="\n"
+    )
     return all(itertools.chain(*results.values()))
 
 

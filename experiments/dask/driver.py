@@ -6,8 +6,7 @@ It ignores the leases that it gets, except to learn which rows readers are waiti
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable
-from typing import TypeVar
+import math
 
 import msgspec
 from distributed import Client, as_completed
@@ -16,19 +15,17 @@ from experiments.dask.graphs import ScanGraph
 from experiments.dask.layout import DRIVER, DaskLayout
 from experiments.dask.saved import SavedFrames
 from slicefarm import engine
+from slicefarm.client.patience import Patience
 from slicefarm.ledger.client import Ledger, open_ledger
 from slicefarm.model.config import Node
-from slicefarm.model.credentials import Credentials
-from slicefarm.model.errors import Problem
 from slicefarm.model.messages import Result, WorkerOrders, WorkerReport
 from slicefarm.model.records import HEADERS_PREFIX, Header, ScanKeys
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.speed import Speed
-from slicefarm.net.calls import open_session
+from slicefarm.net.calls import node_session
 from slicefarm.net.leader import LeaderLine
 from slicefarm.net.loops import run_together
 
-T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 _LOOK_S = 0.04
@@ -36,13 +33,14 @@ _NEW_SCANS_S = 0.25
 _PROGRESS_S = 5.0
 _START_PATIENCE_S = 600
 _PLENTY = 1e18
+_patiently = Patience(math.inf).persist
 
 
 async def run_driver(layout: DaskLayout) -> None:
     config, me = layout.config(None), Node(name=DRIVER, port=0, data_dir=str(layout.data_dir))
     async with (
         Client(layout.scheduler_address, timeout=_START_PATIENCE_S, asynchronous=True) as client,
-        open_session(Credentials(config.secret).node_token) as session,
+        node_session(config) as session,
         open_ledger(config, me) as ledger,
     ):
         await client.wait_for_workers(len(layout.workers))
@@ -117,13 +115,3 @@ class _Driver:
         await run_together(submit(), record(), keep_logging())
         stored.clear()
         log.info("Every slice is recorded.")
-
-
-async def _patiently(ask: Callable[[], Awaitable[T]]) -> T:
-    while True:
-        try:
-            return await ask()
-        except Problem as problem:
-            if problem.status != 503:
-                raise
-            await asyncio.sleep(_LOOK_S)

@@ -16,15 +16,15 @@ from distributed import Worker, WorkerPlugin, get_worker
 from experiments.dask.layout import DaskLayout
 from experiments.dask.saved import Chunk, SavedFrames
 from slicefarm import engine
+from slicefarm.blobs.bands import unpack_bands
 from slicefarm.blobs.client import Stores
-from slicefarm.blobs.format import check_block, unpack_block
+from slicefarm.blobs.format import check_block
 from slicefarm.blobs.protocol import Band, BandRequest
-from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import unavailable
 from slicefarm.model.messages import Task
 from slicefarm.model.records import Record
-from slicefarm.model.scan import BLOCK_ROWS, FrameKind, ScanSettings, slot
-from slicefarm.net.calls import open_session
+from slicefarm.model.scan import FrameKind, ScanSettings, slot
+from slicefarm.net.calls import node_session
 from slicefarm.worker.returning import pack
 
 T = TypeVar("T")
@@ -52,7 +52,7 @@ class Toolbox(WorkerPlugin):  # type: ignore[misc]
 
     async def _connect(self) -> Stores:
         config = self.layout.config(None)
-        return Stores(open_session(Credentials(config.secret).node_token), config, "nodes")
+        return Stores(node_session(config), config, "nodes")
 
 
 @dataclass
@@ -80,12 +80,7 @@ def fetch(task: Task, chunk: Chunk) -> list[list[bytes]]:
 
 
 def add(total: Sum, kind: FrameKind, bands: list[Band]) -> Sum:
-    settings = total.settings
-    pixels = np.empty((len(bands), len(total.task.rows), settings.columns), settings.dtype)
-    for frame, band in zip(pixels, bands, strict=True):
-        for place, block in enumerate(band):
-            unpack_block(memoryview(block), frame[place * BLOCK_ROWS : (place + 1) * BLOCK_ROWS].data)
-    total.running.add(kind, pixels)
+    total.running.add(kind, unpack_bands(bands, len(total.task.rows), total.settings))
     return total
 
 

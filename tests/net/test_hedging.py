@@ -1,8 +1,11 @@
 import asyncio
+import types
+from collections import Counter
 
 import pytest
 
 from slicefarm.model.errors import Problem, invalid, unavailable
+from slicefarm.net import hedging
 from slicefarm.net.hedging import Hedger
 
 
@@ -36,7 +39,7 @@ async def test_dead_and_paused_peers_are_passed_over_and_then_asked_last():
     hedger, peers = Hedger(), Peers()
     assert await hedger.ask(["paused", "dead", "a"], peers.ask, 1) == {"a": "A"}
     assert peers.cancelled == ["paused"]
-    assert hedger.shuffled(["paused", "dead", "a"])[0] == "a"
+    assert hedger.best_first(["paused", "dead", "a"])[0] == "a"
 
 
 async def test_a_peer_known_to_be_down_is_not_waited_for():
@@ -53,3 +56,24 @@ async def test_too_few_answers_and_outright_refusals_are_raised(names, status):
     with pytest.raises(Problem) as raised:
         await Hedger().ask(names, Peers().ask, 1, need=2)
     assert raised.value.status == status
+
+
+async def test_a_slow_path_gets_few_turns_until_it_recovers_and_a_quick_one_no_more_than_its_share(monkeypatch):
+    clock = types.SimpleNamespace(now_s=0.0, monotonic=lambda: clock.now_s)
+    monkeypatch.setattr(hedging, "time", clock)
+    hedger, took_s = Hedger(), {"quick": 0.01, "a": 0.1, "b": 0.1, "c": 0.1, "slow": 0.4}
+
+    async def send(peer):
+        clock.now_s += took_s[peer]
+
+    async def turns(count):
+        return Counter(
+            [(await hedger.ask(hedger.best_first(took_s), send, 8 << 20)).popitem()[0] for _ in range(count)]
+        )
+
+    shares = await turns(400)
+    assert 1 < shares["slow"] < 6
+    assert shares["quick"] == pytest.approx(shares["a"], abs=2)
+    took_s["slow"] = 0.1
+    await turns(400)
+    assert (await turns(100))["slow"] == pytest.approx(20, abs=2)

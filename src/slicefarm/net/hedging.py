@@ -1,10 +1,12 @@
 """Asking several peers for the same thing, so that a dead or paused one costs a short wait and not a timeout."""
 
 import asyncio
+import itertools
 import random
+import statistics
 import time
-from collections import defaultdict, deque
-from collections.abc import Callable, Coroutine, Iterable, Sequence
+from collections import Counter, defaultdict, deque
+from collections.abc import Callable, Collection, Coroutine, Iterable, Sequence
 from typing import Any, TypeVar
 
 from slicefarm.model.errors import Problem, unavailable
@@ -15,22 +17,40 @@ _AVOID_S = 3.0
 _LOOK_AGAIN_S = 0.1
 _SPARE_ATTEMPTS = 2
 _FIRST_GUESS_BYTES_PER_S = 5e6
+_LARGE_BYTES = 1 << 20
+"""Smaller requests say little about a path's rate."""
+_MOST_ROUNDS = 30
 
 
 class Hedger:
-    """Learns how long one kind of request takes, and which peers let it down lately."""
+    """Learns how long one kind of request takes, which peers are slow at it, and which let it down lately."""
 
     def __init__(self, least_patience_s: float = 0.15, is_down: Callable[[str], bool] = lambda _: False) -> None:
         self._least_patience_s, self._is_down = least_patience_s, is_down
         self._durations_by_size: defaultdict[int, deque[float]] = defaultdict(lambda: deque(maxlen=64))
         self._avoided_until: dict[str, float] = {}
+        self._s_per_byte: dict[str, float] = {}
+        self._under_way: Counter[str] = Counter()
+        self._last_turn: Counter[str] = Counter()
+        self._turns = itertools.count(1)
 
     def suspects(self, peer: str) -> bool:
         return self._is_down(peer) or self._avoided_until.get(peer, 0) > time.monotonic()
 
-    def shuffled(self, peers: Iterable[str]) -> list[str]:
-        """In random order, with the suspects last."""
-        return sorted(peers, key=lambda peer: (self.suspects(peer), random.random()))
+    def best_first(self, peers: Collection[str]) -> list[str]:
+        """The least busy first and the suspects last. Otherwise they take turns, in an order of this caller's own.
+
+        A peer that takes twice the usual time gets one turn in eight. Being quicker than usual earns nothing, so
+        that disks fill evenly, and even the slowest is tried now and then, so that it can clear its name.
+        """
+        usual = statistics.median(self._s_per_byte.values() or [1.0])
+
+        def rank(peer: str) -> tuple[bool, int, float, float]:
+            rounds = min(_MOST_ROUNDS, max(1, self._s_per_byte.get(peer, usual) / usual) ** 3)
+            next_turn = self._last_turn[peer] + rounds * len(peers)
+            return self.suspects(peer), self._under_way[peer], next_turn, random.random()
+
+        return sorted(peers, key=rank)
 
     def patience_s(self, size_bytes: int) -> float:
         """How long to wait before asking another peer: twice what nine in ten requests of this size took."""
@@ -62,9 +82,12 @@ class Hedger:
                 while untried and self._wants_another(running.values(), untried[0], missing, patience_s):
                     peer = untried.popleft()
                     running[asyncio.create_task(attempt(peer))] = peer, time.monotonic()
+                    self._under_way[peer] += 1
+                    self._last_turn[peer] = next(self._turns)
                 done, _ = await asyncio.wait(running, timeout=_LOOK_AGAIN_S, return_when=asyncio.FIRST_COMPLETED)
                 for task in done:
                     peer, began = running.pop(task)
+                    self._under_way[peer] -= 1
                     try:
                         answers[peer] = task.result()
                     except Problem as problem:
@@ -74,15 +97,16 @@ class Hedger:
                         refused.append(peer)
                         self._avoid(peer)
                     else:
-                        self._durations_by_size[size_bytes.bit_length()].append(time.monotonic() - began)
+                        self._learn(peer, size_bytes, time.monotonic() - began)
                         answered_attempt_began = max(answered_attempt_began, began)
             for peer, began in running.values():
                 if began < answered_attempt_began:
                     self._avoid(peer)
             return dict(list(answers.items())[:need])
         finally:
-            for task in running:
+            for task, (peer, _) in running.items():
                 task.cancel()
+                self._under_way[peer] -= 1
             await asyncio.gather(*running, return_exceptions=True)
 
     def _wants_another(
@@ -97,6 +121,12 @@ class Hedger:
         if not self._is_down(next_peer):
             hopeful = [peer for peer in hopeful if not self._is_down(peer)]
         return len(hopeful) < missing
+
+    def _learn(self, peer: str, size_bytes: int, took_s: float) -> None:
+        self._durations_by_size[size_bytes.bit_length()].append(took_s)
+        if size_bytes >= _LARGE_BYTES:
+            latest = took_s / size_bytes
+            self._s_per_byte[peer] = (self._s_per_byte.get(peer, latest) + latest) / 2
 
     def _avoid(self, peer: str) -> None:
         self._avoided_until[peer] = time.monotonic() + _AVOID_S

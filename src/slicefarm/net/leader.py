@@ -29,9 +29,18 @@ class LeaderLine:
         """How long the leader may hold an answer. Retries slow down with it, or a crowd's would swamp a coordinator."""
 
     async def call(self, path: str, message: object, answer: type[T]) -> T:
-        """Keeps asking until a coordinator answers. The last leader gets a head start; then all are asked at once."""
-        attempts = [asyncio.create_task(self._keep_asking(url, path, message, answer)) for url in self._urls]
+        """Keeps asking until a coordinator answers. The last leader gets a head start; then all are asked at once.
+
+        That includes the last leader, twice more on other connections. A full link drops packets, and TCP doubles
+        its wait after each, so one connection can be silent for longer than a lease.
+        """
+        attempts: list[asyncio.Task[T]] = []
         try:
+            for urls in ([self._leader], self._urls, [self._leader]):
+                attempts += [asyncio.create_task(self._keep_asking(url, path, message, answer)) for url in urls]
+                head_start_s = self.hold_s + _HEAD_START_BEYOND_HOLD_S
+                if (await asyncio.wait(attempts, timeout=head_start_s, return_when=asyncio.FIRST_COMPLETED))[0]:
+                    break
             done, _ = await asyncio.wait(attempts, return_when=asyncio.FIRST_COMPLETED)
             return done.pop().result()
         finally:
@@ -39,8 +48,6 @@ class LeaderLine:
                 attempt.cancel()
 
     async def _keep_asking(self, url: str, path: str, message: object, answer: type[T]) -> T:
-        if url != self._leader:
-            await asyncio.sleep(self.hold_s + _HEAD_START_BEYOND_HOLD_S)
         failures = 0
         while True:
             try:

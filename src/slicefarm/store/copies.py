@@ -57,7 +57,7 @@ class CopyWriter:
         return tuple(await self._hedger.ask(self._candidates(), write, len(blob), need=2))
 
     def _candidates(self) -> list[str]:
-        stores = self._hedger.shuffled(self._stores.in_zone(self._node.zone))
+        stores = self._hedger.best_first(self._stores.in_zone(self._node.zone))
         stores.sort(key=lambda store: (self._hedger.suspects(store), store != self._node.name))
         return one_a_machine(stores, self._stores.nodes)
 

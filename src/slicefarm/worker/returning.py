@@ -87,7 +87,5 @@ class Returner:
                 zone == "tier" or store.failure_domain != self._machine,
             )
 
-        names = self._hedger.shuffled(
-            name for name, store in self._stores.nodes.items() if store.zone in (zone, "tier")
-        )
-        return sorted(names, key=rank)
+        names = [name for name, store in self._stores.nodes.items() if store.zone in (zone, "tier")]
+        return sorted(self._hedger.best_first(names), key=rank)

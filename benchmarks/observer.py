@@ -20,7 +20,6 @@ from benchmarks.readers import browse, read_slices
 from benchmarks.usage import LocalNodes, Usage, Work, usage
 from benchmarks.workload import Scan, Workload
 from slicefarm.client import AsyncClient, Problem
-from slicefarm.detector.schedule import last_due_s
 from slicefarm.detector.start import OPENING_LEAD_S, CommonStart
 from slicefarm.model.errors import invalid
 
@@ -97,9 +96,10 @@ async def _require_new_names(client: AsyncClient, workload: Workload) -> None:
 class _Observer:
     def __init__(self, client: AsyncClient, nodes: LocalNodes, workload: Workload, watching: Watching) -> None:
         self._client, self._nodes, self._workload, self._watching = client, nodes, workload, watching
-        self._look_row = workload.rows // 7 if watching.look_row is None else watching.look_row
-        if self._look_row not in range(workload.rows):
-            raise invalid(f"--look-row must be from 0 to {workload.rows - 1}.")
+        self._rows = min(scan.settings.rows for scan in workload.series)
+        self._look_row = self._rows // 7 if watching.look_row is None else watching.look_row
+        if self._look_row not in range(self._rows):
+            raise invalid(f"--look-row must be from 0 to {self._rows - 1}.")
         self._newest = workload.series[0].name
         self._cpu_s_when_complete: dict[str, float] = {}
 
@@ -110,7 +110,7 @@ class _Observer:
         before, cpu_s_before = await client.cluster(), self._nodes.cpu_s()
         durations_s: list[float] = []
         readers = [
-            asyncio.create_task(browse(client, lambda: self._newest, workload.rows, seed, durations_s))
+            asyncio.create_task(browse(client, lambda: self._newest, self._rows, seed, durations_s))
             for seed in range(self._watching.readers)
         ]
         scans = await asyncio.gather(*(self._watch_scan(scan, start_at) for scan in workload.series))
@@ -128,8 +128,8 @@ class _Observer:
         )
 
     async def _watch_scan(self, scan: Scan, start_at: float) -> ScanObserved:
-        client, settings, watching = self._client, self._workload.settings, self._watching
-        last_due_at = start_at + scan.start_s + last_due_s(settings)
+        client, settings, watching = self._client, scan.settings, self._watching
+        last_due_at = start_at + scan.last_due_s
 
         async def seconds_until(event: Awaitable[object]) -> float:
             await event
@@ -151,7 +151,7 @@ class _Observer:
             status = await client.status(scan.name)
             raise Problem(504, "timeout", f"Gave up on {scan.name} after {watching.timeout_s:g} s: {status}") from None
         observed = ScanObserved(scan.name, tail_s, first_look_s, max(volume_s, default=None), resident_mb)
-        if self._workload.scans > 1:
+        if len(self._workload.series) > 1:
             print(observed, file=sys.stderr)
         if watching.delete:
             await asyncio.sleep(_TIME_FOR_VERIFIERS_S)
@@ -160,11 +160,10 @@ class _Observer:
 
 
 def _work(workload: Workload, observed: list[ScanObserved]) -> Work:
-    settings = workload.settings
-    last_dues_s = [scan.start_s + last_due_s(settings) - workload.computable_s for scan in workload.series]
+    last_dues_s = [scan.last_due_s - workload.computable_s for scan in workload.series]
     return Work(
-        updates=workload.scans * settings.updates(settings.rows, settings.angles),
-        arrival_s=last_dues_s[-1],
+        updates=sum(scan.settings.updates(scan.settings.rows, scan.settings.angles) for scan in workload.series),
+        arrival_s=max(last_dues_s),
         actual_s=max(due_s + scan.tail_s for due_s, scan in zip(last_dues_s, observed, strict=True)),
     )
 

@@ -8,6 +8,7 @@ import argparse
 import asyncio
 import os
 import time
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
@@ -25,6 +26,7 @@ from slicefarm.detector.schedule import Share, schedule
 from slicefarm.detector.simulation import open_and_stream
 from slicefarm.detector.start import CommonStart
 from slicefarm.model.errors import invalid
+from slicefarm.model.scan import ScanSettings
 
 
 class Sent(msgspec.Struct, frozen=True):
@@ -68,41 +70,60 @@ def merged(workload: Workload, senders: Sequence[list[Sent]]) -> Sending:
     )
 
 
-def send(
-    cluster: Path, workload: Workload, share: Share, cores: int, memory_bytes: float, agree_start: Callable[[], float]
-) -> list[Sent]:
-    settings, series = workload.settings, workload.series
-    exposures = schedule(settings, share, workload.flats_last)
-    if not exposures:
-        raise invalid(f"{share.count} senders are too many for {settings.frames} frames.")
-    share_bytes = len(exposures) * settings.frame_bytes
-    if share_bytes > memory_bytes:
-        raise invalid(f"A sender needs {share_bytes / 1e9:.1f} GB for its frames, and has {memory_bytes / 1e9:.1f}.")
-    seeds = list(dict.fromkeys(scan.seed for scan in series))
-    buffers = [PreparedFrames(settings, exposures) for _ in seeds[: int(memory_bytes // share_bytes)]]
-    for frames, seed in zip(buffers, seeds, strict=False):
-        frames.fill(seed, cores)
-    start_at = agree_start()
+class _Detector:
+    """This sender's share of some scans that have the same settings. As many as fit in memory are prepared at once."""
 
-    async def send_scan(
-        client: AsyncClient, scan: Scan, frames: PreparedFrames, user: asyncio.Task[Sent] | None
+    def __init__(self, scans: list[Scan], share: Share, flats_last: bool, cores: int, memory_bytes: float) -> None:
+        settings, self._scans, self._cores = scans[0].settings, scans, cores
+        self._exposures = schedule(settings, share, flats_last)
+        if not self._exposures:
+            raise invalid(f"{share.count} senders are too many for {settings.frames} frames.")
+        share_bytes = len(self._exposures) * settings.frame_bytes
+        if share_bytes > memory_bytes:
+            raise invalid(f"A sender needs {share_bytes / 1e9:.1f} GB for frames, and has {memory_bytes / 1e9:.1f}.")
+        self._seeds = list(dict.fromkeys(scan.seed for scan in scans))
+        self._buffers = [
+            PreparedFrames(settings, self._exposures) for _ in self._seeds[: int(memory_bytes // share_bytes)]
+        ]
+        for frames, seed in zip(self._buffers, self._seeds, strict=False):
+            frames.fill(seed, cores)
+
+    def begin(self, client: AsyncClient, start_at: float) -> dict[str, asyncio.Task[Sent]]:
+        tasks: list[asyncio.Task[Sent]] = []
+        for scan in self._scans:
+            turn, count = self._seeds.index(scan.seed), len(self._buffers)
+            user = tasks[turn - count] if turn >= count else None
+            tasks.append(asyncio.create_task(self._send(client, scan, start_at, self._buffers[turn % count], user)))
+        return {scan.name: task for scan, task in zip(self._scans, tasks, strict=True)}
+
+    async def _send(
+        self, client: AsyncClient, scan: Scan, start_at: float, frames: PreparedFrames, user: asyncio.Task[Sent] | None
     ) -> Sent:
         """`user` is sending an earlier scan from the same buffer."""
         if user is not None:
             await user
-            await asyncio.to_thread(frames.fill, scan.seed, cores)
+            await asyncio.to_thread(frames.fill, scan.seed, self._cores)
         due_at = start_at + scan.start_s
         late_s = max(0.0, time.time() - due_at)
-        return Sent(late_s, await open_and_stream(client, scan.name, settings, exposures, frames.read, due_at))
+        return Sent(
+            late_s, await open_and_stream(client, scan.name, scan.settings, self._exposures, frames.read, due_at)
+        )
+
+
+def send(
+    cluster: Path, workload: Workload, share: Share, cores: int, memory_bytes: float, agree_start: Callable[[], float]
+) -> list[Sent]:
+    by_settings: defaultdict[ScanSettings, list[Scan]] = defaultdict(list)
+    for scan in workload.series:
+        by_settings[scan.settings].append(scan)
+    memory_bytes /= len(by_settings)
+    detectors = [_Detector(scans, share, workload.flats_last, cores, memory_bytes) for scans in by_settings.values()]
+    start_at = agree_start()
 
     async def send_series() -> list[Sent]:
         async with AsyncClient.from_file(cluster) as client:
-            tasks: list[asyncio.Task[Sent]] = []
-            for scan in series:
-                turn = seeds.index(scan.seed)
-                user = tasks[turn - len(buffers)] if turn >= len(buffers) else None
-                tasks.append(asyncio.create_task(send_scan(client, scan, buffers[turn % len(buffers)], user)))
-            return await asyncio.gather(*tasks)
+            tasks = {name: task for detector in detectors for name, task in detector.begin(client, start_at).items()}
+            return await asyncio.gather(*(tasks[scan.name] for scan in workload.series))
 
     return uvloop.run(send_series())
 

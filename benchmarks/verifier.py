@@ -28,7 +28,6 @@ from slicefarm.sources.synthetic import SyntheticScan
 
 _ROWS_WORTH_A_PROCESS = 16
 _POLL_S = 0.5
-_LOWEST_PRIORITY = 19
 
 
 class Verdict(msgspec.Struct, frozen=True):
@@ -45,16 +44,14 @@ class Verdict(msgspec.Struct, frozen=True):
 def verify(
     cluster: Path, workload: Workload, share: Share, cores: int, digests_only: bool, timeout_s: float
 ) -> Verdict:
-    rows = _part(range(workload.rows), share)
-    served = uvloop.run(_collect(cluster, workload, rows, digests_only, timeout_s))
-    reference = functools.cache(functools.partial(_reference_digests, workload.settings, rows, cores))
-    wrong = [
-        f"{scan.name}/slices/{row}"
-        for scan, digests in zip(workload.series, served, strict=True)
-        for row, expected in zip(rows, reference(scan.seed), strict=True)
-        if digests.get(row) != expected
-    ]
-    return Verdict(len(rows) * workload.scans, wrong, "published digests" if digests_only else "bytes")
+    served = uvloop.run(_collect(cluster, workload, share, digests_only, timeout_s))
+    reference, checked, wrong = functools.cache(_reference_digests), 0, list[str]()
+    for scan, digests in zip(workload.series, served, strict=True):
+        rows = _part(range(scan.settings.rows), share)
+        expected = zip(rows, reference(scan.settings, rows, cores, scan.seed), strict=True)
+        wrong += [f"{scan.name}/slices/{row}" for row, digest in expected if digests.get(row) != digest]
+        checked += len(rows)
+    return Verdict(checked, wrong, "published digests" if digests_only else "bytes")
 
 
 def _part(rows: range, share: Share) -> range:
@@ -62,22 +59,23 @@ def _part(rows: range, share: Share) -> range:
 
 
 async def _collect(
-    cluster: Path, workload: Workload, rows: range, digests_only: bool, timeout_s: float
+    cluster: Path, workload: Workload, share: Share, digests_only: bool, timeout_s: float
 ) -> list[dict[int, str]]:
-    async def digests_of(client: AsyncClient, scan: str) -> dict[int, str]:
+    async def digests_of(client: AsyncClient, scan: str, rows: range) -> dict[int, str]:
         await _until_accepted(client, scan)
         if not digests_only:
-            return await read_slices(client, scan, rows)
+            return await read_slices(client, scan, _part(rows, share))
         await client.wait(scan)
         feed = await client.publications(scan)
-        if sorted(publication.row for publication in feed) != list(range(workload.rows)):
+        if sorted(publication.row for publication in feed) != list(rows):
             raise Problem(500, "wrong_slice", f"The rows of {scan} were not each published once.")
         return {publication.row: publication.digest for publication in feed}
 
     async with AsyncClient.from_file(cluster) as client:
         try:
             async with asyncio.timeout(timeout_s):
-                return await asyncio.gather(*(digests_of(client, scan.name) for scan in workload.series))
+                each = (digests_of(client, scan.name, range(scan.settings.rows)) for scan in workload.series)
+                return await asyncio.gather(*each)
         except TimeoutError:
             raise Problem(504, "timeout", f"The scans were not all there after {timeout_s:g} s.") from None
 
@@ -100,11 +98,10 @@ def _reference_digests(settings: ScanSettings, rows: range, cores: int, seed: in
         functools.partial(_digests, settings, _part(rows, Share(number, count)), seed, cores // count)
         for number in range(count)
     ]
-    return [digest for digests in run_in_children(jobs) for digest in digests]
+    return [digest for digests in run_in_children(jobs, in_background=True) for digest in digests]
 
 
 def _digests(settings: ScanSettings, rows: range, seed: int, cores: int) -> list[str]:
-    os.nice(_LOWEST_PRIORITY)
     with engine.Threads(cores) as threads:
         slices = engine.reconstruct(settings, SyntheticScan(settings, seed).read_band, threads, rows)
         return list(map(slice_digest, slices))

@@ -3,11 +3,13 @@
 import functools
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from benchmarks.flags import flag
 from slicefarm.client.asynchronous import scan_path
 from slicefarm.detector.schedule import last_due_s
 from slicefarm.model.errors import invalid
-from slicefarm.model.scan import ScanSettings
+from slicefarm.model.scan import PixelType, ScanSettings
 from slicefarm.sources.synthetic import synthetic_settings
 
 
@@ -17,6 +19,35 @@ class Scan:
     seed: int
     start_s: float
     """From the start of the first scan."""
+    settings: ScanSettings
+
+    @property
+    def last_due_s(self) -> float:
+        return self.start_s + last_due_s(self.settings)
+
+
+@dataclass(frozen=True)
+class _Beamline:
+    rows: int
+    columns: int
+    angles: int
+    dtype: PixelType
+    fps: float
+    starts_s: tuple[float, ...]
+
+    def scans(self, name: str, seed: int, share_of_rows: float, deadline_s: float) -> list[Scan]:
+        shape = round(self.rows * share_of_rows), self.columns, self.angles
+        settings = replace(synthetic_settings(*shape, fps=self.fps, deadline_s=deadline_s), dtype=self.dtype)
+        return [Scan(f"{name}-{n}", seed + n, start_s, settings) for n, start_s in enumerate(self.starts_s)]
+
+
+_BEAMLINES = {
+    "square": _Beamline(2048, 1024, 1000, "uint16", 50, (0, 23)),
+    "wide": _Beamline(1024, 2048, 750, "uint16", 60, (2, 17, 32)),
+    "tall": _Beamline(4096, 400, 601, "float32", 25, (7,)),
+    "fast": _Beamline(800, 768, 1200, "uint8", 250, (1, 10, 19, 28, 37)),
+}
+_SEEDS_A_BEAMLINE = 10
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -34,6 +65,7 @@ class Workload:
     scans: int = flag(1, "how many scans to stream")
     period_s: float | None = flag(None, "from one scan's start to the next (default: 7/6 of a scan's length)", float)
     same_noise: bool = flag(False, "give every scan the first one's seed, if senders cannot prepare frames in time")
+    beamlines: float | None = flag(None, "stream four unlike beamlines instead, with this share of their rows", float)
 
     def __post_init__(self) -> None:
         scan_path(f"{self.name}-{self.scans}")
@@ -41,27 +73,37 @@ class Workload:
             raise invalid("--scans must be 1 or more, and --seed 0 or more.")
         if self.period_s is not None and not self.period_s >= 0:
             raise invalid("--period-s must be 0 or more.")
-        self.settings  # noqa: B018 (building the settings checks them)
+        self.series  # noqa: B018 (building the settings checks them)
 
     @functools.cached_property
     def settings(self) -> ScanSettings:
         shape = self.rows, self.columns, self.angles, self.flats, self.darks
         return synthetic_settings(*shape, fps=self.fps, deadline_s=self.deadline_s)
 
-    @property
+    @functools.cached_property
     def series(self) -> list[Scan]:
+        """In the order in which they start."""
+        if self.beamlines is not None:
+            scans: list[Scan] = []
+            for number, (group, beamline) in enumerate(_BEAMLINES.items()):
+                name, seed = f"{group}/{self.name.partition('/')[2]}", self.seed + number * _SEEDS_A_BEAMLINE
+                scans += beamline.scans(name, seed, self.beamlines, self.deadline_s)
+            return sorted(scans, key=lambda scan: scan.start_s)
         period_s = self.settings.frames / self.fps * 7 / 6 if self.period_s is None else self.period_s
         return [
-            Scan(f"{self.name}-{number}", self.seed + (0 if self.same_noise else number), number * period_s)
-            for number in range(self.scans)
+            Scan(f"{self.name}-{n}", self.seed + (0 if self.same_noise else n), n * period_s, self.settings)
+            for n in range(self.scans)
         ]
 
     @property
     def computable_s(self) -> float:
         """When computing can begin, from the start: once the flats and a projection are due."""
-        return last_due_s(self.settings) if self.flats_last else (self.darks + self.flats) / self.fps
+        first = self.series[0].settings
+        return last_due_s(first) if self.flats_last else (first.darks + first.flats) / first.fps
 
     def __str__(self) -> str:
+        if self.beamlines is not None:
+            return f"{len(self.series)} from four unlike beamlines, with {self.beamlines:.0%} of their rows"
         traits = [
             f"{self.scans} x ({self.angles} x {self.rows} x {self.columns}) at {self.fps:g} frames/s",
             f"{self.settings.frame_bytes * self.fps / 1e6:.0f} MB/s",

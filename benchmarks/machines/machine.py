@@ -24,7 +24,7 @@ from benchmarks.timeline import Moment, keep_recording
 from benchmarks.verifier import Verdict, verify
 from benchmarks.workload import Workload
 from slicefarm.client import AsyncClient
-from slicefarm.detector.schedule import Share, last_due_s
+from slicefarm.detector.schedule import Share
 from slicefarm.detector.start import OPENING_LEAD_S
 from slicefarm.local.processes import Program, Supervised, supervising
 from slicefarm.local.readiness import wait_until_ready
@@ -71,7 +71,7 @@ class _Machine:
 
         async def agree_start() -> float:
             start_at = await self._meeting.meet("ready") + 2 * OPENING_LEAD_S
-            last_due_at = start_at + last_due_s(workload.settings)
+            last_due_at = start_at + workload.series[0].last_due_s
             jobs = [meters.keep_sampling(programs, start_at, self._part.samples)]
             jobs += [self._fault.strike(layout, programs, last_due_at)]
             if layout.me == layout.observer:
@@ -104,7 +104,8 @@ class _Machine:
             share, every = self._share(layout.senders), self._watching.read_every
             async with AsyncClient.from_file(layout.cluster_file) as client:
                 for scan in workload.series:
-                    await read_slices(client, scan.name, range(0, workload.rows, every)[share.number :: share.count])
+                    rows = range(0, scan.settings.rows, every)
+                    await read_slices(client, scan.name, rows[share.number :: share.count])
 
     def _share(self, hosts: tuple[str, ...]) -> Share:
         return Share(hosts.index(self._layout.me), len(hosts))

@@ -31,6 +31,7 @@ def _cases() -> dict[str, str]:
     cases = {
         "cold": f"{_OURS} --flats-last",
         "series": f"{_OURS} --scans 10 --period-s 35 --readers 16 --delete --read-every 8",
+        "beamlines": f"{_OURS} --beamlines 1 --deadline-s 600",
         "lost-share": f"{_OURS} --gups 10 --scans 8 --period-s 39 --delete",
     }
     for placement in ("tier", "nodes"):
@@ -54,6 +55,7 @@ def _line(case: str, runs: list[Figures | None]) -> str:
         "tail": lambda run: run.observed.tail_s,
         "first look": lambda run: run.observed.first_look_s,
         "acknowledgement p99": lambda run: max(scan.acknowledgements.ack_p99_s for scan in run.sent.scans),
+        "all done after": lambda run: run.observed.usage.actual_s,
         "leases lost": lambda run: run.observed.usage.counters.get("expired_leases", 0),
     }
     good = [run for run in runs if run]

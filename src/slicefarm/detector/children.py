@@ -14,10 +14,11 @@ from slicefarm.model.errors import Problem
 
 T = TypeVar("T")
 
+_LOWEST_PRIORITY = 19
 SPAWN = multiprocessing.get_context("spawn")  # Forking is not safe beside an event loop's threads.
 
 
-def run_in_children(jobs: Sequence[Callable[[], T]]) -> list[T]:
+def run_in_children(jobs: Sequence[Callable[[], T]], in_background: bool = False) -> list[T]:
     """Runs each job in a process of its own. They all end when one fails, or when this process does.
 
     A process pool offers neither, and cannot pass a barrier to a job.
@@ -31,6 +32,8 @@ def run_in_children(jobs: Sequence[Callable[[], T]]) -> list[T]:
             with sender:
                 child = SPAWN.Process(target=_run, args=(job, sender))
                 child.start()
+            if in_background and child.pid:
+                os.setpriority(os.PRIO_PROCESS, child.pid, _LOWEST_PRIORITY)
             cleanup.callback(child.join)
             cleanup.callback(child.kill)
         while waiting := [receiver for receiver in receivers if receiver not in results]:

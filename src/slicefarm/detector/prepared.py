@@ -32,14 +32,17 @@ class PreparedFrames:
         self._memory: mmap.mmap | bytes = b""
 
     def fill(self, seed: int, cores: int) -> None:
-        """Makes the frames of this seed, in place of any earlier ones."""
+        """Makes the frames of this seed, in place of any earlier ones.
+
+        Those are being replaced while another scan is sent, so that takes only the processor time left over.
+        """
         if not self._size:
             return
         path = Path(f"/proc/{os.getpid()}/fd/{self._descriptor}")
         count, offsets = min(cores, math.ceil(self._size / _BYTES_WORTH_A_PROCESS)), list(self._offsets.items())
         jobs = [functools.partial(_write, path, self._settings, seed, dict(offsets[n::count])) for n in range(count)]
         if self._size > _BYTES_WORTH_A_PROCESS:
-            run_in_children(jobs)
+            run_in_children(jobs, in_background=bool(self._memory))
         else:
             jobs[0]()
         if not self._memory:  # Populated now, so that sending meets no page faults.
@@ -47,7 +50,8 @@ class PreparedFrames:
 
     def read(self, kind: FrameKind, index: int) -> Pixels:
         shape = self._settings.rows, self._settings.columns
-        return np.frombuffer(self._memory, "<u2", math.prod(shape), self._offsets[kind, index]).reshape(shape)
+        pixel_type = np.dtype(self._settings.dtype).newbyteorder("<")
+        return np.frombuffer(self._memory, pixel_type, math.prod(shape), self._offsets[kind, index]).reshape(shape)
 
 
 def _write(path: Path, settings: ScanSettings, seed: int, offsets: _Offsets) -> None:

@@ -18,6 +18,7 @@ from slicefarm.sources.source import Pixels
 
 BEAM_COUNTS = 12_000
 DARK_COUNTS = 100
+_PHOTONS_A_STEP_OF_8_BITS = 64
 _GAIN_SPREAD = 0.01
 _PIECE_PIXELS = 1 << 17  # Small enough for the cache.
 _GAIN_STREAM = 0
@@ -46,9 +47,8 @@ class SyntheticScan:
     def __init__(self, settings: ScanSettings, seed: int = 0) -> None:
         if seed < 0:
             raise invalid(f"The seed is {seed}, but must be 0 or more.")
-        if settings.dtype != "uint16":
-            raise invalid(f"The synthetic detector has uint16 pixels, not {settings.dtype}.")
         self.settings, self.seed = settings, seed
+        self._pixel_type = np.dtype(settings.dtype).newbyteorder("<")
         self._parts = seed_pod()
         self._heights = (np.arange(settings.rows, dtype=np.float32) + 0.5) / (settings.rows / 2) - 1
         self._offsets = (np.arange(settings.columns, dtype=np.float32) - settings.known_center) / (settings.columns / 2)
@@ -57,7 +57,7 @@ class SyntheticScan:
         self._beam: Floats = BEAM_COUNTS * profile * gains
 
     def read_band(self, kind: FrameKind, frames: range, rows: range) -> Pixels:
-        band = np.empty((len(frames), len(rows), self.settings.columns), "<u2")
+        band = np.empty((len(frames), len(rows), self.settings.columns), self._pixel_type)
         step = _PIECE_PIXELS // self.settings.columns
         for frame, index in zip(band, frames, strict=True):
             for start in range(0, len(rows), step):
@@ -71,6 +71,8 @@ class SyntheticScan:
         counts = self._deviates(_GAIN_STREAM + 1 + self.settings.position(kind, index), rows)
         counts *= np.sqrt(mean)
         counts += mean
+        if self.settings.dtype == "uint8":
+            counts /= _PHOTONS_A_STEP_OF_8_BITS
         return np.rint(counts, out=counts)
 
     def _photons(self, kind: FrameKind, index: int, rows: slice) -> Floats:

@@ -9,7 +9,7 @@ import msgspec
 import psutil
 
 from slicefarm.local.plan import LocalPlan
-from slicefarm.local.ports import HOST, Ports
+from slicefarm.local.ports import Ports
 from slicefarm.model.config import ClusterConfig, LedgerNode, Node, Placement, StoreNode, WorkerSettings
 from slicefarm.model.errors import invalid
 
@@ -24,7 +24,7 @@ def lay_out(directory: Path, plan: LocalPlan, previous: ClusterConfig | None, po
         return kept.get((name, field)) or ports.claim_any()
 
     def place(name: str) -> dict[str, Any]:
-        return {"name": name, "port": port(name), "data_dir": str(directory / name)}
+        return {"name": name, "port": port(name), "data_dir": str(directory / name), "tls": plan.tls or None}
 
     if _needs_etcd(plan):
         ledgers = [LedgerNode(**place(name), peer_port=port(name, "peer_port")) for name in numbered("ledger", 3)]
@@ -50,7 +50,7 @@ def lay_out(directory: Path, plan: LocalPlan, previous: ClusterConfig | None, po
         archive_dir=_archive_dir(plan, previous),
         archive_after_s=plan.archive_after_s,
         group_share=plan.group_share,
-        relays={node.url: f"http://{HOST}:{ports.claim_any()}" for node in relayed},
+        relays={node.url: msgspec.structs.replace(node, port=ports.claim_any()).url for node in relayed},
     )
     return msgspec.structs.replace(config, stall_after_s=plan.stall_after_s or config.stall_after_s)
 

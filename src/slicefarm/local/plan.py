@@ -34,6 +34,8 @@ class LocalPlan:
     stall_after_s: float | None = None
     archive_after_s: float | None = None
     group_share: float = GROUP_SHARE
+    tls: bool = False
+    """Uses TLS although every node is on loopback."""
 
     def __post_init__(self) -> None:
         for field, least in {"workers": 1, "stores": 2, "coordinators": 1}.items():

@@ -7,11 +7,12 @@ import time
 
 import msgspec
 
+from slicefarm.client.access import Access, operator_access
 from slicefarm.local.processes import Supervised
 from slicefarm.model.api import ClusterStatus
 from slicefarm.model.config import ClusterConfig, Node
-from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import unavailable
+from slicefarm.net.tls import trusting
 
 _PATIENCE_S = 60
 _PATIENCE_S_PER_PROCESS = 1
@@ -31,8 +32,8 @@ def _lacking(config: ClusterConfig, workers: list[str]) -> str:
     """What is not ready yet, or nothing."""
     if silent := [node.name for node in [*config.ledgers, *config.coordinators] if not _listens(node)]:
         return ", ".join(silent)
-    token = Credentials(config.secret).operator_token
-    status = next(filter(None, (_status(node, token) for node in config.coordinators)), None)
+    access = operator_access(config)
+    status = next(filter(None, (_status(node, access) for node in config.coordinators)), None)
     if status is None or not status.admitting:
         return "a coordinator that admits scans"
     healthy = {node.name for node in status.workers if node.healthy} | {
@@ -47,11 +48,16 @@ def _listens(node: Node) -> bool:
         return probe.connect_ex((node.host, node.port)) == 0
 
 
-def _status(coordinator: Node, token: str) -> ClusterStatus | None:
+def _status(coordinator: Node, access: Access) -> ClusterStatus | None:
     # A blocking client, since the caller may be inside an event loop already.
-    connection = http.client.HTTPConnection(coordinator.host, coordinator.port, timeout=2)
+    place = coordinator.host, coordinator.port
+    connection = (
+        http.client.HTTPSConnection(*place, timeout=2, context=trusting(access.authority))
+        if access.authority
+        else http.client.HTTPConnection(*place, timeout=2)
+    )
     with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
-        connection.request("GET", "/v1/cluster", headers={"Authorization": f"Bearer {token}"})
+        connection.request("GET", "/v1/cluster", headers={"Authorization": f"Bearer {access.token}"})
         with connection.getresponse() as response:
             if response.status == 200:
                 return msgspec.json.decode(response.read(), type=ClusterStatus)

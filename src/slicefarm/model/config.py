@@ -34,7 +34,7 @@ class Node(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid
 
     @property
     def uses_tls(self) -> bool:
-        return bool(self.tls)
+        return not is_loopback(self.host) if self.tls is None else self.tls
 
     @property
     def address(self) -> str:

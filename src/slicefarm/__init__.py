@@ -4,9 +4,9 @@ import importlib
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from slicefarm.client import AsyncClient, Client, Preview, Problem, ScanSettings
+    from slicefarm.client import AsyncClient, Client, Preview, Problem, Rerun, Reuse, ScanSettings, Sweep
 
-__all__ = ["AsyncClient", "Client", "Preview", "Problem", "ScanSettings"]
+__all__ = ["AsyncClient", "Client", "Preview", "Problem", "Rerun", "Reuse", "ScanSettings", "Sweep"]
 
 
 def __getattr__(name: str) -> object:

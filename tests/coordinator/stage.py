@@ -4,6 +4,7 @@ from slicefarm.coordinator.core.catalog import Catalog, take_batch
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
 from slicefarm.model.messages import Result, StoreReport, WorkerReport
+from slicefarm.model.recipe import Rerun
 from slicefarm.model.records import HEADERS_PREFIX, Record, ScanKeys
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.speed import Speed
@@ -51,9 +52,11 @@ def under(ledger, prefix):
 
 def take_over(cluster, ledger, term):
     catalog = Catalog(under(ledger, HEADERS_PREFIX))
+    values = {name: under(ledger, ScanKeys(header.id).everything) for name, header in catalog.headers.items()}
+    catalog.load_open({name: values[name] for name in catalog.needed_at_first()})
     for name, header in catalog.headers.items():
         if header.phase != "deleted":
-            catalog.load(name, under(ledger, ScanKeys(header.id).everything))
+            catalog.load(name, values[name])
     return Farm(cluster, catalog, ENGINE, term)
 
 
@@ -91,6 +94,15 @@ class Stage:
     def accept(self, name, scan_settings):
         self.farm.scan_requested(name, scan_settings, scan_id := name.encode().hex().ljust(16, "0"))
         return self.farm.catalog.open[scan_id]
+
+    def rerun(self, name, source, **asked):
+        self.farm.rerun_requested(name, source, Rerun(**asked), scan_id := name.encode().hex().ljust(16, "0"))
+        return self.farm.catalog.open[scan_id]
+
+    def finish(self, scan):
+        self.save(scan)
+        for row in sorted(scan.unpublished):
+            self.result("w0", scan, row)
 
     def save(self, scan, slots=None):
         slots = list(scan.unsaved) if slots is None else slots

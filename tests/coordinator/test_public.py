@@ -5,7 +5,7 @@ import msgspec
 import pytest
 from aiohttp.test_utils import make_mocked_request
 
-from slicefarm.coordinator.public import PublicApi
+from slicefarm.coordinator.public import cancel_scan, get_scan
 from slicefarm.coordinator.term import Term
 from slicefarm.model.records import Record, ScanKeys
 from tests.coordinator.stage import HOLDERS, Stage, settings, under
@@ -25,13 +25,13 @@ async def test_a_status_counts_a_frame_that_no_store_reported(state, monkeypatch
         async def settle(self):
             stage.settle()
 
-    api = PublicApi("coordinator", SettlingAtOnce(stage.farm, None, Ledger()))
+    term = SettlingAtOnce(stage.farm, None, Ledger())
     for saved, index in enumerate([5, 9], start=1):
         stage.ledger[ScanKeys(scan.id).records + f"projections/{index}"] = msgspec.msgpack.encode(Record("d", HOLDERS))
         now_s += 2  # As in a pause, the farm's own clock stands.
-        for handler in (api.cancel_scan if state == "cancelled" else api.get_scan, api.get_scan):
+        for handler in (cancel_scan if state == "cancelled" else get_scan, get_scan):
             status = json.loads(
-                (await handler(make_mocked_request("GET", "/", match_info={"group": "g", "name": "a"}))).body
+                (await handler(term, make_mocked_request("GET", "/", match_info={"group": "g", "name": "a"}))).body
             )
             assert (status["state"], status["saved_frames"]) == (state, saved)
             assert index not in status["missing_frames"].get("projections", [])

@@ -33,7 +33,7 @@ class Scan:
     @functools.cached_property
     def reference(self):
         def read_band(kind, indices, rows):
-            return np.ascontiguousarray(self.frames[kind][indices.start : indices.stop, rows.start : rows.stop])
+            return np.ascontiguousarray(self.frames[kind][list(indices), rows.start : rows.stop])
 
         with engine.Threads(1) as threads:
             slices = engine.reconstruct(msgspec.convert(self.settings, ScanSettings), read_band, threads)

@@ -57,6 +57,7 @@ def test_overload_is_refused_with_its_cause_and_passes_when_work_is_cancelled(st
 def test_a_scan_that_cannot_be_stored_is_refused(farm):
     scan = random_scan(deadline_s=86_400, fps=0.001)
     scan.settings |= {"rows": 8192, "columns": 8192, "dtype": "float32", "angles_deg": list(range(30_000))}
+    scan.settings["center"] = 4096
     reply = farm.declare(scan)
     assert problem_code(reply, 429) == "overloaded"
     assert reply.json()["resource"] in ("disk", "memory")

@@ -49,8 +49,8 @@ class AsyncClient:
     """Talks to one cluster. Create it inside a running event loop, and use it with `async with`.
 
     A scan is named `GROUP/NAME`. Every refusal is raised as a `Problem`. A request that meets silence or a 503 is
-    repeated, wherever else it may succeed, for `patience_s` seconds. `authority` is the certificate, as PEM text, that a
-    cluster's own are signed by.
+    repeated, wherever else it may succeed, for `patience_s` seconds. `authority` is the certificate, as PEM text, that
+    a cluster's own are signed by.
     """
 
     def __init__(

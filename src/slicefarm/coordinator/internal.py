@@ -3,7 +3,7 @@
 from aiohttp import web
 
 from slicefarm.coordinator.term import Term
-from slicefarm.model.messages import Preview, Result, StoreOrders, StoreReport, WorkerReport
+from slicefarm.model.messages import Preview, Result, Searched, StoreOrders, StoreReport, WorkerReport
 from slicefarm.net.server import message_response, read_message
 
 
@@ -34,6 +34,16 @@ async def post_results(term: Term, request: web.Request) -> web.Response:
     return message_response(None)
 
 
+async def post_search(term: Term, request: web.Request) -> web.Response:
+    searched = await read_message(request, Searched)
+    if scan := term.farm.catalog.open.get(searched.scan_id):
+        term.farm.search_ended(scan, searched.outcome)
+        await term.settle()
+        term.farm.search_settled(scan)
+        term.act()
+    return message_response(None)
+
+
 async def post_preview(term: Term, request: web.Request) -> web.Response:
     term.farm.preview_stored(await read_message(request, Preview))
     term.act()
@@ -44,5 +54,6 @@ ROUTES = [
     ("/stores", post_store_report),
     ("/workers", post_worker_report),
     ("/results", post_results),
+    ("/searches", post_search),
     ("/previews", post_preview),
 ]

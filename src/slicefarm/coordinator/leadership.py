@@ -44,7 +44,7 @@ class Fence:
     def __init__(self, ledger: Ledger, beat: Beat) -> None:
         self._ledger, self._beat = ledger, beat
         self._proven_at = time.monotonic()
-        self.term = beat.term
+        self.coordinator, self.term = beat.coordinator, beat.term
 
     @property
     def probably_leads(self) -> bool:

@@ -17,7 +17,7 @@ from slicefarm.coordinator.auditor import Auditor
 from slicefarm.coordinator.core.catalog import Write
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.leadership import SILENCE_S, DeposedError, Fence, Standby
-from slicefarm.coordinator.public import PublicApi, wait_s
+from slicefarm.coordinator.requests import wait_s
 from slicefarm.coordinator.term import IsolatedError, Term, load_catalog
 from slicefarm.ledger.client import Ledger, open_ledger
 from slicefarm.model.config import ClusterConfig, node_named
@@ -48,7 +48,7 @@ class _Coordinator:
         self._config, self._name, self._session, self._ledger = config, name, session, ledger
         self._engine = engine.fingerprint()
         self._standby = Standby(ledger, name)
-        self._api: PublicApi | None = None
+        self._term: Term | None = None
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -78,37 +78,37 @@ class _Coordinator:
             loading.cancel()
         term = Term(Farm(self._config, loading.result(), self._engine, fence.term), fence, self._ledger)
         auditor = Auditor(term, Stores(self._session, self._config, "tier"))
-        self._api = PublicApi(self._name, term)
+        self._term = term
         try:
             await run_together(
                 term.keep_writing(), term.keep_time(), term.keep_looking_for_frames(), auditor.keep_auditing()
             )
         finally:
-            self._api = None
+            self._term = None
             term.end()
 
-    def _public(self, handler: Callable[[PublicApi, web.Request], Awaitable[web.Response]]) -> Handler:
+    def _public(self, handler: Callable[[Term, web.Request], Awaitable[web.Response]]) -> Handler:
         """The one place that honours durability: no answer, not even a refusal, leaves before it is settled."""
 
         async def handle(request: web.Request) -> web.Response:
-            if not (api := self._api):
+            if not (term := self._term):
                 return await self._forward(request)
             try:
-                response = await handler(api, request)
+                response = await handler(term, request)
             except Problem as problem:
                 if problem.status != 503:
-                    await api.term.settle()
+                    await term.settle()
                 raise
-            await api.term.settle()
+            await term.settle()
             return response
 
         return handle
 
     def _internal(self, handler: Callable[[Term, web.Request], Awaitable[web.Response]]) -> Handler:
         async def handle(request: web.Request) -> web.Response:
-            if not self._api or not self._api.term.fence.probably_leads:
+            if not self._term or not self._term.fence.probably_leads:
                 raise unavailable("This coordinator does not lead.")
-            return await handler(self._api.term, request)
+            return await handler(self._term, request)
 
         return handle
 

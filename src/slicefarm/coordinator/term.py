@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import itertools
 import logging
 import math
 import random
@@ -28,9 +27,10 @@ _LONGEST_DELAY_S = 0.2
 _BEAT_S = 0.2
 _LEAST_WRITE_GAP_S = 0.003
 _SETTLE_S = 2.0
-_LOOK_FOR_FRAMES_S = 0.5
-_FRAMES_A_LOOK = 64
-_STATUS_LAG_S = 1.5
+_LOOK_FOR_FEW_S = 0.3
+_FEW_FRAMES = 64
+STATUS_LAG_S = 1.5
+"""Bounds how far a status can trail an acknowledgement."""
 
 
 class IsolatedError(DeposedError):
@@ -40,10 +40,10 @@ class IsolatedError(DeposedError):
 async def load_catalog(ledger: Ledger) -> Catalog:
     catalog = Catalog(await ledger.read_prefix(HEADERS_PREFIX))
 
-    async def load(name: str, scan_id: str) -> None:
-        catalog.load(name, await ledger.read_prefix(ScanKeys(scan_id).everything))
+    async def read(name: str) -> tuple[str, dict[str, bytes]]:
+        return name, await ledger.read_prefix(ScanKeys(catalog.headers[name].id).everything)
 
-    await asyncio.gather(*(load(name, header.id) for name, header in catalog.headers.items() if not header.ended))
+    catalog.load_open(dict(await asyncio.gather(*map(read, catalog.needed_at_first()))))
     return catalog
 
 
@@ -66,7 +66,7 @@ class Term:
         if self.farm.catalog.writes:
             self._write_due.set()
         for note in self.farm.notes:
-            log.log(logging.ERROR if note.startswith("ALARM") else logging.INFO, note)
+            log.log(note.level, note.text, extra={"event": note.event, **note.fields})
         self.farm.notes.clear()
 
     async def settle(self) -> None:
@@ -111,24 +111,25 @@ class Term:
             await self.settle()  # Had another leader folded the scan meanwhile, the pages would not add up.
             return catalog.load(name, values)
 
-    async def look_for_frames(self, scan: Scan, slots: list[str] | None = None) -> None:
-        """Finds saved frames whose store never told us. By default it looks for all that seem to be missing."""
-        keys = ScanKeys(scan.id)
-        if slots is None:
-            values = await self._ledger.read_prefix(keys.records) if scan.unsaved and not scan.folded else {}
-        else:
-            values = (await self._ledger.transact(read=[keys.records + slot for slot in slots])).values
-        self.farm.frames_seen(scan, keys.records_in(values))
-        self.act()
+    async def read(self, keys: list[str]) -> dict[str, bytes]:
+        return (await self._ledger.transact(read=keys)).values if keys else {}
 
-    async def catch_up_on_frames(self, scan: Scan) -> None:
-        """Bounds how far a status can trail an acknowledgement. Pollers share one look, timed by the real clock."""
-        oldest = time.monotonic() - _STATUS_LAG_S
+    async def look_for_frames(self, scan: Scan, since_s: float = 0) -> None:
+        """Finds saved frames whose store never told us, unless a look began in the last `since_s` by the real clock."""
+        if not scan.unsaved or scan.folded:
+            return
+        keys, oldest = ScanKeys(scan.id), time.monotonic() - since_s
         async with self._looking.setdefault(scan, asyncio.Lock()):
-            if self._looked_at.get(scan, -math.inf) < oldest:
-                began = time.monotonic()
-                await self.look_for_frames(scan)
-                self._looked_at[scan] = began
+            if self._looked_at.get(scan, -math.inf) > oldest:
+                return
+            began = time.monotonic()
+            if len(scan.unsaved) <= _FEW_FRAMES:
+                values = await self.read([keys.records + slot for slot in scan.unsaved])
+            else:
+                values = await self._ledger.read_prefix(keys.records)
+            self.farm.frames_seen(scan, keys.records_in(values, only=scan.unsaved))
+            self._looked_at[scan] = began
+        self.act()
 
     async def keep_writing(self) -> None:
         writes = self.farm.catalog.writes
@@ -158,13 +159,10 @@ class Term:
                 raise IsolatedError(f"no store was heard for {STORE_LOST_S:g} s")
 
     async def keep_looking_for_frames(self) -> None:
-        """Looks where a gap holds up the sums, and at random for the rest. Stalled scans take turns."""
+        """A scan that lacks few frames is looked at often, since a missed one would add to its tail."""
         while True:
-            await asyncio.sleep(_LOOK_FOR_FRAMES_S)
+            await asyncio.sleep(_LOOK_FOR_FEW_S)
             stalled = [scan for scan in self.farm.catalog.open.values() if scan.header.phase == "stalled"]
             for scan in self.farm.catalog.active() + random.sample(stalled, min(1, len(stalled))):
-                slots = set(itertools.islice(scan.unsaved, _FRAMES_A_LOOK))
-                slots.update(random.sample(list(scan.unsaved), min(_FRAMES_A_LOOK // 4, len(scan.unsaved))))
-                if slots:
-                    with contextlib.suppress(Problem):
-                        await self.look_for_frames(scan, list(slots))
+                with contextlib.suppress(Problem):
+                    await self.look_for_frames(scan, 0 if len(scan.unsaved) <= _FEW_FRAMES else STATUS_LAG_S)

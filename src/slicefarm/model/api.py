@@ -9,6 +9,8 @@ from slicefarm.model.scan import FrameKind
 PREVIEW_WAIT_S = 1.5
 """How long a request for a preview may be held while a worker makes one."""
 
+MAX_LISTED_SCANS = 1000
+
 ScanState = Literal["acquiring", "reconstructing", "complete", "stalled", "cancelled"]
 
 

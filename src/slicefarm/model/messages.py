@@ -6,8 +6,9 @@ learns everything from the next report.
 
 import msgspec
 
+from slicefarm.model.recipe import CenterSearch, Origin
 from slicefarm.model.records import Record
-from slicefarm.model.scan import BLOCK_ROWS, ScanSettings
+from slicefarm.model.scan import ScanSettings, blocks_of
 from slicefarm.model.speed import Speed
 
 HEARTBEAT_S = 0.25
@@ -31,7 +32,7 @@ class Task(msgspec.Struct, frozen=True, array_like=True):
 
     @property
     def blocks(self) -> range:
-        return range(self.start // BLOCK_ROWS, -(-self.stop // BLOCK_ROWS))
+        return blocks_of(self.rows)
 
 
 class Usage(msgspec.Struct, array_like=True):
@@ -73,8 +74,14 @@ class ScanNews(msgspec.Struct, frozen=True):
     cursor: int
     published: list[int]
     awaited: list[int]
-    to_preview: list[int]
-    """These three list only rows of the worker's own tasks."""
+    to_preview: list[tuple[int, int]]
+    """These three list only rows of the worker's own tasks. A preview comes with the most pixels a side wanted."""
+    origin: Origin | None = None
+    """Sent with the settings."""
+    center: float | None = None
+    """None until it is found and in the ledger, if the settings have none."""
+    to_search: bool = False
+    """This worker should find the centre."""
 
 
 class WorkerOrders(msgspec.Struct, frozen=True):
@@ -106,6 +113,13 @@ class Preview(msgspec.Struct, frozen=True):
     projections: int
     digest: str
     store: str
+    size: int
+
+
+class Searched(msgspec.Struct, frozen=True):
+    scan_id: str
+    outcome: CenterSearch | str
+    """A text says why the scan cannot be reconstructed."""
 
 
 class StoreReport(msgspec.Struct, frozen=True, kw_only=True):

@@ -1,11 +1,12 @@
 """What a reconstruction was made from and how: everything that is recorded with its result."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 import msgspec
 
-from slicefarm.model.scan import FilterName, FrameKind, ScanSettings
+from slicefarm.model.scan import FRAME_KINDS, FilterName, FrameKind, ScanSettings, slot
 
+MAX_SWEEP_CENTERS = 1000
 _NO_BEAM_SHARE = 0.5
 
 
@@ -58,6 +59,8 @@ class Origin(msgspec.Struct, frozen=True, kw_only=True):
 
     scan: str
     scan_id: str
+    rows: int
+    """Of that scan's frames."""
     asked: Rerun
     missing_frames: dict[FrameKind, list[int]] = {}
     """Indexes in that scan which this reconstruction does without. Any makes it incomplete."""
@@ -65,6 +68,17 @@ class Origin(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def first_row(self) -> int:
         return self.asked.sweep.row if self.asked.sweep else (self.asked.row_range or [0])[0]
+
+    def detector_rows(self, rows: range) -> range:
+        """Those that these slices are made from."""
+        first = self.first_row
+        return range(first, first + 1) if self.asked.sweep else range(first + rows.start, first + rows.stop)
+
+    def frame_slots(self, settings: ScanSettings) -> Iterator[str]:
+        """For each frame of the re-run with these settings, by position, its slot in the original scan."""
+        for kind in FRAME_KINDS:
+            missing = set(self.missing_frames.get(kind, ()))
+            yield from (slot(kind, i) for i in range(settings.count(kind) + len(missing)) if i not in missing)
 
 
 class Recipe(msgspec.Struct, frozen=True, kw_only=True):

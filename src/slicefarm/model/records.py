@@ -3,21 +3,26 @@
 leader                        the leading coordinator's latest beat
 scans/GROUP/NAME              a scan's `Header`; it stays for ever, so that a deleted name is never used again
 data/ID/settings              its `ScanSettings`
+data/ID/origin                for a re-run, the `Origin` of its frames
+data/ID/search                the `CenterSearch`, written once, if it was declared without a centre
 data/ID/open                  exists for as long as frames may be saved
 data/ID/records/KIND/INDEX    a `Record`, written once: this frame is saved, or this slice is published
 data/ID/manifest              all records in one value, which replaces them once the scan has ended
+data/ID/summary               its `ScanStatus` for lists, written with the manifest
 """
 
 import zlib
-from collections.abc import Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping
 from typing import Literal
 
 import msgspec
 import xxhash
 
 from slicefarm.model.errors import Problem
+from slicefarm.model.recipe import Flaws
 
-FORMAT = 1
+FORMAT = 2
+"""Format 1 lacks only fields that have defaults."""
 LEADER_KEY = "leader"
 HEADERS_PREFIX = "scans/"
 OPEN = b"open"
@@ -33,6 +38,13 @@ class Header(msgspec.Struct, frozen=True):
     """Lower goes first."""
     engine: str
     format: int = FORMAT
+    accepted_at: float | None = None
+    """Unix time. Only shown to people."""
+    rerun_of: str | None = None
+    reason: str | None = None
+    """Why the cluster itself cancelled it."""
+    size_bytes: float = 0
+    """About how much one copy of it takes on the stores, or will take. It counts against its group's share."""
 
     def __post_init__(self) -> None:
         if self.format > FORMAT:
@@ -43,28 +55,32 @@ class Header(msgspec.Struct, frozen=True):
         return self.phase not in ("active", "stalled")
 
 
-class Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class Record(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     digest: str
     holders: tuple[str, ...]
     """Names of stores. Only a hint: repair moves copies."""
     seq: int = 0
     """For a slice, its place among the scan's publications."""
+    flaws: Flaws | None = None
 
 
 class ScanKeys:
     def __init__(self, scan_id: str) -> None:
         self.everything = f"data/{scan_id}/"
         self.settings = self.everything + "settings"
+        self.origin = self.everything + "origin"
+        self.search = self.everything + "search"
         self.open = self.everything + "open"
         self.records = self.everything + "records/"
         self.manifest = self.everything + "manifest"
+        self.summary = self.everything + "summary"
 
-    def records_in(self, values: Mapping[str, bytes]) -> dict[str, Record]:
-        """The records among ledger values, by slot, whether or not they were folded."""
+    def records_in(self, values: Mapping[str, bytes], only: Container[str] | None = None) -> dict[str, Record]:
+        """The records among ledger values, by slot, whether or not they were folded. `only` saves decoding."""
         loose = {
-            key.removeprefix(self.records): msgspec.msgpack.decode(value, type=Record)
+            slot: msgspec.msgpack.decode(value, type=Record)
             for key, value in values.items()
-            if key.startswith(self.records)
+            if (slot := key.removeprefix(self.records)) != key and (only is None or slot in only)
         }
         if self.manifest not in values:
             return loose

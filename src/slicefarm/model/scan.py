@@ -23,6 +23,7 @@ MAX_SIDE = 8192
 MAX_ANGLES = 30_000
 MAX_REFERENCE_FRAMES = 500
 MAX_NAME_LENGTH = 100
+USUAL_DEADLINE_S = 60.0
 MAX_DEADLINE_S = 86_400
 MAX_NOTES = 50
 MAX_NOTE_LENGTH = 1000
@@ -46,7 +47,7 @@ class ScanSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     filter: FilterName = "shepp"
     remove_rings: bool = False
     fps: float = 100.0
-    deadline_s: float = 60.0
+    deadline_s: float = USUAL_DEADLINE_S
     pixel_size_um: float | None = None
     notes: tuple[str, ...] = ()
     """What the sender assumed or reused. These two are only recorded with the result."""
@@ -100,6 +101,11 @@ class ScanSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
         return self.columns**2 * 4
 
     @property
+    def packed_slice_bytes(self) -> float:
+        """At most. The corners are zero, and even pure noise packs a little."""
+        return 0.7 * self.slice_bytes
+
+    @property
     def blocks(self) -> int:
         return math.ceil(self.rows / BLOCK_ROWS)
 
@@ -113,6 +119,14 @@ class ScanSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     def frame_slots(self) -> Iterator[str]:
         """Every frame's slot, in the order that the engine needs them. A frame's place here is its *position*."""
         return (slot(kind, index) for kind in FRAME_KINDS for index in range(self.count(kind)))
+
+    def frame_slot(self, kind: str, index: int) -> str:
+        """Checks what a client asked for."""
+        if kind not in FRAME_KINDS:
+            raise invalid(f"A frame is one of {', '.join(FRAME_KINDS)}, not {kind[:40]!r}.")
+        if not 0 <= index < self.count(kind):
+            raise invalid(f"The scan declared {self.count(kind)} {kind}, counted from 0, so {index} is out of range.")
+        return slot(kind, index)
 
     def position(self, kind: FrameKind, index: int) -> int:
         return index + {"darks": 0, "flats": self.darks, "projections": self.darks + self.flats}[kind]
@@ -131,6 +145,14 @@ def scan_name(group: str, name: str) -> str:
                 "characters, with no slash or backslash and no dot at the start."
             )
     return f"{group}/{name}"
+
+
+def blocks_of(rows: range) -> range:
+    return range(rows.start // BLOCK_ROWS, -(-rows.stop // BLOCK_ROWS))
+
+
+def group_of(name: str) -> str:
+    return name.partition("/")[0]
 
 
 def _require_within(what: str, value: float, low: float, high: float) -> None:

@@ -13,8 +13,9 @@ from weakref import WeakKeyDictionary
 import numpy as np
 from numpy.typing import NDArray
 
-from slicefarm.engine import RunningSum, Threads
+from slicefarm.engine import RunningSum, SweepSum, Threads
 from slicefarm.model.messages import Usage
+from slicefarm.model.recipe import Flaws
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.speed import Speed
 from slicefarm.worker.conveyor import ComputeChunk, Job
@@ -26,7 +27,7 @@ _SPEED_MEMORY_S = 1.5
 _MOST_WEIGHT = 0.5
 """One step cannot replace the speed: the process may have been paused during it."""
 _LEAST_MEASURED_S = 0.02
-"""Shorter steps measure overheads and not the cores."""
+"""Shorter steps measure overheads and not the cores. Sweeps, whose rows share no work, do not count either."""
 _FUEL = bytes(1 << 18)
 
 
@@ -38,13 +39,13 @@ class Computer:
         self._threads = stack.enter_context(Threads(cores))
         self._burners = stack.enter_context(ThreadPoolExecutor(cores))
         self._thread = stack.enter_context(ThreadPoolExecutor(1))
-        self._sums: WeakKeyDictionary[Job[Pixels], RunningSum] = WeakKeyDictionary()
+        self._sums: WeakKeyDictionary[Job[Pixels], RunningSum | SweepSum] = WeakKeyDictionary()
         self.speed = Speed(math.inf, self._cap)
 
     async def add(self, chunk: ComputeChunk[Pixels]) -> None:
         job = chunk.job
         if job not in self._sums:
-            self._sums[job] = await self._run(lambda: RunningSum(job.scan.settings, len(job.task.rows), self._threads))
+            self._sums[job] = await self._run(lambda: self._new_sum(job))
         running = self._sums[job]
         work = len(job.task.rows), len(chunk.frames) * (chunk.kind == "projections")
         updates, expected_s = job.scan.settings.updates(*work), self.speed.adding_s(job.scan.settings, *work)
@@ -53,13 +54,16 @@ class Computer:
         elapsed_s = time.monotonic() - began
         self._usage.updates += updates
         self._usage.compute_s += elapsed_s
-        if updates and elapsed_s >= _LEAST_MEASURED_S:
+        if updates and elapsed_s >= _LEAST_MEASURED_S and not job.scan.sweep:
             weight = min(_MOST_WEIGHT, elapsed_s / _SPEED_MEMORY_S)
             self.speed = self.speed.times(1 + weight * (expected_s / elapsed_s - 1))
 
     def final_slice(self, job: Job[Pixels], row: int) -> NDArray[np.float32]:
         """Any thread may call this, once the job is summed."""
         return self._sums[job].slice(row - job.task.start)
+
+    def flaws(self, job: Job[Pixels], row: int) -> Flaws:
+        return self._sums[job].flaws(row - job.task.start)
 
     async def preview(self, job: Job[Pixels], row: int) -> tuple[NDArray[np.float32], int]:
         running = self._sums[job]
@@ -69,7 +73,12 @@ class Computer:
         """Measures the speed on a made-up chunk, when there is no real work to go by."""
         self.speed = Speed(await self._run(self._probe_samples_per_s), self._cap)
 
-    def _add(self, running: RunningSum, chunk: ComputeChunk[Pixels], updates: float) -> None:
+    def _new_sum(self, job: Job[Pixels]) -> RunningSum | SweepSum:
+        if sweep := job.scan.sweep:
+            return SweepSum(job.scan.settings, sweep.centers[job.task.start : job.task.stop], self._threads)
+        return RunningSum(job.scan.settings, len(job.task.rows), self._threads)
+
+    def _add(self, running: RunningSum | SweepSum, chunk: ComputeChunk[Pixels], updates: float) -> None:
         began = time.monotonic()
         running.add(chunk.kind, np.stack(chunk.frames))
         if self._cap < math.inf:

@@ -11,8 +11,11 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
+from msgspec.structs import replace
+
 from slicefarm.model.config import WorkerSettings
 from slicefarm.model.messages import ScanNews, Task, WorkerOrders
+from slicefarm.model.recipe import Origin, Sweep
 from slicefarm.model.records import Record, inputs_digest
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
 from slicefarm.model.speed import Speed
@@ -26,13 +29,23 @@ _LONGEST_STEP_S = 0.5
 
 
 class KnownScan:
-    def __init__(self, settings: ScanSettings) -> None:
-        self.settings, self.slots = settings, list(settings.frame_slots())
+    def __init__(self, scan_id: str, settings: ScanSettings, origin: Origin | None = None) -> None:
+        self.id, self.settings, self.origin = scan_id, settings, origin
+        self.frames_id = origin.scan_id if origin else scan_id
+        self.slots = list(origin.frame_slots(settings) if origin else settings.frame_slots())
+        """By position. With `frames_id`, they say where the stores keep each frame."""
         self.frames: dict[int, Record] = {}
         self.cursor = 0
         self.published: set[int] = set()
         self.awaited: set[int] = set()
-        self.to_preview: list[int] = []
+        self.awaited_earlier: set[int] = set()
+        """Under earlier leaders. A new one hears of a reader only when it asks again."""
+        self.to_preview: dict[int, int] = {}
+        self.to_search = False
+
+    @property
+    def sweep(self) -> Sweep | None:
+        return self.origin.asked.sweep if self.origin else None
 
     @functools.cached_property
     def inputs(self) -> str:
@@ -62,6 +75,15 @@ class Job(Generic[Pixels]):
     """Rows whose return has begun."""
 
     @property
+    def detector_rows(self) -> range:
+        return self.scan.origin.detector_rows(self.task.rows) if self.scan.origin else self.task.rows
+
+    @property
+    def computable(self) -> bool:
+        """Without a centre it can only be staged."""
+        return self.scan.settings.center is not None
+
+    @property
     def projections(self) -> int:
         return max(0, self.position - self.scan.settings.position("projections", 0))
 
@@ -71,7 +93,7 @@ class Job(Generic[Pixels]):
 
     @property
     def held_bytes(self) -> int:
-        return (len(self.staged) + len(self.fetching)) * len(self.task.rows) * self.scan.settings.row_bytes
+        return (len(self.staged) + len(self.fetching)) * len(self.detector_rows) * self.scan.settings.row_bytes
 
     def rows_to_return(self) -> list[int]:
         rows = self.task.rows if self.summed else ()
@@ -105,6 +127,8 @@ class Conveyor(Generic[Pixels]):
         self.term = ""
 
     def orders_received(self, orders: WorkerOrders) -> None:
+        for known in self.scans.values() if orders.term != self.term else ():
+            known.awaited_earlier = known.awaited
         self.term = orders.term
         self.scans = {news.scan_id: scan for news in orders.scans if (scan := self._updated_scan(news))}
         tasks = [task for task in orders.tasks if task.scan_id in self.scans]
@@ -120,10 +144,10 @@ class Conveyor(Generic[Pixels]):
         room = depth is None and sum(job.held_bytes for job in self.jobs.values()) < self._settings.staging_mb * 1e6
         lined_up = 0
         for job in self.jobs.values():
-            lined_up += job.lined_up(window)
+            lined_up += job.lined_up(window) if job.computable else 0
             if not job.unfetched:
                 continue
-            needed_soon = lined_up <= window - chunk and job.unfetched[0] < job.position + window
+            needed_soon = job.computable and lined_up <= window - chunk and job.unfetched[0] < job.position + window
             # Near the scan's end nothing waits for a whole chunk: what is left then is part of the tail.
             ending = job.scan.settings.frames - len(job.scan.frames) < chunk
             worth_it = len(job.unfetched) >= chunk or ending or now_s - job.fetched_at_s >= _PARTIAL_CHUNK_AFTER_S
@@ -144,7 +168,7 @@ class Conveyor(Generic[Pixels]):
     def next_compute(self, speed: Speed) -> ComputeChunk[Pixels] | None:
         """One at a time: `chunk_computed` comes before the next."""
         for job in self.jobs.values():
-            if job.position in job.staged:
+            if job.position in job.staged and job.computable:
                 kind, end = job.scan.kind_at(job.position)
                 affordable = int(_LONGEST_STEP_S / speed.adding_s(job.scan.settings, len(job.task.rows), 1))
                 stop = min(end, job.position + min(self._settings.chunk_angles, max(8, affordable)))
@@ -181,14 +205,19 @@ class Conveyor(Generic[Pixels]):
     def returnable(self) -> Iterator[tuple[Job[Pixels], int]]:
         return ((job, row) for job in self.jobs.values() for row in job.rows_to_return())
 
-    def next_preview(self) -> tuple[Job[Pixels], int] | None:
-        """Previews give way to final slices."""
+    def next_preview(self) -> tuple[Job[Pixels], int, int] | None:
+        """With its row and size. Previews give way to final slices."""
         for job in self.jobs.values() if not any(self.returnable()) else ():
             for row in job.scan.to_preview:
                 if row in job.task.rows and job.projections and not job.summed:
-                    job.scan.to_preview.remove(row)
-                    return job, row
+                    return job, row, job.scan.to_preview.pop(row)
         return None
+
+    def next_search(self) -> KnownScan | None:
+        return next((scan for scan in self.scans.values() if self.searches(scan)), None)
+
+    def searches(self, scan: KnownScan) -> bool:
+        return self.scans.get(scan.id) is scan and scan.to_search
 
     def _awaited_and_nearly_summed(self, job: Job[Pixels]) -> bool:
         """Slices that set out now would be in the awaited one's way a moment later."""
@@ -201,14 +230,16 @@ class Conveyor(Generic[Pixels]):
         if not scan:
             if not news.settings:
                 return None  # A delayed report told the coordinator that we know it. The next one puts that right.
-            scan = KnownScan(news.settings)
+            scan = KnownScan(news.scan_id, news.settings, news.origin)
         new_positions = {position for position, _ in news.frames} - scan.frames.keys()
         scan.frames.update(news.frames)
         for job in self.jobs.values():
             for position in new_positions if job.scan is scan else ():
                 heapq.heappush(job.unfetched, position)
-        scan.cursor, scan.to_preview = news.cursor, news.to_preview
-        scan.published, scan.awaited = set(news.published), set(news.awaited)
+        if scan.settings.center is None and news.center is not None:
+            scan.settings = replace(scan.settings, center=news.center)
+        scan.cursor, scan.to_preview, scan.to_search = news.cursor, dict(news.to_preview), news.to_search
+        scan.published, scan.awaited = set(news.published), {*news.awaited, *scan.awaited_earlier}
         return scan
 
     def _new_job(self, task: Task) -> Job[Pixels]:

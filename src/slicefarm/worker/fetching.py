@@ -1,22 +1,23 @@
-"""The first stage: gathering a job's rows of some frames from whichever stores hold them."""
+"""The first stage: gathering some rows of some frames from whichever stores hold them."""
 
 import asyncio
 import contextlib
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
+from slicefarm.blobs.bands import unpack_bands
 from slicefarm.blobs.client import Stores
-from slicefarm.blobs.format import DamagedError, check_block, unpack_block
+from slicefarm.blobs.format import DamagedError, check_block
 from slicefarm.blobs.protocol import Band, BandRequest
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.messages import Usage
 from slicefarm.model.records import blob_name
-from slicefarm.model.scan import BLOCK_ROWS
+from slicefarm.model.scan import BLOCK_ROWS, ScanSettings, blocks_of
 from slicefarm.net.hedging import Hedger
-from slicefarm.worker.conveyor import FetchChunk, Job
+from slicefarm.worker.conveyor import KnownScan
 from slicefarm.worker.headway import Headway
 
 Pixels = NDArray[np.generic]
@@ -32,31 +33,36 @@ class Fetcher:
         self._hedger = Hedger(is_down=stores.is_down)
         self.headway = Headway()
 
-    async def fetch(self, chunk: FetchChunk[Pixels]) -> dict[int, Pixels]:
-        """Returns the frames that could be had, by position."""
+    async def fetch(self, scan: KnownScan, rows: range, positions: Sequence[int]) -> dict[int, Pixels]:
+        """These detector rows of the frames that could be had, by position."""
         bands: dict[int, Band] = {}
-        groups = self._by_store(chunk.job, chunk.positions, avoiding=None)
+        groups = self._by_store(scan, positions, avoiding=None)
         with self.headway:
-            await asyncio.gather(*(self._fetch_group(chunk.job, *group, bands) for group in groups.items()))
-        return await asyncio.to_thread(_unpack, chunk.job, bands)
+            await asyncio.gather(*(self._fetch_group(scan, rows, *group, bands) for group in groups.items()))
+        pixels = await asyncio.to_thread(_unpack, bands.values(), rows, scan.settings)
+        return dict(zip(bands, pixels, strict=True))
 
-    async def _fetch_group(self, job: Job[Pixels], store: str, positions: list[int], bands: dict[int, Band]) -> None:
+    async def _fetch_group(
+        self, scan: KnownScan, rows: range, store: str, positions: list[int], bands: dict[int, Band]
+    ) -> None:
         async def attempt(source: str) -> None:
             missing = [position for position in positions if position not in bands]
-            groups = {store: missing} if source == store else self._by_store(job, missing, avoiding=store)
-            await asyncio.gather(*(self._read(job, *group, bands) for group in groups.items()))
+            groups = {store: missing} if source == store else self._by_store(scan, missing, avoiding=store)
+            await asyncio.gather(*(self._read(scan, rows, *group, bands) for group in groups.items()))
             if any(position not in bands for position in positions):
                 raise unavailable("Some frames did not come.")
 
         with contextlib.suppress(Problem):
-            await self._hedger.ask([store, _OTHER_HOLDERS], attempt, _size_bytes(job, positions))
+            await self._hedger.ask([store, _OTHER_HOLDERS], attempt, _size_bytes(scan, rows, positions))
 
-    async def _read(self, job: Job[Pixels], store: str, positions: list[int], bands: dict[int, Band]) -> None:
-        blocks = job.task.blocks
-        names = [blob_name(job.scan.slots[position], job.scan.frames[position].digest) for position in positions]
-        request = BandRequest(job.task.scan_id, names, blocks.start, len(blocks))
+    async def _read(
+        self, scan: KnownScan, rows: range, store: str, positions: list[int], bands: dict[int, Band]
+    ) -> None:
+        blocks = blocks_of(rows)
+        names = [blob_name(scan.slots[position], scan.frames[position].digest) for position in positions]
+        request = BandRequest(scan.frames_id, names, blocks.start, len(blocks))
         try:
-            answer = await self._stores.read_bands(store, request, _size_bytes(job, positions))
+            answer = await self._stores.read_bands(store, request, _size_bytes(scan, rows, positions))
         except Problem:
             return
         for position, name, band in zip(positions, names, answer, strict=True):
@@ -68,9 +74,9 @@ class Fetcher:
                     bands[position] = band
                     self.headway.made()
 
-    def _by_store(self, job: Job[Pixels], positions: Iterable[int], avoiding: str | None) -> dict[str, list[int]]:
+    def _by_store(self, scan: KnownScan, positions: Iterable[int], avoiding: str | None) -> dict[str, list[int]]:
         """Picks a holder for each frame, preferring those that hold many, to keep the requests few."""
-        holders = {p: [store for store in job.scan.frames[p].holders if store != avoiding] for p in positions}
+        holders = {p: [store for store in scan.frames[p].holders if store != avoiding] for p in positions}
         held = Counter(store for stores in holders.values() for store in stores)
         suspects = {store for store in held if self._hedger.suspects(store)}
         groups: defaultdict[str, list[int]] = defaultdict(list)
@@ -82,14 +88,12 @@ class Fetcher:
         return groups
 
 
-def _size_bytes(job: Job[Pixels], positions: list[int]) -> int:
-    return len(positions) * len(job.task.rows) * job.scan.settings.row_bytes
+def _unpack(bands: Collection[Band], rows: range, settings: ScanSettings) -> Pixels:
+    """A re-run's rows need not begin or end with a block."""
+    skipped = rows.start % BLOCK_ROWS
+    whole_blocks = unpack_bands(bands, len(blocks_of(rows)) * BLOCK_ROWS, settings)
+    return np.ascontiguousarray(whole_blocks[:, skipped : skipped + len(rows)])
 
 
-def _unpack(job: Job[Pixels], bands: dict[int, Band]) -> dict[int, Pixels]:
-    settings = job.scan.settings
-    pixels = np.empty((len(bands), len(job.task.rows), settings.columns), np.dtype(settings.dtype).newbyteorder("<"))
-    for frame, band in zip(pixels, bands.values(), strict=True):
-        for place, block in enumerate(band):
-            unpack_block(block, frame[place * BLOCK_ROWS : (place + 1) * BLOCK_ROWS].data)
-    return dict(zip(bands, pixels, strict=True))
+def _size_bytes(scan: KnownScan, rows: range, positions: list[int]) -> int:
+    return len(positions) * len(rows) * scan.settings.row_bytes

@@ -15,12 +15,14 @@ from typing import Any
 
 import aiohttp
 import psutil
+from msgspec.structs import replace
 
 from slicefarm import engine
 from slicefarm.blobs.client import Stores
+from slicefarm.blobs.pictures import reduced
 from slicefarm.model.config import ClusterConfig, WorkerSettings
 from slicefarm.model.errors import Problem
-from slicefarm.model.messages import Preview, Result, Usage, WorkerOrders, WorkerReport, results_gap_s
+from slicefarm.model.messages import Preview, Result, Searched, Usage, WorkerOrders, WorkerReport, results_gap_s
 from slicefarm.model.scan import slot
 from slicefarm.net.calls import node_session
 from slicefarm.net.leader import LeaderLine
@@ -29,6 +31,7 @@ from slicefarm.worker.computing import Computer
 from slicefarm.worker.conveyor import Conveyor, FetchChunk, Job
 from slicefarm.worker.fetching import Fetcher, Pixels
 from slicefarm.worker.returning import MOST_AT_ONCE, Returner, pack
+from slicefarm.worker.searching import search
 
 log = logging.getLogger(__name__)
 
@@ -75,6 +78,7 @@ class _Worker:
             *(self._keep_stepping(self._return_a_slice) for _ in range(MOST_AT_ONCE)),
             self._keep_stepping(self._report_results),
             self._keep_stepping(self._send_a_preview),
+            self._keep_stepping(self._search_a_center),
             self._keep_stepping(self._calibrate_if_idle),
         )
 
@@ -97,7 +101,7 @@ class _Worker:
         await self._while_held(chunk.job, self._fetch(chunk))
 
     async def _fetch(self, chunk: FetchChunk[Pixels]) -> None:
-        frames = await self._fetcher.fetch(chunk)
+        frames = await self._fetcher.fetch(chunk.job.scan, chunk.job.detector_rows, chunk.positions)
         if len(frames) < len(chunk.positions):
             await asyncio.sleep(_RETRY_S)
         self._conveyor.chunk_fetched(chunk, frames)
@@ -134,6 +138,7 @@ class _Worker:
                 log.warning("Cannot return slice %d yet. %s", row, problem)
                 await asyncio.sleep(_RETRY_S)
             else:
+                record = replace(record, flaws=self._computer.flaws(job, row))
                 self._results.append(Result(self._boot, job.task.scan_id, row, job.scan.inputs, self._engine, record))
                 return
 
@@ -143,15 +148,22 @@ class _Worker:
         await asyncio.sleep(results_gap_s(self._leader.hold_s))
 
     async def _send_a_preview(self) -> None:
-        job, row = await self._news.until(self._conveyor.next_preview)
+        job, row, size = await self._news.until(self._conveyor.next_preview)
         image, projections = await self._computer.preview(job, row)
         began, scan_id = time.monotonic(), job.task.scan_id
-        packed = await asyncio.to_thread(pack, slot("previews", row), image)
+        packed = await asyncio.to_thread(lambda: pack(slot("previews", row), reduced(image, size)))
         rest_s = _PREVIEW_REST_FACTOR * (time.monotonic() - began)
         with contextlib.suppress(Problem):
             store = await self._returner.store_preview(scan_id, packed)
-            await self._leader.call("/previews", Preview(scan_id, row, projections, packed.digest, store), type(None))
+            preview = Preview(scan_id, row, projections, packed.digest, store, size)
+            await self._leader.call("/previews", preview, type(None))
         await asyncio.sleep(rest_s)
+
+    async def _search_a_center(self) -> None:
+        scan = await self._news.until(self._conveyor.next_search)
+        if outcome := await search(scan, self._fetcher, lambda: self._conveyor.searches(scan)):
+            await self._leader.call("/searches", Searched(scan.id, outcome), type(None))
+            scan.to_search = False
 
     async def _calibrate_if_idle(self) -> None:
         await asyncio.sleep(_CALIBRATE_EVERY_S)

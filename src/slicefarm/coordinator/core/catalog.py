@@ -4,17 +4,22 @@ A change takes effect in memory at once and queues a `Write`. Nothing that depen
 the shell has put the queue in the ledger; if that fails, the whole catalog is thrown away.
 """
 
-from collections import OrderedDict, deque
+from collections import OrderedDict, defaultdict, deque
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from typing import TypeVar
+from weakref import WeakValueDictionary
 
 import msgspec
 from msgspec.structs import replace
 
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.errors import deleted_scan, unknown_scan
+from slicefarm.model.recipe import CenterSearch, Origin
 from slicefarm.model.records import HEADERS_PREFIX, OPEN, Header, Phase, Record, ScanKeys, encode_manifest
-from slicefarm.model.scan import ScanSettings, slot
+from slicefarm.model.scan import ScanSettings, group_of, slot
+
+T = TypeVar("T")
 
 _ENDED_IN_MEMORY = 32
 
@@ -38,7 +43,9 @@ class Catalog:
         self.open: dict[str, Scan] = {}
         """Active and stalled scans, by id."""
         self.writes: deque[Write] = deque()
+        self._loaded: WeakValueDictionary[str, Scan] = WeakValueDictionary()
         self._ended: OrderedDict[str, Scan] = OrderedDict()
+        """Keeps those that were used last in memory. So does a re-run its source."""
         self._last_order = max((header.order for header in self.headers.values()), default=0)
 
     def header(self, name: str) -> Header:
@@ -51,11 +58,30 @@ class Catalog:
     def in_memory(self, scan_id: str) -> Scan | None:
         if scan_id in self._ended:
             self._ended.move_to_end(scan_id)
-        return self.open.get(scan_id) or self._ended.get(scan_id)
+        return self._loaded.get(scan_id)
 
     def active(self) -> list[Scan]:
         """Earliest accepted first."""
         return sorted((s for s in self.open.values() if s.header.phase == "active"), key=lambda s: s.header.order)
+
+    def stored_bytes(self) -> dict[str, float]:
+        """What each group that has any scan keeps on the stores."""
+        by_group: defaultdict[str, float] = defaultdict(float)
+        for name, header in self.headers.items():
+            if header.phase != "deleted":
+                by_group[group_of(name)] += header.size_bytes
+        return by_group
+
+    def needed_at_first(self) -> set[str]:
+        """The scans that have not ended, and the sources of those that are re-runs."""
+        return {needed for name, h in self.headers.items() if not h.ended for needed in (name, h.rerun_of or name)}
+
+    def load_open(self, values_by_name: Mapping[str, Mapping[str, bytes]]) -> None:
+        for name, values in values_by_name.items():
+            if not (header := self.headers[name]).ended:
+                scan = self.load(name, values)
+                if header.rerun_of:
+                    scan.borrow_frames(self.load(header.rerun_of, values_by_name[header.rerun_of]))
 
     def load(self, name: str, values: Mapping[str, bytes]) -> Scan:
         """Brings a scan into memory from its ledger values, read after all of its writes had landed."""
@@ -63,18 +89,27 @@ class Catalog:
         if not (scan := self.in_memory(header.id)):
             keys = ScanKeys(header.id)
             settings = msgspec.msgpack.decode(values[keys.settings], type=ScanSettings)
-            scan = Scan(name, header, settings, keys.records_in(values))
-            scan.folded = keys.manifest in values
+            scan = Scan(name, header, settings, keys.records_in(values), _decoded(values.get(keys.origin), Origin))
+            scan.folded, scan.search = keys.summary in values, _decoded(values.get(keys.search), CenterSearch)
+            scan.use_found_center()
             self._file(scan)
             if header.phase == "stalled" and not scan.unsaved:  # Its last frames came while nobody led.
                 self.change_phase(scan, "active")
         return scan
 
-    def accept(self, name: str, scan_id: str, settings: ScanSettings, engine: str) -> Scan:
-        keys, scan = ScanKeys(scan_id), Scan(name, Header(scan_id, "active", self._next_order(), engine), settings, {})
-        self.names[scan_id] = name
-        self._save_header(scan, put={keys.settings: msgspec.msgpack.encode(settings), keys.open: OPEN})
-        return scan
+    def accept(self, scan: Scan) -> None:
+        keys, scan.header = ScanKeys(scan.id), replace(scan.header, order=self._next_order())
+        self.names[scan.id] = scan.name
+        frames = {keys.origin: msgspec.msgpack.encode(scan.origin)} if scan.origin else {keys.open: OPEN}
+        self._save_header(scan, put={keys.settings: msgspec.msgpack.encode(scan.settings), **frames})
+
+    def record_search(self, scan: Scan, search: CenterSearch) -> None:
+        scan.search = search
+        self.writes.append(Write({ScanKeys(scan.id).search: msgspec.msgpack.encode(search)}))
+
+    def change_header(self, scan: Scan, **fields: object) -> None:
+        scan.header = replace(scan.header, **fields)
+        self._save_header(scan, put={})
 
     def publish(self, scan: Scan, row: int, record: Record) -> None:
         place, record = slot("slices", row), replace(record, seq=len(scan.publications) + 1)
@@ -96,10 +131,13 @@ class Catalog:
         """For a scan that has ended, and whose records are all known."""
         if not scan.folded and self.headers[scan.name].phase != "deleted":
             keys, scan.folded = ScanKeys(scan.id), True
-            self.writes.append(Write({keys.manifest: encode_manifest(scan.records)}, [keys.records]))
+            summary = msgspec.msgpack.encode(scan.status(listing_frames=False))
+            self._save_header(
+                scan, {keys.manifest: encode_manifest(scan.records), keys.summary: summary}, [keys.records]
+            )
 
     def _save_header(self, scan: Scan, put: Mapping[str, bytes], delete_prefixes: list[str] | None = None) -> None:
-        self.headers[scan.name] = scan.header
+        self.headers[scan.name] = scan.header = replace(scan.header, size_bytes=scan.size_bytes)
         header = {HEADERS_PREFIX + scan.name: msgspec.msgpack.encode(scan.header)}
         self.writes.append(Write({**header, **put}, delete_prefixes or []))
         self._file(scan)
@@ -107,9 +145,12 @@ class Catalog:
     def _file(self, scan: Scan) -> None:
         self.open.pop(scan.id, None)
         self._ended.pop(scan.id, None)
-        if not scan.header.ended:
+        self._loaded[scan.id] = scan
+        if scan.header.phase == "deleted":
+            del self._loaded[scan.id]
+        elif not scan.header.ended:
             self.open[scan.id] = scan
-        elif scan.header.phase != "deleted":
+        else:
             self._ended[scan.id] = scan
             if len(self._ended) > _ENDED_IN_MEMORY:
                 self._ended.popitem(last=False)
@@ -117,6 +158,10 @@ class Catalog:
     def _next_order(self) -> int:
         self._last_order += 1
         return self._last_order
+
+
+def _decoded(value: bytes | None, kind: type[T]) -> T | None:
+    return None if value is None else msgspec.msgpack.decode(value, type=kind)
 
 
 def take_batch(writes: deque[Write], max_puts: int = 500, max_bytes: int = 1_000_000) -> Write:

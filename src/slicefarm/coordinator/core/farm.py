@@ -5,19 +5,30 @@ ledger, `changed` topics to wake waiters on, `audits` to make and `notes` to log
 """
 
 import itertools
+import logging
 from collections import Counter
 from collections.abc import Iterable, Mapping
 
-from slicefarm.coordinator.core.admission import admit
+from msgspec.structs import replace
+
+from slicefarm.coordinator.core.admission import Admission
 from slicefarm.coordinator.core.audits import Audits
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.dealing import deal, note_publication
 from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
+from slicefarm.coordinator.core.notes import Notes
+from slicefarm.coordinator.core.orders import orders_for
+from slicefarm.coordinator.core.previews import Previews
+from slicefarm.coordinator.core.reruns import plan_rerun
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.searches import next_searcher
+from slicefarm.engine import check_geometry
+from slicefarm.model.api import ClusterStatus, ScanStatus
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem, invalid, unavailable
-from slicefarm.model.messages import Preview, Result, ScanNews, StoreReport, Task, WorkerOrders, WorkerReport
-from slicefarm.model.records import Record
+from slicefarm.model.messages import Preview, Result, StoreReport, WorkerOrders, WorkerReport
+from slicefarm.model.recipe import CenterSearch, Rerun
+from slicefarm.model.records import Header, Record
 from slicefarm.model.scan import ScanSettings
 
 Topic = str | tuple[str, int]
@@ -26,8 +37,6 @@ Topic = str | tuple[str, int]
 GRACE_S = 0.8
 """After a takeover, nodes get this long to report what they hold before anything is dealt or admitted."""
 _READER_RETURNS_S = 1.0
-_PREVIEW_FRESH_S = 1.0
-_PREVIEW_KEPT_S = 5.0
 
 
 class Farm:
@@ -35,7 +44,8 @@ class Farm:
         self.config, self.catalog, self.fleet = config, catalog, Fleet(config)
         self.changed: set[Topic] = set()
         self.audits = Audits()
-        self.notes: list[str] = []
+        self.admission = Admission(config, self.fleet)
+        self.notes = Notes()
         self.counters = Counter(duplicate_results=0, mismatched_results=0, expired_leases=0, backup_leases=0)
         self._engine, self._term = engine, term
 
@@ -52,29 +62,29 @@ class Farm:
                 self.catalog.change_phase(scan, "stalled")
                 self._release(scan)
             scan.awaited = {row: until_s for row, until_s in scan.awaited.items() if now_s < until_s}
-            scan.to_preview = {row: at_s for row, at_s in scan.to_preview.items() if now_s - at_s < _PREVIEW_KEPT_S}
+            scan.previews.time_passed(now_s)
+            self._adopt_new_engine(scan)
         for worker in self.fleet.workers.values():
             if worker.leases and not self.fleet.is_healthy(worker):
                 self.counters["expired_leases"] += len(worker.leases)
-                self.notes.append(f"Worker {worker.report.name!r} has gone silent, and loses its leases.")
+                name = worker.report.name
+                self.notes.add("leases_expired", f"Worker {name!r} has gone silent, and loses its leases.", worker=name)
                 worker.leases.clear()
             for task in [task for task in worker.leases if not self.catalog.open[task.scan_id].needs(task)]:
                 del worker.leases[task]
         self._deal()
 
-    def scan_requested(self, name: str, settings: ScanSettings, new_id: str) -> None:
+    def scan_requested(self, name: str, settings: ScanSettings, new_id: str, unix_s: float = 0) -> None:
         """For a name that is not taken."""
-        if not self.admitting:
-            raise unavailable("This coordinator has just taken over.")
-        try:
-            admit(settings, self.catalog.active(), self.fleet, self._engine, self.config.placement)
-        except Problem as refusal:
-            self.notes.append(f"Scan {name!r} is refused. {refusal}")
-            self.counters["refused_scans"] += 1
-            raise
-        self.catalog.accept(name, new_id, settings, self._engine).last_frame_s = self.fleet.now_s
-        self.notes.append(f"Accepting scan {name!r}, with the id {new_id}.")
-        self._deal()
+        self._accept(Scan(name, Header(new_id, "active", 0, self._engine, accepted_at=unix_s), settings, {}))
+
+    def rerun_requested(self, name: str, source: Scan, asked: Rerun, new_id: str, unix_s: float = 0) -> None:
+        """For a name that is not taken. The shell has looked for the source's unseen frames."""
+        settings, origin = plan_rerun(source, asked)
+        header = Header(new_id, "active", 0, self._engine, accepted_at=unix_s, rerun_of=source.name)
+        scan = Scan(name, header, settings, {}, origin)
+        scan.borrow_frames(source)
+        self._accept(scan)
 
     def scan_cancelled(self, scan: Scan) -> None:
         if not scan.header.ended:
@@ -82,6 +92,9 @@ class Farm:
             self._release(scan)
 
     def scan_deleted(self, scan: Scan) -> None:
+        if users := [other.name for other in self.catalog.open.values() if other.source is scan]:
+            detail = f"The frames of {scan.name!r} are in use by {', '.join(users)}. Cancel those first, or wait."
+            raise Problem(409, "in_use", detail)
         self.catalog.change_phase(scan, "deleted")
         self._release(scan)
 
@@ -95,6 +108,23 @@ class Farm:
             self.catalog.change_phase(scan, "active")
         if new and not scan.unsaved:
             self._wake(worker for worker, _ in self._leases(scan))
+            self._deal_search(scan)
+
+    def search_ended(self, scan: Scan, outcome: CenterSearch | str) -> None:
+        """The first centre is kept. Workers hear of it only after `search_settled`, so that no slice has another."""
+        if scan.header.ended or scan.search or scan.declared.center is not None:
+            return
+        if isinstance(outcome, str):
+            scan.header = replace(scan.header, reason=outcome)
+            self.scan_cancelled(scan)
+        else:
+            self.catalog.record_search(scan, outcome)
+            self.notes.add("center_found", f"The centre of {scan.name!r} is {outcome.center:g}.", scan=scan.name)
+
+    def search_settled(self, scan: Scan) -> None:
+        """Whatever `search_ended` recorded is in the ledger."""
+        scan.use_found_center()
+        self._wake(worker for worker, _ in self._leases(scan))
 
     def store_reported(self, report: StoreReport) -> None:
         if report.name not in self.fleet.stores:
@@ -120,16 +150,7 @@ class Farm:
         return worker
 
     def orders_for(self, worker: Worker) -> WorkerOrders:
-        scans = {task.scan_id: self.catalog.open[task.scan_id] for task in worker.leases}
-
-        def urgency(task: Task) -> tuple[int, bool]:
-            scan = scans[task.scan_id]
-            return scan.header.order, scan.awaited.keys().isdisjoint(task.rows)
-
-        worker.leases = {task: worker.leases[task] for task in sorted(worker.leases, key=urgency)}
-        worker.has_news = False
-        news = [self._news(worker, scan) for scan in scans.values()]
-        return WorkerOrders(self._term, list(worker.leases), news, self.fleet.stores_down, self.fleet.hold_of(worker))
+        return orders_for(worker, self.catalog.open, self.fleet, self._term)
 
     def result_stored(self, scan: Scan, result: Result) -> None:
         """The first result for a row is published, whoever holds the lease. The shell has looked for unseen frames."""
@@ -155,31 +176,80 @@ class Farm:
             self._wake_holders(scan, row)
         scan.awaited[row] = max(scan.awaited.get(row, 0), self.fleet.now_s + wait_s + _READER_RETURNS_S)
 
-    def preview(self, scan: Scan, row: int, fresh: bool) -> Preview | None:
-        preview, at_s = scan.previews.get(row, (None, 0.0))
-        young = self.fleet.now_s - at_s < (_PREVIEW_FRESH_S if fresh else _PREVIEW_KEPT_S)
-        return preview if preview and young and self.fleet.is_up(preview.store) else None
+    def status(self, scan: Scan, listing_frames: bool = True) -> ScanStatus:
+        status = scan.status(listing_frames)
+        if scan.header.phase != "active":
+            return status
+        if self._lacks_workers(scan):
+            warning = f"No worker runs this scan's engine, {scan.header.engine}. Start one, or re-run the scan."
+            return replace(status, warnings=[warning, *status.warnings])
+        return replace(status, time_left_s=self.admission.time_left_s(scan, self.catalog.active()))
 
-    def preview_requested(self, scan: Scan, row: int) -> bool:
-        """Returns whether one may come. However many readers ask, a row is previewed about once a second."""
-        if row not in scan.to_preview:
-            scan.to_preview[row] = self.fleet.now_s
+    def cluster_status(self, leader: str) -> ClusterStatus:
+        nodes = self.fleet.worker_statuses(), self.fleet.store_statuses()
+        return ClusterStatus(
+            leader, self.admitting, *nodes, self.audits.repairs_pending, self.audits.pending, self.counters
+        )
+
+    def preview(self, scan: Scan, row: int, size: int, fresh: bool) -> Preview | None:
+        preview = scan.previews.latest(row, size, self.fleet.now_s, fresh)
+        return preview if preview and self.fleet.is_up(preview.store) else None
+
+    def preview_requested(self, scan: Scan, row: int, size: int) -> bool:
+        """Returns whether one may come."""
+        if scan.previews.want(row, size, self.fleet.now_s):
             self._wake_holders(scan, row)
         return scan.ready_angles > 0 and scan.header.phase == "active"
 
     def preview_stored(self, preview: Preview) -> None:
         if scan := self.catalog.open.get(preview.scan_id):
-            scan.previews[preview.row] = preview, self.fleet.now_s
-            scan.to_preview.pop(preview.row, None)
+            scan.previews.stored(preview, self.fleet.now_s)
             self.changed.add((scan.id, preview.row))
 
+    def _accept(self, scan: Scan) -> None:
+        if not self.admitting:
+            raise unavailable("This coordinator has just taken over.")
+        check_geometry(scan.settings)
+        try:
+            self.admission.admit(scan, self.catalog.active(), self.catalog.stored_bytes(), scan.header.accepted_at or 0)
+        except Problem as refusal:
+            self.notes.add("scan_refused", f"Scan {scan.name!r} is refused. {refusal}", scan=scan.name, **refusal.extra)
+            self.counters["refused_scans"] += 1
+            raise
+        scan.last_frame_s = self.fleet.now_s
+        self.catalog.accept(scan)
+        self.notes.add("scan_accepted", f"Accepting scan {scan.name!r}, with the id {scan.id}.", scan=scan.name)
+        self._deal()
+
     def _deal(self) -> None:
-        for grant in deal(self.catalog.active(), self.fleet, self.config.task_rows) if self.admitting else ():
+        if not self.admitting:
+            return
+        scans = self.catalog.active()
+        for grant in deal(scans, self.fleet, self.config.task_rows):
             grant.worker.leases[grant.task] = Lease(grant.task)
             if grant.is_backup:
                 self.counters["backup_leases"] += 1
-                self.notes.append(f"{grant.task} is late, so {grant.worker.report.name!r} backs it up.")
+                name = grant.worker.report.name
+                self.notes.add("backed_up", f"{grant.task} is late, so {name!r} backs it up.", worker=name)
             self._wake([grant.worker])
+        for scan in scans:
+            self._deal_search(scan)
+
+    def _deal_search(self, scan: Scan) -> None:
+        if scan.header.phase == "active" and (worker := next_searcher(scan, self.fleet)):
+            scan.searchers[worker.report.boot] = self.fleet.now_s
+            self._wake([worker])
+
+    def _lacks_workers(self, scan: Scan) -> bool:
+        """It is from before an upgrade, and every worker is from after it."""
+        if scan.header.engine == self._engine or not self.admitting:
+            return False
+        return {worker.report.engine for worker in self.fleet.healthy_workers()} == {self._engine}
+
+    def _adopt_new_engine(self, scan: Scan) -> None:
+        """One scan never mixes versions, so it can change only while it has no slice."""
+        if not scan.publications and self._lacks_workers(scan):
+            self.catalog.change_header(scan, engine=self._engine)
 
     def _adopt(self, worker: Worker, scan: Scan, lease: Lease) -> None:
         """The task is from before a takeover or a pause. If it was dealt again, the one further along keeps it."""
@@ -194,19 +264,6 @@ class Farm:
         worker.leases[lease.task] = lease
         self.counters["adopted_leases"] += 1
 
-    def _news(self, worker: Worker, scan: Scan) -> ScanNews:
-        cursor = worker.report.cursors.get(scan.id) if worker.report.term == self._term else None
-        rows = [row for task in worker.leases if task.scan_id == scan.id for row in task.rows]
-        return ScanNews(
-            scan_id=scan.id,
-            settings=scan.settings if cursor is None else None,
-            frames=scan.feed[cursor or 0 :],
-            cursor=len(scan.feed),
-            published=[row for row in rows if row not in scan.unpublished],
-            awaited=[row for row in rows if row in scan.awaited],
-            to_preview=sorted(scan.to_preview.keys() & rows, key=lambda row: scan.to_preview[row]),
-        )
-
     def _may_work_on(self, worker: Worker, scan: Scan) -> bool:
         return scan.header.phase == "active" and not worker.set_aside and worker.report.engine == scan.header.engine
 
@@ -217,7 +274,8 @@ class Farm:
     def _set_aside(self, result: Result) -> None:
         self.counters["mismatched_results"] += 1
         if worker := self.fleet.workers.get(result.boot):
-            self.notes.append(f"ALARM: worker {worker.report.name!r} is set aside for the wrong {result}.")
+            text = f"ALARM: worker {worker.report.name!r} is set aside for the wrong {result}."
+            self.notes.add("wrong_result", text, logging.ERROR, worker=worker.report.name)
             worker.set_aside = True
             worker.leases.clear()
 
@@ -237,7 +295,7 @@ class Farm:
         """The scan is no longer active."""
         for worker, lease in self._leases(scan):
             del worker.leases[lease.task]
-        scan.previews.clear()
+        scan.previews, scan.source = Previews(), None
         self.changed.update([scan.id, *((scan.id, row) for row in scan.unpublished)])
         self.audits.add(scan.id)
-        self.notes.append(f"Scan {scan.name!r} is {scan.header.phase}.")
+        self.notes.add(f"scan_{scan.header.phase}", f"Scan {scan.name!r} is {scan.header.phase}.", scan=scan.name)

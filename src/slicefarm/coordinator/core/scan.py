@@ -3,10 +3,14 @@
 from collections.abc import Mapping
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
+from slicefarm.coordinator.core.previews import Previews
 from slicefarm.model.api import Publication, ScanState, ScanStatus
-from slicefarm.model.messages import Preview, Task
+from slicefarm.model.messages import Task
+from slicefarm.model.recipe import CenterSearch, Flaws, Origin, Recipe, warnings_about
 from slicefarm.model.records import Header, Record, inputs_digest
-from slicefarm.model.scan import BLOCK_ROWS, FRAME_KINDS, ScanSettings, slot
+from slicefarm.model.scan import BLOCK_ROWS, FRAME_KINDS, FrameKind, ScanSettings, group_of, slot
 
 
 @dataclass
@@ -23,12 +27,27 @@ class Pace:
 
 
 class Scan:
-    def __init__(self, name: str, header: Header, settings: ScanSettings, records: Mapping[str, Record]) -> None:
-        self.name, self.header, self.settings = name, header, settings
+    def __init__(
+        self,
+        name: str,
+        header: Header,
+        settings: ScanSettings,
+        records: Mapping[str, Record],
+        origin: Origin | None = None,
+    ) -> None:
+        self.name, self.header, self.origin = name, header, origin
+        self.declared = self.settings = settings
+        """They differ once a centre that was searched for is in the ledger."""
+        self.search: CenterSearch | None = None
+        self.searchers: dict[str, float] = {}
+        """When each worker, by its boot, was asked to find the centre."""
+        self.source: Scan | None = None
+        """The scan whose frames a re-run uses, for as long as it needs them."""
+        self.flaws = Flaws()
         self.records: dict[str, Record] = {}
         self.folded = False
         """The ledger holds these very records as a manifest."""
-        self.unsaved = {frame: position for position, frame in enumerate(settings.frame_slots())}
+        self.unsaved = {} if origin else {frame: position for position, frame in enumerate(settings.frame_slots())}
         self.feed: list[tuple[int, Record]] = []
         """Frames by position, in the order heard of. Workers follow it with a cursor."""
         self.publications: list[Publication] = []
@@ -40,9 +59,9 @@ class Scan:
         """By the worker's boot."""
         self.awaited: dict[int, float] = {}
         """Rows that readers wait for, and until when."""
-        self.previews: dict[int, tuple[Preview, float]] = {}
-        self.to_preview: dict[int, float] = {}
-        """Both by row, with the time at which it arrived or was asked for."""
+        self.previews = Previews()
+        self._borrowed: dict[int, int] = {}
+        """Positions here, by those in the source."""
         self._positions = self.unsaved.copy()
         for place, record in sorted(records.items(), key=lambda item: item[1].seq):
             self.remember(place, record)
@@ -52,8 +71,27 @@ class Scan:
         return self.header.id
 
     @property
+    def group(self) -> str:
+        return group_of(self.name)
+
+    @property
+    def size_bytes(self) -> float:
+        """About how much one copy takes. Until the scan has ended, that includes what is still to come."""
+        settings, ended = self.settings, self.header.ended
+        frames = 0 if self.origin else settings.frames - ended * len(self.unsaved)
+        slices = len(self.publications) if ended else settings.rows
+        return frames * settings.frame_bytes + slices * settings.packed_slice_bytes
+
+    @property
+    def waits(self) -> bool:
+        """For frames or for its centre, so that no worker can finish."""
+        return bool(self.unsaved) or self.settings.center is None
+
+    @property
     def ready_angles(self) -> int:
         """How many projections can be added in order, with no gap before them."""
+        if self.settings.center is None:
+            return 0
         first_gap = next(iter(self.unsaved.values()), self.settings.frames)
         return max(0, first_gap - self.settings.position("projections", 0))
 
@@ -74,6 +112,25 @@ class Scan:
             row = int(place.removeprefix("slices/"))
             self.unpublished.remove(row)
             self.publications.append(Publication(record.seq, row, record.digest))
+            if record.flaws:
+                self.flaws = Flaws.total([self.flaws, record.flaws])
+
+    def borrow_frames(self, source: "Scan") -> None:
+        assert self.origin
+        slots = list(self.origin.frame_slots(self.settings))
+        self.source, self._borrowed = source, {source._positions[frame]: here for here, frame in enumerate(slots)}
+        self.inputs = inputs_digest(source.records[frame] for frame in slots)
+
+    def frames_after(self, cursor: int) -> tuple[list[tuple[int, Record]], int]:
+        """The feed from this cursor on, and the next cursor. A re-run follows its source's, as repair moves copies."""
+        if not self.source:
+            return self.feed[cursor:], len(self.feed)
+        frames, cursor = self.source.frames_after(cursor)
+        return [(self._borrowed[there], record) for there, record in frames if there in self._borrowed], cursor
+
+    def use_found_center(self) -> None:
+        if self.search and self.settings.center is None:
+            self.settings = replace(self.declared, center=self.search.center)
 
     def published(self, row: int) -> Record | None:
         return self.records.get(slot("slices", row))
@@ -84,18 +141,48 @@ class Scan:
     def needs(self, task: Task) -> bool:
         return not self.unpublished.isdisjoint(task.rows)
 
-    def status(self) -> ScanStatus:
-        phase, settings = self.header.phase, self.settings
+    @property
+    def state(self) -> ScanState:
+        phase = self.header.phase
         assert phase != "deleted"
-        state: ScanState = phase if phase != "active" else "acquiring" if self.unsaved else "reconstructing"
-        kinds = FRAME_KINDS if phase in ("stalled", "cancelled") else ()
-        missing = {kind: [i for i in range(settings.count(kind)) if slot(kind, i) in self.unsaved] for kind in kinds}
+        return phase if phase != "active" else "acquiring" if self.unsaved else "reconstructing"
+
+    def missing_frames(self) -> dict[FrameKind, list[int]]:
+        indexes = {kind: range(self.settings.count(kind)) for kind in FRAME_KINDS if self.unsaved}
+        missing = {kind: [i for i in indexes[kind] if slot(kind, i) in self.unsaved] for kind in indexes}
+        return {kind: some for kind, some in missing.items() if some}
+
+    def warnings(self) -> list[str]:
+        reasons = [self.header.reason] if self.header.reason else []
+        return reasons + warnings_about(self.settings, self.search, self.flaws, len(self.publications))
+
+    def status(self, listing_frames: bool = True) -> ScanStatus:
+        settings, origin = self.settings, self.origin
         return ScanStatus(
-            state=state,
+            state=self.state,
             rows=settings.rows,
             columns=settings.columns,
             final_slices=len(self.publications),
             frames=settings.frames,
             saved_frames=settings.frames - len(self.unsaved),
-            missing_frames={kind: indexes for kind, indexes in missing.items() if indexes},
+            missing_frames=self.missing_frames() if listing_frames and self.state in ("stalled", "cancelled") else {},
+            name=self.name,
+            accepted_at=self.header.accepted_at,
+            center=settings.center,
+            rerun_of=self.header.rerun_of,
+            is_sweep=bool(origin and origin.asked.sweep),
+            incomplete=bool(origin and origin.missing_frames),
+            warnings=self.warnings(),
+        )
+
+    def recipe(self, software: str) -> Recipe:
+        return Recipe(
+            id=self.id,
+            settings=self.settings,
+            engine=self.header.engine,
+            software=software,
+            search=self.search,
+            origin=self.origin,
+            flaws=self.flaws,
+            warnings=self.warnings(),
         )

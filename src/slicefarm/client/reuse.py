@@ -1,0 +1,87 @@
+"""Reusing an earlier scan's centre, flats and darks, so that computing can start with the first projection.
+
+The frames are copied, so the new scan does not depend on the earlier one, which may then be deleted.
+"""
+
+import asyncio
+from dataclasses import dataclass
+from typing import Any
+
+from msgspec.structs import replace
+
+from slicefarm.client.asynchronous import AsyncClient
+from slicefarm.model.errors import invalid
+from slicefarm.model.recipe import Recipe
+from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings
+
+_AT_ONCE = 8
+
+
+@dataclass(frozen=True, kw_only=True)
+class Reuse:
+    """Each field names an earlier scan, as `GROUP/NAME`."""
+
+    center_from: str | None = None
+    flats_from: str | None = None
+    darks_from: str | None = None
+
+    @property
+    def lenders(self) -> dict[FrameKind, str]:
+        """The kinds of frame that are reused, and that the detector's own are left out for."""
+        named: dict[FrameKind, str | None] = {"darks": self.darks_from, "flats": self.flats_from}
+        return {kind: scan for kind, scan in named.items() if scan}
+
+    async def settings(self, client: AsyncClient, own: ScanSettings) -> ScanSettings:
+        """What to open the new scan with. Whatever is reused replaces what `own` says of it."""
+        changes: dict[str, Any] = {}
+        notes = []
+        if self.center_from:
+            earlier = await client.recipe(self.center_from)
+            changes["center"] = _center(self.center_from, earlier, own)
+            notes.append(f"The centre is that of {self.center_from}.")
+            notes += [earlier.search.doubt] if earlier.search and earlier.search.doubt else []
+        for kind, lender in self.lenders.items():
+            changes[kind] = _lender_settings(lender, await client.recipe(lender), own, kind).count(kind)
+            notes.append(f"The {kind} are those of {lender}.")
+        if self.flats_from:
+            changes["flat_value"] = None
+        return replace(own, notes=(*notes, *own.notes)[:MAX_NOTES], **changes)
+
+    async def send_frames(self, client: AsyncClient, scan: str, settings: ScanSettings) -> None:
+        """Copies the reused frames into `scan`, which is open with `settings`. It is safe to repeat."""
+        frames = ((kind, lender, i) for kind, lender in self.lenders.items() for i in range(settings.count(kind)))
+
+        async def copy() -> None:
+            for kind, lender, index in frames:
+                await client.put_frame(scan, kind, index, await client.frame(lender, kind, index, settings))
+
+        copiers = [asyncio.create_task(copy()) for _ in range(_AT_ONCE)]
+        try:
+            await asyncio.gather(*copiers)
+        finally:
+            for copier in copiers:
+                copier.cancel()
+
+
+def _center(name: str, earlier: Recipe, own: ScanSettings) -> float:
+    if earlier.origin and earlier.origin.asked.sweep:
+        raise invalid(f"{name} is a sweep of many centres. Give the one that you chose.")
+    if earlier.settings.center is None:
+        raise invalid(f"The centre of {name} is not known yet.")
+    if earlier.settings.columns != own.columns:
+        raise invalid(f"{name} has {earlier.settings.columns} columns and not {own.columns}, so its centre is no use.")
+    return earlier.settings.center
+
+
+def _lender_settings(name: str, earlier: Recipe, own: ScanSettings, kind: FrameKind) -> ScanSettings:
+    theirs = earlier.settings
+    if earlier.origin:
+        raise invalid(f"{name} is a re-run. Reuse the {kind} of {earlier.origin.scan}.")
+    if not theirs.count(kind):
+        raise invalid(f"{name} has no {kind}.")
+    if (theirs.rows, theirs.columns, theirs.dtype) != (own.rows, own.columns, own.dtype):
+        raise invalid(
+            f"The {kind} of {name} are {theirs.dtype} {theirs.rows} x {theirs.columns}, "
+            f"and this scan's frames are {own.dtype} {own.rows} x {own.columns}."
+        )
+    return theirs

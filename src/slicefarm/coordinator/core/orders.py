@@ -1,0 +1,44 @@
+"""Putting into words what one worker should be doing."""
+
+from collections.abc import Mapping
+
+from slicefarm.coordinator.core.fleet import Fleet, Worker
+from slicefarm.coordinator.core.scan import Scan
+from slicefarm.model.messages import ScanNews, Task, WorkerOrders
+
+
+def orders_for(worker: Worker, open_scans: Mapping[str, Scan], fleet: Fleet, term: str) -> WorkerOrders:
+    """Also sorts the worker's leases into the order in which it will work on them."""
+
+    def urgency(task: Task) -> tuple[int, bool]:
+        scan = open_scans[task.scan_id]
+        return scan.header.order, scan.awaited.keys().isdisjoint(task.rows)
+
+    worker.leases = {task: worker.leases[task] for task in sorted(worker.leases, key=urgency)}
+    worker.has_news = False
+    scans = {task.scan_id: open_scans[task.scan_id] for task in worker.leases}
+    scans |= {scan.id: scan for scan in open_scans.values() if _searches(worker, scan)}
+    cursors = worker.report.cursors if worker.report.term == term else {}
+    news = [_news(worker, scan, cursors.get(scan.id)) for scan in scans.values()]
+    return WorkerOrders(term, list(worker.leases), news, fleet.stores_down, fleet.hold_of(worker))
+
+
+def _searches(worker: Worker, scan: Scan) -> bool:
+    return worker.report.boot in scan.searchers and scan.settings.center is None
+
+
+def _news(worker: Worker, scan: Scan, cursor: int | None) -> ScanNews:
+    rows = {row for task in worker.leases if task.scan_id == scan.id for row in task.rows}
+    frames, next_cursor = scan.frames_after(cursor or 0)
+    return ScanNews(
+        scan_id=scan.id,
+        settings=scan.declared if cursor is None else None,
+        frames=frames,
+        cursor=next_cursor,
+        published=list(rows - scan.unpublished),
+        awaited=[row for row in scan.awaited if row in rows],
+        to_preview=scan.previews.wanted(rows),
+        origin=scan.origin if cursor is None else None,
+        center=scan.settings.center,
+        to_search=_searches(worker, scan),
+    )

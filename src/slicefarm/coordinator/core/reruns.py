@@ -1,0 +1,71 @@
+"""What a request to reconstruct a scan again amounts to: a scan of its own, whose frames are the original's."""
+
+from msgspec.structs import replace
+
+from slicefarm.coordinator.core.scan import Scan
+from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.recipe import MAX_SWEEP_CENTERS, Origin, Rerun
+from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings
+
+
+def plan_rerun(source: Scan, asked: Rerun) -> tuple[ScanSettings, Origin]:
+    if source.origin:
+        raise invalid(f"{source.name!r} is a re-run and has no frames. Re-run {source.origin.scan!r} instead.")
+    settings, missing = source.settings, source.missing_frames()
+    if missing:
+        _require_lost_for_good(source, asked)
+        settings = _without(settings, missing)
+    changes = {field: getattr(asked, field) for field in ("center", "filter", "remove_rings", "deadline_s")}
+    settings = replace(settings, **{field: value for field, value in changes.items() if value is not None})
+    if asked.sweep:
+        settings = _swept(settings, asked)
+    elif asked.row_range:
+        first, stop = asked.row_range
+        if not 0 <= first < stop <= settings.rows:
+            raise invalid(f"row_range is {first} to {stop}, but must hold some of the rows 0 to {settings.rows}.")
+        settings = replace(settings, rows=stop - first)
+    if asked.center is None and not asked.sweep and source.search and source.search.doubt:
+        settings = _noting(settings, source.search.doubt)
+    origin = Origin(scan=source.name, scan_id=source.id, rows=source.settings.rows, asked=asked, missing_frames=missing)
+    return settings, origin
+
+
+def _require_lost_for_good(source: Scan, asked: Rerun) -> None:
+    lack = f"{source.name!r} lacks {len(source.unsaved)} of its {source.settings.frames} frames"
+    if source.state == "acquiring":
+        raise Problem(409, "frames_missing", f"{lack}, and is still acquiring. Wait for them, or cancel it.")
+    if not asked.incomplete:
+        raise Problem(409, "frames_missing", f"{lack}. Send them, or ask for an incomplete re-run.")
+
+
+def _without(settings: ScanSettings, missing: dict[FrameKind, list[int]]) -> ScanSettings:
+    for kind, indexes in missing.items():
+        if kind != "darks" and len(indexes) == settings.count(kind):
+            raise Problem(409, "frames_missing", f"None of the scan's {kind} was saved, so nothing can be made of it.")
+    lost = set(missing.get("projections", ()))
+    lack = ", ".join(f"{len(indexes)} of {settings.count(kind)} {kind}" for kind, indexes in missing.items())
+    fewer = replace(
+        settings,
+        angles_deg=tuple(angle for index, angle in enumerate(settings.angles_deg) if index not in lost),
+        flats=settings.flats - len(missing.get("flats", ())),
+        darks=settings.darks - len(missing.get("darks", ())),
+    )
+    return _noting(fewer, f"INCOMPLETE: this was made without {lack}.")
+
+
+def _swept(settings: ScanSettings, asked: Rerun) -> ScanSettings:
+    sweep = asked.sweep
+    assert sweep
+    if asked.center is not None or asked.row_range:
+        raise invalid("A sweep has its own row and centres. Leave out center and row_range.")
+    if not 0 <= sweep.row < settings.rows:
+        raise invalid(f"The scan has {settings.rows} rows, counted from 0, so {sweep.row} is out of range.")
+    if not 1 <= len(sweep.centers) <= MAX_SWEEP_CENTERS:
+        raise invalid(f"A sweep has 1 to {MAX_SWEEP_CENTERS} centres, not {len(sweep.centers)}.")
+    if not all(0 <= center <= settings.columns - 1 for center in sweep.centers):
+        raise invalid(f"Every centre of a sweep must be from 0 to {settings.columns - 1}.")
+    return replace(settings, rows=len(sweep.centers), center=sweep.centers[len(sweep.centers) // 2])
+
+
+def _noting(settings: ScanSettings, note: str) -> ScanSettings:
+    return replace(settings, notes=(note, *settings.notes)[:MAX_NOTES])

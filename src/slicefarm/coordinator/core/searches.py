@@ -1,0 +1,22 @@
+"""Which worker looks for a scan's centre. Every worker would find the same one, so asking a second is harmless."""
+
+from slicefarm.coordinator.core.fleet import Fleet, Worker
+from slicefarm.coordinator.core.scan import Scan
+
+_PATIENCE_S = 3.0
+"""Doubles with each searcher, since what holds up one may hold up all."""
+
+
+def next_searcher(scan: Scan, fleet: Fleet) -> Worker | None:
+    if scan.unsaved or scan.settings.center is not None:
+        return None
+    able = {w.report.boot: w for w in fleet.healthy_workers() if w.report.engine == scan.header.engine}
+    asked_at_s = [at_s for boot, at_s in scan.searchers.items() if boot in able]
+    if asked_at_s and fleet.now_s - max(asked_at_s) < _PATIENCE_S * 2 ** (len(asked_at_s) - 1):
+        return None
+
+    def busy(worker: Worker) -> tuple[bool, int, float]:
+        other_leases = sum(task.scan_id != scan.id for task in worker.leases)
+        return worker.report.stuck, other_leases, worker.report.speed.whole_scan_s(scan.settings)
+
+    return min((worker for boot, worker in able.items() if boot not in scan.searchers), key=busy, default=None)

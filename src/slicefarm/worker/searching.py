@@ -1,0 +1,50 @@
+"""Finding a scan's centre, with the engine's own search on frames that are fetched as it asks for them."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from slicefarm import engine
+from slicefarm.model.errors import Problem
+from slicefarm.model.recipe import CenterSearch
+from slicefarm.model.scan import FrameKind
+from slicefarm.worker.conveyor import KnownScan
+from slicefarm.worker.fetching import Fetcher, Pixels
+
+_RETRY_S = 0.2
+
+
+class _AbandonedError(Exception):
+    """Unwinds the search's threads, which cannot be cancelled."""
+
+
+async def search(scan: KnownScan, fetcher: Fetcher, wanted: Callable[[], bool]) -> CenterSearch | str | None:
+    """The centre, or why the scan cannot be reconstructed. None if it was no longer wanted."""
+    loop, running = asyncio.get_running_loop(), True
+    # A re-run of a few rows searches them all, and so finds the centre that the original would.
+    settings = replace(scan.settings, rows=scan.origin.rows) if scan.origin else scan.settings
+
+    async def fetch_all(rows: range, positions: list[int]) -> list[Pixels]:
+        frames: dict[int, Pixels] = {}
+        while running and wanted():
+            frames |= await fetcher.fetch(scan, rows, [position for position in positions if position not in frames])
+            if len(frames) == len(positions):
+                return [frames[position] for position in positions]
+            await asyncio.sleep(_RETRY_S)
+        raise _AbandonedError
+
+    def read_band(kind: FrameKind, indexes: Sequence[int], rows: range) -> Pixels:
+        positions = [settings.position(kind, int(index)) for index in indexes]
+        frames = asyncio.run_coroutine_threadsafe(fetch_all(rows, positions), loop).result()
+        return np.array(frames, settings.dtype).reshape(len(frames), len(rows), settings.columns)
+
+    try:
+        return await asyncio.to_thread(engine.find_center, settings, read_band)
+    except Problem as problem:
+        return problem.detail
+    except _AbandonedError:
+        return None
+    finally:
+        running = False

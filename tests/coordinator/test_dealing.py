@@ -171,6 +171,22 @@ def test_a_worker_that_returns_ten_times_slower_than_the_rest_is_backed_up_when_
     assert {row for name in stage.workers.keys() - {"w0"} for row in stage.rows(name)} >= scan.unpublished != set()
 
 
+def test_a_worker_that_started_late_and_kept_the_links_pace_is_backed_up_once_the_link_is_free():
+    stage = Stage(workers=64, link_mb_s=1000)
+    stage.workers = {name: {"gups": 200} for name in stage.workers}
+    stage.wait(0.1)
+    stage.save(scan := stage.accept("g/a", kestrel()))
+    stage.progress = dict.fromkeys(stage.workers, 3000)
+    stage.wait(0.1)
+    rows = {name: stage.rows(name) for name in stage.workers}
+    for turn in range(32):
+        assert stage.farm.counters["backup_leases"] == 0
+        for name in stage.workers.keys() - ({"w0"} if turn < 9 else set()):
+            stage.result(name, scan, rows[name].pop())
+        stage.wait(0.7)
+    assert {row for name in stage.workers.keys() - {"w0"} for row in stage.rows(name)} >= scan.unpublished != set()
+
+
 def test_a_row_stays_awaited_between_a_readers_short_waits():
     stage = Stage(workers=1)
     stage.farm.reader_waits(stage.accept("g/a", settings()), 3, wait_s=0.5)

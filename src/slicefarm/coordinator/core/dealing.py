@@ -104,6 +104,7 @@ class _ScanDeal:
         self._ready_angles = scan.ready_angles
         self._finish_s: dict[tuple[_Hand, Task], float] = {}
         self._holders: defaultdict[int, list[_Hand]] = defaultdict(list)
+        self._working = len({hand for hand, _ in leases})
         self._busy_with_earlier = {hand for hand, _ in leases if hand.runnable_s}
         for hand, lease in leases:
             hand.take(scan, lease, self._ready_angles)
@@ -135,7 +136,7 @@ class _ScanDeal:
         scan, settings, now_s = self._scan, self._scan.settings, self._fleet.now_s
         in_good_time_s = _LATE_FACTOR * scan.remaining_s + _PATIENCE_S
         # Whatever holds up the last few workers, a backup is worth it once it would have been finished by now.
-        last_few = len({hand for hand, _ in self._leases}) <= max(1, len(self._takers) // 4)
+        last_few = self._working <= max(1, len(self._takers) // 4)
         return_s = self._return_s + len(scan.unpublished) * settings.slice_bytes / self._fleet.link_bytes_per_s()
         on_time: set[int] = set()
         for hand, lease in self._leases:
@@ -156,13 +157,17 @@ class _ScanDeal:
         return worth_redoing and self._block_s(hand) > _SLOW_FACTOR * self._usual_block_s
 
     def _is_trickling(self, hand: _Hand, backup_s: float) -> bool:
-        """It returns slices much more slowly than the rest did, and a backup would be finished first."""
+        """A backup would be finished first, and the others could return slices much more quickly.
+
+        While they all shared the link, it held even the best to a slow worker's pace. Each has more of it now.
+        """
         pace = self._scan.paces.get(hand.worker.report.boot)
         if not pace or pace.slices < _SLICES_TO_JUDGE:
             return False
         rows = [row for task in hand.worker.leases if task.scan_id == self._scan.id for row in task.rows]
         left_s = len(self._scan.unpublished.intersection(rows)) * pace.slice_s
-        return left_s > backup_s and pace.slice_s > _SLOW_FACTOR * self._usual_slice_s
+        possible_s = self._usual_slice_s * min(1, self._working / len(self._takers))
+        return left_s > backup_s and pace.slice_s > _SLOW_FACTOR * possible_s
 
     @functools.cached_property
     def _usual_slice_s(self) -> float:

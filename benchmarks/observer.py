@@ -22,6 +22,7 @@ from benchmarks.workload import Scan, Workload
 from slicefarm.client import AsyncClient, Problem
 from slicefarm.detector.start import OPENING_LEAD_S, CommonStart
 from slicefarm.model.errors import invalid
+from slicefarm.model.recipe import Rerun
 
 _HEARTBEAT_LAG_S = 1.5
 _TIME_FOR_VERIFIERS_S = 2.0
@@ -45,9 +46,11 @@ class ScanObserved(msgspec.Struct, frozen=True):
     whole_volume_s: float | None
     resident_mb: dict[str, int]
     """The largest local node of each role, once the scan was complete."""
+    rerun_s: float | None = None
 
     def __str__(self) -> str:
         volume = "" if self.whole_volume_s is None else f", whole volume read {self.whole_volume_s:.2f} s"
+        volume += "" if self.rerun_s is None else f", re-run {self.rerun_s:.2f} s"
         memory = "".join(f", {role} {size} MB" for role, size in self.resident_mb.items())
         return f"{self.scan}: tail {self.tail_s:.2f} s, first look {self.first_look_s:.2f} s{volume}{memory}"
 
@@ -136,7 +139,7 @@ class _Observer:
             return time.time() - last_due_at
 
         await asyncio.sleep(start_at + scan.start_s - OPENING_LEAD_S - time.time())
-        await client.open(scan.name, settings)
+        await client.open(scan.name, scan.declared)
         self._newest = scan.name
         events: list[Awaitable[object]] = [client.wait(scan.name), client.slice_file(scan.name, self._look_row, np.inf)]
         if watching.read_volume or watching.delete:
@@ -147,10 +150,11 @@ class _Observer:
                 tail_s = await tail
                 self._cpu_s_when_complete, resident_mb = self._nodes.cpu_s(), self._nodes.resident_mb()
                 first_look_s, *volume_s = await asyncio.gather(*reads)
+                rerun_s = await self._time_rerun(scan) if self._workload.rerun else None
         except TimeoutError:
             status = await client.status(scan.name)
             raise Problem(504, "timeout", f"Gave up on {scan.name} after {watching.timeout_s:g} s: {status}") from None
-        observed = ScanObserved(scan.name, tail_s, first_look_s, max(volume_s, default=None), resident_mb)
+        observed = ScanObserved(scan.name, tail_s, first_look_s, max(volume_s, default=None), resident_mb, rerun_s)
         if len(self._workload.series) > 1:
             print(observed, file=sys.stderr)
         if watching.delete:
@@ -158,11 +162,18 @@ class _Observer:
             await client.delete(scan.name)
         return observed
 
+    async def _time_rerun(self, scan: Scan) -> float:
+        began = time.monotonic()
+        await self._client.rerun(scan.name, scan.rerun_name, Rerun(center=scan.rerun_center))
+        await self._client.wait(scan.rerun_name)
+        return time.monotonic() - began
+
 
 def _work(workload: Workload, observed: list[ScanObserved]) -> Work:
     last_dues_s = [scan.last_due_s - workload.computable_s for scan in workload.series]
     return Work(
-        updates=sum(scan.settings.updates(scan.settings.rows, scan.settings.angles) for scan in workload.series),
+        updates=(1 + workload.rerun)
+        * sum(scan.settings.updates(scan.settings.rows, scan.settings.angles) for scan in workload.series),
         arrival_s=max(last_dues_s),
         actual_s=max(due_s + scan.tail_s for due_s, scan in zip(last_dues_s, observed, strict=True)),
     )

@@ -106,7 +106,7 @@ class _Detector:
         due_at = start_at + scan.start_s
         late_s = max(0.0, time.time() - due_at)
         return Sent(
-            late_s, await open_and_stream(client, scan.name, scan.settings, self._exposures, frames.read, due_at)
+            late_s, await open_and_stream(client, scan.name, scan.declared, self._exposures, frames.read, due_at)
         )
 
 

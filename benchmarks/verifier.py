@@ -11,13 +11,14 @@ import functools
 import math
 import os
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import uvloop
 
 from benchmarks.flags import add_role_flags, chosen, parser_for, run
 from benchmarks.readers import read_slices
-from benchmarks.workload import Workload
+from benchmarks.workload import Scan, Workload
 from slicefarm import engine
 from slicefarm.client import AsyncClient, Problem
 from slicefarm.client.asynchronous import slice_digest
@@ -28,6 +29,7 @@ from slicefarm.sources.synthetic import SyntheticScan
 
 _ROWS_WORTH_A_PROCESS = 16
 _POLL_S = 0.5
+_CENTER_TOLERANCE = 0.5
 
 
 class Verdict(msgspec.Struct, frozen=True):
@@ -41,15 +43,23 @@ class Verdict(msgspec.Struct, frozen=True):
         return f"All {self.checked_slices} slices match the single-machine reference, by their {self.compared}"
 
 
+class _Served(NamedTuple):
+    """A scan's own slices, or those of its re-run."""
+
+    name: str
+    scan: Scan
+    center: float
+    digests: dict[int, str]
+
+
 def verify(
     cluster: Path, workload: Workload, share: Share, cores: int, digests_only: bool, timeout_s: float
 ) -> Verdict:
-    served = uvloop.run(_collect(cluster, workload, share, digests_only, timeout_s))
     reference, checked, wrong = functools.cache(_reference_digests), 0, list[str]()
-    for scan, digests in zip(workload.series, served, strict=True):
-        rows = _part(range(scan.settings.rows), share)
-        expected = zip(rows, reference(scan.settings, rows, cores, scan.seed), strict=True)
-        wrong += [f"{scan.name}/slices/{row}" for row, digest in expected if digests.get(row) != digest]
+    for served in uvloop.run(_collect(cluster, workload, share, digests_only, timeout_s)):
+        rows = _part(range(served.scan.settings.rows), share)
+        expected = zip(rows, reference(served.scan.settings, served.center, rows, cores, served.scan.seed), strict=True)
+        wrong += [f"{served.name}/slices/{row}" for row, digest in expected if served.digests.get(row) != digest]
         checked += len(rows)
     return Verdict(checked, wrong, "published digests" if digests_only else "bytes")
 
@@ -60,7 +70,7 @@ def _part(rows: range, share: Share) -> range:
 
 async def _collect(
     cluster: Path, workload: Workload, share: Share, digests_only: bool, timeout_s: float
-) -> list[dict[int, str]]:
+) -> list[_Served]:
     async def digests_of(client: AsyncClient, scan: str, rows: range) -> dict[int, str]:
         await _until_accepted(client, scan)
         if not digests_only:
@@ -71,11 +81,20 @@ async def _collect(
             raise Problem(500, "wrong_slice", f"The rows of {scan} were not each published once.")
         return {publication.row: publication.digest for publication in feed}
 
+    async def served(client: AsyncClient, scan: Scan, name: str, center: float | None) -> _Served:
+        digests = await digests_of(client, name, range(scan.settings.rows))
+        if center is None:
+            center = (await client.recipe(name)).settings.known_center
+            if abs(center - scan.settings.known_center) > _CENTER_TOLERANCE:
+                raise Problem(500, "wrong_center", f"{name} has the centre {scan.settings.center}, not {center}.")
+        return _Served(name, scan, center, digests)
+
+    wanted = [(scan, scan.name, scan.declared.center) for scan in workload.series]
+    wanted += [(scan, scan.rerun_name, scan.rerun_center) for scan in workload.series if workload.rerun]
     async with AsyncClient.from_file(cluster) as client:
         try:
             async with asyncio.timeout(timeout_s):
-                each = (digests_of(client, scan.name, range(scan.settings.rows)) for scan in workload.series)
-                return await asyncio.gather(*each)
+                return await asyncio.gather(*(served(client, *one) for one in wanted))
         except TimeoutError:
             raise Problem(504, "timeout", f"The scans were not all there after {timeout_s:g} s.") from None
 
@@ -91,19 +110,21 @@ async def _until_accepted(client: AsyncClient, scan: str) -> None:
         await asyncio.sleep(_POLL_S)
 
 
-def _reference_digests(settings: ScanSettings, rows: range, cores: int, seed: int) -> list[str]:
+def _reference_digests(settings: ScanSettings, center: float, rows: range, cores: int, seed: int) -> list[str]:
     """In processes rather than the engine's threads, since making the frames is a good part of the work."""
     count = min(cores, math.ceil(len(rows) / _ROWS_WORTH_A_PROCESS))
     jobs = [
-        functools.partial(_digests, settings, _part(rows, Share(number, count)), seed, cores // count)
+        functools.partial(_digests, settings, center, _part(rows, Share(number, count)), seed, cores // count)
         for number in range(count)
     ]
     return [digest for digests in run_in_children(jobs, in_background=True) for digest in digests]
 
 
-def _digests(settings: ScanSettings, rows: range, seed: int, cores: int) -> list[str]:
+def _digests(settings: ScanSettings, center: float, rows: range, seed: int, cores: int) -> list[str]:
     with engine.Threads(cores) as threads:
-        slices = engine.reconstruct(settings, SyntheticScan(settings, seed).read_band, threads, rows)
+        slices = engine.reconstruct(
+            msgspec.structs.replace(settings, center=center), SyntheticScan(settings, seed).read_band, threads, rows
+        )
         return list(map(slice_digest, slices))
 
 

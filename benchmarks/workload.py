@@ -20,6 +20,20 @@ class Scan:
     start_s: float
     """From the start of the first scan."""
     settings: ScanSettings
+    """With the true centre."""
+    hides_center: bool = False
+
+    @property
+    def declared(self) -> ScanSettings:
+        return replace(self.settings, center=None) if self.hides_center else self.settings
+
+    @property
+    def rerun_name(self) -> str:
+        return f"{self.name}-again"
+
+    @property
+    def rerun_center(self) -> float:
+        return self.settings.known_center + 0.5
 
     @property
     def last_due_s(self) -> float:
@@ -61,6 +75,8 @@ class Workload:
     fps: float = flag(100.0, "frames a second")
     seed: int = flag(0, "of the first scan; each later scan has the next")
     flats_last: bool = flag(False, "send the flats after the projections, which gives the cold tail")
+    find_center: bool = flag(False, "give no centre, which also gives a cold tail")
+    rerun: bool = flag(False, "once a scan is complete, time a re-run of it with another centre")
     deadline_s: float = flag(60.0, "the tail that each scan asks for; raise it if a backlog is refused")
     scans: int = flag(1, "how many scans to stream")
     period_s: float | None = flag(None, "from one scan's start to the next (default: 7/6 of a scan's length)", float)
@@ -91,7 +107,13 @@ class Workload:
             return sorted(scans, key=lambda scan: scan.start_s)
         period_s = self.settings.frames / self.fps * 7 / 6 if self.period_s is None else self.period_s
         return [
-            Scan(f"{self.name}-{n}", self.seed + (0 if self.same_noise else n), n * period_s, self.settings)
+            Scan(
+                f"{self.name}-{n}",
+                self.seed + (0 if self.same_noise else n),
+                n * period_s,
+                self.settings,
+                self.find_center,
+            )
             for n in range(self.scans)
         ]
 
@@ -99,7 +121,7 @@ class Workload:
     def computable_s(self) -> float:
         """When computing can begin, from the start: once the flats and a projection are due."""
         first = self.series[0].settings
-        return last_due_s(first) if self.flats_last else (first.darks + first.flats) / first.fps
+        return last_due_s(first) if self.flats_last or self.find_center else (first.darks + first.flats) / first.fps
 
     def __str__(self) -> str:
         if self.beamlines is not None:
@@ -108,6 +130,7 @@ class Workload:
             f"{self.scans} x ({self.angles} x {self.rows} x {self.columns}) at {self.fps:g} frames/s",
             f"{self.settings.frame_bytes * self.fps / 1e6:.0f} MB/s",
             "flats last" if self.flats_last else "flats first",
+            *["no centre given"] * self.find_center,
         ]
         if self.scans > 1:
             noise = "the SAME noise in every scan" if self.same_noise else "fresh noise in every scan"

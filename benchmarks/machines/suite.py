@@ -30,6 +30,8 @@ _DASK_FAULTS = {"": "", "-pause": "--fault pause --worker-ttl-s 2", "-pause-defa
 def _cases() -> dict[str, str]:
     cases = {
         "cold": f"{_OURS} --flats-last",
+        "no-center": f"{_OURS} --find-center",
+        "rerun": f"{_OURS} --rerun",
         "series": f"{_OURS} --scans 10 --period-s 35 --readers 16 --delete --read-every 8",
         "beamlines": f"{_OURS} --beamlines 1 --deadline-s 600",
         "lost-share": f"{_OURS} --gups 10 --scans 8 --period-s 39 --delete",

@@ -11,6 +11,17 @@ def test_a_live_scan_is_shared_out_evenly_at_once():
     assert sorted(row for name in stage.workers for row in stage.rows(name)) == list(range(2048))
 
 
+def test_saved_frames_behind_a_link_are_dealt_in_small_tasks_so_that_returning_starts_early():
+    stage = Stage(workers=64, link_mb_s=1000)
+    stage.workers = {name: {"gups": 1000} for name in stage.workers}
+    stage.wait(0.1)
+    stage.save(stage.accept("g/a", kestrel()))
+    assert {len(task.rows) for name in stage.workers for task in stage.tasks(name)} == {16}
+    stage.workers = {f"new-{name}": fields for name, fields in stage.workers.items()}
+    stage.wait(3)
+    assert {len(task.rows) for name in stage.workers for task in stage.tasks(name)} == {8}
+
+
 def test_workers_that_cannot_keep_up_get_small_tasks():
     stage = Stage(workers=64)
     stage.workers = {name: {"gups": 10} for name in stage.workers}

@@ -23,9 +23,9 @@ async def test_the_reported_speed_follows_what_small_steps_really_achieve(monkey
     assert computer.speed.updates_per_s < before / 2
 
 
-async def speeds_after_steps(monkeypatch, steps_s):
-    """The calibrated speed, and the speed after tiny steps that took this long on the worker's clock."""
-    job = Job(Task("a", 0, 8), KnownScan("a", settings(rows=8, columns=32, angles=999, flats=0, flat_value=9)), [])
+async def speeds_after_steps(monkeypatch, steps_s, frames=1):
+    """The calibrated speed, and the speed after steps that took this long on the worker's clock."""
+    job = Job(Task("a", 0, 8), KnownScan("a", settings(rows=8, columns=32, angles=9999, flats=0, flat_value=9)), [])
     with contextlib.ExitStack() as stack:
         computer, clock = Computer(1, gups=None, usage=Usage(), stack=stack), types.SimpleNamespace()
         await computer.calibrate()
@@ -33,10 +33,15 @@ async def speeds_after_steps(monkeypatch, steps_s):
         monkeypatch.setattr("slicefarm.worker.computing.time", clock)
         for step_s in steps_s:
             clock.monotonic = itertools.chain([0], itertools.repeat(step_s)).__next__
-            await computer.add(ComputeChunk(job, "projections", [np.ones((8, 32), np.uint16)]))
+            await computer.add(ComputeChunk(job, "projections", [np.ones((8, 32), np.uint16)] * frames))
     return before, computer.speed.samples_per_s
 
 
 async def test_one_pause_does_not_make_a_worker_report_almost_no_speed(monkeypatch):
     before, after = await speeds_after_steps(monkeypatch, [5.0])
     assert before / 3 < after < before
+
+
+async def test_large_steps_raise_the_speed_however_quick_they_are(monkeypatch):
+    before, after = await speeds_after_steps(monkeypatch, [1e-5] * 8, frames=1000)
+    assert after > before

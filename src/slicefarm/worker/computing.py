@@ -28,6 +28,8 @@ _MOST_WEIGHT = 0.5
 """One step cannot replace the speed: the process may have been paused during it."""
 _LEAST_MEASURED_S = 0.02
 """Shorter steps measure overheads and not the cores. Sweeps, whose rows share no work, do not count either."""
+_LARGE_STEP_SAMPLES = 250_000
+"""Such a step counts however quick it was. If only the unlucky ones did, the speed would sink from scan to scan."""
 _FUEL = bytes(1 << 18)
 
 
@@ -54,7 +56,8 @@ class Computer:
         elapsed_s = time.monotonic() - began
         self._usage.updates += updates
         self._usage.compute_s += elapsed_s
-        if updates and elapsed_s >= _LEAST_MEASURED_S and not job.scan.sweep:
+        large = math.prod(work) * job.scan.settings.columns >= _LARGE_STEP_SAMPLES
+        if (large or (updates and elapsed_s >= _LEAST_MEASURED_S)) and not job.scan.sweep:
             weight = min(_MOST_WEIGHT, elapsed_s / _SPEED_MEMORY_S)
             self.speed = self.speed.times(1 + weight * (expected_s / elapsed_s - 1))
 

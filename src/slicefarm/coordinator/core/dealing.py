@@ -123,8 +123,11 @@ class _ScanDeal:
             return
         # A worker that would only back up its own rows must not keep them from the others.
         takers = [hand for hand in self._takers if any(hand not in self._holders[block] for block in waiting)]
+        # Frames that are saved already must cross the link before a task can return anything, and the workers share it.
+        saved_bytes = self._block_rows * self._scan.settings.row_bytes * self._ready_angles
+        fetch_s = saved_bytes * min(len(takers), len(waiting)) / self._fleet.link_bytes_per_s()
         for hand, quota in self._quotas(takers, len(waiting)).items():
-            most = task_blocks if fixed else min(task_blocks, max(1, int(_TASK_S / self._block_s(hand))))
+            most = task_blocks if fixed else min(task_blocks, max(1, int(_TASK_S / (self._block_s(hand) + fetch_s))))
             while quota and hand.runnable_s < _HUNGRY_S and (run := self._run(hand, waiting, min(quota, most))):
                 task = self._scan.task(run)
                 hand.take(self._scan, Lease(task), self._ready_angles)

@@ -6,13 +6,14 @@ import aiohttp
 import msgspec
 
 from slicefarm.blobs.format import Bytes
-from slicefarm.blobs.protocol import Band, BandRequest, CopyRequest, DropRequest, Listing, ScanRequest
+from slicefarm.blobs.protocol import ArchiveRequest, Band, BandRequest, CopyRequest, DropRequest, Listing, ScanRequest
 from slicefarm.model.config import ClusterConfig, Placement
 from slicefarm.net.calls import call, exchange
 
 T = TypeVar("T")
 
 _TIMEOUT_S = 5.0
+_ARCHIVE_TIMEOUT_S = 30.0
 _SLOWEST_BYTES_PER_S = 20e3
 """Hedging deals with slow peers. Timeouts only end requests that nobody is left to hedge."""
 
@@ -59,6 +60,19 @@ class Stores:
 
     async def erase(self, store: str, scan_id: str) -> None:
         await self._call(store, "/erasures", ScanRequest(scan_id), type(None))
+
+    async def write_to_archive(self, store: str, request: ArchiveRequest) -> None:
+        await self._call(store, "/archive/writes", request, type(None), _ARCHIVE_TIMEOUT_S)
+
+    async def check_archive(self, store: str, request: ArchiveRequest) -> list[str]:
+        """Those of the blobs that this store reads back sound."""
+        return await self._call(store, "/archive/checks", request, list[str], _ARCHIVE_TIMEOUT_S)
+
+    async def list_archive(self, store: str) -> list[str]:
+        return await self._call(store, "/archive/scans", None, list[str])
+
+    async def erase_from_archive(self, store: str, scan_id: str) -> None:
+        await self._call(store, "/archive/erasures", ScanRequest(scan_id), type(None), _ARCHIVE_TIMEOUT_S)
 
     async def _put(self, store: str, path: str, blob: Bytes) -> bytes:
         async with exchange(self._session, "PUT", self._urls[store] + path, _timeout_s(len(blob)), data=blob) as reply:

@@ -46,6 +46,13 @@ class CopyRequest(msgspec.Struct, frozen=True):
     to: str
 
 
+class ArchiveRequest(msgspec.Struct, frozen=True):
+    scan_id: ScanId
+    blobs: list[BlobName]
+    description: bytes | None = None
+    """The scan's `scan.json`, once all its blobs are there."""
+
+
 class Link(msgspec.Struct, frozen=True, array_like=True):
     """What a reader is redirected to. It is signed, so it needs no token."""
 

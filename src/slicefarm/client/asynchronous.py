@@ -171,6 +171,15 @@ class AsyncClient:
                 raise
         self._open_scans.pop(scan, None)
 
+    async def archive(self, scan: str) -> ScanStatus:
+        """Has an ended scan moved to the archive, in the background. Its status then says `archive: "done"`."""
+        return await self._ask(ScanStatus, "POST", f"{scan_path(scan)}/archive")
+
+    async def drain(self, node: str, draining: bool = True) -> ClusterStatus:
+        """Empties a worker or a store so that it can be stopped, or with False puts it back in use."""
+        path = f"/v1/cluster/draining/{quote(node, safe='')}"
+        return await self._ask(ClusterStatus, "PUT" if draining else "DELETE", path)
+
     async def cluster(self) -> ClusterStatus:
         return await self._ask(ClusterStatus, "GET", "/v1/cluster")
 

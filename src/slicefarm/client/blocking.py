@@ -76,6 +76,8 @@ class Client:
     publications = _blocking(AsyncClient.publications)
     cancel = _blocking(AsyncClient.cancel)
     delete = _blocking(AsyncClient.delete)
+    archive = _blocking(AsyncClient.archive)
+    drain = _blocking(AsyncClient.drain)
     cluster = _blocking(AsyncClient.cluster)
 
     def run(self, work: Callable[[AsyncClient], Coroutine[Any, Any, T]]) -> T:

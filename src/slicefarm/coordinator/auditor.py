@@ -7,6 +7,7 @@ A later leader's listings come after that proof, and they void this round's tick
 import asyncio
 import contextlib
 import logging
+import math
 import time
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
@@ -15,11 +16,13 @@ from msgspec.structs import replace
 
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.protocol import CopyRequest, DropRequest
+from slicefarm.coordinator.archiver import Archiver
 from slicefarm.coordinator.core.audits import Outcome
 from slicefarm.coordinator.core.repair import Copy, plan_repairs
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import Problem
+from slicefarm.model.records import Header
 from slicefarm.net.loops import run_together
 
 T = TypeVar("T")
@@ -29,6 +32,7 @@ _SWEEP_EVERY_S = 6 * 3600.0
 """Only a safety net, and it costs minutes of CPU: every known cause of a lost copy asks for its own audit."""
 _RETRY_S = 1.0
 _IDLE_S = 0.1
+_LOOK_FOR_OLD_SCANS_S = 30.0
 _SCANS_AT_ONCE = 4
 _AVOID_TARGET_S = 5.0
 _COPIES_A_ROUND = 512
@@ -37,27 +41,61 @@ _COPIES_A_ROUND = 512
 class Auditor:
     def __init__(self, term: Term, stores: Stores) -> None:
         self._term, self._farm, self._stores = term, term.farm, stores
+        self._archiver = Archiver(term, stores)
         self._failed_targets: dict[str, float] = {}
 
     async def keep_auditing(self) -> None:
         while not self._farm.admitting:  # Stores are still reporting in.
             await asyncio.sleep(_IDLE_S)
-        await run_together(self._keep_sweeping(), *(self._keep_taking_turns() for _ in range(_SCANS_AT_ONCE)))
+        turns = (self._keep_taking_turns() for _ in range(_SCANS_AT_ONCE))
+        await run_together(self._keep_sweeping(), self._keep_draining(), self._keep_archiving_old_scans(), *turns)
 
     async def _keep_sweeping(self) -> None:
-        """Queues every scan: open ones first, then the newest. Deleted ones only if some store still has them."""
+        """Queues every scan: open ones first, then the newest. Deleted and archived ones only if something is left."""
         audits, next_sweep = self._farm.audits, 0.0
         while True:
             if audits.sweep_due or time.monotonic() > next_sweep:
                 for header in sorted(self._farm.catalog.headers.values(), key=lambda h: (h.ended, -h.order)):
-                    if header.phase != "deleted":
+                    if header.on_stores:
                         audits.add(header.id, repair=audits.sweep_due, routine=header.ended)
                 audits.sweep_due, next_sweep = False, time.monotonic() + _SWEEP_EVERY_S
                 for scan_ids in (await self._ask_stores(self._stores.list_scans))[0].values():
-                    for scan_id in scan_ids:
-                        if self._is_deleted(scan_id):
-                            audits.add(scan_id)
+                    for header in self._headers(scan_ids):
+                        if not header.on_stores:
+                            audits.add(header.id)
+                with contextlib.suppress(Problem):
+                    await self._sweep_archive()
             await asyncio.sleep(_IDLE_S)
+
+    async def _sweep_archive(self) -> None:
+        if self._farm.config.archive_dir:
+            for header in self._headers(await self._stores.list_archive(self._farm.running_tier()[0])):
+                if header.phase == "deleted":
+                    self._farm.audits.add(header.id)
+
+    async def _keep_draining(self) -> None:
+        """Queues whatever a draining store still holds, until that is nothing."""
+        while True:
+            for name, store in self._farm.fleet.stores.items():
+                held = None
+                if name in self._farm.fleet.draining and self._farm.fleet.is_up(name):
+                    with contextlib.suppress(Problem):
+                        held = self._headers(await self._stores.list_scans(name))
+                store.scans_to_move = None if held is None else len(held)
+                for header in held or ():
+                    self._farm.audits.add(header.id, routine=True)
+            await asyncio.sleep(_RETRY_S)
+
+    async def _keep_archiving_old_scans(self) -> None:
+        """By the wall clock, which decides only when."""
+        after_s = self._farm.config.archive_after_s or math.inf
+        while True:
+            await asyncio.sleep(min(_LOOK_FOR_OLD_SCANS_S, after_s / 2))
+            for name, header in list(self._farm.catalog.headers.items()):
+                old = time.time() - (header.accepted_at or 0) > after_s
+                if old and header.ended and header.on_stores and not header.archive:
+                    with contextlib.suppress(Problem):
+                        self._farm.archiving_requested(await self._term.scan(name))
 
     async def _keep_taking_turns(self) -> None:
         audits, fleet = self._farm.audits, self._farm.fleet
@@ -68,22 +106,39 @@ class Auditor:
             else:
                 await asyncio.sleep(_IDLE_S)
 
-    def _is_deleted(self, scan_id: str) -> bool:
+    def _headers(self, scan_ids: list[str]) -> list[Header]:
+        """Whatever else a store has is not ours to touch."""
         catalog = self._farm.catalog
-        return scan_id in catalog.names and catalog.headers[catalog.names[scan_id]].phase == "deleted"
+        return [catalog.headers[catalog.names[scan_id]] for scan_id in scan_ids if scan_id in catalog.names]
 
     async def _take_turn(self, scan_id: str) -> Outcome:
-        names = self._farm.catalog.names
-        if scan_id not in names:
-            return Outcome()  # Whatever it is, it is not ours to remove.
-        try:
-            if not self._is_deleted(scan_id):
-                return await self._audit(await self._term.scan(names[scan_id]))
-            await self._term.settle()
-            _, all_erased = await self._ask_stores(lambda store: self._stores.erase(store, scan_id))
-        except Problem:
-            return Outcome(again_in_s=_RETRY_S, at_risk=None)
+        for header in self._headers([scan_id]):
+            try:
+                if not header.on_stores:
+                    return await self._erase(header)
+                scan = await self._term.scan(self._farm.catalog.names[scan_id])
+                return await (self._archive(scan) if header.archive else self._audit(scan))
+            except Problem:
+                return Outcome(again_in_s=_RETRY_S, at_risk=None)
+        return Outcome()
+
+    async def _erase(self, header: Header) -> Outcome:
+        self._archiver.forget(header.id)
+        await self._term.settle()
+        _, all_erased = await self._ask_stores(lambda store: self._stores.erase(store, header.id))
+        if header.phase == "deleted" and header.archive and self._farm.config.archive_dir:
+            await self._stores.erase_from_archive(self._farm.running_tier()[0], header.id)
         return Outcome(again_in_s=None if all_erased else _RETRY_S)
+
+    async def _archive(self, scan: Scan) -> Outcome:
+        """Until it is archived, the scan is looked after like any other."""
+        audited = None
+        if self._farm.audits.is_repair(scan.id) or not scan.folded:
+            audited = await self._audit(scan)
+        if scan.folded and await self._archiver.take_a_round(scan):
+            return Outcome(0, audited.at_risk if audited else False)
+        audited = audited or await self._audit(scan)  # Its slices may still have to move to the tier.
+        return Outcome(0 if audited.again_in_s == 0 else _RETRY_S, audited.at_risk)
 
     async def _audit(self, scan: Scan) -> Outcome:
         ended = scan.header.ended
@@ -92,11 +147,11 @@ class Auditor:
         records = scan.records.copy()
         await self._term.settle()
         listings, all_listed = await self._ask_stores(lambda store: self._stores.list_blobs(store, scan.id))
-        blob_bytes = max(scan.settings.frame_bytes, scan.settings.slice_bytes)
+        blob_bytes, draining = scan.blob_bytes, set(self._farm.fleet.draining)
         targets = [store for store in listings if self._has_room(store, blob_bytes)]
-        repairs = await asyncio.to_thread(plan_repairs, records, listings, self._stores.nodes, targets, ended)
+        repairs = await asyncio.to_thread(plan_repairs, records, listings, self._stores.nodes, targets, ended, draining)
         if self._farm.catalog.in_memory(scan.id) is not scan:
-            return Outcome(again_in_s=0, at_risk=None)  # Deleted or put out of memory meanwhile.
+            return Outcome(again_in_s=0, at_risk=None)  # Deleted meanwhile.
 
         for slot, holders in repairs.holders.items():
             scan.remember(slot, replace(records[slot], holders=holders))

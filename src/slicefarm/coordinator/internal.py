@@ -10,7 +10,7 @@ from slicefarm.net.server import message_response, read_message
 async def post_store_report(term: Term, request: web.Request) -> web.Response:
     term.farm.store_reported(await read_message(request, StoreReport))
     term.act()
-    return message_response(StoreOrders(term.farm.fleet.stores_down))
+    return message_response(StoreOrders(term.farm.fleet.stores_to_avoid))
 
 
 async def post_worker_report(term: Term, request: web.Request) -> web.Response:

@@ -38,7 +38,8 @@ async def _statuses(term: Term, names: list[str]) -> list[ScanStatus]:
     summaries = await term.read(list(keys.values()))
     for name in names:
         if summary := summaries.get(keys.get(name, "")):
-            statuses.append(msgspec.msgpack.decode(summary, type=ScanStatus))
+            status = msgspec.msgpack.decode(summary, type=ScanStatus)
+            statuses.append(msgspec.structs.replace(status, archive=catalog.headers[name].archive))
         else:
             try:
                 statuses.append(term.farm.status(await term.scan(name), listing_frames=False))

@@ -3,7 +3,6 @@
 These handlers read the farm, which may be ahead of the ledger. `node` holds each answer back until it is settled.
 """
 
-import importlib.metadata
 import secrets
 import time
 
@@ -20,7 +19,6 @@ from slicefarm.model.scan import ScanSettings, scan_name
 from slicefarm.net.server import SCAN_PATH, json_response, read_json, requested_scan
 
 _PUBLICATIONS_A_PAGE = 2048
-_SOFTWARE = f"slicefarm {importlib.metadata.version('beamline-slice-dispatcher')}"
 
 
 async def put_scan(term: Term, request: web.Request) -> web.Response:
@@ -29,7 +27,7 @@ async def put_scan(term: Term, request: web.Request) -> web.Response:
         farm.scan_requested(name, settings, secrets.token_hex(8), time.time())
     elif (scan := await term.scan(name)).origin or scan.declared != settings:
         raise _name_taken(name)
-    tier = [store for store in farm.config.stores if store.zone == "tier"]
+    tier = [store for store in farm.config.stores if store.zone == "tier" and store.name not in farm.fleet.draining]
     tier.sort(key=lambda store: not farm.fleet.is_up(store.name))
     return json_response(Accepted([store.url for store in tier]), 201 if new else 200)
 
@@ -54,7 +52,7 @@ async def get_scan(term: Term, request: web.Request) -> web.Response:
 
 
 async def get_recipe(term: Term, request: web.Request) -> web.Response:
-    return json_response((await scan_of(term, request)).recipe(_SOFTWARE))
+    return json_response((await scan_of(term, request)).recipe())
 
 
 async def get_publications(term: Term, request: web.Request) -> web.Response:
@@ -70,6 +68,16 @@ async def cancel_scan(term: Term, request: web.Request) -> web.Response:
 async def delete_scan(term: Term, request: web.Request) -> web.Response:
     term.farm.scan_deleted(await scan_of(term, request))
     return json_response({"state": "deleted"})
+
+
+async def archive_scan(term: Term, request: web.Request) -> web.Response:
+    term.farm.archiving_requested(await scan_of(term, request))
+    return await _status(term, request)
+
+
+async def change_draining(term: Term, request: web.Request) -> web.Response:
+    term.farm.draining_requested(request.match_info["node"], request.method == "PUT")
+    return await get_cluster(term, request)
 
 
 async def get_cluster(term: Term, _: web.Request) -> web.Response:
@@ -92,6 +100,7 @@ ROUTES = [
     ("GET", SCAN_PATH, get_scan),
     ("DELETE", SCAN_PATH, delete_scan),
     ("POST", SCAN_PATH + "/cancel", cancel_scan),
+    ("POST", SCAN_PATH + "/archive", archive_scan),
     ("PUT", SCAN_PATH + "/reruns/{rerun:[^/]+}", put_rerun),
     ("GET", SCAN_PATH + "/recipe", get_recipe),
     ("GET", SCAN_PATH + "/slices/{row}", get_slice),
@@ -99,4 +108,6 @@ ROUTES = [
     ("GET", SCAN_PATH + "/{kind:projections|flats|darks}/{index}", get_frame),
     ("GET", SCAN_PATH + "/publications", get_publications),
     ("GET", "/v1/cluster", get_cluster),
+    ("PUT", "/v1/cluster/draining/{node:[^/]+}", change_draining),
+    ("DELETE", "/v1/cluster/draining/{node:[^/]+}", change_draining),
 ]

@@ -16,7 +16,7 @@ from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.leadership import DeposedError, Fence
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.model.records import HEADERS_PREFIX, ScanKeys
+from slicefarm.model.records import DRAINING_KEY, HEADERS_PREFIX, ScanKeys
 from slicefarm.net.loops import Bell
 
 log = logging.getLogger(__name__)
@@ -38,7 +38,7 @@ class IsolatedError(DeposedError):
 
 
 async def load_catalog(ledger: Ledger) -> Catalog:
-    catalog = Catalog(await ledger.read_prefix(HEADERS_PREFIX))
+    catalog = Catalog(await ledger.read_prefix(HEADERS_PREFIX), (await ledger.transact(read=[DRAINING_KEY])).values)
 
     async def read(name: str) -> tuple[str, dict[str, bytes]]:
         return name, await ledger.read_prefix(ScanKeys(catalog.headers[name].id).everything)

@@ -14,10 +14,7 @@ T = TypeVar("T")
 def write_file(path: Path, content: object) -> None:
     path.parent.mkdir(parents=True, exist_ok=True)
     draft = path.with_suffix(".draft")
-    with draft.open("wb") as file:
-        file.write(seal(path.name.encode(), msgspec.msgpack.encode(content)))
-        file.flush()
-        os.fsync(file.fileno())
+    write_synced(draft, seal(path.name.encode(), msgspec.msgpack.encode(content)))
     draft.replace(path)
     sync_directory(path.parent)
 
@@ -25,6 +22,13 @@ def write_file(path: Path, content: object) -> None:
 def read_file(path: Path, kind: type[T]) -> T:
     """Raises `OSError` or `DamagedError`."""
     return msgspec.msgpack.decode(unseal(path.name.encode(), path.read_bytes()), type=kind)
+
+
+def write_synced(path: Path, content: bytes | bytearray | memoryview) -> None:
+    with path.open("wb") as file:
+        file.write(content)
+        file.flush()
+        os.fsync(file.fileno())
 
 
 def sync_directory(path: Path) -> None:

@@ -12,6 +12,7 @@ PREVIEW_WAIT_S = 1.5
 MAX_LISTED_SCANS = 1000
 
 ScanState = Literal["acquiring", "reconstructing", "complete", "stalled", "cancelled"]
+ArchiveState = Literal["asked", "done"]
 
 
 class Accepted(msgspec.Struct, frozen=True):
@@ -39,6 +40,7 @@ class ScanStatus(msgspec.Struct, frozen=True):
     time_left_s: float | None = None
     """A forecast of the time until it is complete, while it runs."""
     warnings: list[str] = []
+    archive: ArchiveState | None = None
 
 
 class Refusal(msgspec.Struct, frozen=True):
@@ -83,12 +85,17 @@ class WorkerStatus(msgspec.Struct, frozen=True):
     """Seconds for which its cores stood idle while the frames that they needed next were being fetched."""
     fetched_bytes: int
     returned_bytes: int
+    draining: bool = False
+    """It gets no new rows, and can be stopped at no cost once it has none."""
 
 
 class StoreStatus(msgspec.Struct, frozen=True):
     name: str
     healthy: bool
     free_bytes: int
+    draining: bool = False
+    scans_to_move: int | None = None
+    """While it is draining and answers: the scans that it still has copies of. At 0 it can be removed."""
 
 
 class ClusterStatus(msgspec.Struct, frozen=True):

@@ -90,6 +90,7 @@ class WorkerOrders(msgspec.Struct, frozen=True):
     """All that the worker should hold, the most urgent first."""
     scans: list[ScanNews]
     stores_down: list[str]
+    """To be tried last: the silent ones, and those being drained."""
     hold_s: float = HEARTBEAT_S
     """How long its next report will be held if there is no news."""
 

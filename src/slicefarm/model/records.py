@@ -1,6 +1,7 @@
 """What the ledger holds.
 
 leader                        the leading coordinator's latest beat
+draining                      the names of the workers and stores that are being emptied
 scans/GROUP/NAME              a scan's `Header`; it stays for ever, so that a deleted name is never used again
 data/ID/settings              its `ScanSettings`
 data/ID/origin                for a re-run, the `Origin` of its frames
@@ -18,12 +19,14 @@ from typing import Literal
 import msgspec
 import xxhash
 
+from slicefarm.model.api import ArchiveState
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import Flaws
 
 FORMAT = 2
 """Format 1 lacks only fields that have defaults."""
 LEADER_KEY = "leader"
+DRAINING_KEY = "draining"
 HEADERS_PREFIX = "scans/"
 OPEN = b"open"
 
@@ -45,6 +48,7 @@ class Header(msgspec.Struct, frozen=True):
     """Why the cluster itself cancelled it."""
     size_bytes: float = 0
     """About how much one copy of it takes on the stores, or will take. It counts against its group's share."""
+    archive: ArchiveState | None = None
 
     def __post_init__(self) -> None:
         if self.format > FORMAT:
@@ -54,11 +58,15 @@ class Header(msgspec.Struct, frozen=True):
     def ended(self) -> bool:
         return self.phase not in ("active", "stalled")
 
+    @property
+    def on_stores(self) -> bool:
+        return self.phase != "deleted" and self.archive != "done"
+
 
 class Record(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     digest: str
     holders: tuple[str, ...]
-    """Names of stores. Only a hint: repair moves copies."""
+    """Names of stores. Only a hint: repair moves copies. None at all means that it is in the archive."""
     seq: int = 0
     """For a slice, its place among the scan's publications."""
     flaws: Flaws | None = None

@@ -14,7 +14,7 @@ from pathlib import Path
 from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.format import Bytes, DamagedError, ReadAt
 from slicefarm.blobs.protocol import Band, Listing
-from slicefarm.ledger.files import sync_directory
+from slicefarm.ledger.files import sync_directory, write_synced
 from slicefarm.model.errors import unavailable
 
 log = logging.getLogger(__name__)
@@ -25,8 +25,18 @@ class NoCopyError(Exception):
 
 
 class Disk:
-    def __init__(self, folder: Path, on_write: Callable[[str], None], on_bad_copy: Callable[[str], None]) -> None:
-        """The callbacks get the scan's id after each write, and whenever a read finds a copy missing or damaged."""
+    def __init__(
+        self,
+        folder: Path,
+        on_write: Callable[[str], None],
+        on_bad_copy: Callable[[str], None],
+        archive: Path | None = None,
+    ) -> None:
+        """The callbacks get the scan's id after each write, and whenever a read finds a copy missing or damaged.
+
+        A blob that is not here is read from the `archive`.
+        """
+        self._archive = archive
         self._blobs, self._incoming = folder / "blobs", folder / "incoming"
         self._on_write, self._on_bad_copy = on_write, on_bad_copy
         self._damaged: set[tuple[str, str]] = set()
@@ -47,10 +57,7 @@ class Disk:
         """Returns once the blob would survive a power loss. A reader sees it whole or not at all."""
         draft, folder = self._incoming / secrets.token_hex(8), self._blobs / scan_id
         try:
-            with draft.open("wb") as file:
-                file.write(blob)
-                file.flush()
-                os.fsync(file.fileno())
+            write_synced(draft, blob)
             if scan_id not in self._synced_folders:
                 folder.mkdir(exist_ok=True)
                 sync_directory(self._blobs)
@@ -69,7 +76,7 @@ class Disk:
     def reading(self, scan_id: str, name: str) -> Iterator[ReadAt]:
         """Turns a missing file, or damage found inside the block, into `NoCopyError`."""
         try:
-            descriptor = os.open(f"{self._blobs}/{scan_id}/{name}", os.O_RDONLY)
+            descriptor = self._open(f"{scan_id}/{name}")
             try:
                 yield functools.partial(os.pread, descriptor)
             finally:
@@ -94,7 +101,8 @@ class Disk:
             return blob
 
     def scans(self) -> list[str]:
-        return [folder.name for folder in self._blobs.iterdir()]
+        """Those that it has any copy of."""
+        return [folder.name for folder in self._blobs.iterdir() if _has_files(folder)]
 
     def names(self, scan_id: str) -> set[str]:
         try:
@@ -124,3 +132,17 @@ class Disk:
         self._synced_folders.discard(scan_id)
         self._tickets.pop(scan_id, None)
         shutil.rmtree(self._blobs / scan_id, ignore_errors=True)
+
+    def _open(self, path: str) -> int:
+        try:
+            return os.open(f"{self._blobs}/{path}", os.O_RDONLY)
+        except FileNotFoundError:
+            if not self._archive:
+                raise
+            return os.open(f"{self._archive}/{path}", os.O_RDONLY)
+
+
+def _has_files(folder: Path) -> bool:
+    with contextlib.suppress(FileNotFoundError), os.scandir(folder) as entries:
+        return any(entries)
+    return False

@@ -10,7 +10,7 @@ from slicefarm.blobs.format import Bytes, pack_frame
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem, deleted_scan, invalid, unknown_scan
 from slicefarm.model.records import HEADERS_PREFIX, OPEN, Header, Record, ScanKeys, blob_name, digest_of
-from slicefarm.model.scan import BLOCK_ROWS, PIXEL_BYTES, FrameKind, ScanSettings, slot
+from slicefarm.model.scan import BLOCK_ROWS, PIXEL_BYTES, ScanSettings
 from slicefarm.net.server import SCAN_PATH, json_response, parse, read_body, requested_scan
 from slicefarm.store.copies import Allowance, CopyWriter
 from slicefarm.store.heartbeat import Outbox
@@ -37,7 +37,10 @@ class Ingest:
 
     async def _save(self, request: web.Request, name: str) -> web.Response:
         header, settings = self._scans.get(name) or await self._look_up(name)
-        frame_slot = _requested_slot(request, settings)
+        if header.rerun_of:
+            raise invalid(f"{name!r} is a re-run, and takes no frames.")
+        index = parse(request.match_info["index"], int, "The frame's index")
+        frame_slot = settings.frame_slot(request.match_info["kind"], index)
         with self._allowance.holding(settings.frame_bytes):
             pixels = await read_body(request, settings.frame_bytes, exactly=True)
             digest, holders = digest_of(pixels), tuple[str, ...]()
@@ -83,14 +86,6 @@ class Ingest:
             if len(self._scans) > _REMEMBERED_SCANS:
                 self._scans.popitem(last=False)
         return scan
-
-
-def _requested_slot(request: web.Request, settings: ScanSettings) -> str:
-    kind: FrameKind = parse(request.match_info["kind"], FrameKind, "The kind of frame")
-    index = parse(request.match_info["index"], int, "The frame's index")
-    if not 0 <= index < settings.count(kind):
-        raise invalid(f"The scan declared {settings.count(kind)} {kind}, counted from 0, so {index} is out of range.")
-    return slot(kind, index)
 
 
 def _pack(blob: str, pixels: Bytes, settings: ScanSettings) -> bytes:

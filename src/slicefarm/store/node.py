@@ -14,6 +14,7 @@ from slicefarm.net.calls import node_session
 from slicefarm.net.leader import LeaderLine
 from slicefarm.net.loops import run_together
 from slicefarm.net.server import serving
+from slicefarm.store.archive import ArchiveService
 from slicefarm.store.copies import Allowance, CopyWriter
 from slicefarm.store.disk import Disk, NoCopyError
 from slicefarm.store.heartbeat import Outbox, keep_reporting
@@ -33,7 +34,8 @@ _SCRUB_REST_S = 5.0
 async def run_store(config: ClusterConfig, name: str) -> None:
     node, credentials = node_named(config.stores, name), Credentials(config.secret)
     outbox, previews = Outbox(), Previews()
-    disk = Disk(Path(node.data_dir), outbox.copy_written, outbox.to_repair.add)
+    archive = Path(config.archive_dir) if config.archive_dir and node.zone == "tier" else None
+    disk = Disk(Path(node.data_dir), outbox.copy_written, outbox.to_repair.add, archive)
     with ThreadPoolExecutor(_WRITER_THREADS) as write_pool, ThreadPoolExecutor(READER_THREADS) as read_pool:
         async with (
             node_session(config, behind_link=node.zone == "nodes") as session,
@@ -46,6 +48,7 @@ async def run_store(config: ClusterConfig, name: str) -> None:
                 *Ingest(ledger, writer, Allowance(_WAITING_BYTES), outbox).routes(),
                 *PeerService(disk, writer, Allowance(_WAITING_BYTES), previews, stores).routes(),
                 *ReaderService(config, disk, previews, read_pool).routes(),
+                *(ArchiveService(archive, disk).routes() if archive else ()),
             ]
             async with serving(node, credentials, routes, _MAX_MESSAGE_BYTES, config.aliases(node)):
                 leader = LeaderLine(session, config, node.zone)

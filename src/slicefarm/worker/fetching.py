@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import random
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Sequence
 
@@ -14,7 +15,7 @@ from slicefarm.blobs.format import DamagedError, check_block
 from slicefarm.blobs.protocol import Band, BandRequest
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.messages import Usage
-from slicefarm.model.records import blob_name
+from slicefarm.model.records import Record, blob_name
 from slicefarm.model.scan import BLOCK_ROWS, ScanSettings, blocks_of
 from slicefarm.net.hedging import Hedger
 from slicefarm.worker.conveyor import KnownScan
@@ -31,6 +32,8 @@ class Fetcher:
     def __init__(self, stores: Stores, usage: Usage) -> None:
         self._stores, self._usage = stores, usage
         self._hedger = Hedger(is_down=stores.is_down)
+        self._tier = stores.in_zone("tier")
+        random.shuffle(self._tier)  # Or every worker would begin with the same store.
         self.headway = Headway()
 
     async def fetch(self, scan: KnownScan, rows: range, positions: Sequence[int]) -> dict[int, Pixels]:
@@ -74,9 +77,13 @@ class Fetcher:
                     bands[position] = band
                     self.headway.made()
 
+    def _holders(self, frame: Record) -> list[str]:
+        """Any store of the tier can read an archived frame. A record may name one that has left the configuration."""
+        return [store for store in frame.holders if store in self._stores.nodes] if frame.holders else self._tier
+
     def _by_store(self, scan: KnownScan, positions: Iterable[int], avoiding: str | None) -> dict[str, list[int]]:
         """Picks a holder for each frame, preferring those that hold many, to keep the requests few."""
-        holders = {p: [store for store in scan.frames[p].holders if store != avoiding] for p in positions}
+        holders = {p: [store for store in self._holders(scan.frames[p]) if store != avoiding] for p in positions}
         held = Counter(store for stores in holders.values() for store in stores)
         suspects = {store for store in held if self._hedger.suspects(store)}
         groups: defaultdict[str, list[int]] = defaultdict(list)

@@ -72,9 +72,9 @@ class Admission:
 
     def _check(self, scan: Scan, earlier: list[Scan], stored_bytes: Mapping[str, float]) -> None:
         fleet, settings = self._fleet, scan.settings
-        workers = [worker.report for worker in fleet.healthy_workers() if worker.report.engine == scan.header.engine]
+        workers = [worker.report for worker in fleet.workers_in_use() if worker.report.engine == scan.header.engine]
         if not workers:
-            raise _refusal("compute", "No worker is running.")
+            raise _refusal("compute", "No worker is running, or all are being drained.")
         if len(earlier) >= MAX_ACTIVE_SCANS:
             raise _refusal("scans", f"{MAX_ACTIVE_SCANS} scans are running already.")
         block_bytes = sum_bytes(settings, min(BLOCK_ROWS, settings.rows))

@@ -52,6 +52,10 @@ class Audits:
                     return scan_id
         return None
 
+    def is_repair(self, scan_id: str) -> bool:
+        """Of the turn that is running."""
+        return self._running[scan_id].repair
+
     def finished(self, scan_id: str, outcome: Outcome, now_s: float) -> None:
         turn = self._running.pop(scan_id)
         if outcome.again_in_s is not None:

@@ -16,7 +16,17 @@ from msgspec.structs import replace
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.errors import deleted_scan, unknown_scan
 from slicefarm.model.recipe import CenterSearch, Origin
-from slicefarm.model.records import HEADERS_PREFIX, OPEN, Header, Phase, Record, ScanKeys, encode_manifest
+from slicefarm.model.records import (
+    DRAINING_KEY,
+    FORMAT,
+    HEADERS_PREFIX,
+    OPEN,
+    Header,
+    Phase,
+    Record,
+    ScanKeys,
+    encode_manifest,
+)
 from slicefarm.model.scan import ScanSettings, group_of, slot
 
 T = TypeVar("T")
@@ -33,13 +43,14 @@ class Write:
 
 
 class Catalog:
-    def __init__(self, stored_headers: Mapping[str, bytes]) -> None:
+    def __init__(self, stored_headers: Mapping[str, bytes], others: Mapping[str, bytes] = {}) -> None:
         """The scans that have not ended must be loaded next."""
         self.headers = {
             key.removeprefix(HEADERS_PREFIX): msgspec.msgpack.decode(value, type=Header)
             for key, value in stored_headers.items()
         }
         self.names = {header.id: name for name, header in self.headers.items()}
+        self.draining = _decoded(others.get(DRAINING_KEY), set[str]) or set()
         self.open: dict[str, Scan] = {}
         """Active and stalled scans, by id."""
         self.writes: deque[Write] = deque()
@@ -136,8 +147,18 @@ class Catalog:
                 scan, {keys.manifest: encode_manifest(scan.records), keys.summary: summary}, [keys.records]
             )
 
+    def mark_archived(self, scan: Scan) -> None:
+        for place, record in list(scan.records.items()):
+            scan.remember(place, replace(record, holders=()))
+        scan.header, scan.folded = replace(scan.header, archive="done"), False
+        self.fold(scan)
+
+    def change_draining(self, node: str, draining: bool) -> None:
+        (self.draining.add if draining else self.draining.discard)(node)
+        self.writes.append(Write({DRAINING_KEY: msgspec.msgpack.encode(self.draining)}))
+
     def _save_header(self, scan: Scan, put: Mapping[str, bytes], delete_prefixes: list[str] | None = None) -> None:
-        self.headers[scan.name] = scan.header = replace(scan.header, size_bytes=scan.size_bytes)
+        self.headers[scan.name] = scan.header = replace(scan.header, size_bytes=scan.size_bytes, format=FORMAT)
         header = {HEADERS_PREFIX + scan.name: msgspec.msgpack.encode(scan.header)}
         self.writes.append(Write({**header, **put}, delete_prefixes or []))
         self._file(scan)

@@ -77,8 +77,9 @@ def deal(scans: list[Scan], fleet: Fleet, task_rows: int | None) -> list[Grant]:
         for task, lease in worker.leases.items():
             leases_by_scan[task.scan_id].append((hand, lease))
     grants: list[Grant] = []
+    willing = [hand for hand in hands if not hand.stuck and hand.worker.report.name not in fleet.draining]
     for scan in scans:
-        takers = [hand for hand in hands if not hand.stuck and hand.worker.report.engine == scan.header.engine]
+        takers = [hand for hand in willing if hand.worker.report.engine == scan.header.engine]
         task_blocks = math.ceil((task_rows or default_task_rows(scan.settings)) / BLOCK_ROWS)
         grants += _ScanDeal(scan, fleet, takers, leases_by_scan[scan.id]).grants(task_blocks, fixed=bool(task_rows))
     return grants
@@ -146,7 +147,7 @@ class _ScanDeal:
             finish_s = self._finish_s[hand, lease.task]
             if hand in self._busy_with_earlier:
                 lease.due_s = math.inf
-            elif lease.due_s == math.inf and last_few and all_leased and not scan.unsaved:
+            elif lease.due_s == math.inf and last_few and all_leased and not scan.waits:
                 lease.due_s = now_s + _LATE_FACTOR * finish_s + self._redo_s + return_s + _PATIENCE_S
             slow = finish_s > in_good_time_s and self._is_slow(hand, finish_s)
             trickling = lease.due_s < math.inf and self._is_trickling(hand, self._redo_s + return_s + _PATIENCE_S)

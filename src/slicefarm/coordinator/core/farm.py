@@ -6,6 +6,7 @@ ledger, `changed` topics to wake waiters on, `audits` to make and `notes` to log
 
 import itertools
 import logging
+import random
 from collections import Counter
 from collections.abc import Iterable, Mapping
 
@@ -15,6 +16,7 @@ from slicefarm.coordinator.core.admission import Admission
 from slicefarm.coordinator.core.audits import Audits
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.dealing import deal, note_publication
+from slicefarm.coordinator.core.draining import check_drain
 from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
 from slicefarm.coordinator.core.notes import Notes
 from slicefarm.coordinator.core.orders import orders_for
@@ -41,10 +43,12 @@ _READER_RETURNS_S = 1.0
 
 class Farm:
     def __init__(self, config: ClusterConfig, catalog: Catalog, engine: str, term: str) -> None:
-        self.config, self.catalog, self.fleet = config, catalog, Fleet(config)
+        self.config, self.catalog, self.fleet = config, catalog, Fleet(config, catalog.draining)
         self.changed: set[Topic] = set()
         self.audits = Audits()
         self.admission = Admission(config, self.fleet)
+        self.archive_troubles: dict[str, str] = {}
+        """Why archiving gets no further, by the scan's id."""
         self.notes = Notes()
         self.counters = Counter(duplicate_results=0, mismatched_results=0, expired_leases=0, backup_leases=0)
         self._engine, self._term = engine, term
@@ -97,6 +101,30 @@ class Farm:
             raise Problem(409, "in_use", detail)
         self.catalog.change_phase(scan, "deleted")
         self._release(scan)
+
+    def archiving_requested(self, scan: Scan) -> None:
+        if not self.config.archive_dir:
+            raise Problem(409, "no_archive", "This cluster has no archive. Set archive_dir in its configuration.")
+        if not scan.header.ended:
+            raise Problem(
+                409, "not_ended", f"Scan {scan.name!r} is {scan.state}. Wait until it is complete, or cancel it."
+            )
+        if not scan.header.archive:
+            self.catalog.change_header(scan, archive="asked")
+            self.audits.add(scan.id)
+
+    def scan_archived(self, scan: Scan) -> None:
+        """Every blob was checked in the archive."""
+        if scan.header.phase != "deleted":
+            self.catalog.mark_archived(scan)
+            self.notes.add("scan_archived", f"Scan {scan.name!r} is archived.", scan=scan.name)
+
+    def draining_requested(self, node: str, draining: bool) -> None:
+        """A worker finishes what it holds. A store's copies move to others. Neither gets anything new."""
+        if draining and node not in self.fleet.draining:
+            check_drain(node, self.fleet)
+        self.catalog.change_draining(node, draining)
+        self.notes.add("draining", f"{node!r} is {'being drained' if draining else 'in use again'}.")
 
     def frames_seen(self, scan: Scan, records: Mapping[str, Record]) -> None:
         """These records are in the ledger."""
@@ -178,12 +206,21 @@ class Farm:
 
     def status(self, scan: Scan, listing_frames: bool = True) -> ScanStatus:
         status = scan.status(listing_frames)
+        if trouble := self.archive_troubles.get(scan.id):
+            return replace(status, warnings=[f"Archiving is held up. {trouble}", *status.warnings])
         if scan.header.phase != "active":
             return status
         if self._lacks_workers(scan):
             warning = f"No worker runs this scan's engine, {scan.header.engine}. Start one, or re-run the scan."
             return replace(status, warnings=[warning, *status.warnings])
         return replace(status, time_left_s=self.admission.time_left_s(scan, self.catalog.active()))
+
+    def running_tier(self) -> list[str]:
+        """The stores that can reach the archive, in random order. Raises a 503 if there is none."""
+        names = [store.name for store in self.config.stores if store.zone == "tier" and self.fleet.is_up(store.name)]
+        if not names:
+            raise unavailable("No store of the tier was heard from just now.")
+        return random.sample(names, len(names))
 
     def cluster_status(self, leader: str) -> ClusterStatus:
         nodes = self.fleet.worker_statuses(), self.fleet.store_statuses()

@@ -3,6 +3,7 @@
 import math
 import zlib
 from collections import deque
+from collections.abc import Set
 from dataclasses import dataclass, field
 
 from slicefarm.model.api import StoreStatus, WorkerStatus
@@ -72,10 +73,13 @@ class Store:
     heard_s: float = 0
     lost: bool = False
     disk: Gauge = field(default_factory=Gauge)
+    scans_to_move: int | None = None
 
 
 class Fleet:
-    def __init__(self, config: ClusterConfig) -> None:
+    def __init__(self, config: ClusterConfig, draining: Set[str] = frozenset()) -> None:
+        self.draining = draining
+        """Names of workers and stores. The catalog keeps it."""
         self.now_s = 0.0
         """Time since this coordinator took over, not counting any for which it was paused or cut off."""
         self.workers: dict[str, Worker] = {}
@@ -126,6 +130,13 @@ class Fleet:
     def healthy_workers(self) -> list[Worker]:
         return [worker for worker in self.workers.values() if self.is_healthy(worker)]
 
+    def workers_in_use(self) -> list[Worker]:
+        return [worker for worker in self.healthy_workers() if worker.report.name not in self.draining]
+
+    @property
+    def stores_to_avoid(self) -> list[str]:
+        return self.stores_down + [name for name in self.draining if name in self.stores]
+
     def is_up(self, name: str) -> bool:
         store = self.stores.get(name)
         return bool(store and store.report and self.now_s - store.heard_s <= STORE_DOWN_S)
@@ -139,7 +150,16 @@ class Fleet:
         return [self._worker_status(worker) for worker in sorted(shown, key=lambda worker: worker.report.name)]
 
     def store_statuses(self) -> list[StoreStatus]:
-        return [StoreStatus(n, self.is_up(n), s.report.free_bytes if s.report else 0) for n, s in self.stores.items()]
+        return [
+            StoreStatus(
+                n,
+                self.is_up(n),
+                s.report.free_bytes if s.report else 0,
+                draining=n in self.draining,
+                scans_to_move=s.scans_to_move,
+            )
+            for n, s in self.stores.items()
+        ]
 
     def _worker_status(self, worker: Worker) -> WorkerStatus:
         report, usage = worker.report, worker.report.usage
@@ -154,6 +174,7 @@ class Fleet:
             starved_s=usage.starved_s,
             fetched_bytes=usage.fetched_bytes,
             returned_bytes=usage.returned_bytes,
+            draining=report.name in self.draining,
         )
 
     def _measure_link(self, elapsed_s: float) -> None:

@@ -20,7 +20,7 @@ def orders_for(worker: Worker, open_scans: Mapping[str, Scan], fleet: Fleet, ter
     scans |= {scan.id: scan for scan in open_scans.values() if _searches(worker, scan)}
     cursors = worker.report.cursors if worker.report.term == term else {}
     news = [_news(worker, scan, cursors.get(scan.id)) for scan in scans.values()]
-    return WorkerOrders(term, list(worker.leases), news, fleet.stores_down, fleet.hold_of(worker))
+    return WorkerOrders(term, list(worker.leases), news, fleet.stores_to_avoid, fleet.hold_of(worker))
 
 
 def _searches(worker: Worker, scan: Scan) -> bool:

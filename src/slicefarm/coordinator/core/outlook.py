@@ -39,7 +39,7 @@ def room_bytes(fleet: Fleet) -> float | None:
     """For data that needs two copies in the tier, with a machine to spare. None if two machines are not running."""
     free_by_machine: defaultdict[str, float] = defaultdict(float)
     for store in fleet.stores.values():
-        if store.report and not store.lost and store.node.zone == "tier":
+        if store.report and not store.lost and store.node.zone == "tier" and store.node.name not in fleet.draining:
             free_by_machine[store.node.failure_domain] += store.report.free_bytes
     free = sorted(free_by_machine.values())
     if len(free) > 2 and free[-3] > free[-2] / 2:  # Unless the others are nearly full.

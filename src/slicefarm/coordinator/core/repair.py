@@ -1,7 +1,7 @@
 """What to copy and what to drop, so that every record of a scan has two sound copies and nothing else remains."""
 
 from collections import Counter, defaultdict
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 
 from slicefarm.blobs.protocol import Listing
@@ -37,12 +37,19 @@ def plan_repairs(
     stores: Mapping[str, StoreNode],
     targets: list[str],
     ended: bool,
+    draining: Collection[str] = (),
 ) -> Repairs:
     """`records` must have been read before the listings were made, and after the scan had `ended`, if it has.
 
-    `targets` are the listed stores with room for copies. Slices move to the tier once their scan has ended.
+    `targets` are the listed stores with room for copies. Slices move to the tier once their scan has ended, and
+    everything moves off stores that are `draining`.
     """
+
+    def must_leave(store: str) -> bool:
+        return store in draining or (ended and stores[store].zone != "tier")
+
     repairs, moves, planned = Repairs(), list[Copy](), Counter[str]()
+    homes = [store for store in targets if stores[store].zone == "tier" and store not in draining]
     found: defaultdict[str, list[str]] = defaultdict(list)
     for store, listing in listings.items():
         for blob in listing.sound:
@@ -50,7 +57,7 @@ def plan_repairs(
     keepers: dict[str, tuple[str, list[str]]] = {}
     for slot, record in records.items():
         blob = blob_name(slot, record.digest)
-        best = sorted(found[blob], key=lambda store: (stores[store].zone != "tier", store not in record.holders))
+        best = sorted(found[blob], key=lambda s: (s in draining, stores[s].zone != "tier", s not in record.holders))
         kept = one_a_machine(best, stores)[:2]
         if len(kept) == 2:
             keepers[slot] = blob, kept
@@ -60,10 +67,10 @@ def plan_repairs(
         repairs.at_risk |= len(kept) < 2
         if not set(kept) <= set(record.holders):
             repairs.holders[slot] = tuple(dict.fromkeys([*kept, *record.holders]))[:2]
-        staying = [store for store in kept if stores[store].zone == "tier" or not ended]
+        staying = [store for store in kept if not must_leave(store)]
         if len(staying) < 2:
             taken = {stores[store].failure_domain for store in staying}
-            free = [t for t in targets if stores[t].zone == "tier" and stores[t].failure_domain not in taken]
+            free = [t for t in homes if stores[t].failure_domain not in taken]
             if free:
                 target = min(free, key=lambda store: planned[store] + len(listings[store].sound))
                 planned[target] += 1

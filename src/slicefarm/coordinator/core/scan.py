@@ -1,5 +1,6 @@
 """What the coordinator knows of one scan: its records, and what follows from them."""
 
+import importlib.metadata
 from collections.abc import Mapping
 from dataclasses import dataclass
 
@@ -11,6 +12,8 @@ from slicefarm.model.messages import Task
 from slicefarm.model.recipe import CenterSearch, Flaws, Origin, Recipe, warnings_about
 from slicefarm.model.records import Header, Record, inputs_digest
 from slicefarm.model.scan import BLOCK_ROWS, FRAME_KINDS, FrameKind, ScanSettings, group_of, slot
+
+_SOFTWARE = f"slicefarm {importlib.metadata.version('beamline-slice-dispatcher')}"
 
 
 @dataclass
@@ -78,9 +81,16 @@ class Scan:
     def size_bytes(self) -> float:
         """About how much one copy takes. Until the scan has ended, that includes what is still to come."""
         settings, ended = self.settings, self.header.ended
+        if self.header.archive == "done":
+            return 0
         frames = 0 if self.origin else settings.frames - ended * len(self.unsaved)
         slices = len(self.publications) if ended else settings.rows
         return frames * settings.frame_bytes + slices * settings.packed_slice_bytes
+
+    @property
+    def blob_bytes(self) -> int:
+        """Of the largest."""
+        return max(self.settings.frame_bytes, self.settings.slice_bytes)
 
     @property
     def waits(self) -> bool:
@@ -173,14 +183,15 @@ class Scan:
             is_sweep=bool(origin and origin.asked.sweep),
             incomplete=bool(origin and origin.missing_frames),
             warnings=self.warnings(),
+            archive=self.header.archive,
         )
 
-    def recipe(self, software: str) -> Recipe:
+    def recipe(self) -> Recipe:
         return Recipe(
             id=self.id,
             settings=self.settings,
             engine=self.header.engine,
-            software=software,
+            software=_SOFTWARE,
             search=self.search,
             origin=self.origin,
             flaws=self.flaws,

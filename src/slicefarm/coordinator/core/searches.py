@@ -10,7 +10,7 @@ _PATIENCE_S = 3.0
 def next_searcher(scan: Scan, fleet: Fleet) -> Worker | None:
     if scan.unsaved or scan.settings.center is not None:
         return None
-    able = {w.report.boot: w for w in fleet.healthy_workers() if w.report.engine == scan.header.engine}
+    able = {w.report.boot: w for w in fleet.workers_in_use() if w.report.engine == scan.header.engine}
     asked_at_s = [at_s for boot, at_s in scan.searchers.items() if boot in able]
     if asked_at_s and fleet.now_s - max(asked_at_s) < _PATIENCE_S * 2 ** (len(asked_at_s) - 1):
         return None

@@ -1,0 +1,79 @@
+"""Moves ended scans to the archive, a round at a time, in their turns to be audited.
+
+The order keeps it safe: write every blob, check it from another machine, settle that in the ledger, and only then let
+the auditor free the stores. A new leader starts again, and finds most blobs there already.
+"""
+
+import asyncio
+import logging
+import random
+
+import msgspec
+
+from slicefarm.blobs.client import Stores
+from slicefarm.blobs.protocol import ArchiveRequest
+from slicefarm.coordinator.core.archiving import Batch, plan_batches
+from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.term import Term
+from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.records import FORMAT, blob_name
+
+log = logging.getLogger(__name__)
+
+
+class Archiver:
+    def __init__(self, term: Term, stores: Stores) -> None:
+        self._term, self._farm, self._stores = term, term.farm, stores
+        self._checked: dict[str, set[str]] = {}
+        """The slots that are safe in the archive, for each scan that is on its way there."""
+
+    async def take_a_round(self, scan: Scan) -> bool:
+        """For a scan whose records are all known. Returns whether it got any further."""
+        checked = self._checked.setdefault(scan.id, set())
+        try:
+            if len(checked) < len(scan.records):
+                await self._copy_some(scan, checked)
+            else:
+                await self._finish(scan)
+        except Problem as problem:
+            if self._farm.archive_troubles.get(scan.id) != problem.detail:
+                log.warning("Cannot archive %r yet. %s", scan.name, problem, extra={"event": "archive_failing"})
+            self._farm.archive_troubles[scan.id] = problem.detail
+            return False
+        self._farm.archive_troubles.pop(scan.id, None)
+        return True
+
+    def forget(self, scan_id: str) -> None:
+        self._checked.pop(scan_id, None)
+        self._farm.archive_troubles.pop(scan_id, None)
+
+    async def _copy_some(self, scan: Scan, checked: set[str]) -> None:
+        left = {slot: record for slot, record in scan.records.items() if slot not in checked}
+        stores = {name: self._stores.nodes[name] for name in self._farm.running_tier()}
+        failure = unavailable("What is left has no copy in the tier just now, or no second machine can check it.")
+
+        async def copy(batch: Batch) -> None:
+            nonlocal failure
+            slots = {blob_name(slot, left[slot].digest): slot for slot in batch.slots}
+            request = ArchiveRequest(scan.id, list(slots))
+            try:
+                await self._stores.write_to_archive(batch.writer, request)
+                checked.update(slots[blob] for blob in await self._stores.check_archive(batch.checker, request))
+                failure = unavailable(
+                    f"{batch.checker} does not find what {batch.writer} was to write. Is archive_dir mounted on both?"
+                )
+            except Problem as problem:
+                failure = problem
+
+        before = len(checked)
+        await asyncio.gather(*map(copy, plan_batches(left, stores, scan.blob_bytes, random.Random())))
+        if len(checked) == before:
+            raise failure
+
+    async def _finish(self, scan: Scan) -> None:
+        blobs = {slot: blob_name(slot, record.digest) for slot, record in scan.records.items()}
+        description = {"format": FORMAT, "name": scan.name, "recipe": scan.recipe(), "blobs": blobs}
+        request = ArchiveRequest(scan.id, [], msgspec.json.encode(description))
+        await self._stores.write_to_archive(self._farm.running_tier()[0], request)
+        self._farm.scan_archived(scan)
+        self.forget(scan.id)

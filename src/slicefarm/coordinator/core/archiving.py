@@ -1,0 +1,38 @@
+"""Which store writes which blobs to the archive, and which checks them there."""
+
+import random
+from collections import defaultdict
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from slicefarm.model.config import StoreNode
+from slicefarm.model.records import Record
+
+BATCH_BYTES = 100e6
+_MOST_IN_A_BATCH = 256
+
+
+@dataclass(frozen=True)
+class Batch:
+    writer: str
+    checker: str
+    """On another machine. That also proves that the folder is shared, and not a mount point that lacks its mount."""
+    slots: list[str]
+
+
+def plan_batches(
+    records: Mapping[str, Record], stores: Mapping[str, StoreNode], blob_bytes: int, dice: random.Random
+) -> list[Batch]:
+    """One round for these running stores of the tier. Holders are drawn afresh, so a bad copy costs only a round."""
+    most = min(_MOST_IN_A_BATCH, max(1, int(BATCH_BYTES / blob_bytes)))
+    slots: defaultdict[str, list[str]] = defaultdict(list)
+    for slot, record in records.items():
+        if holders := [store for store in record.holders if store in stores and len(slots[store]) < most]:
+            slots[dice.choice(holders)].append(slot)
+    ring = dice.sample(sorted(stores), len(stores))
+    batches = []
+    for place, writer in enumerate(ring):
+        others = (s for s in ring[place:] + ring[:place] if stores[s].failure_domain != stores[writer].failure_domain)
+        if slots[writer] and (checker := next(others, None)):
+            batches.append(Batch(writer, checker, slots[writer]))
+    return batches

@@ -1,0 +1,68 @@
+"""One group cannot take all the capacity or disk from the others."""
+
+from slicefarm.model.errors import Problem
+from tests.coordinator.stage import Stage, kestrel, settings
+from tests.coordinator.test_admission import refusal
+
+PATIENT = settings(rows=64, angles=3000, fps=1000, deadline_s=86_400)  # 16 s of computing on one worker
+
+
+def fill_queue(stage, group):
+    for number in range(20):
+        try:
+            stage.accept(f"{group}/{number}", PATIENT)
+        except Problem as problem:
+            return number, problem.extra["resource"]
+    return 20, None
+
+
+def test_a_group_that_is_alone_may_queue_as_much_as_its_deadlines_allow():
+    assert fill_queue(Stage(workers=3), "hog") == (20, None)
+
+
+def test_among_others_its_queue_is_held_to_a_minute_whatever_its_deadlines():
+    stage = Stage(workers=3)
+    stage.finish(stage.accept("other/earlier", settings()))
+    assert fill_queue(stage, "hog") == (7, "share")
+
+
+def test_while_another_group_waits_it_is_held_to_its_share_so_that_the_other_gets_in():
+    stage, live = Stage(workers=3), settings(rows=64, angles=3000, fps=1000)
+    fill_queue(stage, "hog")
+    assert refusal(stage, "other/live", live)["waiting_may_help"]
+    for scan in stage.farm.catalog.active()[:16]:
+        stage.finish(scan)
+    assert refusal(stage, "hog/more", PATIENT)["resource"] == "share"
+    stage.accept("other/live", live)
+    stage.accept("hog/more", PATIENT)
+    assert stage.farm.admission.refusals == []
+
+
+def test_one_groups_series_of_kestrel_scans_is_not_held_back_by_idle_groups():
+    stage = Stage(workers=64, link_mb_s=1000)
+    stage.finish(stage.accept("other/earlier", settings()))
+    stage.save(stage.accept("g/a", kestrel()))
+    assert stage.accept("g/b", kestrel())
+
+
+def test_a_group_keeps_at_most_its_share_of_the_disks_until_it_archives_or_deletes():
+    stage = Stage(workers=64, free_gb=150, archive_dir="/archive")
+    stage.finish(stage.accept("other/earlier", settings()))
+    stage.finish(first := stage.accept("hog/a", kestrel()))
+    stage.free_gb = 101
+    stage.wait(0.1)
+    assert refusal(stage, "hog/b", kestrel())["resource"] == "share"
+    stage.farm.scan_archived(first)
+    assert stage.accept("hog/b", kestrel())
+
+
+def test_a_link_whose_directions_share_one_rate_carries_less():
+    for shared in (False, True):
+        stage = Stage(workers=64, link_mb_s=1000, link_shared=shared)
+        stage.accept("g/a", kestrel())
+        assert refusal(stage, "g/b", kestrel())["resource"] == "link" if shared else stage.accept("g/b", kestrel())
+
+
+def test_the_time_left_counts_the_frames_to_come_and_the_link():
+    stage = Stage(workers=64, link_mb_s=1000)
+    assert 53 < stage.farm.status(stage.accept("g/a", kestrel())).time_left_s < 56

@@ -1,0 +1,111 @@
+"""Archiving scans, and emptying nodes so that they can be taken away."""
+
+import json
+import shutil
+from pathlib import Path
+
+from tests.system.farm import problem_code, scan_path
+from tests.system.scans import random_scan
+from tests.system.test_reruns import as_if_sent, rerun
+from tests.waiting import eventually
+
+
+def blobs_on(farm, *names):
+    stores = [node for name, node in farm.nodes.items() if node["role"] == "store" and (not names or name in names)]
+    return [blob for store in stores for blob in Path(store["data_dir"]).glob("blobs/*/*")]
+
+
+def archive(farm, scan):
+    return farm.ask("POST", f"{scan_path(scan.name)}/archive")
+
+
+def archived(farm, scan):
+    assert archive(farm, scan).status_code == 200
+    eventually(lambda: farm.status(scan)["archive"] == "done" and not blobs_on(farm))
+
+
+def test_an_archived_scan_frees_the_stores_and_stays_readable_and_rerunnable(start_farm, tmp_path):
+    farm = start_farm(archive_dir=tmp_path / "archive", placement="nodes")
+    farm.open(scan := random_scan())
+    assert problem_code(archive(farm, scan), 409) == "not_ended"
+    farm.send(scan, scan.slots)
+    farm.check(scan)
+    publications = farm.publications(scan)
+    archived(farm, scan)
+
+    farm.kill("store-0")
+    farm.kill("coordinator-0")
+    farm.restart("coordinator-0")
+    farm.check(scan)
+    assert farm.publications(scan) == publications
+    assert farm.get(f"{scan_path(scan.name)}/flats/1").content == scan.frames["flats"][1].tobytes()
+    (folder,) = (tmp_path / "archive").iterdir()
+    described = json.loads((folder / "scan.json").read_text())
+    assert described["name"] == scan.name
+    assert {blob.name for blob in folder.iterdir()} == {"scan.json", *described["blobs"].values()}
+    assert rerun(farm, scan, center=7).status_code == 201
+    farm.check(again := as_if_sent(scan, center=7))
+
+    farm.ask("DELETE", scan_path(scan.name))
+    eventually(lambda: not folder.exists())
+    farm.check(again)
+
+
+def test_stores_are_not_freed_until_the_archive_works_and_a_bad_copy_is_not_archived(start_farm, tmp_path):
+    farm = start_farm(archive_dir=(folder := tmp_path / "archive"))
+    farm.run(scan := random_scan())
+    eventually(lambda: farm.cluster()["audits_pending"] == 0)
+    folder.rmdir()
+    archive(farm, scan)
+    eventually(lambda: any("Archiving is held up" in warning for warning in farm.status(scan)["warnings"]))
+    assert len(blobs_on(farm)) == 2 * (len(scan.slots) + scan.rows)
+
+    for blob in blobs_on(farm, "store-1"):
+        blob.write_bytes(blob.read_bytes()[:-1] + bytes([blob.read_bytes()[-1] ^ 1]))
+    folder.mkdir()
+    archived(farm, scan)
+    farm.check(scan)
+    assert not any("Archiving" in warning for warning in farm.status(scan)["warnings"])
+
+
+def test_old_scans_are_archived_by_themselves_and_cancelled_ones_keep_their_frames(start_farm, tmp_path):
+    farm = start_farm(archive_dir=tmp_path / "archive", archive_after_s=1)
+    farm.open(scan := random_scan())
+    farm.send(scan, scan.slots[:5])
+    farm.ask("POST", f"{scan_path(scan.name)}/cancel")
+    eventually(lambda: farm.get("/v1/scans").json()["scans"][0]["archive"] == "done" and not blobs_on(farm))
+    assert farm.get(f"{scan_path(scan.name)}/projections/0").content == scan.frames["projections"][0].tobytes()
+
+
+def test_archiving_needs_an_archive(farm):
+    farm.run(scan := random_scan())
+    assert problem_code(archive(farm, scan), 409) == "no_archive"
+
+
+def test_a_store_and_a_worker_that_were_drained_during_a_scan_can_be_taken_away(start_farm):
+    farm = start_farm(stores=3, workers=2)
+    farm.run(old := random_scan())
+    farm.open(scan := random_scan(rows=32, angles=30))
+    farm.send(scan, scan.slots[:20])
+    for node in ("store-0", "worker-0"):
+        assert farm.ask("PUT", f"/v1/cluster/draining/{node}").status_code == 200
+    assert problem_code(farm.ask("PUT", "/v1/cluster/draining/store-1"), 409) == "conflict"
+    assert problem_code(farm.ask("PUT", "/v1/cluster/draining/nobody"), 404) == "unknown_node"
+    farm.send(scan, scan.slots[20:])
+    farm.check(scan)
+
+    farm.kill("coordinator-0")
+    farm.restart("coordinator-0")
+    eventually(lambda: farm.cluster()["stores"][0]["scans_to_move"] == 0)
+    assert not blobs_on(farm, "store-0")
+    updates = farm.workers()["worker-0"]["updates"]
+    farm.run(random_scan(rows=32))
+    assert farm.workers()["worker-0"]["updates"] == updates
+
+    for node in ("store-0", "store-1"):  # The second shows that everything has two copies without the first.
+        farm.kill(node)
+        shutil.rmtree(farm.nodes[node]["data_dir"])
+    farm.check(old)
+    farm.check(scan)
+    assert farm.ask("DELETE", "/v1/cluster/draining/worker-0").status_code == 200
+    assert not farm.workers()["worker-0"]["draining"]

@@ -27,7 +27,7 @@ from slicefarm.client import Client
 from slicefarm.client.access import load_access
 from slicefarm.local.cluster import LocalPlan, local_cluster
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
-from slicefarm.sources.dxchange import Choices, open_dxchange
+from slicefarm.sources.files import Choices, open_scan
 from slicefarm.sources.source import Pixels, read_frame
 
 _SHAPES = {
@@ -139,7 +139,7 @@ def _measure(flags: argparse.Namespace) -> Figures:
     ):
         for shape in flags.shapes:
             _command("simulate", *_shape_flags(*_SHAPES[shape]), "--out", file := Path(folder) / f"{shape}.h5")
-            with open_dxchange(file, Choices((_SHAPES[shape][2] - 1) / 2, None, None, "shepp")) as source:
+            with open_scan(file, Choices(center=(_SHAPES[shape][2] - 1) / 2)) as source:
                 settings = source.settings
                 frames = [(k, i, read_frame(source, k, i)) for k in FRAME_KINDS for i in range(settings.count(k))]
             for interface, through in {"CLI": _by_cli, "client": _by_client, "HTTP": _by_http}.items():

@@ -1,158 +1,276 @@
-import h5py
+import shutil
+
+import msgspec
 import numpy as np
 import pytest
+from h5py import ExternalLink
 
 from slicefarm.model.errors import Problem
 from slicefarm.model.scan import FRAME_KINDS
-from slicefarm.sources.dxchange import Choices, open_dxchange, write_dxchange
+from slicefarm.sources.dxchange import write_dxchange
+from slicefarm.sources.files import Choices, open_scan
 from slicefarm.sources.output import write_volume
-from slicefarm.sources.source import read_frame
 from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
+from tests.sources.scan_files import ANGLES, DARKS, FLATS, PROJECTIONS, Read, dxchange, nxtomo, write_hdf5
 
-PROJECTIONS = np.arange(1000, 1024, dtype="u2").reshape(3, 2, 4)
-FLATS = np.full((2, 2, 4), 2000, "u2")
-ORDINARY = {"data": PROJECTIONS, "data_white": FLATS, "data_dark": FLATS // 20, "theta": [0.0, 60.0, 120.0]}
-CENTERED = Choices(center=1.5)
-
-
-@pytest.fixture
-def scan_file(tmp_path):
-    """Writes an ordinary file, with some datasets replaced, or left out where they are None."""
-
-    def write(units=None, acquisition=(), **changes):
-        with h5py.File(tmp_path / "scan.h5", "w") as file:
-            for name, value in (ORDINARY | changes).items():
-                if value is not None:
-                    file[f"exchange/{name}"] = value
-            for name, value in dict(acquisition).items():
-                file[f"process/acquisition/{name}"] = [value]
-            if units is not None:
-                file["exchange/theta"].attrs["units"] = units
-        return tmp_path / "scan.h5"
-
-    return write
+KEPT = [0, 1, 2, 5, 6, 7, 8, 9, 11]
+ROTATION = {
+    f"process/acquisition/rotation/{name}": [value]
+    for name, value in {"rotation_start": 0, "rotation_step": 15, "num_angles": 12}.items()
+}
 
 
-def settings_of(path, choices=CENTERED):
-    with open_dxchange(path, choices) as source:
-        return source.settings
+def ids(projections, others=(1, 2, 3, 4)):
+    """The camera's log, as areaDetector saves it."""
+    log = sorted([(k, b"/exchange/data") for k in projections] + [(k, b"/exchange/data_white") for k in others])
+    return {
+        "defaults/NDArrayUniqueId": [k for k, _ in log],
+        "defaults/HDF5FrameLocation": np.array([t for _, t in log]),
+    }
 
 
-@pytest.mark.parametrize("references", [2, 0])
-def test_a_written_scan_reads_back_with_its_centre(tmp_path, references):
-    written = SyntheticScan(synthetic_settings(rows=5, columns=7, angles=4, flats=references, darks=references))
-    write_dxchange(written, tmp_path / "scan.h5")
-    with open_dxchange(tmp_path / "scan.h5", Choices()) as source:
+def test_an_ordinary_file_is_read_without_a_note(h5):
+    read = Read(dxchange(h5))
+    assert read.is_the_scan()
+    assert (read.notes, read.settings.center, read.settings.dtype) == ("", None, "uint16")
+
+
+@pytest.mark.parametrize(("references", "center"), [(2, 3.25), (0, None)])
+def test_a_written_scan_reads_back_with_its_settings(h5, references, center):
+    settings = synthetic_settings(rows=5, columns=7, angles=4, flats=references, darks=references)
+    written = SyntheticScan(settings)
+    written.settings = msgspec.structs.replace(
+        settings, center=center, filter="hann", remove_rings=True, pixel_size_um=0.65, notes=("Prüfung.",)
+    )
+    write_dxchange(written, h5)
+    with open_scan(h5, Choices()) as source:
         assert source.settings == written.settings
         for kind in FRAME_KINDS:
             band = kind, range(source.settings.count(kind)), range(1, 4)
             assert np.array_equal(source.read_band(*band), written.read_band(*band))
+    chosen = Read(h5, center=1, filter="shepp", remove_rings=False).settings
+    assert (chosen.center, chosen.filter, chosen.remove_rings) == (1, "shepp", False)
+
+
+def test_the_centre_that_an_earlier_simulate_recorded_is_used(h5):
+    assert Read(dxchange(h5, {"process/simulate/center": [3.25]})).settings.center == 3.25
 
 
 @pytest.mark.parametrize(
     ("changes", "words"),
     [
-        ({"data": None}, "not a DXchange file"),
-        ({"data": PROJECTIONS[0]}, "angle, row, column"),
-        ({"data": PROJECTIONS[:0]}, "not empty"),
+        ({"data": None}, "has no projections"),
+        ({"data": PROJECTIONS[0, 0]}, "frame, row, column"),
+        ({"data": PROJECTIONS[:0]}, "has no projections"),
         ({"data": "words"}, "not an array of numbers"),
-        ({"data": h5py.ExternalLink("frames.h5", "/data")}, "frames.h5"),
-        ({"data": PROJECTIONS.astype("f8")}, "float64 projections"),
-        ({"data": PROJECTIONS.astype("i2")}, "int16 projections"),
-        ({"data": PROJECTIONS.astype("u4"), "data_white": FLATS.astype("f4")}, "uint32 projections, float32 flats"),
+        ({"data": ExternalLink("frames.h5", "/data")}, "frames.h5"),
+        ({"data": {"shape": (3, 5, 7), "dtype": "u2"}}, "none was ever written"),
+        ({"data": {"shape": (10**9, 5, 7), "dtype": "u2", "chunks": (1, 5, 7)}}, "at most 200000"),
+        ({"data": {"shape": (3, 5, 7), "dtype": "u2", "compression": 511, "allow_unknown_filter": True}}, "filter 511"),
         ({"data_white": None}, "--flat-value"),
         ({"data_white": 0 * FLATS[:1]}, "--flat-value"),
-        ({"data_white": FLATS[:, :1]}, "each projection is 2 x 4"),
+        ({"data_white": FLATS[:, :1]}, "data_white has frames of 1 x 7, but /exchange/data of 5 x 7"),
         ({"theta": None}, "--angle-range"),
-        ({"theta": [0, np.nan, 2]}, r"theta\[1\] is NaN"),
-        ({"theta": [0, 0, 0]}, "--angle-range"),
-        ({"theta": [0, 90]}, "2 angles for 3 projections"),
-        ({"units": "mm"}, "neither degrees nor radians"),
+        ({"theta": np.where(ANGLES == 15, np.nan, ANGLES)}, "projection 1 the angle nan"),
+        ({"theta": 0 * ANGLES}, "Every angle .* is 0"),
+        ({"theta": ANGLES[:2]}, "2 angles for 12 projections"),
+        ({"theta": np.arange(13) * 15}, "13 angles for 12 projections.*--stopped-early"),
+        ({"theta": (ANGLES, "mm")}, "neither degrees nor radians"),
+        ({"theta": np.radians(ANGLES)}, "looks like radians.*--angle-units"),
+        ({"theta": (ANGLES, "rad")}, "says radians, but spans 165"),
     ],
 )
-def test_an_unusable_file_is_refused_with_the_reason(scan_file, changes, words):
+def test_an_unusable_file_is_refused_with_the_reason(h5, changes, words):
     with pytest.raises(Problem, match=words):
-        settings_of(scan_file(**changes))
+        Read(dxchange(h5, **changes))
 
 
-def test_the_centre_must_be_given_and_on_the_detector(scan_file):
-    with pytest.raises(Problem, match="--center"):
-        settings_of(scan_file(), Choices())
-    with pytest.raises(Problem, match="center is 4"):
-        settings_of(scan_file(), Choices(center=4))
-
-
-def test_files_that_are_absent_foreign_or_cut_short_are_told_apart(scan_file):
-    path = scan_file()
-    path.write_bytes(path.read_bytes()[:-100])
+def test_files_that_are_absent_foreign_or_cut_short_are_told_apart(h5):
+    h5.write_bytes(dxchange(h5).read_bytes()[:-100])
     with pytest.raises(Problem, match="damaged"):
-        settings_of(path)
-    path.write_text("angle,counts")
+        Read(h5)
+    h5.write_text("angle,counts")
     with pytest.raises(Problem, match="not an HDF5 file"):
-        settings_of(path)
-    path.unlink()
+        Read(h5)
+    h5.unlink()
     with pytest.raises(Problem, match="no file"):
-        settings_of(path)
-
-
-def test_a_missing_compression_filter_is_named_at_once(scan_file):
-    with h5py.File(path := scan_file(data=None), "a") as file:
-        file.create_dataset("exchange/data", PROJECTIONS.shape, "u2", compression=511, allow_unknown_filter=True)
-    with pytest.raises(Problem, match="filter 511"):
-        settings_of(path)
+        Read(h5)
 
 
 @pytest.mark.parametrize("units", ["rad", np.bytes_(b"Radians"), np.array([b"radian"])])
-def test_radians_become_degrees(scan_file, units):
-    assert settings_of(scan_file(units, theta=np.radians([0, 60, 120]))).angles_deg == pytest.approx((0, 60, 120))
+def test_radians_become_degrees(h5, units):
+    assert Read(dxchange(h5, theta=(np.radians(ANGLES), units))).is_the_scan()
 
 
-def test_angles_without_units_are_degrees_with_a_warning(scan_file, caplog):
-    assert settings_of(scan_file(theta=[0, 1, 2])).angles_deg == (0, 1, 2)
-    assert "are they radians?" in caplog.text
+def test_angles_without_units_are_degrees_with_a_note_unless_the_user_knows(h5):
+    assert "taken as degrees" in Read(dxchange(h5, theta=ANGLES)).notes
+    assert Read(dxchange(h5, theta=np.radians(ANGLES)), angle_units="radians").is_the_scan()
+    assert "span only 2.88 degrees" in Read(dxchange(h5, theta=(np.radians(ANGLES), "deg"))).notes
 
 
-def test_unusable_angles_come_from_the_user_or_from_the_rotation_settings(scan_file):
-    assert settings_of(scan_file(theta=[np.nan] * 3), Choices(1.5, (-90, 90))).angles_deg == (-90, 0, 90)
-    rotation = {"rotation/rotation_start": 10, "rotation/rotation_step": 60}
-    assert settings_of(scan_file(theta=None, acquisition=rotation)).angles_deg == (10, 70, 130)
+def test_unusable_angles_come_from_the_user_or_from_the_rotation_settings(h5, tmp_path):
+    assert Read(dxchange(h5, theta=[np.nan] * 3), angle_range=(0, 165)).is_the_scan()
+    assert Read(h5, angles=str(nxtomo(tmp_path / "other.nx"))).is_the_scan()
+    np.save(tmp_path / "theta.npy", ANGLES)
+    assert Read(h5, angles=str(tmp_path / "theta.npy")).is_the_scan()
+    assert Read(dxchange(h5, ROTATION, theta=None)).is_the_scan()
 
 
-@pytest.mark.parametrize("darks", [None, np.zeros((1, 2, 4), "f8"), np.zeros((1, 1, 1)), np.zeros((0, 2, 4))])
-def test_absent_or_placeholder_darks_count_as_zero_with_a_warning(scan_file, caplog, darks):
-    assert settings_of(scan_file(data_dark=darks)).darks == 0
-    assert "no darks" in caplog.text
-
-
-def test_constants_stand_in_for_absent_flats_and_darks(scan_file):
-    constants = {"flat_fields/flat_field_value": 3000, "dark_fields/dark_field_value": 90}
-    with open_dxchange(scan_file(data_white=None, data_dark=None, acquisition=constants), CENTERED) as source:
-        assert (source.settings.flat_value, source.settings.dtype) == (3000, "uint16")
-        assert (read_frame(source, "darks", 0) == np.full((2, 4), 90)).all()
-    assert settings_of(scan_file(data_white=None), Choices(1.5, flat_value=7)).flat_value == 7
+def test_unsorted_and_uneven_angles_are_used_as_given(h5):
+    angles = np.arange(12) * 137.5 % 360 - 88
+    assert Read(dxchange(h5, theta=angles)).settings.angles_deg == tuple(angles)
 
 
 @pytest.mark.parametrize(
-    ("changes", "dtype"),
-    [({"data": PROJECTIONS.astype(">u2")}, "<u2"), ({"data_white": FLATS[0] + np.float32(0.5)}, "<f4")],
+    ("theta", "more", "choices"),
+    [
+        (ANGLES, {}, {}),
+        (ANGLES[KEPT], {}, {}),
+        (None, ROTATION, {}),
+        (None, {}, {"angle_range": (0, 165)}),
+        (np.linspace(0, 180, len(KEPT)), ROTATION, {}),
+    ],
 )
-def test_big_endian_and_mixed_types_keep_their_values(scan_file, changes, dtype):
-    with open_dxchange(scan_file(**changes), CENTERED) as source:
-        assert read_frame(source, "projections", 1).tobytes() == PROJECTIONS[1].astype(dtype).tobytes()
-        assert read_frame(source, "flats", 0)[0, 0] == (ORDINARY | changes)["data_white"].flat[0]
+@pytest.mark.parametrize("stride", [1, 3])
+def test_frame_ids_give_the_angles_and_the_gaps_of_a_scan_that_lost_frames(h5, theta, more, choices, stride):
+    read = Read(dxchange(h5, ids(np.multiply(KEPT, stride) + 7) | more, data=PROJECTIONS[KEPT], theta=theta), **choices)
+    assert read.is_the_scan(KEPT)
+    assert "Incomplete: 3 of 12 projections were lost or never taken (counting from 0: 3 to 4, 10)" in read.notes
+
+
+def test_even_angles_beside_ids_with_gaps_are_ambiguous_until_confirmed(h5):
+    dxchange(h5, ids([*range(10, 15), *range(17, 24)]))
+    with pytest.raises(Problem, match=r"have gaps.*--angles /exchange/theta"):
+        Read(h5)
+    assert Read(h5, angles="/exchange/theta").is_the_scan()
+    assert "Incomplete" not in Read(h5, angles="/exchange/theta").notes
+
+
+def test_flats_in_the_middle_take_ids_but_no_angles(h5):
+    assert Read(dxchange(h5, ids([*range(10, 16), *range(18, 24)], (1, 2, 16, 17)))).notes == ""
+    assert Read(dxchange(h5, ids([*range(10, 16), *range(19, 25)], (1, 2, 16, 17)))).notes == ""  # A flat was lost.
+    kept = [k for k in range(12) if k != 6]
+    assert Read(dxchange(h5, ids([*range(10, 16), *range(19, 24)], (16, 17)), data=PROJECTIONS[kept])).is_the_scan(kept)
+    with pytest.raises(Problem, match="does not say how many were projections"):
+        Read(h5, angle_range=(0, 165))
+
+
+def test_an_aborted_scan_is_incomplete(h5):
+    assert "Incomplete: 4 of 12" in Read(dxchange(h5, data=PROJECTIONS[:8]), stopped_early=True).notes
+    read = Read(dxchange(h5, ROTATION, data=PROJECTIONS[:8], theta=None))
+    assert read.is_the_scan(slice(8))
+    assert "Incomplete: 4 of 12" in read.notes
+
+
+def test_frames_of_zeros_were_never_taken(h5):
+    projections = np.zeros_like(PROJECTIONS)
+    projections[KEPT] = PROJECTIONS[KEPT]
+    read = Read(dxchange(h5, data=projections, data_white=np.concatenate([FLATS, 0 * FLATS])))
+    assert read.is_the_scan(KEPT)
+    assert "Incomplete: 3 of 12" in read.notes
+    assert "2 of 4 flats" in read.notes
+
+
+def test_a_scan_of_nothing_but_zeros_is_kept_for_the_engine_to_warn_of(h5):
+    settings = Read(dxchange(h5, data=0 * PROJECTIONS, data_white=0 * FLATS, data_dark=0 * DARKS)).settings
+    assert (settings.angles, settings.flats, settings.darks) == (12, 2, 2)
+
+
+@pytest.mark.parametrize("darks", [None, np.zeros((1, 5, 7), "f8"), np.zeros((1, 1, 1)), np.zeros((0, 5, 7)), [0]])
+def test_absent_or_placeholder_darks_count_as_zero_with_a_note(h5, darks):
+    read = Read(dxchange(h5, data_dark=darks))
+    assert read.settings.darks == 0
+    assert "no darks" in read.notes
+
+
+def test_constants_stand_in_for_absent_flats_and_darks(h5):
+    levels = {"flat_fields/flat_field_value": [3000], "dark_fields/dark_field_value": [90]}
+    read = Read(
+        dxchange(h5, {f"process/acquisition/{k}": v for k, v in levels.items()}, data_white=None, data_dark=None)
+    )
+    assert (read.settings.flat_value, read.settings.dtype) == (3000, "uint16")
+    assert np.array_equal(read.darks, np.full((1, 5, 7), 90))
+    assert Read(dxchange(h5), flat_value=7).settings.flats == 0
+
+
+def test_flats_and_darks_come_from_other_files_in_any_format(h5, tmp_path):
+    dxchange(h5, data_white=ExternalLink("gone.h5", "/flats"), data_dark=None)
+    other, plain = nxtomo(tmp_path / "other.nx"), write_hdf5(tmp_path / "plain.h5", {"a/b": DARKS})
+    still = dxchange(tmp_path / "still.h5", data=FLATS, data_white=0 * FLATS[:1], theta=[0, 0])
+    assert Read(h5, flats=str(other), darks=f"{other}::/entry0000").is_the_scan()
+    read = Read(h5, flats=str(still), darks=f"{plain}::/a/b")
+    assert read.is_the_scan()
+    assert read.notes == "The flats are from still.h5.\nThe darks are /a/b of plain.h5."
+    with pytest.raises(Problem, match=r"bare.h5 has no flats"):
+        Read(h5, flats=str(dxchange(tmp_path / "bare.h5", data_white=None)))
+    with pytest.raises(Problem, match="neither a file nor a dataset"):
+        Read(h5, flats="absent.h5")
+    with pytest.raises(Problem, match="only one of --flats and --flat-value"):
+        Read(h5, flats=str(other), flat_value=1)
+
+
+def test_more_flats_than_a_scan_may_have_are_thinned_evenly(h5):
+    read = Read(dxchange(h5, data_white=np.arange(1, 1001, dtype="u2")[:, None, None] * np.ones((5, 7), "u2")))
+    assert read.flats[:, 0, 0].tolist() == list(range(1, 1001, 2))
+    assert "Of 1000 flats, 500" in read.notes
+
+
+@pytest.mark.parametrize(
+    ("projections", "flats", "dtype", "noted"),
+    [
+        (">u2", "u2", "uint16", False),
+        ("u2", "f8", "uint16", False),
+        ("u4", ">f4", "uint32", False),
+        ("i2", "i2", "float32", False),
+        ("f4", "u2", "float32", False),
+        (">i4", "u2", "float32", True),
+        ("f8", "f8", "float32", True),
+    ],
+)
+def test_any_type_of_pixel_keeps_its_value(h5, projections, flats, dtype, noted):
+    read = Read(dxchange(h5, data=PROJECTIONS.astype(projections), data_white=FLATS.astype(flats)))
+    assert read.is_the_scan()
+    assert (read.settings.dtype, read.projections.dtype, "rounds" in read.notes) == (dtype, np.dtype(dtype), noted)
+
+
+def test_negative_counts_do_not_wrap(h5):
+    assert np.array_equal(Read(dxchange(h5, data=-PROJECTIONS.astype("i2"))).projections, -1.0 * PROJECTIONS)
+    assert Read(dxchange(h5, data_dark=-DARKS.astype("i2"))).darks.max() < 0
+
+
+def test_an_averaged_flat_widens_the_scan_and_gaps_stay_gaps(h5):
+    projections = PROJECTIONS.copy()
+    projections[:, 2, 3] = 65535
+    read = Read(dxchange(h5, data=projections, data_white=FLATS[0] + np.float32(0.5)))
+    assert np.array_equal(read.flats, [FLATS[0] + 0.5])
+    np.testing.assert_array_equal(read.projections, np.where(projections == 65535, np.nan, projections))
+
+
+def test_the_pixel_size_is_the_one_at_the_sample(h5):
+    sizes = {"measurement/instrument/detector/pixel_size_x": ([6.5], "um")}
+    assert Read(dxchange(h5, sizes)).settings.pixel_size_um is None
+    sizes["measurement/instrument/detection_system/objective/resolution"] = (np.float32([0.65]), "microns")
+    assert Read(dxchange(h5, sizes)).settings.pixel_size_um == 0.65
+    assert Read(h5, pixel_size_um=2).settings.pixel_size_um == 2
+
+
+def test_a_copy_under_another_name_gives_equal_settings(h5, tmp_path):
+    dxchange(h5, ids(np.add(KEPT, 7)), data=PROJECTIONS[KEPT].astype("f8"), data_dark=None, theta=ANGLES)
+    assert len(Read(h5).settings.notes) == 4
+    assert Read(h5).settings == Read(shutil.copy(h5, tmp_path / "copy.hdf")).settings
 
 
 def test_a_volume_replaces_its_file_whole_or_not_at_all(tmp_path):
-    settings, volume = synthetic_settings(2, 3, 1), np.arange(18, dtype="f4").reshape(2, 3, 3)
-    write_volume(volume, settings, tmp_path / "out.npy")
+    volume = np.arange(18, dtype="f4").reshape(2, 3, 3)
+    write_volume(volume, 2, 3, tmp_path / "out.npy")
 
     def interrupted():
         yield volume[1]
         raise KeyboardInterrupt
 
     with pytest.raises(KeyboardInterrupt):
-        write_volume(interrupted(), settings, tmp_path / "out.npy")
+        write_volume(interrupted(), 2, 3, tmp_path / "out.npy")
     assert np.array_equal(np.load(tmp_path / "out.npy"), volume)
     assert [path.name for path in tmp_path.iterdir()] == ["out.npy"]
     with pytest.raises(Problem, match="Cannot write"):
-        write_volume(volume, settings, tmp_path / "absent" / "out.npy")
+        write_volume(volume, 2, 3, tmp_path / "absent" / "out.npy")

@@ -1,54 +1,100 @@
 """Commands that make, send and reconstruct scans."""
 
 import os
+import re
 import time
+from collections.abc import Iterable
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated, Any, Literal
 
 import typer
 
 from slicefarm.model.errors import invalid
+from slicefarm.model.recipe import CenterSearch, Recipe
 from slicefarm.model.scan import FilterName, ScanSettings
 
-_SHAPE, _STREAMING = "The scan", "Streaming"
+if TYPE_CHECKING:
+    from slicefarm.sources.files import Choices
 
-ScanFile = Annotated[Path, typer.Argument(metavar="FILE", help="A DXchange file.")]
-Center = Annotated[float | None, typer.Option(help="The rotation axis, as a column. The middle of column k is k.")]
-AngleRange = Annotated[
-    tuple[float, float] | None,
-    typer.Option(metavar="FIRST LAST", help="Use even angles, in degrees with both ends, instead of the file's."),
+_SHAPE, _STREAMING, _PARTS, _ANGLES = "The scan", "Streaming", "Where the frames are", "Angles"
+_REUSE = "From an earlier scan on the cluster"
+_LOCATOR = "a file, a folder, a 'pattern*.tif', a /dataset of FILE, or OTHER.h5::/dataset"
+
+
+def _option(panel: str, metavar: str | None, text: str) -> Any:
+    return typer.Option(metavar=metavar, help=text, rich_help_panel=panel)
+
+
+ScanFile = Annotated[
+    Path, typer.Argument(metavar="FILE", help="DXchange, NXtomo or other HDF5, a folder of TIFFs, or a TIFF stack.")
 ]
-FlatValue = Annotated[float | None, typer.Option(help="Use these counts for the open beam instead of flats.")]
-Filter = Annotated[FilterName, typer.Option("--filter", help="The ramp filter's window.")]
+Center = Annotated[float | None, typer.Option(help="The rotation axis, as a column. The middle of column k is k.")]
+Filter = Annotated[FilterName | None, typer.Option("--filter", help="The ramp filter's window. Usually shepp.")]
+RemoveRings = Annotated[bool | None, typer.Option("--remove-rings/--keep-rings", help="Ring removal. Usually off.")]
+Rows = Annotated[
+    str | None, typer.Option(metavar="FIRST:STOP", help="Only these detector rows, from FIRST to before STOP.")
+]
 PatienceS = Annotated[float, typer.Option(min=0, help="Give up when the cluster is unavailable for this long.")]
+_PixelSize = Annotated[float | None, typer.Option(help="A pixel's size at the sample, to record with the result.")]
+_Entry = Annotated[str | None, _option(_PARTS, "NAME", "Which scan of a NeXus file that holds several.")]
+_Projections = Annotated[str | None, _option(_PARTS, "WHERE", "A /dataset of FILE, or a 'pattern*.tif' in it.")]
+_ImageKey = Annotated[str | None, _option(_PARTS, "/DATASET", "Labels its frames: 0 projection, 1 flat, 2 dark.")]
+_Flats = Annotated[str | None, _option(_PARTS, "WHERE", f"Use these flats: {_LOCATOR}.")]
+_Darks = Annotated[str | None, _option(_PARTS, "WHERE", "Use these darks, named as for --flats.")]
+_FlatValue = Annotated[float | None, _option(_PARTS, None, "Use these counts for the open beam instead of flats.")]
+_Angles = Annotated[str | None, _option(_ANGLES, "WHERE", "Use these angles: a text file, or a dataset.")]
+_AngleRange = Annotated[
+    tuple[float, float] | None,
+    _option(_ANGLES, "FIRST LAST", "Use even angles, in degrees, from the file's first projection to its last."),
+]
+_AngleUnits = Annotated[Literal["degrees", "radians"] | None, _option(_ANGLES, None, "Whatever the file says.")]
+_StoppedEarly = Annotated[
+    bool, typer.Option("--stopped-early", help="The frames that are missing are the last.", rich_help_panel=_ANGLES)
+]
 
 
 def reconstruct(
     file: ScanFile,
-    out: Annotated[Path, typer.Option(metavar="OUT.npy", help="Gets all slices, as (row, y, x) float32.")],
+    out: Annotated[Path, typer.Option(metavar="OUT.npy", help="Gets the slices, as (row, y, x) float32.")],
     center: Center = None,
-    angle_range: AngleRange = None,
-    flat_value: FlatValue = None,
-    window: Filter = "shepp",
+    window: Filter = None,
+    remove_rings: RemoveRings = None,
+    rows: Rows = None,
+    pixel_size_um: _PixelSize = None,
     threads: Annotated[int | None, typer.Option(help="Default: every core. It never changes the result.")] = None,
+    entry: _Entry = None,
+    projections: _Projections = None,
+    image_key: _ImageKey = None,
+    flats: _Flats = None,
+    darks: _Darks = None,
+    flat_value: _FlatValue = None,
+    angles: _Angles = None,
+    angle_range: _AngleRange = None,
+    angle_units: _AngleUnits = None,
+    stopped_early: _StoppedEarly = False,
 ) -> None:
-    """Reconstruct a file on this machine, with the same bytes as a cluster gives."""
+    """Reconstruct a file on this machine, with the same bytes as a cluster gives.
+
+    Without --center, the centre is searched for. The recipe goes beside the slices, as OUT.recipe.json.
+    """
     from slicefarm import engine
-    from slicefarm.cli.progress import progress_bars
-    from slicefarm.sources.dxchange import Choices, open_dxchange
-    from slicefarm.sources.output import write_volume
+    from slicefarm.cli.reconstruct_run import with_center, write_recipe, write_slices
+    from slicefarm.sources.files import open_scan
 
     with (
-        open_dxchange(file, Choices(center, angle_range, flat_value, window)) as source,
+        open_scan(file, _choices(locals())) as source,
         engine.Threads(len(os.sched_getaffinity(0)) if threads is None else threads) as pool,
-        progress_bars() as bars,
     ):
-        if out.exists() and out.samefile(file):
-            raise invalid(f"--out is the scan itself, {file}. Give the name of a new .npy file.")
-        settings = source.settings
-        slices = engine.reconstruct(settings, source.read_band, pool)
-        write_volume(bars.track(slices, settings.rows, description="Slices"), settings, out)
-    typer.echo(f"Wrote {settings.rows} slices of {settings.columns} x {settings.columns} to {out}.")
+        if out.is_file() and any(map(out.samefile, source.files)):
+            raise invalid(f"--out is the scan itself, or a part of it: {out}. Give the name of a new .npy file.")
+        part = range(*row_range(rows or ":", 0, source.settings.rows))
+        warn(source.settings.notes)
+        settings, search = with_center(source, out.parent)
+        _tell_center(search)
+        flaws = write_slices(source, settings, part, pool, out)
+    recipe = write_recipe(file, settings, part, search, flaws, out)
+    warn(warning for warning in recipe.warnings if warning not in settings.notes)
+    typer.echo(f"Wrote {recipe.settings.rows} slices of {settings.columns} x {settings.columns} to {out}.")
 
 
 def submit(
@@ -56,30 +102,85 @@ def submit(
     cluster: Annotated[Path, typer.Option(metavar="FILE", help="The cluster.json of a running cluster.")],
     scan: Annotated[str, typer.Option(metavar="GROUP/NAME", help="The name for the scan.")],
     center: Center = None,
-    angle_range: AngleRange = None,
-    flat_value: FlatValue = None,
-    window: Filter = "shepp",
+    window: Filter = None,
+    remove_rings: RemoveRings = None,
+    pixel_size_um: _PixelSize = None,
     patience_s: PatienceS = 60,
+    center_from: Annotated[str | None, _option(_REUSE, "GROUP/NAME", "Use that scan's centre.")] = None,
+    flats_from: Annotated[str | None, _option(_REUSE, "GROUP/NAME", "Use that scan's flats.")] = None,
+    darks_from: Annotated[str | None, _option(_REUSE, "GROUP/NAME", "Use that scan's darks.")] = None,
+    entry: _Entry = None,
+    projections: _Projections = None,
+    image_key: _ImageKey = None,
+    flats: _Flats = None,
+    darks: _Darks = None,
+    flat_value: _FlatValue = None,
+    angles: _Angles = None,
+    angle_range: _AngleRange = None,
+    angle_units: _AngleUnits = None,
+    stopped_early: _StoppedEarly = False,
 ) -> None:
-    """Send a file to a cluster, and wait until every slice is final. If it is interrupted, run it again."""
+    """Send a file to a cluster, and wait until every slice is final. If it is interrupted, run it again.
+
+    Without --center, the cluster searches for the centre.
+    """
     import uvloop
 
     from slicefarm.cli.progress import follow, progress_bars
     from slicefarm.client import AsyncClient
+    from slicefarm.client.reuse import Reuse
     from slicefarm.detector.submission import send_file
-    from slicefarm.sources.dxchange import Choices, open_dxchange
-    from slicefarm.sources.source import Source
+    from slicefarm.sources.files import FileScan, open_scan
 
-    async def run(source: Source) -> None:
+    if center is not None and center_from:
+        raise invalid("Give only one of --center and --center-from.")
+    reuse = Reuse(center_from=center_from, flats_from=flats_from, darks_from=darks_from)
+
+    async def run(source: FileScan) -> Recipe:
         async with AsyncClient.from_file(cluster, patience_s) as client:
+            warn(source.settings.notes)
             with progress_bars() as bars:
                 frames = bars.add_task("Frames saved", total=source.settings.frames)
-                await send_file(client, scan, source, lambda: bars.advance(frames))
+                await send_file(client, scan, source, lambda: bars.advance(frames), source.readers, reuse)
                 await follow(client, scan, bars)
+            return await client.recipe(scan)
 
-    with open_dxchange(file, Choices(center, angle_range, flat_value, window)) as source:
-        uvloop.run(run(source))
+    with open_scan(file, _choices(locals() | {"reused": frozenset(reuse.lenders)})) as source:
+        recipe = uvloop.run(run(source))
+    _tell_center(recipe.search)
+    warn(warning for warning in recipe.warnings if warning not in source.settings.notes)
     typer.echo(f"All {source.settings.rows} slices of {scan} are final.")
+
+
+def row_range(text: str, first: int, stop: int) -> tuple[int, int]:
+    """Reads --rows for a scan with rows from `first` to before `stop`. An end that is left out is the scan's own."""
+    if not (ends := re.fullmatch(r"\s*([0-9]{0,9})\s*:\s*([0-9]{0,9})\s*", text)):
+        raise invalid(f"--rows is {text!r}. Give FIRST:STOP, such as 60:80 for rows 60 to 79.")
+    chosen = int(ends[1] or first), int(ends[2] or stop)
+    if not first <= chosen[0] < chosen[1] <= stop:
+        raise invalid(f"--rows is {text}, but must hold at least one row, and be within {first}:{stop}.")
+    return chosen
+
+
+def warn(warnings: Iterable[str]) -> None:
+    for warning in warnings:
+        typer.echo(f"Warning: {warning}", err=True)
+
+
+def _tell_center(search: CenterSearch | None) -> None:
+    if search and search.by_row:
+        typer.echo(
+            f"Found the centre at {search.center:g}, with a spread of {search.spread:g} over {len(search.by_row)} rows."
+        )
+
+
+def _choices(flags: dict[str, Any]) -> "Choices":
+    """From a command's arguments, which have the names of the fields."""
+    from slicefarm.local.limits import raise_open_file_limit
+    from slicefarm.sources.files import Choices
+
+    raise_open_file_limit()  # A virtual dataset may have a file for each frame.
+    return Choices(filter=flags["window"], **{name: flags[name] for name in flags.keys() & Choices.__annotations__})
 
 
 def simulate(

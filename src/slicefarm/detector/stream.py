@@ -30,6 +30,7 @@ async def stream(
     read: FrameReader,
     start_at: float,
     on_acknowledged: Callable[[], object] = lambda: None,
+    readers: int = 1,
 ) -> list[Delivery]:
     """Sends frames of a scan that `client` has opened, and whose clock starts at the Unix time `start_at`."""
     loop, remaining = asyncio.get_running_loop(), iter(exposures)
@@ -45,7 +46,7 @@ async def stream(
             on_acknowledged()
 
     count = min(max(_HELD_BYTES // settings.frame_bytes, _STREAMS[0]), _STREAMS[-1])
-    with ThreadPoolExecutor(1) as reader:  # One, since both HDF5 and the synthetic scan lose speed with more.
+    with ThreadPoolExecutor(readers) as reader:  # Only compressed frames gain from more than one.
         streams = [asyncio.create_task(one_stream(reader)) for _ in range(count)]
         try:
             await asyncio.gather(*streams)

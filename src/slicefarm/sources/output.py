@@ -10,7 +10,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from slicefarm.model.errors import invalid
-from slicefarm.model.scan import ScanSettings
 
 
 @contextlib.contextmanager
@@ -31,9 +30,9 @@ def whole_file(path: Path) -> Iterator[BinaryIO]:
         raise invalid(f"Cannot write {path}: {error.strerror or error}.") from error
 
 
-def write_volume(slices: Iterable[NDArray[np.float32]], settings: ScanSettings, path: Path) -> None:
+def write_volume(slices: Iterable[NDArray[np.float32]], count: int, columns: int, path: Path) -> None:
     """Writes every slice to one `.npy` file, (row, y, x), holding one of them at a time."""
-    shape = (settings.rows, settings.columns, settings.columns)
+    shape = (count, columns, columns)
     with whole_file(path) as stream:
         np.lib.format.write_array_header_1_0(stream, {"descr": "<f4", "fortran_order": False, "shape": shape})
         for image in slices:

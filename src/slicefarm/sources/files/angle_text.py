@@ -1,0 +1,215 @@
+"""Lists of angles as people type and save them: a column, a row, or a table with one column of angles."""
+
+import re
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+from slicefarm.model.errors import invalid
+from slicefarm.sources.files.contents import AngleList, listed, reading
+
+MAX_BYTES = 8 << 20
+
+_SPELLINGS = str.maketrans(
+    dict.fromkeys("\u2212\u2013\u2010\u2011", "-")
+    | dict.fromkeys("\xa0\u202f\u2009", " ")
+    | dict.fromkeys("º˚", "°")
+    | dict.fromkeys("\ufeff\u200b\x1a")
+)
+_UNIT = r"°|deg(?:rees?|s)?|rad(?:ians?|s)?"
+_NUMBER = re.compile(rf"([-+]?(?:(?:\d+(?:\.\d*)?|\.\d+)(?:e[-+]?\d+)?|nan|inf))\s*({_UNIT})?", re.I)
+_DECIMAL_COMMA = re.compile(rf"([-+]?\d+),(\d+)(?:e[-+]?\d+)?(?:{_UNIT})?", re.I)
+_UNIT_IN_HEADER = re.compile(rf"°|(?<![a-z])(?:{_UNIT}|mrad|grad|gon)(?![a-z])", re.I)
+_ANGLE_HEADER = re.compile(rf"angle|theta|θ|omega|tilt|(?<![a-z])(?:rot|phi|ang)|{_UNIT_IN_HEADER.pattern}", re.I)
+_SPACE_BEFORE_UNIT = re.compile(rf"(?<=[\d.]) (?=(?:{_UNIT})(?![a-z]))| (?=[(\[]\S*[)\]])", re.I)
+
+
+@dataclass(frozen=True)
+class _Line:
+    number: int
+    text: str
+    is_comment: bool
+
+
+def read_angles(path: Path) -> AngleList:
+    with reading(path, ValueError, EOFError):
+        if path.stat().st_size > MAX_BYTES:
+            raise invalid(f"{path} is over {MAX_BYTES >> 20} MiB, which is too large for a list of angles.")
+        if path.suffix.lower() == ".npy":
+            return AngleList(np.load(path).astype(np.float64).ravel(), "", path.name)
+        text = path.read_text("utf-8-sig", errors="replace")
+    return parse_angles(text, path.name)
+
+
+def parse_angles(text: str, name: str) -> AngleList:
+    if "\0" in text:
+        raise invalid(f"{name} is not UTF-8 text. Save it as plain text or CSV, in UTF-8.")
+    above, body = _header_and_body(_lines(text))
+    if not body:
+        raise invalid(f"{name} has no numbers. It should have one angle on each line.")
+    decimal_comma = _has_decimal_commas(above, body, name)
+    separator = _separator(body, decimal_comma)
+    rows = [_cells(line.text, separator) for line in body]
+    if decimal_comma:
+        rows = [[cell.replace(",", ".") for cell in row] for row in rows]
+    header = _cells(above[-1].text, separator) if above else []
+    if separator == " " and len(header) != len(rows[0]):  # Then its words are not the names of columns.
+        header = []
+    column = _named_column(header, rows, name)
+    if column is None and not _is_one_list(rows):
+        column = _only_candidate(rows, body, name)
+    cells = [
+        (line, cell)
+        for line, row in zip(body, rows, strict=True)
+        for cell in (row if column is None else row[column : column + 1] or [""])
+    ]
+    values, units = [], set[str]()
+    for line, cell in cells:
+        if not (match := _NUMBER.fullmatch(cell)):
+            raise invalid(f"Line {line.number} of {name} has {cell[:40]!r} where an angle should be.")
+        values.append(float(match[1]))
+        units.add((match[2] or "").lower())
+    described = header[column] if column is not None and column < len(header) else ""
+    if not _UNIT_IN_HEADER.search(described) and (column is None or not described):
+        described = " ".join(line.text for line in above)
+    units = {
+        "rad" if unit.startswith("rad") else unit for unit in units | {*_UNIT_IN_HEADER.findall(described.lower())}
+    }
+    units = {"deg" if unit.startswith(("deg", "°")) else unit for unit in units if unit}
+    if len(units) > 1:
+        raise invalid(f"{name} speaks of both {' and '.join(sorted(units))}. Keep only the angles' own unit.")
+    return AngleList(np.array(values), units.pop() if units else "", name)
+
+
+def _lines(text: str) -> list[_Line]:
+    """Without empty lines, comments at the end of a line, and the brackets of a printed array."""
+    lines = []
+    for number, whole in enumerate(text.translate(_SPELLINGS).splitlines(), 1):
+        content, *comment = re.split(r"#(?!N/A|[A-Z/0]+[!?])|//|^\s*%", whole, maxsplit=1)
+        is_comment = not content.strip(' \t,;"')
+        kept = _SPACE_BEFORE_UNIT.sub("", "".join(comment) if is_comment else content)
+        kept = re.sub(r"^ *\[+|(?<=[\d.]) *\]+,? *$", "", kept).strip(" ")
+        if kept.strip(' \t,;"[]'):
+            lines.append(_Line(number, kept, is_comment))
+    return lines
+
+
+def _header_and_body(lines: list[_Line]) -> tuple[list[_Line], list[_Line]]:
+    """Titles and headers are the first lines that have words, unless they look like a typical line."""
+    content = [line for line in lines if not line.is_comment]
+    looks = [_look(line.text) for line in content]
+    typical = looks[len(looks) * 2 // 3] if looks else []
+    for start, look in enumerate(looks):
+        if any(look) and (all(look) or look == typical):
+            return [line for line in lines if line.number < content[start].number], content[start:]
+    return lines, []
+
+
+def _look(text: str) -> list[bool]:
+    return [bool(_NUMBER.fullmatch(word)) for word in re.findall(r"[^\s,;|\"']+", text)]
+
+
+def _has_decimal_commas(above: list[_Line], body: list[_Line], name: str) -> bool:
+    if any(re.search(r'"[-+]?\d+,\d[^",]*"', line.text) for line in body):
+        return True
+    words = [word for line in body for word in re.findall(r"[^\s;|]+", line.text)]
+    pairs = [_DECIMAL_COMMA.fullmatch(word) for word in words if "," in word]
+    if not pairs or not all(pairs):
+        return False
+    if len(words) > len(body):
+        return True
+    if above and _is_pair_header(above[-1].text):
+        return False
+    wholes, fractions = zip(*(pair.group(1, 2) for pair in pairs if pair), strict=True)
+    counts_up = len(pairs) == len(body) > 1 and _is_counter([float(whole) for whole in wholes])
+    if counts_up and len(set(fractions)) > 1 and not any(part[0] == "0" and len(part) > 1 for part in fractions):
+        raise invalid(
+            f"Line {body[1].number} of {name}, {body[1].text[:40]!r}, is either one angle with a decimal comma or a "
+            "number and an angle. Use decimal points, or add a header line such as: number,angle"
+        )
+    return True
+
+
+def _is_pair_header(text: str) -> bool:
+    """As in `frame,angle`, but not `Angle, degrees`."""
+    titles = _cells(text, ",")
+    return len(titles) == 2 and sum(bool(_ANGLE_HEADER.search(title)) for title in titles) == 1
+
+
+def _separator(body: list[_Line], decimal_comma: bool) -> str:
+    unquoted = "".join(re.sub(r'"[^"]*"', "", line.text) for line in body)
+    quoted_commas = decimal_comma and any('"' in line.text for line in body) and not re.search(r"\d,\d+$", unquoted)
+    candidates = ";\t|" if decimal_comma and not quoted_commas else ";\t|,"
+    return next((mark for mark in candidates if mark in unquoted), " ")
+
+
+def _cells(text: str, separator: str) -> list[str]:
+    pieces, cells = text.split('"'), [""]
+    for index, piece in enumerate(pieces):  # Odd pieces are inside quotes.
+        first, *others = [piece] if index % 2 else piece.split(separator)
+        cells[-1] += first
+        cells += others
+    cells = [cell.strip().strip("'") for cell in cells]
+    if separator == " ":
+        return [cell for cell in cells if cell]
+    while cells and not cells[-1]:
+        cells.pop()
+    return cells
+
+
+def _named_column(header: list[str], rows: list[list[str]], name: str) -> int | None:
+    if len(header) < 2 or max(map(len, rows)) > len(header):
+        return None
+    named = [
+        column
+        for column, title in enumerate(header)
+        if _ANGLE_HEADER.search(title) and any(_NUMBER.fullmatch(row[column]) for row in rows if column < len(row))
+    ]
+    if max(map(len, rows)) < 2 or _is_ascending_list(rows):  # What looked like a header is a title.
+        return None
+    if len(named) > 1:
+        raise invalid(f"{name} has several columns of angles: {listed(header[k] for k in named)}. Keep only one.")
+    return named[0] if named else None
+
+
+def _is_one_list(rows: list[list[str]]) -> bool:
+    return len(rows) == 1 or all(len(row) <= 1 for row in rows) or _is_ascending_list(rows)
+
+
+def _is_ascending_list(rows: list[list[str]]) -> bool:
+    """Several numbers on each line, which read on from line to line in like steps, up or down."""
+    if (values := _numbers([cell for row in rows for cell in row])) is None or len(values) < 3:
+        return False
+    if all(len(row) == 2 for row in rows) and len(rows) > 2 and _is_counter(values[::2]):
+        return False
+    with np.errstate(all="ignore"):
+        steps = np.diff(values) * np.sign(values[-1] - values[0])
+        return bool(steps.min() > 0 and steps.max() < 10 * steps.min())
+
+
+def _only_candidate(rows: list[list[str]], body: list[_Line], name: str) -> int:
+    """The one column of numbers that is neither constant nor the lines' own numbering."""
+    for line, row in zip(body, rows, strict=True):
+        if len(row) != len(rows[0]):
+            raise invalid(
+                f"Line {line.number} of {name}, {line.text[:40]!r}, has other columns than the first angle's."
+            )
+    columns = {k: values for k, cells in enumerate(zip(*rows, strict=True)) if (values := _numbers(list(cells)))}
+    varying = [column for column, values in columns.items() if len(set(values)) > 1]
+    if len(varying) > 1 and _is_counter(columns[varying[0]]):
+        del varying[0]
+    elif len(varying) == 1 and len(columns) < len(rows[0]) and _is_counter(columns[varying[0]]) and varying == [0]:
+        varying.clear()  # The angles are more likely in a column that has a slip in it.
+    if len(varying) != 1:
+        raise invalid(f"Cannot tell which column of {name} has the angles. Add a header line that calls it 'angle'.")
+    return varying[0]
+
+
+def _numbers(cells: list[str]) -> list[float] | None:
+    matches = [_NUMBER.fullmatch(cell) for cell in cells]
+    return [float(match[1]) for match in matches if match] if all(matches) else None
+
+
+def _is_counter(values: list[float]) -> bool:
+    return values[0].is_integer() and all(value == values[0] + index for index, value in enumerate(values))

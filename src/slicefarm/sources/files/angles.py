@@ -1,0 +1,193 @@
+"""Which angle each projection has.
+
+A file *stores* some projections, and the stage *planned* as many or more. Frame ids give each stored projection its
+*place* in the plan. A list of angles may have one for each stored projection, one for each planned one, or one for
+every frame, flats and darks included. Whenever the numbers allow two readings, the user is asked.
+"""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from slicefarm.model.errors import Problem, invalid
+from slicefarm.sources.files.choices import Choices
+from slicefarm.sources.files.contents import AngleList, Contents, FrameIds, Rotation, listed, runs
+
+Degrees = NDArray[np.float64]
+Indexes = NDArray[np.intp]
+
+_ADVICE = "Give a list with --angles, or the first and last angle in degrees with --angle-range."
+_DEGREES, _RADIANS = ("deg", "degs", "degree", "degrees", "°"), ("rad", "rads", "radian", "radians")
+_TURN_IN_RADIANS = (2.7, 6.6)
+_FEW = 8
+_STILL = 0.05
+"""A stage that moves by less than this share of a step stands still."""
+
+
+@dataclass(frozen=True)
+class _Plan:
+    degrees: Degrees
+    """Of the stored projections, as far as it goes."""
+    places: Indexes
+    count: int
+
+
+def angles_of(contents: Contents, given: AngleList | None, written: Indexes, stored: int, choices: Choices) -> Degrees:
+    """The angles of the `written` ones among the `stored` projections. Notes any that are lost."""
+    notes = contents.notes
+    if choices.angle_range is not None:
+        plan = _over_range(choices.angle_range, contents, stored)
+    elif (angles := given or contents.angles()) is not None:
+        plan = _from_list(contents.for_projections(angles), given is not None, contents, written, stored, choices)
+    elif rotation := contents.rotation():
+        plan = _from_rotation(rotation, contents, stored)
+    else:
+        raise invalid(f"{contents.name} has no angles. {_ADVICE}")
+    if (lost := np.setdiff1d(np.arange(plan.count), plan.places[written])).size:
+        notes.append(
+            f"Incomplete: {len(lost)} of {plan.count} projections were lost or never taken "
+            f"(counting from 0: {listed(runs(lost))}). The others keep their own angles."
+        )
+    degrees: Degrees = plan.degrees[written]
+    if 0 < (span := float(np.ptp(degrees))) < _TURN_IN_RADIANS[1]:
+        notes.append(f"The angles span only {span:.3g} degrees. If they are radians, give --angle-units radians.")
+    return degrees
+
+
+def _over_range(ends: tuple[float, float], contents: Contents, stored: int) -> _Plan:
+    """The range is from the first projection in the file to the last."""
+    places = _certain_places(contents, stored, None)
+    count = int(places[-1]) + 1
+    return _Plan(ends[0] + (ends[1] - ends[0]) * places / max(1, count - 1), places, count)
+
+
+def _from_rotation(rotation: Rotation, contents: Contents, stored: int) -> _Plan:
+    places = _certain_places(contents, stored, rotation.count)
+    contents.notes.append(
+        f"Angles run from {rotation.start_deg:g} in steps of {rotation.step_deg:g} degrees, as the stage was set."
+    )
+    count = max(int(places[-1]) + 1, rotation.count or 0)
+    if count > places[-1] + 1:
+        contents.notes.append("The file has too few projections. The missing ones are taken to be the last.")
+    return _Plan(rotation.start_deg + rotation.step_deg * places, places, count)
+
+
+def _from_list(
+    angles: AngleList, given: bool, contents: Contents, written: Indexes, stored: int, choices: Choices
+) -> _Plan:
+    values, ids = angles.values, contents.frame_ids()
+    if not len(values):
+        raise invalid(f"{angles.name} has no angles. {_ADVICE}")
+    places = _places(ids, stored, len(values))
+    gaps = places is None or places[-1] >= stored
+    if written[-1] < len(values) <= stored:
+        if gaps and not given and _is_even(values):
+            if rotation := contents.rotation():
+                contents.notes.append(f"{angles.name} ignores the frames that were lost, so it is not used.")
+                return _from_rotation(rotation, contents, stored)
+            raise invalid(
+                f"The frame numbers have gaps, but the angles in {angles.name} have none. If frames were lost, give "
+                f"the first and last angle with --angle-range. If not, confirm the list with --angles {angles.name}."
+            )
+        places = np.arange(stored) if places is None or (given and _is_even(values)) else places
+        return _Plan(_in_degrees(angles, values, written, contents, choices), places, int(places[-1]) + 1)
+    if len(values) > stored and len(moving := _while_moving(values)) < len(values):
+        places_while_moving = _places(ids, stored, len(moving))
+        if places_while_moving is not None and places_while_moving[-1] + 1 == len(moving):
+            contents.notes.append(
+                f"{angles.name} has {len(values)} angles for {len(moving)} projections. Those where the stage stands "
+                f"still are taken to be of flats and darks, which leaves these, from 1: {listed(runs(moving + 1))}."
+            )
+            values, places = values[moving], places_while_moving
+    if places is None:
+        raise _uncertain_gap()
+    last = int(places[-1])
+    if last >= len(values):
+        of_plan = f", and {last + 1 - stored} more were lost" if gaps else ""
+        raise invalid(f"{angles.name} has {len(values)} angles for {stored} projections{of_plan}. {_ADVICE}")
+    if last + 1 < len(values) and not choices.stopped_early:
+        raise invalid(
+            f"{angles.name} has {len(values)} angles for {last + 1} projections. If the missing projections are the "
+            f"last ones, give --stopped-early. Otherwise: {_ADVICE}"
+        )
+    return _Plan(_in_degrees(angles, values[places], written, contents, choices), places, len(values))
+
+
+def _in_degrees(angles: AngleList, values: Degrees, used: Indexes, contents: Contents, choices: Choices) -> Degrees:
+    if not (usable := np.abs(values[used]) <= 1e6).all():
+        bad = used[usable.argmin()]
+        raise invalid(f"{angles.name} gives projection {bad} the angle {values[bad]:g}. {_ADVICE}")
+    span = float(np.ptp(values[used]))
+    if len(used) > 1 and not span:
+        raise invalid(f"Every angle in {angles.name} is {values[used[0]]:g}. {_ADVICE}")
+    units = choices.angle_units or angles.units.lower()
+    if units in _RADIANS:
+        if span > 90 and choices.angle_units is None:
+            raise invalid(f"{angles.name} says radians, but spans {span:.4g}. Settle it with --angle-units.")
+        return values * (180 / math.pi)
+    if units and units not in _DEGREES:
+        raise invalid(f"{angles.name} is in {units!r}, which is neither degrees nor radians. Give --angle-units.")
+    if not units:
+        if len(used) >= _FEW and _TURN_IN_RADIANS[0] < span < _TURN_IN_RADIANS[1]:
+            raise invalid(
+                f"{angles.name} has no units and spans only {span:.4g}, which looks like radians. "
+                "Give --angle-units radians, or --angle-units degrees."
+            )
+        contents.notes.append(f"{angles.name} has no units, so the angles are taken as degrees.")
+    return values
+
+
+def _is_even(values: Degrees) -> bool:
+    with np.errstate(invalid="ignore"):
+        steps = np.diff(values)
+        return len(steps) > 1 and bool(np.ptp(steps) < np.abs(steps).min() / 2)
+
+
+def _while_moving(values: Degrees) -> Indexes:
+    """Where a log of the stage has its projections: one wherever it stopped, except where it was only parked."""
+    if not np.isfinite(values).all() or not np.ptp(values):
+        return np.arange(len(values))
+    steps = np.abs(np.diff(values))
+    step = np.percentile(steps[steps > 0], 75, method="lower")
+    stops = np.split(np.arange(len(values)), np.flatnonzero(steps > _STILL * step) + 1)
+    if len(stops) > 2:
+        if len(stops[0]) > 1 and steps[stops[0][-1]] > 1.5 * step:
+            del stops[0]
+        if len(stops[-1]) > 1 and steps[stops[-1][0] - 1] > 1.5 * step:
+            del stops[-1]
+    return np.array([stop[-1] if stop[0] == 0 else stop[0] for stop in stops])
+
+
+def _certain_places(contents: Contents, stored: int, planned: int | None) -> Indexes:
+    if (places := _places(contents.frame_ids(), stored, planned)) is None:
+        raise _uncertain_gap()
+    return places
+
+
+def _uncertain_gap() -> Problem:
+    return invalid(
+        "Frames were lost next to flats or darks in the middle of the scan, and the file does not say how many were "
+        "projections. Give one angle for each projection in the file with --angles."
+    )
+
+
+def _places(ids: FrameIds | None, stored: int, planned: int | None) -> Indexes | None:
+    """None if ids are missing beside flats or darks, and the plan does not settle whether those were projections."""
+    if ids is None or stored < 2 or len(ids.projections) != stored or (steps := np.diff(ids.projections)).min() < 1:
+        return np.arange(stored)
+    others = np.unique(ids.others)
+    if np.isin(others, ids.projections).any():  # Then each kind has a counter of its own.
+        others = others[:0]
+    between = np.diff(np.searchsorted(others, ids.projections))
+    stride = max(1, math.gcd(*steps[between == 0].tolist()))
+    lost = np.maximum(steps // stride - 1 - between, 0)
+    if lost.sum() > 10 * stored:  # Not a counter.
+        return np.arange(stored)
+    certain = np.where(between == 0, lost, 0)
+    if planned is not None and planned == stored + lost.sum():
+        certain = lost
+    elif certain.sum() < lost.sum() and planned != stored + certain.sum():
+        return None
+    return np.concatenate([[0], np.cumsum(certain + 1)])

@@ -1,0 +1,183 @@
+"""Makes a scan of what a file holds and what the user chose. Every format goes through here."""
+
+import itertools
+import os
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from slicefarm.model.errors import invalid
+from slicefarm.model.scan import (
+    FRAME_KINDS,
+    MAX_NOTE_LENGTH,
+    MAX_NOTES,
+    MAX_REFERENCE_FRAMES,
+    MAX_SIDE,
+    FrameKind,
+    ScanSettings,
+)
+from slicefarm.sources.dxchange import Recorded
+from slicefarm.sources.files.angles import angles_of
+from slicefarm.sources.files.choices import Choices
+from slicefarm.sources.files.contents import AngleList, Contents, Frame, Frames, Stack
+from slicefarm.sources.files.pixels import convert, pixel_type
+from slicefarm.sources.source import Pixels
+
+_MAX_READERS = 8
+
+
+class FileScan:
+    """A `Source` that reads frames only when they are asked for."""
+
+    def __init__(self, settings: ScanSettings, frames: Mapping[FrameKind, Sequence[Frame]]) -> None:
+        self.files = {frame.stack.path for some in frames.values() for frame in some if frame.stack.path}
+        """Every file that the scan is read from."""
+        self.settings, self._frames = settings, frames
+        self.packed = any(frame.stack.packed for frame in frames["projections"])
+        self.readers = min(_MAX_READERS, len(os.sched_getaffinity(0))) if self.packed else 1
+        """How many threads it pays to read with."""
+
+    def read_band(self, kind: FrameKind, frames: Sequence[int], rows: range) -> Pixels:
+        band = np.empty((len(frames), len(rows), self.settings.columns), self.settings.dtype)
+        for out, index in zip(band, frames, strict=True):
+            convert(self._frames[kind][index].read(rows), out)
+        return band
+
+
+@dataclass
+class _Level:
+    """A `Stack` with the same counts everywhere."""
+
+    counts: float
+    frame_shape: tuple[int, int]
+    name: str = "dark_field_value"
+    dtype: np.dtype[Any] = field(default=np.dtype(np.float32))
+    packed: bool = False
+    path: Path | None = None
+
+    def read(self, index: int, rows: range) -> Pixels:
+        return np.full((len(rows), self.frame_shape[1]), self.counts, self.dtype)
+
+
+def assemble(
+    contents: Contents, choices: Choices, angles: AngleList | None, borrowed: Mapping[FrameKind, Frames]
+) -> FileScan:
+    """`angles` and the `borrowed` flats or darks replace the file's own."""
+    recorded = contents.recorded()
+    own = recorded or Recorded()
+    stored = contents.frames("projections")
+    if not (present := [index for index, frame in enumerate(stored) if frame]):
+        raise invalid(f"{contents.name} has no projections" + (": none was ever written." if stored else "."))
+    first = next(filter(None, stored)).stack
+    if max(first.frame_shape) > MAX_SIDE:
+        raise invalid(f"{first.name} has frames of {_size(first)}, but each side can be at most {MAX_SIDE}.")
+    written = present if recorded else _without_blanks(stored, present)
+    degrees = angles_of(contents, angles, np.array(written), len(stored), choices)
+
+    frames: dict[FrameKind, list[Frame]] = {kind: [] for kind in FRAME_KINDS}
+    frames["projections"] = [frame for index in written if (frame := stored[index])]
+    for kind in ("flats", "darks"):
+        if kind in choices.reused or (kind == "flats" and choices.flat_value is not None):
+            continue
+        found = borrowed[kind] if kind in borrowed else contents.frames(kind)
+        frames[kind] = list(filter(None, found)) if recorded else _references(kind, found, contents.notes)
+        if kind in borrowed and not frames[kind]:
+            raise invalid(f"The {kind} that were given are empty.")
+    for frame in itertools.chain(*frames.values()):
+        if frame.stack.frame_shape != first.frame_shape:
+            raise invalid(f"{frame.stack.name} has frames of {_size(frame.stack)}, but {first.name} of {_size(first)}.")
+    flat_value = None if frames["flats"] else _flat_value(contents, choices)
+    if not frames["darks"] and "darks" not in choices.reused:
+        frames["darks"] = _dark_level(contents, first.frame_shape)
+
+    settings = ScanSettings(
+        rows=first.frame_shape[0],
+        columns=first.frame_shape[1],
+        angles_deg=tuple(degrees.tolist()),
+        center=_center(contents, choices),
+        flats=len(frames["flats"]),
+        flat_value=flat_value,
+        darks=len(frames["darks"]),
+        dtype=pixel_type(frames, contents.notes),
+        filter=choices.filter or own.filter,
+        remove_rings=own.remove_rings if choices.remove_rings is None else choices.remove_rings,
+        pixel_size_um=_pixel_size_um(contents, choices, own),
+        notes=tuple(dict.fromkeys(_printable(note) for note in (*own.notes, *contents.notes)))[:MAX_NOTES],
+    )
+    return FileScan(settings, frames)
+
+
+def _without_blanks(stored: Frames, present: list[int]) -> list[int]:
+    """A projection of zeros is a place that was set aside and never filled. If all are so, there was no beam.
+
+    Packed frames are too slow to look through, and there only the last ones can be blank: any other has no chunk.
+    """
+    kept: list[int] = []
+    for index in reversed(present):
+        frame = stored[index]
+        if frame and ((kept and frame.stack.packed) or not frame.is_blank()):
+            kept.append(index)
+    return kept[::-1] or present
+
+
+def _references(kind: FrameKind, found: Frames, notes: list[str]) -> list[Frame]:
+    frames = list(filter(None, found))
+    if len(frames) == 1 and frames[0].is_blank():  # A placeholder.
+        return []
+    if kind == "flats":  # Darks of zeros are normal for a counting detector.
+        frames = [frame for frame in frames if not frame.is_blank()] or frames
+    if 0 < len(frames) < len(found):
+        notes.append(f"{len(found) - len(frames)} of {len(found)} {kind} were never written, and are left out.")
+    if len(frames) > MAX_REFERENCE_FRAMES:
+        notes.append(f"Of {len(frames)} {kind}, {MAX_REFERENCE_FRAMES} are used, evenly spread.")
+        return [frames[index * len(frames) // MAX_REFERENCE_FRAMES] for index in range(MAX_REFERENCE_FRAMES)]
+    return frames
+
+
+def _flat_value(contents: Contents, choices: Choices) -> float:
+    if choices.flat_value is not None:
+        return choices.flat_value
+    if "flats" in choices.reused:
+        return 1.0  # Until the caller puts them in.
+    if not (level := contents.level("flats")):
+        raise invalid(
+            f"{contents.name} has no flats. Say where they are with --flats, or give the counts of the open beam "
+            "with --flat-value (1 if the projections are already normalised)."
+        )
+    if not contents.recorded():
+        contents.notes.append(f"There are no flats, so the file's flat_field_value of {level:g} stands in for them.")
+    return level
+
+
+def _dark_level(contents: Contents, shape: tuple[int, int]) -> list[Frame]:
+    if not (level := contents.level("darks")):
+        if not contents.recorded():
+            contents.notes.append("There are no darks, so the dark level is taken as zero.")
+        return []
+    contents.notes.append(f"There are no darks, so the file's dark_field_value of {level:g} stands in for them.")
+    return [Frame(_Level(level, shape), 0)]
+
+
+def _center(contents: Contents, choices: Choices) -> float | None:
+    center = contents.own_center() if choices.center is None else choices.center
+    if center is None and (hint := contents.foreign_center()) is not None:
+        contents.notes.append(
+            f"The file puts the rotation axis at {hint:g}. Programs count from different origins, so that is not used."
+        )
+    return center
+
+
+def _pixel_size_um(contents: Contents, choices: Choices, own: Recorded) -> float | None:
+    return (own.pixel_size_um or contents.pixel_size_um()) if choices.pixel_size_um is None else choices.pixel_size_um
+
+
+def _size(stack: Stack) -> str:
+    return "{} x {}".format(*stack.frame_shape)
+
+
+def _printable(note: str) -> str:
+    """Notes quote names from the file, which may hold anything."""
+    return "".join(letter if letter.isprintable() else "?" for letter in note[:MAX_NOTE_LENGTH])

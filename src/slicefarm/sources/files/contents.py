@@ -1,0 +1,150 @@
+"""What a file holds, in terms that every format shares."""
+
+import contextlib
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, NamedTuple, Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+from slicefarm.model.errors import invalid
+from slicefarm.model.scan import FrameKind
+from slicefarm.sources.dxchange import Recorded
+from slicefarm.sources.source import Pixels
+
+_LISTED = 12
+_UNITS_PER_UM = {"nm": 1e3, "um": 1.0, "mm": 1e-3, "cm": 1e-4, "m": 1e-6}
+_PREFIXES = {"nano": "n", "micron": "um", "micro": "u", "μ": "u", "µ": "u", "milli": "m", "centi": "c"}
+
+
+class Stack(Protocol):
+    """Frames of one shape and type: an HDF5 dataset or a TIFF page. Several threads may read at once."""
+
+    name: str
+    frame_shape: tuple[int, int]
+    dtype: np.dtype[Any]
+    packed: bool
+    """Whether reading a few rows costs far more than their share of the frame."""
+
+    @property
+    def path(self) -> Path | None: ...
+
+    def read(self, index: int, rows: range, /) -> Pixels: ...
+
+
+class Frame(NamedTuple):
+    stack: Stack
+    number: int
+
+    def read(self, rows: range | None = None) -> Pixels:
+        return self.stack.read(self.number, range(self.stack.frame_shape[0]) if rows is None else rows)
+
+    def is_blank(self) -> bool:
+        middle = self.stack.frame_shape[0] // 2
+        return not self.read(range(middle, middle + 1)).any() and not self.read().any()
+
+
+Frames = Sequence[Frame | None]
+"""None stands for a frame that has a place in the file, but was never written."""
+
+
+@dataclass(frozen=True)
+class AngleList:
+    values: NDArray[np.float64]
+    units: str
+    """As the file spells them, or empty."""
+    name: str
+
+
+@dataclass(frozen=True)
+class Rotation:
+    """What the stage was told to do."""
+
+    start_deg: float
+    step_deg: float
+    count: int | None
+
+
+@dataclass(frozen=True)
+class FrameIds:
+    """The camera's counter, or the numbers in file names."""
+
+    projections: Sequence[int]
+    others: Sequence[int]
+
+
+class Contents:
+    """One scan of a file. A part is looked at only when it is asked for, so a part that is replaced may be broken."""
+
+    def __init__(self, name: str) -> None:
+        self.name = name
+        self.notes: list[str] = []
+        """What has been assumed so far. No note holds a path, so that a copy of the file gives the same settings."""
+
+    def frames(self, kind: FrameKind) -> Frames:
+        raise NotImplementedError
+
+    def angles(self) -> AngleList | None:
+        return None
+
+    def for_projections(self, angles: AngleList) -> AngleList:
+        """Leaves out the angles of frames that the file labels as something else."""
+        return angles
+
+    def rotation(self) -> Rotation | None:
+        return None
+
+    def frame_ids(self) -> FrameIds | None:
+        return None
+
+    def level(self, kind: FrameKind) -> float | None:
+        """The constant that stands in for absent flats or darks."""
+        return None
+
+    def pixel_size_um(self) -> float | None:
+        return None
+
+    def own_center(self) -> float | None:
+        """A centre that slicefarm recorded."""
+        recorded = self.recorded()
+        return recorded.center if recorded else None
+
+    def foreign_center(self) -> float | None:
+        """A centre that another program recorded, from an origin that the file does not state."""
+        return None
+
+    def recorded(self) -> Recorded | None:
+        return None
+
+
+@contextlib.contextmanager
+def reading(name: object, *failures: type[Exception]) -> Iterator[None]:
+    caught: tuple[type[Exception], ...] = (OSError, *failures)
+    try:
+        yield
+    except caught as error:
+        raise invalid(f"Cannot read {name}, which may be damaged or still being written: {error}") from error
+
+
+def in_micrometres(length: float, units: str) -> float | None:
+    """None if the units are unknown, or the length cannot be a pixel's."""
+    units = units.strip().lower().removesuffix("s").replace("meter", "m").replace("metre", "m")
+    for prefix, short in _PREFIXES.items():
+        units = units.replace(prefix, short)
+    if units not in _UNITS_PER_UM or not 1e-6 <= length / _UNITS_PER_UM[units] <= 1e6:
+        return None
+    return float(f"{length / _UNITS_PER_UM[units]:.7g}")  # Without the noise of a float32.
+
+
+def listed(items: Iterable[object]) -> str:
+    """The first few, so that a message stays readable."""
+    names = [str(item) for item in items]
+    return ", ".join(names[:_LISTED]) + (f" and {len(names) - _LISTED} more" if len(names) > _LISTED else "")
+
+
+def runs(numbers: Sequence[int] | NDArray[np.intp]) -> list[str]:
+    """Ascending numbers as, say, `3`, `7 to 9`."""
+    parts = np.split(np.asarray(numbers), np.flatnonzero(np.diff(numbers) != 1) + 1)
+    return [f"{part[0]} to {part[-1]}" if len(part) > 1 else f"{part[0]}" for part in parts if len(part)]

@@ -1,0 +1,80 @@
+"""DXchange files: HDF5 with each kind of frame in a dataset of its own, under /exchange."""
+
+import h5py
+import msgspec
+import numpy as np
+
+from slicefarm.model.scan import MAX_ANGLES, FrameKind
+from slicefarm.sources.dxchange import FLAT_VALUE, FRAMES, RECORDED, THETA, Recorded
+from slicefarm.sources.files import hdf5
+from slicefarm.sources.files.contents import AngleList, Contents, FrameIds, Frames, Rotation
+from slicefarm.sources.files.hdf5_frames import frames_of
+
+_ROTATION = "/process/acquisition/rotation"
+_LEVELS = {"flats": FLAT_VALUE, "darks": "/process/acquisition/dark_fields/dark_field_value"}
+_SIMULATED_CENTER = "/process/simulate/center"
+_IDS = "/defaults/NDArrayUniqueId"
+_DESTINATIONS = ("/defaults/HDF5FrameLocation", "/defaults/SaveDest")
+_PIXEL_SIZES = (  # The detector's plain pixel_size is the camera's, before the optics.
+    "/measurement/instrument/detection_system/objective/resolution",
+    "/measurement/instrument/objective/resolution",
+    "/measurement/instrument/detector/actual_pixel_size_x",
+    "/measurement/instrument/detector/x_actual_pixel_size",
+)
+
+
+def is_dxchange(file: h5py.File) -> bool:
+    return any(hdf5.get(file, name) is not None or hdf5.broken_link(file, name) for name in FRAMES.values())
+
+
+class Dxchange(Contents):
+    def __init__(self, file: h5py.File, files: hdf5.Hdf5Files) -> None:
+        super().__init__(file.filename)
+        self._file, self._files = file, files
+
+    def frames(self, kind: FrameKind) -> Frames:
+        dataset = hdf5.find(self._file, FRAMES[kind])
+        if dataset is None or (kind != "projections" and dataset.size == 1 and not np.any(dataset)):
+            return []
+        return frames_of(dataset, self._files)
+
+    def angles(self) -> AngleList | None:
+        theta = hdf5.find(self._file, THETA)
+        return None if theta is None else hdf5.angle_list(theta)
+
+    def rotation(self) -> Rotation | None:
+        start, step, count = (
+            hdf5.number(self._file, f"{_ROTATION}/{name}") for name in ("rotation_start", "rotation_step", "num_angles")
+        )
+        if start is None or not step:
+            return None
+        return Rotation(start, step, int(count) if count and 0 < count <= 10 * MAX_ANGLES else None)
+
+    def frame_ids(self) -> FrameIds | None:
+        if (dataset := hdf5.find(self._file, _IDS)) is None:
+            return None
+        ids = hdf5.values(dataset).astype(np.int64)
+        for name in _DESTINATIONS:
+            if isinstance(destinations := hdf5.get(self._file, name), h5py.Dataset) and destinations.size == len(ids):
+                is_projection = np.array([hdf5.text(to) == FRAMES["projections"] for to in hdf5.values(destinations)])
+                return self._usable(FrameIds(ids[is_projection].tolist(), ids[~is_projection].tolist()))
+        return self._usable(FrameIds(ids.tolist(), []))
+
+    def _usable(self, ids: FrameIds) -> FrameIds | None:
+        if len(ids.projections) == len(self.frames("projections")) and (np.diff(ids.projections) > 0).all():
+            return ids
+        self.notes.append(f"{_IDS} does not match the projections, so lost frames cannot be told from it.")
+        return None
+
+    def level(self, kind: FrameKind) -> float | None:
+        return hdf5.number(self._file, _LEVELS[kind])
+
+    def pixel_size_um(self) -> float | None:
+        return hdf5.pixel_size_um(self._file, _PIXEL_SIZES, self.notes)
+
+    def own_center(self) -> float | None:
+        return super().own_center() if self.recorded() else hdf5.number(self._file, _SIMULATED_CENTER)
+
+    def recorded(self) -> Recorded | None:
+        json = hdf5.text(hdf5.get(self._file, RECORDED))
+        return msgspec.json.decode(json, type=Recorded) if json else None

@@ -1,0 +1,140 @@
+"""Finding things in HDF5 files, with the reason whenever one cannot be had."""
+
+import contextlib
+import os
+from pathlib import Path, PurePosixPath
+
+import h5py
+import hdf5plugin  # noqa: F401  (Importing it registers its filters.)
+import numpy as np
+
+from slicefarm.model.errors import invalid
+from slicefarm.sources.files.contents import AngleList, in_micrometres, reading
+
+FAILURES = (RuntimeError, KeyError, ValueError, TypeError)
+"""What h5py raises for a damaged file, beside OSError."""
+_MAX_LIST = 1 << 22
+_MAX_LINKS = 16
+
+
+class Hdf5Files(contextlib.ExitStack):
+    """Opens each file once, and closes them all."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.opened: dict[Path, h5py.File] = {}
+
+    def open(self, path: Path) -> h5py.File:
+        if path not in self.opened:
+            with reading(path):
+                # With a larger cache, HDF5 would load a whole uncompressed frame to give a few of its rows.
+                self.opened[path] = self.enter_context(h5py.File(path, "r", rdcc_nbytes=1 << 16))
+        return self.opened[path]
+
+
+def find(group: h5py.Group, name: str) -> h5py.Dataset | None:
+    """A dataset of numbers that can be read, or None if there is nothing of that name."""
+    if (dataset := get(group, name)) is None:
+        if link := broken_link(group, name):
+            raise invalid(
+                f"{PurePosixPath(group.name, name)} is a link to {link.path} in {link.filename}, which cannot be "
+                f"opened. Put that file beside {group.file.filename}."
+            )
+        return None
+    if not _is_numbers(dataset):
+        raise invalid(f"{dataset.name} in {group.file.filename} is not an array of numbers.")
+    layout = dataset.id.get_create_plist()
+    for code, _, _, label in map(layout.get_filter, range(layout.get_nfilters())):
+        if not h5py.h5z.filter_avail(code):
+            raise invalid(
+                f"{dataset.name} needs the HDF5 filter {code} ({label.decode(errors='replace')}). "
+                "Set HDF5_PLUGIN_PATH to a folder that has it."
+            )
+    return dataset
+
+
+def require(group: h5py.Group, name: str) -> h5py.Dataset:
+    if (dataset := find(group, name)) is None:
+        raise invalid(f"{group.file.filename} has no {PurePosixPath(group.name, name)}.")
+    return dataset
+
+
+def get(group: h5py.Group, name: str) -> h5py.HLObject | None:
+    """Whatever has that name, if it can be opened."""
+    with contextlib.suppress(OSError, *FAILURES):
+        return group[name]
+    return None
+
+
+def broken_link(group: h5py.Group, name: str, hops: int = 0) -> h5py.ExternalLink | None:
+    """The link to another file at which the way to `name` ends, also behind soft links."""
+    for part in PurePosixPath(name).parts:
+        if (child := get(group, part)) is None:
+            link = group.get(part, getlink=True)
+            if isinstance(link, h5py.SoftLink) and hops < _MAX_LINKS:
+                return broken_link(group, link.path, hops + 1)
+            return link if isinstance(link, h5py.ExternalLink) else None
+        if not isinstance(child, h5py.Group):
+            break
+        group = child
+    return None
+
+
+def source_file(name: str, dataset: h5py.Dataset) -> Path | None:
+    """Looks for a source of a virtual dataset where HDF5 does."""
+    here, path = Path(dataset.file.filename), Path(name)
+    if name == ".":
+        return here
+    prefixes = os.environ.get("HDF5_VDS_PREFIX", "").replace("${ORIGIN}", str(here.parent)).split(os.pathsep)
+    folders: list[str | Path] = [*filter(None, prefixes), here.parent, ".", here.resolve().parent]
+    places = [path] if path.is_absolute() else []
+    places += [Path(folder, path.name if path.is_absolute() else path) for folder in folders]
+    return next(filter(Path.is_file, places), None)
+
+
+def text(value: object) -> str:
+    """Strings come as text, as bytes or as arrays of one element."""
+    if isinstance(value, h5py.Dataset):
+        value = value[()] if value.size == 1 else None
+    if value is None or isinstance(value, h5py.Group | h5py.Empty):
+        return ""
+    first = next(iter(np.ravel(np.asarray(value))), "")
+    return (first.decode(errors="replace") if isinstance(first, bytes) else str(first)).strip("\0 ")
+
+
+def values(dataset: h5py.Dataset) -> np.ndarray:
+    """A list with one value for each frame."""
+    if dataset.size > _MAX_LIST or sum(side > 1 for side in dataset.shape) > 1:
+        raise invalid(f"{dataset.name} has the shape {dataset.shape}, but must be a list with one value a frame.")
+    return np.ravel(dataset[()])
+
+
+def angle_list(dataset: h5py.Dataset) -> AngleList:
+    return AngleList(values(dataset).astype(np.float64), _units(dataset), dataset.name)
+
+
+def number(group: h5py.Group, name: str) -> float | None:
+    """Optional fields hold all sorts of things. Anything but one finite number, perhaps repeated, counts as absent."""
+    dataset = get(group, name)
+    if dataset is None or not _is_numbers(dataset) or not 0 < dataset.size <= _MAX_LIST:
+        return None
+    distinct = np.unique(dataset[()])
+    return float(distinct[0]) if len(distinct) == 1 and np.isfinite(distinct[0]) else None
+
+
+def pixel_size_um(group: h5py.Group, names: tuple[str, ...], notes: list[str]) -> float | None:
+    """From the first of these fields that has a size."""
+    for name in names:
+        if size := number(group, name):
+            if (size_um := in_micrometres(size, _units(group[name]))) is None:
+                notes.append(f"{name} has no usable size and units. Give --pixel-size-um to record one.")
+            return size_um
+    return None
+
+
+def _units(dataset: h5py.Dataset) -> str:
+    return text(dataset.attrs.get("units", dataset.attrs.get("unit")))
+
+
+def _is_numbers(node: h5py.HLObject) -> bool:
+    return isinstance(node, h5py.Dataset) and node.dtype.kind in "buif" and node.shape is not None

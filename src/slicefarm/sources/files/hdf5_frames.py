@@ -1,0 +1,188 @@
+"""The frames of an HDF5 dataset.
+
+HDF5 answers with a fill value, and no error, for a chunk that was never written and for a virtual dataset whose source
+is gone. So both are looked for here before any frame is read.
+"""
+
+import functools
+import math
+import threading
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import h5py
+import imagecodecs
+import numpy as np
+
+from slicefarm.model.errors import invalid
+from slicefarm.sources.files import hdf5
+from slicefarm.sources.files.contents import Frame, Frames, reading
+from slicefarm.sources.source import Pixels
+
+SLAB_BYTES = 1 << 28
+MAX_STORED_FRAMES = 200_000
+_MAX_NESTING = 8
+_GZIP, _SHUFFLE = h5py.h5z.FILTER_DEFLATE, h5py.h5z.FILTER_SHUFFLE
+
+
+class DatasetStack:
+    """(frame, row, column), a single frame, or sinograms: (row, frame, column)."""
+
+    def __init__(self, dataset: h5py.Dataset) -> None:
+        if dataset.ndim not in (2, 3) or dataset.dtype.kind == "b":
+            raise invalid(f"{dataset.name} has the shape {dataset.shape}, but must be counts, as (frame, row, column).")
+        self._dataset, self.path = dataset, Path(dataset.file.filename)
+        self._axes = _axes(dataset)
+        self.name, self.dtype = dataset.name, dataset.dtype
+        self.count, rows, columns = self._in_order(dataset.shape)
+        if self.count > MAX_STORED_FRAMES:
+            raise invalid(f"{self.name} has {self.count} frames, and at most {MAX_STORED_FRAMES} can be looked at.")
+        self.frame_shape = (rows, columns)
+        layout = dataset.id.get_create_plist()
+        self._filters = [layout.get_filter(index)[0] for index in range(layout.get_nfilters())]
+        self._chunk = self._in_order(dataset.chunks) if dataset.chunks else (1, rows, columns)
+        self.packed = bool(self._filters) or self._chunk[2] < columns or dataset.is_virtual
+        fitting = max(1, SLAB_BYTES // max(1, rows * columns * self.dtype.itemsize))
+        self._slab_frames = min(self._chunk[0], fitting) if self.packed else 1
+        self._slab = functools.lru_cache(2)(self._read_slab)  # Two, since threads straddle the end of a slab.
+        self._reading_slab = threading.Lock()
+        self._inflates = (
+            self._filters in ([_GZIP], [_SHUFFLE, _GZIP])
+            and self._axes == (0, 1, 2)
+            and self._chunk[::2] == (1, columns)
+        )
+
+    def read(self, index: int, rows: range) -> Pixels:
+        with reading(self.path, *hdf5.FAILURES):
+            if self._slab_frames > 1:
+                with self._reading_slab:
+                    return self._slab(index // self._slab_frames)[index % self._slab_frames, rows.start : rows.stop]
+            if self._inflates and (pixels := self._inflate(index, rows)) is not None:
+                return pixels
+            frame: Pixels = self._select(slice(index, index + 1), slice(rows.start, rows.stop))[0]
+            return frame
+
+    def written(self) -> Sequence[bool]:
+        """For each frame, whether the file has storage for all of it."""
+        dataset = self._dataset
+        if not dataset.chunks:
+            return [bool(dataset.external or dataset.id.get_storage_size())] * self.count
+        depth, *sides = self._chunk
+        per_frame = math.prod(math.ceil(whole / side) for whole, side in zip(self.frame_shape, sides, strict=True))
+        chunks = [0] * math.ceil(self.count / depth)
+        if dataset.id.get_num_chunks() == per_frame * len(chunks):
+            return [True] * self.count
+
+        def count(chunk: h5py.h5d.StoreInfo) -> None:
+            chunks[self._in_order(chunk.chunk_offset, 0)[0] // depth] += 1
+
+        dataset.id.chunk_iter(count)
+        return [chunks[index // depth] == per_frame for index in range(self.count)]
+
+    def _in_order(self, sides: Sequence[int], single: int = 1) -> tuple[int, ...]:
+        return tuple(sides[axis] for axis in self._axes) if len(sides) == 3 else (single, *sides)
+
+    def _select(self, frames: slice, rows: slice) -> Pixels:
+        if self._axes == (0, 1):
+            return np.asarray(self._dataset[rows])[None]
+        wanted = (frames, rows, slice(None))
+        return np.transpose(self._dataset[tuple(wanted[self._axes.index(axis)] for axis in range(3))], self._axes)
+
+    def _read_slab(self, slab: int) -> Pixels:
+        """Frames that share chunks are unpacked together."""
+        return self._select(slice(slab * self._slab_frames, (slab + 1) * self._slab_frames), slice(None))
+
+    def _inflate(self, index: int, rows: range) -> Pixels | None:
+        """HDF5 unpacks in one thread at a time, and gzip is slow. None if a chunk has skipped a filter."""
+        height, parts = self._chunk[1], []
+        tops = range(rows.start - rows.start % height, rows.stop, height)
+        for top in tops:
+            skipped, packed = self._dataset.id.read_direct_chunk((index, top, 0))
+            if skipped:
+                return None
+            size = height * self.frame_shape[1] * self.dtype.itemsize
+            plain = np.frombuffer(imagecodecs.deflate_decode(packed, out=size), np.uint8)
+            if _SHUFFLE in self._filters:
+                plain = np.stack(list(plain.reshape(self.dtype.itemsize, -1)), axis=1)
+            parts.append(plain.view(self.dtype).reshape(height, self.frame_shape[1]))
+        return (parts[0] if len(parts) == 1 else np.concatenate(parts))[rows.start - tops.start :][: len(rows)]
+
+
+def frames_of(
+    dataset: h5py.Dataset, files: hdf5.Hdf5Files, wanted: Sequence[int] | None = None, nesting: int = 0
+) -> Frames:
+    """The `wanted` frames, or all. One beyond the dataset's end counts as never written."""
+    if not dataset.size:
+        return [None] * len(wanted or ())
+    stack = DatasetStack(dataset)
+    wanted = range(stack.count) if wanted is None else wanted
+    if dataset.is_virtual:
+        return _virtual_frames(dataset, stack, files, wanted, nesting)
+    written = stack.written()
+    return [Frame(stack, index) if index < stack.count and written[index] else None for index in wanted]
+
+
+def _virtual_frames(
+    dataset: h5py.Dataset, stack: DatasetStack, files: hdf5.Hdf5Files, wanted: Sequence[int], nesting: int
+) -> Frames:
+    """A frame that is one whole frame of a source is read from there. One that is pieced together is left to HDF5."""
+    if nesting > _MAX_NESTING:
+        raise invalid(f"{dataset.name} is a virtual dataset whose sources lead round in a circle.")
+    needed, frames = set(wanted), dict[int, Frame | None]()
+    for file_name, name, places, space, source_space in _mappings(dataset):
+        if needed.isdisjoint(places):
+            continue
+        if (path := hdf5.source_file(file_name, dataset)) is None:
+            raise invalid(f"{dataset.name} takes frames from {file_name}, which is missing. Put that file back.")
+        source = hdf5.require(files.open(path), name)
+        numbers = _selected(source_space, source.shape[0]) if source.ndim == 3 else [0]
+        if _axes(dataset) != (0, 1, 2) or source.ndim not in (2, 3) or len(numbers) > len(places):
+            pairs, whole = [(place, Frame(stack, place)) for place in places], False
+        else:
+            used = [(place, number) for place, number in zip(places, numbers, strict=False) if place in needed]
+            found = frames_of(source, files, [number for _, number in used], nesting + 1)
+            frames.update(dict.fromkeys(places[len(numbers) :]))
+            frames.update({place: None for (place, _), frame in zip(used, found, strict=True) if frame is None})
+            pairs = [(place, frame) for (place, _), frame in zip(used, found, strict=True) if frame]
+            whole = source.shape[-2:] == stack.frame_shape and _has_whole_frames(space, stack.frame_shape)
+        for place, frame in pairs:
+            frames.setdefault(place, frame if whole else Frame(stack, place))
+    return [frames.get(index) for index in wanted]
+
+
+def _mappings(dataset: h5py.Dataset) -> Iterator[tuple[str, str, list[int], h5py.h5s.SpaceID, h5py.h5s.SpaceID]]:
+    """Each source's file and dataset, the frames that it fills, and the selections here and there."""
+    frame_axis = _axes(dataset)[0]
+    for space, file_name, name, source_space in dataset.virtual_sources():
+        places = _selected(space, dataset.shape[frame_axis], frame_axis) if dataset.ndim == 3 else [0]
+        if "%b" not in file_name + name:
+            yield file_name.replace("%%", "%"), name.replace("%%", "%"), places, space, source_space
+            continue
+        block = space.get_regular_hyperslab()[3][frame_axis]  # A series of sources, each with one block of frames.
+        for number, start in enumerate(range(0, len(places), block)):
+            numbered = (part.replace("%b", str(number)) for part in (file_name, name))
+            yield next(numbered), next(numbered), places[start : start + block], space, source_space
+
+
+def _selected(space: h5py.h5s.SpaceID, length: int, axis: int = 0) -> list[int]:
+    """The indexes along one axis that a selection takes, of the first `length`."""
+    if space.get_select_type() != h5py.h5s.SEL_HYPERSLABS:
+        return list(range(length))
+    if space.is_regular_hyperslab():
+        start, stride, count, block = (part[axis] for part in space.get_regular_hyperslab())
+        blocks = [(first, first + block) for first in range(start, length, stride)[: min(count, length)]]
+    else:
+        blocks = [(int(first[axis]), int(last[axis]) + 1) for first, last in space.get_select_hyper_blocklist()]
+    return sorted({index for first, stop in blocks for index in range(first, min(stop, length))})
+
+
+def _has_whole_frames(space: h5py.h5s.SpaceID, shape: tuple[int, int]) -> bool:
+    return all(len(_selected(space, side, axis)) == side for axis, side in enumerate(shape, 1))
+
+
+def _axes(dataset: h5py.Dataset) -> tuple[int, ...]:
+    """Where the frame, the row and the column are. DXchange names them, as in `theta:y:x`."""
+    names = [name.partition("_")[0] for name in hdf5.text(dataset.attrs.get("axes")).lower().split(":")]
+    if dataset.ndim == 3 and sorted(names) == ["theta", "x", "y"]:
+        return tuple(map(names.index, ("theta", "y", "x")))
+    return tuple(range(dataset.ndim))

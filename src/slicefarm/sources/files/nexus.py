@@ -1,0 +1,127 @@
+"""NXtomo, and any other HDF5 file with all frames in one dataset and perhaps a key that labels them."""
+
+import dataclasses
+import functools
+from collections.abc import Iterator
+
+import h5py
+import numpy as np
+from numpy.typing import NDArray
+
+from slicefarm.model.errors import invalid
+from slicefarm.model.scan import FrameKind
+from slicefarm.sources.files import hdf5
+from slicefarm.sources.files.choices import Choices
+from slicefarm.sources.files.contents import AngleList, Contents, Frames, listed, runs
+from slicefarm.sources.files.hdf5_frames import DatasetStack, frames_of
+
+_KEYS: dict[FrameKind, int] = {"projections": 0, "flats": 1, "darks": 2}
+_INVALID, _ALIGNMENT = 3, -1
+_DETECTOR = "instrument/detector"
+_ENTRY_DEPTH = 3
+
+
+def find_entries(group: h5py.Group, prefix: str = "", depth: int = _ENTRY_DEPTH) -> dict[str, h5py.Group]:
+    """Each NXtomo entry by its path, once even if links give it several."""
+    definition = hdf5.text(hdf5.get(group, "definition")) or hdf5.text(group.attrs.get("definition"))
+    if definition.lower() == "nxtomo":
+        return {prefix or "/": group}
+    entries: dict[str, h5py.Group] = {}
+    for name in group if depth else ():
+        if isinstance(child := hdf5.get(group, name), h5py.Group):
+            found = find_entries(child, f"{prefix}/{name}", depth - 1)
+            entries |= {path: entry for path, entry in found.items() if entry not in entries.values()}
+    if not entries and hdf5.get(group, f"{_DETECTOR}/image_key") is not None:
+        return {prefix or "/": group}
+    return entries
+
+
+class KeyedFrames(Contents):
+    """`choices` may name the datasets of the frames and of the key. Those not named are where NXtomo has them."""
+
+    def __init__(self, entry: h5py.Group, files: hdf5.Hdf5Files, choices: Choices) -> None:
+        super().__init__(entry.file.filename)
+        self._entry, self._files, self._choices = entry, files, choices
+        data = self._dataset(choices.projections, f"{_DETECTOR}/data", "data/data")
+        if data is None:
+            raise invalid(f"{entry.name} in {self.name} has no {_DETECTOR}/data. Name the frames with --projections.")
+        self._data = data
+
+    def frames(self, kind: FrameKind) -> Frames:
+        indexes = np.flatnonzero(self._keys == _KEYS[kind])
+        if kind != "projections" and len(series := runs(indexes)) > 1:
+            self.notes.append(f"The {kind} were taken in {len(series)} series, and all are averaged: {listed(series)}.")
+        return frames_of(self._data, self._files, indexes.tolist())
+
+    def angles(self) -> AngleList | None:
+        dataset = self._dataset(None, "sample/rotation_angle", "data/rotation_angle")
+        return None if dataset is None else hdf5.angle_list(dataset)
+
+    def for_projections(self, angles: AngleList) -> AngleList:
+        count, is_projection = len(angles.values), self._keys == _KEYS["projections"]
+        if count == len(self._keys) or (count == self._stored and count != is_projection.sum()):
+            return dataclasses.replace(angles, values=angles.values[is_projection[:count]])
+        if count != is_projection.sum() and not is_projection.all():
+            raise invalid(
+                f"{angles.name} has {count} angles for {len(self._keys)} frames, of which {is_projection.sum()} are "
+                "projections. Give a list with --angles, or the first and last angle with --angle-range."
+            )
+        return angles
+
+    def pixel_size_um(self) -> float | None:
+        across, down = (
+            hdf5.pixel_size_um(self._entry, (f"sample/{name}", f"{_DETECTOR}/{name}"), self.notes)
+            for name in ("x_pixel_size", "y_pixel_size")
+        )
+        if across and down and across != down:
+            self.notes.append(f"Pixels are {across:g} um wide and {down:g} um high. Only the width is recorded.")
+        return across
+
+    def foreign_center(self) -> float | None:
+        return hdf5.number(self._entry, f"{_DETECTOR}/x_rotation_axis_pixel_position")
+
+    @functools.cached_property
+    def _stored(self) -> int:
+        return DatasetStack(self._data).count
+
+    @functools.cached_property
+    def _keys(self) -> NDArray[np.float64]:
+        """One for each frame that was planned."""
+        for name in ("x_flipped", "y_flipped"):
+            if hdf5.number(self._entry, f"{_DETECTOR}/{name}"):
+                self.notes.append(f"The detector is {name}. Frames are used as stored, so the volume is mirrored.")
+        key = self._dataset(self._choices.image_key, f"{_DETECTOR}/image_key", "data/image_key")
+        if key is None:
+            self.notes.append("There is no image key, so every frame is taken as a projection.")
+            return np.zeros(self._stored)
+        keys = hdf5.values(key).astype(np.float64)
+        if not (known := np.isin(keys, [*_KEYS.values(), _INVALID, _ALIGNMENT])).all():
+            raise invalid(
+                f"{key.name}[{known.argmin()}] is {keys[known.argmin()]:g}, but keys are 0 (projection), 1 (flat), "
+                "2 (dark) and 3 (invalid). Name another dataset with --image-key."
+            )
+        self._check_length(key.name, len(keys))
+        control = self._dataset(None, f"{_DETECTOR}/image_key_control", "data/image_key_control")
+        if control is not None:
+            if control.size != len(keys):
+                raise invalid(f"{control.name} has {control.size} keys, but {key.name} has {len(keys)}.")
+            keys[hdf5.values(control) == _ALIGNMENT] = _ALIGNMENT
+        for value, what in ((_INVALID, "invalid"), (_ALIGNMENT, "for alignment")):
+            if skipped := runs(np.flatnonzero(keys == value)):
+                self.notes.append(f"Frames that are marked {what} are left out: {listed(skipped)}.")
+        return keys
+
+    def _check_length(self, name: str, count: int) -> None:
+        mismatch = f"{name} labels {count} frames, but {self._data.name} has {self._stored}."
+        if count > self._stored and not self._choices.stopped_early:
+            raise invalid(f"{mismatch} If the missing frames are the last ones, give --stopped-early.")
+        unlabelled = frames_of(self._data, self._files, range(count, self._stored)) if count < self._stored else ()
+        if any(frame and not frame.is_blank() for frame in unlabelled):
+            raise invalid(f"{mismatch} Name a key for every frame with --image-key.")
+
+    def _dataset(self, chosen: str | None, *usual: str) -> h5py.Dataset | None:
+        if chosen is not None:
+            return hdf5.require(self._entry, chosen)
+        opening_first = sorted(usual, key=lambda name: hdf5.get(self._entry, name) is None)
+        found: Iterator[h5py.Dataset | None] = (hdf5.find(self._entry, name) for name in opening_first)
+        return next((dataset for dataset in found if dataset is not None), None)

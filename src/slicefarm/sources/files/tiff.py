@@ -1,0 +1,127 @@
+"""Scans in TIFF files: a folder of them, or one with many pages."""
+
+import contextlib
+import glob
+import itertools
+import re
+from collections.abc import Sequence
+from pathlib import Path, PurePath
+
+from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.scan import FrameKind
+from slicefarm.sources.files import tiff_names
+from slicefarm.sources.files.angle_text import read_angles
+from slicefarm.sources.files.contents import AngleList, Contents, Frame, FrameIds, listed, reading
+from slicefarm.sources.files.tiff_pages import frames_in, pixel_size_um
+
+_SIGNATURES = (b"II*\0", b"MM\0*", b"II+\0", b"MM\0+")
+_ANGLE_FILE = re.compile(r".*(angle|theta|rotation).*\.(txt|csv|tsv|dat|npy)|.*\.(tlt|rawtlt|ang)|angles", re.I)
+
+
+def is_tiff(path: Path) -> bool:
+    with reading(path), path.open("rb") as file:
+        return file.read(4) in _SIGNATURES
+
+
+def matching(pattern: str, folder: Path | None = None) -> list[Path]:
+    """The TIFF files that a pattern such as `flat_*.tif` names, in `folder` or else in the current one."""
+    for root in (folder, Path()) if folder else (Path(),):
+        names = [PurePath(name) for name in glob.glob(pattern, root_dir=root)]  # noqa: PTH207 (It may be absolute.)
+        if found := tiff_names.in_natural_order(list(filter(_is_named_tiff, names))):
+            return [root / name for name in found]
+    return []
+
+
+class TiffFiles(Contents):
+    """Files that are all projections, in the order given."""
+
+    def __init__(self, name: str, projections: Sequence[Path]) -> None:
+        super().__init__(name)
+        self._paths: dict[FrameKind, Sequence[Path]] = {"projections": projections, "flats": [], "darks": []}
+        self._frames: dict[Path, list[Frame]] = {}
+
+    def frames(self, kind: FrameKind) -> list[Frame]:
+        return [frame for path in self._paths[kind] for frame in self._frames_in(path)]
+
+    def frame_ids(self) -> FrameIds | None:
+        if (numbers := tiff_names.counter([PurePath(path.name) for path in self._paths["projections"]])) is None:
+            return None
+        others = map(tiff_names.last_number, (*self._paths["flats"], *self._paths["darks"]))
+        return FrameIds(numbers, [number for number in others if number is not None])
+
+    def pixel_size_um(self) -> float | None:
+        return pixel_size_um(self._paths["projections"][0])
+
+    def _frames_in(self, path: Path) -> list[Frame]:
+        if path not in self._frames:
+            self._frames[path] = frames_in(path)
+        return self._frames[path]
+
+
+class TiffFolder(TiffFiles):
+    """The files in a folder and in the folders directly inside it, told apart by their names.
+
+    `projections` is the user's pattern for those. `taken` are files that the user has named as flats or darks.
+    """
+
+    def __init__(self, folder: Path, projections: str | None = None, taken: Sequence[Path] = ()) -> None:
+        super().__init__(str(folder), [])
+        self._folder = folder
+        with reading(folder):
+            paths = itertools.chain(folder.glob("[!.]*"), folder.glob("[!.]*/[!.]*"))
+            self._names = tiff_names.in_natural_order([path.relative_to(folder) for path in paths])
+        if not (tiffs := list(filter(_is_named_tiff, self._names))):
+            inside = [name for name in self._names if name.suffix.lower() in (".h5", ".hdf5", ".nx", ".nxs")]
+            raise invalid(f"{folder} has no TIFF files." + (f" Name one scan: {listed(inside)}." if inside else ""))
+        chosen = [] if projections is None else matching(projections, folder)
+        if projections is not None and not chosen:
+            raise invalid(f"No TIFF file in {folder} matches --projections {projections}.")
+        named = {path.absolute() for path in (*taken, *chosen)}
+        kinds = {
+            kind: [name for name in names if (folder / name).absolute() not in named]
+            for kind, names in tiff_names.by_kind(tiffs).items()
+        }
+        self._paths = {kind: [folder / name for name in kinds[kind]] for kind in self._paths}
+        self._paths["projections"] = chosen or self._main_series(kinds["projections"])
+
+    def frames(self, kind: FrameKind) -> list[Frame]:
+        if kind != "projections":
+            series = tiff_names.by_series([path.relative_to(self._folder) for path in self._paths[kind]])
+            if len(series) > 1:
+                self.notes.append(f"The {kind} are in {len(series)} series, and all are averaged: {listed(series)}.")
+        return super().frames(kind)
+
+    def angles(self) -> AngleList | None:
+        lists = [name for name in self._names if _ANGLE_FILE.fullmatch(name.name) and (self._folder / name).is_file()]
+        if len(lists) > 1:
+            raise invalid(f"{self.name} has several lists of angles: {listed(lists)}. Choose one with --angles.")
+        return read_angles(self._folder / lists[0]) if lists else None
+
+    def _main_series(self, names: list[PurePath]) -> list[Path]:
+        """The one series with several frames. Lone images beside it are strays."""
+        series = tiff_names.by_series(names)
+        long = [pattern for pattern, some in series.items() if len(some) > 1 or self._is_stack(some[0])]
+        if len(candidates := long or list(series)) > 1:
+            found = listed(f"{pattern} ({len(series[pattern])})" for pattern in candidates)
+            raise invalid(
+                f"{self.name} has several series of TIFF files: {found}. Choose one with --projections 'PATTERN'. "
+                "If the others are flats or darks, name them with --flats and --darks."
+            )
+        main = series.pop(candidates[0]) if candidates else []
+        if len(main) > 1 and all(len(set(field)) < len(main) for field in tiff_names.changing_numbers(main)):
+            raise invalid(
+                f"No one number counts through {candidates[0]} in {self.name}, so these may be several scans. "
+                "Choose the files with --projections 'PATTERN'."
+            )
+        if series:
+            self.notes.append(f"Left out, as not of the series: {listed(some[0] for some in series.values())}.")
+        return [self._folder / name for name in main]
+
+    def _is_stack(self, name: PurePath) -> bool:
+        with contextlib.suppress(Problem):  # A stray may be anything.
+            return len(self._frames_in(self._folder / name)) > 1
+        return False
+
+
+def _is_named_tiff(name: PurePath) -> bool:
+    return name.suffix.lower() in (".tif", ".tiff")

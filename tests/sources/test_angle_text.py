@@ -1,0 +1,115 @@
+import contextlib
+
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from slicefarm.model.errors import Problem
+from slicefarm.sources.files.angle_text import MAX_BYTES, parse_angles, read_angles
+
+ANGLES = [-1.5, 0, 1.5, 3]
+
+
+@pytest.mark.parametrize(
+    ("text", "units"),
+    [
+        ("-1.5\n0\n1.5\n3", ""),
+        ("\n -1.5 \r\n\r\n+0.\r1.5e0\r\n3.000\r\n\x1a", ""),
+        ("\u22121.5\n0\xa0\n1.5\n3\n", ""),
+        ("-1,5\n0\n1,5\n3\n", ""),
+        ('"-1,5"\n0\n"1,5"\n3\n', ""),
+        ("-1.5 0 1.5 3", ""),
+        ("-1.5,0,1.5,3,", ""),
+        ("-1.5, 0,\n1.5, 3", ""),
+        ("-1,5; 0; 1,5; 3", ""),
+        ("[-1.5  0.   1.5\n  3. ]", ""),
+        ("[\n  -1.5,\n  0,\n  1.5,\n  3\n]", ""),
+        ("-1.5,,\n0,,\n1.5,,\n3,,\n,,\n", ""),
+        ("-1.5°\n0 °\n1.5 deg\n3º\n", "deg"),
+        ("# Scan 42, in radians\n-1.5  # first\n0\n# half way\n1.5\n3\n", "rad"),
+        ("Scan 42\n2024-01-31\n\nAngle (deg)\n-1.5\n0\n1.5\n3\n", "deg"),
+        ("theta [rad]\n-1.5\n0\n1.5\n3\n", "rad"),
+        ("1 -1.5\n2 0\n3 1.5\n4 3\n", ""),
+        ("0\t-1,5\n1\t0\n2\t1,5\n3\t3\n", ""),
+        ("0,-1.5\n1,0\n2,1.5\n3,3\n", ""),
+        (",0\n0,-1.5\n1,0\n2,1.5\n3,3\n".replace(",0\n", ",theta\n", 1), ""),
+        ("p_0.tif -1.5\np_1.tif 0\np_2.tif 1.5\np_3.tif 3\n", ""),
+        ("# frame angle (deg) time\n0 -1.5 7.1\n1 0 7.3\n2 1.5 7.4\n3 3 7.9\n", "deg"),
+        ("Nr;Zeit;Winkel [°]\n1;0,1;-1,5\n2;0,4;0\n3;0,6;1,5\n4;0,9;3\n", "deg"),
+        ('file,angle_deg,note\na,"-1,5",\nb,0,"so, so"\nc,"1,5",\nd,3,\n', "deg"),
+        ("sep=;\nframe;rotation\n1;-1.5\n2;0\n3;1.5\n4;3\n", ""),
+    ],
+)
+def test_lists_as_people_save_them(text, units):
+    angles = parse_angles(text, "a.txt")
+    assert (angles.values.tolist(), angles.units) == (ANGLES, units)
+
+
+@pytest.mark.parametrize(
+    ("text", "angles"),
+    [
+        ("0,0\n1,0\n2,0\n", [0, 1, 2]),
+        ("0,000\n1,005\n2,010\n", [0, 1.005, 2.01]),
+        ("number,angle\n0,0\n1,2\n2,4\n", [0, 2, 4]),
+        ("1 0\n2 1\n3 2\n", [0, 1, 2]),
+        ("a.tif 0\nb.tif 1\nc.tif 2\n", [0, 1, 2]),
+    ],
+)
+def test_whole_numbers_beside_commas_and_counters(text, angles):
+    assert parse_angles(text, "a.txt").values.tolist() == angles
+
+
+@pytest.mark.parametrize(
+    ("text", "words"),
+    [
+        ("", "no numbers"),
+        ("angles\n", "no numbers"),
+        ("0\n1\n2O\n3\n", "Line 3 of a.txt has '2O'"),
+        ("0\n1\n2\n3\n4\n5\nTotal\n", "Line 7"),
+        ("[0. 1. ... 179.]", "'...'"),
+        ("n,angle\n0,0.5\n1,\n2,1.5\n3,2\n", "Line 3"),
+        ("0,0.5\n1,x\n2,1.5\n3,2.5\n", "which column"),
+        ("0\n1\n#N/A\n3\n", "Line 3"),
+        ("0,0\n1,2\n2,4\n", "either one angle with a decimal comma or a number and an angle"),
+        ("0.0 7.1\n1.5 7.3\n3.0 7.9\n", "which column"),
+        ("angle_set,angle_read\n0,0.1\n5,5.1\n", "several columns of angles"),
+        ("0 deg\n1 rad\n", "both deg and rad"),
+        ("0\x00\n\x001\x00", "UTF-8"),
+    ],
+)
+def test_an_ambiguous_or_broken_list_is_refused_with_the_place(text, words):
+    with pytest.raises(Problem, match=words):
+        parse_angles(text, "a.txt")
+
+
+def test_a_byte_order_mark_is_no_part_of_the_first_angle_and_a_huge_file_is_refused(tmp_path):
+    (path := tmp_path / "a.txt").write_text("-1.5\n0\n1.5\n3", "utf-8-sig")
+    assert read_angles(path).values.tolist() == ANGLES
+    path.write_bytes(b"0\n" * MAX_BYTES)
+    with pytest.raises(Problem, match="too large"):
+        read_angles(path)
+
+
+@given(st.text() | st.text('0123.,;-e \t\n"#[]°a') | st.lists(st.sampled_from([*"01,;\n .", "nan", "angle", "1e999"])))
+def test_any_text_is_read_or_refused(text):
+    with contextlib.suppress(Problem):
+        assert parse_angles("".join(text), "a.txt").values.ndim == 1
+
+
+@given(
+    start=st.floats(-180, 180),
+    step=st.floats(0.05, 30) | st.floats(-30, -0.05) | st.sampled_from([0.5, 1, 2]),
+    count=st.integers(4, 30),
+    style=st.sampled_from(["{:.3f}", "{:g}", "{:.18e}", "{:8.2f}", "{:+.2f}"]),
+    point=st.sampled_from(".,"),
+    layout=st.sampled_from(["{1}\n", "{1}\r\n\r\n", "{1} ", "{1};", "{0};{1}\n", "{0}\t{1}\n", "p{0}.tif {1}\n"]),
+    title=st.sampled_from(["", "# angles\n", "Scan 12 of 2024-01-31\n\n", "Sample A, second try\n"]),
+)
+def test_a_saved_list_is_never_misread(start, step, count, style, point, layout, title):
+    texts = [style.format(start + step * index) for index in range(count)]
+    text = title + "".join(layout.format(index, text.replace(".", point)) for index, text in enumerate(texts))
+    try:
+        assert np.array_equal(parse_angles(text, "a.txt").values, [float(text) for text in texts])
+    except Problem as problem:
+        assert point == "," and "decimal comma" in str(problem)

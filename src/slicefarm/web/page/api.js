@@ -1,0 +1,92 @@
+// Requests to the cluster. The token goes in a header, to coordinators only: browsers drop it on the way to a store.
+
+import { parseNpy } from "./picture.js";
+
+const ANSWER_MS = 4000;
+const PICTURE_ANSWER_MS = 8000;
+const BODY_MS = 120_000;
+
+/** A refusal, or status 503 for no answer at all. */
+export class Problem extends Error {
+  constructor({ status, code, detail, ...extra }) {
+    super(detail);
+    Object.assign(this, { status, code, extra });
+  }
+}
+
+const escaped = (scan) => scan.split("/").map(encodeURIComponent).join("/");
+export const scanPath = (scan) => `/v1/scans/${escaped(scan)}`;
+export const scanLink = (scan) => `#/scans/${escaped(scan)}`;
+
+/** Sends the events "answered", "silent" (no coordinator leads) and "unauthorized". */
+export class Api extends EventTarget {
+  #token;
+  #endpoints;
+
+  constructor(token, endpoints) {
+    super();
+    this.#token = token;
+    this.#endpoints = [...new Set([location.origin, ...endpoints])];
+  }
+
+  /** Asks each coordinator in turn until one answers, and stays with that one. Every request here may be repeated. */
+  async ask(path, signal, { method = "GET", body } = {}) {
+    let silence;
+    for (const endpoint of this.#endpoints) {
+      try {
+        const options = { method, body: JSON.stringify(body) };
+        const answer = await this.#fetch(endpoint + path, options, signal, ANSWER_MS, (reply) => reply.json());
+        this.#answeredBy(endpoint);
+        return answer;
+      } catch (problem) {
+        if (problem.status !== 503) {
+          if (problem instanceof Problem) this.#answeredBy(endpoint);
+          throw problem;
+        }
+        silence = problem;
+      }
+    }
+    this.dispatchEvent(new Event("silent"));
+    throw silence;
+  }
+
+  /** A slice or a preview. A failure may be the store's, so it says nothing about the coordinator. */
+  picture(path, signal) {
+    return this.#fetch(this.#endpoints[0] + path, {}, signal, PICTURE_ANSWER_MS, async (reply) => ({
+      ...parseNpy(await reply.arrayBuffer()),
+      projections: Number(reply.headers.get("Slicefarm-Projections")),
+      // Only an explicit word makes a preview final.
+      partial: path.split("/").at(-2) === "previews" && reply.headers.get("Slicefarm-Partial") !== "false",
+    }));
+  }
+
+  #answeredBy(endpoint) {
+    this.#endpoints = [endpoint, ...this.#endpoints.filter((other) => other !== endpoint)];
+    this.dispatchEvent(new Event("answered"));
+  }
+
+  async #fetch(url, options, signal, answerMs, read) {
+    const patience = new AbortController();
+    let timer = setTimeout(() => patience.abort(), answerMs);
+    try {
+      const reply = await fetch(url, {
+        ...options,
+        headers: { Authorization: `Bearer ${this.#token}` },
+        cache: "no-store",
+        credentials: "omit",
+        signal: AbortSignal.any([signal, patience.signal]),
+      });
+      clearTimeout(timer);
+      timer = setTimeout(() => patience.abort(), BODY_MS);
+      if (reply.ok) return await read(reply);
+      if (reply.status === 401 && !reply.redirected) this.dispatchEvent(new Event("unauthorized"));
+      throw new Problem(await reply.json());
+    } catch (error) {
+      signal.throwIfAborted();
+      if (error instanceof Problem) throw error;
+      throw new Problem({ status: 503, code: "no_answer", detail: "The cluster does not answer. Try again." });
+    } finally {
+      clearTimeout(timer);
+    }
+  }
+}

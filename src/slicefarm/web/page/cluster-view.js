@@ -1,0 +1,109 @@
+// For operators: where the workers' time goes, what crosses the link, and how the stores are.
+
+import { fromTemplate, setPill, setText, showFacts, showNotice, syncList } from "./dom.js";
+import { Loop } from "./loop.js";
+import { bytes, count, counted, percent, significant } from "./numbers.js";
+import { Usage, WINDOW_S, stretches } from "./usage.js";
+
+const SAMPLE_MS = 1000;
+const SAMPLE_MS_A_WORKER = 3;
+const MOST_WORKERS_SHOWN = 128;
+const LEAST_TOP_BYTES_PER_S = 1e6;
+
+const usage = new Usage(); // It outlives the view, so a look at a scan leaves only a gap.
+
+export function showCluster({ api, main, signal }) {
+  const ui = fromTemplate("cluster");
+  let redraw = () => {};
+  document.title = "Cluster · slicefarm";
+  main.replaceChildren(ui.root);
+  ui.match.addEventListener("input", () => redraw());
+  new Loop(signal, 0, async () => {
+    try {
+      const cluster = await api.ask("/v1/cluster", signal);
+      const now = performance.now() / 1000;
+      usage.add(now, cluster.workers);
+      redraw = () => draw(ui, cluster, now);
+      redraw();
+      return Math.max(SAMPLE_MS, SAMPLE_MS_A_WORKER * cluster.workers.length);
+    } catch (problem) {
+      if (problem.status !== 403) throw problem;
+      showNotice(main, "For operators", "The cluster's figures need the operator's token.");
+      return Infinity;
+    }
+  });
+}
+
+function draw(ui, cluster, now) {
+  const healthy = cluster.workers.filter((worker) => worker.healthy);
+  const total = (field) => healthy.reduce((sum, worker) => sum + worker[field], 0);
+  setText(ui.leader, `${cluster.leader} ${cluster.admitting ? "leads" : "has just taken over"}`);
+
+  const capacity = 1e6 * (cluster.link_mb_s ?? 0);
+  const top = Math.max(capacity, peakTraffic(usage.fleet));
+  showUsage(ui, usage.fleet, now, top);
+  setText(ui.coresScale, `top: all ${counted(total("cores"), "core")}`);
+  setText(ui.linkScale, `top: ${bytes(top)}/s${top === capacity ? ", the link's capacity" : ""}`);
+
+  const sentence = (name) => name[0].toUpperCase() + name.slice(1).replaceAll("_", " ");
+  showFacts(ui.counters, Object.entries(cluster.counters).map(([name, value]) => [sentence(name), count(value)]));
+
+  const { repairs_pending: repairs, audits_pending: audits } = cluster;
+  setText(ui.repairs, `${counted(repairs, "repair")} and ${counted(audits, "audit")} pending`);
+  syncList(ui.stores, "store", cluster.stores, (store) => store.name, fillStore);
+
+  const matching = cluster.workers.filter((worker) => worker.name.includes(ui.match.value.trim()));
+  matching.sort((a, b) => a.healthy - b.healthy || a.name.localeCompare(b.name, "en", { numeric: true }));
+  const shown = matching.slice(0, MOST_WORKERS_SHOWN);
+  const workerTop = Math.max(...shown.map(({ name }) => peakTraffic(usage.pointsOf(name))));
+  syncList(ui.workers, "worker", shown, ({ name }) => name, (row, worker) => fillWorker(row, worker, now, workerTop));
+  ui.noWorkers.hidden = cluster.workers.length > 0;
+  const summary = `${count(healthy.length)} of ${count(cluster.workers.length)} healthy · ${counted(total("leased_rows"), "row")} leased`;
+  setText(ui.workerCount, summary + (shown.length < cluster.workers.length ? ` · ${shown.length} shown` : ""));
+}
+
+function fillStore(ui, store) {
+  setText(ui.name, store.name);
+  setPill(ui.state, ...(store.healthy ? ["healthy", "good"] : ["silent", "bad"]));
+  const size = store.total_bytes;
+  setText(ui.space, store.healthy ? `${bytes(store.free_bytes)} free${size ? ` of ${bytes(size)}` : ""}` : "No report");
+  ui.used.hidden = !(size && store.healthy);
+  if (size) ui.used.value = 1 - store.free_bytes / size;
+}
+
+function fillWorker(ui, worker, now, top) {
+  setText(ui.name, worker.name);
+  setPill(ui.state, ...(worker.healthy ? ["healthy", "good"] : ["out of work", "bad"]));
+  setText(ui.about, `${counted(worker.cores, "core")} · ${significant(worker.gups)} GUPS`);
+  setText(ui.leased, worker.leased_rows ? counted(worker.leased_rows, "row") : "none");
+  showUsage(ui, usage.pointsOf(worker.name), now, top);
+}
+
+function peakTraffic(points) {
+  return Math.max(LEAST_TOP_BYTES_PER_S, ...points.flatMap((point) => [point.fetch, point.return]));
+}
+
+/** The two charts and their legends, for one worker or for all. */
+function showUsage(ui, points, now, topBytesPerS) {
+  const latest = points.at(-1)?.at === now ? points.at(-1) : null;
+  for (const key of ["compute", "wait"]) setText(ui[key], latest ? percent(latest[key]) : "–");
+  for (const key of ["fetch", "return"]) setText(ui[key], latest ? `${bytes(Math.round(latest[key]))}/s` : "–");
+  const area = (height) => stretches(points).map((stretch) => areaPath(stretch, now, height)).join("");
+  drawChart(ui.coresChart, { wait: area((p) => p.compute + p.wait), compute: area((p) => p.compute) });
+  drawChart(ui.linkChart, { fetch: area((p) => p.fetch / topBytesPerS), return: area((p) => p.return / topBytesPerS) });
+}
+
+function areaPath(points, now, height) {
+  const x = ({ at }) => (1 - (now - at) / WINDOW_S).toFixed(4);
+  return `M${x(points[0])} 1${points.map((point) => `L${x(point)} ${(1 - height(point)).toFixed(3)}`).join("")}V1`;
+}
+
+/** `areas` has two paths by their class, the one at the back first. */
+function drawChart(holder, areas) {
+  syncList(holder, "chart", [areas], () => "chart", ({ root }) => {
+    Object.entries(areas).forEach(([kind, path], index) => {
+      root.children[index].setAttribute("class", kind);
+      root.children[index].setAttribute("d", path);
+    });
+  });
+}

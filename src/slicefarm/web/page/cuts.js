@@ -1,0 +1,162 @@
+// The two vertical cuts. The page gathers a small copy of the volume, from reduced slices of a sample of rows, coarse
+// first. So moving a cut costs the cluster nothing.
+
+import { fromTemplate, setText } from "./dom.js";
+import { Loop } from "./loop.js";
+import { clamp, count } from "./numbers.js";
+import { paint, reductionOf } from "./picture.js";
+import { isRunning } from "./progress.js";
+import { COARSE_SIZE } from "./slice-panel.js";
+
+const MOST_ROWS = 256;
+const PREVIEW_ROWS = 16;
+const PREVIEWS_FROM_SHARE = 0.25;
+const LEAST_REST_MS = 10;
+const RUNNING_REST_MS = 250;
+
+/** Up to MOST_ROWS evenly spread rows, in an order in which every first few are evenly spread too. */
+function sampleRows(rows) {
+  const order = new Set();
+  for (let parts = 1; parts < MOST_ROWS; parts *= 2) {
+    for (let part = 0; part < parts; part++) order.add(Math.floor(((part + 0.5) / parts) * rows));
+  }
+  return [...order.add(0)];
+}
+
+export class Cuts {
+  #ui;
+  #watch;
+  #contrast;
+  #slice;
+  #loop;
+  #rows;
+  #cuts;
+  #place;
+  #volume = new Map();
+  #previewsAsked = 0;
+  #nextAt = 0;
+
+  constructor(ui, watch, contrast, slice, signal) {
+    this.#ui = ui;
+    this.#watch = watch;
+    this.#contrast = contrast;
+    this.#slice = slice;
+    this.#rows = sampleRows(watch.status.rows);
+    this.#cuts = [this.#addCut("x", "y"), this.#addCut("y", "x")];
+    this.#loop = new Loop(signal, LEAST_REST_MS, () => this.#gather());
+    this.#moveTo({ x: watch.status.columns / 2, y: watch.status.columns / 2 });
+    slice.viewport.addEventListener("pick", ({ detail }) => this.#moveTo(detail));
+    slice.addEventListener("row", () => this.#markRow());
+    contrast.addEventListener("change", () => this.#draw());
+    this.#markRow();
+  }
+
+  scanChanged() {
+    this.#draw();
+    this.#loop.nudge();
+  }
+
+  /** A cut runs `along` one axis of the slices, at a `fixed` place on the other. */
+  #addCut(along, fixed) {
+    const { rows, columns } = this.#watch.status;
+    const ui = fromTemplate("cut");
+    ui.root.dataset.along = along;
+    ui.canvas.ariaLabel = `The cut along ${along}`;
+    ui.root.style.setProperty("--aspect", clamp(columns / rows, 1, 4)); // A few rows are stretched, or they could not be seen.
+    ui.slider.max = columns - 1;
+    ui.slider.addEventListener("input", () => this.#moveTo({ ...this.#place, [fixed]: ui.slider.valueAsNumber }));
+    ui.canvas.addEventListener("click", ({ offsetY }) => {
+      this.#slice.turnTo(Math.floor((offsetY / ui.canvas.clientHeight) * rows));
+    });
+    this.#ui.cuts.append(ui.root);
+    return { ui, along, fixed };
+  }
+
+  #moveTo({ x, y }) {
+    const inside = (place) => clamp(Math.floor(place), 0, this.#watch.status.columns - 1);
+    this.#place = { x: inside(x), y: inside(y) };
+    for (const { ui, along, fixed } of this.#cuts) {
+      ui.slider.value = this.#place[fixed];
+      setText(ui.place, `Along ${along}, at ${fixed} = ${this.#place[fixed]}`);
+    }
+    this.#slice.viewport.markCuts(this.#place);
+    this.#draw();
+  }
+
+  #markRow() {
+    const top = `${(100 * (this.#slice.row + 0.5)) / this.#watch.status.rows}%`;
+    for (const { ui } of this.#cuts) ui.rowLine.style.top = top;
+  }
+
+  async #gather() {
+    const watch = this.#watch;
+    if (performance.now() < this.#nextAt) return this.#nextAt - performance.now();
+    const row = this.#rows.find((row) => watch.isFinal(row) && this.#volume.get(row)?.partial !== false);
+    if (row !== undefined) {
+      this.#rows.push(...this.#rows.splice(this.#rows.indexOf(row), 1)); // A row that fails holds up no other.
+      this.#nextAt = performance.now() + (isRunning(watch.status) ? RUNNING_REST_MS : 0);
+      this.#keep(await watch.final(row, COARSE_SIZE));
+    } else if (this.#mayPreview()) {
+      const few = this.#rows.slice(0, PREVIEW_ROWS - 1);
+      this.#nextAt = performance.now() + watch.previewGapMs(COARSE_SIZE) / 2;
+      this.#keep(await watch.preview(few[this.#previewsAsked++ % few.length], COARSE_SIZE));
+    } else {
+      return Infinity;
+    }
+    return 0;
+  }
+
+  #mayPreview() {
+    const { status, recipe, isBusy, projectionsSaved } = this.#watch;
+    const hasShape = projectionsSaved >= PREVIEWS_FROM_SHARE * recipe.settings.angles_deg.length;
+    return status.state === "acquiring" && status.center != null && hasShape && !isBusy;
+  }
+
+  #keep(picture) {
+    if (picture) this.#volume.set(picture.row, picture);
+    this.#draw();
+  }
+
+  /** For each line of a cut, the slice nearest to it, or nothing if none is near. */
+  #slicesByLine(slices) {
+    const { rows } = this.#watch.status;
+    const lines = Math.min(rows, MOST_ROWS);
+    return Array.from({ length: lines }, (_, line) => {
+      const distance = ({ row }) => Math.abs(row - Math.floor((line / lines) * rows));
+      const nearest = slices.reduce((best, slice) => (distance(slice) < distance(best) ? slice : best));
+      return distance(nearest) <= rows / PREVIEW_ROWS ? nearest : null;
+    });
+  }
+
+  #cutThrough(slices, width, fixed) {
+    const { columns } = this.#watch.status;
+    const values = new Float32Array(width * slices.length).fill(NaN);
+    slices.forEach((slice, line) => {
+      if (!slice) return;
+      const at = Math.floor(this.#place[fixed] / reductionOf(slice, columns));
+      const [start, stride] = fixed === "y" ? [at * slice.width, 1] : [at, slice.width];
+      for (let x = 0; x < width; x++) {
+        values[line * width + x] = slice.values[start + stride * Math.floor((x * slice.width) / width)];
+      }
+    });
+    return { width, height: slices.length, values };
+  }
+
+  #draw() {
+    const { status } = this.#watch;
+    const slices = [...this.#volume.values()];
+    const isPartial = status.state !== "complete" || slices.some((slice) => slice.partial);
+    for (const { ui } of this.#cuts) {
+      ui.absent.hidden = slices.length > 0;
+      ui.rowLine.hidden = !slices.length;
+      ui.partial.hidden = !(slices.length && isPartial);
+      setText(ui.absent, isRunning(status) || !isPartial ? "No data yet." : "No slice is final.");
+    }
+    if (!slices.length) return;
+    const byLine = this.#slicesByLine(slices);
+    const pictures = this.#cuts.map(({ fixed }) => this.#cutThrough(byLine, slices.at(-1).width, fixed));
+    const range = this.#contrast.rangeFor(...pictures);
+    this.#cuts.forEach(({ ui }, index) => paint(ui.canvas, pictures[index], range));
+    setText(this.#ui.cutsDetail, `from ${count(slices.length)} of ${count(status.rows)} rows`);
+  }
+}

@@ -1,0 +1,109 @@
+// Signing in, and choosing the view from the address. The token stays in this tab's storage, and is never in a URL.
+
+import { Api } from "./api.js";
+import { showCluster } from "./cluster-view.js";
+import { fromTemplate, refsOf, setMessage, showNotice } from "./dom.js";
+import { showList } from "./list-view.js";
+import { Loop } from "./loop.js";
+import { moment } from "./numbers.js";
+import { showScan } from "./scan-view.js";
+
+const TOKEN_KEY = "slicefarm-token";
+const NOT_VALID = "That token is not valid for this cluster. It may be mistyped or revoked.";
+
+const page = refsOf(document.body);
+const endpoints = await (await fetch("page/endpoints.json")).json();
+let api = null;
+let session = new AbortController();
+let view = new AbortController();
+
+function startSession(token) {
+  sessionStorage.setItem(TOKEN_KEY, token);
+  session = new AbortController();
+  api = new Api(token, endpoints);
+  const { signal } = session;
+  let answeredAt = null;
+  api.addEventListener("unauthorized", () => signOut("Your token no longer works. Ask for a new one."), { signal });
+  api.addEventListener("answered", () => {
+    answeredAt = Date.now() / 1000;
+    setMessage(page.offline, "");
+  }, { signal });
+  api.addEventListener("silent", () => {
+    const age = answeredAt ? ` What you see is from ${moment(answeredAt)}.` : "";
+    setMessage(page.offline, `No coordinator is answering. The page keeps trying.${age}`);
+  }, { signal });
+  new Loop(signal, 0, async () => {
+    page.clusterLink.hidden = !(await isOperator(signal));
+    return Infinity;
+  });
+  route();
+}
+
+async function isOperator(signal) {
+  try {
+    return Boolean(await api.ask("/v1/cluster", signal));
+  } catch (problem) {
+    if (problem.status === 403) return false;
+    throw problem;
+  }
+}
+
+function signOut(reason = "") {
+  sessionStorage.removeItem(TOKEN_KEY);
+  session.abort();
+  api = null;
+  page.clusterLink.hidden = true;
+  setMessage(page.offline, "");
+  route(reason);
+}
+
+function showSignIn(signal, reason) {
+  const ui = fromTemplate("sign-in");
+  setMessage(ui.error, reason);
+  ui.root.addEventListener("submit", async (event) => {
+    event.preventDefault();
+    const token = ui.token.value.trim();
+    if (!/^[!-~]{1,4000}$/.test(token)) return setMessage(ui.error, NOT_VALID); // It would not fit in a header.
+    try {
+      await new Api(token, endpoints).ask("/v1/scans?limit=1", signal);
+      startSession(token);
+    } catch (problem) {
+      setMessage(ui.error, problem.status === 401 ? NOT_VALID : problem.message);
+    }
+  });
+  page.main.replaceChildren(ui.root);
+  ui.token.focus();
+}
+
+function route(reason = "") {
+  view.abort();
+  view = new AbortController();
+  document.title = "slicefarm";
+  page.nav.hidden = page.signOut.hidden = !api;
+  if (!api) return showSignIn(view.signal, reason);
+
+  const [, section, rest = "", query] = location.hash.match(/^#\/([^/?]*)\/?([^?]*)\??(.*)$/) ?? [];
+  const context = { api, main: page.main, signal: view.signal, query: new URLSearchParams(query) };
+  page.clusterLink.ariaCurrent = section === "cluster" ? "page" : null;
+  page.scansLink.ariaCurrent = section === "cluster" ? null : "page";
+  if (section === "cluster") showCluster(context);
+  else if (section !== "scans") showList(context);
+  else if (scanNamedBy(rest)) showScan(context, scanNamedBy(rest));
+  else showNotice(page.main, "No such scan", "This address does not name a scan.");
+  page.main.focus({ preventScroll: true });
+  scrollTo(0, 0);
+}
+
+function scanNamedBy(text) {
+  try {
+    return decodeURIComponent(text).match(/^[^/.][^/]*\/[^/.][^/]*$/)?.[0];
+  } catch {
+    return undefined; // A stray percent sign.
+  }
+}
+
+page.signOut.addEventListener("click", () => signOut());
+addEventListener("hashchange", () => route());
+const token = sessionStorage.getItem(TOKEN_KEY);
+if (token) startSession(token);
+else route();

@@ -1,0 +1,28 @@
+// A scan's name, state and progress, shown in the same way in the list and on its own page.
+
+import { setPill, setText } from "./dom.js";
+import { count, duration } from "./numbers.js";
+
+const TONES = { acquiring: "live", reconstructing: "live", complete: "good", stalled: "warn", cancelled: "plain" };
+
+export const isRunning = (status) => TONES[status.state] === "live";
+
+export function showName(ui, scan) {
+  const [group, name] = scan.split("/");
+  setText(ui.group, `${group}/`);
+  setText(ui.name, name);
+}
+
+export function showProgress(ui, status) {
+  showName(ui, status.name);
+  setPill(ui.state, status.state, TONES[status.state]);
+  ui.incomplete.hidden = !status.incomplete;
+  showCount(ui.frames, ui.framesBar, status.saved_frames, status.frames);
+  showCount(ui.slices, ui.slicesBar, status.final_slices, status.rows);
+  setText(ui.left, isRunning(status) && status.time_left_s != null ? duration(status.time_left_s) : "–");
+}
+
+function showCount(label, bar, value, max) {
+  setText(label, `${count(value)} of ${count(max)}`);
+  Object.assign(bar, { max, value });
+}

@@ -1,0 +1,166 @@
+// The forms that start a centre sweep and a re-run. Each makes a new scan from frames that are already saved.
+
+import { scanLink, scanPath } from "./api.js";
+import { setMessage, setText, syncList } from "./dom.js";
+import { Loop } from "./loop.js";
+import { column, counted, duration } from "./numbers.js";
+
+const MOST_CENTERS = 401;
+const MOST_NAME_LENGTH = 100;
+
+const ownName = (scan) => scan.split("/")[1];
+const withSuffix = (name, suffix) => [...name].slice(0, MOST_NAME_LENGTH - suffix.length).join("") + suffix;
+
+export class Reruns {
+  #ui;
+  #watch;
+  #slice;
+  #context;
+  #taken = new Set();
+  #edited = new Set();
+  #isSending = false;
+
+  constructor(ui, watch, slice, context) {
+    this.#ui = ui;
+    this.#watch = watch;
+    this.#slice = slice;
+    this.#context = context;
+    const { settings } = watch.recipe;
+    ui.sweepMiddle.max = ui.rerunCenter.max = settings.columns - 1;
+    ui.rerunFilter.value = settings.filter;
+    ui.rerunRings.checked = settings.remove_rings;
+    if (watch.status.is_sweep) {
+      ui.sweepForm.before(ui.rerunForm);
+      ui.sweepReach.value = 1;
+      ui.sweepStep.value = 0.1;
+    }
+    for (const [form, error, request] of [
+      [ui.sweepForm, ui.sweepError, () => this.#sweep()],
+      [ui.rerunForm, ui.rerunError, () => this.#rerun()],
+    ]) {
+      form.addEventListener("input", ({ target }) => {
+        this.#edited.add(target);
+        this.scanChanged();
+      });
+      form.addEventListener("submit", (event) => {
+        event.preventDefault();
+        this.#send(request, error);
+      });
+    }
+    slice.addEventListener("row", () => {
+      if (watch.status.is_sweep) for (const field of [ui.sweepMiddle, ui.rerunCenter]) this.#edited.delete(field);
+      this.scanChanged();
+    });
+    new Loop(context.signal, 0, () => this.#listEarlier());
+  }
+
+  scanChanged() {
+    const ui = this.#ui;
+    const { status } = this.#watch;
+    const center = this.#slice.center ?? (status.center == null ? "" : column(status.center));
+    this.#suggest(ui.sweepMiddle, center === "" ? (status.columns - 1) / 2 : center);
+    this.#suggest(ui.rerunCenter, center);
+    const isMoved = ui.rerunCenter.value && (status.is_sweep || ui.rerunCenter.valueAsNumber !== center);
+    this.#suggest(ui.rerunName, this.#freeName(isMoved ? `-c${ui.rerunCenter.value}` : "-rerun"));
+    ui.sweepFields.disabled = ui.rerunFields.disabled = status.state === "acquiring";
+    const lacking = status.saved_frames < status.frames ? "without the missing frames" : "";
+    const hint = status.is_sweep ? "every row, at the centre on show" : lacking;
+    setText(ui.rerunHint, status.state === "acquiring" ? "once every frame is saved" : hint);
+    setText(ui.sweepButton, `Sweep row ${this.#detectorRow}`);
+  }
+
+  /** The scan that has the frames. */
+  get #source() {
+    return this.#watch.recipe.origin?.scan ?? this.#watch.scan;
+  }
+
+  get #detectorRow() {
+    const asked = this.#watch.recipe.origin?.asked;
+    return asked?.sweep?.row ?? (asked?.row_range?.[0] ?? 0) + this.#slice.row;
+  }
+
+  #suggest(field, value) {
+    if (!this.#edited.has(field) && field.value !== String(value)) field.value = value;
+  }
+
+  #freeName(suffix) {
+    for (let number = 1; ; number++) {
+      const name = withSuffix(ownName(this.#source), number > 1 ? `${suffix}-${number}` : suffix);
+      if (!this.#taken.has(name)) return name;
+    }
+  }
+
+  async #listEarlier() {
+    const { api, signal } = this.#context;
+    const [group, name] = this.#source.split("/");
+    const query = new URLSearchParams({ match: [...name].slice(0, 80).join(""), limit: 200 });
+    const { scans } = await api.ask(`${scanPath(group)}?${query}`, signal);
+    for (const scan of scans) this.#taken.add(ownName(scan.name));
+    const related = scans.filter((scan) => scan.rerun_of === this.#source && scan.name !== this.#watch.scan);
+    syncList(this.#ui.reruns, "link", related.slice(0, 8), (scan) => scan.name, ({ link }, scan) => {
+      setText(link, ownName(scan.name));
+      link.href = scanLink(scan.name);
+    });
+    this.scanChanged();
+    return Infinity;
+  }
+
+  #sweep() {
+    const ui = this.#ui;
+    const [middle, reach, step] = [ui.sweepMiddle, ui.sweepReach, ui.sweepStep].map((field) => field.valueAsNumber);
+    const steps = Math.floor(column(reach / step));
+    if (2 * steps + 1 > MOST_CENTERS) {
+      throw new RangeError(`That is ${counted(2 * steps + 1, "centre")}, and ${MOST_CENTERS} is the most. Take larger steps.`);
+    }
+    const centers = Array.from({ length: 2 * steps + 1 }, (_, index) => column(middle + (index - steps) * step));
+    const onDetector = centers.filter((center) => center >= 0 && center <= this.#watch.status.columns - 1);
+    const suffix = `-sweep-r${this.#detectorRow}-c${column(middle)}`;
+    return { name: () => this.#freeName(suffix), changes: { sweep: { row: this.#detectorRow, centers: onDetector } } };
+  }
+
+  #rerun() {
+    const { rerunName, rerunCenter } = this.#ui;
+    const name = rerunName.value.trim();
+    if (!/^[^./\\][^/\\]*$/.test(name)) throw new RangeError("A name has no slash or backslash, and no dot at the start.");
+    const center = rerunCenter.value ? rerunCenter.valueAsNumber : undefined;
+    const changes = { center, row_range: this.#watch.recipe.origin?.asked.row_range };
+    return { name: this.#edited.has(rerunName) ? name : () => rerunName.value, changes };
+  }
+
+  async #send(request, error) {
+    if (this.#isSending) return;
+    this.#isSending = true;
+    setMessage(error, "");
+    try {
+      location.hash = scanLink((await this.#start(request())).name);
+    } catch (problem) {
+      const { retry_after_s, waiting_may_help } = problem.extra ?? {};
+      const retry = retry_after_s && waiting_may_help ? ` Try again in ${duration(retry_after_s)}.` : "";
+      setMessage(error, problem.message + retry);
+    } finally {
+      this.#isSending = false;
+    }
+  }
+
+  /** `name` is the user's own, or a function that suggests one. A suggestion that is taken gives way to the next. */
+  async #start({ name, changes }) {
+    const { api, signal } = this.#context;
+    const { status } = this.#watch;
+    const body = {
+      ...changes,
+      filter: this.#ui.rerunFilter.value,
+      remove_rings: this.#ui.rerunRings.checked,
+      incomplete: status.incomplete || status.saved_frames < status.frames,
+    };
+    for (let tries = 1; ; tries++) {
+      const chosen = name.call ? name() : name;
+      try {
+        return await api.ask(`${scanPath(this.#source)}/reruns/${encodeURIComponent(chosen)}`, signal, { method: "PUT", body });
+      } catch (problem) {
+        if (!name.call || !["conflict", "deleted"].includes(problem.code) || tries === 10) throw problem;
+        this.#taken.add(chosen);
+        this.scanChanged();
+      }
+    }
+  }
+}

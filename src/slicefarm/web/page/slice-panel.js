@@ -1,0 +1,172 @@
+// The slice on show: which row, how finely, and whether it is final. Its labels always describe the picture itself,
+// not the one that was asked for.
+
+import { scanLink } from "./api.js";
+import { setMessage, setText } from "./dom.js";
+import { Loop } from "./loop.js";
+import { clamp, column, count } from "./numbers.js";
+import { reductionOf } from "./picture.js";
+import { isRunning } from "./progress.js";
+import { Viewport } from "./viewport.js";
+
+export const COARSE_SIZE = 256;
+const BUSY_PREVIEW_SIZE = 512;
+const LEAST_REST_MS = 50;
+const SETTLE_MS = 200;
+const NEW_PREVIEW_HASTE = 3;
+const FINAL_COLOUR = "#3fbf7f";
+
+/** Sends "row" when the user turns to another. */
+export class SlicePanel extends EventTarget {
+  #ui;
+  #watch;
+  #contrast;
+  #loop;
+  #centers;
+  #shown = null;
+  #lastPreview = { at: -Infinity, size: 0 };
+  #turnedAt = -Infinity;
+  #isScrubbing = false;
+  #addressTimer;
+
+  constructor(ui, watch, contrast, { signal, query }) {
+    super();
+    this.#ui = ui;
+    this.#watch = watch;
+    this.#contrast = contrast;
+    this.#centers = watch.recipe.origin?.asked.sweep?.centers;
+    this.viewport = new Viewport(ui, watch.recipe.settings, signal);
+    this.#loop = new Loop(signal, LEAST_REST_MS, () => this.#load());
+
+    ui.rowSlider.max = watch.status.rows - 1;
+    if (this.#centers) {
+      setText(ui.rowLabel, "Centre");
+      ui.rowSlider.ariaLabel = "Centre slider";
+      ui.rowNumber.readOnly = true;
+    } else {
+      Object.assign(ui.rowNumber, { min: 0, max: ui.rowSlider.max });
+      ui.rowNumber.addEventListener("change", () => this.turnTo(ui.rowNumber.valueAsNumber));
+    }
+    this.row = Math.floor(watch.status.rows / 2);
+    this.#setRow(Number.parseInt(query.get("row")));
+
+    ui.rowSlider.addEventListener("input", () => this.turnTo(ui.rowSlider.valueAsNumber));
+    ui.canvas.addEventListener("keydown", (event) => {
+      const step = { PageUp: -1, PageDown: 1 }[event.key];
+      if (!step) return;
+      event.preventDefault();
+      this.turnTo(this.row + step);
+    });
+    this.viewport.addEventListener("zoom", () => this.#loop.nudge());
+    contrast.addEventListener("change", () => this.viewport.show(this.#shown, contrast.range));
+    signal.addEventListener("abort", () => clearTimeout(this.#addressTimer));
+  }
+
+  /** In a sweep, the centre of the row that is chosen. */
+  get center() {
+    return this.#centers && column(this.#centers[this.row]);
+  }
+
+  turnTo(row) {
+    this.#setRow(row);
+    this.#isScrubbing = performance.now() - this.#turnedAt < SETTLE_MS;
+    this.#turnedAt = performance.now();
+    clearTimeout(this.#addressTimer); // Browsers limit how often the address may change.
+    const address = `${scanLink(this.#watch.scan)}?row=${this.row}`;
+    this.#addressTimer = setTimeout(() => history.replaceState(null, "", address), SETTLE_MS);
+    this.#loop.nudge();
+    this.dispatchEvent(new Event("row"));
+  }
+
+  scanChanged() {
+    const canvas = this.#ui.finalRows;
+    canvas.width = this.#watch.status.rows;
+    const pen = Object.assign(canvas.getContext("2d"), { fillStyle: FINAL_COLOUR });
+    for (let row = 0; row < canvas.width; row++) if (this.#watch.isFinal(row)) pen.fillRect(row, 0, 1, 1);
+    this.#loop.nudge();
+  }
+
+  #setRow(row) {
+    if (!Number.isNaN(row)) this.row = clamp(Math.round(row), 0, this.#watch.status.rows - 1);
+    this.#ui.rowSlider.value = this.row;
+    this.#ui.rowSlider.ariaValueText = this.#title(this.row);
+    this.#ui.rowNumber.value = this.center ?? this.row;
+    this.#ui.stage.ariaBusy = this.#shown?.row !== this.row;
+  }
+
+  #title(row) {
+    return this.#centers ? `Centre ${column(this.#centers[row])}` : `Row ${row}`;
+  }
+
+  /** The size to ask for. Reductions are powers of two, so that pages share what a store has already made. */
+  #size(round) {
+    const { columns } = this.#watch.status;
+    return Math.ceil(columns / 2 ** Math.max(0, round(Math.log2(columns / this.viewport.spanPx))));
+  }
+
+  async #load() {
+    const { row } = this;
+    try {
+      if (this.#watch.isFinal(row)) return await this.#loadFinal(row);
+      if (isRunning(this.#watch.status)) return await this.#loadPreview(row);
+      this.#showNothingNew(row, `This slice is not final, and the scan is ${this.#watch.status.state}.`);
+      return Infinity;
+    } catch (problem) {
+      const advice = "The picture did not come. If this lasts, check that this browser can reach and trusts the stores.";
+      this.#showNothingNew(row, problem.code === "no_answer" ? advice : problem.message);
+      throw problem;
+    }
+  }
+
+  async #loadFinal(row) {
+    const hurried = this.#isScrubbing && !this.#centers && performance.now() - this.#turnedAt < SETTLE_MS;
+    const size = Math.min(this.#size(Math.floor), hurried ? COARSE_SIZE : Infinity);
+    const shown = this.#shown;
+    if (shown?.row !== row || shown.partial || shown.size < size) this.#show(await this.#watch.final(row, size));
+    return hurried ? SETTLE_MS : Infinity;
+  }
+
+  async #loadPreview(row) {
+    const watch = this.#watch;
+    const size = Math.min(this.#size(Math.round), watch.isBusy ? BUSY_PREVIEW_SIZE : Infinity);
+    const last = this.#lastPreview;
+    const isNew = last.row !== row || last.size < size;
+    const waitMs = last.at + watch.previewGapMs(last.size) / (isNew ? NEW_PREVIEW_HASTE : 1) - performance.now();
+    if (waitMs > 0) return waitMs;
+    this.#lastPreview = { row, size, at: performance.now() };
+    const picture = await watch.preview(row, size);
+    if (picture) this.#show(picture);
+    else this.#showNothingNew(row, this.#whyNoPreview());
+    return 0;
+  }
+
+  #whyNoPreview() {
+    if (this.#watch.status.center == null) return "The centre is found once every frame is saved. Slices follow then.";
+    if (this.#watch.status.state === "reconstructing") return "This slice is on its way.";
+    return "No preview yet. It needs the flats, the darks and a few projections, and a worker to start on this row.";
+  }
+
+  /** An earlier picture of the same row stays, with its marks. That of another row must go. */
+  #showNothingNew(row, reason) {
+    if (this.#shown?.row === row) return;
+    this.#show(null, row);
+    setMessage(this.#ui.absent, reason);
+  }
+
+  #show(picture, row = picture.row) {
+    const ui = this.#ui;
+    const { status, recipe } = this.#watch;
+    this.#shown = picture;
+    if (picture) this.#contrast.measure(picture);
+    this.viewport.show(picture, this.#contrast.range);
+    ui.absent.hidden = true;
+    ui.stage.ariaBusy = row !== this.row;
+    ui.partial.hidden = !picture?.partial;
+    ui.incompleteMark.hidden = !(picture && status.incomplete);
+    setText(ui.sliceTitle, this.#title(row) + (picture ? (picture.partial ? ", partial" : ", final") : ""));
+    if (!picture) return setText(ui.resolution, "");
+    const reduction = reductionOf(picture, status.columns);
+    setText(ui.resolution, reduction > 1 ? `reduced ${reduction}×` : "full resolution");
+    setText(ui.partialDetail, `${count(picture.projections)} of ${count(recipe.settings.angles_deg.length)} projections`);
+  }
+}

@@ -1,0 +1,181 @@
+// Zooming and moving over a slice. Places are in the full slice's pixels, whatever the picture was reduced to.
+
+import { setText } from "./dom.js";
+import { clamp, percent, significant } from "./numbers.js";
+import { paint, reductionOf } from "./picture.js";
+
+const MOST_SCALE = 16;
+const BUTTON_ZOOM = 2;
+const KEY_STEP = 0.1;
+const CLICK_SLOP_PX = 4;
+const CUT_COLOURS = { x: "#5cc8ff", y: "#ff8fd0" };
+
+/** Sends "zoom" when the scale changes, and "pick", with the place, on a click. */
+export class Viewport extends EventTarget {
+  #ui;
+  #columns;
+  #pixelUm;
+  #greys = document.createElement("canvas");
+  #picture = null;
+  #cross = null;
+  #zoom = 1;
+  #middle;
+  #pointer = null;
+
+  constructor(ui, { columns, pixel_size_um }, signal) {
+    super();
+    this.#ui = ui;
+    this.#columns = columns;
+    this.#pixelUm = pixel_size_um;
+    this.#middle = { x: columns / 2, y: columns / 2 };
+    const resizes = new ResizeObserver(() => this.#zoomBy(1));
+    resizes.observe(ui.canvas);
+    signal.addEventListener("abort", () => resizes.disconnect());
+    ui.zoomIn.addEventListener("click", () => this.#zoomBy(BUTTON_ZOOM));
+    ui.zoomOut.addEventListener("click", () => this.#zoomBy(1 / BUTTON_ZOOM));
+    ui.zoomFit.addEventListener("click", () => this.#zoomBy(1 / this.#zoom));
+    ui.zoomFull.addEventListener("click", () => this.#zoomBy(1 / this.#scale));
+    ui.canvas.addEventListener("keydown", (event) => this.#keyPressed(event));
+    this.#followPointer(ui.canvas);
+  }
+
+  /** How many of the screen's own pixels the whole slice would span. */
+  get spanPx() {
+    return this.#scale * this.#columns * devicePixelRatio;
+  }
+
+  show(picture, range) {
+    this.#picture = picture;
+    if (picture) paint(this.#greys, picture, range);
+    this.#draw();
+  }
+
+  markCuts(cross) {
+    this.#cross = cross;
+    this.#draw();
+  }
+
+  get #fitScale() {
+    return Math.max(1, this.#ui.canvas.clientWidth) / this.#columns;
+  }
+
+  /** CSS pixels for each pixel of the slice. */
+  get #scale() {
+    return this.#fitScale * this.#zoom;
+  }
+
+  #placeOf({ offsetX, offsetY }) {
+    const half = this.#ui.canvas.clientWidth / 2;
+    return { x: this.#middle.x + (offsetX - half) / this.#scale, y: this.#middle.y + (offsetY - half) / this.#scale };
+  }
+
+  #zoomBy(factor, { x, y } = this.#middle) {
+    const before = this.#zoom;
+    this.#zoom = clamp(before * factor, Math.min(1, 1 / this.#fitScale), Math.max(1, MOST_SCALE / this.#fitScale));
+    const pull = 1 - before / this.#zoom;
+    this.#moveBy(pull * (x - this.#middle.x), pull * (y - this.#middle.y));
+    setText(this.#ui.zoom, percent(this.#scale));
+    this.#ui.canvas.classList.toggle("zoomed", this.#zoom > 1);
+    this.dispatchEvent(new Event("zoom"));
+  }
+
+  #moveBy(dx, dy) {
+    const half = this.#columns / Math.max(1, this.#zoom) / 2;
+    const inside = (place) => clamp(place, half, this.#columns - half);
+    this.#middle = { x: inside(this.#middle.x + dx), y: inside(this.#middle.y + dy) };
+    this.#draw();
+  }
+
+  #keyPressed(event) {
+    const step = (KEY_STEP * this.#columns) / this.#zoom;
+    const action = {
+      "+": () => this.#zoomBy(BUTTON_ZOOM),
+      "=": () => this.#zoomBy(BUTTON_ZOOM),
+      "-": () => this.#zoomBy(1 / BUTTON_ZOOM),
+      0: () => this.#zoomBy(1 / this.#zoom),
+      1: () => this.#zoomBy(1 / this.#scale),
+      ArrowLeft: () => this.#moveBy(-step, 0),
+      ArrowRight: () => this.#moveBy(step, 0),
+      ArrowUp: () => this.#moveBy(0, -step),
+      ArrowDown: () => this.#moveBy(0, step),
+    }[event.key];
+    if (!action || event.ctrlKey || event.metaKey || event.altKey) return;
+    event.preventDefault();
+    action();
+  }
+
+  #followPointer(canvas) {
+    let pressed = null;
+    canvas.addEventListener("wheel", (event) => {
+      event.preventDefault();
+      this.#zoomBy(2 ** (-clamp(event.deltaY, -200, 200) / 300), this.#placeOf(event));
+    }, { passive: false });
+    canvas.addEventListener("pointerdown", (event) => {
+      if (event.button) return;
+      pressed = { event, place: this.#placeOf(event) };
+      canvas.setPointerCapture(event.pointerId);
+    });
+    canvas.addEventListener("pointermove", (event) => {
+      const { x, y } = this.#placeOf(event);
+      this.#pointer = { offsetX: event.offsetX, offsetY: event.offsetY };
+      if (pressed) this.#moveBy(pressed.place.x - x, pressed.place.y - y);
+      else this.#probe();
+    });
+    canvas.addEventListener("pointerup", (event) => {
+      if (pressed && Math.hypot(event.x - pressed.event.x, event.y - pressed.event.y) < CLICK_SLOP_PX) {
+        this.dispatchEvent(new CustomEvent("pick", { detail: pressed.place }));
+      }
+    });
+    canvas.addEventListener("lostpointercapture", () => (pressed = null));
+    canvas.addEventListener("pointerleave", () => {
+      this.#pointer = null;
+      this.#probe();
+    });
+  }
+
+  #probe() {
+    const place = this.#picture && this.#pointer && Object.values(this.#placeOf(this.#pointer)).map(Math.floor);
+    if (!place?.every((at) => at >= 0 && at < this.#columns)) return setText(this.#ui.probe, "");
+    const [x, y] = place.map((at) => Math.floor(at / reductionOf(this.#picture, this.#columns)));
+    const value = this.#picture.values[y * this.#picture.width + x];
+    setText(this.#ui.probe, `x ${place[0]}, y ${place[1]}: ${significant(value, 4)}`);
+  }
+
+  #draw() {
+    const { canvas } = this.#ui;
+    const side = canvas.clientWidth;
+    canvas.width = canvas.height = Math.round(side * devicePixelRatio);
+    this.#probe();
+    if (!this.#picture) return;
+    const pen = canvas.getContext("2d");
+    const onScreen = (axis, place) => side / 2 + (place - this.#middle[axis]) * this.#scale;
+    const reduction = reductionOf(this.#picture, this.#columns);
+    const span = this.#picture.width * reduction * this.#scale;
+    pen.scale(devicePixelRatio, devicePixelRatio);
+    pen.imageSmoothingEnabled = reduction > 1 || this.#scale < 3; // Only real pixels are drawn as squares.
+    pen.imageSmoothingQuality = "high";
+    pen.drawImage(this.#greys, onScreen("x", 0), onScreen("y", 0), span, span);
+    if (this.#cross) drawTicks(pen, side, onScreen("x", this.#cross.x + 0.5), onScreen("y", this.#cross.y + 0.5));
+    if (this.#pixelUm) drawScaleBar(pen, side, this.#pixelUm / this.#scale);
+  }
+}
+
+/** Marks the cuts at the edges, and only faintly across the sample. */
+function drawTicks(pen, side, x, y) {
+  for (const [alpha, from, length] of [[0.25, 0, side], [1, 0, 16], [1, side - 16, 16]]) {
+    pen.globalAlpha = alpha;
+    pen.fillStyle = CUT_COLOURS.x;
+    pen.fillRect(from, y - 0.5, length, 1);
+    pen.fillStyle = CUT_COLOURS.y;
+    pen.fillRect(x - 0.5, from, 1, length);
+  }
+}
+
+function drawScaleBar(pen, side, umPerPx) {
+  const mostUm = (umPerPx * side) / 5;
+  const decade = 10 ** Math.floor(Math.log10(mostUm));
+  const um = decade * [5, 2, 1].find((multiple) => multiple * decade <= mostUm * 1.001);
+  Object.assign(pen, { fillStyle: "white", font: "12px system-ui", textAlign: "right", shadowColor: "black", shadowBlur: 4 });
+  pen.fillRect(side - 16 - um / umPerPx, side - 18, um / umPerPx, 3);
+  pen.fillText(um >= 1000 ? `${significant(um / 1000)} mm` : `${significant(um)} µm`, side - 16, side - 24);
+}

@@ -1,0 +1,127 @@
+// What is known about one scan, and how hard the page may press the cluster for pictures of it.
+//
+// A final slice costs a store some reading. A preview costs a worker one inversion, and crosses the link. So previews
+// are spaced out, and more so when the scan is about to end or its workers are behind. The page never sends `wait`
+// for a slice, which would reorder the work.
+
+import { scanPath } from "./api.js";
+import { Loop } from "./loop.js";
+import { isRunning } from "./progress.js";
+
+const RUNNING_REFRESH_MS = 500;
+const RESTING_REFRESH_MS = 3000;
+const PREVIEW_GAP_MS = 1000;
+const PREVIEW_BYTES_PER_MS = 4000;
+const BUSY_GAP_FACTOR = 4;
+const ENDING_S = 2;
+const BEHIND_S = 3;
+const BEHIND_FRAMES = 128;
+const CACHE_BYTES = 200e6;
+
+/** Sends "change" after each look at the scan, and "gone", with the problem, if there will be no more. */
+export class Watch extends EventTarget {
+  status = null;
+  recipe = null;
+  #api;
+  #signal;
+  #loop;
+  #finalRows = new Set();
+  #lastSeq = 0;
+  #recipeFor = "";
+  #isBehind = false;
+  #finals = new Map();
+
+  constructor(api, scan, signal) {
+    super();
+    this.scan = scan;
+    this.#api = api;
+    this.#signal = signal;
+    this.#loop = new Loop(signal, 200, () => this.#look());
+  }
+
+  isFinal(row) {
+    return this.status.state === "complete" || this.#finalRows.has(row);
+  }
+
+  get projectionsSaved() {
+    const { flats, darks } = this.recipe.settings;
+    return Math.max(0, this.status.saved_frames - flats - darks);
+  }
+
+  /** Whether work for the page could now add to the tail. */
+  get isBusy() {
+    const { frames, saved_frames } = this.status;
+    return this.#isBehind || frames - saved_frames <= ENDING_S * this.recipe.settings.fps;
+  }
+
+  /** How long to leave the workers alone after a preview of this size. */
+  previewGapMs(size) {
+    return Math.max(PREVIEW_GAP_MS, (4 * size ** 2) / PREVIEW_BYTES_PER_MS) * (this.isBusy ? BUSY_GAP_FACTOR : 1);
+  }
+
+  /** The running sum, or null if no worker has one. */
+  async preview(row, size) {
+    const saved = this.projectionsSaved;
+    try {
+      const picture = await this.#picture("previews", row, size);
+      this.#isBehind = saved - picture.projections > Math.max(BEHIND_FRAMES, BEHIND_S * this.recipe.settings.fps);
+      return picture;
+    } catch (problem) {
+      if (problem.code === "no_preview") return null;
+      throw problem;
+    }
+  }
+
+  async final(row, size) {
+    const key = `${row} ${size}`;
+    const picture = this.#finals.get(key) ?? (await this.#picture("slices", row, size));
+    this.#finals.delete(key);
+    this.#finals.set(key, picture);
+    let held = [...this.#finals.values()].reduce((sum, { values }) => sum + values.byteLength, 0);
+    for (const [oldest, { values }] of this.#finals) {
+      if (held <= CACHE_BYTES) break;
+      held -= values.byteLength;
+      this.#finals.delete(oldest);
+    }
+    return picture;
+  }
+
+  async cancel() {
+    await this.#ask("/cancel", { method: "POST" });
+    this.#loop.nudge();
+  }
+
+  async #picture(kind, row, size) {
+    const query = size < this.status.columns ? `?size=${size}` : "";
+    const picture = await this.#api.picture(`${scanPath(this.scan)}/${kind}/${row}${query}`, this.#signal);
+    return { ...picture, row, size };
+  }
+
+  #ask(path, options) {
+    return this.#api.ask(scanPath(this.scan) + path, this.#signal, options);
+  }
+
+  async #look() {
+    try {
+      const status = await this.#ask("");
+      const recipeFor = `${status.state} ${status.center}`; // A recipe is long, and changes only with these.
+      if (recipeFor !== this.#recipeFor) this.recipe = await this.#ask("/recipe");
+      this.#recipeFor = recipeFor;
+      if (status.state !== "complete" && status.final_slices > this.#finalRows.size) await this.#followPublications();
+      this.status = status;
+    } catch (problem) {
+      if (![403, 404, 410, 422, 500].includes(problem.status)) throw problem;
+      this.dispatchEvent(new CustomEvent("gone", { detail: problem }));
+      return problem.status === 404 ? RESTING_REFRESH_MS : Infinity; // A link may be opened before its scan starts.
+    }
+    this.dispatchEvent(new Event("change"));
+    return isRunning(this.status) ? RUNNING_REFRESH_MS : RESTING_REFRESH_MS;
+  }
+
+  async #followPublications() {
+    for (const { seq, row } of (await this.#ask(`/publications?after=${this.#lastSeq}`)).publications) {
+      this.#finalRows.add(row);
+      this.#lastSeq = seq;
+    }
+  }
+}

@@ -5,7 +5,7 @@ import { setMessage, setText, syncList } from "./dom.js";
 import { Loop } from "./loop.js";
 import { column, counted, duration } from "./numbers.js";
 
-const MOST_CENTERS = 401;
+const MOST_CENTERS = 1000;
 const MOST_NAME_LENGTH = 100;
 
 const ownName = (scan) => scan.split("/")[1];

@@ -59,7 +59,7 @@ function build(watch, context) {
     const { status, recipe } = watch;
     showProgress(ui, status);
     ui.cancel.hidden = ["complete", "cancelled"].includes(status.state);
-    const notes = [!ui.cancel.hidden && failure, stateNote(status, recipe), ...status.warnings].filter(Boolean);
+    const notes = [!ui.cancel.hidden && failure, stateNote(status), ...status.warnings].filter(Boolean);
     syncList(ui.notes, "note", notes, (note) => note, ({ root }, note) => setText(root, note));
     showFacts(ui.facts, facts(status, recipe));
     for (const panel of panels) panel.scanChanged();
@@ -67,12 +67,11 @@ function build(watch, context) {
   return redraw;
 }
 
-function stateNote(status, recipe) {
-  const missing = Object.entries(status.incomplete ? recipe.origin.missing_frames : status.missing_frames)
+function stateNote(status) {
+  const missing = Object.entries(status.missing_frames)
     .filter(([, indexes]) => indexes.length)
     .map(([kind, indexes]) => `${counted(indexes.length, kind.slice(0, -1))} (${runs(indexes)})`)
     .join("; ");
-  if (status.incomplete) return `This reconstruction does without ${missing}.`;
   const list = missing && ` Missing: ${missing}.`;
   return {
     stalled: `Frames have stopped coming. The next one resumes the scan, or you can re-run it without them.${list}`,

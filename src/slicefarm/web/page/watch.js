@@ -10,6 +10,7 @@ import { isRunning } from "./progress.js";
 
 const RUNNING_REFRESH_MS = 500;
 const RESTING_REFRESH_MS = 3000;
+const UNKNOWN_REFRESH_MS = 1000;
 const PREVIEW_GAP_MS = 1000;
 const PREVIEW_BYTES_PER_MS = 4000;
 const BUSY_GAP_FACTOR = 4;
@@ -112,7 +113,7 @@ export class Watch extends EventTarget {
     } catch (problem) {
       if (![403, 404, 410, 422, 500].includes(problem.status)) throw problem;
       this.dispatchEvent(new CustomEvent("gone", { detail: problem }));
-      return problem.status === 404 ? RESTING_REFRESH_MS : Infinity; // A link may be opened before its scan starts.
+      return problem.status === 404 ? UNKNOWN_REFRESH_MS : Infinity; // A link may be opened before its scan starts.
     }
     this.dispatchEvent(new Event("change"));
     return isRunning(this.status) ? RUNNING_REFRESH_MS : RESTING_REFRESH_MS;

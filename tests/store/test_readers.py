@@ -1,0 +1,75 @@
+"""Reduced pictures, from a store's reader service on a real disk."""
+
+import io
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestClient, TestServer
+
+from slicefarm.blobs.format import pack_slice
+from slicefarm.blobs.pictures import reduced
+from slicefarm.blobs.protocol import Link
+from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
+from slicefarm.model.credentials import Credentials
+from slicefarm.store.disk import Disk
+from slicefarm.store.readers import Previews, ReaderService
+
+SCAN, BLOB = "ab", "slices.0.cd"
+IMAGE = np.random.default_rng(0).random((1100, 1100), np.float32)
+CONFIG = ClusterConfig(
+    secret="s" * 32,
+    ledgers=[LedgerNode(name="ledger", port=1, data_dir="")],
+    coordinators=[Node(name="coordinator", port=2, data_dir="")],
+    stores=[StoreNode(name=name, machine=name, port=3, data_dir="") for name in ("here", "there")],
+)
+
+
+@pytest.fixture
+def disk(tmp_path):
+    disk, file = Disk(tmp_path, lambda _: None, lambda _: None), io.BytesIO()
+    np.save(file, IMAGE)
+    disk.write(SCAN, BLOB, pack_slice(BLOB, file.getvalue()))
+    return disk
+
+
+@pytest.fixture
+async def read(disk):
+    """The picture at this size, or None if the reader is sent to the other store."""
+
+    async def read(size):
+        path = Link(SCAN, BLOB, ["here", "there"], {}, size).path(Credentials(CONFIG.secret))
+        reply = await client.get(path, allow_redirects=False)
+        return None if reply.status == 307 else np.load(io.BytesIO(await reply.read()))
+
+    with ThreadPoolExecutor(2) as pool:
+        app = web.Application()
+        app.add_routes(ReaderService(CONFIG, disk, Previews(), pool).routes())
+        async with TestClient(TestServer(app)) as client:
+            yield read
+
+
+async def test_each_size_gets_its_own_picture_also_from_the_cache(read):
+    for size in (1, 256, 1099, 1100, 5000, None) * 2:
+        np.testing.assert_array_equal(await read(size), reduced(IMAGE, size or 1100))
+
+
+async def test_an_erased_slice_is_not_served_from_the_cache(read, disk):
+    assert await read(256) is not None
+    disk.erase(SCAN)
+    assert await read(256) is None
+
+
+async def test_a_damaged_slice_is_never_reduced(read, tmp_path):
+    file = tmp_path / "blobs" / SCAN / BLOB
+    file.write_bytes(file.read_bytes()[:-9] + bytes(9))
+    assert await read(256) is None
+
+
+def test_the_pictures_used_last_are_kept_within_the_limit():
+    pictures = Previews(limit_bytes=25)
+    for name in "abc":
+        pictures.keep(SCAN, name, bytes(10))
+        pictures.get(SCAN, "a")
+    assert [name for name in "abc" if pictures.get(SCAN, name)] == ["a", "c"]

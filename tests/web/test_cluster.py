@@ -1,0 +1,76 @@
+"""The operators' view, and the page while nodes fail."""
+
+import re
+import shutil
+import signal
+
+import pytest
+from playwright.sync_api import expect
+
+from tests.system.scans import random_scan
+
+BUSY = re.compile(r"compute ([5-9]\d|100)%")
+
+
+def test_operators_see_work_leases_traffic_and_failures(start_farm, visitor):
+    scan = random_scan(rows=32, columns=256, angles=300, deadline_s=3600)
+    farm = start_farm(gups=scan.updates / 1e9 / 2 / 8, link_mb_s=50)  # About 8 s of work.
+    page = visitor.open(farm)
+    page.get_by_role("link", name="Cluster").click()
+    worker = page.get_by_role("row", name="worker-0")
+    expect(worker).to_contain_text("compute 0%")
+    farm.open(scan)
+    farm.send(scan, scan.slots[:-1])
+    expect(page.get_by_label("Link")).to_contain_text(re.compile(r"fetching [\d.]+ [kM]B/s"))
+    expect(page.get_by_label("Link")).to_contain_text("50 MB/s, the link's capacity")
+    expect(worker).to_contain_text(BUSY)
+    expect(worker).to_contain_text(re.compile(re.escape(scan.name) + r", rows \d+"))
+    assert worker.locator("path.compute").evaluate("path => path.getBBox().height") >= 0.5
+
+    farm.kill("worker-0")
+    farm.kill("store-2")
+    expect(worker).to_contain_text("out of work")
+    expect(page.get_by_role("listitem").filter(has_text="store-2")).to_contain_text("silent")
+    expect(page.get_by_role("listitem").filter(has_text="store-1")).to_contain_text(re.compile(r"B free of \d"))
+    farm.restart("worker-0")
+    expect(worker).to_contain_text("healthy")
+    expect(worker).not_to_contain_text(re.compile(r"(compute|fetch) -"))
+    page.set_viewport_size({"width": 360, "height": 740})
+    assert not visitor.overflows()
+
+
+@pytest.mark.skipif(not shutil.which("etcd"), reason="Several coordinators need etcd")
+def test_the_page_outlives_the_coordinator_that_served_it(start_farm, visitor):
+    farm, scan = start_farm(coordinators=2, tls=True), random_scan(fps=0.01)
+    farm.open(scan)
+    farm.send(scan, scan.slots[:8])
+    leader = farm.cluster()["leader"]
+    first = int(leader[-1])
+    for endpoint in (farm.endpoints[1 - first], farm.endpoints[first]):
+        page = visitor.open(farm, scan.name, endpoint=endpoint)
+        expect(visitor.part("frames")).to_have_text("8 of 16")
+    farm.kill(leader)
+    farm.send(scan, scan.slots[8:])
+    expect(page.get_by_role("heading", name="Row 5, final")).to_be_visible()
+    expect(visitor.part("offline")).to_be_hidden()
+    page.get_by_role("button", name="Re-run").click()
+    expect(page.get_by_role("heading", level=1)).to_have_text(f"{scan.name}-rerun")
+
+
+def test_the_page_says_when_stores_or_coordinators_are_silent_and_recovers(start_farm, visitor):
+    farm, scan = start_farm(stores=2), random_scan()
+    farm.run(scan)
+    page = visitor.open(farm, scan.name)
+    expect(page.get_by_role("heading", name="Row 5, final")).to_be_visible()
+    farm.signal("coordinator-0", signal.SIGSTOP)
+    expect(page.get_by_text("No coordinator is answering")).to_be_visible()
+    farm.signal("coordinator-0", signal.SIGCONT)
+    expect(visitor.part("offline")).to_be_hidden()
+
+    farm.kill("store-0")
+    farm.kill("store-1")
+    page.reload()
+    expect(page.get_by_text("No store that holds this")).to_be_visible()
+    farm.restart("store-0")
+    expect(page.get_by_role("heading", name="Row 5, final")).to_be_visible()
+    expect(page.get_by_text("from 10 of 10 rows")).to_be_visible()

@@ -1,0 +1,53 @@
+"""Someone in front of the page."""
+
+import base64
+import io
+import json
+
+import numpy as np
+from PIL import Image
+
+from benchmarks.browser import scan_address, sign_in
+
+
+class Visitor:
+    def __init__(self, browser):
+        self.page = browser.new_page(viewport={"width": 1440, "height": 900}, ignore_https_errors=True)
+        self.errors, self.urls = [], []
+        self.page.on("pageerror", lambda error: self.errors.append(error.stack))
+        self.page.on("console", self._logged)
+        self.page.on("request", lambda request: self.urls.append(request.url))
+
+    def open(self, farm, scan=None, address="", token=None, endpoint=None):
+        self.token = token or json.loads(farm.file.read_text())["token"]
+        sign_in(self.page, endpoint or farm.endpoints[0], self.token, (scan_address(scan) if scan else "") + address)
+        return self.page
+
+    def part(self, ref):
+        return self.page.locator(f"[data-ref={ref}]")
+
+    def pixels(self, canvas):
+        """(y, x, RGBA)"""
+        file = base64.b64decode(canvas.evaluate("canvas => canvas.toDataURL()").partition(",")[2])
+        return np.asarray(Image.open(io.BytesIO(file))).astype(int)
+
+    def set_grey_range(self, black, white):
+        self.page.get_by_label("Black").fill(str(black))
+        self.page.get_by_label("White").fill(str(white))
+
+    def requests_during(self, seconds):
+        self.page.wait_for_timeout(0)
+        before = len(self.urls)
+        self.page.wait_for_timeout(1000 * seconds)
+        return self.urls[before:]
+
+    def overflows(self):
+        return self.page.evaluate("document.documentElement.scrollWidth > innerWidth")
+
+    def _logged(self, message):
+        if "Content Security Policy" in message.text or "Trusted" in message.text:
+            self.errors.append(message.text)
+
+
+def greys(values, black, white):
+    return np.clip((values - black) / (white - black), 0, 1) * 255

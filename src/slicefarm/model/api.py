@@ -70,6 +70,15 @@ class Publications(msgspec.Struct, frozen=True):
     publications: list[Publication]
 
 
+class LeaseStatus(msgspec.Struct, frozen=True):
+    scan: str
+    start: int
+    stop: int
+    """The row after its last."""
+    projections: int
+    """Added so far."""
+
+
 class WorkerStatus(msgspec.Struct, frozen=True):
     name: str
     healthy: bool
@@ -87,6 +96,8 @@ class WorkerStatus(msgspec.Struct, frozen=True):
     returned_bytes: int
     draining: bool = False
     """It gets no new rows, and can be stopped at no cost once it has none."""
+    leases: list[LeaseStatus] = []
+    """The most urgent first."""
 
 
 class StoreStatus(msgspec.Struct, frozen=True):
@@ -96,6 +107,7 @@ class StoreStatus(msgspec.Struct, frozen=True):
     draining: bool = False
     scans_to_move: int | None = None
     """While it is draining and answers: the scans that it still has copies of. At 0 it can be removed."""
+    total_bytes: int = 0
 
 
 class ClusterStatus(msgspec.Struct, frozen=True):
@@ -112,3 +124,5 @@ class ClusterStatus(msgspec.Struct, frozen=True):
     """Those, and scans whose copies are still to be moved to the tier or tidied up."""
     counters: dict[str, int]
     """Since this leader took over: `duplicate_results`, `mismatched_results`, `expired_leases` and so on."""
+    link_mb_s: float | None = None
+    """The link's capacity as admission takes it: measured, or else stated, or else None."""

@@ -127,6 +127,7 @@ class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     name: str
     boot: str
     free_bytes: int
+    total_bytes: int = 0
     written_bytes: int = 0
     writing_s: float = 0
     """Totals since the store started, for large blobs only."""

@@ -49,6 +49,7 @@ class Disk:
         self._blobs.mkdir(exist_ok=True)
         sync_directory(folder)
         sync_directory(folder.parent)
+        self.total_bytes = shutil.disk_usage(folder).total
 
     def free_bytes(self) -> int:
         return shutil.disk_usage(self._blobs).free

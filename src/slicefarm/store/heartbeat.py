@@ -49,6 +49,7 @@ async def keep_reporting(
             name=node.name,
             boot=boot,
             free_bytes=int(disk.free_bytes() * node.disk_share),
+            total_bytes=int(disk.total_bytes * node.disk_share),
             written_bytes=writer.written_bytes,
             writing_s=writer.writing_s,
             saved=[outbox.saved.popleft() for _ in range(len(outbox.saved))],

@@ -6,6 +6,7 @@ ledger, `changed` topics to wake waiters on, `audits` to make and `notes` to log
 
 import itertools
 import logging
+import math
 import random
 from collections import Counter
 from collections.abc import Iterable, Mapping
@@ -223,9 +224,11 @@ class Farm:
         return random.sample(names, len(names))
 
     def cluster_status(self, leader: str) -> ClusterStatus:
-        nodes = self.fleet.worker_statuses(), self.fleet.store_statuses()
+        names = {scan_id: scan.name for scan_id, scan in self.catalog.open.items()}
+        nodes = self.fleet.worker_statuses(names), self.fleet.store_statuses()
+        pending, link = (self.audits.repairs_pending, self.audits.pending), self.fleet.link_bytes_per_s()
         return ClusterStatus(
-            leader, self.admitting, *nodes, self.audits.repairs_pending, self.audits.pending, self.counters
+            leader, self.admitting, *nodes, *pending, self.counters, link / 1e6 if link < math.inf else None
         )
 
     def preview(self, scan: Scan, row: int, size: int, fresh: bool) -> Preview | None:

@@ -3,10 +3,10 @@
 import math
 import zlib
 from collections import deque
-from collections.abc import Set
+from collections.abc import Mapping, Set
 from dataclasses import dataclass, field
 
-from slicefarm.model.api import StoreStatus, WorkerStatus
+from slicefarm.model.api import LeaseStatus, StoreStatus, WorkerStatus
 from slicefarm.model.config import ClusterConfig, StoreNode
 from slicefarm.model.messages import HEARTBEAT_S, StoreReport, Task, WorkerReport
 
@@ -144,10 +144,10 @@ class Fleet:
     def link_bytes_per_s(self) -> float:
         return self._link.rate(self.now_s) or self._stated_link_bytes_per_s
 
-    def worker_statuses(self) -> list[WorkerStatus]:
+    def worker_statuses(self, scan_names: Mapping[str, str]) -> list[WorkerStatus]:
         alive = {worker.report.name for worker in self.healthy_workers()}
         shown = [w for w in self.workers.values() if self.is_healthy(w) or w.report.name not in alive]
-        return [self._worker_status(worker) for worker in sorted(shown, key=lambda worker: worker.report.name)]
+        return [self._worker_status(w, scan_names) for w in sorted(shown, key=lambda worker: worker.report.name)]
 
     def store_statuses(self) -> list[StoreStatus]:
         return [
@@ -157,11 +157,12 @@ class Fleet:
                 s.report.free_bytes if s.report else 0,
                 draining=n in self.draining,
                 scans_to_move=s.scans_to_move,
+                total_bytes=s.report.total_bytes if s.report else 0,
             )
             for n, s in self.stores.items()
         ]
 
-    def _worker_status(self, worker: Worker) -> WorkerStatus:
+    def _worker_status(self, worker: Worker, scan_names: Mapping[str, str]) -> WorkerStatus:
         report, usage = worker.report, worker.report.usage
         return WorkerStatus(
             name=report.name,
@@ -175,6 +176,10 @@ class Fleet:
             fetched_bytes=usage.fetched_bytes,
             returned_bytes=usage.returned_bytes,
             draining=report.name in self.draining,
+            leases=[
+                LeaseStatus(scan_names[task.scan_id], task.start, task.stop, lease.projections)
+                for task, lease in worker.leases.items()
+            ],
         )
 
     def _measure_link(self, elapsed_s: float) -> None:

@@ -8,6 +8,7 @@ import { Usage, WINDOW_S, stretches } from "./usage.js";
 const SAMPLE_MS = 1000;
 const SAMPLE_MS_A_WORKER = 3;
 const MOST_WORKERS_SHOWN = 128;
+const LEASES_SHOWN = 2;
 const LEAST_TOP_BYTES_PER_S = 1e6;
 
 const usage = new Usage(); // It outlives the view, so a look at a scan leaves only a gap.
@@ -76,6 +77,11 @@ function fillWorker(ui, worker, now, top) {
   setPill(ui.state, ...(worker.healthy ? ["healthy", "good"] : ["out of work", "bad"]));
   setText(ui.about, `${counted(worker.cores, "core")} · ${significant(worker.gups)} GUPS`);
   setText(ui.leased, worker.leased_rows ? counted(worker.leased_rows, "row") : "none");
+  const leases = worker.leases.map(({ scan, start, stop, projections }) => {
+    return `${scan}, rows ${start}–${stop - 1}, ${counted(projections, "projection")}`;
+  });
+  const more = leases.length > LEASES_SHOWN ? [`and ${leases.length - LEASES_SHOWN} more`] : [];
+  setText(ui.leases, [...leases.slice(0, LEASES_SHOWN), ...more].join("\n"));
   showUsage(ui, usage.pointsOf(worker.name), now, top);
 }
 

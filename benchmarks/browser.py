@@ -12,9 +12,10 @@ CHROMIUM = shutil.which("chromium")
 
 @contextlib.contextmanager
 def chromium() -> Iterator[Browser]:
-    with sync_playwright() as playwright, contextlib.closing(
-        playwright.chromium.launch(executable_path=CHROMIUM, args=["--disable-quic"])
-    ) as opened:
+    with (
+        sync_playwright() as playwright,
+        contextlib.closing(playwright.chromium.launch(executable_path=CHROMIUM, args=["--disable-quic"])) as opened,
+    ):
         yield opened
 
 

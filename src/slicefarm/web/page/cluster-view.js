@@ -95,8 +95,10 @@ function showUsage(ui, points, now, topBytesPerS) {
   for (const key of ["compute", "wait"]) setText(ui[key], latest ? percent(latest[key]) : "–");
   for (const key of ["fetch", "return"]) setText(ui[key], latest ? `${bytes(Math.round(latest[key]))}/s` : "–");
   const area = (height) => stretches(points).map((stretch) => areaPath(stretch, now, height)).join("");
-  drawChart(ui.coresChart, { wait: area((p) => p.compute + p.wait), compute: area((p) => p.compute) });
-  drawChart(ui.linkChart, { fetch: area((p) => p.fetch / topBytesPerS), return: area((p) => p.return / topBytesPerS) });
+  const sampled = area(() => 1); // It tells an idle time from one that nobody watched.
+  drawChart(ui.coresChart, { sampled, wait: area((p) => p.compute + p.wait), compute: area((p) => p.compute) });
+  const traffic = (key) => area((point) => point[key] / topBytesPerS);
+  drawChart(ui.linkChart, { sampled, fetch: traffic("fetch"), return: traffic("return") });
 }
 
 function areaPath(points, now, height) {
@@ -104,7 +106,7 @@ function areaPath(points, now, height) {
   return `M${x(points[0])} 1${points.map((point) => `L${x(point)} ${(1 - height(point)).toFixed(3)}`).join("")}V1`;
 }
 
-/** `areas` has two paths by their class, the one at the back first. */
+/** `areas` has three paths by their class, from back to front. */
 function drawChart(holder, areas) {
   syncList(holder, "chart", [areas], () => "chart", ({ root }) => {
     Object.entries(areas).forEach(([kind, path], index) => {

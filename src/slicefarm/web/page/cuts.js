@@ -11,8 +11,10 @@ import { COARSE_SIZE } from "./slice-panel.js";
 const MOST_ROWS = 256;
 const PREVIEW_ROWS = 16;
 const PREVIEWS_FROM_SHARE = 0.25;
+const [TALLEST, WIDEST] = [0.5, 4]; // Beyond these shapes a cut is stretched, or it could not be seen.
 const LEAST_REST_MS = 10;
 const RUNNING_REST_MS = 250;
+const REDRAW_MS = 150;
 
 /** Up to MOST_ROWS evenly spread rows, in an order in which every first few are evenly spread too. */
 function sampleRows(rows) {
@@ -35,6 +37,7 @@ export class Cuts {
   #volume = new Map();
   #previewsAsked = 0;
   #nextAt = 0;
+  #redraw = null;
 
   constructor(ui, watch, contrast, slice, signal) {
     this.#ui = ui;
@@ -62,7 +65,7 @@ export class Cuts {
     const ui = fromTemplate("cut");
     ui.root.dataset.along = along;
     ui.canvas.ariaLabel = `The cut along ${along}`;
-    ui.root.style.setProperty("--aspect", clamp(columns / rows, 1, 4)); // A few rows are stretched, or they could not be seen.
+    ui.root.style.setProperty("--aspect", clamp(columns / rows, TALLEST, WIDEST));
     ui.slider.max = columns - 1;
     ui.slider.addEventListener("input", () => this.#moveTo({ ...this.#place, [fixed]: ui.slider.valueAsNumber }));
     ui.canvas.addEventListener("click", ({ offsetY }) => {
@@ -114,7 +117,10 @@ export class Cuts {
 
   #keep(picture) {
     if (picture) this.#volume.set(picture.row, picture);
-    this.#draw();
+    this.#redraw ??= setTimeout(() => {
+      this.#redraw = null;
+      this.#draw();
+    }, REDRAW_MS);
   }
 
   /** For each line of a cut, the slice nearest to it, or nothing if none is near. */

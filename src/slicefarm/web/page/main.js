@@ -2,7 +2,7 @@
 
 import { Api } from "./api.js";
 import { showCluster } from "./cluster-view.js";
-import { fromTemplate, refsOf, setMessage, showNotice } from "./dom.js";
+import { fromTemplate, refsOf, setMessage, setText, showNotice } from "./dom.js";
 import { showList } from "./list-view.js";
 import { Loop } from "./loop.js";
 import { moment } from "./numbers.js";
@@ -33,7 +33,9 @@ function startSession(token) {
     setMessage(page.offline, `No coordinator is answering. The page keeps trying.${age}`);
   }, { signal });
   new Loop(signal, 0, async () => {
-    page.clusterLink.hidden = (await api.ask("/v1/whoami", signal)).group !== null;
+    const { group } = await api.ask("/v1/whoami", signal);
+    page.clusterLink.hidden = group !== null;
+    setText(page.who, group ?? "operator");
     return Infinity;
   });
   route();
@@ -44,6 +46,7 @@ function signOut(reason = "") {
   session.abort();
   api = null;
   page.clusterLink.hidden = true;
+  setText(page.who, "");
   setMessage(page.offline, "");
   route(reason);
 }

@@ -61,9 +61,15 @@ def main() -> None:
     parser.allow_abbrev = False
     parser.add_argument("--pages", type=int, default=6, help="open pages (default: 6)")
     parser.add_argument("--pairs", type=int, default=5, help="scans with pages, and as many without (default: 5)")
-    flags, flags.for_tail = parser.parse_known_args()
+    parser.add_argument("--gups", type=float, help="each worker's cap, in 10^9 updates a second")
+    flags, for_tail = parser.parse_known_args()
+    flags.for_tail = for_tail
     tails_s: dict[int, list[float]] = {0: [], flags.pages: []}
-    with chosen(Cluster, flags).running(None) as cluster, Client.from_file(cluster) as client, chromium() as browser:
+    with (
+        chosen(Cluster, flags).running(flags.gups) as cluster,
+        Client.from_file(cluster) as client,
+        chromium() as browser,
+    ):
         for pair in range(flags.pairs):
             for pages in sorted(tails_s, reverse=pair % 2 == 1):
                 name = f"watching/pair{pair}-pages{pages}"

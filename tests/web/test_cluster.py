@@ -1,5 +1,6 @@
 """The operators' view, and the page while nodes fail."""
 
+import json
 import re
 import shutil
 import signal
@@ -40,8 +41,10 @@ def test_operators_see_work_leases_traffic_and_failures(start_farm, visitor):
 
 
 @pytest.mark.skipif(not shutil.which("etcd"), reason="Several coordinators need etcd")
-def test_the_page_outlives_the_coordinator_that_served_it(start_farm, visitor):
+def test_the_page_outlives_the_coordinator_that_served_it(start_farm, visitor, tmp_path):
     farm, scan = start_farm(coordinators=2, tls=True), random_scan(fps=0.01)
+    farm.http.verify = str(authority := tmp_path / "authority.pem")
+    authority.write_text(json.loads(farm.file.read_text())["authority"])
     farm.open(scan)
     farm.send(scan, scan.slots[:8])
     leader = farm.cluster()["leader"]

@@ -100,8 +100,8 @@ def test_the_cuts_are_those_of_the_volume_and_move_without_requests(farm, visito
     expect(page.get_by_text("from 21 of 21 rows")).to_be_visible()
     visitor.urls.clear()
     visitor.set_grey_range(-0.05, 0.05)
-    page.get_by_label("Along x").fill("100")
-    page.get_by_label("Along y").fill("211")
+    page.get_by_role("slider", name="Along x").fill("100")
+    page.get_by_role("slider", name="Along y").fill("211")
     volume = greys(np.stack([reduced(image, 256) for image in scan.reference]), -0.05, 0.05)
     for name, cut in {"x": volume[:, 100 // 2], "y": volume[:, :, 211 // 2]}.items():
         assert abs(visitor.pixels(page.get_by_label(f"The cut along {name}"))[..., 0] - cut).max() <= 1

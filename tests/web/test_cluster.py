@@ -30,7 +30,7 @@ def test_operators_see_work_leases_traffic_and_failures(start_farm, visitor):
 
     farm.kill("worker-0")
     farm.kill("store-2")
-    expect(worker).to_contain_text("out of work")
+    expect(worker).to_contain_text("out of service")
     expect(page.get_by_role("listitem").filter(has_text="store-2")).to_contain_text("silent")
     expect(page.get_by_role("listitem").filter(has_text="store-1")).to_contain_text(re.compile(r"B free of \d"))
     farm.restart("worker-0")

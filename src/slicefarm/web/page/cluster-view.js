@@ -8,6 +8,7 @@ import { Usage, WINDOW_S, stretches } from "./usage.js";
 const SAMPLE_MS = 1000;
 const SAMPLE_MS_A_WORKER = 3;
 const MOST_WORKERS_SHOWN = 128;
+const NEARLY_FULL = 0.9;
 const LEASES_SHOWN = 2;
 const LEAST_TOP_BYTES_PER_S = 1e6;
 
@@ -63,18 +64,26 @@ function draw(ui, cluster, now) {
   setText(ui.workerCount, summary + (shown.length < cluster.workers.length ? ` · ${shown.length} shown` : ""));
 }
 
+function showHealth(ui, node, ailment, isEmpty) {
+  if (!node.healthy) setPill(ui.state, ailment, "bad");
+  else if (node.draining) setPill(ui.state, isEmpty ? "drained" : "draining", "warn");
+  else setPill(ui.state, "healthy", "good");
+}
+
 function fillStore(ui, store) {
   setText(ui.name, store.name);
-  setPill(ui.state, ...(store.healthy ? ["healthy", "good"] : ["silent", "bad"]));
+  showHealth(ui, store, "silent", store.scans_to_move === 0);
   const size = store.total_bytes;
-  setText(ui.space, store.healthy ? `${bytes(store.free_bytes)} free${size ? ` of ${bytes(size)}` : ""}` : "No report");
-  ui.used.hidden = !(size && store.healthy);
-  if (size) ui.used.value = 1 - store.free_bytes / size;
+  const toMove = store.scans_to_move ? ` · ${counted(store.scans_to_move, "scan")} to move` : "";
+  setText(ui.space, store.healthy ? `${bytes(store.free_bytes)} free of ${bytes(size)}${toMove}` : "No report");
+  ui.used.hidden = !store.healthy;
+  ui.used.value = size ? 1 - store.free_bytes / size : 0;
+  ui.used.classList.toggle("full", ui.used.value > NEARLY_FULL);
 }
 
 function fillWorker(ui, worker, now, top) {
   setText(ui.name, worker.name);
-  setPill(ui.state, ...(worker.healthy ? ["healthy", "good"] : ["out of work", "bad"]));
+  showHealth(ui, worker, "out of service", !worker.leased_rows);
   setText(ui.about, `${counted(worker.cores, "core")} · ${significant(worker.gups)} GUPS`);
   setText(ui.leased, worker.leased_rows ? counted(worker.leased_rows, "row") : "none");
   const leases = worker.leases.map(({ scan, start, stop, projections }) => {

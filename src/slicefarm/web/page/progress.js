@@ -1,6 +1,6 @@
 // A scan's name, state and progress, shown in the same way in the list and on its own page.
 
-import { setPill, setText } from "./dom.js";
+import { setMessage, setPill, setText } from "./dom.js";
 import { count, duration } from "./numbers.js";
 
 const TONES = { acquiring: "live", reconstructing: "live", complete: "good", stalled: "warn", cancelled: "plain" };
@@ -17,6 +17,7 @@ export function showProgress(ui, status) {
   showName(ui, status.name);
   setPill(ui.state, status.state, TONES[status.state]);
   ui.incomplete.hidden = !status.incomplete;
+  setMessage(ui.archive, { asked: "archiving", done: "archived" }[status.archive] ?? "");
   showCount(ui.frames, ui.framesBar, status.saved_frames, status.frames);
   showCount(ui.slices, ui.slicesBar, status.final_slices, status.rows);
   setText(ui.left, isRunning(status) && status.time_left_s != null ? duration(status.time_left_s) : "–");

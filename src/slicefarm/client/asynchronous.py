@@ -120,7 +120,7 @@ class AsyncClient:
         for held_s in _short_waits(wait_s):
             status = await self._ask(ScanStatus, "GET", f"{scan_path(scan)}?wait={held_s}", held_s=held_s)
             if status.state == "cancelled":
-                raise Problem(409, "cancelled", f"Scan {scan!r} was cancelled.")
+                raise Problem(409, "cancelled", " ".join([f"Scan {scan!r} was cancelled.", *status.warnings[:1]]))
             if status.state == "complete":
                 break
         return status

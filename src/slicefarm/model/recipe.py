@@ -1,11 +1,13 @@
 """What a reconstruction was made from and how: everything that is recorded with its result."""
 
+import importlib.metadata
 from collections.abc import Iterable, Iterator
 
 import msgspec
 
 from slicefarm.model.scan import FRAME_KINDS, FilterName, FrameKind, ScanSettings, slot
 
+SOFTWARE = f"slicefarm {importlib.metadata.version('beamline-slice-dispatcher')}"
 MAX_SWEEP_CENTERS = 1000
 _NO_BEAM_SHARE = 0.5
 

@@ -109,6 +109,10 @@ class ScanSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     def blocks(self) -> int:
         return math.ceil(self.rows / BLOCK_ROWS)
 
+    def matches(self, other: "ScanSettings") -> bool:
+        """Senders of one scan may differ in what is only recorded. The first one's is kept."""
+        return msgspec.structs.replace(other, notes=self.notes, pixel_size_um=self.pixel_size_um) == self
+
     def count(self, kind: FrameKind) -> int:
         return {"darks": self.darks, "flats": self.flats, "projections": self.angles}[kind]
 

@@ -23,7 +23,7 @@ _USABLE_DEADLINE = 0.85
 _REFUSALS_KEPT = 200
 _WAITING_S = 120.0
 """A group counts as waiting for this long after it was refused for lack of room."""
-_FORECAST_KEPT_S = 1.0
+_FORECAST_KEPT_HOLDS = 4
 
 
 @dataclass(frozen=True)
@@ -61,7 +61,7 @@ class Admission:
     def time_left_s(self, scan: Scan, active: list[Scan]) -> float | None:
         """As admission reckons it, so on the long side."""
         fleet = self._fleet
-        if fleet.now_s - self._forecast_at_s > _FORECAST_KEPT_S:
+        if fleet.now_s - self._forecast_at_s > _FORECAST_KEPT_HOLDS * fleet.hold_s:
             self._forecast_at_s, self._finish_s = fleet.now_s, {}
             if active and (workers := [worker.report for worker in fleet.healthy_workers()]):
                 capacity = capacity_of(workers, fleet, self._config)

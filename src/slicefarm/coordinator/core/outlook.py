@@ -8,17 +8,21 @@ from slicefarm.coordinator.core.forecast import Capacity, Demand
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.messages import WorkerReport
-from slicefarm.model.scan import BLOCK_ROWS
+from slicefarm.model.scan import BLOCK_ROWS, ScanSettings
+
+_SAMPLED_SPEEDS = 64
+"""Evenly spaced from the slowest up, they stand for a larger crowd."""
 
 
 def capacity_of(workers: list[WorkerReport], fleet: Fleet, config: ClusterConfig) -> Capacity:
     """Without the largest worker and one store."""
     disks = [store.disk.rate(fleet.now_s) for name, store in fleet.stores.items() if fleet.is_up(name)]
     measured = [rate for rate in disks if rate]
+    memories = sorted(worker.memory_bytes for worker in workers)
     return Capacity(
         disk=sum(measured) / len(measured) * max(2, len(disks) - 1) / 2 if measured else math.inf,
         link=fleet.link_bytes_per_s(),
-        memory=_without_largest([worker.memory_bytes for worker in workers]),
+        memory=sum(memories[:-1] or memories),
         returns_cross_link=config.placement == "tier",
         link_is_shared=config.link_shared,
     )
@@ -32,7 +36,14 @@ def demands_of(scans: list[Scan], workers: list[WorkerReport], fleet: Fleet) -> 
             by_block = added[task.scan_id]
             for block in task.blocks:
                 by_block[block] = max(by_block.get(block, 0), lease.projections)
-    return [_demand(scan, workers, added[scan.id]) for scan in scans]
+    speeds = sorted((worker.speed for worker in workers), key=lambda speed: speed.gups(columns=2048))[:-1]
+    speeds = speeds or [workers[0].speed]
+    sample = speeds[:: math.ceil(len(speeds) / _SAMPLED_SPEEDS)]
+
+    def compute_s(settings: ScanSettings) -> float:
+        return len(sample) / len(speeds) / sum(1 / speed.whole_scan_s(settings) for speed in sample)
+
+    return [_demand(scan, compute_s(scan.settings), added[scan.id]) for scan in scans]
 
 
 def room_bytes(fleet: Fleet) -> float | None:
@@ -47,14 +58,9 @@ def room_bytes(fleet: Fleet) -> float | None:
     return min(sum(free) / 2, sum(free[:-1])) if len(free) > 1 else None
 
 
-def _demand(scan: Scan, workers: list[WorkerReport], projections_by_block: dict[int, int]) -> Demand:
+def _demand(scan: Scan, compute_s: float, projections_by_block: dict[int, int]) -> Demand:
     settings = scan.settings
-    compute_s = 1 / _without_largest([1 / worker.speed.whole_scan_s(settings) for worker in workers])
     added = sum(projections_by_block.get(row // BLOCK_ROWS, 0) for row in scan.unpublished)
     returned = len(scan.publications) / settings.rows
     computed = returned + added / settings.angles / settings.rows
     return Demand(settings, compute_s, 1 - len(scan.unsaved) / settings.frames, min(1, computed), returned)
-
-
-def _without_largest(amounts: list[float]) -> float:
-    return sum(amounts) - max(amounts) if len(amounts) > 1 else amounts[0]

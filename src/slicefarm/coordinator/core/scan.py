@@ -1,6 +1,5 @@
 """What the coordinator knows of one scan: its records, and what follows from them."""
 
-import importlib.metadata
 from collections.abc import Mapping
 from dataclasses import dataclass
 
@@ -9,11 +8,9 @@ from msgspec.structs import replace
 from slicefarm.coordinator.core.previews import Previews
 from slicefarm.model.api import Publication, ScanState, ScanStatus
 from slicefarm.model.messages import Task
-from slicefarm.model.recipe import CenterSearch, Flaws, Origin, Recipe, warnings_about
+from slicefarm.model.recipe import SOFTWARE, CenterSearch, Flaws, Origin, Recipe, warnings_about
 from slicefarm.model.records import Header, Record, inputs_digest
 from slicefarm.model.scan import BLOCK_ROWS, FRAME_KINDS, FrameKind, ScanSettings, group_of, slot
-
-_SOFTWARE = f"slicefarm {importlib.metadata.version('beamline-slice-dispatcher')}"
 
 
 @dataclass
@@ -191,7 +188,7 @@ class Scan:
             id=self.id,
             settings=self.settings,
             engine=self.header.engine,
-            software=_SOFTWARE,
+            software=SOFTWARE,
             search=self.search,
             origin=self.origin,
             flaws=self.flaws,

@@ -1,5 +1,7 @@
 """Small scans for the engine's tests, and a plain way to run them."""
 
+from dataclasses import replace
+
 import numpy as np
 
 from slicefarm.engine import RunningSum, Threads
@@ -51,6 +53,24 @@ def slices_of(settings, frames, *, task_rows=None, chunk=None, threads=1, instru
                     running.add(kind, frames[kind][start : start + chunk, first : first + rows])
             slices += map(running.slice, range(rows))
     return np.stack(slices)
+
+
+def reader(frames):
+    return lambda kind, indices, rows: frames[kind][list(indices), rows.start : rows.stop]
+
+
+def frames_of(scene):
+    rows = range(scene.rows)
+    return {kind: scene.read_band(kind, range(scene.settings.count(kind)), rows) for kind in FRAME_KINDS}
+
+
+def true_slice(scene):
+    """Without noise, stripes or a detector's edges in the way."""
+    wide = replace(scene, columns=3 * scene.columns)
+    wide.rods, middle = scene.rods, np.s_[scene.columns : 2 * scene.columns]
+    sinogram = wide.line_integrals(range(scene.settings.angles), 1.5 * scene.columns)
+    image = slices_of(*scan_of(sinogram, scene.angles_deg, 1.5 * scene.columns))[0][middle, middle]
+    return np.where(outside_circle(scene.columns), 0, image)
 
 
 def grid(columns):

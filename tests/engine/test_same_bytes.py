@@ -13,7 +13,7 @@ from slicefarm.engine import RunningSum, Threads, fingerprint, instruction_sets,
 from slicefarm.model.scan import FRAME_KINDS, PIXEL_BYTES
 from tests.engine.scans import noisy_scan, slices_of
 
-FINGERPRINT = "fourier-2:f4846589f3069f10"
+FINGERPRINT = "fourier-2:4b04701c8a654d55"
 """If a change alters this, it alters slices: give the engine a new version too."""
 
 
@@ -22,14 +22,34 @@ def test_the_fingerprint_is_pinned(instruction_set):
     assert fingerprint(instruction_set) == FINGERPRINT
 
 
-def test_the_fingerprint_does_not_depend_on_the_cpu_features_that_numpy_and_libm_use():
+def without_cpu_features(program):
     plain = {
         "NPY_DISABLE_CPU_FEATURES": " ".join(__cpu_dispatch__),
         "GLIBC_TUNABLES": "glibc.cpu.hwcaps=-FMA,-AVX2,-AVX512F",
     }
-    program = "from slicefarm.engine import fingerprint; print(fingerprint('portable'))"
-    output = subprocess.check_output([sys.executable, "-c", program], env=os.environ | plain, text=True)
-    assert output.strip() == FINGERPRINT
+    return subprocess.check_output([sys.executable, "-c", program], env=os.environ | plain, text=True).strip()
+
+
+def test_the_fingerprint_does_not_depend_on_the_cpu_features_that_numpy_and_libm_use():
+    assert (
+        without_cpu_features("from slicefarm.engine import fingerprint; print(fingerprint('portable'))") == FINGERPRINT
+    )
+
+
+def test_no_bit_of_a_match_in_the_centre_search_depends_on_them_either(capsys):
+    program = """
+from slicefarm.engine import find_center
+from slicefarm.engine.center import search
+from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
+scan, matches, match = SyntheticScan(synthetic_settings(24, 700, 500)), [], search.mirror_match
+search.mirror_match = lambda *arguments: matches.append(match(*arguments)) or matches[-1]
+print(find_center(scan.settings, scan.read_band), matches)
+search.mirror_match = match
+"""
+    exec(program, {})
+    printed = capsys.readouterr().out.strip()
+    assert printed.count("evidence") > 20
+    assert without_cpu_features(program) == printed
 
 
 @pytest.mark.parametrize("instruction_set", instruction_sets())
@@ -54,6 +74,7 @@ def test_bytes_do_not_depend_on_task_shape_chunks_or_threads(data):
         angles=data.draw(st.integers(1, 140)),
         dtype=data.draw(st.sampled_from(list(PIXEL_BYTES))),
         center=data.draw(st.floats(0, columns - 1)),
+        remove_rings=data.draw(st.booleans()),
     )
     other = slices_of(
         *scan,

@@ -5,10 +5,13 @@ from pathlib import Path
 import h5py
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from scipy.ndimage import gaussian_filter
 
+from slicefarm.engine import Threads, find_center, reconstruct_sweep
+from slicefarm.model.recipe import Sweep
 from slicefarm.model.scan import ScanSettings
-from tests.engine.scans import grid, half_turn, scan_of, slices_of
+from tests.engine.scans import grid, half_turn, reader, scan_of, slices_of
 
 DATA = Path(__file__).resolve().parents[3] / "shared" / "data"
 GRIDREC_GAIN = 1.119
@@ -24,26 +27,68 @@ def distance(image, reference_file, center):
     return np.linalg.norm((gaussian_filter(image, 1) - expected)[seen]) / np.linalg.norm(expected[seen])
 
 
-def test_the_tooth_matches_tomopy():
+@pytest.fixture(scope="module")
+def tooth():
     with h5py.File(DATA / "tooth/tooth.h5") as file:
         names = {"darks": "data_dark", "flats": "data_white", "projections": "data"}
         frames = {kind: file["exchange"][name][:] for kind, name in names.items()}
     settings = ScanSettings(
         rows=2, columns=640, angles_deg=half_turn(181), center=295.0, flats=10, darks=10, dtype="float32"
     )
-    for row, image in enumerate(slices_of(settings, frames)):
-        assert distance(image, f"tooth/ref_row{row}.npy", 295.0) < PASS_MARK
+    return settings, frames
 
 
-def test_the_pin_matches_tomopy_although_its_edges_are_far_from_zero():
+@pytest.fixture(scope="module")
+def pin():
     with h5py.File(DATA / "pin/pin.nx") as file:
         stack = file["entry0000/instrument/detector/data"][:]
     angles = tuple(2 * index - 88.2 for index in range(91))
     settings = ScanSettings(rows=135, columns=160, angles_deg=angles, center=85.5, flats=1, darks=1)
-    slices = slices_of(settings, {"darks": stack[:1], "flats": stack[1:2], "projections": stack[2:]})
+    return settings, {"darks": stack[:1], "flats": stack[1:2], "projections": stack[2:]}
+
+
+def test_the_tooth_matches_tomopy(tooth):
+    for row, image in enumerate(slices_of(*tooth)):
+        assert distance(image, f"tooth/ref_row{row}.npy", 295.0) < PASS_MARK
+
+
+def test_the_pin_matches_tomopy_although_its_edges_are_far_from_zero(pin):
+    slices = slices_of(*pin)
     assert np.isfinite(slices).all()
     for row in (70, 100):
         assert distance(slices[row], f"pin/ref_row{row}.npy", 85.5) < PASS_MARK
+
+
+def test_the_pins_centre_is_found_although_some_rows_mislead(pin):
+    search = find_center(pin[0], reader(pin[1]))
+    assert 85.25 <= search.center <= 86.1
+    assert search.doubt is None
+    assert search.spread < 0.5 < np.ptp(list(search.by_row.values()))
+
+
+def test_the_tooths_centre_is_where_its_slice_has_the_least_negative_mass(tooth):
+    """That is at 295.8. TomoPy's references were made with 295.0: see journal/center-search.md."""
+    settings, frames = tooth
+    sweep = Sweep(row=0, centers=tuple(np.arange(294, 298, 0.1)))
+    with Threads(2) as threads:
+        images = reconstruct_sweep(settings, reader(frames), threads, sweep)
+        best = sweep.centers[np.argmax([np.minimum(gaussian_filter(image, 1), 0).sum() for image in images])]
+    search = find_center(settings, reader(frames))
+    assert search.center == pytest.approx(best, abs=0.25)
+    assert search.doubt is None
+
+
+def test_the_tooths_rings_fade(tooth):
+    settings, frames = tooth
+    x, y = grid(640)
+    radius = np.hypot(x, y).round().astype(int)
+    in_air = (radius > 190) & (radius < 290) & (y > 0)
+
+    def rings(remove):
+        image = slices_of(replace(settings, remove_rings=remove), frames)[0]
+        return (np.bincount(radius[in_air], image[in_air])[191:] / np.bincount(radius[in_air])[191:]).std()
+
+    assert rings(True) < rings(False) / 2
 
 
 def test_the_disc_matches_tomopy_and_has_its_true_attenuation():

@@ -12,11 +12,12 @@ from slicefarm.model.scan import ScanSettings
 ZINGER_EXCESSES = 5
 """A pixel's brightest exposure is left out if it stands out this many times as far as is usual in the row."""
 NEIGHBOURS = 4
-OUTLIER_SIGMAS = 8
+OUTLIER_STEPS = 4
+"""An outlier is also this many times as far from its neighbours as pixels in the row usually are from the next."""
 WEAK, STRONG, HOT = 0.5, 0.25, 0.1
 """As shares of the neighbours' beam: how far a pixel's beam may be under or over theirs, and its dark over theirs."""
 UNLIT = 0.002
-"""Of the brightest part of the row."""
+"""Of the beam in the row's upper quartile."""
 STUCK_FLATS, STUCK_COUNTS = 5, 8
 """So many equal flats are no accident where the row's other pixels vary by so many counts."""
 NEARLY_FULL, WIDEST_GAP = 0.9, 0.25
@@ -77,7 +78,6 @@ def flat_field(settings: ScanSettings, darks: Exposures, flats: Exposures) -> Fl
     dark, gain = dark.astype(np.float32), (1 / beam).astype(np.float32)
     bad = ~((gain > 0) & np.isfinite(gain) & np.isfinite(dark))
     bad |= beam <= middle(dark_excess)  # Lost in the darks' noise.
-    bad |= _unlike_neighbours(np.where(bad, 0, beam).astype(np.float32), np.where(np.isfinite(dark), dark, 0))
     full = np.zeros_like(bad)
     if settings.dtype != "float32" and flats.count:
         ceiling = np.iinfo(settings.dtype).max
@@ -85,6 +85,7 @@ def flat_field(settings: ScanSettings, darks: Exposures, flats: Exposures) -> Fl
         bad |= _gaps(full, flat >= NEARLY_FULL * ceiling)
     if flats.count >= STUCK_FLATS:
         bad |= (flat_excess == 0) & (middle(flat_excess) >= STUCK_COUNTS) & ~full
+    bad |= _unlike_neighbours(np.where(bad, 0, beam).astype(np.float32), np.where(np.isfinite(dark), dark, 0))
     return FlatField(dark, np.where(bad, np.float32(np.nan), gain))
 
 
@@ -92,9 +93,10 @@ def _unlike_neighbours(beam: np.ndarray, dark: np.ndarray) -> np.ndarray:
     usual = running_median(beam, NEIGHBOURS)
     brighter, hotter = beam - usual, dark - running_median(dark, NEIGHBOURS)
     odd_beam = (brighter < -WEAK * usual) | (brighter > STRONG * usual)
-    odd_beam &= np.abs(brighter) > OUTLIER_SIGMAS * scatter(np.diff(beam)) / 2
-    hot = (hotter > HOT * usual) & (hotter > OUTLIER_SIGMAS * scatter(np.diff(dark)) / 2)
-    return np.asarray(odd_beam | hot | (beam < UNLIT * usual.max(axis=1, keepdims=True)))
+    odd_beam &= np.abs(brighter) > OUTLIER_STEPS * scatter(np.diff(beam))
+    hot = (hotter > HOT * usual) & (hotter > OUTLIER_STEPS * scatter(np.diff(dark)))
+    bright = np.sort(usual)[:, [usual.shape[1] * 3 // 4]]
+    return np.asarray(odd_beam | hot | (beam < UNLIT * bright))
 
 
 def _gaps(full: np.ndarray, nearly_full: np.ndarray) -> np.ndarray:

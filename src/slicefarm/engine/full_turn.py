@@ -24,18 +24,22 @@ def arc_deg(angles_deg: Sequence[float]) -> float:
 def check_geometry(settings: ScanSettings) -> None:
     """Refuses a scan that could only be reconstructed wrongly."""
     if settings.center is not None:
-        check_center(settings, settings.center)
+        check_axis(settings, settings.center)
 
 
-def check_center(settings: ScanSettings, center: float) -> None:
-    margin = min(center, settings.columns - 1 - center) + 0.5
-    if margin < HALF_ACQUISITION_WITHIN * settings.columns and arc_deg(settings.angles_deg) > HALF_ACQUISITION_ARC_DEG:
+def check_axis(settings: ScanSettings, center: float) -> None:
+    if min(center, settings.columns - 1 - center) + 0.5 < HALF_ACQUISITION_WITHIN * settings.columns:
+        refuse_if_full_turn(settings, f"the axis is at column {center:g} of {settings.columns}, near an edge", center)
+
+
+def refuse_if_full_turn(settings: ScanSettings, sign: str, center: float | None = None) -> None:
+    if arc_deg(settings.angles_deg) > HALF_ACQUISITION_ARC_DEG:
         raise Problem(
             422,
             "offset_axis",
-            f"This is a half acquisition: a 360-degree scan with the axis at column {center:g} of {settings.columns}, "
-            "near an edge, to double the view. Stitching such scans is not supported. Stitch the projections into a "
-            "180-degree scan first, or scan with the axis in the middle half of the detector.",
+            f"This scan is taken for a half acquisition, which doubles the view: it turns by 360 degrees, and {sign}. "
+            "Such scans are not stitched here. Stitch its projections into a scan of 180 degrees first. If the axis "
+            "is really in the middle half of the detector, give its centre.",
             {"center": center},
         )
 

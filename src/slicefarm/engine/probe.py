@@ -21,12 +21,20 @@ def fingerprint(instruction_set: str | None = None) -> str:
     angles_deg = tuple(index * index * 1.7 - 100 for index in range(ANGLES))
     # Scrambled by hand, because numpy does not promise to keep its random streams.
     noise = (np.arange(ANGLES * ROWS * COLUMNS, dtype=np.int64) ** 2 * 7919 % 4001).reshape(ANGLES, ROWS, COLUMNS)
-    frames = {"darks": noise[:2] // 16, "flats": noise[2:5] + 2000, "projections": noise}
+    frames = {"darks": noise[:2] // 16, "flats": noise[2:5] + 2000, "projections": noise.copy()}
+    frames["projections"][::3, :, 40] = 65535
     digest = xxhash.xxh3_64()
     with Threads(1, instruction_set) as threads:
         for name in get_args(FilterName):
             settings = ScanSettings(
-                rows=ROWS, columns=COLUMNS, angles_deg=angles_deg, center=47.3, darks=2, flats=3, filter=name
+                rows=ROWS,
+                columns=COLUMNS,
+                angles_deg=angles_deg,
+                center=47.3,
+                darks=2,
+                flats=3,
+                filter=name,
+                remove_rings=name == "hann",
             )
             running = RunningSum(settings, ROWS, threads)
             for kind in FRAME_KINDS:

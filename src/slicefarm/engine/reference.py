@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 from slicefarm.engine.full_turn import check_geometry
-from slicefarm.engine.running_sum import RunningSum, SweepSum, sum_bytes
+from slicefarm.engine.running_sum import RunningSum, SweepSum, check_centers, sum_bytes
 from slicefarm.engine.threads import Threads
 from slicefarm.model.errors import invalid
 from slicefarm.model.recipe import Flaws, Sweep
@@ -48,6 +48,7 @@ def reconstruct_sweep(
     """Yields one row's slice for each of the sweep's centres, in order. The settings' own centre is not used."""
     if not 0 <= sweep.row < settings.rows:
         raise invalid(f"Cannot sweep row {sweep.row}. Choose a row from 0 to {settings.rows - 1}.")
+    check_centers(settings, sweep.centers)
     read_once = functools.cache(read_band)
     for batch in _batches(settings, range(len(sweep.centers))):
         running = SweepSum(settings, sweep.centers[batch.start : batch.stop], threads)

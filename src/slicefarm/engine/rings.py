@@ -13,8 +13,8 @@ from slicefarm.engine.medians import middle, running_median, scatter
 from slicefarm.model.scan import ScanSettings
 
 PARTS = 7
-REACH = 7
-"""Stripes up to this many columns wide are found."""
+LEAST_REACH, MOST_REACH = 3, 10
+"""Stripes up to a hundredth of the detector wide are found, within these limits in columns."""
 REAL_SIGMAS = 3
 PASS_PIXELS = 1 << 18
 
@@ -23,7 +23,8 @@ class Stripes:
     def __init__(self, settings: ScanSettings, rows: int) -> None:
         self._seen, self._needed = 0, settings.angles - settings.angles // (PARTS + 1)
         self._totals = np.zeros((min(PARTS, self._needed), rows, settings.columns))
-        self._part_of = np.arange(self._needed) * len(self._totals) // self._needed
+        rank = np.argsort(np.argsort(settings.angles_deg[: self._needed], kind="stable"))
+        self._part_of = rank * len(self._totals) // self._needed
 
     @property
     def wanted(self) -> int:
@@ -40,25 +41,34 @@ class Stripes:
     def factors(self, centers: Sequence[float]) -> np.ndarray:
         """What to multiply the transmission by, as (row or centre, column)."""
         means = (self._totals / np.bincount(self._part_of)[:, None, None]).astype(np.float32)
-        stripes = middle(np.moveaxis(_standing_out(means), 0, -1))[..., 0]
-        return _exp(np.concatenate([_real_rings(stripes, center) - stripes for center in centers]))
+        by_part = np.moveaxis(_standing_out(means), 0, -1)
+        stripes, trust = middle(by_part)[..., 0], _agreement(by_part)
+        return _exp(np.concatenate([np.where(_is_real(stripes, center), 0, -stripes * trust) for center in centers]))
 
 
 def _standing_out(profiles: np.ndarray) -> np.ndarray:
     """A median keeps edges, but on a slope it keeps stripes too. So the slope is taken out first."""
-    slopes = running_median(np.diff(profiles), 2 * REACH)
+    reach = min(max(profiles.shape[-1] // 100, LEAST_REACH), MOST_REACH)
+    slopes = running_median(np.diff(profiles), 2 * reach)
     level = profiles - np.cumsum(np.insert(slopes, 0, 0, axis=-1), axis=-1)
-    return np.asarray(level - running_median(level, REACH))
+    return np.asarray(level - running_median(level, reach))
 
 
-def _real_rings(stripes: np.ndarray, center: float) -> np.ndarray:
+def _agreement(by_part: np.ndarray) -> np.ndarray:
+    """Up to 1. Near the axis the sample moves slowly and leaves traces, but they differ from part to part."""
+    median = middle(by_part)
+    doubt = middle(np.abs(by_part - median))
+    return np.asarray(median * median / (median * median + doubt * doubt + 1e-30))[..., 0]
+
+
+def _is_real(stripes: np.ndarray, center: float) -> np.ndarray:
     """A round part of the sample on the axis stands out too, but on both sides of the axis. A faulty pixel does not."""
     columns = stripes.shape[1]
     opposite = round(2 * center) - np.arange(columns)
     padded = np.pad(stripes, [(0, 0), (1, 1)])
     near = np.stack([padded[:, np.clip(opposite + step, -1, columns) + 1] for step in (-1, 0, 1)])
     shared = np.minimum(np.abs(stripes), (near * np.sign(stripes)).max(axis=0))
-    return np.where(shared > REAL_SIGMAS * scatter(stripes), stripes, 0)
+    return np.asarray(shared > np.maximum(REAL_SIGMAS * scatter(stripes), np.abs(stripes) / 2))
 
 
 def _exp(x: np.ndarray) -> np.ndarray:

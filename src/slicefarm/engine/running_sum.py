@@ -107,8 +107,8 @@ class _Sums:
             self._field = FlatField(*(np.repeat(table, len(self._centers), axis=0) for table in field))
         if self._stripes:
             watched, frames = np.split(frames, [self._stripes.wanted])
-            self._stripes.watch(watched, FlatField(self._field.dark[: self._rows], self._field.gain[: self._rows]))
             self._spread(watched, self.projections, self._field, self._mended)
+            self._stripes.watch(watched, FlatField(self._field.dark[: self._rows], self._field.gain[: self._rows]))
             self._added["projections"] += len(watched)
             if not self._stripes.wanted:
                 self._field, self._stripes = self._cancel(self._stripes.factors(self._centers), self._field), None
@@ -156,9 +156,13 @@ class SweepSum(_Sums):
     """One detector row about many centres. Slice k has the bytes that a `RunningSum` gives with `centers[k]`."""
 
     def __init__(self, settings: ScanSettings, centers: Sequence[float], threads: Threads) -> None:
-        if not len(centers) or not all(0 <= center <= settings.columns - 1 for center in centers):
-            raise invalid(f"A sweep needs one or more centres, each from 0 to {settings.columns - 1}.")
+        check_centers(settings, centers)
         super().__init__(settings, 1, centers, threads)
+
+
+def check_centers(settings: ScanSettings, centers: Sequence[float]) -> None:
+    if not len(centers) or not all(0 <= center <= settings.columns - 1 for center in centers):
+        raise invalid(f"A sweep needs one or more centres, each from 0 to {settings.columns - 1}.")
 
 
 def _aligned(allocate: Callable[[int, type], np.ndarray], count: int) -> np.ndarray:

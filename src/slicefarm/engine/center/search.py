@@ -1,36 +1,33 @@
-"""Reads a few projections in bands over the detector's height, and takes the median of the bands' answers."""
+"""Reads a few projections in blocks of rows over the detector's height, and matches their opposite views."""
 
 import functools
 import math
-import statistics
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
 from slicefarm.engine.center.mirror import Match, mirror_match
-from slicefarm.engine.center.views import View, meeting_directions, view_from
+from slicefarm.engine.center.verdict import no_verdict, verdict
+from slicefarm.engine.center.views import Opposites, meeting_directions
 from slicefarm.engine.flat_field import Exposures, flat_field
-from slicefarm.engine.full_turn import check_center
+from slicefarm.engine.full_turn import check_axis, refuse_if_full_turn
+from slicefarm.engine.medians import middle, running_median, scatter
 from slicefarm.model.recipe import CenterSearch
 from slicefarm.model.scan import BLOCK_ROWS, FrameKind, ScanSettings
 
 ReadBand = Callable[[FrameKind, Sequence[int], range], np.ndarray]
-Opposites = list[tuple[View, View]]
+Views = dict[Opposites, np.ndarray]
 
-BANDS = 16
-MORE_BANDS = 32
-"""Read only if fewer than ENOUGH_ROWS of the first show anything."""
-ENOUGH_ROWS = 3
+FIRST_BLOCKS, MORE_BLOCKS, ENOUGH_ROWS = 16, 24, 3
+"""More blocks are read only if too few rows of the first show anything."""
 READERS = 8
 MOST_EXPOSURES: dict[FrameKind, int] = {"darks": 5, "flats": 10}
-FRAMES_IN_A_VIEW = (2, 8)
-LEAST_EVIDENCE = 16
-SURE_GAP_DEG, WIDEST_GAP_DEG = 6, 30
-SURE_WITHIN = 1.0
-"""In columns."""
-
-_ADVICE = "Check it with a sweep."
+FRAMES_IN_A_VIEW, MOST_FRAMES = (2, 8, 32), 96
+ROW_EVIDENCE, JOINT_EVIDENCE = 14, 11
+WIDEST_GAP_DEG = 30
+LOPSIDED = 0.05
+"""In ln T: the least difference between the detector's two edges that is taken for a sample."""
 
 
 def find_center(settings: ScanSettings, read_band: ReadBand) -> CenterSearch:
@@ -38,95 +35,84 @@ def find_center(settings: ScanSettings, read_band: ReadBand) -> CenterSearch:
     ascending frames that need not be consecutive. Refuses a half acquisition, as `check_geometry` does."""
     directions, gap_deg = meeting_directions(settings.angles_deg)
     if gap_deg > WIDEST_GAP_DEG:
-        return _middle(settings, f"the angles are {gap_deg:.0f} degrees short of half a turn")
-    choices = [
-        [
-            (view_from(settings.angles_deg, at, count), view_from(settings.angles_deg, at + 180, count))
-            for at in directions
-        ]
-        for count in FRAMES_IN_A_VIEW
-    ]
-    first = _spread_over(range(settings.blocks), BANDS)
-    others = _spread_over(sorted(set(range(settings.blocks)) - set(first)), MORE_BANDS)
-    matches: dict[int, Match] = {}
+        return no_verdict(settings.columns, f"the angles are {gap_deg:.0f} degrees short of half a turn")
+    counts = [count for count in FRAMES_IN_A_VIEW if 2 * count * len(directions) <= MOST_FRAMES]
+    choices = [Opposites(settings.angles_deg, directions, count) for count in counts]
+    choices[1:] = [choice for choice in choices[1:] if _least_blur(choice, settings.columns) <= settings.columns / 16]
+    first = _spread_over(range(settings.blocks), FIRST_BLOCKS)
+    more = _spread_over(sorted(set(range(settings.blocks)) - set(first)), MORE_BLOCKS)
+    seen: list[Views] = []
+    rows: dict[int, Match] = {}
     with ThreadPoolExecutor(READERS) as readers:
-        for blocks in (first, others):
-            if len(matches) < ENOUGH_ROWS:
-                for found in readers.map(lambda block: _search_block(settings, read_band, choices, block), blocks):
-                    matches |= found
-    if not matches:
-        return _middle(settings, "no row shows a sample that looks the same from opposite sides")
-    search = _verdict(matches, gap_deg)
-    check_center(settings, search.center)
+        for blocks in (first, more):
+            if len(rows) >= ENOUGH_ROWS:
+                break
+            for block in readers.map(functools.partial(_read_views, settings, read_band, choices), blocks):
+                seen += block.values()
+                rows |= {row: match for row, views in block.items() if (match := _best_match(views, ROW_EVIDENCE))}
+
+    together = {choice: np.concatenate([views[choice] for views in seen], axis=1) for choice in choices}
+    if rows:
+        search = verdict(list(rows.values()), rows, gap_deg)
+    elif joint := _best_match(together, JOINT_EVIDENCE):
+        search = verdict([joint], rows, gap_deg)
+    else:
+        search = no_verdict(settings.columns, "no row shows a sample that looks the same from opposite sides")
+    check_axis(settings, search.center)
+    if not rows and _is_lopsided(together[choices[-1]]):
+        refuse_if_full_turn(settings, "at every angle the sample runs off one side of the detector only")
     return search
 
 
-def _search_block(
-    settings: ScanSettings, read_band: ReadBand, choices: list[Opposites], block: int
-) -> dict[int, Match]:
+def _read_views(settings: ScanSettings, read_band: ReadBand, choices: list[Opposites], block: int) -> dict[int, Views]:
     """Neighbouring rows are averaged against noise, and the middle one stands for them."""
     rows = range(settings.rows)[block * BLOCK_ROWS :][:BLOCK_ROWS]
     exposures = {kind: Exposures(len(rows), settings.columns) for kind in MOST_EXPOSURES}
     for kind, most in MOST_EXPOSURES.items():
         if settings.count(kind):
             exposures[kind].add(read_band(kind, _spread_over(range(settings.count(kind)), most), rows))
-    frames = sorted({frame for opposites in choices for pair in opposites for view in pair for frame in view.weights})
+    frames = sorted({frame for choice in choices for frame in choice.frames})
     lines = flat_field(settings, *exposures.values()).logarithms(read_band("projections", frames, rows))
-    together = min(BLOCK_ROWS, math.ceil(settings.rows / 4))
-    matches = {}
-    for group in np.array_split(np.arange(len(rows)), math.ceil(len(rows) / together)):
-        total = functools.reduce(np.add, (lines[:, row] for row in group))
-        averages = dict(zip(frames, total.astype(np.float64) / len(group), strict=True))
-        believed = [match for match in _matches(averages, choices) if match and match.evidence >= LEAST_EVIDENCE]
-        if believed:
-            matches[rows[group[len(group) // 2]]] = min(believed, key=lambda match: match.error)
-    return matches
+    found = {}
+    for group in np.array_split(np.arange(len(rows)), math.ceil(len(rows) / math.ceil(settings.rows / 4))):
+        # The median drops narrow stripes, each of which is its own mirror image.
+        averages = running_median(_mean(lines[:, row] for row in group), min(2, settings.columns // 32))
+        by_frame = dict(zip(frames, averages.astype(np.float64), strict=True))
+        found[rows[group[len(group) // 2]]] = {choice: choice.views(by_frame) for choice in choices}
+    return found
 
 
-def _matches(lines: dict[int, np.ndarray], choices: list[Opposites]) -> Iterator[Match | None]:
-    """Few frames and little blur suit a sharp sample, and more of both a noisy one. All are tried."""
-    for opposites in choices:
-        sides = [
-            [sum(lines[frame] * weight for frame, weight in view.weights.items()) for view in side]
-            for side in zip(*opposites, strict=True)
-        ]
-        views = np.array(sides)
-        columns = views.shape[-1]
-        reach_deg = max(view.reach_deg for pair in opposites for view in pair)
-        blur = max(1 + (columns >= 64), round(reach_deg * math.pi / 180 * columns / 4))
-        while blur <= max(1, columns / 16):
-            yield mirror_match(views, blur)
+def _best_match(views: Views, least_evidence: float) -> Match | None:
+    """Few frames and little blur suit a sharp sample, and more of both a noisy one. The most precise match wins."""
+    matches = []
+    for choice, lines in views.items():
+        widest = max(1, lines.shape[-1] // 10)
+        blur = min(widest, _least_blur(choice, lines.shape[-1]))
+        while blur <= widest:
+            if (match := mirror_match(lines, blur)) and match.evidence >= least_evidence:
+                matches.append(match)
             blur *= 2
+    return min(matches, key=lambda match: match.error, default=None)
 
 
-def _verdict(matches: dict[int, Match], gap_deg: float) -> CenterSearch:
-    median = statistics.median_low(match.center for match in matches.values())
-    usual = statistics.median(abs(match.center - median) for match in matches.values())
-    believed = [match for match in matches.values() if abs(match.center - median) <= max(SURE_WITHIN, 4 * usual)]
-    centers = [match.center for match in believed]
-    center, spread = statistics.median(centers), max(centers) - min(centers)
-    error = statistics.median(match.error for match in believed) / math.sqrt(len(believed))
-    reason = None
-    if 3 * len(believed) < 2 * len(matches):
-        reason = f"only {len(believed)} of {len(matches)} rows agree on it"
-    elif spread > 2 * SURE_WITHIN:
-        reason = f"rows disagree by {spread:.1f} columns, so the scan is noisy, the axis is tilted or the sample moved"
-    elif gap_deg > SURE_GAP_DEG:
-        reason = f"the nearest projections are {gap_deg:.0f} degrees from being opposite"
-    elif 2 * error > SURE_WITHIN:
-        reason = "the sample shows little sharp detail above the noise"
-    return CenterSearch(
-        center=round(center, 2),
-        spread=round(spread, 2),
-        by_row={row: round(match.center, 2) for row, match in sorted(matches.items())},
-        doubt=reason and f"The centre that was found, {center:.2f}, is doubtful: {reason}. {_ADVICE}",
-    )
+def _least_blur(choice: Opposites, columns: int) -> int:
+    """How far a detail near the rim moves within the views' reach."""
+    return max(1 + (columns >= 64), round(choice.reach_deg * math.pi / 180 * columns * 0.4))
 
 
-def _middle(settings: ScanSettings, reason: str) -> CenterSearch:
-    center = (settings.columns - 1) / 2
-    doubt = f"No centre was found, because {reason}. The detector's middle, {center:g}, is used. {_ADVICE}"
-    return CenterSearch(center=center, spread=0, doubt=doubt)
+def _is_lopsided(views: np.ndarray) -> bool:
+    """Opposite views add up to a profile that is symmetric about the axis. So the axis is near an edge if
+    the profile's two ends differ by most of its range."""
+    profile = _mean(views.reshape(-1, views.shape[-1]))
+    edge = max(1, len(profile) // 32)
+    difference = abs(middle(profile[:edge]) - middle(profile[-edge:])).item()
+    return difference > max(LOPSIDED, np.ptp(profile) / 2, 10 * scatter(np.diff(profile)).item())
+
+
+def _mean(arrays: Iterable[np.ndarray]) -> np.ndarray:
+    """In order, because numpy chooses its own order for a sum."""
+    terms = list(arrays)
+    return np.asarray(functools.reduce(np.add, terms) / len(terms))
 
 
 def _spread_over(items: Sequence[int], most: int) -> list[int]:

@@ -1,27 +1,17 @@
-"""Chooses the projections that give views from exactly opposite sides.
+"""Makes views of the sample from exactly opposite sides.
 
 Half a turn seldom holds such a pair, and in the one step that is missing the sample moves by pixels. So a view is a
 straight line fitted through the nearest projections, pixel by pixel, and read off at the direction that is wanted.
 """
 
 import math
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 
 from slicefarm.engine.angles import SAME_DIRECTION_DEG
 
 MOST_DIRECTIONS = 4
-
-
-@dataclass(frozen=True)
-class View:
-    """A weighted sum of projections."""
-
-    weights: dict[int, float]
-    reach_deg: float
-    """The sample's movement over this angle blurs the view."""
 
 
 def meeting_directions(angles_deg: Sequence[float]) -> tuple[list[float], float]:
@@ -39,8 +29,26 @@ def meeting_directions(angles_deg: Sequence[float]) -> tuple[list[float], float]
     return directions[:: math.ceil(len(directions) / MOST_DIRECTIONS)].tolist(), least
 
 
-def view_from(angles_deg: Sequence[float], direction_deg: float, frames: int) -> View:
-    offsets = np.mod(np.array(angles_deg) - direction_deg + 180, 360) - 180
+class Opposites:
+    """For each direction, the view from it and the view from behind, each fitted through `frames` projections."""
+
+    def __init__(self, angles_deg: Sequence[float], directions_deg: Sequence[float], frames: int) -> None:
+        angles = np.array(angles_deg)
+        fits = [_fit(angles - at - side, frames) for side in (0, 180) for at in directions_deg]
+        self._weights = [weights for weights, _ in fits]
+        self.frames = {frame for weights in self._weights for frame in weights}
+        self.reach_deg = max(reach_deg for _, reach_deg in fits)
+        """Details that move by their own size over this angle are not shown truly."""
+
+    def views(self, lines: Mapping[int, np.ndarray]) -> np.ndarray:
+        """(side, direction, column), from one line of each of the frames."""
+        views = np.array([sum(lines[frame] * weight for frame, weight in each.items()) for each in self._weights])
+        return views.reshape(2, len(views) // 2, -1)
+
+
+def _fit(offsets_deg: np.ndarray, frames: int) -> tuple[dict[int, float], float]:
+    """The weights that give a least-squares line's value at offset 0, by frame, and their reach."""
+    offsets = np.mod(offsets_deg + 180, 360) - 180
     nearest = np.argsort(np.abs(offsets), kind="stable")[:frames]
     near = offsets[nearest]
     mean = math.fsum(near) / len(near)
@@ -49,4 +57,4 @@ def view_from(angles_deg: Sequence[float], direction_deg: float, frames: int) ->
     if variation > mean * mean / 16:  # Bunched far away, they would give a slope that is mostly noise.
         weights -= mean * (near - mean) / variation
     reach_deg = math.sqrt(math.fsum(np.abs(weights) * near * near))
-    return View(dict(zip(nearest.tolist(), weights.tolist(), strict=True)), reach_deg)
+    return dict(zip(nearest.tolist(), weights.tolist(), strict=True)), reach_deg

@@ -1,0 +1,58 @@
+"""One centre from many rows' answers, and whether to trust it."""
+
+import math
+import statistics
+from bisect import bisect_left
+from itertools import accumulate
+
+from slicefarm.engine.center.mirror import Match
+from slicefarm.model.recipe import CenterSearch
+
+SURE_EVIDENCE = 20
+SURE_GAP_DEG = 5
+SURE_WITHIN = 1.0
+"""In columns."""
+
+_ADVICE = "Check it with a sweep."
+
+
+def verdict(matches: list[Match], rows: dict[int, Match], gap_deg: float) -> CenterSearch:
+    """`matches` are those of `rows`, or if no row shows enough by itself, the one match of all rows together."""
+    median = _weighted_median({match: match.center for match in matches})
+    usual = _weighted_median({match: abs(match.center - median) for match in matches})
+    believed = [match for match in matches if abs(match.center - median) <= max(SURE_WITHIN, 4 * usual)]
+    centers = [match.center for match in believed]
+    center, spread = statistics.median(centers), max(centers) - min(centers)
+    error = statistics.median(match.error for match in believed) / math.sqrt(len(believed))
+    reason = None
+    if gap_deg > SURE_GAP_DEG:
+        reason = f"the nearest projections are {gap_deg:.0f} degrees from being opposite"
+    elif 3 * math.fsum(map(_weight, believed)) < 2 * math.fsum(map(_weight, matches)):
+        reason = f"only {len(believed)} of {len(matches)} rows agree on it"
+    elif spread > 2 * SURE_WITHIN:
+        reason = f"rows disagree by {spread:.1f} columns, so the scan is noisy, the axis is tilted or the sample moved"
+    elif 2 * error > SURE_WITHIN or not rows or math.fsum(match.evidence for match in believed) < SURE_EVIDENCE:
+        reason = "the sample shows little sharp detail above the noise"
+    return CenterSearch(
+        center=round(center, 2),
+        spread=round(spread, 2),
+        by_row={row: round(match.center, 2) for row, match in sorted(rows.items())},
+        doubt=reason and f"The centre that was found, {center:.2f}, is doubtful: {reason}. {_ADVICE}",
+    )
+
+
+def no_verdict(columns: int, reason: str) -> CenterSearch:
+    center = (columns - 1) / 2
+    doubt = f"No centre was found, because {reason}. The detector's middle, {center:g}, is used. {_ADVICE}"
+    return CenterSearch(center=center, spread=0, doubt=doubt)
+
+
+def _weight(match: Match) -> float:
+    """An empty row in a drifting beam matches too, but vaguely. No row outweighs many, however sharp its match."""
+    return 1 / (match.error * match.error + 0.01)
+
+
+def _weighted_median(values: dict[Match, float]) -> float:
+    ranked = sorted(values, key=values.__getitem__)
+    totals = list(accumulate(map(_weight, ranked)))
+    return values[ranked[bisect_left(totals, totals[-1] / 2)]]

@@ -1,0 +1,115 @@
+"""Whatever the native module is given, it refuses it or computes. test_sanitizers.py watches its memory meanwhile."""
+
+import contextlib
+
+import numpy as np
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from hypothesis.extra import numpy as arrays
+
+from slicefarm.engine import _native, grid, instruction_sets
+from slicefarm.engine.plan import Plan
+from slicefarm.engine.running_sum import _aligned
+from slicefarm.model.scan import PIXEL_BYTES
+from tests.engine.test_native import ONE, PLAN, RAY, SUM_FLOATS
+
+TEAM = _native.new_team(3)
+fuzz = settings(deadline=None, max_examples=200)
+kernels = st.sampled_from(instruction_sets())
+anything = arrays.arrays(arrays.scalar_dtypes(), arrays.array_shapes(min_dims=0, max_dims=4, min_side=0))
+
+
+def floats(*shape):
+    return arrays.arrays(np.float32, shape)
+
+
+@st.composite
+def frames(draw, angles, rows, columns):
+    """Any values, NaN and infinities included, with frames and rows apart, backwards or all in one place."""
+    whole = draw(arrays.arrays(draw(st.sampled_from(list(PIXEL_BYTES))), (2 * angles, 2 * rows, columns + 1)))
+    steps = [draw(st.sampled_from([1, 2, -1, -2])) for _ in range(2)]
+    part = whole[:: steps[0], :: steps[1], 1:][:angles, :rows]
+    return draw(st.sampled_from([part, np.broadcast_to(part[:1, :1], part.shape)]))
+
+
+def with_one_spoilt(data, arguments):
+    arguments = list(arguments)
+    index = data.draw(st.sampled_from([i for i, each in enumerate(arguments) if isinstance(each, np.ndarray)]))
+    right = arguments[index]
+    wrong = [right[1:], right[..., 1:], right[..., ::-1], right.T, right[None], right.view(np.uint8)[..., 1:], None]
+    arguments[index] = data.draw(anything | st.sampled_from(wrong))
+    return arguments
+
+
+def survives(function, arguments):
+    with contextlib.suppress(ValueError, TypeError):
+        function(*arguments)
+
+
+@fuzz
+@given(st.data(), st.integers(1, 3), st.integers(1, 3), st.integers(2, 70))
+def test_any_counts_dark_and_gain_give_the_same_bounded_lines_everywhere(data, angles, rows, columns):
+    inputs = (
+        data.draw(frames(angles, rows, columns)),
+        data.draw(floats(rows, columns)),
+        data.draw(floats(rows, columns)),
+    )
+    results = set()
+    for name in instruction_sets():
+        lines = np.full((angles, rows, columns), np.nan, np.float32)
+        _native.correct(name, *inputs, lines)
+        assert np.abs(lines).max() < 13.82
+        results.add(lines.tobytes())
+    assert len(results) == 1
+    survives(_native.correct, with_one_spoilt(data, [name, *inputs, lines]))
+
+
+@fuzz
+@given(st.data(), kernels, st.integers(1, 5), st.integers(1, 10), st.integers(2, 70), st.booleans())
+def test_any_frames_and_tables_can_be_added_and_inverted(data, name, angles, rows, columns, sweep):
+    degrees = data.draw(st.lists(st.floats(-1e6, 1e6), min_size=angles, max_size=angles + 2))
+    plan, centers = Plan(columns, tuple(degrees)).native, rows if sweep else 1
+    mended, sums = np.zeros(rows, np.int64), np.zeros((rows, grid.floats_per_sum(columns)), np.float32)
+    tables = floats(rows, columns), floats(rows, columns), floats(centers, grid.points_for(columns), 4)
+    buffers = map(data.draw, (frames(angles, rows, columns), *tables, floats(centers, columns)))
+    adding = [TEAM, name, plan, len(degrees) - angles, *buffers, mended, sums]
+    _native.add(*adding)
+    assert 0 <= mended.min() <= mended.max() <= angles * columns
+    survives(_native.add, with_one_spoilt(data, adding))
+    adding[3] = data.draw(st.integers(-(2**31), 2**31 - 1))
+    survives(_native.add, adding)
+
+    image, workspace = np.ones((columns, columns), np.float32), _aligned(np.empty, _native.workspace_floats(plan))
+    inverting = [name, plan, sums[-1], data.draw(st.floats(width=32)), image, workspace]
+    _native.invert(*inverting)
+    assert image[-1, 0] == 0
+    survives(_native.invert, with_one_spoilt(data, inverting))
+
+
+@fuzz
+@given(
+    kernels,
+    st.floats(-8, 0),
+    st.lists(st.tuples(st.integers(-ONE, ONE), st.integers(-ONE, ONE), st.just(1), st.just(1)), min_size=1, max_size=4),
+    st.lists(st.tuples(st.integers(-9, 41), st.integers(-41, 41)), min_size=1, max_size=3),
+    st.sampled_from([32, 36, 45, 49, 50, 64]),
+    st.sampled_from([40, 45, 48, 56, 64, 75]),
+)
+def test_any_plan_that_is_accepted_is_safe_to_use(name, origin, rays, tiles, points, cells):
+    changes = {
+        "ray_origin": origin,
+        "rays": np.array(rays, RAY).tobytes(),
+        "tiles": np.array(tiles, np.int32).tobytes(),
+        "line_twiddles": bytes(8 * points),
+        "grid_twiddles": bytes(8 * cells),
+    }
+    try:
+        plan = _native.new_plan(*(PLAN | changes).values())
+    except ValueError:
+        return
+    ones, sums = np.ones(16, np.float32), np.zeros(len(tiles) * SUM_FLOATS, np.float32)
+    counts, response = np.ones((len(rays), 1, 16), np.uint8), np.ones((points, 4), np.float32)
+    _native.add(TEAM, name, plan, 0, counts, 0 * ones, ones, response, ones, np.zeros(1, np.int64), sums)
+    image = np.ones((16, 16), np.float32)
+    _native.invert(name, plan, sums, 1.0, image, _aligned(np.empty, _native.workspace_floats(plan)))
+    assert not image.any()

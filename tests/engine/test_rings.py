@@ -1,0 +1,69 @@
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from benchmarks.scenes import Scene, turn
+from slicefarm.engine import RunningSum, Threads, _native
+from slicefarm.engine.rings import Stripes
+from tests.engine.scans import frames_of, grid, slices_of, true_slice
+
+
+def scene_with(**changes):
+    return Scene(**{"seed": 7, "rows": 1, "beam": 50_000, "angles_deg": turn(180, 600)} | changes)
+
+
+def slice_of(scene, frames=None, remove_rings=True):
+    settings = replace(scene.settings, center=scene.center, remove_rings=remove_rings)
+    return slices_of(settings, frames or frames_of(scene))[0]
+
+
+@pytest.mark.parametrize("angles_deg", [turn(180, 600), turn(360, 900), np.arange(600) * 111.246 % 180], ids=len)
+def test_most_of_the_error_that_stripes_cause_is_removed(angles_deg):
+    scene = scene_with(stripes=0.01, angles_deg=angles_deg)
+    clean = slice_of(scene_with(angles_deg=angles_deg), remove_rings=False)
+    truth = true_slice(scene)
+    noise, before, after = ((image - truth).var() for image in (clean, slice_of(scene, None, False), slice_of(scene)))
+    assert after - noise < (before - noise) / 8
+
+
+def test_a_cylinder_a_tube_and_a_wire_on_the_axis_keep_their_edges():
+    scene = scene_with(grains=0, off_axis=0, stripes=0.002)
+    scene.rods += [(0j, 100, 100, 0, 0.01), (0j, 97, 97, 0, -0.01), (0j, 3, 3, 0, 0.01)]
+    image, truth, radius = slice_of(scene), true_slice(scene), np.hypot(*grid(400))
+    for inner, outer in [(0, 2), (97.5, 99.5), (128, 131)]:
+        ring = (inner <= radius) & (radius < outer)
+        assert image[ring].mean() == pytest.approx(truth[ring].mean(), rel=0.03)
+    assert abs(image[(radius > 133.5) & (radius < 136)].mean()) < 0.05 * scene.rods[0][-1]
+
+
+def test_a_scan_without_stripes_is_hardly_changed():
+    scene = scene_with()
+    plain = slice_of(scene, remove_rings=False)
+    assert np.linalg.norm(slice_of(scene) - plain) < 0.02 * np.linalg.norm(plain)
+
+
+def test_the_result_is_that_of_a_scan_whose_flats_were_right_all_along(monkeypatch):
+    scene, found = scene_with(stripes=0.01), []
+    factors = Stripes.factors
+    monkeypatch.setattr(Stripes, "factors", lambda *arguments: found.append(factors(*arguments)) or found[0])
+    frames = {kind: stack.astype(np.float32) for kind, stack in frames_of(scene).items()}
+    frames["flats"][..., 77] = np.nan
+    scene.settings = replace(scene.settings, dtype="float32")
+    image, dark = slice_of(scene, frames), frames["darks"].mean(axis=0)
+    frames["flats"] = dark + (frames["flats"] - dark) / found[0]
+    assert np.abs(image - slice_of(scene, frames, False)).max() < 1e-3 * image.max()
+
+
+def test_the_last_eighth_of_the_projections_costs_no_more_than_without_ring_removal(monkeypatch):
+    scene = scene_with()
+    frames, added = frames_of(scene), []
+    with Threads(1) as threads:
+        running = RunningSum(replace(scene.settings, center=scene.center, remove_rings=True), 1, threads)
+        for kind, stack in frames.items():
+            running.add(kind, stack[:525])
+        add = _native.add
+        monkeypatch.setattr(_native, "add", lambda *arguments: added.append(len(arguments[4])) or add(*arguments))
+        running.add("projections", frames["projections"][525:])
+        assert running.slice(0).tobytes() == slice_of(scene, frames).tobytes()
+    assert added[0] == 75
+    assert sum(added) == 75 + 600 + 525

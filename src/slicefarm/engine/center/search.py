@@ -53,9 +53,9 @@ def find_center(settings: ScanSettings, read_band: ReadBand) -> CenterSearch:
 
     together = {choice: np.concatenate([views[choice] for views in seen], axis=1) for choice in choices}
     if rows:
-        search = verdict(list(rows.values()), rows, gap_deg)
+        search = verdict(list(rows.values()), rows, gap_deg, settings.columns)
     elif joint := _best_match(together, JOINT_EVIDENCE):
-        search = verdict([joint], rows, gap_deg)
+        search = verdict([joint], rows, gap_deg, settings.columns)
     else:
         search = no_verdict(settings.columns, "no row shows a sample that looks the same from opposite sides")
     check_axis(settings, search.center)
@@ -106,7 +106,7 @@ def _is_lopsided(views: np.ndarray) -> bool:
     profile = _mean(views.reshape(-1, views.shape[-1]))
     edge = max(1, len(profile) // 32)
     difference = abs(middle(profile[:edge]) - middle(profile[-edge:])).item()
-    return difference > max(LOPSIDED, np.ptp(profile) / 2, 10 * scatter(np.diff(profile)).item())
+    return bool(difference > max(LOPSIDED, np.ptp(profile) / 2, 10 * scatter(np.diff(profile)).item()))
 
 
 def _mean(arrays: Iterable[np.ndarray]) -> np.ndarray:

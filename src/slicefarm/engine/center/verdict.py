@@ -9,14 +9,15 @@ from slicefarm.engine.center.mirror import Match
 from slicefarm.model.recipe import CenterSearch
 
 SURE_EVIDENCE = 20
-SURE_GAP_DEG = 5
+SURE_GAP_DEG, SURE_GAP_COLUMNS = 5, 5
+"""Between the most nearly opposite projections, as an angle and as the rim's movement. Within either is enough."""
 SURE_WITHIN = 1.0
 """In columns."""
 
 _ADVICE = "Check it with a sweep."
 
 
-def verdict(matches: list[Match], rows: dict[int, Match], gap_deg: float) -> CenterSearch:
+def verdict(matches: list[Match], rows: dict[int, Match], gap_deg: float, columns: int) -> CenterSearch:
     """`matches` are those of `rows`, or if no row shows enough by itself, the one match of all rows together."""
     median = _weighted_median({match: match.center for match in matches})
     usual = _weighted_median({match: abs(match.center - median) for match in matches})
@@ -25,7 +26,7 @@ def verdict(matches: list[Match], rows: dict[int, Match], gap_deg: float) -> Cen
     center, spread = statistics.median(centers), max(centers) - min(centers)
     error = statistics.median(match.error for match in believed) / math.sqrt(len(believed))
     reason = None
-    if gap_deg > SURE_GAP_DEG:
+    if gap_deg > SURE_GAP_DEG and gap_deg * math.pi / 180 * columns / 2 > SURE_GAP_COLUMNS:
         reason = f"the nearest projections are {gap_deg:.0f} degrees from being opposite"
     elif 3 * math.fsum(map(_weight, believed)) < 2 * math.fsum(map(_weight, matches)):
         reason = f"only {len(believed)} of {len(matches)} rows agree on it"

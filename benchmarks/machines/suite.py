@@ -6,15 +6,14 @@ case's own, so they can scale it down. Each run's logs and record go into a fold
 
 import argparse
 import itertools
+import json
 import shutil
 import subprocess
 import sys
 from collections import defaultdict
+from collections.abc import Callable
 from pathlib import Path
-
-import msgspec
-
-from benchmarks.tail import Figures
+from typing import Any
 
 _KESTREL = "--rows 2048 --columns 2048 --angles 3000 --link-mb-s 1000 --read-every 16"
 _SEEDS_A_RUN = 100
@@ -24,14 +23,14 @@ _FAULTS = {
     for fault in ("kill", "pause")
     for victim in ("worker", "store", "coordinator")
 } | {"slow-worker": "--fault slow --fault-at-s -3"}
-_DASK_FAULTS = {"": "", "-pause": "--fault pause --worker-ttl-s 2", "-pause-default": "--fault pause"}
+_DASK_FAULTS = {"": "", "-pause": "--fault pause --worker-ttl-s 2", "-pause-default": "--fault pause --timeout-s 700"}
 
 
 def _cases() -> dict[str, str]:
     cases = {
         "cold": f"{_OURS} --flats-last",
-        "no-center": f"{_OURS} --find-center",
-        "rerun": f"{_OURS} --rerun",
+        "no-center-rerun": f"{_OURS} --find-center --rerun",
+        "plain": f"{_OURS} --plain",
         "series": f"{_OURS} --scans 10 --period-s 35 --readers 16 --delete --read-every 8",
         "beamlines": f"{_OURS} --beamlines 1 --deadline-s 600",
         "lost-share": f"{_OURS} --gups 10 --scans 8 --period-s 39 --delete",
@@ -48,17 +47,17 @@ def _cases() -> dict[str, str]:
 CASES = _cases()
 
 
-class _Record(msgspec.Struct):
-    figures: Figures
+Figures = dict[str, Any]
+"""As a run's record has them."""
 
 
 def _line(case: str, runs: list[Figures | None]) -> str:
-    measures = {
-        "tail": lambda run: run.observed.tail_s,
-        "first look": lambda run: run.observed.first_look_s,
-        "acknowledgement p99": lambda run: max(scan.acknowledgements.ack_p99_s for scan in run.sent.scans),
-        "all done after": lambda run: run.observed.usage.actual_s,
-        "leases lost": lambda run: run.observed.usage.counters.get("expired_leases", 0),
+    measures: dict[str, Callable[[Figures], float]] = {
+        "tail": lambda run: run["observed"]["tail_s"],
+        "first look": lambda run: run["observed"]["first_look_s"],
+        "acknowledgement p99": lambda run: max(scan["acknowledgements"]["ack_p99_s"] for scan in run["sent"]["scans"]),
+        "all done after": lambda run: run["observed"]["usage"]["actual_s"],
+        "leases lost": lambda run: run["observed"]["usage"]["counters"].get("expired_leases", 0),
     }
     good = [run for run in runs if run]
     values = {title: list(map(measure, good)) for title, measure in measures.items() if good}
@@ -81,7 +80,7 @@ def _run_all(flags: argparse.Namespace, passed_on: list[str]) -> bool:
         if status:
             results[case].append(None)
         elif record.exists():  # Only the observer has it.
-            results[case].append(msgspec.json.decode(record.read_bytes(), type=_Record).figures)
+            results[case].append(json.loads(record.read_bytes())["figures"])
     print(
         "\nThe worst run of each case, and every run, in seconds:", *itertools.starmap(_line, results.items()), sep="\n"
     )

@@ -1,5 +1,9 @@
 """Requests to stores, which are named as in the configuration."""
 
+import asyncio
+import contextlib
+import random
+import time
 from typing import TypeVar
 
 import aiohttp
@@ -8,6 +12,7 @@ import msgspec
 from slicefarm.blobs.format import Bytes
 from slicefarm.blobs.protocol import ArchiveRequest, Band, BandRequest, CopyRequest, DropRequest, Listing, ScanRequest
 from slicefarm.model.config import ClusterConfig, Placement
+from slicefarm.model.errors import Problem
 from slicefarm.net.calls import call, exchange
 
 T = TypeVar("T")
@@ -16,6 +21,9 @@ _TIMEOUT_S = 5.0
 _ARCHIVE_TIMEOUT_S = 30.0
 _SLOWEST_BYTES_PER_S = 20e3
 """Hedging deals with slow peers. Timeouts only end requests that nobody is left to hedge."""
+_GREET_EVERY_S = 90.0
+"""Less than the time for which a session keeps an idle connection."""
+_GREET_AGAIN_S = 2.0
 
 
 class Stores:
@@ -31,6 +39,17 @@ class Stores:
 
     def in_zone(self, zone: Placement) -> list[str]:
         return [name for name, store in self.nodes.items() if store.zone == zone]
+
+    async def keep_connected(self, zone: Placement) -> None:
+        """Otherwise every node would shake hands with every store just as a scan begins, and hold up its first frames."""
+        greet_at = {name: 0.0 for name in self.in_zone(zone) if self.nodes[name].uses_tls}
+        while True:
+            due = [name for name, at in greet_at.items() if at < time.monotonic() and not self.is_down(name)]
+            for name in random.sample(due, len(due)):
+                with contextlib.suppress(Problem):
+                    await self._call(name, "/greetings", None, type(None))
+                    greet_at[name] = time.monotonic() + _GREET_EVERY_S
+            await asyncio.sleep(_GREET_AGAIN_S)
 
     async def put_copy(self, store: str, scan_id: str, name: str, blob: Bytes) -> None:
         await self._put(store, f"/copies/{scan_id}/{name}", blob)

@@ -1,5 +1,7 @@
 """Getting a frame to some store, whichever of them are dead, paused or slow."""
 
+import math
+import time
 from collections.abc import Sequence
 
 import aiohttp
@@ -11,6 +13,7 @@ from slicefarm.net.hedging import Hedger
 
 _ATTEMPT_TIMEOUT_S = 30.0
 _SLOWEST_BYTES_PER_S = 1e6
+_CONNECTIONS_LAST_S = 60.0
 
 
 class Ingest:
@@ -18,8 +21,13 @@ class Ingest:
         self._session, self._patience = session, patience
         self._pulses = Pulses(session)
         self._hedger = Hedger(is_down=self._pulses.is_silent)
+        self._last_put_at = -math.inf
 
     async def put(self, urls: Sequence[str], path: str, body: memoryview) -> None:
+        idle_s, self._last_put_at = time.monotonic() - self._last_put_at, time.monotonic()
+        for url in urls if idle_s > _CONNECTIONS_LAST_S else ():
+            if url.startswith("https:"):  # So that only this frame waits for a handshake.
+                self._pulses.check(url)
         await self._patience.persist(lambda: self._offer(urls, path, body))
 
     async def close(self) -> None:

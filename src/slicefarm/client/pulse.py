@@ -29,7 +29,7 @@ class Pulses:
     @contextlib.contextmanager
     def watching(self, url: str) -> Iterator[None]:
         """Goes round a request to a store, and checks its pulse if the request takes a while."""
-        timer = asyncio.get_running_loop().call_later(_CHECK_AFTER_S, self._begin_check, url)
+        timer = asyncio.get_running_loop().call_later(_CHECK_AFTER_S, self.check, url)
         try:
             yield
             self._unanswered_since.pop(url, None)
@@ -41,7 +41,8 @@ class Pulses:
             check.cancel()
         await asyncio.gather(*self._checks.values(), return_exceptions=True)
 
-    def _begin_check(self, url: str) -> None:
+    def check(self, url: str) -> None:
+        """In the background. It also leaves a connection open."""
         self._unanswered_since.setdefault(url, time.monotonic())
         if url not in self._checks or self._checks[url].done():
             self._checks[url] = asyncio.create_task(self._check(url))

@@ -32,6 +32,7 @@ class PeerService:
             web.put("/copies" + _BLOB_PATH, self._put_copy),
             web.put("/pairs" + _BLOB_PATH, self._put_two_copies),
             web.put("/previews" + _BLOB_PATH, self._put_preview),
+            web.post("/greetings", _greet),
             web.post("/bands", self._read_bands),
             web.post("/scans", self._list_scans),
             web.post("/listings", self._list_blobs),
@@ -100,3 +101,7 @@ class PeerService:
         self._previews.forget(asked.scan_id)
         await asyncio.to_thread(self._disk.erase, asked.scan_id)
         return message_response(None)
+
+
+async def _greet(_: web.Request) -> web.Response:
+    return message_response(None)

@@ -11,6 +11,8 @@ import slicefarm
 
 FLAGS = ["-O1", "-g1", "-ffp-contract=off", "-Wno-psabi", "-fno-sanitize-recover=all", "-shared", "-fPIC"]
 SANITIZERS = "-fsanitize=address,undefined,float-cast-overflow"
+MOSTLY_NUMPY = ("test_center.py", "test_rings.py")
+"""Slow under the sanitizers, and they reach no native code that the others do not."""
 
 
 def test_the_native_code_is_clean_under_the_sanitizers(tmp_path):
@@ -34,4 +36,6 @@ def test_the_native_code_is_clean_under_the_sanitizers(tmp_path):
         return result.stdout
 
     assert python("-c", "from slicefarm.engine import _native; print(_native.__file__)").strip() == str(module)
-    python("-m", "pytest", "-qx", "--capture=sys", f"--ignore={__file__}", Path(__file__).parent)
+    here = Path(__file__)
+    ignored = (f"--ignore={here.with_name(name)}" for name in (here.name, *MOSTLY_NUMPY))
+    python("-m", "pytest", "-qx", "--capture=sys", *ignored, here.parent)

@@ -28,6 +28,8 @@ def test_operators_see_work_leases_traffic_and_failures(start_farm, visitor):
     expect(worker).to_contain_text(re.compile(re.escape(scan.name) + r", rows \d+"))
     assert worker.locator("path.compute").evaluate("path => path.getBBox().height") >= 0.5
 
+    assert farm.ask("PUT", "/v1/cluster/draining/worker-1").ok
+    expect(page.get_by_role("row", name="worker-1")).to_contain_text("drain")
     farm.kill("worker-0")
     farm.kill("store-2")
     expect(worker).to_contain_text("out of service")

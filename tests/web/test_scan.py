@@ -188,3 +188,20 @@ def test_previews_are_rationed_and_a_hidden_tab_asks_for_nothing(farm, visitor):
     page.evaluate(hide, False)
     expect(visitor.part("state")).to_have_text("cancelled")
     expect(page.get_by_role("heading", name="Row 2, partial")).to_be_visible()
+
+
+def test_a_scan_without_a_centre_shows_the_one_found_and_stays_on_show_in_the_archive(start_farm, visitor, tmp_path):
+    farm, scan = start_farm(archive_dir=tmp_path), random_scan(columns=64, angles=90, center=None, **SLOW)
+    farm.open(scan)
+    farm.send(scan, scan.slots[:-1])
+    page = visitor.open(farm, scan.name)
+    expect(page.get_by_text("The centre is found once every frame is saved")).to_be_visible()
+    farm.send(scan, scan.slots[-1:])
+    farm.wait(scan)
+    expect(page.get_by_label("Recipe")).to_contain_text(f"{farm.status(scan)['center']:g}, found")
+
+    assert farm.ask("POST", f"{scan_path(scan.name)}/archive").ok
+    expect(visitor.part("archive")).to_have_text("archived")
+    page.reload()
+    expect(page.get_by_role("heading", name="Row 5, final")).to_be_visible()
+    assert_shows(visitor, farm.slice(scan.name, 5))

@@ -18,7 +18,7 @@ const escaped = (scan) => scan.split("/").map(encodeURIComponent).join("/");
 export const scanPath = (scan) => `/v1/scans/${escaped(scan)}`;
 export const scanLink = (scan) => `#/scans/${escaped(scan)}`;
 
-/** Sends the events "answered", "silent" (no coordinator leads) and "unauthorized". */
+/** Sends the events "answered", "silent" (with the last problem) and "unauthorized". */
 export class Api extends EventTarget {
   #token;
   #endpoints;
@@ -46,7 +46,7 @@ export class Api extends EventTarget {
         silence = problem;
       }
     }
-    this.dispatchEvent(new Event("silent"));
+    this.dispatchEvent(new CustomEvent("silent", { detail: silence }));
     throw silence;
   }
 
@@ -84,7 +84,7 @@ export class Api extends EventTarget {
     } catch (error) {
       signal.throwIfAborted();
       if (error instanceof Problem) throw error;
-      throw new Problem({ status: 503, code: "no_answer", detail: "The cluster does not answer. Try again." });
+      throw new Problem({ status: 503, code: "no_answer", detail: "No coordinator is answering." });
     } finally {
       clearTimeout(timer);
     }

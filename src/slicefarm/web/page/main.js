@@ -28,9 +28,9 @@ function startSession(token) {
     answeredAt = Date.now() / 1000;
     setMessage(page.offline, "");
   }, { signal });
-  api.addEventListener("silent", () => {
+  api.addEventListener("silent", ({ detail: problem }) => {
     const age = answeredAt ? ` What you see is from ${moment(answeredAt)}.` : "";
-    setMessage(page.offline, `No coordinator is answering. The page keeps trying.${age}`);
+    setMessage(page.offline, `${problem.message} The page keeps trying.${age}`);
   }, { signal });
   new Loop(signal, 0, async () => {
     page.clusterLink.hidden = !(await api.ask("/v1/cluster", signal).catch((problem) => {

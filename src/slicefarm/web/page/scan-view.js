@@ -15,17 +15,20 @@ const GONE = { 403: "This scan belongs to another group", 404: "No such scan", 4
 export function showScan(context, scan) {
   const { api, main, signal } = context;
   const watch = new Watch(api, scan, signal);
-  const gone = new AbortController();
+  let panels = new AbortController();
   let redraw = null;
+  let goneCode = null;
   document.title = `${scan} · slicefarm`;
   main.replaceChildren();
   watch.addEventListener("change", () => {
-    redraw ??= build(watch, { ...context, signal: AbortSignal.any([signal, gone.signal]) });
+    goneCode = null;
+    redraw ??= build(watch, { ...context, signal: AbortSignal.any([signal, panels.signal]) });
     redraw();
   });
   watch.addEventListener("gone", ({ detail: problem }) => {
-    if (redraw) gone.abort();
-    if (main.textContent.includes(problem.message)) return;
+    if (problem.code === goneCode) return;
+    panels.abort();
+    [panels, redraw, goneCode] = [new AbortController(), null, problem.code];
     showNotice(main, GONE[problem.status] ?? "This scan cannot be shown", problem.message);
   });
 }

@@ -39,9 +39,9 @@ export class Viewport extends EventTarget {
     this.#followPointer(ui.canvas);
   }
 
-  /** How many of the screen's own pixels the whole slice would span. */
+  /** How many CSS pixels the whole slice would span. */
   get spanPx() {
-    return this.#scale * this.#columns * devicePixelRatio;
+    return this.#scale * this.#columns;
   }
 
   show(picture, range) {

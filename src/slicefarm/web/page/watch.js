@@ -19,7 +19,7 @@ const BEHIND_S = 3;
 const BEHIND_FRAMES = 128;
 const CACHE_BYTES = 200e6;
 
-/** Sends "change" after each look at the scan, and "gone", with the problem, if there will be no more. */
+/** Sends "change" after each look at the scan, and "gone", with the problem, if it cannot be seen. */
 export class Watch extends EventTarget {
   status = null;
   recipe = null;

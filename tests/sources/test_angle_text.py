@@ -38,6 +38,8 @@ ANGLES = [-1.5, 0, 1.5, 3]
         ("# frame angle (deg) time\n0 -1.5 7.1\n1 0 7.3\n2 1.5 7.4\n3 3 7.9\n", "deg"),
         ("Nr;Zeit;Winkel [°]\n1;0,1;-1,5\n2;0,4;0\n3;0,6;1,5\n4;0,9;3\n", "deg"),
         ('file,angle_deg,note\na,"-1,5",\nb,0,"so, so"\nc,"1,5",\nd,3,\n', "deg"),
+        ("frame,angle,time\n,deg,s\n1,-1.5,7\n2,0,9\n3,1.5,12\n4,3,13\n", "deg"),
+        ("\uff0d\uff11\uff0e\uff15\n0\n1.5\n3\n", ""),
         ("sep=;\nframe;rotation\n1;-1.5\n2;0\n3;1.5\n4;3\n", ""),
     ],
 )
@@ -74,6 +76,11 @@ def test_whole_numbers_beside_commas_and_counters(text, angles):
         ("0,0\n1,2\n2,4\n", "either one angle with a decimal comma or a number and an angle"),
         ("0.0 7.1\n1.5 7.3\n3.0 7.9\n", "which column"),
         ("angle_set,angle_read\n0,0.1\n5,5.1\n", "several columns of angles"),
+        ("angle\nn/a\n1\n2\n3\n", "Line 2"),
+        ("(1.5)\n0\n1.5\n3\n", "Line 1"),
+        ("n,file,angle\n0,a,about 0\n1,b,2\n2,c,4\n3,d,6\n", "Line 2"),
+        ("index\ttheta\n0\t\n1\t\n2\t\n", "no angles"),
+        ("n;angle\n1;0\n2;5\n3;10\nTotal;15\n", "Line 5"),
         ("0 deg\n1 rad\n", "both deg and rad"),
         ("0\x00\n\x001\x00", "UTF-8"),
     ],
@@ -104,7 +111,16 @@ def test_any_text_is_read_or_refused(text):
     style=st.sampled_from(["{:.3f}", "{:g}", "{:.18e}", "{:8.2f}", "{:+.2f}"]),
     point=st.sampled_from(".,"),
     layout=st.sampled_from(["{1}\n", "{1}\r\n\r\n", "{1} ", "{1};", "{0};{1}\n", "{0}\t{1}\n", "p{0}.tif {1}\n"]),
-    title=st.sampled_from(["", "# angles\n", "Scan 12 of 2024-01-31\n\n", "Sample A, second try\n"]),
+    title=st.sampled_from(
+        [
+            "",
+            "# angles\n",
+            "Scan 12 of 2024-01-31\n\n",
+            "Sample A, second try\n",
+            "Angle list\nOf 2024-01-31\n",
+            "Pin, angles\n",
+        ]
+    ),
 )
 def test_a_saved_list_is_never_misread(start, step, count, style, point, layout, title):
     texts = [style.format(start + step * index) for index in range(count)]

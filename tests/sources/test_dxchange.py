@@ -157,6 +157,7 @@ def test_flats_in_the_middle_take_ids_but_no_angles(h5):
 
 def test_an_aborted_scan_is_incomplete(h5):
     assert "Incomplete: 4 of 12" in Read(dxchange(h5, data=PROJECTIONS[:8]), stopped_early=True).notes
+    assert "Incomplete: 4 of 12" in Read(dxchange(h5, ids(range(5, 13)), data=PROJECTIONS[:8])).notes
     read = Read(dxchange(h5, ROTATION, data=PROJECTIONS[:8], theta=None))
     assert read.is_the_scan(slice(8))
     assert "Incomplete: 4 of 12" in read.notes

@@ -158,6 +158,17 @@ def test_a_frame_of_another_size_is_named(tmp_path):
         Read(tmp_path)
 
 
+def test_a_frame_of_another_type_is_named(tmp_path):
+    tifffile.imwrite(tiff_folder(tmp_path) / "proj_7.tif", PROJECTIONS[7].astype("u1"))
+    with pytest.raises(Problem, match=r"proj_7.tif has uint8 pixels"):
+        Read(tmp_path)
+
+
+def test_one_file_of_a_series_is_not_taken_for_the_scan(tmp_path):
+    with pytest.raises(Problem, match="give their folder"):
+        Read(tiff_folder(tmp_path) / "proj_0.tif", angle_range=(0, 165), flat_value=1)
+
+
 def test_only_a_calibration_gives_the_pixel_size(tmp_path):
     assert Read(tiff_folder(tmp_path, resolution=(72, 72))).settings.pixel_size_um is None
     tiff_folder(tmp_path, imagej=True, resolution=(1 / 0.65, 1 / 0.65), metadata={"unit": "micron"})

@@ -2,14 +2,13 @@
 
 import contextlib
 import uuid
-from importlib.metadata import version
 from pathlib import Path
 
 import msgspec
 
 from slicefarm import engine
 from slicefarm.cli.progress import progress_bars
-from slicefarm.model.recipe import CenterSearch, Flaws, Origin, Recipe, Rerun, Sweep, warnings_about
+from slicefarm.model.recipe import SOFTWARE, CenterSearch, Flaws, Origin, Recipe, Rerun, Sweep, warnings_about
 from slicefarm.model.scan import ScanSettings
 from slicefarm.sources.files import FileScan
 from slicefarm.sources.files.unpacked import Unpacked, unpacked_once
@@ -59,7 +58,7 @@ def write_recipe(
         id=uuid.uuid4().hex,
         settings=msgspec.structs.replace(settings, rows=count),
         engine=engine.fingerprint(),
-        software=f"slicefarm {version('beamline-slice-dispatcher')}",
+        software=SOFTWARE,
         search=search,
         origin=Origin(scan=ascii(str(file.absolute()))[1:-1], scan_id="", rows=settings.rows, asked=asked),
         flaws=flaws,

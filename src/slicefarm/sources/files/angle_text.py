@@ -1,6 +1,8 @@
 """Lists of angles as people type and save them: a column, a row, or a table with one column of angles."""
 
+import itertools
 import re
+import unicodedata
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -12,16 +14,16 @@ from slicefarm.sources.files.contents import AngleList, listed, reading
 MAX_BYTES = 8 << 20
 
 _SPELLINGS = str.maketrans(
-    dict.fromkeys("\u2212\u2013\u2010\u2011", "-")
-    | dict.fromkeys("\xa0\u202f\u2009", " ")
-    | dict.fromkeys("º˚", "°")
-    | dict.fromkeys("\ufeff\u200b\x1a")
+    dict.fromkeys("\u2212\u2013\u2010\u2011", "-") | dict.fromkeys("º˚", "°") | dict.fromkeys("\ufeff\u200b\x1a")
 )
 _UNIT = r"°|deg(?:rees?|s)?|rad(?:ians?|s)?"
 _NUMBER = re.compile(rf"([-+]?(?:(?:\d+(?:\.\d*)?|\.\d+)(?:e[-+]?\d+)?|nan|inf))\s*({_UNIT})?", re.I)
 _DECIMAL_COMMA = re.compile(rf"([-+]?\d+),(\d+)(?:e[-+]?\d+)?(?:{_UNIT})?", re.I)
 _UNIT_IN_HEADER = re.compile(rf"°|(?<![a-z])(?:{_UNIT}|mrad|grad|gon)(?![a-z])", re.I)
-_ANGLE_HEADER = re.compile(rf"angle|theta|θ|omega|tilt|(?<![a-z])(?:rot|phi|ang)|{_UNIT_IN_HEADER.pattern}", re.I)
+_ANGLE_WORD = re.compile(r"angle|theta|θ|omega|tilt|(?<![a-z])(?:rot|phi|ang)", re.I)
+_ANGLE_HEADER = re.compile(f"{_ANGLE_WORD.pattern}|{_UNIT_IN_HEADER.pattern}", re.I)
+_COUNTER_HEADER = re.compile(r"index|idx|frame|image|number|no|nr|[ink]", re.I)
+_SPOILT_NUMBER = re.compile(r"\W*\d+(?:[.,]\d+)?\W*|n/?a|#\S+", re.I)
 _SPACE_BEFORE_UNIT = re.compile(rf"(?<=[\d.]) (?=(?:{_UNIT})(?![a-z]))| (?=[(\[]\S*[)\]])", re.I)
 
 
@@ -34,12 +36,13 @@ class _Line:
 
 def read_angles(path: Path) -> AngleList:
     with reading(path, ValueError, EOFError):
-        if path.stat().st_size > MAX_BYTES:
+        with path.open("rb") as file:
+            content = file.read(MAX_BYTES + 1)
+        if len(content) > MAX_BYTES:
             raise invalid(f"{path} is over {MAX_BYTES >> 20} MiB, which is too large for a list of angles.")
         if path.suffix.lower() == ".npy":
-            return AngleList(np.load(path).astype(np.float64).ravel(), "", path.name)
-        text = path.read_text("utf-8-sig", errors="replace")
-    return parse_angles(text, path.name)
+            return AngleList(np.load(path, "r").astype(np.float64).ravel(), "", path.name)
+    return parse_angles(content.decode("utf-8-sig", errors="replace"), path.name)
 
 
 def parse_angles(text: str, name: str) -> AngleList:
@@ -53,9 +56,8 @@ def parse_angles(text: str, name: str) -> AngleList:
     rows = [_cells(line.text, separator) for line in body]
     if decimal_comma:
         rows = [[cell.replace(",", ".") for cell in row] for row in rows]
-    header = _cells(above[-1].text, separator) if above else []
-    if separator == " " and len(header) != len(rows[0]):  # Then its words are not the names of columns.
-        header = []
+    header = _header(above, separator, len(rows[0]))
+    _refuse_totals(rows, body, name)
     column = _named_column(header, rows, name)
     if column is None and not _is_one_list(rows):
         column = _only_candidate(rows, body, name)
@@ -85,7 +87,7 @@ def parse_angles(text: str, name: str) -> AngleList:
 def _lines(text: str) -> list[_Line]:
     """Without empty lines, comments at the end of a line, and the brackets of a printed array."""
     lines = []
-    for number, whole in enumerate(text.translate(_SPELLINGS).splitlines(), 1):
+    for number, whole in enumerate(unicodedata.normalize("NFKC", text.translate(_SPELLINGS)).splitlines(), 1):
         content, *comment = re.split(r"#(?!N/A|[A-Z/0]+[!?])|//|^\s*%", whole, maxsplit=1)
         is_comment = not content.strip(' \t,;"')
         kept = _SPACE_BEFORE_UNIT.sub("", "".join(comment) if is_comment else content)
@@ -96,14 +98,44 @@ def _lines(text: str) -> list[_Line]:
 
 
 def _header_and_body(lines: list[_Line]) -> tuple[list[_Line], list[_Line]]:
-    """Titles and headers are the first lines that have words, unless they look like a typical line."""
+    """Titles and headers are the first lines that have words, unless they look like a typical line.
+
+    A first angle with a slip in it must not pass for a title, since every other angle would move up by one.
+    """
     content = [line for line in lines if not line.is_comment]
-    looks = [_look(line.text) for line in content]
-    typical = looks[len(looks) * 2 // 3] if looks else []
-    for start, look in enumerate(looks):
-        if any(look) and (all(look) or look == typical):
-            return [line for line in lines if line.number < content[start].number], content[start:]
+    typical = content[len(content) * 2 // 3].text if content else ""
+    for index, line in enumerate(content):
+        if _starts_body(line.text, content[index - 1].text if index else "", typical):
+            return [above for above in lines if above.number < line.number], content[index:]
     return lines, []
+
+
+def _starts_body(text: str, before: str, typical: str) -> bool:
+    look, usual = _look(text), _look(typical)
+    if any(look) and (all(look) or look == usual or _look(_with_points(text)) == _look(_with_points(typical))):
+        return True
+    under_header = _ANGLE_HEADER.search(before) and _look(before) == [False] * len(usual)
+    has_number = re.search(r"(?<![\w:/.-])-?\d(?!\d*[-/:]\d)", text)  # But not a date or a time.
+    return bool((under_header and has_number and len(look) <= len(usual) + 1) or _SPOILT_NUMBER.fullmatch(text))
+
+
+def _header(above: list[_Line], separator: str, width: int) -> list[str]:
+    """The columns' names, with their units if those have a line of their own."""
+    rows = [_cells(line.text, separator) for line in above if re.search(r"[\w°]", line.text)]
+    header = rows[-1] if rows else []
+    is_units = any(map(_UNIT_IN_HEADER.search, header)) and not any(map(_ANGLE_WORD.search, header))
+    if is_units and len(rows) > 1 and len(header) <= len(rows[-2]) == width:
+        header = [" ".join(pair).strip() for pair in itertools.zip_longest(rows[-2], header, fillvalue="")]
+    return [] if separator == " " and len(header) != width else header  # Otherwise the words are a title's.
+
+
+def _refuse_totals(rows: list[list[str]], body: list[_Line], name: str) -> None:
+    if len(rows) > 2 and _numbers(rows[0][:1] + rows[1][:1]) and rows[-1][0] and not _numbers(rows[-1][:1]):
+        raise invalid(f"Line {body[-1].number} of {name}, {body[-1].text[:40]!r}, is not a projection's. Remove it.")
+
+
+def _with_points(text: str) -> str:
+    return re.sub(r"(?<=\d),(?=\d)", ".", text)
 
 
 def _look(text: str) -> list[bool]:
@@ -119,11 +151,13 @@ def _has_decimal_commas(above: list[_Line], body: list[_Line], name: str) -> boo
         return False
     if len(words) > len(body):
         return True
-    if above and _is_pair_header(above[-1].text):
-        return False
     wholes, fractions = zip(*(pair.group(1, 2) for pair in pairs if pair), strict=True)
-    counts_up = len(pairs) == len(body) > 1 and _is_counter([float(whole) for whole in wholes])
-    if counts_up and len(set(fractions)) > 1 and not any(part[0] == "0" and len(part) > 1 for part in fractions):
+    if len(pairs) < len(body) or len(set(fractions)) < 2 or any(re.match("0.", part) for part in fractions):
+        return True
+    counts_up, has_header = _is_counter(list(map(float, wholes))), bool(above) and _is_pair_header(above[-1].text)
+    if counts_up and has_header:
+        return False
+    if has_header or counts_up:
         raise invalid(
             f"Line {body[1].number} of {name}, {body[1].text[:40]!r}, is either one angle with a decimal comma or a "
             "number and an angle. Use decimal points, or add a header line such as: number,angle"
@@ -159,18 +193,19 @@ def _cells(text: str, separator: str) -> list[str]:
 
 
 def _named_column(header: list[str], rows: list[list[str]], name: str) -> int | None:
-    if len(header) < 2 or max(map(len, rows)) > len(header):
+    width = max(map(len, rows))
+    if width > len(header) or (width > 1 and _is_ascending_list(rows)):  # What looked like a header is a title.
         return None
-    named = [
-        column
-        for column, title in enumerate(header)
-        if _ANGLE_HEADER.search(title) and any(_NUMBER.fullmatch(row[column]) for row in rows if column < len(row))
-    ]
-    if max(map(len, rows)) < 2 or _is_ascending_list(rows):  # What looked like a header is a title.
+    named = [column for column, title in enumerate(header) if _ANGLE_WORD.search(title)]
+    named = named or [column for column, title in enumerate(header) if _UNIT_IN_HEADER.search(title)]
+    if width == 1:
+        if _COUNTER_HEADER.fullmatch(header[0]):
+            raise invalid(f"{name} has numbers only under {header[0]!r}, and no angles.")
         return None
-    if len(named) > 1:
-        raise invalid(f"{name} has several columns of angles: {listed(header[k] for k in named)}. Keep only one.")
-    return named[0] if named else None
+    filled = [column for column in named if any(_numbers(row[column : column + 1]) for row in rows)]
+    if len(filled) > 1:
+        raise invalid(f"{name} has several columns of angles: {listed(header[k] for k in filled)}. Keep only one.")
+    return next(iter(filled or named), None)
 
 
 def _is_one_list(rows: list[list[str]]) -> bool:

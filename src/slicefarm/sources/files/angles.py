@@ -19,8 +19,10 @@ Degrees = NDArray[np.float64]
 Indexes = NDArray[np.intp]
 
 _ADVICE = "Give a list with --angles, or the first and last angle in degrees with --angle-range."
+_MISSING_LAST = "The file ends with fewer projections than planned. The missing ones are taken to be the last."
 _DEGREES, _RADIANS = ("deg", "degs", "degree", "degrees", "°"), ("rad", "rads", "radian", "radians")
 _TURN_IN_RADIANS = (2.7, 6.6)
+_LARGEST_DEG = 1e6
 _FEW = 8
 _STILL = 0.05
 """A stage that moves by less than this share of a step stands still."""
@@ -58,6 +60,8 @@ def angles_of(contents: Contents, given: AngleList | None, written: Indexes, sto
 
 def _over_range(ends: tuple[float, float], contents: Contents, stored: int) -> _Plan:
     """The range is from the first projection in the file to the last."""
+    if not all(abs(end) <= _LARGEST_DEG for end in ends):
+        raise invalid(f"--angle-range is {ends[0]:g} {ends[1]:g}, but must be two angles in degrees.")
     places = _certain_places(contents, stored, None)
     count = int(places[-1]) + 1
     return _Plan(ends[0] + (ends[1] - ends[0]) * places / max(1, count - 1), places, count)
@@ -70,7 +74,7 @@ def _from_rotation(rotation: Rotation, contents: Contents, stored: int) -> _Plan
     )
     count = max(int(places[-1]) + 1, rotation.count or 0)
     if count > places[-1] + 1:
-        contents.notes.append("The file has too few projections. The missing ones are taken to be the last.")
+        contents.notes.append(_MISSING_LAST)
     return _Plan(rotation.start_deg + rotation.step_deg * places, places, count)
 
 
@@ -91,7 +95,9 @@ def _from_list(
                 f"The frame numbers have gaps, but the angles in {angles.name} have none. If frames were lost, give "
                 f"the first and last angle with --angle-range. If not, confirm the list with --angles {angles.name}."
             )
-        places = np.arange(stored) if places is None or (given and _is_even(values)) else places
+        if places is None or (gaps and _is_even(values)):
+            contents.notes.append(f"The frame numbers have gaps, but {angles.name} is used as it is.")
+            places = np.arange(stored)
         return _Plan(_in_degrees(angles, values, written, contents, choices), places, int(places[-1]) + 1)
     if len(values) > stored and len(moving := _while_moving(values)) < len(values):
         places_while_moving = _places(ids, stored, len(moving))
@@ -107,7 +113,9 @@ def _from_list(
     if last >= len(values):
         of_plan = f", and {last + 1 - stored} more were lost" if gaps else ""
         raise invalid(f"{angles.name} has {len(values)} angles for {stored} projections{of_plan}. {_ADVICE}")
-    if last + 1 < len(values) and not choices.stopped_early:
+    if last + 1 < len(values) and ids and ids.from_camera and not given:
+        contents.notes.append(_MISSING_LAST)
+    elif last + 1 < len(values) and not choices.stopped_early:
         raise invalid(
             f"{angles.name} has {len(values)} angles for {last + 1} projections. If the missing projections are the "
             f"last ones, give --stopped-early. Otherwise: {_ADVICE}"
@@ -116,7 +124,7 @@ def _from_list(
 
 
 def _in_degrees(angles: AngleList, values: Degrees, used: Indexes, contents: Contents, choices: Choices) -> Degrees:
-    if not (usable := np.abs(values[used]) <= 1e6).all():
+    if not (usable := np.abs(values[used]) <= _LARGEST_DEG).all():
         bad = used[usable.argmin()]
         raise invalid(f"{angles.name} gives projection {bad} the angle {values[bad]:g}. {_ADVICE}")
     span = float(np.ptp(values[used]))
@@ -140,14 +148,14 @@ def _in_degrees(angles: AngleList, values: Degrees, used: Indexes, contents: Con
 
 
 def _is_even(values: Degrees) -> bool:
-    with np.errstate(invalid="ignore"):
+    with np.errstate(all="ignore"):
         steps = np.diff(values)
         return len(steps) > 1 and bool(np.ptp(steps) < np.abs(steps).min() / 2)
 
 
 def _while_moving(values: Degrees) -> Indexes:
     """Where a log of the stage has its projections: one wherever it stopped, except where it was only parked."""
-    if not np.isfinite(values).all() or not np.ptp(values):
+    if not (np.abs(values) <= _LARGEST_DEG).all() or not np.ptp(values):
         return np.arange(len(values))
     steps = np.abs(np.diff(values))
     step = np.percentile(steps[steps > 0], 75, method="lower")

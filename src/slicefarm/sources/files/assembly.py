@@ -1,7 +1,6 @@
 """Makes a scan of what a file holds and what the user chose. Every format goes through here."""
 
 import itertools
-import os
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -12,6 +11,7 @@ import numpy as np
 from slicefarm.model.errors import invalid
 from slicefarm.model.scan import (
     FRAME_KINDS,
+    MAX_ANGLES,
     MAX_NOTE_LENGTH,
     MAX_NOTES,
     MAX_REFERENCE_FRAMES,
@@ -22,11 +22,9 @@ from slicefarm.model.scan import (
 from slicefarm.sources.dxchange import Recorded
 from slicefarm.sources.files.angles import angles_of
 from slicefarm.sources.files.choices import Choices
-from slicefarm.sources.files.contents import AngleList, Contents, Frame, Frames, Stack
+from slicefarm.sources.files.contents import READERS, AngleList, Contents, Frame, Frames, Stack
 from slicefarm.sources.files.pixels import convert, pixel_type
 from slicefarm.sources.source import Pixels
-
-_MAX_READERS = 8
 
 
 class FileScan:
@@ -37,7 +35,7 @@ class FileScan:
         """Every file that the scan is read from."""
         self.settings, self._frames = settings, frames
         self.packed = any(frame.stack.packed for frame in frames["projections"])
-        self.readers = min(_MAX_READERS, len(os.sched_getaffinity(0))) if self.packed else 1
+        self.readers = READERS if self.packed else 1
         """How many threads it pays to read with."""
 
     def read_band(self, kind: FrameKind, frames: Sequence[int], rows: range) -> Pixels:
@@ -71,6 +69,8 @@ def assemble(
     stored = contents.frames("projections")
     if not (present := [index for index, frame in enumerate(stored) if frame]):
         raise invalid(f"{contents.name} has no projections" + (": none was ever written." if stored else "."))
+    if len(present) > MAX_ANGLES:
+        raise invalid(f"{contents.name} has {len(present)} projections, but a scan can have at most {MAX_ANGLES}.")
     first = next(filter(None, stored)).stack
     if max(first.frame_shape) > MAX_SIDE:
         raise invalid(f"{first.name} has frames of {_size(first)}, but each side can be at most {MAX_SIDE}.")
@@ -89,6 +89,11 @@ def assemble(
     for frame in itertools.chain(*frames.values()):
         if frame.stack.frame_shape != first.frame_shape:
             raise invalid(f"{frame.stack.name} has frames of {_size(frame.stack)}, but {first.name} of {_size(first)}.")
+    for frame in frames["projections"]:
+        if frame.stack.dtype.name != first.dtype.name:
+            raise invalid(
+                f"{frame.stack.name} has {frame.stack.dtype.name} pixels, but {first.name} {first.dtype.name}."
+            )
     flat_value = None if frames["flats"] else _flat_value(contents, choices)
     if not frames["darks"] and "darks" not in choices.reused:
         frames["darks"] = _dark_level(contents, first.frame_shape)
@@ -113,7 +118,7 @@ def assemble(
 def _without_blanks(stored: Frames, present: list[int]) -> list[int]:
     """A projection of zeros is a place that was set aside and never filled. If all are so, there was no beam.
 
-    Packed frames are too slow to look through, and there only the last ones can be blank: any other has no chunk.
+    Packed frames are too slow to look through, so of those only the last ones are looked at.
     """
     kept: list[int] = []
     for index in reversed(present):

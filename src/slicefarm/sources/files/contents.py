@@ -1,6 +1,7 @@
 """What a file holds, in terms that every format shares."""
 
 import contextlib
+import os
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -13,6 +14,9 @@ from slicefarm.model.errors import invalid
 from slicefarm.model.scan import FrameKind
 from slicefarm.sources.dxchange import Recorded
 from slicefarm.sources.source import Pixels
+
+READERS = min(8, len(os.sched_getaffinity(0)))
+"""How many threads unpack frames."""
 
 _LISTED = 12
 _UNITS_PER_UM = {"nm": 1e3, "um": 1.0, "mm": 1e-3, "cm": 1e-4, "m": 1e-6}
@@ -73,6 +77,8 @@ class FrameIds:
 
     projections: Sequence[int]
     others: Sequence[int]
+    from_camera: bool = False
+    """Then a list of angles in the same file is surely this scan's, however long it is."""
 
 
 class Contents:

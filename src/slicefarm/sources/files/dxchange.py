@@ -57,8 +57,8 @@ class Dxchange(Contents):
         for name in _DESTINATIONS:
             if isinstance(destinations := hdf5.get(self._file, name), h5py.Dataset) and destinations.size == len(ids):
                 is_projection = np.array([hdf5.text(to) == FRAMES["projections"] for to in hdf5.values(destinations)])
-                return self._usable(FrameIds(ids[is_projection].tolist(), ids[~is_projection].tolist()))
-        return self._usable(FrameIds(ids.tolist(), []))
+                return self._usable(FrameIds(ids[is_projection].tolist(), ids[~is_projection].tolist(), True))
+        return self._usable(FrameIds(ids.tolist(), [], True))
 
     def _usable(self, ids: FrameIds) -> FrameIds | None:
         if len(ids.projections) == len(self.frames("projections")) and (np.diff(ids.projections) > 0).all():

@@ -1,7 +1,11 @@
 """Finding things in HDF5 files, with the reason whenever one cannot be had."""
 
 import contextlib
+import functools
 import os
+import threading
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path, PurePosixPath
 
 import h5py
@@ -9,7 +13,7 @@ import hdf5plugin  # noqa: F401  (Importing it registers its filters.)
 import numpy as np
 
 from slicefarm.model.errors import invalid
-from slicefarm.sources.files.contents import AngleList, in_micrometres, reading
+from slicefarm.sources.files.contents import READERS, AngleList, in_micrometres, reading
 
 FAILURES = (RuntimeError, KeyError, ValueError, TypeError)
 """What h5py raises for a damaged file, beside OSError."""
@@ -23,6 +27,16 @@ class Hdf5Files(contextlib.ExitStack):
     def __init__(self) -> None:
         super().__init__()
         self.opened: dict[Path, h5py.File] = {}
+        self.unpackers = self.enter_context(ThreadPoolExecutor(READERS))
+        # Two, since threads straddle the end of a slab.
+        self._slabs = functools.lru_cache(2)(lambda read, frames, rows: read(frames, rows))
+        self._reading_slab = threading.Lock()
+
+    def slab(self, read: Callable[[range, range], np.ndarray], frames: range, rows: range) -> np.ndarray:
+        """`read(frames, rows)`. The last results are kept, for all datasets together, so that memory is bounded."""
+        with self._reading_slab:
+            pixels: np.ndarray = self._slabs(read, frames, rows)
+            return pixels
 
     def open(self, path: Path) -> h5py.File:
         if path not in self.opened:

@@ -4,62 +4,48 @@ HDF5 answers with a fill value, and no error, for a chunk that was never written
 is gone. So both are looked for here before any frame is read.
 """
 
-import functools
 import math
-import threading
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import h5py
-import imagecodecs
 import numpy as np
 
 from slicefarm.model.errors import invalid
 from slicefarm.sources.files import hdf5
 from slicefarm.sources.files.contents import Frame, Frames, reading
+from slicefarm.sources.files.hdf5_gzip import GzipChunks
 from slicefarm.sources.source import Pixels
 
 SLAB_BYTES = 1 << 28
 MAX_STORED_FRAMES = 200_000
 _MAX_NESTING = 8
-_GZIP, _SHUFFLE = h5py.h5z.FILTER_DEFLATE, h5py.h5z.FILTER_SHUFFLE
 
 
 class DatasetStack:
     """(frame, row, column), a single frame, or sinograms: (row, frame, column)."""
 
-    def __init__(self, dataset: h5py.Dataset) -> None:
+    def __init__(self, dataset: h5py.Dataset, files: hdf5.Hdf5Files) -> None:
         if dataset.ndim not in (2, 3) or dataset.dtype.kind == "b":
             raise invalid(f"{dataset.name} has the shape {dataset.shape}, but must be counts, as (frame, row, column).")
         self._dataset, self.path = dataset, Path(dataset.file.filename)
-        self._axes = _axes(dataset)
+        self._axes, self._files = _axes(dataset), files
         self.name, self.dtype = dataset.name, dataset.dtype
         self.count, rows, columns = self._in_order(dataset.shape)
         if self.count > MAX_STORED_FRAMES:
             raise invalid(f"{self.name} has {self.count} frames, and at most {MAX_STORED_FRAMES} can be looked at.")
         self.frame_shape = (rows, columns)
         layout = dataset.id.get_create_plist()
-        self._filters = [layout.get_filter(index)[0] for index in range(layout.get_nfilters())]
+        filters = [layout.get_filter(index)[0] for index in range(layout.get_nfilters())]
         self._chunk = self._in_order(dataset.chunks) if dataset.chunks else (1, rows, columns)
-        self.packed = bool(self._filters) or self._chunk[2] < columns or dataset.is_virtual
-        fitting = max(1, SLAB_BYTES // max(1, rows * columns * self.dtype.itemsize))
-        self._slab_frames = min(self._chunk[0], fitting) if self.packed else 1
-        self._slab = functools.lru_cache(2)(self._read_slab)  # Two, since threads straddle the end of a slab.
-        self._reading_slab = threading.Lock()
-        self._inflates = (
-            self._filters in ([_GZIP], [_SHUFFLE, _GZIP])
-            and self._axes == (0, 1, 2)
-            and self._chunk[::2] == (1, columns)
-        )
+        self.packed = bool(filters) or self._chunk[2] < columns or dataset.is_virtual
+        self._gzip = GzipChunks.of(dataset, filters)
 
     def read(self, index: int, rows: range) -> Pixels:
         with reading(self.path, *hdf5.FAILURES):
-            if self._slab_frames > 1:
-                with self._reading_slab:
-                    return self._slab(index // self._slab_frames)[index % self._slab_frames, rows.start : rows.stop]
-            if self._inflates and (pixels := self._inflate(index, rows)) is not None:
-                return pixels
-            frame: Pixels = self._select(slice(index, index + 1), slice(rows.start, rows.stop))[0]
+            if self.packed and self._chunk[0] > 1:
+                return self._from_slab(index, rows)
+            frame: Pixels = self._select(range(index, index + 1), rows)[0]
             return frame
 
     def written(self) -> Sequence[bool]:
@@ -82,30 +68,22 @@ class DatasetStack:
     def _in_order(self, sides: Sequence[int], single: int = 1) -> tuple[int, ...]:
         return tuple(sides[axis] for axis in self._axes) if len(sides) == 3 else (single, *sides)
 
-    def _select(self, frames: slice, rows: slice) -> Pixels:
-        if self._axes == (0, 1):
-            return np.asarray(self._dataset[rows])[None]
-        wanted = (frames, rows, slice(None))
-        return np.transpose(self._dataset[tuple(wanted[self._axes.index(axis)] for axis in range(3))], self._axes)
+    def _select(self, frames: range, rows: range) -> Pixels:
+        wanted = (frames, rows, range(self.frame_shape[1]))
+        single = len(self._axes) == 2
+        box = wanted[1:] if single else [wanted[self._axes.index(axis)] for axis in range(3)]
+        pixels = self._gzip.read(box, self._files.unpackers) if self._gzip else None
+        if pixels is None:
+            pixels = np.asarray(self._dataset[tuple(slice(side.start, side.stop) for side in box)])
+        return pixels[None] if single else pixels.transpose(self._axes)
 
-    def _read_slab(self, slab: int) -> Pixels:
-        """Frames that share chunks are unpacked together."""
-        return self._select(slice(slab * self._slab_frames, (slab + 1) * self._slab_frames), slice(None))
-
-    def _inflate(self, index: int, rows: range) -> Pixels | None:
-        """HDF5 unpacks in one thread at a time, and gzip is slow. None if a chunk has skipped a filter."""
-        height, parts = self._chunk[1], []
-        tops = range(rows.start - rows.start % height, rows.stop, height)
-        for top in tops:
-            skipped, packed = self._dataset.id.read_direct_chunk((index, top, 0))
-            if skipped:
-                return None
-            size = height * self.frame_shape[1] * self.dtype.itemsize
-            plain = np.frombuffer(imagecodecs.deflate_decode(packed, out=size), np.uint8)
-            if _SHUFFLE in self._filters:
-                plain = np.stack(list(plain.reshape(self.dtype.itemsize, -1)), axis=1)
-            parts.append(plain.view(self.dtype).reshape(height, self.frame_shape[1]))
-        return (parts[0] if len(parts) == 1 else np.concatenate(parts))[rows.start - tops.start :][: len(rows)]
+    def _from_slab(self, index: int, rows: range) -> Pixels:
+        """Frames that share chunks are unpacked together, as many as fit."""
+        depth, fitting = self._chunk[0], SLAB_BYTES // (len(rows) * self.frame_shape[1] * self.dtype.itemsize or 1)
+        sharing = range(self.count)[index - index % depth :][:depth]
+        slab = sharing[index % depth - index % depth % max(1, fitting) :][: max(1, fitting)]
+        pixels: Pixels = self._files.slab(self._select, slab, rows)[index - slab.start]
+        return pixels
 
 
 def frames_of(
@@ -114,7 +92,7 @@ def frames_of(
     """The `wanted` frames, or all. One beyond the dataset's end counts as never written."""
     if not dataset.size:
         return [None] * len(wanted or ())
-    stack = DatasetStack(dataset)
+    stack = DatasetStack(dataset, files)
     wanted = range(stack.count) if wanted is None else wanted
     if dataset.is_virtual:
         return _virtual_frames(dataset, stack, files, wanted, nesting)

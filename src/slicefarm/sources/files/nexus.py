@@ -82,7 +82,7 @@ class KeyedFrames(Contents):
 
     @functools.cached_property
     def _stored(self) -> int:
-        return DatasetStack(self._data).count
+        return DatasetStack(self._data, self._files).count
 
     @functools.cached_property
     def _keys(self) -> NDArray[np.float64]:

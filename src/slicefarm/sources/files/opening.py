@@ -47,6 +47,8 @@ class _Opening:
         _at_most_one(angle_units=choices.angle_units, angle_range=choices.angle_range)
         taken = [path for locator in locators.values() if locator for path in self._tiffs(locator)]
         contents = self._contents(self._path, choices, taken)
+        if type(contents) is tiff.TiffFiles and len(contents.frames("projections")) == 1:
+            raise invalid(f"{self._path} is a single image. For a scan with a file for each frame, give their folder.")
         borrowed = {
             kind: self._references(kind, locator, contents.notes)
             for kind, locator in locators.items()
@@ -119,7 +121,7 @@ class _Opening:
         path, inside = self._split(locator)
         if inside is not None:
             return hdf5.angle_list(hdf5.require(self._files.open(path), inside))
-        if path.is_file() and not h5py.is_hdf5(path):
+        if path.exists() and not path.is_dir() and not h5py.is_hdf5(path):
             self.lists.append(path)
             return read_angles(path)
         other = self._contents(path, Choices())

@@ -12,9 +12,9 @@ from slicefarm.sources.source import Pixels
 def pixel_type(frames: Mapping[FrameKind, Sequence[Frame]], notes: list[str]) -> PixelType:
     """The projections' own type if the cluster takes it and it holds every flat and dark. Otherwise float32."""
     types = {kind: sorted({frame.stack.dtype.name for frame in some}) for kind, some in frames.items()}
-    own, *other = types["projections"]
+    own = types["projections"][0]
     references = (*frames["flats"], *frames["darks"])
-    if not other and own in PIXEL_BYTES and all(_fits(frame, own) for frame in references):
+    if own in PIXEL_BYTES and all(_fits(frame, own) for frame in references):
         return own
     found = [(name, kind) for kind, names in types.items() for name in names]
     if rounded := [f"{name} {kind}" for name, kind in found if not np.can_cast(name, np.float32)]:

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from pathlib import Path, PurePath
 
 from slicefarm.model.errors import Problem, invalid
-from slicefarm.model.scan import FrameKind
+from slicefarm.model.scan import MAX_ANGLES, FrameKind
 from slicefarm.sources.files import tiff_names
 from slicefarm.sources.files.angle_text import read_angles
 from slicefarm.sources.files.contents import AngleList, Contents, Frame, FrameIds, listed, reading
@@ -83,8 +83,15 @@ class TiffFolder(TiffFiles):
         }
         self._paths = {kind: [folder / name for name in kinds[kind]] for kind in self._paths}
         self._paths["projections"] = chosen or self._main_series(kinds["projections"])
+        if (count := len(self._paths["projections"])) > MAX_ANGLES:
+            raise invalid(f"{folder} has {count} files of projections, but a scan can have at most {MAX_ANGLES}.")
 
     def frames(self, kind: FrameKind) -> list[Frame]:
+        if kind == "projections" and not self._paths[kind]:
+            raise invalid(
+                f"The TIFF files in {self.name} are all named like flats, darks or results. Give the scan's own "
+                "folder, or name the projections with --projections 'PATTERN'."
+            )
         if kind != "projections":
             series = tiff_names.by_series([path.relative_to(self._folder) for path in self._paths[kind]])
             if len(series) > 1:

@@ -8,6 +8,7 @@ from pathlib import PurePath
 from slicefarm.model.scan import FrameKind
 
 _NUMBER = re.compile(r"((?:(?<![^_ /])-)?[0-9]+(?:\.[0-9]+)?)")
+_DIGITS = re.compile(r"([0-9]+)")
 _WORD = re.compile(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])")
 _AROUND = r"(?:pre|post)?(?:{})(?:s|fields?|images?|frames?|before|after|start|end)?"
 _DARK = re.compile(_AROUND.format("dark|drk|df|dc"))
@@ -18,12 +19,13 @@ _LARGEST_COUNTER = 10**6
 
 
 def in_natural_order(names: Sequence[PurePath]) -> list[PurePath]:
-    """`p_2` comes before `p_10`."""
+    """Series by series, and `p_2` before `p_10`."""
 
-    def key(name: PurePath) -> tuple[list[str | float], PurePath]:
-        return [float(part) if index % 2 else part.lower() for index, part in enumerate(_parts(name))], name
-
-    return sorted(names, key=key)
+    ordered = []
+    for series in by_series(sorted(names)).values():
+        numbers = _numbers(series)
+        ordered += [name for _, name in sorted(zip(numbers, series, strict=True))]
+    return ordered
 
 
 def by_kind(names: Sequence[PurePath]) -> dict[FrameKind | None, list[PurePath]]:
@@ -48,7 +50,7 @@ def by_series(names: Sequence[PurePath]) -> dict[str, list[PurePath]]:
 
 def changing_numbers(names: Sequence[PurePath]) -> list[tuple[float, ...]]:
     """Each of the numbers in a series' names that is not the same in all."""
-    fields = zip(*([float(part) for part in _parts(name)[1::2]] for name in names), strict=False)
+    fields = zip(*_numbers(names), strict=False)
     return [field for field in fields if len(set(field)) > 1]
 
 
@@ -61,8 +63,16 @@ def counter(names: Sequence[PurePath]) -> list[int] | None:
 
 
 def last_number(name: PurePath) -> int | None:
-    numbers = re.findall(r"[0-9]+", name.stem)
+    numbers = _DIGITS.findall(name.stem)
     return int(numbers[-1]) if numbers and int(numbers[-1]) < _LARGEST_COUNTER else None
+
+
+def _numbers(series: Sequence[PurePath]) -> list[list[float]]:
+    """Points and minus signs are part of a number, as in angles, unless the names just count, as `scan_2.17` does."""
+    plain = [_DIGITS.split(str(name.with_suffix(""))) for name in series]
+    changing = sum(len(set(field)) > 1 for field in zip(*plain, strict=False))
+    counts = changing == 1 and len({tuple(parts[::2]) for parts in plain}) == 1
+    return [list(map(float, parts[1::2])) for parts in (plain if counts else map(_parts, series))]
 
 
 def _parts(name: PurePath) -> list[str]:

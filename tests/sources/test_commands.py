@@ -1,0 +1,179 @@
+"""`reconstruct` and `submit` on each format, as a user runs them."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+
+import numpy as np
+import pytest
+
+from benchmarks.files import FORMATS
+from slicefarm import Client, engine
+from slicefarm.model.scan import FRAME_KINDS
+from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
+from tests.engine.test_samples import PASS_MARK, distance
+from tests.sources.scan_files import dxchange, tiff_folder
+from tests.system.commands import refusal, slicefarm
+from tests.waiting import eventually
+
+SOURCE = SyntheticScan(synthetic_settings(rows=11, columns=65, angles=90, flats=5, darks=2), seed=5)
+SETTINGS = SOURCE.settings
+STACKS = {kind: SOURCE.read_band(kind, range(SETTINGS.count(kind)), range(SETTINGS.rows)) for kind in FRAME_KINDS}
+CENTER = "--center", SETTINGS.center
+
+
+@pytest.fixture(scope="module")
+def reference():
+    with engine.Threads(1) as threads:
+        return np.stack(list(engine.reconstruct(SETTINGS, SOURCE.read_band, threads)))
+
+
+@pytest.fixture
+def scan(tmp_path):
+    FORMATS["dxchange-gzip"](STACKS, SETTINGS, tmp_path / "scan.h5")
+    return tmp_path / "scan.h5"
+
+
+@pytest.fixture
+def local(tmp_path):
+    """Gives the slices, the recipe and all that was printed."""
+
+    def run(file, *flags):
+        result = slicefarm("reconstruct", file, "--out", tmp_path / "out.npy", "--threads", 2, *flags)
+        assert result.returncode == 0, result.stderr
+        recipe = json.loads((tmp_path / "out.recipe.json").read_text())
+        return np.load(tmp_path / "out.npy"), recipe, result.stdout + result.stderr
+
+    return run
+
+
+@pytest.fixture
+def submit(cluster_file):
+    def run(name, file, *flags):
+        result = slicefarm("submit", file, "--cluster", cluster_file, "--scan", f"files/{name}", *flags)
+        assert result.returncode == 0, result.stderr
+        return volume_of(cluster_file, f"files/{name}"), result.stdout + result.stderr
+
+    return run
+
+
+def volume_of(cluster_file, scan):
+    with Client.from_file(cluster_file) as client:
+        return np.stack([client.slice(scan, row) for row in range(client.status(scan).rows)])
+
+
+@pytest.mark.parametrize("name", ["dxchange-gzip-cubes", "nxtomo-bitshuffle", "tiff", "tiff-pages"])
+def test_each_format_gives_the_engines_bytes_here_and_on_a_cluster(name, tmp_path, local, submit, reference):
+    FORMATS[name](STACKS, SETTINGS, file := tmp_path / "scan")
+    assert local(file, *CENTER)[0].tobytes() == submit(name, file, *CENTER)[0].tobytes() == reference.tobytes()
+
+
+@pytest.mark.parametrize(
+    ("file", "center", "rows"),
+    [("pin/tiff", 85.5, (70, 100)), ("pin/pin.nx", 85.5, (70, 100)), ("tooth/tooth.h5", 295.0, (0, 1))],
+)
+def test_the_samples_match_tomopy(shared, local, file, center, rows):
+    volume, *_ = local(shared / "data" / file, "--center", center)
+    for row in rows:
+        assert distance(volume[row], f"{file.partition('/')[0]}/ref_row{row}.npy", center) < PASS_MARK
+
+
+def test_the_pin_needs_no_flags_and_a_copy_of_it_is_the_same_scan(shared, tmp_path, local, submit):
+    volume, recipe, said = local(shared / "data/pin/tiff")
+    assert 85.25 <= recipe["settings"]["center"] <= 86.1
+    assert "11 to 101" in said
+    for folder in (shared / "data/pin/tiff", shutil.copytree(shared / "data/pin/tiff", tmp_path / "copy")):
+        on_cluster, said_there = submit("pin", folder)
+        assert on_cluster.tobytes() == volume.tobytes()
+        assert sorted(said_there.splitlines()[:1] + said_there.splitlines()[2:]) == sorted(
+            said.splitlines()[:1] + said.splitlines()[2:]
+        )
+
+
+def test_both_commands_take_the_same_choices_and_find_the_same_centre(scan, local, submit, reference):
+    flags = "--filter", "hann", "--remove-rings", "--pixel-size-um", 1.5, "--angle-range", 10, 188
+    (volume, recipe, said), (on_cluster, said_there) = local(scan, *flags), submit("choices", scan, *flags)
+    assert volume.tobytes() == on_cluster.tobytes() != reference.tobytes()
+    settings = recipe["settings"]
+    assert (settings["filter"], settings["remove_rings"], settings["pixel_size_um"]) == ("hann", True, 1.5)
+    assert settings["center"] == pytest.approx(SETTINGS.center, abs=0.5)
+    assert f"Found the centre at {settings['center']:g}" in said
+    assert said.splitlines()[0] == said_there.splitlines()[0]
+
+
+def test_a_range_of_rows_has_the_bytes_of_those_rows(scan, local, reference):
+    volume, recipe, _ = local(scan, *CENTER, "--rows", "3:9")
+    assert volume.tobytes() == reference[3:9].tobytes()
+    assert recipe["origin"]["asked"] == {"row_range": [3, 9]}
+
+
+def test_an_earlier_scan_lends_its_centre_flats_and_darks(scan, tmp_path, submit, reference):
+    submit("lender", scan, *CENTER)
+    FORMATS["nxtomo"](STACKS | {"flats": STACKS["flats"] // 2}, SETTINGS, other := tmp_path / "other.nx")
+    (tmp_path / "darks.h5").unlink()
+    lent = [word for what in ("center", "flats", "darks") for word in (f"--{what}-from", "files/lender")]
+    volume, said = submit("borrower", other, *lent)
+    assert volume.tobytes() == reference.tobytes()
+    assert "The flats are those of files/lender" in said
+    assert "no darks" not in said
+
+
+def test_a_scan_without_beam_is_finite_and_warned_of(tmp_path, local):
+    dark = STACKS["darks"][:1]
+    FORMATS["dxchange"]({"darks": dark, "flats": dark, "projections": dark.repeat(90, 0)}, SETTINGS, tmp_path / "a.h5")
+    volume, _, said = local(tmp_path / "a.h5")
+    assert np.isfinite(volume).all()
+    assert "Was the beam on" in said
+    assert "No centre was found" in said
+
+
+def test_a_full_turn_about_an_axis_near_the_edge_is_refused_by_name(scan, tmp_path, cluster_file):
+    flags = "--angle-range", 0, 356, "--center", 6
+    here = refusal("reconstruct", scan, "--out", tmp_path / "out.npy", *flags)
+    assert "360" in here
+    assert here == refusal("submit", scan, "--cluster", cluster_file, "--scan", "files/offset", *flags)
+    assert list(tmp_path.iterdir()) == [scan]
+
+
+@pytest.mark.parametrize(
+    ("flags", "words"),
+    [
+        ("--out out.npy --rows 3:9", "within 0:5"),
+        ("--out out.npy --rows 3", "FIRST:STOP"),
+        ("--out tiffs/flat_0.tif --flats tiffs", "the scan itself"),
+        ("--out tiffs/angles.txt --angles tiffs/angles.txt", "the scan itself"),
+    ],
+)
+def test_a_mistake_changes_no_file(h5, tmp_path, flags, words):
+    dxchange(h5), tiff_folder(tmp_path / "tiffs")
+    before = {path: path.read_bytes() for path in tmp_path.rglob("*.*")}
+    result = slicefarm("reconstruct", h5, *flags.split(), cwd=tmp_path)
+    assert (result.returncode, words in result.stderr) == (1, True)
+    assert {path: path.read_bytes() for path in tmp_path.rglob("*.*")} == before
+
+
+def test_several_files_get_through_while_a_store_and_a_worker_die_and_a_sender_is_killed(start_cluster, tmp_path):
+    source = SyntheticScan(synthetic_settings(rows=24, columns=128, angles=600), seed=9)
+    stacks = {kind: source.read_band(kind, range(source.settings.count(kind)), range(24)) for kind in FRAME_KINDS}
+    cluster_file, commands = start_cluster(), {}
+    for name in ("dxchange-gzip", "nxtomo", "tiff-lzw"):
+        FORMATS[name](stacks, source.settings, tmp_path / name)
+        commands[name] = ["slicefarm", "submit", tmp_path / name, "--cluster", cluster_file, "--scan", f"g/{name}"]
+    senders = {name: subprocess.Popen(command) for name, command in commands.items()}
+    try:
+        with Client.from_file(cluster_file) as client:
+            eventually(lambda: client.scans(match="tiff").scans, patience_s=120)
+        senders["tiff-lzw"].kill(), senders["tiff-lzw"].wait()
+        nodes = json.loads(cluster_file.read_text())["nodes"]
+        for role in ("store", "worker"):
+            os.killpg(next(node["pid"] for node in nodes if node["role"] == role), signal.SIGKILL)
+        senders["tiff-lzw"] = subprocess.Popen(commands["tiff-lzw"])
+        assert [sender.wait(200) for sender in senders.values()] == [0, 0, 0]
+    finally:
+        for sender in senders.values():
+            sender.kill(), sender.wait()
+    assert slicefarm("reconstruct", tmp_path / "nxtomo", "--out", tmp_path / "out.npy").returncode == 0
+    for name in commands:
+        assert volume_of(cluster_file, f"g/{name}").tobytes() == np.load(tmp_path / "out.npy").tobytes()

@@ -22,7 +22,9 @@ _DECIMAL_COMMA = re.compile(rf"([-+]?\d+),(\d+)(?:e[-+]?\d+)?(?:{_UNIT})?", re.I
 _UNIT_IN_HEADER = re.compile(rf"°|(?<![a-z])(?:{_UNIT}|mrad|grad|gon)(?![a-z])", re.I)
 _ANGLE_WORD = re.compile(r"angle|theta|θ|omega|tilt|(?<![a-z])(?:rot|phi|ang)", re.I)
 _ANGLE_HEADER = re.compile(f"{_ANGLE_WORD.pattern}|{_UNIT_IN_HEADER.pattern}", re.I)
-_COUNTER_HEADER = re.compile(r"index|idx|frame|image|number|no|nr|[ink]", re.I)
+_COUNTER_HEADER = re.compile(
+    r"(?:(?:index|idx|frame|image|img|proj\w*|number|num|no|nr|id|step|[ink])[ _.]?){0,3}", re.I
+)
 _SPOILT_NUMBER = re.compile(r"\W*\d+(?:[.,]\d+)?\W*|n/?a|#\S+", re.I)
 _SPACE_BEFORE_UNIT = re.compile(rf"(?<=[\d.]) (?=(?:{_UNIT})(?![a-z]))| (?=[(\[]\S*[)\]])", re.I)
 
@@ -155,7 +157,7 @@ def _has_decimal_commas(above: list[_Line], body: list[_Line], name: str) -> boo
     if len(pairs) < len(body) or len(set(fractions)) < 2 or any(re.match("0.", part) for part in fractions):
         return True
     counts_up, has_header = _is_counter(list(map(float, wholes))), bool(above) and _is_pair_header(above[-1].text)
-    if counts_up and has_header:
+    if counts_up and has_header and _COUNTER_HEADER.fullmatch(_cells(above[-1].text, ",")[0]):
         return False
     if has_header or counts_up:
         raise invalid(
@@ -199,7 +201,7 @@ def _named_column(header: list[str], rows: list[list[str]], name: str) -> int | 
     named = [column for column, title in enumerate(header) if _ANGLE_WORD.search(title)]
     named = named or [column for column, title in enumerate(header) if _UNIT_IN_HEADER.search(title)]
     if width == 1:
-        if _COUNTER_HEADER.fullmatch(header[0]):
+        if header[0] and _COUNTER_HEADER.fullmatch(header[0]):
             raise invalid(f"{name} has numbers only under {header[0]!r}, and no angles.")
         return None
     filled = [column for column in named if any(_numbers(row[column : column + 1]) for row in rows)]

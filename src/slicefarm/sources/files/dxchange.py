@@ -51,14 +51,17 @@ class Dxchange(Contents):
         return Rotation(start, step, int(count) if count and 0 < count <= 10 * MAX_ANGLES else None)
 
     def frame_ids(self) -> FrameIds | None:
-        if (dataset := hdf5.find(self._file, _IDS)) is None:
+        if not isinstance(dataset := hdf5.get(self._file, _IDS), h5py.Dataset) or dataset.dtype.kind not in "uif":
             return None
-        ids = hdf5.values(dataset).astype(np.int64)
+        with np.errstate(invalid="ignore"):
+            ids = hdf5.values(dataset).astype(np.int64)
         for name in _DESTINATIONS:
             if isinstance(destinations := hdf5.get(self._file, name), h5py.Dataset) and destinations.size == len(ids):
-                is_projection = np.array([hdf5.text(to) == FRAMES["projections"] for to in hdf5.values(destinations)])
+                is_projection = np.array(
+                    [hdf5.text(to) == FRAMES["projections"] for to in hdf5.values(destinations)], bool
+                )
                 return self._usable(FrameIds(ids[is_projection].tolist(), ids[~is_projection].tolist(), True))
-        return self._usable(FrameIds(ids.tolist(), [], True))
+        return None if (np.diff(ids) == 1).all() else self._usable(FrameIds(ids.tolist(), [], True))
 
     def _usable(self, ids: FrameIds) -> FrameIds | None:
         if len(ids.projections) == len(self.frames("projections")) and (np.diff(ids.projections) > 0).all():

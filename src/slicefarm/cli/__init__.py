@@ -1,5 +1,6 @@
 """The `slicefarm` command. Each command imports its heavy modules itself, so that nodes start fast."""
 
+import os
 import signal
 import sys
 
@@ -19,6 +20,7 @@ for module in (demo, nodes, scans, export, manage, bridges, access):
 
 
 def main() -> None:
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # No command uses BLAS, whose pool would start a thread a core.
     # Every request to stop unwinds like Ctrl-C, so that a command stops the processes that it started.
     signal.signal(signal.SIGINT, signal.default_int_handler)
     signal.signal(signal.SIGTERM, signal.default_int_handler)

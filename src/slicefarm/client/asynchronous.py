@@ -58,6 +58,7 @@ class AsyncClient:
     ) -> None:
         if not endpoints or isinstance(endpoints, str):
             raise invalid("Give a list of at least one endpoint URL.")
+        self.authority = authority
         self._session = open_session(token, authority=authority)
         patience = Patience(patience_s)
         self._endpoints = Endpoints(self._session, endpoints, patience)
@@ -142,6 +143,11 @@ class AsyncClient:
             if time.monotonic() - asked_at < held_s / 2:
                 await self.wait(scan, 0)  # An early refusal means that the scan was cancelled, and this raises that.
         raise refusal
+
+    async def slice_link(self, scan: str, row: int) -> str:
+        """A URL at a store that serves the final slice, and needs no token. Raises 409 `not_final`."""
+        answer = await self._endpoints.ask("GET", f"{scan_path(scan)}/slices/{row}", allow_redirects=False)
+        return answer.headers["Location"]
 
     async def preview(self, scan: str, row: int) -> Preview:
         """The slice so far. Raises 409 `no_preview` if computing has not begun on that row."""

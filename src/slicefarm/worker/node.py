@@ -73,6 +73,7 @@ class _Worker:
         await self._computer.calibrate()
         await run_together(
             self._keep_in_touch(),
+            self._stores.keep_connected("tier"),
             *(self._keep_stepping(self._fetch_a_chunk) for _ in range(_FETCH_LANES)),
             self._keep_stepping(self._compute_a_chunk),
             *(self._keep_stepping(self._return_a_slice) for _ in range(MOST_AT_ONCE)),

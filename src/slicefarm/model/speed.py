@@ -8,6 +8,7 @@ from slicefarm.model.scan import ScanSettings
 
 _LEAST_SLICE_S = 0.005
 """However small, a slice takes a worker's time for its requests and two syncs."""
+_WITH_RING_REMOVAL = 1.9
 
 
 class Speed(msgspec.Struct, frozen=True, array_like=True):
@@ -18,6 +19,7 @@ class Speed(msgspec.Struct, frozen=True, array_like=True):
 
     def adding_s(self, settings: ScanSettings, rows: float, angles: float) -> float:
         by_engine_s = rows * angles * settings.columns / self.samples_per_s
+        by_engine_s *= _WITH_RING_REMOVAL if settings.remove_rings else 1
         return max(by_engine_s, settings.updates(rows, angles) / self.updates_per_s)
 
     def whole_scan_s(self, settings: ScanSettings) -> float:

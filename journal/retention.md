@@ -1,0 +1,39 @@
+# Archiving, draining and shares
+
+A day is 9 TB before second copies, and 14 groups share the stores. These choices were made on paper.
+
+## What the archive holds
+
+| Option | For | Against |
+|---|---|---|
+| HDF5 for frames and slices | Any program reads it | One writer a file, so 60 GB pass through one machine. Serving the same bytes needs a second read path |
+| **The stores' own blobs (kept)** | Every store writes its part at once. Reading is one fallback in `Disk`, so slices, frames and re-runs all work, checksums included | Other programs need `export` |
+
+A record with no holders means "in the archive", and any store of the tier serves it. Workers with old holders still get
+their bands, from the fallback.
+
+The writer does not verify its own work. It would read its page cache, and an unmounted mount point would pass, on the
+store's own root disk. A store on another machine reads each blob back.
+
+Archiving runs inside a scan's audit turn, a round at a time. In a loop of its own it could have written into the archive
+after a deletion had cleared it.
+
+## Draining
+
+A store that is being drained is told to writers as one that is down, which they already try last. Repair already moved slices off
+the stores beside the workers, and now moves anything off a draining store. So no writer changed. Whether it is
+empty is asked of its disk, and not worked out from records, whose holders are only hints.
+
+## Shares
+
+Scans accepted earlier go first, which is a promise. So fairness can only act at admission.
+
+| Rule | Why not |
+|---|---|
+| Always hold a group to half of the cluster | One group's Kestrel scans, 35 s apart, would be refused on an idle cluster |
+| Hold it to half only once another group was refused | A queue of files with deadlines of a day would by then be a day long |
+| Let scans with long deadlines give way | It breaks the order that users were promised |
+
+The kept rule is the second, with a cap of a minute on any group's queue in a cluster that has other users. `submit` waits
+out the refusal, and a minute of queue keeps the workers busy, so nothing is lost by it. The first scan of a group that finds
+the cluster full is still refused once.

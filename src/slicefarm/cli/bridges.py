@@ -1,7 +1,195 @@
 """Commands that bridge live detectors."""
 
+import contextlib
+import dataclasses
+import functools
+import inspect
+import logging
+import sys
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any, Literal, cast
+
 import typer
+
+from slicefarm.model.errors import invalid
+from slicefarm.model.scan import FRAME_KINDS, MAX_ANGLES, MAX_REFERENCE_FRAMES, FilterName, FrameKind
+
+if TYPE_CHECKING:
+    from slicefarm.bridges.bridge import Detector, Intake
+
+    Connect = Callable[[Intake], Detector] | None
+
+_RECIPE, _HOLDING = "Reconstruction", "Holding frames"
+_FOR_NEW_SCANS = ("group", "prefix", "scans", "silence_s")
+_EXTRA_MODULES = ("cbor2", "dectris", "p4p", "zmq")
+
+Mode = Literal["start", "end", "both", "none"]
+RotationStart = Annotated[float | None, typer.Option(help="The first projection's angle, in degrees.")]
+RotationStep = Annotated[float | None, typer.Option(help="Degrees from one projection to the next.")]
+Count = Annotated[int | None, typer.Option(min=0, max=MAX_REFERENCE_FRAMES, help="How many are taken at a time.")]
+
+
+def _option(panel: str, text: str, *names: str, **more: Any) -> Any:
+    return typer.Option(*names, help=text, rich_help_panel=panel, **more)
+
+
+def _lender(text: str) -> Any:
+    return _option(_RECIPE, text, metavar="GROUP/NAME|previous")
+
+
+def _run(
+    connect: "Connect",
+    cluster: Annotated[Path, typer.Option(metavar="FILE", help="The cluster.json of a cluster.")],
+    group: Annotated[str | None, typer.Option(help="The group that gets the scans.")],
+    prefix: Annotated[str, typer.Option(help="Scans are named PREFIX-DATE-TIME-ID.")] = "scan",
+    scans: Annotated[int | None, typer.Option(min=1, help="Stop after this many scans.")] = None,
+    center: Annotated[float | None, _option(_RECIPE, "The rotation axis, as a column. Default: search.")] = None,
+    center_from: Annotated[str | None, _lender("Reuse this scan's centre.")] = None,
+    flats_from: Annotated[str | None, _lender("Use this scan's flats. `previous`: if a scan has none.")] = None,
+    darks_from: Annotated[str | None, _lender("Use this scan's darks. `previous`: if a scan has none.")] = None,
+    flat_value: Annotated[float | None, _option(_RECIPE, "The open beam's counts, if a scan has no flats.")] = None,
+    filter: Annotated[FilterName, _option(_RECIPE, "The ramp filter's window.")] = "shepp",
+    remove_rings: Annotated[bool, _option(_RECIPE, "Remove rings.")] = False,
+    pixel_size_um: Annotated[float | None, _option(_RECIPE, "To record with the result.")] = None,
+    fps: Annotated[float | None, _option(_RECIPE, "Frames a second. Default: as the detector shows.")] = None,
+    deadline_s: Annotated[float, _option(_RECIPE, "The tail to ask for.")] = 60,
+    spool: Annotated[Path, _option(_HOLDING, "Frames wait here.", metavar="FOLDER")] = Path("slicefarm-spool"),
+    memory_mb: Annotated[
+        int | None, _option(_HOLDING, "Default: a quarter of what is available, up to 8,000.", min=1)
+    ] = None,
+    drain_s: Annotated[float, _option(_HOLDING, "After a signal, deliver for this long.", min=0, max=1e6)] = 10,
+    silence_s: Annotated[float, _option(_HOLDING, "Stop waiting for a scan's frames after this.", min=0.1)] = 60,
+) -> None:
+    given = locals()
+    import psutil
+    import uvloop
+
+    with _needing("dectris"):
+        from slicefarm.bridges.bridge import Operation, run_bridge
+        from slicefarm.bridges.choices import Choices
+
+    choices = Choices(**{field.name: given[field.name] for field in dataclasses.fields(Choices)})
+    memory_bytes = memory_mb * 10**6 if memory_mb else min(psutil.virtual_memory().available // 4, 8 * 10**9)
+    operation = Operation(cluster, spool, memory_bytes, group, prefix, scans, drain_s, silence_s)
+    logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%Y-%m-%d %H:%M:%S", force=True)
+    logging.getLogger("slicefarm.bridges").setLevel(logging.INFO)
+    sys.exit(uvloop.run(run_bridge(connect, choices, operation)))
+
+
+def dectris(
+    address: Annotated[str, typer.Argument(metavar="HOST[:PORT]", help="The detector. Its port is 31001.")],
+    order: Annotated[
+        str | None, typer.Option(metavar="KIND,KIND,...", help="As taken, such as darks,flats,projections,flats.")
+    ] = None,
+    flats: Count = None,
+    darks: Count = None,
+    axis: Annotated[str | None, typer.Option(help="The goniometer's axis. Default: the one that moves.")] = None,
+    rotation_start: RotationStart = None,
+    rotation_step: RotationStep = None,
+    channel: Annotated[str | None, typer.Option(help="Such as threshold_2. Default: the first.")] = None,
+) -> "Connect":
+    """Stream a Dectris detector's series (Stream V2) to a cluster, scan after scan."""
+    with _needing("dectris"):
+        from slicefarm.bridges.dectris.listener import Listener
+        from slicefarm.bridges.dectris.series import Agreement
+
+    counts: dict[FrameKind, int | None] = {"darks": darks, "flats": flats}
+    agreement = Agreement(
+        order=_kinds(order) if order else (),
+        counts={kind: count for kind, count in counts.items() if count},
+        axis=axis,
+        start_deg=rotation_start,
+        step_deg=rotation_step,
+    )
+    return functools.partial(Listener, address, channel, agreement)
+
+
+def pva(
+    channel: Annotated[str, typer.Argument(help="The image channel, such as 2bmb:Pva1:Image.")],
+    tomoscan: Annotated[
+        str | None, typer.Option(metavar="PREFIX", help="Follow tomoscan's variables for whatever is not given here.")
+    ] = None,
+    angles: Annotated[int | None, typer.Option(min=1, max=MAX_ANGLES, help="Projections in a scan.")] = None,
+    rotation_start: RotationStart = None,
+    rotation_step: RotationStep = None,
+    flats: Count = None,
+    darks: Count = None,
+    flat_mode: Annotated[Mode | None, typer.Option(case_sensitive=False, help="Default: start.")] = None,
+    dark_mode: Annotated[Mode | None, typer.Option(case_sensitive=False, help="Default: start.")] = None,
+    attribute: Annotated[
+        str | None, typer.Option(help="What labels a frame. Default: HDF5FrameLocation, SaveDest or FrameType.")
+    ] = None,
+    pause_s: Annotated[float, typer.Option(min=0.01, help="A frame this late may begin another acquisition.")] = 2,
+) -> "Connect":
+    """Stream an areaDetector's frames (pvAccess) to a cluster, scan after scan."""
+    with _needing("pva"):
+        from slicefarm.bridges.pixels import UnusableError
+        from slicefarm.bridges.pva.monitor import Monitor
+        from slicefarm.bridges.pva.plan import plan_from
+
+    variables: dict[str, object] = {
+        "NumAngles": angles,
+        "RotationStart": rotation_start,
+        "RotationStep": rotation_step,
+        "NumFlatFields": flats,
+        "NumDarkFields": darks,
+        "FlatFieldMode": flat_mode and flat_mode.title(),
+        "DarkFieldMode": dark_mode and dark_mode.title(),
+    }
+    given = {name: value for name, value in variables.items() if value is not None}
+    if not tomoscan and (angles is None or rotation_step is None or (flats is None and flat_mode != "none")):
+        raise invalid("Frames carry no angles or counts. Give --tomoscan, or --angles, --rotation-step and --flats.")
+    try:
+        plan_from({"NumAngles": 1, "RotationStep": 1} | given)
+    except UnusableError as error:
+        raise invalid(str(error)) from error
+    return functools.partial(Monitor, channel, attribute, tomoscan, given, pause_s)
+
+
+def deliver() -> "Connect":
+    """Deliver what a bridge has kept in its spool, without a detector."""
+    return None
+
+
+def _kinds(order: str) -> tuple[FrameKind, ...]:
+    kinds = [word.strip().lower().removesuffix("s") + "s" for word in order.split(",")]
+    if set(kinds) <= set(FRAME_KINDS) and kinds.count("projections") == 1:
+        middle = kinds.index("projections")
+        if all(len(set(side)) == len(side) for side in (kinds[:middle], kinds[middle:])):
+            return cast("tuple[FrameKind, ...]", tuple(kinds))
+    raise invalid("--order must list projections once, with darks and flats at most once before and once after.")
+
+
+@contextlib.contextmanager
+def _needing(extra: str) -> Iterator[None]:
+    try:
+        yield
+    except ModuleNotFoundError as error:
+        if (error.name or "").partition(".")[0] not in _EXTRA_MODULES:
+            raise
+        install = f"pip install 'beamline-slice-dispatcher[{extra}]'"
+        raise invalid(f"This command needs the extra {extra}, and {error.name} is missing. Run: {install}") from error
+
+
+def _command(protocol: Callable[..., "Connect"]) -> Callable[..., None]:
+    """A command with the protocol's own options, followed by those that all bridges share."""
+    own, shared = inspect.signature(protocol).parameters, list(inspect.signature(_run).parameters.values())[1:]
+    shared = [parameter for parameter in shared if own or parameter.name not in _FOR_NEW_SCANS]
+
+    def command(**options: Any) -> None:
+        _run(protocol(**{name: options.pop(name) for name in own}), group=options.pop("group", None), **options)
+
+    parameters = [parameter.replace(kind=parameter.KEYWORD_ONLY) for parameter in (*own.values(), *shared)]
+    command.__dict__["__signature__"] = inspect.Signature(parameters)
+    return command
 
 
 def add_commands(app: typer.Typer) -> None:
-    """None yet."""
+    bridge = typer.Typer(
+        help="Stream a live detector to a cluster. Exits 3 if frames were lost, and 4 if some wait in the spool.",
+        no_args_is_help=True,
+    )
+    for protocol in (dectris, pva, deliver):
+        bridge.command(protocol.__name__, help=protocol.__doc__)(_command(protocol))
+    app.add_typer(bridge, name="bridge")

@@ -1,0 +1,181 @@
+"""Scans being put together from labelled frames. Pure: frames appear here by serial number, without their pixels.
+
+A protocol decides what each frame is, and then does exactly one thing with it: places it in the open scan, sets it
+aside for a person to look at, or drops it.
+"""
+
+from collections.abc import Iterable, Mapping, Sequence
+
+import msgspec
+
+from slicefarm.bridges.pixels import Shape
+from slicefarm.model.scan import FRAME_KINDS, MAX_REFERENCE_FRAMES, FrameKind, ScanSettings
+
+NEVER_CAME, NOT_HELD, DAMAGED = "never came", "could not be held", "came damaged"
+
+
+class Frame(msgspec.Struct, frozen=True, array_like=True):
+    serial: int | None
+    """What its pixels are held under. None if there was no room for them."""
+    number: int
+    """The detector's own: `image_id` or `uniqueId`."""
+    shape: Shape
+
+
+class References(msgspec.Struct):
+    """Flats or darks that were taken before the projections."""
+
+    taken: int
+    frames: dict[int, Frame] = {}
+    """By index, of those that came."""
+
+
+class Geometry(msgspec.Struct, frozen=True, kw_only=True):
+    angles_deg: tuple[float, ...]
+    fps: float | None = None
+    pixel_size_um: float | None = None
+
+
+class LiveScan(msgspec.Struct, kw_only=True):
+    name: str
+    shape: Shape
+    geometry: Geometry
+    notes: list[str]
+    counts: dict[FrameKind, int]
+    uncounted: list[FrameKind] = []
+    """Kinds of which an unknown number is still to follow. The scan cannot be declared until then."""
+    placed: dict[FrameKind, dict[int, int | None]]
+    """By index, the serial number of each frame that is to be sent, and None once it is saved or lost."""
+    queue: list[tuple[FrameKind, int]] = []
+    """Those that delivery has not taken up yet."""
+    lost: dict[str, list[tuple[FrameKind, int]]] = {}
+    """By cause. Frames that never came are added at the end."""
+    ended: bool = False
+
+    settings: ScanSettings | None = None
+    """Once the cluster has accepted it."""
+    lenders: dict[FrameKind, str] = {}
+
+    def unsaved(self) -> list[tuple[FrameKind, int, int]]:
+        frames = ((kind, index, serial) for kind in FRAME_KINDS for index, serial in self.placed[kind].items())
+        return [(kind, index, serial) for kind, index, serial in frames if serial is not None]
+
+    def lose(self, cause: str, kind: FrameKind, index: int) -> None:
+        self.placed[kind][index] = None
+        self.lost.setdefault(cause, []).append((kind, index))
+
+    def absent(self) -> list[tuple[FrameKind, int]]:
+        """Slots of which nothing is known yet."""
+        slots = ((kind, index) for kind in FRAME_KINDS for index in range(self.counts[kind]))
+        return [(kind, index) for kind, index in slots if index not in self.placed[kind]]
+
+
+class Aside(msgspec.Struct, frozen=True, array_like=True):
+    folder: str
+    number: int
+    serial: int
+
+
+class Remark(msgspec.Struct, frozen=True):
+    text: str
+    is_loss: bool
+
+
+class Assembly(msgspec.Struct):
+    stem: str = ""
+    """`GROUP/PREFIX`. A scan is named when it is taken, so that no later start hands it to another group."""
+    scans: list[LiveScan] = []
+    """Those not yet delivered, oldest first. Only the last can be open."""
+    aside: list[Aside] = []
+
+    # What the shell has yet to act on.
+    dropped: list[int] = []
+    remarks: list[Remark] = []
+
+    @property
+    def open(self) -> LiveScan | None:
+        return self.scans[-1] if self.scans and not self.scans[-1].ended else None
+
+    def begin(
+        self, label: str, source: str, shape: Shape, plan: Geometry, lead: Mapping[FrameKind, References]
+    ) -> None:
+        """Opens a scan at its first projection. It declares only the leading flats and darks that are in hand."""
+        self.end()
+        name = f"{self.stem}-{label}"
+        counts: dict[FrameKind, int] = {"darks": 0, "flats": 0, "projections": len(plan.angles_deg)}
+        placed: dict[FrameKind, dict[int, int | None]] = {kind: {} for kind in FRAME_KINDS}
+        scan = LiveScan(name=name, shape=shape, geometry=plan, notes=[source], counts=counts, placed=placed)
+        self.scans.append(scan)
+        for kind, references in lead.items():
+            frames = sorted(references.frames.items())
+            usable = {index: frame for index, frame in frames if frame.serial is not None and frame.shape == shape}
+            if others := [frame for _, frame in frames if frame.shape != shape]:
+                self.set_aside(f"{label}/{kind}", others, f"they are {others[0].shape}, and the projections {shape}")
+            if missing := [index for index in range(references.taken) if index not in usable]:
+                text = f"Of {references.taken} leading {kind}, these were lost and are left out: {ranges(missing, 20)}."
+                scan.notes.append(text)
+                self.remark(f"{name}: {text}", is_loss=True)
+            for index, frame in enumerate(usable.values(), self.expect(kind, len(usable))):
+                self.place(kind, index, frame)
+
+    def expect(self, kind: FrameKind, count: int) -> int:
+        """Adds slots for flats or darks to the open scan, and returns the index of the first."""
+        scan = self.scans[-1]
+        first = scan.counts[kind]
+        scan.counts[kind] = min(first + count, MAX_REFERENCE_FRAMES)
+        if first + count > MAX_REFERENCE_FRAMES:
+            self.remark(f"{scan.name}: Only the first {MAX_REFERENCE_FRAMES} {kind} are used.")
+        return first
+
+    def place(self, kind: FrameKind, index: int, frame: Frame) -> None:
+        """The scan ends by itself once every slot is accounted for."""
+        if (scan := self.open) is None or index in scan.placed[kind] or index >= scan.counts[kind]:
+            self.drop([frame])
+            return
+        if frame.shape != scan.shape:
+            scan.lose(f"had another size or type than {scan.shape}", kind, index)
+            self.drop([frame])
+        elif frame.serial is None:
+            scan.lose(NOT_HELD, kind, index)
+        else:
+            scan.placed[kind][index] = frame.serial
+            scan.queue.append((kind, index))
+        scan.ended = not scan.uncounted and all(len(scan.placed[kind]) == n for kind, n in scan.counts.items())
+
+    def end(self) -> None:
+        """No more frames will come for the open scan, if there is one."""
+        if scan := self.open:
+            for kind, index in scan.absent():
+                scan.lose(NEVER_CAME, kind, index)
+            for kind in scan.uncounted:
+                scan.notes.append(f"No {kind} came after the projections.")
+                self.remark(f"{scan.name}: {scan.notes[-1]}", is_loss=True)
+            scan.ended, scan.uncounted = True, []
+
+    def set_aside(self, folder: str, frames: Sequence[Frame], why: str | None, is_loss: bool = True) -> None:
+        """Frames that cannot be given a place with certainty. Without `why`, the caller reports them itself."""
+        self.aside += [Aside(folder, frame.number, frame.serial) for frame in frames if frame.serial is not None]
+        if frames and why:
+            self.report_aside(folder, [frame.number for frame in frames], why, is_loss)
+
+    def report_aside(self, folder: str, numbers: Iterable[int], why: str, is_loss: bool = True) -> None:
+        text = f"The detector's frames {ranges(numbers)} are in no scan, since {why}."
+        self.remark(f"{text} They go to aside/{folder} in the spool.", is_loss)
+
+    def drop(self, frames: Iterable[Frame]) -> None:
+        self.dropped += [frame.serial for frame in frames if frame.serial is not None]
+
+    def remark(self, text: str, is_loss: bool = False) -> None:
+        self.remarks.append(Remark(text, is_loss))
+
+
+def ranges(numbers: Iterable[int], most: int | None = None) -> str:
+    """Such as `0, 4-7`."""
+    spans: list[list[int]] = []
+    for number in sorted(set(numbers)):
+        if spans and number == spans[-1][1] + 1:
+            spans[-1][1] = number
+        else:
+            spans.append([number, number])
+    listed = ", ".join(f"{first}" if first == last else f"{first}-{last}" for first, last in spans[:most])
+    return listed + (" and more" if most and len(spans) > most else "")

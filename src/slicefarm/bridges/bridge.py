@@ -1,0 +1,217 @@
+"""Running a bridge: a detector on one side, the courier on the other, and the spool between them."""
+
+import asyncio
+import contextlib
+import logging
+import signal
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Protocol, TypeVar
+
+import msgspec
+
+from slicefarm.bridges.assembly import NOT_HELD, Assembly, Frame, Remark
+from slicefarm.bridges.choices import Choices
+from slicefarm.bridges.courier import Courier
+from slicefarm.bridges.pixels import Packed
+from slicefarm.bridges.report import Report
+from slicefarm.bridges.spool import Spool, open_spool
+from slicefarm.client import AsyncClient, Problem
+from slicefarm.model.errors import invalid
+from slicefarm.model.scan import scan_name
+from slicefarm.net.loops import Bell, run_together
+
+T = TypeVar("T")
+log = logging.getLogger(__name__)
+
+_PATIENCE_S = 4.0
+"""Of one round of attempts. The courier goes on for ever."""
+_FIRST_CONTACT_S = 2.0
+_SAVE_EVERY_S = 0.5
+_LONGEST_PREFIX = 50
+_MAX_BACKLOG_BYTES = 1 << 30
+
+
+@dataclass(frozen=True)
+class Operation:
+    cluster: Path
+    spool: Path
+    memory_bytes: int
+    group: str | None = None
+    prefix: str = "scan"
+    scans: int | None = None
+    """Stop after this many."""
+    drain_s: float = 10.0
+    silence_s: float = 60.0
+
+    def __post_init__(self) -> None:
+        if self.group is not None:
+            scan_name(self.group, self.prefix)
+        if len(self.prefix) > _LONGEST_PREFIX:
+            raise invalid(f"--prefix may have {_LONGEST_PREFIX} characters at most.")
+
+
+class Intake:
+    """What a protocol's shell sees of the bridge."""
+
+    def __init__(self, spool: Spool, report: Report, silence_s: float) -> None:
+        self.assembly: Assembly = spool.state.assembly
+        self.report, self.silence_s = report, silence_s
+        self.changed, self.stopping = Bell(), asyncio.Event()
+        self._spool = spool
+
+    def recall(self, memory: type[T]) -> T | None:
+        """What the last bridge in this spool gave as its `Detector.memory`."""
+        if not (state := self._spool.state).protocol:
+            return None
+        try:
+            return msgspec.msgpack.decode(state.protocol, type=memory)
+        except msgspec.DecodeError as error:
+            raise invalid(f"{self._spool.folder} is in use for another protocol. Give another --spool.") from error
+
+    @staticmethod
+    def now() -> str:
+        """For names. In local time, as in the beamline's logbook."""
+        return time.strftime("%Y%m%d-%H%M%S")
+
+    async def hold(self, pixels: Packed, number: int, backlog_frames: int) -> Frame:
+        """While this waits for the disk, up to `backlog_frames` more may queue in the protocol's library."""
+        may_wait = len(pixels.data) * backlog_frames <= _MAX_BACKLOG_BYTES
+        return Frame(await self._spool.holding.add(pixels, may_wait), number, pixels.shape)
+
+    def settle(self) -> None:
+        """Acts on what the protocol has done to the assembly."""
+        while self.assembly.dropped:
+            self._spool.holding.release(self.assembly.dropped.pop())
+        while self.assembly.remarks:
+            self.report.remark(self.assembly.remarks.pop(0))
+        self.changed.ring()
+
+
+class Detector(Protocol):
+    async def listen(self) -> None:
+        """Returns when the intake is stopping, after taking in what has arrived already."""
+
+    def memory(self) -> tuple[bytes, list[Frame]]:
+        """What a restart needs, and the frames that this refers to."""
+
+
+async def run_bridge(connect: Callable[[Intake], Detector] | None, choices: Choices, operation: Operation) -> int:
+    """Returns the exit status. With nothing to connect to, it only delivers what the spool holds."""
+    async with AsyncClient.from_file(operation.cluster, _PATIENCE_S) as client:
+        await _check_access(client, operation.group, choices)
+        with open_spool(operation.spool, operation.memory_bytes) as spool:
+            return await _Bridge(client, connect, choices, operation, spool).run()
+
+
+class _Bridge:
+    def __init__(
+        self,
+        client: AsyncClient,
+        connect: Callable[[Intake], Detector] | None,
+        choices: Choices,
+        operation: Operation,
+        spool: Spool,
+    ) -> None:
+        self._operation, self._spool, self._report = operation, spool, Report()
+        self._intake = Intake(spool, self._report, operation.silence_s)
+        self._assembly, self._changed = self._intake.assembly, self._intake.changed
+        self._assembly.stem = f"{operation.group}/{operation.prefix}"
+        self._courier = Courier(client, choices, spool, self._report, self._changed)
+        self._detector = connect(self._intake) if connect else None
+        spool.protocol_memory = self._detector.memory if self._detector else None
+        self._out_of_time = asyncio.Event()
+
+    async def run(self) -> int:
+        for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+            if signal.getsignal(number) != signal.SIG_IGN:
+                asyncio.get_running_loop().add_signal_handler(number, self._stop)
+        self._spool.sort_out_strays()
+        self._intake.settle()
+        if self._assembly.scans:
+            log.info("Carrying on with %d scans from %s.", len(self._assembly.scans), self._spool.folder)
+        await run_together(self._spool.holding.keep_spilling(), self._keep_saving(), self._work_and_keep())
+        return self._conclude(await self._spool.save(is_final=True))
+
+    async def _work_and_keep(self) -> None:
+        try:
+            await run_together(self._listen_and_drain(), self._courier.run(), self._keep_writing_aside())
+        except Exception:
+            await self._spool.holding.flush()  # A fault of ours must not cost frames.
+            await self._spool.save()
+            raise
+        await self._spool.holding.flush()
+
+    async def _listen_and_drain(self) -> None:
+        if self._detector:
+            await run_together(self._detector.listen(), self._stop_after_scans())
+            self._intake.settle()
+        await run_together(self._until_drained(), self._until_out_of_time())
+
+    def _stop(self) -> None:
+        if self._intake.stopping.is_set():
+            self._out_of_time.set()
+            return
+        log.info("Stopping. What is not delivered in %g s, or at a second signal, is kept.", self._operation.drain_s)
+        self._intake.stopping.set()
+        asyncio.get_running_loop().call_later(self._operation.drain_s, self._out_of_time.set)
+
+    async def _stop_after_scans(self) -> None:
+        while self._operation.scans is None or self._report.scans < self._operation.scans:
+            await asyncio.sleep(0.02)
+        if not self._intake.stopping.is_set():
+            self._stop()
+        await asyncio.Future()
+
+    async def _until_drained(self) -> None:
+        def is_busy() -> bool:
+            scan = self._courier.next_scan()
+            return bool(self._assembly.aside or (scan and (scan.ended or (scan.unsaved() and not scan.uncounted))))
+
+        while is_busy():
+            await asyncio.sleep(0.02)
+
+    async def _until_out_of_time(self) -> None:
+        await self._out_of_time.wait()
+
+    async def _keep_writing_aside(self) -> None:
+        while True:
+            aside = await self._changed.until(lambda: next(iter(self._assembly.aside), None))
+            if failure := await self._spool.write_aside(aside):
+                self._report.refused(f"A frame for aside/{aside.folder} could not be written: {failure}")
+            del self._assembly.aside[0]
+
+    async def _keep_saving(self) -> None:
+        while True:
+            await self._spool.save()
+            await asyncio.sleep(_SAVE_EVERY_S)
+
+    def _conclude(self, is_saved: bool) -> int:
+        on_disk = self._spool.holding.on_disk if is_saved else set()
+        for scan in self._assembly.scans:
+            for kind, index, serial in scan.unsaved():
+                if serial not in on_disk:
+                    scan.lose(NOT_HELD, kind, index)
+            self._report.kept(scan)
+        if undecided := self._spool.state.undecided:
+            is_loss = not on_disk.issuperset(undecided)
+            fate = "could not be kept" if is_loss else "are kept in the spool"
+            self._report.remark(Remark(f"{len(undecided)} frames that are in no scan yet {fate}.", is_loss))
+        return self._report.conclude(keeps_more=bool(undecided or self._assembly.aside))
+
+
+async def _check_access(client: AsyncClient, group: str | None, choices: Choices) -> None:
+    """A wrong token or name is refused before there are frames to lose. A cluster that is down can be waited for."""
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(_FIRST_CONTACT_S):
+            try:
+                await client.scans(group, limit=1)
+                for lender in choices.named_lenders:
+                    await client.status(lender)
+                return
+            except Problem as problem:
+                if problem.status != 503:
+                    raise
+    log.warning("The cluster does not answer. Frames will be held until it does.")

@@ -1,0 +1,100 @@
+"""What the user chose for every scan of a bridge, and the settings that follow for one of them."""
+
+import logging
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from slicefarm.bridges.assembly import LiveScan
+from slicefarm.client import AsyncClient, Problem, Reuse, ScanSettings
+from slicefarm.client.asynchronous import scan_path
+from slicefarm.model.errors import invalid
+from slicefarm.model.scan import MAX_NOTE_LENGTH, MAX_SIDE, FilterName, FrameKind
+
+log = logging.getLogger(__name__)
+
+PREVIOUS = "previous"
+"""In place of a scan's name: the latest that this bridge delivered."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Choices:
+    center: float | None = None
+    center_from: str | None = None
+    flats_from: str | None = None
+    darks_from: str | None = None
+    flat_value: float | None = None
+    filter: FilterName = "shepp"
+    remove_rings: bool = False
+    deadline_s: float = 60.0
+    fps: float | None = None
+    pixel_size_um: float | None = None
+
+    def __post_init__(self) -> None:
+        """Whatever can be refused now is, since later there would be frames to lose."""
+        if self.center is not None and self.center_from:
+            raise invalid("Give either --center or --center-from.")
+        if self.flat_value is not None and self.flats_from:
+            raise invalid("Give either --flat-value or --flats-from.")
+        for lender in self.named_lenders:
+            scan_path(lender)
+        ScanSettings(
+            rows=1,
+            columns=MAX_SIDE,
+            angles_deg=(0,),
+            center=self.center,
+            flats=int(self.flat_value is None),
+            flat_value=self.flat_value,
+            fps=1 if self.fps is None else self.fps,
+            deadline_s=self.deadline_s,
+            pixel_size_um=self.pixel_size_um,
+        )
+
+    @property
+    def named_lenders(self) -> set[str]:
+        return {scan for scan in (self.center_from, self.flats_from, self.darks_from) if scan and scan != PREVIOUS}
+
+    def reuse(self, scan: LiveScan, previous: dict[str, str]) -> Reuse:
+        """A named scan's flats and darks replace the detector's. The previous scan's stand in for absent ones."""
+
+        def lender(kind: FrameKind, chosen: str | None) -> str | None:
+            return chosen if chosen != PREVIOUS else None if scan.counts[kind] else previous.get(kind)
+
+        return Reuse(flats_from=lender("flats", self.flats_from), darks_from=lender("darks", self.darks_from))
+
+    async def settings(self, client: AsyncClient, scan: LiveScan, previous: dict[str, str]) -> ScanSettings:
+        reuse, geometry, notes = self.reuse(scan, previous), scan.geometry, list(scan.notes)
+        if not (scan.counts["flats"] or reuse.flats_from or self.flat_value):
+            raise invalid("It has no flats. Give --flats-from or --flat-value.")
+        if not (scan.counts["darks"] or reuse.darks_from):
+            notes.append("There are no darks, so the dark level is taken as zero.")
+        flats = scan.counts["flats"] or int(bool(reuse.flats_from))
+        own = ScanSettings(
+            rows=scan.shape.rows,
+            columns=scan.shape.columns,
+            dtype=scan.shape.dtype,
+            angles_deg=geometry.angles_deg,
+            darks=scan.counts["darks"],
+            flats=flats,
+            flat_value=None if flats else self.flat_value,
+            filter=self.filter,
+            remove_rings=self.remove_rings,
+            fps=self.fps or min(max(geometry.fps or 100.0, 0.001), 1e6),
+            deadline_s=self.deadline_s,
+            pixel_size_um=self.pixel_size_um or _plausible(geometry.pixel_size_um),
+            notes=tuple(note[:MAX_NOTE_LENGTH] for note in notes),
+        )
+        own = await reuse.settings(client, own)
+        try:
+            center_from = previous.get("center") if self.center_from == PREVIOUS else self.center_from
+            return await Reuse(center_from=center_from).settings(client, replace(own, center=self.center))
+        except Problem as problem:
+            if problem.status == 503:
+                raise
+            note = f"The centre is searched for instead. {problem}"[:MAX_NOTE_LENGTH]
+            log.warning("%s: %s", scan.name, note)
+            return replace(own, notes=(*own.notes, note))
+
+
+def _plausible(pixel_size_um: float | None) -> float | None:
+    return round(pixel_size_um, 6) if pixel_size_um and 1e-3 < pixel_size_um < 1e5 else None

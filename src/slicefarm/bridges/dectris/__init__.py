@@ -1,0 +1,1 @@
+"""Dectris Stream V2: CBOR over ZeroMQ."""

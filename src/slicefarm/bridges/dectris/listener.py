@@ -1,0 +1,114 @@
+"""Reading a Dectris detector's ZeroMQ socket."""
+
+import asyncio
+import contextlib
+import logging
+import time
+
+import msgspec
+import zmq
+import zmq.asyncio
+from zmq.utils.monitor import parse_monitor_message
+
+from slicefarm.bridges.assembly import Frame
+from slicefarm.bridges.bridge import Intake
+from slicefarm.bridges.dectris.messages import Image, Start, decode
+from slicefarm.bridges.dectris.series import Agreement, Memory, Sorter
+from slicefarm.bridges.pixels import UnusableError
+from slicefarm.model.errors import invalid
+
+log = logging.getLogger(__name__)
+
+PORT = 31001
+_QUEUED_MESSAGES = 16
+_LOOK_UP_S = 0.1
+_OPTIONS = {
+    zmq.RCVHWM: _QUEUED_MESSAGES,
+    zmq.MAXMSGSIZE: 1 << 30,
+    zmq.LINGER: 0,
+    zmq.IPV6: 1,
+    # A detector that loses power closes nothing, and a reader never writes.
+    zmq.TCP_KEEPALIVE: 1,
+    zmq.TCP_KEEPALIVE_IDLE: 10,
+    zmq.TCP_KEEPALIVE_INTVL: 5,
+    zmq.TCP_KEEPALIVE_CNT: 3,
+}
+
+
+class Listener:
+    def __init__(self, address: str, channel: str | None, agreement: Agreement, intake: Intake) -> None:
+        self._url, self._channel, self._intake = _url(address), channel, intake
+        self._sorter = Sorter(intake.assembly, agreement, intake.recall(Memory) or Memory())
+        self._connected = False
+
+    def memory(self) -> tuple[bytes, list[Frame]]:
+        memory = self._sorter.memory
+        return b"" if memory == Memory() else msgspec.msgpack.encode(memory), self._sorter.held()
+
+    async def listen(self) -> None:
+        with zmq.asyncio.Context() as context, context.socket(zmq.PULL) as socket:
+            for option, value in _OPTIONS.items():
+                socket.setsockopt(option, value)
+            with socket.get_monitor_socket(zmq.EVENT_HANDSHAKE_SUCCEEDED | zmq.EVENT_DISCONNECTED) as events:
+                try:
+                    socket.connect(self._url)
+                except zmq.ZMQError as error:
+                    raise invalid(
+                        f"Cannot connect to {self._url}: {error.strerror}. Give HOST or HOST:PORT."
+                    ) from error
+                log.info("Waiting for the detector at %s.", self._url)
+                watcher = asyncio.create_task(self._watch(events))
+                try:
+                    await self._read(socket)
+                finally:
+                    watcher.cancel()
+                    socket.disable_monitor()
+        self._sorter.report_strays()
+
+    async def _read(self, socket: zmq.asyncio.Socket) -> None:
+        direct: zmq.Socket[bytes] = zmq.Socket.shadow(socket.underlying)
+        heard_s, last_call_s = time.monotonic(), None
+        while last_call_s is None or time.monotonic() < last_call_s:
+            if last_call_s is None and self._intake.stopping.is_set():
+                last_call_s = time.monotonic() + 1  # Whatever is on its way is gone once the socket closes.
+            with contextlib.suppress(zmq.Again):
+                await self._take(direct.recv(zmq.NOBLOCK))
+                heard_s = time.monotonic()
+                await asyncio.sleep(0)
+                continue
+            if await socket.poll(int(_LOOK_UP_S * 1000)):
+                continue
+            if last_call_s:
+                return
+            if time.monotonic() - heard_s > self._intake.silence_s:
+                self._sorter.fell_silent(self._connected)
+                self._intake.settle()
+
+    async def _take(self, encoded: bytes) -> None:
+        try:
+            message, pixels = decode(encoded, self._channel)
+        except UnusableError as error:
+            self._intake.report.refused(str(error))
+            return
+        if isinstance(message, Start):
+            self._sorter.started(message, self._intake.now())
+        elif isinstance(message, Image) and pixels:
+            frame = await self._intake.hold(
+                pixels, message.image_id, backlog_frames=0
+            )  # The rest stays in the detector.
+            self._sorter.image(message, frame, self._intake.now())
+        else:
+            self._sorter.ended(message)
+        self._intake.settle()
+
+    async def _watch(self, events: zmq.asyncio.Socket) -> None:
+        while True:
+            event = parse_monitor_message(await events.recv_multipart())["event"]
+            was_connected, self._connected = self._connected, event == zmq.EVENT_HANDSHAKE_SUCCEEDED
+            if self._connected != was_connected:
+                log.info("Connected to %s." if self._connected else "Lost %s, and trying again.", self._url)
+
+
+def _url(address: str) -> str:
+    host = address.removeprefix("tcp://")
+    return f"tcp://{host}" if host.rpartition(":")[2].isdecimal() else f"tcp://{host}:{PORT}"

@@ -1,0 +1,298 @@
+"""Sorting Dectris series into scans. Pure.
+
+`image_id` fixes an image's place in its series, so only its kind is in question. A series is cut into *parts* of one
+kind, and most are a single part. Parts of flats and darks wait for the next part of projections, which opens a scan,
+unless the user said that they follow the projections.
+"""
+
+import bisect
+import dataclasses
+import math
+from dataclasses import dataclass
+
+import msgspec
+
+from slicefarm.bridges.assembly import Assembly, Frame, Geometry, References
+from slicefarm.bridges.dectris.messages import Axis, Image, Message, Start
+from slicefarm.model.scan import FRAME_KINDS, MAX_ANGLES, MAX_REFERENCE_FRAMES, FrameKind
+
+_MAX_IMAGES = MAX_ANGLES + 4 * MAX_REFERENCE_FRAMES
+
+
+@dataclass(frozen=True, kw_only=True)
+class Agreement:
+    """What the user says about the series, beyond what they say themselves."""
+
+    order: tuple[FrameKind, ...] = ()
+    counts: dict[FrameKind, int] = dataclasses.field(default_factory=dict)
+    """Of flats and darks, each time that they are taken."""
+    axis: str | None = None
+    start_deg: float | None = None
+    step_deg: float | None = None
+
+    @property
+    def before(self) -> tuple[FrameKind, ...]:
+        return self.order[: self.order.index("projections")] if self.order else ()
+
+    @property
+    def after(self) -> tuple[FrameKind, ...]:
+        return self.order[len(self.before) + 1 :]
+
+
+class Part(msgspec.Struct):
+    kind: FrameKind | None
+    """None for unmarked flats or darks, which get their kind from their distance to the projections."""
+    series_id: int
+    label: str
+    ids: list[int]
+    begun: bool = False
+    first_slot: int | None = None
+    """In the open scan, if the part belongs to it."""
+    frames: dict[int, Frame] = {}
+    """While it waits for projections."""
+
+
+class Series(msgspec.Struct):
+    key: tuple[int, str]
+    label: str
+    start: Start | None
+    parts: list[Part] | None = None
+    """Cut at the first image, or at the end if only then the markers tell."""
+    unsorted: dict[int, tuple[FrameKind, Frame]] = {}
+    fault: str | None = None
+    """Why its images are set aside."""
+    strays: list[int] = []
+    last_id: int = -1
+
+
+class Memory(msgspec.Struct):
+    """What a restart needs to carry on in the middle of a scan."""
+
+    series: Series | None = None
+    waiting: list[Part] = []
+    to_follow: list[tuple[FrameKind, int, int | None]] = []
+    """Parts that the open scan still expects: kind, the series id that they would have, and first slot if declared."""
+
+
+class Sorter:
+    def __init__(self, assembly: Assembly, agreement: Agreement, memory: Memory) -> None:
+        self._assembly, self._agreed, self.memory = assembly, agreement, memory
+
+    def held(self) -> list[Frame]:
+        unsorted = self.memory.series.unsorted.values() if self.memory.series else ()
+        return [*(frame for _, frame in unsorted), *(f for part in self.memory.waiting for f in part.frames.values())]
+
+    def started(self, start: Start, when: str) -> None:
+        self.ended()
+        self.memory.series = series = Series(start.series, f"{when}-{start.series_id}", start)
+        if start.number_of_images > _MAX_IMAGES:
+            series.fault = f"their series has more than {_MAX_IMAGES} images"
+
+    def image(self, image: Image, frame: Frame, when: str) -> None:
+        if (series := self.memory.series) is None or series.key != image.series:
+            self.ended()
+            self.memory.series = series = Series(image.series, f"{when}-{image.series_id}", None)
+            series.fault = "the start of their series never came: the bridge was late, or is not the only reader"
+        if series.start is None or series.fault or image.image_id >= series.start.number_of_images:
+            return self._stray(series, frame)
+        if series.last_id < 0:
+            series.parts = self._cut_at_once(series, series.start, image)
+        series.last_id = max(series.last_id, image.image_id)
+        if series.parts is not None:
+            self._route(series, series.start, image.marker, frame)
+        elif image.image_id in series.unsorted:
+            self._assembly.drop([frame])
+        else:
+            series.unsorted[image.image_id] = image.marker or series.start.marker or "projections", frame
+        return None
+
+    def ended(self, end: Message | None = None) -> None:
+        """The series is over: by its own word, or since another began, or since the detector is gone."""
+        if (series := self.memory.series) is None or (end and end.series != series.key):
+            return
+        if series.start and series.unsorted:
+            self._sort_by_markers(series, series.start)
+        if not self.report_strays() and series.start and series.last_id < 0 and not series.fault:
+            text = f"Series {series.key[0]} ended, and none of its {series.start.number_of_images} images came."
+            self._assembly.remark(text, is_loss=series.start.number_of_images > 0)
+        self.memory.series = None
+        if any(part.kind == "projections" and part.ids[-1] > series.last_id for part in series.parts or ()):
+            # It may have been aborted. Then what looks like its trailing flats would be the next scan's leading ones.
+            self.memory.to_follow = [due for due in self.memory.to_follow if due[0] not in self._agreed.before]
+        if not self.memory.to_follow or len(series.parts or ()) > 1:
+            self._end_scan()
+
+    def report_strays(self) -> bool:
+        if not (series := self.memory.series) or not series.strays:
+            return False
+        why = series.fault or "their id or marker does not fit their series. See --order"
+        self._assembly.report_aside(series.label, series.strays, why)
+        series.strays = []
+        return True
+
+    def fell_silent(self, connected: bool) -> None:
+        """A series may pause for as long as it likes, since a detector that is still there will end it."""
+        if not connected:
+            self.ended()
+        if self.memory.series is None:
+            self._end_scan()
+
+    def _cut_at_once(self, series: Series, start: Start, first: Image) -> list[Part] | None:
+        def part(kind: FrameKind | None, ids: range) -> Part:
+            return Part(kind, start.series_id, series.label, list(ids))
+
+        agreed, total = self._agreed, start.number_of_images
+        if first.marker in (None, start.marker):
+            kind = start.marker or (None if self._looks_like_references(start) else "projections")
+            return [part(kind, range(total))]
+        if first.marker == "projections":
+            has_flats = any(waiting.kind != "darks" for waiting in self.memory.waiting)
+            if has_flats and first.image_id == 0:
+                return [part("projections", range(total))]
+        elif total == agreed.counts.get(first.marker):
+            return [part(first.marker, range(total))]
+        # The images' own markers may change within this series.
+        counts = [agreed.counts.get(kind, 0) for kind in agreed.order]
+        if first.marker in agreed.before and counts.count(0) == 1 and sum(counts) < total:
+            counts[len(agreed.before)] = total - sum(counts)
+            ends = [sum(counts[: place + 1]) for place in range(len(counts))]
+            return [part(k, range(end - n, end)) for k, n, end in zip(agreed.order, counts, ends, strict=True)]
+        return None
+
+    def _looks_like_references(self, start: Start) -> bool:
+        """The goniometer's settings often stay as they were while flats are taken, so a length that was agreed wins."""
+        if self._agreed.order and start.number_of_images in self._agreed.counts.values():
+            return True
+        return self._agreed.step_deg is None and not any(axis.increment for axis in start.goniometer.values())
+
+    def _sort_by_markers(self, series: Series, start: Start) -> None:
+        """A lost image counts as a projection unless it lies among flats and darks, so that no angle is left out."""
+        seen, ids = sorted(series.unsorted), {kind: list[int]() for kind in FRAME_KINDS}
+        for image_id in range(start.number_of_images):
+            after = bisect.bisect_left(seen, image_id)
+            around = [image_id] if image_id in series.unsorted else seen[max(after - 1, 0) : after + 1]
+            kinds = [series.unsorted[neighbour][0] for neighbour in around]
+            ids["projections" if "projections" in kinds else kinds[0]].append(image_id)
+            if self._agreed.start_deg is not None and len(set(kinds)) > 1 and kinds[-1] == "projections":
+                series.fault = "an image was lost where the projections begin, so the first angle has no known image"
+        series.parts = [Part(kind, start.series_id, series.label, ids[kind]) for kind in FRAME_KINDS if ids[kind]]
+        for part in series.parts:
+            for image_id in filter(series.unsorted.__contains__, part.ids):
+                self._route(series, start, *series.unsorted.pop(image_id), follows=len(series.parts) == 1)
+
+    def _route(self, series: Series, start: Start, kind: FrameKind | None, frame: Frame, follows: bool = True) -> None:
+        """`follows` is false for a series that is a whole scan, with everything to be had before its projections."""
+        for part in series.parts or ():
+            index = bisect.bisect_left(part.ids, frame.number)
+            if part.ids[index : index + 1] == [frame.number]:
+                break
+        if series.fault or kind not in (None, part.kind):
+            return self._stray(series, frame)
+        if not part.begun:
+            part.begun = True
+            if part.kind == "projections":
+                self._begin_scan(series, start, part, frame, follows)
+            else:
+                self._begin_references(series, part, follows)
+        if series.fault:
+            self._stray(series, frame)
+        elif part.kind and part.first_slot is not None:
+            self._assembly.place(part.kind, part.first_slot + index, frame)
+        elif index in self.memory.waiting[-1].frames:
+            self._assembly.drop([frame])
+        else:
+            self.memory.waiting[-1].frames[index] = frame
+        return None
+
+    def _begin_references(self, series: Series, part: Part, follows: bool) -> None:
+        scan, to_follow = self._assembly.open, self.memory.to_follow
+        for place, (kind, series_id, first_slot) in enumerate(to_follow if scan and follows else ()):
+            # Where a kind comes both before and after, only the series id tells one from the other.
+            in_turn = series_id == part.series_id
+            if (part.kind is None and in_turn) or (part.kind == kind and (in_turn or kind not in self._agreed.before)):
+                del to_follow[: place + 1]
+                part.kind, part.first_slot = kind, first_slot
+                if first_slot is None and scan:
+                    scan.uncounted.remove(kind)
+                    part.first_slot = self._assembly.expect(kind, len(part.ids))
+                return
+        self._end_scan()
+        if part.kind is None and not self._agreed.order:
+            series.fault = "their series has neither a marker nor a moving axis. See --order and --rotation-step"
+            return
+        self.memory.waiting.append(Part(part.kind, part.series_id, part.label, part.ids))
+        self._forget_superseded()
+
+    def _forget_superseded(self) -> None:
+        """Keeps the latest series of each kind, and earlier ones only as far as they make up the agreed count."""
+        room = {kind: self._agreed.counts.get(kind, 1) for kind in FRAME_KINDS}
+        unmarked, kept = len(self._agreed.before), list[Part]()
+        for part in reversed(self.memory.waiting):
+            if part.kind is None:
+                unmarked -= 1
+                is_wanted = unmarked >= 0 or not kept
+            else:
+                is_wanted = room[part.kind] > 0
+                room[part.kind] -= len(part.ids)
+            if is_wanted:
+                kept.insert(0, part)
+            else:
+                self._unused(part, "later ones took their place. If they end a scan, see --order")
+        self.memory.waiting = kept
+
+    def _begin_scan(self, series: Series, start: Start, part: Part, first: Frame, follows: bool) -> None:
+        self._end_scan()
+        if isinstance(geometry := self._geometry(start, part.ids), str):
+            series.fault = geometry
+            return
+        lead, before = dict[FrameKind, References](), self._agreed.before
+        for waiting in self.memory.waiting:
+            distance = start.series_id - waiting.series_id
+            if kind := waiting.kind or (before[-distance] if 0 < distance <= len(before) else None):
+                references = lead.setdefault(kind, References(0))
+                references.frames |= {references.taken + index: frame for index, frame in waiting.frames.items()}
+                references.taken += len(waiting.ids)
+            else:
+                self._unused(waiting, "their series is not where --order puts flats or darks")
+        self.memory.waiting = []
+        for kind in before:
+            if kind not in lead:
+                self._assembly.remark(f"{series.label}: No {kind} came before the projections.", is_loss=True)
+        source = f"From Dectris series {start.series_id} {start.series_unique_id!r}."
+        self._assembly.begin(series.label, source, first.shape, geometry, lead)
+        part.first_slot, separate = 0, len(series.parts or ()) == 1
+        for distance, kind in enumerate(self._agreed.after if follows else (), 1):
+            count = self._agreed.counts.get(kind)
+            first_slot = self._assembly.expect(kind, count) if count else None
+            self.memory.to_follow.append((kind, start.series_id + distance * separate, first_slot))
+            self._assembly.scans[-1].uncounted += [] if count else [kind]
+
+    def _geometry(self, start: Start, ids: list[int]) -> Geometry | str:
+        """Or why there is none."""
+        agreed, axes = self._agreed, start.goniometer
+        names = [agreed.axis] if agreed.axis else [name for name, axis in axes.items() if axis.increment]
+        if agreed.step_deg is None and (len(names) != 1 or names[0] not in axes):
+            return "their series has no single moving axis. Give --axis or --rotation-step"
+        axis = axes.get(names[0], Axis()) if len(names) == 1 else Axis()
+        step = axis.increment if agreed.step_deg is None else agreed.step_deg
+        if agreed.start_deg is None:
+            angles = tuple(axis.start + image_id * step for image_id in ids)
+        else:
+            angles = tuple(agreed.start_deg + index * step for index in range(len(ids)))
+        if not step or not all(map(math.isfinite, angles)):
+            return "their series has no usable angles. Give --rotation-start and --rotation-step"
+        fps, pixel_size_um = start.frame_time and 1 / start.frame_time, start.pixel_size_x and start.pixel_size_x * 1e6
+        return Geometry(angles_deg=angles, fps=fps, pixel_size_um=pixel_size_um)
+
+    def _end_scan(self) -> None:
+        self._assembly.end()
+        self.memory.to_follow = []
+
+    def _unused(self, part: Part, why: str) -> None:
+        self._assembly.set_aside(part.label, list(part.frames.values()), why, is_loss=False)
+
+    def _stray(self, series: Series, frame: Frame) -> None:
+        if not series.strays:
+            self._assembly.remark(f"Setting aside images of series {series.key[0]}.", is_loss=True)
+        series.strays.append(frame.number)
+        self._assembly.set_aside(series.label, [frame], None)

@@ -1,0 +1,131 @@
+"""Keeping pixels until they are acknowledged: in memory at first, and in files when they wait or crowd it."""
+
+import asyncio
+import contextlib
+import logging
+import shutil
+import time
+from collections import OrderedDict
+from pathlib import Path
+
+import msgspec
+
+from slicefarm.bridges.pixels import Packed
+from slicefarm.ledger.checksums import DamagedError
+from slicefarm.ledger.files import read_file, write_file
+from slicefarm.net.loops import Bell
+
+log = logging.getLogger(__name__)
+
+SPILL_AFTER_S = 5.0
+"""A frame that has waited this long goes to disk, so that a crash during an outage loses little."""
+KEEP_FREE_BYTES = 256 << 20
+_WRITERS = 8
+_OVERHEAD_BYTES = 1024
+_DISK_PATIENCE_S = 5.0
+_LOOK_AGAIN_S = 0.25
+
+
+class Holding:
+    def __init__(self, folder: Path, memory_bytes: int, next_serial: int) -> None:
+        self._folder, self._limit_bytes = folder, memory_bytes
+        folder.mkdir(exist_ok=True)
+        self.on_disk = {int(file.name) for file in folder.iterdir() if file.name.isdecimal()}
+        self.next_serial = max(next_serial, max(self.on_disk, default=0) + 1)
+        self.memory_bytes = 0
+        self._in_memory: dict[int, Packed] = {}
+        self._unwritten: OrderedDict[int, float] = OrderedDict()
+        """Since when each has been held, oldest first."""
+        self._disk_fails = self._flushing = False
+        self._crowded, self._freed = Bell(), Bell()
+
+    async def add(self, pixels: Packed, may_wait: bool) -> int | None:
+        """The serial number, or None if there is no room. It may wait for a disk that works, never for the cluster."""
+        deadline_s = time.monotonic() + _DISK_PATIENCE_S
+        while self._in_memory and self.memory_bytes + _size(pixels) > self._limit_bytes:
+            self._disk_fails |= time.monotonic() > deadline_s
+            if self._disk_fails or not may_wait:
+                return None
+            self._crowded.ring()
+            await self._freed.wait(_LOOK_AGAIN_S)
+        serial, self.next_serial = self.next_serial, self.next_serial + 1
+        self._in_memory[serial], self._unwritten[serial] = pixels, time.monotonic()
+        self.memory_bytes += _size(pixels)
+        if self._is_crowded:
+            self._crowded.ring()
+        return serial
+
+    async def get(self, serial: int) -> Packed | None:
+        """None if its file is gone or damaged."""
+        if pixels := self._in_memory.get(serial):
+            return pixels
+        with contextlib.suppress(OSError, DamagedError, msgspec.DecodeError):
+            return await asyncio.to_thread(read_file, self._file(serial), Packed)
+        return None
+
+    def release(self, serial: int) -> None:
+        self._forget(serial)
+        if serial in self.on_disk:
+            self.on_disk.remove(serial)
+            asyncio.get_running_loop().run_in_executor(None, self._file(serial).unlink, True)
+
+    async def keep_spilling(self) -> None:
+        await asyncio.gather(*(self._spill_when_due() for _ in range(_WRITERS)))
+
+    async def flush(self) -> None:
+        """Returns once everything is on disk, or the disk fails. `keep_spilling` must be running."""
+        self._flushing, self._disk_fails = True, False
+        while self._in_memory and not self._disk_fails:
+            self._crowded.ring()
+            await self._freed.wait(_LOOK_AGAIN_S)
+
+    @property
+    def _is_crowded(self) -> bool:
+        return self._flushing or self.memory_bytes > self._limit_bytes / 2
+
+    async def _spill_when_due(self) -> None:
+        while True:
+            serial, since_s = next(iter(self._unwritten.items()), (None, 0.0))
+            if serial is None or not (self._is_crowded or time.monotonic() - since_s > SPILL_AFTER_S):
+                await self._crowded.wait(_LOOK_AGAIN_S)
+                continue
+            del self._unwritten[serial]
+            try:
+                await asyncio.to_thread(self._write, serial, self._in_memory[serial])
+            except OSError as error:
+                if not self._disk_fails:
+                    log.error("Cannot spill frames to %s: %s.", self._folder, error.strerror or error)
+                self._disk_fails = True
+                if serial in self._in_memory:
+                    self._unwritten[serial] = since_s
+                await asyncio.sleep(_LOOK_AGAIN_S)
+                continue
+            self._disk_fails = False
+            self.on_disk.add(serial)
+            if serial in self._in_memory:
+                self._forget(serial)
+            else:
+                self.release(serial)
+
+    def _write(self, serial: int, pixels: Packed) -> None:
+        require_room(self._folder, _size(pixels))
+        write_file(self._file(serial), pixels)
+
+    def _forget(self, serial: int) -> None:
+        if pixels := self._in_memory.pop(serial, None):
+            self._unwritten.pop(serial, None)
+            self.memory_bytes -= _size(pixels)
+            self._freed.ring()
+
+    def _file(self, serial: int) -> Path:
+        return self._folder / str(serial)
+
+
+def require_room(folder: Path, size: int) -> None:
+    """Frames leave some room, or the list of what they are could not be written."""
+    if shutil.disk_usage(folder).free < size + KEEP_FREE_BYTES:
+        raise OSError("the disk is full")
+
+
+def _size(pixels: Packed) -> int:
+    return len(pixels.data) + _OVERHEAD_BYTES

@@ -1,0 +1,93 @@
+"""A frame's pixels as the detector packed them. They stay packed while they are held."""
+
+import struct
+from collections.abc import Callable
+from typing import Any
+
+import imagecodecs
+import msgspec
+import numpy as np
+from dectris.compression import decompress
+from numpy.typing import NDArray
+
+from slicefarm.model.scan import MAX_SIDE, PIXEL_BYTES, PixelType
+
+_HDF5_HEADER = struct.Struct(">QI")
+"""The unpacked size, and the size of a block."""
+_BITSHUFFLE_BLOCK_BYTES = 8192
+_SPARE_BLOCK_BYTES = 1 << 24
+
+
+class UnusableError(Exception):
+    """A message or a frame is malformed, or of a sort that cannot be reconstructed. The text says which."""
+
+
+class Shape(msgspec.Struct, frozen=True, array_like=True):
+    rows: int
+    columns: int
+    dtype: PixelType
+
+    def __post_init__(self) -> None:
+        if not (1 <= self.rows <= MAX_SIDE and 2 <= self.columns <= MAX_SIDE):
+            raise UnusableError(f"A frame must have 1 to {MAX_SIDE} rows and 2 to {MAX_SIDE} columns.")
+
+    def __str__(self) -> str:
+        return f"{self.rows} x {self.columns} {self.dtype}"
+
+    @property
+    def size(self) -> int:
+        """In bytes."""
+        return self.rows * self.columns * PIXEL_BYTES[self.dtype]
+
+
+class Packed(msgspec.Struct, frozen=True, array_like=True):
+    shape: Shape
+    codec: str
+    data: memoryview
+
+    def __post_init__(self) -> None:
+        if self.codec == "jpeg":
+            raise UnusableError("The codec jpeg is lossy, so its pixels are not counts. Choose a lossless one.")
+        if self.codec not in _DECODERS:
+            raise UnusableError(f"The codec {self.codec[:40]!r} is unknown.")
+
+    def unpack(self) -> NDArray[Any]:
+        """(row, column). What it allocates follows from the shape, whatever the data claims."""
+        try:
+            pixels = _DECODERS[self.codec](self.data, self.shape)
+        except (RuntimeError, ValueError, struct.error) as error:
+            raise UnusableError(f"The {self.codec} data is damaged: {error}") from error
+        if len(pixels) != self.shape.size:
+            raise UnusableError(f"A frame of {self.shape} has {self.shape.size} bytes, not {len(pixels)}.")
+        little_endian = np.dtype(self.shape.dtype).newbyteorder("<")
+        return np.frombuffer(pixels, little_endian).reshape(self.shape.rows, self.shape.columns)
+
+
+def _hdf5_framed(algorithm: str, data: memoryview, shape: Shape) -> bytes:
+    size, block_size = _HDF5_HEADER.unpack_from(data)
+    if size != shape.size or (algorithm == "bslz4" and block_size > size + _SPARE_BLOCK_BYTES):
+        raise ValueError(f"its header claims {size} bytes in blocks of {block_size}, for a frame of {shape}")
+    pixels: bytes = decompress(data, algorithm, elem_size=PIXEL_BYTES[shape.dtype])
+    return pixels
+
+
+def _bare_bslz4(data: memoryview, shape: Shape) -> bytes:
+    return _hdf5_framed("bslz4", memoryview(_HDF5_HEADER.pack(shape.size, _BITSHUFFLE_BLOCK_BYTES) + data), shape)
+
+
+def _blosc(data: Any, shape: Shape) -> bytes | bytearray:
+    if struct.unpack_from("<12xI", data) != (len(data),):  # Blosc reads as far as its header says.
+        raise ValueError("its header claims another length")
+    return imagecodecs.blosc_decode(data, numthreads=1, out=shape.size)
+
+
+# By areaDetector's names, and with one more for the framing that Dectris puts round bslz4.
+_DECODERS: dict[str, Callable[[Any, Shape], Any]] = {
+    "": lambda data, _: data,
+    "zlib": lambda data, shape: imagecodecs.zlib_decode(data, out=shape.size),
+    "blosc": _blosc,
+    "lz4": lambda data, shape: imagecodecs.lz4_decode(data, out=shape.size),
+    "lz4hdf5": lambda data, shape: _hdf5_framed("lz4", data, shape),
+    "bslz4": _bare_bslz4,
+    "bslz4hdf5": lambda data, shape: _hdf5_framed("bslz4", data, shape),
+}

@@ -1,0 +1,1 @@
+"""areaDetector's NTNDArray over EPICS pvAccess."""

@@ -1,0 +1,156 @@
+"""Monitoring an areaDetector's image channel, and tomoscan's variables beside it."""
+
+import asyncio
+import contextlib
+import functools
+import logging
+import time
+from typing import Any
+
+from p4p.client.raw import Context
+
+from slicefarm.bridges.assembly import Frame
+from slicefarm.bridges.bridge import Intake
+from slicefarm.bridges.pixels import UnusableError
+from slicefarm.bridges.pva import updates
+from slicefarm.bridges.pva.plan import VARIABLES, Plan, plan_from
+from slicefarm.bridges.pva.sequence import Sequencer
+
+log = logging.getLogger(__name__)
+
+_QUEUED_UPDATES = 1024
+"""Beyond its queue, pvAccess overwrites one update with the next. The default is 4."""
+_LOOK_UP_S = 0.1
+_ANSWER_S = 5.0
+
+
+class Monitor:
+    def __init__(
+        self,
+        channel: str,
+        attribute: str | None,
+        tomoscan: str | None,
+        given: dict[str, object],
+        pause_s: float,
+        intake: Intake,
+    ) -> None:
+        """`given` has the variables that the user fixed, by tomoscan's names."""
+        self._channel, self._attribute, self._pause_s, self._intake = channel, attribute, pause_s, intake
+        self._watched = {name: tomoscan + name for name in VARIABLES if name not in given} if tomoscan else {}
+        self._variables, self._plan = dict(given), None if tomoscan else plan_from(given)
+        self._sequencer = Sequencer(intake.assembly, repr(channel), pause_s)
+        self._is_first, self._has_reconnected = True, False
+        self._arrived = asyncio.Event()
+        intake.recall(type(None))
+
+    def memory(self) -> tuple[bytes, list[Frame]]:
+        """Nothing: frames that are published while the bridge is away are gone, and the ids with them."""
+        return b"", []
+
+    async def listen(self) -> None:
+        self._intake.assembly.end()  # A crash may have left a scan open.
+        self._intake.settle()
+        wake = functools.partial(asyncio.get_running_loop().call_soon_threadsafe, self._arrived.set)
+        with open_context() as context, contextlib.ExitStack() as stack:
+            variables = {name: stack.enter_context(context.monitor(pv, wake)) for name, pv in self._watched.items()}
+            log.info("Waiting for %s.", ", ".join([*self._watched.values(), self._channel]))
+            await self._hear_variables(variables)
+            request = f"record[queueSize={_QUEUED_UPDATES}]field()"
+            await self._read(stack.enter_context(context.monitor(self._channel, wake, request)), variables)
+        self._sequencer.stop()
+
+    async def _hear_variables(self, variables: dict[str, Any]) -> None:
+        deadline_s = time.monotonic() + _ANSWER_S
+        while self._unheard() and time.monotonic() < deadline_s and not self._intake.stopping.is_set():
+            await self._wait()
+            self._read_variables(variables)
+
+    async def _read(self, images: Any, variables: dict[str, Any]) -> None:
+        heard_s, last_call_s = time.monotonic(), None
+        while last_call_s is None or time.monotonic() < last_call_s:
+            if last_call_s is None and self._intake.stopping.is_set():
+                last_call_s = time.monotonic() + 1
+            if (update := images.pop()) is not None:
+                self._read_variables(variables)
+                await self._take(update)
+                heard_s = time.monotonic()
+                await asyncio.sleep(0)
+            elif last_call_s:
+                return
+            else:
+                self._read_variables(variables)
+                self._note_silence(time.monotonic() - heard_s)
+                await self._wait()
+
+    async def _wait(self) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_LOOK_UP_S):
+                await self._arrived.wait()
+        self._arrived.clear()
+
+    def _note_silence(self, silent_s: float) -> None:
+        if silent_s < min(self._pause_s + 2 * (self._sequencer.counter.interval_s or 0), self._intake.silence_s):
+            return
+        state = self._variables.get("StartScan")
+        if state == "Done" or (state is None and silent_s > self._intake.silence_s):
+            self._sequencer.fell_silent()
+        else:
+            self._sequencer.paused()
+        self._intake.settle()
+
+    async def _take(self, value: Any) -> None:
+        if isinstance(value, Exception):
+            log.warning("Lost %s, and trying again. %s", self._channel, value)
+            self._has_reconnected = not self._is_first
+            return
+        is_first, self._is_first = self._is_first, False
+        if is_first or self._has_reconnected:
+            log.info("Connected to %s.", self._channel)
+        has_reconnected, self._has_reconnected = self._has_reconnected, False
+        try:
+            if (update := updates.read(value, self._attribute)) is None:
+                return
+            counter, time_s = self._sequencer.counter, update.time_s or time.time()
+            if is_first:  # It may be from any time before. It only shows where the ids stand.
+                counter.tick(Frame(None, update.unique_id, update.pixels.shape), update.kind, time_s)
+            elif not counter.repeats(update.unique_id, update.time_s):
+                plan = self._current_plan()
+                frame = await self._intake.hold(update.pixels, update.unique_id, _QUEUED_UPDATES)
+                self._sequencer.take(frame, update.kind, time_s, plan, self._intake.now(), has_reconnected)
+                self._intake.settle()
+        except UnusableError as error:
+            if is_first:
+                log.warning("The channel's last frame would be refused: %s", error)
+            else:
+                self._intake.report.refused(str(error))
+
+    def _current_plan(self) -> Plan:
+        if self._plan is None:
+            if unheard := self._unheard():
+                raise UnusableError(f"There is no word from {', '.join(unheard)}, so the frames cannot be placed.")
+            self._plan = plan_from(self._variables)
+        return self._plan
+
+    def _unheard(self) -> list[str]:
+        return [pv for name, pv in self._watched.items() if name not in self._variables and name != "StartScan"]
+
+    def _read_variables(self, variables: dict[str, Any]) -> None:
+        for name, subscription in variables.items():
+            while (update := subscription.pop()) is not None:
+                self._plan = None
+                if not isinstance(update, Exception):
+                    self._variables[name] = _plain(update.get("value"))
+                elif name == "StartScan":  # The others keep their last value, which the scan under way has too.
+                    self._variables.pop(name, None)
+
+
+def open_context() -> Any:
+    """It searches for channels where the `EPICS_PVA_` variables say. Unless told to, this class ignores them."""
+    return Context("pva", useenv=True, nt=False)
+
+
+def _plain(value: Any) -> object:
+    """An enumeration gives its text."""
+    with contextlib.suppress(TypeError, LookupError):
+        return value["choices"][value["index"]]
+    return value

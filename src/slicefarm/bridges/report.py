@@ -1,0 +1,76 @@
+"""Telling the user what became of every frame: in words as it happens, and in the exit status."""
+
+import logging
+import shlex
+from collections import Counter
+from collections.abc import Iterable
+
+from slicefarm.bridges.assembly import LiveScan, Remark, ranges
+from slicefarm.model.scan import FRAME_KINDS, FrameKind
+
+log = logging.getLogger(__name__)
+
+LOST_STATUS, KEPT_STATUS = 3, 4
+_DISTINCT_REFUSALS = 100
+
+
+class Report:
+    def __init__(self) -> None:
+        self.scans = 0
+        """Those that are over, whatever became of them."""
+        self._losses, self._kept = 0, False
+        self._refusals: Counter[str] = Counter()
+
+    def remark(self, remark: Remark) -> None:
+        self._losses += remark.is_loss
+        log.log(logging.WARNING if remark.is_loss else logging.INFO, "%s", remark.text)
+
+    def refused(self, why: str) -> None:
+        """A message or frame that is of no use. They come at the detector's rate, so each cause is told once."""
+        if why not in self._refusals and len(self._refusals) >= _DISTINCT_REFUSALS:
+            why = "Further messages were unusable."
+        if why not in self._refusals:
+            self.remark(Remark(f"Refused: {why}", is_loss=True))
+        self._refusals[why] += 1
+
+    def delivered(self, scan: LiveScan) -> None:
+        self.scans += 1
+        assert scan.settings
+        lost = {cause: slots for cause, slots in scan.lost.items() if slots}
+        if not lost:
+            log.info("%s: All %d frames are saved.", scan.name, scan.settings.frames)
+            return
+        causes = " ".join(f"These {cause}: {_listed(slots)}." for cause, slots in lost.items())
+        rerun = shlex.join(["slicefarm", "rerun", scan.name, f"{scan.name.partition('/')[2]}-incomplete"])
+        text = (
+            f"{scan.name}: {sum(map(len, lost.values()))} of {scan.settings.frames} frames are lost. {causes} "
+            f"The scan will stall on the cluster. Once it has, reconstruct it from the rest with: {rerun} --incomplete"
+        )
+        self.remark(Remark(text, is_loss=True))
+
+    def abandoned(self, scan: LiveScan, why: str) -> None:
+        self.scans += 1
+        self.remark(Remark(f"{scan.name}: Its remaining frames were dropped. {why}", is_loss=True))
+
+    def kept(self, scan: LiveScan) -> None:
+        """At the end, for a scan that stays in the spool."""
+        self._kept = True
+        log.warning("%s: %d frames are kept in the spool.", scan.name, len(scan.unsaved()))
+        for cause, slots in scan.lost.items():
+            self.remark(Remark(f"{scan.name}: These {cause}: {_listed(slots)}.", is_loss=True))
+        if absent := scan.absent():
+            log.warning("%s: These had not come when the bridge stopped: %s.", scan.name, _listed(absent))
+
+    def conclude(self, keeps_more: bool) -> int:
+        """Returns the exit status."""
+        for why, count in self._refusals.items():
+            log.warning("Refused %d in all: %s", count, why)
+        if self._kept or keeps_more:
+            log.warning("To deliver what is kept, start the bridge again, or run: slicefarm bridge deliver")
+        log.info("Stopped after %d scans, %s.", self.scans, "with losses, as above" if self._losses else "with no loss")
+        return LOST_STATUS if self._losses else KEPT_STATUS if self._kept or keeps_more else 0
+
+
+def _listed(slots: Iterable[tuple[FrameKind, int]]) -> str:
+    by_kind = {kind: [index for its_kind, index in slots if its_kind == kind] for kind in FRAME_KINDS}
+    return "; ".join(f"{kind} {ranges(indexes)}" for kind, indexes in by_kind.items() if indexes)

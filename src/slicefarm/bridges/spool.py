@@ -1,0 +1,117 @@
+"""A bridge's folder: frames that wait, the state that says what they are, and frames that were set aside."""
+
+import asyncio
+import contextlib
+import fcntl
+import logging
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import msgspec
+import tifffile
+
+from slicefarm.bridges.assembly import Aside, Assembly, Frame
+from slicefarm.bridges.holding import Holding, require_room
+from slicefarm.bridges.pixels import Packed, UnusableError
+from slicefarm.ledger.checksums import DamagedError
+from slicefarm.ledger.files import read_file, write_file
+from slicefarm.model.errors import Problem, invalid
+
+log = logging.getLogger(__name__)
+
+_ROOM_FOR_SCANS_BYTES = 1 << 30
+
+
+class State(msgspec.Struct):
+    assembly: Assembly = msgspec.field(default_factory=Assembly)
+    protocol: bytes = b""
+    """What the protocol needs to carry on after a restart."""
+    undecided: list[int] = []
+    """The serial numbers of the frames that this refers to."""
+    next_serial: int = 1
+    previous: dict[str, str] = {}
+    """The latest scan that can lend its `center`, `flats` or `darks`."""
+    is_final: bool = True
+    """False if the bridge went on after this was written, so that the cluster may have more than it says."""
+
+
+class Spool:
+    def __init__(self, folder: Path, state: State, memory_bytes: int) -> None:
+        self.folder, self.state = folder, state
+        self.after_crash = not state.is_final
+        self.holding = Holding(folder / "frames", memory_bytes, state.next_serial)
+        self._writer = ThreadPoolExecutor(1)  # One, so that a write that was cancelled cannot overtake the next.
+        self.protocol_memory: Callable[[], tuple[bytes, list[Frame]]] | None = None
+        self._saving, self._saved, self._save_fails = asyncio.Lock(), b"", False
+
+    def sort_out_strays(self) -> None:
+        """Sets aside the files that a crash left behind, and of which the state knows nothing."""
+        assembly = self.state.assembly
+        unsaved = (serial for scan in assembly.scans for *_, serial in scan.unsaved())
+        known = {*self.state.undecided, *unsaved, *(aside.serial for aside in assembly.aside)}
+        if strays := sorted(self.holding.on_disk - known):
+            assembly.aside += [Aside("crash", serial, serial) for serial in strays]
+            assembly.remark(f"{len(strays)} frames of unknown place go to aside/crash in the spool.")
+        for draft in (self.folder / "frames").glob("*.draft"):
+            draft.unlink()
+
+    async def save(self, is_final: bool = False) -> bool:
+        """Says whether the state is on disk. A failing disk must not keep frames from the cluster."""
+        async with self._saving:
+            if self.protocol_memory:
+                self.state.protocol, frames = self.protocol_memory()
+                self.state.undecided = [frame.serial for frame in frames if frame.serial is not None]
+            self.state.next_serial, self.state.is_final = self.holding.next_serial, is_final
+            if (snapshot := msgspec.msgpack.encode(self.state)) == self._saved:
+                return True
+            try:
+                await asyncio.get_running_loop().run_in_executor(self._writer, self._write_state, snapshot)
+                self._saved, self._save_fails = snapshot, False
+            except OSError as error:
+                if not self._save_fails:
+                    log.error("Cannot write to %s: %s.", self.folder, error.strerror)
+                self._save_fails = True
+            return not self._save_fails
+
+    def _write_state(self, snapshot: bytes) -> None:
+        write_file(self.folder / "state", msgspec.Raw(snapshot))
+
+    async def write_aside(self, aside: Aside) -> str | None:
+        """Turns a held frame into a TIFF file and releases it. Returns what went wrong, if anything did."""
+        failure = None
+        try:
+            if pixels := await self.holding.get(aside.serial):
+                await asyncio.to_thread(self._write_tiff, aside, pixels)
+            else:
+                failure = "it could not be held"
+        except (OSError, UnusableError) as error:
+            failure = str(error)
+        self.holding.release(aside.serial)
+        return failure
+
+    def _write_tiff(self, aside: Aside, pixels: Packed) -> None:
+        require_room(self.folder, pixels.shape.size + _ROOM_FOR_SCANS_BYTES)
+        file = self.folder / "aside" / aside.folder / f"{aside.number:06}.tiff"
+        file.parent.mkdir(parents=True, exist_ok=True)
+        # Ids can repeat, where they restart.
+        tifffile.imwrite(file.with_stem(f"{file.stem}.{aside.serial}") if file.exists() else file, pixels.unpack())
+
+
+@contextlib.contextmanager
+def open_spool(folder: Path, memory_bytes: int) -> Iterator[Spool]:
+    """Takes the folder for one bridge."""
+    with contextlib.ExitStack() as stack:
+        try:
+            folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+            fcntl.flock(stack.enter_context((folder / "lock").open("a")), fcntl.LOCK_EX | fcntl.LOCK_NB)
+            if not (folder / "state").exists():
+                if (folder / "frames").exists():
+                    raise invalid(f"{folder} has a folder named frames, but is no spool. Give another --spool.")
+                write_file(folder / "state", State())
+            spool = Spool(folder, read_file(folder / "state", State), memory_bytes)
+        except BlockingIOError:
+            raise Problem(409, "in_use", f"Another bridge is using {folder}. Give each its own --spool.") from None
+        except (OSError, DamagedError, msgspec.DecodeError) as error:
+            raise invalid(f"Cannot use {folder} as a spool: {error}. Give another --spool.") from error
+        yield spool

@@ -1,0 +1,165 @@
+"""From a real pvAccess server, through the command, to slices on a real cluster."""
+
+import itertools
+import time
+
+import numpy as np
+import pytest
+
+from benchmarks.live_detectors import LOCATIONS, LOOPBACK_ONLY, nt_array
+from slicefarm.bridges.pva.monitor import open_context
+from tests.bridges.rig import CENTER, START_DEG, new_scan
+from tests.system.farm import scan_path
+from tests.waiting import eventually
+
+PLAN = "--angles", 12, "--rotation-start", START_DEG, "--rotation-step", 15, "--flats", 2, "--darks", 2
+
+
+class Shooter:
+    """Takes frames at 100 a second by the camera's clock, however fast they are posted."""
+
+    def __init__(self, camera, first_id=1):
+        self.camera, self.ids, self.time_s = camera, itertools.count(first_id), time.time() - 1000
+
+    def shoot(self, kind, frames, codec="", lost=()):
+        for index, frame in enumerate(frames):
+            unique_id, self.time_s = (next(self.ids) + 2**31) % 2**32 - 2**31, self.time_s + 0.01
+            if index not in lost:
+                self.camera.post(nt_array(frame, codec, HDF5FrameLocation=LOCATIONS[kind]), unique_id, self.time_s)
+
+    def scan(self, scan, codec="", **lost):
+        for kind, frames in scan.frames.items():
+            self.time_s += 5
+            self.shoot(kind, frames, codec, lost.get(kind, ()))
+
+
+def connect(bridges, farm, camera, *flags):
+    return bridges.connect(farm, "pva", camera.CHANNEL, "--center", CENTER, *flags, environment=camera.environment)
+
+
+@pytest.fixture(autouse=True)
+def searches_only_loopback(monkeypatch):
+    """Checked before any channel is asked for, so that no test can broadcast."""
+    for name, value in LOOPBACK_ONLY.items():
+        monkeypatch.setenv(name, value)
+    with open_context() as context:
+        assert context.conf()["EPICS_PVA_AUTO_ADDR_LIST"] == "NO"
+        assert context.conf()["EPICS_PVA_ADDR_LIST"].partition(":")[0] == "127.0.0.1"
+        assert " " not in context.conf()["EPICS_PVA_ADDR_LIST"]
+
+
+def test_consecutive_scans_in_every_codec_and_type_across_the_wrap_of_the_id(farm, bridges, start_camera):
+    shooter, codecs = Shooter(start_camera(), first_id=2**31 - 25), ["", "zlib", "blosc", "lz4", "lz4hdf5", "bslz4"]
+    bridge = connect(bridges, farm, shooter.camera, *PLAN, "--scans", 6)
+    scans = [new_scan(dtype=dtype) for dtype in ("uint16", "uint8", "float32", "uint32", "uint16", "float32")]
+    for scan, codec in zip(scans, codecs, strict=True):
+        shooter.scan(scan, codec)
+    bridge.exits(0)
+    bridge.name(*scans)
+    for scan in scans:
+        farm.check(scan)
+
+
+def test_tomoscans_variables_are_followed_and_a_stale_frame_and_live_view_are_left_out(farm, bridges, start_camera):
+    counts = {"NumAngles": 12, "NumFlatFields": 2, "NumDarkFields": 2, "StartScan": "Done"}
+    modes = {"FlatFieldMode": "Both", "DarkFieldMode": "Both"}
+    camera = start_camera(RotationStart=START_DEG, RotationStep=15.0, **counts, **modes)
+    shooter, live = Shooter(camera, first_id=700), new_scan().frames["projections"]
+    first, second = new_scan(flats=4, darks=4), new_scan(angles=20, flats=3, darks=2)
+    shooter.shoot("darks", live[:1])
+    bridge = connect(bridges, farm, camera, "--tomoscan", "tomo:", "--scans", 2)
+
+    shooter.shoot("darks", live)
+    camera.set(StartScan="Acquire")
+    shooter.time_s += 60
+    for kind, part in ("darks", 0), ("flats", 0), ("projections", None), ("flats", 2), ("darks", 2):
+        shooter.shoot(kind, first.frames[kind] if part is None else first.frames[kind][part : part + 2])
+    bridge.says("All 20 frames are saved")
+    camera.set(NumAngles=20, RotationStep=9.0, NumFlatFields=3, FlatFieldMode="End", DarkFieldMode="Start")
+    shooter.shoot("darks", live[:5])
+    shooter.time_s += 60
+    for kind in ("darks", "projections", "flats"):
+        shooter.shoot(kind, second.frames[kind])
+    bridge.exits(0)
+    bridge.name(first, second)
+    farm.check(first)
+    farm.check(second)
+
+
+def test_lost_frames_shift_no_angle_and_a_lost_leading_flat_costs_no_scan(start_farm, bridges, start_camera):
+    farm, shooter, gappy, short = start_farm(stall_after_s=1), Shooter(start_camera()), new_scan(), new_scan()
+    bridge = connect(bridges, farm, shooter.camera, *PLAN, "--scans", 2)
+    shooter.scan(gappy, projections={0, 5, 6})
+    shooter.scan(short, flats={1})
+    bridge.exits(3)
+    bridge.name(gappy, short)
+    assert "never came: projections 0, 5-6." in bridge.log and "leading flats, these were lost" in bridge.log
+    farm.wait(gappy, "stalled")
+    assert farm.status(gappy)["missing_frames"] == {"projections": [0, 5, 6]}
+    for index in (1, 7, 11):
+        saved = farm.get(f"{scan_path(gappy.name)}/projections/{index}").content
+        assert saved == gappy.frames["projections"][index].tobytes()
+    short.frames["flats"], short.settings["flats"] = short.frames["flats"][:1], 1
+    farm.check(short)
+
+
+def test_a_reconnection_in_mid_scan_loses_only_what_was_published_meanwhile(farm, bridges, start_camera):
+    shooter, scan = Shooter(start_camera()), new_scan()
+    bridge, frames = connect(bridges, farm, shooter.camera, *PLAN, "--scans", 1), scan.frames["projections"]
+    for kind, some in ("darks", scan.frames["darks"]), ("flats", scan.frames["flats"]), ("projections", frames[:4]):
+        shooter.shoot(kind, some)
+    bridge.name(scan)
+    eventually(lambda: farm.status(scan)["saved_frames"] == 8)
+    shooter.camera.close()
+    bridge.says("Lost camera:Image")
+    shooter.shoot("projections", frames[4:7])
+    shooter.camera.serve_again()
+    bridge.says("Connected to", 2)
+    shooter.shoot("projections", frames[7:])
+    bridge.exits(3)
+    assert "never came: projections 4-5." in bridge.log
+    farm.ingest = farm.ask("PUT", scan_path(scan.name), json=recipe_settings(farm, scan)).json()["ingest"]
+    farm.send(scan, [("projections", 4), ("projections", 5)])
+    farm.check(scan)
+
+
+def recipe_settings(farm, scan):
+    return farm.get(f"{scan_path(scan.name)}/recipe").json()["settings"]
+
+
+def test_an_outage_and_a_stop_lose_nothing(start_farm, bridges, start_camera):
+    farm, shooter, scans = start_farm(workers=1), Shooter(start_camera()), [new_scan(rows=2048) for _ in range(2)]
+    bridge = connect(bridges, farm, shooter.camera, *PLAN, "--memory-mb", 1, "--drain-s", 0)
+    for kind in ("darks", "flats", "projections"):
+        shooter.shoot(kind, scans[0].frames[kind][:5])
+    bridge.name(scans[0])
+    farm.kill("ledger-0")
+    shooter.shoot("projections", scans[0].frames["projections"][5:])
+    shooter.scan(scans[1])
+    eventually(lambda: len(bridges.held_files()) >= 23)
+    bridge.stops(4)
+    farm.restart("ledger-0")
+    bridge = connect(bridges, farm, shooter.camera, *PLAN, "--scans", 2)
+    bridge.exits(0)
+    bridge.name(scans[1])
+    for scan in scans:
+        farm.wait(scan)
+        assert all(np.array_equal(farm.slice(scan.name, row), scan.reference[row]) for row in range(0, 2048, 97))
+
+
+def test_unusable_frames_are_refused_by_name_and_the_bridge_carries_on(farm, bridges, start_camera):
+    shooter, scan, label = Shooter(start_camera()), new_scan(), {"HDF5FrameLocation": "/exchange/data"}
+    bridge, pixels = connect(bridges, farm, shooter.camera, *PLAN, "--scans", 1), np.ones((8, 8), np.uint8)
+    unusable = {
+        "jpeg is lossy": nt_array(pixels, "jpeg", **label),
+        "Pixels are int16": nt_array(pixels.astype(np.int16), **label),
+        "one monochrome image": nt_array(np.ones((8, 8, 3), np.uint8), **label),
+        "no attribute HDF5FrameLocation": nt_array(pixels),
+    }
+    for value in unusable.values():
+        shooter.camera.post(value, next(shooter.ids))
+    shooter.scan(scan)
+    bridge.exits(3)
+    assert all(words in bridge.log for words in unusable), bridge.log
+    bridge.name(scan)
+    farm.check(scan)

@@ -1,0 +1,224 @@
+"""Stories for the pvAccess sequencer. A frame's serial number stands for its pixels."""
+
+import itertools
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from slicefarm.bridges.assembly import Assembly, Frame
+from slicefarm.bridges.pixels import Shape
+from slicefarm.bridges.pva.plan import plan_from
+from slicefarm.bridges.pva.sequence import Sequencer
+from slicefarm.model.scan import FRAME_KINDS
+
+SHAPE = Shape(2, 4, "uint16")
+MODES = ["Start", "End", "Both", "None"]
+ANGLES = 10
+
+
+class Beamline:
+    def __init__(self, flats="Start", darks="Start", first_id=1, restart_at=None, after=lambda last: last + 1, **more):
+        counts = {"NumAngles": ANGLES, "RotationStep": 18, "NumDarkFields": 2, "NumFlatFields": 3}
+        self.plan = plan_from(counts | {"FlatFieldMode": flats, "DarkFieldMode": darks} | more)
+        self.assembly = Assembly()
+        self.sequencer = Sequencer(self.assembly, "camera", pause_s=2)
+        self.next_id, self.restart_at, self.after, self.time_s = first_id, restart_at, after, 0.0
+        self.truth, self.scans = {}, itertools.count()
+
+    def frames(self, kind, indexes, scan="live", lost=()):
+        for index in indexes:
+            number, self.next_id, self.time_s = self.next_id, self.after(self.next_id), self.time_s + 0.1
+            if (kind, index) not in lost:
+                self.truth[serial := len(self.truth)] = scan, kind, index
+                self.sequencer.take(Frame(serial, number, SHAPE), kind, self.time_s, self.plan, "now")
+
+    def pause(self):
+        self.time_s += 40
+        self.sequencer.paused()
+        self.next_id = self.next_id if self.restart_at is None else self.restart_at
+
+    def phases(self):
+        before, after = self.plan.before, self.plan.after
+        trailing = [(kind, range(before.get(kind, 0), before.get(kind, 0) + n)) for kind, n in after.items()]
+        return [*((kind, range(n)) for kind, n in before.items()), ("projections", range(ANGLES)), *trailing]
+
+    def scan(self, lost=(), abort_at=None):
+        scan = next(self.scans)
+        for kind, indexes in self.phases():
+            self.pause()
+            self.frames(kind, indexes[: abort_at if kind == "projections" else None], scan, lost)
+            if kind == "projections" and abort_at:
+                break
+
+    def stop(self, owned=FRAME_KINDS):
+        """Checks what must always hold, and returns the frames that each scan lacks, by its number."""
+        self.sequencer.stop()
+        fates, lacking = [*self.assembly.dropped, *(aside.serial for aside in self.assembly.aside)], {}
+        for scan in self.assembly.scans:
+            (source,) = {self.truth[serial][0] for kind, _, serial in scan.unsaved() if kind in owned}
+            assert source not in lacking
+            for kind, index, serial in scan.unsaved():
+                assert self.truth[serial][1] == kind
+                assert kind != "projections" or self.truth[serial][2] == index
+                fates.append(serial)
+            lacking[source] = sorted(slot for slots in scan.lost.values() for slot in slots)
+        assert sorted(fates) == list(self.truth)
+        return lacking
+
+    @property
+    def reports_loss(self):
+        return any(remark.is_loss for remark in self.assembly.remarks) or any(s.lost for s in self.assembly.scans)
+
+
+def projections(*indexes):
+    return [("projections", index) for index in indexes]
+
+
+@pytest.mark.parametrize("restart_at", [None, 0, 1])
+@pytest.mark.parametrize(("flats", "darks"), list(itertools.product(MODES, MODES)))
+def test_every_mode_gives_whole_scans_with_live_view_between_them(flats, darks, restart_at):
+    beamline = Beamline(flats, darks, restart_at=restart_at)
+    for live_frames in (0, 1, 25):
+        beamline.scan()
+        beamline.pause()
+        if beamline.plan.before:
+            beamline.frames(beamline.phases()[-1][0], range(live_frames))
+    beamline.scan()
+    assert beamline.stop() == {0: [], 1: [], 2: [], 3: []}
+    assert not beamline.reports_loss
+    assert {len(scan.unsaved()) for scan in beamline.assembly.scans} == {sum(len(i) for _, i in beamline.phases())}
+
+
+@pytest.mark.parametrize("restart_at", [None, 0, 1])
+def test_projections_are_placed_as_they_come_while_their_origin_is_certain(restart_at):
+    beamline = Beamline(restart_at=restart_at)
+    for kind, indexes in beamline.phases():
+        beamline.pause()
+        beamline.frames(kind, indexes[:4], 0)
+    assert list(beamline.assembly.open.placed["projections"]) == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("restart_at", [None, 0])
+@pytest.mark.parametrize("lost", [(0,), (0, 1, 5), (9,), (0, 9)])
+def test_lost_projections_are_named_by_their_true_index(lost, restart_at):
+    beamline = Beamline(restart_at=restart_at)
+    beamline.scan(projections(*lost))
+    assert beamline.stop() == {0: projections(*lost)}
+
+
+def test_a_lost_last_flat_is_not_taken_for_a_lost_first_projection():
+    beamline = Beamline()
+    beamline.scan([("flats", 2)])
+    beamline.scan([("flats", 2), ("projections", 0)])
+    assert beamline.stop() == {0: [], 1: projections(0)}
+    assert "leading flats, these were lost and are left out: 2." in beamline.assembly.scans[0].notes[1]
+
+
+def test_ids_that_jump_before_the_projections_shift_no_angle():
+    beamline = Beamline(after=lambda last: last + (4 if last == 5 else 1))
+    beamline.scan()
+    assert beamline.stop() == {0: []}
+
+
+def test_projections_whose_origin_nothing_proves_get_no_angle():
+    beamline = Beamline(darks="None")
+    beamline.scan([("flats", 0), ("flats", 2), *projections(0, 9)])
+    assert beamline.stop() == {}
+    assert len(beamline.assembly.aside) == 9 and beamline.reports_loss
+
+
+@pytest.mark.parametrize(
+    ("first_id", "after"),
+    [
+        (2**31 - 9, lambda last: (last + 1 + 2**31) % 2**32 - 2**31),
+        (2**16 - 9, lambda last: (last + 1) % 2**16),
+        (2**16 - 9, lambda last: last % (2**16 - 1) + 1),
+        (100, lambda last: 1 if last == 108 else last + 1),
+    ],
+    ids=["int32", "16 bits", "16 bits without 0", "reset by hand"],
+)
+def test_an_id_that_wraps_in_mid_scan_shifts_no_angle(first_id, after):
+    beamline = Beamline(first_id=first_id, after=after)
+    beamline.scan(projections(7))
+    assert beamline.stop() == {0: projections(7)}
+
+
+@pytest.mark.parametrize("restart_at", [None, 1])
+@pytest.mark.parametrize(("flats", "darks"), list(itertools.product(MODES, MODES)))
+@pytest.mark.parametrize("live_frames", [0, 3, 25])
+def test_an_aborted_scan_takes_nothing_from_live_view_or_the_next_scan(flats, darks, restart_at, live_frames):
+    beamline = Beamline(flats, darks, restart_at=restart_at)
+    beamline.scan()
+    beamline.scan(abort_at=4)
+    beamline.pause()
+    beamline.frames("projections", range(live_frames))
+    beamline.scan()
+    lacking = beamline.stop()
+    assert lacking[0] == lacking[2] == [] and len(lacking) == 3
+    assert [slot for slot in lacking[1] if slot[0] == "projections"] == projections(*range(4, 10))
+
+
+def test_a_scan_that_pauses_and_resumes_is_whole():
+    beamline = Beamline()
+    beamline.scan(abort_at=4)
+    beamline.pause()
+    beamline.frames("projections", range(4, 10), 0)
+    assert beamline.stop() == {0: []}
+
+
+def test_flats_in_mid_scan_do_not_make_its_rest_a_new_scan():
+    beamline = Beamline(darks="None")
+    beamline.scan(abort_at=4)
+    beamline.frames("flats", range(3), 0)
+    beamline.frames("projections", range(4, 10), 0)
+    assert beamline.stop() == {0: projections(*range(4, 10))}
+
+
+def test_joining_in_mid_scan_gives_no_scan_and_reports_a_loss():
+    beamline = Beamline(first_id=50)
+    beamline.sequencer.counter.tick(Frame(None, 49, SHAPE), "projections", 0.0)
+    beamline.frames("projections", range(4, 10), next(beamline.scans))
+    beamline.scan()
+    assert beamline.stop() == {1: []} and beamline.reports_loss
+
+
+def test_without_flats_or_darks_only_tomoscans_word_tells_live_view_from_a_scan():
+    beamline = Beamline("None", "None", StartScan="Done")
+    beamline.scan()
+    beamline.pause()
+    beamline.frames("projections", range(25))
+    assert beamline.stop() == {0: []} and not beamline.reports_loss
+
+
+@pytest.mark.parametrize("losses", [[(2, 3), ()], [(), (0, 1)]], ids=["trailing", "leading"])
+def test_darks_that_could_end_one_scan_or_begin_the_next_go_to_neither(losses):
+    beamline = Beamline(darks="Both", restart_at=0)
+    for lost in losses:
+        beamline.scan([("darks", index) for index in lost])
+    assert beamline.stop() == {0: [("darks", 2), ("darks", 3)], 1: []}
+    assert len(beamline.assembly.aside) == 2 and beamline.assembly.scans[1].counts["darks"] == 2
+
+
+_SLOTS = [*projections(*range(ANGLES)), *(("flats", i) for i in range(6)), *(("darks", i) for i in range(4))]
+
+
+@settings(max_examples=1500, deadline=None, derandomize=True)
+@given(
+    flats=st.sampled_from(MODES),
+    darks=st.sampled_from(MODES),
+    restart_at=st.sampled_from([None, 0, 1]),
+    losses=st.lists(st.sets(st.sampled_from(_SLOTS), max_size=8), min_size=1, max_size=3),
+)
+def test_no_loss_gives_a_frame_the_wrong_scan_kind_or_angle_or_goes_unreported(flats, darks, restart_at, losses):
+    beamline = Beamline(flats, darks, restart_at=restart_at)
+    for lost in [(), *losses, ()]:
+        beamline.scan(lost)
+    # Where ids restart, one scan without its last acquisition reads exactly like the next without its first.
+    ends = [{(kind, i) for i in indexes} for kind, indexes in beamline.phases() if kind == beamline.plan.first_kind]
+    is_unknowable = restart_at is not None and len(ends) == 2 and any(end <= lost for end in ends for lost in losses)
+    owned = [kind for kind in FRAME_KINDS if not (is_unknowable and kind == beamline.plan.first_kind)]
+    lacking = beamline.stop(owned)
+    assert not [kind for kind, _ in lacking[0] + lacking[len(losses) + 1] if kind in owned]
+    taken = {(kind, index) for kind, indexes in beamline.phases() for index in indexes}
+    assert beamline.reports_loss == any(taken & lost for lost in losses)

@@ -1,0 +1,135 @@
+"""Stories for the sorter of Dectris series. A frame's serial number stands for its pixels."""
+
+import itertools
+
+import msgspec
+import pytest
+
+from slicefarm.bridges.assembly import Assembly, Frame
+from slicefarm.bridges.dectris.messages import Axis, Image, Start
+from slicefarm.bridges.dectris.series import Agreement, Memory, Sorter
+from slicefarm.bridges.pixels import Shape
+
+SHAPE = Shape(2, 4, "uint16")
+KINDS = {"d": "darks", "f": "flats", "p": "projections"}
+MOVING = {"chi": Axis(30, 0), "omega": Axis(100, 10)}
+
+
+class Detector:
+    """Its state goes through a restart after every series."""
+
+    def __init__(self, order="", **agreed):
+        self.agreement = Agreement(order=tuple(KINDS[letter] for letter in order), **agreed)
+        self.assembly, self.memory, self.ids, self.truth = Assembly(), Memory(), itertools.count(1), []
+
+    def series(self, letters, marked="start", lost=(), goniometer=MOVING, shape=SHAPE):
+        """One letter for each image."""
+        sorter, series_id = Sorter(self.assembly, self.agreement, self.memory), next(self.ids)
+        marker = KINDS[letters[0]] if marked == "start" else None
+        sorter.started(
+            Start(series_id=series_id, number_of_images=len(letters), goniometer=goniometer, marker=marker), ""
+        )
+        for image_id, letter in enumerate(letters):
+            if image_id not in lost:
+                image = Image(
+                    series_id=series_id, image_id=image_id, marker=KINDS[letter] if marked == "images" else None
+                )
+                sorter.image(image, Frame(len(self.truth), image_id, shape), "")
+                self.truth.append(f"{letter}{series_id}.{image_id}")
+        self.was_live = bool(self.assembly.scans)
+        sorter.ended()
+        self.assembly, self.memory = (
+            msgspec.msgpack.decode(msgspec.msgpack.encode(state), type=type(state))
+            for state in (self.assembly, self.memory)
+        )
+
+    def scans(self):
+        """Each as its frames by slot: kind, series and image, or - for one that is lost."""
+        sorter = Sorter(self.assembly, self.agreement, self.memory)
+        sorter.fell_silent(connected=True)
+        fates = [*self.assembly.dropped, *(held.serial for held in (*self.assembly.aside, *sorter.held()))]
+        fates += [serial for scan in self.assembly.scans for *_, serial in scan.unsaved()]
+        assert sorted(fates) == list(range(len(self.truth)))
+        described = []
+        for scan in self.assembly.scans:
+            assert all(self.truth[serial][0] == kind[0] for kind, _, serial in scan.unsaved())
+            serials = [scan.placed[kind][index] for kind, count in scan.counts.items() for index in range(count)]
+            described.append(" ".join("-" if serial is None else self.truth[serial] for serial in serials))
+        return described
+
+    def take(self, text, **options):
+        for letters in text.split():
+            self.series(letters, **options)
+        return self
+
+    @property
+    def angles(self):
+        return self.assembly.scans[-1].geometry.angles_deg
+
+
+@pytest.mark.parametrize("marked", ["start", "images"])
+def test_flats_and_darks_go_to_the_next_scan_only_and_retaken_ones_replace_the_first(marked):
+    detector = Detector().take("ff d f pp pp", marked=marked)
+    assert detector.scans() == ["d2.0 f3.0 p4.0 p4.1", "p5.0 p5.1"]
+    assert len(detector.assembly.aside) == 2 and detector.angles == (100, 110)
+
+
+def test_single_flats_add_up_to_the_agreed_count():
+    assert Detector(counts={"flats": 2}).take("f f f ppp").scans() == ["f2.0 f3.0 p4.0 p4.1 p4.2"]
+
+
+@pytest.mark.parametrize("counts", [{}, {"flats": 1}])
+@pytest.mark.parametrize("marked", ["start", "images"])
+def test_flats_at_both_ends_stay_with_their_scan(counts, marked):
+    detector = Detector("fpf", counts=counts).take("f pp f f pp f", marked=marked)
+    assert detector.scans() == ["f1.0 f3.0 p2.0 p2.1", "f4.0 f6.0 p5.0 p5.1"]
+
+
+def test_an_aborted_series_does_not_take_the_next_scans_flats():
+    detector = Detector("fpf", counts={"flats": 1}).take("f")
+    detector.series("ppp", lost={1, 2})
+    assert detector.take("f pp f").scans() == ["f1.0 - p2.0 - -", "f3.0 f5.0 p4.0 p4.1"]
+
+
+def test_a_trailing_series_that_was_lost_whole_is_not_replaced_by_the_next_scans():
+    detector = Detector("fpf", counts={"flats": 1}).take("f pp")
+    next(detector.ids)
+    assert detector.take("f pp f").scans() == ["f1.0 - p2.0 p2.1", "f4.0 f6.0 p5.0 p5.1"]
+
+
+def test_unmarked_series_get_their_kind_from_their_distance_to_the_projections():
+    detector = Detector("dfp", counts={"darks": 1, "flats": 1}).take("d d f pp d", marked=None)
+    next(detector.ids)
+    assert detector.take("pp", marked=None).scans() == ["d2.0 f3.0 p4.0 p4.1", "d5.0 p7.0 p7.1"]
+    assert "No flats came before" in detector.assembly.remarks[-1].text
+
+
+def test_a_still_series_without_a_marker_or_an_order_is_set_aside():
+    detector = Detector().take("ff", marked=None, goniometer={})
+    assert detector.scans() == [] and "neither a marker nor a moving axis" in detector.assembly.remarks[-1].text
+
+
+@pytest.mark.parametrize("agreed", [{}, {"order": "dfpf", "counts": {"darks": 1, "flats": 2}}])
+def test_markers_that_change_within_a_series(agreed):
+    detector = Detector(**agreed)
+    detector.series("dffpppff", "images", lost={4})
+    assert detector.was_live == bool(agreed) and detector.angles == (130, 140, 150)
+    assert detector.scans() == ["d1.0 f1.1 f1.2 f1.6 f1.7 p1.3 - p1.5"]
+
+
+def test_a_given_first_angle_needs_a_known_first_projection():
+    detector = Detector(start_deg=0, step_deg=90).take("ffpp", marked="images")
+    assert detector.angles == (0, 90)
+    detector.series("ffppp", "images", lost={2})
+    assert len(detector.scans()) == 1 and "first angle has no known image" in detector.assembly.remarks[-1].text
+
+
+def test_two_moving_axes_need_a_choice():
+    both = MOVING | {"chi": Axis(0, 1)}
+    assert Detector().take("f pp", goniometer=both).scans() == []
+    assert Detector(axis="chi").take("f pp", goniometer=both).angles == (0, 1)
+
+
+def test_flats_of_another_size_are_not_used():
+    detector = Detector().take("f", shape=Shape(2, 4, "uint32")).take("pp")
+    assert detector.scans() == ["p2.0 p2.1"] and len(detector.assembly.aside) == 1

@@ -58,7 +58,8 @@ class Figures:
         return (
             f"{self.load}: {self.frames_per_s:.0f} frames/s, {self.mb_per_s:.0f} MB/s, none lost. All saved "
             f"{self.lag_s:.2f} s after the last. The bridge used {self.bridge_cores:.2f} cores "
-            f"({self.bridge_loop_cores:.2f} in its loop) and {self.bridge_peak_mb:.0f} MB. Load {self.machine_load:.0f}."
+            f"({self.bridge_loop_cores:.2f} in its loop) and {self.bridge_peak_mb:.0f} MB. "
+            f"Load {self.machine_load:.0f}."
         )
 
 

@@ -215,9 +215,9 @@ def test_no_loss_gives_a_frame_the_wrong_scan_kind_or_angle_or_goes_unreported(f
     for lost in [(), *losses, ()]:
         beamline.scan(lost)
     # Where ids restart, one scan without its last acquisition reads exactly like the next without its first.
-    ends = [{(kind, i) for i in indexes} for kind, indexes in beamline.phases() if kind == beamline.plan.first_kind]
-    is_unknowable = restart_at is not None and len(ends) == 2 and any(end <= lost for end in ends for lost in losses)
-    owned = [kind for kind in FRAME_KINDS if not (is_unknowable and kind == beamline.plan.first_kind)]
+    gone = {kind for kind, indexes in beamline.phases() for lost in losses if {(kind, i) for i in indexes} <= lost}
+    unknowable = gone & set(beamline.plan.before) & set(beamline.plan.after) if restart_at is not None else ()
+    owned = [kind for kind in FRAME_KINDS if kind not in unknowable]
     lacking = beamline.stop(owned)
     assert not [kind for kind, _ in lacking[0] + lacking[len(losses) + 1] if kind in owned]
     taken = {(kind, index) for kind, indexes in beamline.phases() for index in indexes}

@@ -1,7 +1,134 @@
 """Commands for tokens and certificates."""
 
+import asyncio
+from collections.abc import Awaitable, Callable
+from datetime import datetime
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, TypeVar
+
+import msgspec
 import typer
+
+from slicefarm.cli.nodes import ConfigFile
+from slicefarm.model.config import load_config
+from slicefarm.model.errors import Problem, invalid
+
+if TYPE_CHECKING:
+    from slicefarm.client.tokens import Tokens
+
+T = TypeVar("T")
+
+Group = Annotated[str, typer.Argument(metavar="GROUP", help="The first part of its scans' names.")]
+OperatorFile = Annotated[Path, typer.Option(metavar="FILE", help="The operator's cluster.json.")]
+
+
+def token(
+    group: Group,
+    cluster: OperatorFile,
+    label: Annotated[str, typer.Option(help="Whom it is for, to be shown by `slicefarm tokens`.")] = "",
+    out: Annotated[Path | None, typer.Option(metavar="FILE", help="Also write a cluster.json for the group.")] = None,
+) -> None:
+    """Print a new token that reaches this group's scans and no others."""
+    from slicefarm.client.access import load_access
+
+    if out and out.exists():  # It could be the operator's own.
+        raise invalid(f"{out} exists already. Remove it, or choose another name.")
+    if out and not out.parent.is_dir():
+        raise invalid(f"Cannot write {out}: there is no folder {out.parent}.")
+    issued = _as_operator(cluster, lambda tokens: tokens.issue(group, label))
+    typer.echo(issued.token)
+    if out:
+        access = msgspec.structs.replace(load_access(cluster), token=issued.token)
+        _save(out, msgspec.json.format(msgspec.json.encode(access)) + b"\n")
+
+
+def tokens(
+    cluster: OperatorFile,
+    group: Annotated[str | None, typer.Argument(metavar="[GROUP]", help="Default: every group.")] = None,
+) -> None:
+    """List the tokens that were issued, by id. The tokens themselves are kept nowhere."""
+    from rich.console import Console
+    from rich.table import Column, Table
+
+    table = Table("Group", Column("Id", no_wrap=True), "Issued", "Revoked", "Label", box=None, pad_edge=False)
+    for record in _as_operator(cluster, lambda tokens: tokens.records(group)):
+        times = (f"{datetime.fromtimestamp(at):%F %R}" if at else "-" for at in (record.issued_at, record.revoked_at))
+        table.add_row(record.group, record.id, *times, record.label)
+    Console(markup=False, emoji=False, width=400).print(table)
+
+
+def revoke(
+    group: Group,
+    cluster: OperatorFile,
+    ids: Annotated[
+        list[str] | None, typer.Argument(metavar="[ID]...", help="As `slicefarm tokens` lists them.")
+    ] = None,
+    every: Annotated[bool, typer.Option("--all", help="Revoke every token of the group.")] = False,
+) -> None:
+    """Revoke tokens. Once this ends, no node accepts them. The group's scans stay."""
+    if bool(ids) == every:
+        raise invalid("Give either the ids of tokens, as `slicefarm tokens` lists them, or --all.")
+
+    async def revoke_chosen(tokens: "Tokens") -> list[str]:
+        known = [record.id for record in await tokens.records(group)]
+        if not known:
+            raise invalid(f"Group {group!r} has no tokens.")
+        # A whole token is taken too, as when one has leaked: its id is the third of its four parts.
+        chosen = [given.split(".")[2] if given.count(".") == 3 else given for given in ids or known]
+        if unknown := [each for each in chosen if each not in known]:
+            raise invalid(f"Group {group!r} has no token {unknown[0]!r}, so none was revoked.")
+        await asyncio.gather(*(tokens.revoke(group, each) for each in chosen))
+        return chosen
+
+    typer.echo(f"Revoked, of group {group}: {', '.join(_as_operator(cluster, revoke_chosen))}")
+
+
+def certificates(
+    config: ConfigFile,
+    out: Annotated[Path, typer.Option(metavar="FILE", help="Gets the certificate.")] = Path("slicefarm-authority.pem"),
+) -> None:
+    """Write the certificate with which browsers and curl verify the cluster. Nodes make their own as they start."""
+    from slicefarm.model.credentials import Credentials
+    from slicefarm.net.certificates import authority_pem
+    from slicefarm.net.tls import facility_authority
+
+    cluster = load_config(config)
+    hosts = sorted({host for node in cluster.nodes if node.uses_tls for host in (node.host, *cluster.aliases(node))})
+    if not hosts:
+        raise invalid(f"No node of {config} uses TLS: all are on loopback, or it says tls = false.")
+    if out.exists() and out.samefile(config):
+        raise invalid("--out names the configuration itself. Choose another name.")
+    _save(out, authority_pem(Credentials(cluster.secret), only_for=hosts) + facility_authority(cluster).encode())
+    out.chmod(0o644)
+    typer.echo(f"Wrote {out}, which holds no secret and vouches for {', '.join(hosts)}.")
+    typer.echo(f"Import it into a browser as an authority, or use: curl --cacert {out} {cluster.coordinators[0].url}")
+
+
+def _as_operator(cluster: Path, work: Callable[["Tokens"], Awaitable[T]]) -> T:
+    from slicefarm.client.access import load_access
+    from slicefarm.client.tokens import open_tokens
+
+    async def connected() -> T:
+        async with open_tokens(load_access(cluster)) as tokens:
+            return await work(tokens)
+
+    try:
+        return asyncio.run(connected())
+    except Problem as problem:
+        if problem.status == 403:
+            raise invalid(f"Only the operator manages tokens, and {cluster} is a group's.") from problem
+        raise
+
+
+def _save(path: Path, content: bytes) -> None:
+    from slicefarm.local.folder import write_private
+
+    try:
+        write_private(path, content)
+    except OSError as error:
+        raise invalid(f"Cannot write {path}: {error.strerror}.") from error
 
 
 def add_commands(app: typer.Typer) -> None:
-    """None yet."""
+    for command in (token, tokens, revoke, certificates):
+        app.command(rich_help_panel="Access")(command)

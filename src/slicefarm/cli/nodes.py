@@ -16,10 +16,13 @@ import msgspec
 import typer
 import uvloop
 
+from slicefarm.cli.logs import log_as_node, log_as_text
 from slicefarm.local.limits import raise_open_file_limit
 from slicefarm.local.plan import LocalPlan
 from slicefarm.model.config import ClusterConfig, Placement, WorkerSettings, load_config
 from slicefarm.model.errors import Problem, invalid
+
+log = logging.getLogger(__name__)
 
 ConfigFile = Annotated[Path, typer.Option(metavar="FILE", help="The cluster's TOML file.")]
 NodeName = Annotated[str, typer.Option(help="This node's name in that file.")]
@@ -50,7 +53,7 @@ def up(
         gups=gups,
         archive_dir=archive_dir,
     )
-    _log_to_stderr()
+    log_as_text()
     with contextlib.suppress(KeyboardInterrupt), local_cluster(directory, plan) as cluster_file:
         typer.echo(f"The cluster is ready. Reach it with --cluster {cluster_file}, and stop it with Ctrl-C.")
         while True:
@@ -64,9 +67,24 @@ def describe(config: ConfigFile) -> None:
     typer.echo(msgspec.json.encode(operator_access(load_config(config))))
 
 
+def check(config: ConfigFile) -> None:
+    """Check a configuration, and that its nodes on this machine could start. It starts and writes nothing."""
+    from slicefarm.local.inspection import nodes_here, obstacles, risks
+
+    cluster = load_config(config)
+    here = nodes_here(cluster)
+    for node in cluster.nodes:
+        typer.echo(f"{node.name} at {node.url}{', on this machine' if node in here else ''}")
+    for risk in risks(cluster, config):
+        typer.echo(f"Warning: {risk}", err=True)
+    if found := list(dict.fromkeys(obstacles(cluster, here))):
+        raise invalid("\nError: ".join(found))
+    typer.echo(f"{config} is in order.")
+
+
 def coordinator(config: ConfigFile, name: NodeName) -> None:
     """Run a coordinator, which admits scans, leases work and publishes slices."""
-    cluster = _prepare(config)
+    cluster = _prepare(config, name, "coordinator")
     from slicefarm.coordinator.node import run_coordinator
 
     # Each collection walks all held requests, 60 ms for 1,000 workers. A higher threshold lets refusals pile up.
@@ -76,7 +94,7 @@ def coordinator(config: ConfigFile, name: NodeName) -> None:
 
 def store(config: ConfigFile, name: NodeName) -> None:
     """Run a store, which keeps frames and slices on its disk."""
-    cluster = _prepare(config)
+    cluster = _prepare(config, name, "store")
     from slicefarm.store.node import run_store
 
     _run(name, run_store(cluster, name))
@@ -84,7 +102,7 @@ def store(config: ConfigFile, name: NodeName) -> None:
 
 def ledger(config: ConfigFile, name: NodeName) -> None:
     """Run the SQLite ledger, or one of the three etcd members."""
-    cluster = _prepare(config)
+    cluster = _prepare(config, name, "ledger")
     from slicefarm.ledger.node import run_ledger
 
     _run(name, run_ledger(cluster, name))
@@ -100,7 +118,8 @@ def worker(
     prefetch_chunks: Annotated[int | None, typer.Option(help="How far fetching may run ahead of computing.")] = None,
 ) -> None:
     """Run a worker, which reconstructs slices. Flags override the file's workers table."""
-    cluster = _prepare(config)
+    name = name or socket.gethostname()
+    cluster = _prepare(config, name, "worker")
     settings = _overridden(
         cluster.workers,
         cores=cores,
@@ -111,7 +130,6 @@ def worker(
     )
     from slicefarm.worker.node import run_worker
 
-    name = name or socket.gethostname()
     _run(name, run_worker(cluster, name, settings))
 
 
@@ -123,16 +141,13 @@ def _overridden(settings: WorkerSettings, **flags: float | None) -> WorkerSettin
         raise invalid(f"A flag is out of range: {error}.") from error
 
 
-def _prepare(config: Path) -> ClusterConfig:
+def _prepare(config: Path, name: str, role: str) -> ClusterConfig:
     """Sets this process up as a node. Call it before numpy is imported."""
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # No node uses BLAS, whose pool would start a thread a core.
     raise_open_file_limit()
-    _log_to_stderr()
-    return load_config(config)
-
-
-def _log_to_stderr() -> None:
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(name)s: %(message)s")
+    cluster = load_config(config)
+    log_as_node(name, role, cluster.secret)
+    return cluster
 
 
 def _run(name: str, node: Coroutine[Any, Any, object]) -> None:
@@ -140,16 +155,18 @@ def _run(name: str, node: Coroutine[Any, Any, object]) -> None:
         task = asyncio.create_task(node)
         for number in (signal.SIGINT, signal.SIGTERM):
             asyncio.get_running_loop().add_signal_handler(number, task.cancel)
-        logging.getLogger("slicefarm").info("%s is starting, as process %d", name, os.getpid())
+        log.info("%s is starting, as process %d", name, os.getpid(), extra={"event": "starting", "pid": os.getpid()})
         with contextlib.suppress(asyncio.CancelledError):
             await task
+        log.info("%s has stopped.", name, extra={"event": "stopped"})
 
     try:
         uvloop.run(until_signalled())
     except Exception as error:
         if problem := _explained(name, error):
             raise problem from error
-        raise
+        log.critical("%s has crashed.", name, exc_info=error, extra={"event": "crashed"})
+        raise typer.Exit(1) from error
 
 
 def _explained(name: str, error: Exception) -> Problem | None:
@@ -167,5 +184,5 @@ def _explained(name: str, error: Exception) -> Problem | None:
 
 def add_commands(app: typer.Typer) -> None:
     app.command()(up)
-    for command in (coordinator, store, worker, ledger, describe):
+    for command in (coordinator, store, worker, ledger, check, describe):
         app.command(rich_help_panel="A cluster on several machines")(command)

@@ -27,6 +27,7 @@ def operator_access(config: ClusterConfig) -> Access:
 
 def load_access(path: Path) -> Access:
     try:
-        return msgspec.json.decode(path.read_bytes(), type=Access)
+        return msgspec.json.decode(path.read_text("utf-8-sig"), type=Access)
     except (OSError, UnicodeError, msgspec.DecodeError) as error:
-        raise invalid(f"Cannot use {path}: {error}. Give the cluster.json that `slicefarm up` writes.") from error
+        source = "`slicefarm up`, `slicefarm describe` or `slicefarm token --out`"
+        raise invalid(f"Cannot use {path}: {error}. Give a cluster.json from {source}.") from error

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import aiohttp
+from yarl import URL
 
 from slicefarm.client.patience import Patience
 from slicefarm.model.errors import Problem, unavailable
@@ -38,7 +39,7 @@ class Endpoints:
 
     async def ask(self, method: str, path: str, held_s: float = 0.0, **options: Any) -> Answer:
         """`held_s` is how long the request allows the endpoint to hold back its answer."""
-        silences = 0
+        silences, unverified = 0, set[str]()
 
         async def attempt() -> Answer:
             nonlocal silences
@@ -51,6 +52,11 @@ class Endpoints:
                 self._leave(url)
                 raise unavailable(f"No answer from {url} for {held_s + silence_s:g} s.") from error
             except Problem as problem:
+                if _fails_verification(url, problem):
+                    unverified.add(url)
+                if unverified == set(self._urls):  # Waiting would not help.
+                    advice = "The authority in cluster.json is missing or another cluster's, or a host is misnamed."
+                    raise Problem(502, "unverified", f"No endpoint could be verified. {advice} {problem}") from problem
                 if problem.status == 503:
                     self._leave(url)
                 raise
@@ -72,3 +78,11 @@ class Endpoints:
                 pieces.append(piece)
                 silence.reschedule(loop.time() + silence_s)
             return Answer(response.headers, b"".join(pieces))
+
+
+def _fails_verification(url: str, problem: Problem) -> bool:
+    """The endpoint itself, rather than a store that it redirected to."""
+    error, endpoint = problem.__cause__, URL(url)
+    if not isinstance(error, aiohttp.ClientConnectorCertificateError):
+        return False
+    return (error.host, error.port) == (endpoint.raw_host, endpoint.port)

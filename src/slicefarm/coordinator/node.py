@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable
+from pathlib import Path
 
 import aiohttp
 from aiohttp import web
@@ -11,21 +12,22 @@ from yarl import URL
 
 from slicefarm import engine
 from slicefarm import web as web_page
+from slicefarm.access.door import serving_clients
 from slicefarm.blobs.client import Stores
 from slicefarm.coordinator import internal, public
 from slicefarm.coordinator.auditor import Auditor
 from slicefarm.coordinator.core.catalog import Write
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.leadership import SILENCE_S, DeposedError, Fence, Standby
+from slicefarm.coordinator.metrics import ClusterFigures
 from slicefarm.coordinator.requests import wait_s
 from slicefarm.coordinator.term import IsolatedError, Term, load_catalog
 from slicefarm.ledger.client import Ledger, open_ledger
+from slicefarm.ledger.formats import claim_folder
 from slicefarm.model.config import ClusterConfig, node_named
-from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.calls import exchange, node_session
 from slicefarm.net.loops import run_together
-from slicefarm.net.server import serving
 
 log = logging.getLogger(__name__)
 
@@ -36,10 +38,11 @@ _LOADING_BEAT_S = 0.3
 
 
 async def run_coordinator(config: ClusterConfig, name: str) -> None:
-    node, credentials = node_named(config.coordinators, name), Credentials(config.secret)
+    node = node_named(config.coordinators, name)
+    claim_folder(Path(node.data_dir))
     async with node_session(config) as session, open_ledger(config, node) as ledger:
         coordinator = _Coordinator(config, name, session, ledger)
-        async with serving(node, credentials, coordinator.routes(), _MAX_BODY_BYTES, config.aliases(node)):
+        async with serving_clients(config, node, ledger, coordinator.routes(), _MAX_BODY_BYTES, coordinator.figures):
             await coordinator.run()
 
 
@@ -49,6 +52,7 @@ class _Coordinator:
         self._engine = engine.fingerprint()
         self._standby = Standby(ledger, name)
         self._term: Term | None = None
+        self.figures = ClusterFigures(name, lambda: self._term)
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -61,11 +65,11 @@ class _Coordinator:
         hold_back_s = 0.0
         while True:
             fence = await self._standby.win(hold_back_s)
-            log.info("Leading, in term %s.", fence.term)
+            log.info("Leading, in term %s.", fence.term, extra={"event": "leading", "term": fence.term})
             try:
                 await self._lead(fence)
             except (DeposedError, Problem) as reason:
-                log.warning("Standing by: %s", reason)
+                log.warning("Standing by: %s", reason, extra={"event": "standing_by"})
                 hold_back_s = 2 * SILENCE_S if isinstance(reason, IsolatedError) else 0.1
 
     async def _lead(self, fence: Fence) -> None:
@@ -116,7 +120,9 @@ class _Coordinator:
         """A standby passes requests on, since a redirect would lose the token. It gives up if the leader changes."""
         if not self._standby.leader or _FORWARDED in request.headers:
             raise unavailable("No coordinator leads just now.")
-        leader = node_named(self._config.coordinators, self._standby.leader)
+        leader = next((node for node in self._config.coordinators if node.name == self._standby.leader), None)
+        if leader is None:
+            raise unavailable(f"{self._standby.leader} leads, but is not yet in this coordinator's configuration.")
         url = URL(leader.url + request.rel_url.raw_path_qs, encoded=True)
         headers = {"Authorization": request.headers["Authorization"], _FORWARDED: self._name}
         response: web.Response | None = None

@@ -124,7 +124,7 @@ class Ledger:
     def _raise_if_final(self, problem: Problem) -> None:
         if problem.code == ROLLED_BACK and not self._alarm_logged:
             self._alarm_logged = True
-            log.critical("%s", problem.detail)
+            log.critical("%s", problem.detail, extra={"event": ROLLED_BACK})
         if problem.code != "unavailable":
             raise problem
 

@@ -5,6 +5,7 @@ from pathlib import Path
 from aiohttp import web
 
 from slicefarm.ledger.etcd.launcher import Launcher
+from slicefarm.ledger.formats import claim_folder
 from slicefarm.ledger.protocol import MAX_BYTES, Request
 from slicefarm.ledger.sqlite import SqliteLedger
 from slicefarm.model.config import ClusterConfig, node_named
@@ -28,4 +29,5 @@ async def run_ledger(config: ClusterConfig, name: str) -> None:
     routes = [web.post("/txn", txn), web.post("/status", status), *back_end.routes()]
     # The port is taken first, so that a second copy of this node stops before it touches the disk.
     async with serving(node, Credentials(config.secret), routes, 2 * MAX_BYTES, config.aliases(node)):
+        claim_folder(Path(node.data_dir))
         await back_end.run()

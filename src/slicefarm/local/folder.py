@@ -10,6 +10,7 @@ from pathlib import Path
 
 import psutil
 
+from slicefarm.ledger.formats import claim_folder
 from slicefarm.model.errors import Problem, invalid
 
 
@@ -45,6 +46,7 @@ def occupying(directory: Path) -> Iterator[Folder]:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise _in_use(f"A cluster is already running in {folder.path}. Stop it, or use another folder.") from None
+        claim_folder(folder.path)
         if folder.config_file.exists() and (strays := _stray_nodes(folder)):
             raise _in_use(f"Nodes of {folder.path} are still running. Stop them first: kill {' '.join(strays)}")
         folder.cluster_file.unlink(missing_ok=True)

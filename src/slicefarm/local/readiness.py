@@ -23,8 +23,8 @@ def wait_until_ready(config: ClusterConfig, workers: list[str], processes: Super
     deadline = time.monotonic() + patience_s
     while lacking := _lacking(config, workers) if processes.all_running() else "its processes":
         if time.monotonic() > deadline:
-            logs = processes.programs[0].log_file.parent
-            raise unavailable(f"After {patience_s} s the cluster still waits for {lacking}. See the logs in {logs}.")
+            advice = f" See the logs in {processes.programs[0].log_file.parent}." if processes.programs else ""
+            raise unavailable(f"After {patience_s} s the cluster still waits for {lacking}.{advice}")
         time.sleep(0.05)
 
 

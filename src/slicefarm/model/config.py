@@ -1,7 +1,10 @@
 """The cluster's configuration: one TOML file that every node reads."""
 
+import difflib
 import ipaddress
-from collections.abc import Iterable, Mapping
+import re
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Annotated, Literal, TypeVar
 from urllib.parse import urlsplit
@@ -11,8 +14,10 @@ import msgspec
 from slicefarm.model.errors import invalid
 
 Placement = Literal["tier", "nodes"]
-Positive = Annotated[float, msgspec.Meta(gt=0)]
+Positive = Annotated[float, msgspec.Meta(gt=0, le=1e15)]
 Count = Annotated[int, msgspec.Meta(ge=1)]
+Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
+Text = Annotated[str, msgspec.Meta(min_length=1)]
 
 GROUP_SHARE = 0.5
 
@@ -20,11 +25,11 @@ GROUP_SHARE = 0.5
 class Node(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
     """A node that listens and keeps files."""
 
-    name: str
+    name: Text
     host: str = "127.0.0.1"
     """The name or address that others dial, and the node listens on."""
-    port: int
-    data_dir: str
+    port: Port
+    data_dir: Text
     tls: bool | None = None
     """By default every node uses TLS unless its host is loopback. The cluster's `tls` overrides this."""
     certificate: str | None = None
@@ -47,7 +52,7 @@ class Node(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid
 
 
 class LedgerNode(Node, frozen=True, kw_only=True):
-    peer_port: int | None = None
+    peer_port: Port | None = None
     """For traffic between etcd members."""
 
 
@@ -100,7 +105,7 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     task_rows: Count | None = None
     """Rows in a lease. By default they follow from the scan and the cluster."""
     stall_after_s: Positive = 15.0
-    archive_dir: str | None = None
+    archive_dir: Text | None = None
     """A folder on the facility's file system that every store of the tier has mounted."""
     archive_after_s: Positive | None = None
     """Scans are archived by themselves this long after they end. By default, only when someone asks."""
@@ -115,21 +120,21 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
                 told = [msgspec.structs.replace(node, tls=self.tls) for node in getattr(self, role)]
                 msgspec.structs.force_setattr(self, role, told)
         nodes = self.nodes
-        if len({node.name for node in nodes}) < len(nodes):
-            raise ValueError("Every node needs a name of its own")
+        if repeated := [name for name, count in Counter(node.name for node in nodes).items() if count > 1]:
+            raise ValueError(f"Every node needs a name of its own, but several have the name {repeated[0]!r}")
         if not self.coordinators:
-            raise ValueError("A cluster needs a coordinator")
+            raise ValueError("A cluster needs a coordinator, but coordinators is empty")
         if len(self.ledgers) not in (1, 3):
-            raise ValueError("List one ledger (SQLite, for one machine) or three (etcd)")
-        if self.uses_etcd and any(member.peer_port is None for member in self.ledgers):
-            raise ValueError("Each etcd member needs a peer_port")
+            raise ValueError("List one ledger (SQLite, for one machine) or three (etcd) in ledgers")
+        if self.uses_etcd and (lacking := [member.name for member in self.ledgers if member.peer_port is None]):
+            raise ValueError(f"Each etcd member needs a peer_port, but {lacking[0]} has none")
         if not self.uses_etcd and len({node.host for node in nodes}) > 1:
             raise ValueError("A SQLite ledger dies with its disk, so a cluster of several machines needs three ledgers")
         if self.archive_after_s and not self.archive_dir:
             raise ValueError("archive_after_s needs an archive_dir")
         for zone in {"tier", self.placement}:
             if len({store.failure_domain for store in self.stores if store.zone == zone}) < 2:
-                raise ValueError(f"Two copies need stores on two machines in the zone {zone!r}")
+                raise ValueError(f"Two copies need stores on two machines in the zone {zone!r}: see host and machine")
 
     @property
     def nodes(self) -> list[Node]:
@@ -180,6 +185,54 @@ def one_a_machine(names: Iterable[str], stores: Mapping[str, StoreNode]) -> list
 
 def load_config(path: Path) -> ClusterConfig:
     try:
-        return msgspec.toml.decode(path.read_text("utf-8-sig"), type=ClusterConfig)
+        config = msgspec.toml.decode(path.read_text("utf-8-sig"), type=ClusterConfig)
     except (OSError, UnicodeError, msgspec.DecodeError) as error:
-        raise invalid(f"Cannot use the configuration {path}: {error}") from error
+        raise invalid(f"Cannot use the configuration {path}: {error}{_advice(str(error))}") from error
+    if mistakes := [*_mistakes_in_nodes(config), *_mistakes_in_relays(config)]:
+        raise invalid(f"Cannot use the configuration {path}: {' '.join(mistakes)}")
+    return config
+
+
+def _advice(error: str) -> str:
+    if unknown := re.search("unknown field `(.*?)`", error):
+        kinds: list[type[msgspec.Struct]] = [ClusterConfig, WorkerSettings, LedgerNode, StoreNode]
+        if unknown[1] in ClusterConfig.__struct_fields__:
+            return ". That key belongs at the top of the file, before any [table]."
+        keys = {key for kind in kinds for key in kind.__struct_fields__} - {unknown[1]}
+        return "".join(f". Did you mean `{key}`?" for key in difflib.get_close_matches(unknown[1].lower(), keys, n=1))
+    return ". Make one with: openssl rand -hex 32" if "secret`" in error else ""
+
+
+def _mistakes_in_nodes(config: ClusterConfig) -> Iterator[str]:
+    several_machines = len({node.host for node in config.nodes if not is_loopback(node.host)}) > 1
+    users: dict[tuple[str, object], str] = {}
+    for node in config.nodes:
+        if not _can_be_dialled(node.host):
+            yield f"The host of {node.name} must be a name or address that others can dial, not {node.host!r}."
+        if several_machines and is_loopback(node.host):
+            yield f"The host of {node.name} is {node.host}, which other machines cannot reach. Give its own."
+        if node.private_key and not node.certificate:
+            yield f"{node.name} has a private_key but no certificate."
+        if node.certificate and not config.authority:
+            yield f"{node.name} has a certificate, so authority must name the PEM file of the root that signed it."
+        peer_port = node.peer_port if isinstance(node, LedgerNode) else None
+        for key, value in (("port", node.port), ("peer_port", peer_port), ("data_dir", Path(node.data_dir))):
+            user = f"the {key} of {node.name}"
+            if value and (first := users.setdefault((node.host, value), user)) != user:
+                yield f"On {node.host}, {value} is both {first} and {user}."
+
+
+def _mistakes_in_relays(config: ClusterConfig) -> Iterator[str]:
+    urls = [node.url for node in config.nodes]
+    for url, relay in config.relays.items():
+        if url not in urls:
+            yield f"relays lists {url}, which is no node's URL. Those are like {urls[0]}."
+        elif not re.fullmatch(rf"{urlsplit(url).scheme}://([\w.-]+|\[[0-9a-fA-F:]+\]):\d+", relay):
+            yield f"relays maps {url} to {relay!r}, but must keep its scheme, and give a host and a port."
+
+
+def _can_be_dialled(host: str) -> bool:
+    try:
+        return not ipaddress.ip_address(host).is_unspecified
+    except ValueError:
+        return bool(re.fullmatch(r"[\w-]{1,63}(\.[\w-]{1,63})*", host, re.ASCII))

@@ -12,7 +12,7 @@ from yarl import URL
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.net.tls import authorities, trusting
+from slicefarm.net.tls import TLS_PIECE_BYTES, authorities, trusting
 
 T = TypeVar("T")
 
@@ -50,8 +50,9 @@ async def exchange(
     session: aiohttp.ClientSession, method: str, url: str | URL, timeout_s: float, **options: Any
 ) -> AsyncIterator[aiohttp.ClientResponse]:
     """One request. Raises the server's `Problem`, or a 503 if no whole answer came within `timeout_s`."""
-    if isinstance(body := options.get("data"), bytes | bytearray | memoryview) and len(body) > _PIECE_BYTES:
-        options["data"] = _pieces(memoryview(body))
+    piece_bytes = TLS_PIECE_BYTES if str(url).startswith("https:") else _PIECE_BYTES
+    if isinstance(body := options.get("data"), bytes | bytearray | memoryview) and len(body) > piece_bytes:
+        options["data"] = pieces(memoryview(body), piece_bytes)
         options["headers"] = options.get("headers", {}) | {"Content-Length": str(len(body))}
     try:
         async with session.request(method, url, timeout=aiohttp.ClientTimeout(timeout_s), **options) as response:
@@ -68,10 +69,10 @@ async def call(session: aiohttp.ClientSession, url: str, message: object, answer
         return msgspec.msgpack.decode(await response.read(), type=answer)
 
 
-async def _pieces(body: memoryview) -> AsyncIterator[memoryview]:
+async def pieces(body: memoryview, piece_bytes: int) -> AsyncIterator[memoryview]:
     """A large body goes in pieces, without copies, so that a cancelled request stops using the network."""
-    for start in range(0, len(body), _PIECE_BYTES):
-        yield body[start : start + _PIECE_BYTES]
+    for start in range(0, len(body), piece_bytes):
+        yield body[start : start + piece_bytes]
 
 
 async def _problem(response: aiohttp.ClientResponse) -> Problem:

@@ -2,8 +2,9 @@
 
 import asyncio
 import contextlib
+import functools
 import hmac
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from http import HTTPStatus
 from typing import Any, TypeVar
 
@@ -16,9 +17,11 @@ from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.scan import scan_name
 from slicefarm.net.browsers import admit_browsers
-from slicefarm.net.tls import showing
+from slicefarm.net.calls import pieces
+from slicefarm.net.tls import TLS_PIECE_BYTES, showing
 
 T = TypeVar("T")
+Wrapper = Callable[[web.Request, Handler], Awaitable[web.StreamResponse]]
 
 SCAN_PATH = "/v1/scans/{group:[^/]+}/{name:[^/]+}"
 LINK_PATH = "/links/{link}/{signature}"
@@ -35,23 +38,19 @@ async def serving(
     routes: Iterable[web.AbstractRouteDef],
     max_body_bytes: int,
     aliases: Iterable[str] = (),
+    guard: Wrapper | None = None,
+    meter: Wrapper | None = None,
 ) -> AsyncIterator[None]:
-    """Listens as `node`. Paths under /v1/ need the operator's token, links their signature, and all else the nodes'."""
+    """Listens as `node`, with a certificate that also names its `aliases`. By default only other nodes get in."""
 
-    @web.middleware
-    async def guard(request: web.Request, handler: Handler) -> web.StreamResponse:
-        try:
-            _authenticate(request, credentials)
-            request[GROUP] = None
-            return await handler(request)
-        except web.HTTPError as error:
-            return _problem_response(Problem(error.status, HTTPStatus(error.status).name.lower(), error.text or ""))
-        except web.RequestPayloadError:
-            return _problem_response(invalid("The body is not encoded as its headers say."))
-        except Problem as problem:
-            return _problem_response(problem)
+    async def nodes_only(request: web.Request, handler: Handler) -> web.StreamResponse:
+        if not matches(bearer_token(request), credentials.node_token):
+            raise unauthorized()
+        return await handler(request)
 
-    app = web.Application(middlewares=[guard], client_max_size=max_body_bytes)
+    wrappers = [meter, _sending_in_pieces if node.uses_tls else None, _answering_problems, guard or nodes_only]
+    middlewares = [web.middleware(functools.partial(wrapper)) for wrapper in wrappers if wrapper]
+    app = web.Application(middlewares=middlewares, client_max_size=max_body_bytes)
     admit_browsers(app)
     app.add_routes(routes)
     runner = web.AppRunner(app, access_log=None, handler_cancellation=True, shutdown_timeout=0.1, read_bufsize=1 << 20)
@@ -86,18 +85,18 @@ async def read_body(request: web.Request, size_bytes: int, exactly: bool = False
 
     if request.content_length is not None:
         check(request.content_length, whole=True)
-    pieces, length = [], 0
+    arrived, length = [], 0
     try:
         async with asyncio.timeout(_BODY_SILENCE_S) as silence:
             while not request.content.at_eof():  # aiohttp's `iter_chunks` can spin for ever on an empty body.
                 piece, _ = await request.content.readchunk()
                 silence.reschedule(asyncio.get_running_loop().time() + _BODY_SILENCE_S)
-                pieces.append(piece)
+                arrived.append(piece)
                 check(length := length + len(piece), whole=False)
     except TimeoutError as error:
         raise unavailable("The body stopped arriving.") from error
     check(length, whole=True)
-    return b"".join(pieces)
+    return b"".join(arrived)
 
 
 async def read_json(request: web.Request, kind: type[T]) -> T:
@@ -122,17 +121,36 @@ def message_response(value: object) -> web.Response:
     return web.Response(body=msgspec.msgpack.encode(value), content_type="application/vnd.msgpack")
 
 
-def _authenticate(request: web.Request, credentials: Credentials) -> None:
-    if request.path == "/" or request.path.startswith("/page/"):
-        return
-    if "signature" in request.match_info:
-        given, expected = request.match_info["signature"], credentials.sign(request.match_info["link"])
-    else:
-        scheme, _, token = request.headers.get("Authorization", "").partition(" ")
-        given = token.strip() if scheme.lower() == "bearer" else ""
-        expected = credentials.operator_token if request.path.startswith("/v1/") else credentials.node_token
-    if not (given.isascii() and hmac.compare_digest(given, expected)):
-        raise Problem(401, "unauthorized", "Send a valid token, as `Authorization: Bearer TOKEN`.")
+def bearer_token(request: web.Request) -> str:
+    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+    return token.strip() if scheme.lower() == "bearer" else ""
+
+
+def matches(given: str, expected: str) -> bool:
+    return given.isascii() and hmac.compare_digest(given, expected)
+
+
+def unauthorized(detail: str = "Send a valid token, as `Authorization: Bearer TOKEN`.") -> Problem:
+    return Problem(401, "unauthorized", detail)
+
+
+async def _answering_problems(request: web.Request, handler: Handler) -> web.StreamResponse:
+    try:
+        return await handler(request)
+    except web.HTTPError as error:
+        return _problem_response(Problem(error.status, HTTPStatus(error.status).name.lower(), error.text or ""))
+    except web.RequestPayloadError:
+        return _problem_response(invalid("The body is not encoded as its headers say."))
+    except Problem as problem:
+        return _problem_response(problem)
+
+
+async def _sending_in_pieces(request: web.Request, handler: Handler) -> web.StreamResponse:
+    response = await handler(request)
+    if isinstance(response, web.Response) and isinstance(body := response.body, bytes) and len(body) > TLS_PIECE_BYTES:
+        response.body = pieces(memoryview(body), TLS_PIECE_BYTES)
+        response.headers["Content-Length"] = str(len(body))
+    return response
 
 
 def _problem_response(problem: Problem) -> web.Response:

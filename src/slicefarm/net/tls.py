@@ -11,6 +11,9 @@ from slicefarm.model.config import ClusterConfig, Node
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import invalid
 
+TLS_PIECE_BYTES = 1 << 18
+"""A connection's buffer grows to its largest write and stays so. Small writes also stay in the processor's cache."""
+
 
 def authorities(config: ClusterConfig) -> str | None:
     """Those that vouch for the cluster's nodes, as PEM: its own, and the facility's. None if no node uses TLS."""

@@ -6,19 +6,21 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from slicefarm.access.door import serving_clients
 from slicefarm.blobs.client import Stores
 from slicefarm.ledger.client import open_ledger
+from slicefarm.ledger.formats import claim_folder
 from slicefarm.model.config import ClusterConfig, node_named
-from slicefarm.model.credentials import Credentials
 from slicefarm.net.calls import node_session
 from slicefarm.net.leader import LeaderLine
 from slicefarm.net.loops import run_together
-from slicefarm.net.server import serving
 from slicefarm.store.archive import ArchiveService
 from slicefarm.store.copies import Allowance, CopyWriter
 from slicefarm.store.disk import Disk, NoCopyError
+from slicefarm.store.heap import keep_freed_memory
 from slicefarm.store.heartbeat import Outbox, keep_reporting
 from slicefarm.store.ingest import Ingest
+from slicefarm.store.metrics import StoreFigures
 from slicefarm.store.peers import PeerService
 from slicefarm.store.readers import READER_THREADS, Previews, ReaderService
 
@@ -32,7 +34,9 @@ _SCRUB_REST_S = 5.0
 
 
 async def run_store(config: ClusterConfig, name: str) -> None:
-    node, credentials = node_named(config.stores, name), Credentials(config.secret)
+    keep_freed_memory()
+    node = node_named(config.stores, name)
+    claim_folder(Path(node.data_dir))
     outbox, previews = Outbox(), Previews()
     archive = Path(config.archive_dir) if config.archive_dir and node.zone == "tier" else None
     disk = Disk(Path(node.data_dir), outbox.copy_written, outbox.to_repair.add, archive)
@@ -50,7 +54,7 @@ async def run_store(config: ClusterConfig, name: str) -> None:
                 *ReaderService(config, disk, previews, read_pool).routes(),
                 *(ArchiveService(archive, disk).routes() if archive else ()),
             ]
-            async with serving(node, credentials, routes, _MAX_MESSAGE_BYTES, config.aliases(node)):
+            async with serving_clients(config, node, ledger, routes, _MAX_MESSAGE_BYTES, StoreFigures(disk, writer)):
                 leader = LeaderLine(session, config, node.zone)
                 await run_together(keep_reporting(node, leader, outbox, disk, writer, stores), _keep_scrubbing(disk))
 

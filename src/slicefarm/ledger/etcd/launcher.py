@@ -190,5 +190,5 @@ class Launcher:
         if reason != self._reason:
             self._reason, self._log_at = reason, time.monotonic() + log_after_s
         if time.monotonic() >= self._log_at:
-            log.warning("%s", reason)
+            log.warning("%s", reason, extra={"event": "ledger_waiting"})
             self._log_at = math.inf

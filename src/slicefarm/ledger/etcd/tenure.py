@@ -110,7 +110,7 @@ class Tenure:
         await prepare()
         await _until(is_open)
         await self._disk.drop_salvaged()
-        log.info("Serving the ledger.")
+        log.info("Serving the ledger.", extra={"event": "ledger_serving"})
         await run_together(self._audit(), self._shun_the_lead_while_slow())
 
     async def _shun_the_lead_while_slow(self) -> NoReturn:

@@ -1,0 +1,98 @@
+"""The ledger's register of tokens, and what one node has lately read in it.
+
+A node trusts a reading for `TRUST_S` from when it asked, and renews it in the background while the token is in use.
+A revocation waits that long before it is answered. So no node accepts the token afterwards, whether it was paused,
+cut off or restarted meanwhile, and a busy token never waits for the ledger.
+"""
+
+import asyncio
+import math
+import time
+from dataclasses import dataclass
+
+import msgspec
+
+from slicefarm.access.tokens import TOKENS_PREFIX, TRUST_S, Holder, TokenRecord
+from slicefarm.ledger.client import Ledger
+from slicefarm.model.errors import Problem, unavailable
+
+_RENEW_AFTER_S = TRUST_S / 4
+_CLOCK_SLACK = 1.01
+"""Machines' clocks run at slightly different rates."""
+
+
+@dataclass
+class _Reading:
+    asked_at: float = -math.inf
+    in_force: bool = False
+    renewal: asyncio.Task[Problem | None] | None = None
+
+
+class Register:
+    def __init__(self, ledger: Ledger) -> None:
+        self._ledger = ledger
+        self._readings: dict[Holder, _Reading] = {}
+        """Only of tokens that the cluster made, so strangers cannot fill it."""
+
+    async def in_force(self, holder: Holder) -> bool:
+        """Raises a 503 if that cannot be known."""
+        reading, now = self._readings.setdefault(holder, _Reading()), time.monotonic()
+        if now - reading.asked_at > _RENEW_AFTER_S:
+            self._renewal(holder, reading)
+        while now - reading.asked_at > TRUST_S:
+            if failure := await asyncio.shield(self._renewal(holder, reading)):
+                if failure.code != "unavailable":
+                    raise Problem(failure.status, failure.code, failure.detail)
+                raise unavailable(f"Cannot tell whether the token was revoked. {failure}")
+        return reading.in_force
+
+    async def issue(self, holder: Holder, label: str) -> tuple[TokenRecord, bool]:
+        """The token's lasting record, and whether this call wrote it."""
+        record = TokenRecord(*holder, label, time.time())
+        put = {holder.key: msgspec.msgpack.encode(record)}
+        found = (await self._ledger.transact(expect={holder.key: None}, put=put, read=[holder.key])).values
+        return _decode(found[holder.key]), found == put
+
+    async def revoke(self, holder: Holder) -> TokenRecord:
+        """Returns once no node accepts the token."""
+        if not (record := await self._read(holder)):
+            raise Problem(404, "unknown_token", f"Group {holder.group!r} has no token {holder.id!r}.")
+        if record.revoked_at is None:
+            record = msgspec.structs.replace(record, revoked_at=time.time())
+            await self._ledger.transact(put={holder.key: msgspec.msgpack.encode(record)})
+        await asyncio.sleep(TRUST_S * _CLOCK_SLACK)  # A repeat waits too, since the first may still be waiting.
+        return record
+
+    async def records(self, group: str | None) -> list[TokenRecord]:
+        found = await self._ledger.read_prefix(TOKENS_PREFIX if group is None else f"{TOKENS_PREFIX}{group}/")
+        return sorted(map(_decode, found.values()), key=lambda record: (record.group, record.issued_at))
+
+    async def aclose(self) -> None:
+        renewals = [reading.renewal for reading in self._readings.values() if reading.renewal]
+        for renewal in renewals:
+            renewal.cancel()
+        await asyncio.gather(*renewals, return_exceptions=True)
+
+    def _renewal(self, holder: Holder, reading: _Reading) -> asyncio.Task[Problem | None]:
+        """All requests with one token share one read."""
+
+        async def renew() -> Problem | None:
+            asked_at = time.monotonic()
+            try:
+                record = await self._read(holder)
+            except Problem as problem:
+                return problem
+            reading.asked_at, reading.in_force = asked_at, record is not None and record.revoked_at is None
+            return None
+
+        if reading.renewal is None or reading.renewal.done():
+            reading.renewal = asyncio.create_task(renew())
+        return reading.renewal
+
+    async def _read(self, holder: Holder) -> TokenRecord | None:
+        found = (await self._ledger.transact(read=[holder.key])).values
+        return _decode(found[holder.key]) if found else None
+
+
+def _decode(value: bytes) -> TokenRecord:
+    return msgspec.msgpack.decode(value, type=TokenRecord)

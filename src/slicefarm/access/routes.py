@@ -1,0 +1,67 @@
+"""Issuing, listing and revoking tokens. They go straight to the ledger, so a standby answers as well as the leader."""
+
+import logging
+
+import msgspec
+from aiohttp import web
+
+from slicefarm.access.register import Register
+from slicefarm.access.tokens import Holder, IssuedToken, TokenId, TokenList, TokenRequest, seal
+from slicefarm.model.credentials import Credentials
+from slicefarm.model.errors import Problem
+from slicefarm.model.scan import scan_name
+from slicefarm.net.server import GROUP, json_response, parse, read_json
+
+log = logging.getLogger(__name__)
+
+_GROUP_PATH = "/v1/tokens/{group:[^/]+}"
+
+
+def token_routes(credentials: Credentials, register: Register) -> list[web.RouteDef]:
+    async def put_token(request: web.Request) -> web.Response:
+        holder = _requested_holder(request)
+        asked = await read_json(request, TokenRequest) if await request.read() else TokenRequest()
+        record, new = await register.issue(holder, asked.label)
+        if record.revoked_at is not None:
+            raise Problem(410, "revoked", f"Token {holder.id!r} was revoked, and its id cannot be used again.")
+        if record.label != asked.label:
+            raise Problem(409, "conflict", f"Token {holder.id!r} exists with another label. Choose another id.")
+        if new:
+            _log_change("issued", holder)
+        issued = IssuedToken(**msgspec.structs.asdict(record), token=seal(credentials, holder))
+        return json_response(issued, 201 if new else 200)
+
+    async def delete_token(request: web.Request) -> web.Response:
+        holder = _requested_holder(request)
+        record = await register.revoke(holder)
+        _log_change("revoked", holder)
+        return json_response(record)
+
+    async def get_tokens(request: web.Request) -> web.Response:
+        group = _requested_group(request) if "group" in request.match_info else None
+        return json_response(TokenList(await register.records(group)))
+
+    async def get_whoami(request: web.Request) -> web.Response:
+        return json_response({"group": request[GROUP]})
+
+    return [
+        web.put(_GROUP_PATH + "/{id}", put_token),
+        web.delete(_GROUP_PATH + "/{id}", delete_token),
+        web.get(_GROUP_PATH, get_tokens),
+        web.get("/v1/tokens", get_tokens),
+        web.get("/v1/whoami", get_whoami),
+    ]
+
+
+def _requested_group(request: web.Request) -> str:
+    scan_name(group := request.match_info["group"], "any")
+    return group
+
+
+def _requested_holder(request: web.Request) -> Holder:
+    return Holder(_requested_group(request), parse(request.match_info["id"], TokenId, "A token's id"))
+
+
+def _log_change(change: str, holder: Holder) -> None:
+    fields = {"event": f"token_{change}", "group": holder.group, "token_id": holder.id}
+    log.info("Token %s of group %s was %s.", holder.id, holder.group, change, extra=fields)

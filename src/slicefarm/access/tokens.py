@@ -1,0 +1,69 @@
+"""A group's token, as text and as a record.
+
+The text names its group and is signed, so any node can tell alone that the cluster made it. Only the ledger knows
+whether it is still in force. The ledger never holds the text.
+"""
+
+import base64
+import hmac
+from typing import Annotated, NamedTuple
+
+import msgspec
+
+from slicefarm.model.credentials import Credentials
+
+TRUST_S = 2.0
+"""For how long a node goes by what the ledger said about a token. A revocation is answered only after this long."""
+TOKENS_PREFIX = "tokens/"
+
+TokenId = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_-]{0,39}\Z")]
+
+
+class Holder(NamedTuple):
+    """Which token, without the power to use it."""
+
+    group: str
+    id: str
+
+    @property
+    def key(self) -> str:
+        return f"{TOKENS_PREFIX}{self.group}/{self.id}"
+
+
+class TokenRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    label: Annotated[str, msgspec.Meta(max_length=200)] = ""
+    """Whom it is for."""
+
+
+class TokenRecord(msgspec.Struct, frozen=True):
+    group: str
+    id: str
+    label: str
+    issued_at: float
+    """Unix time, for people. Nothing is decided by it."""
+    revoked_at: float | None = None
+
+
+class IssuedToken(TokenRecord, frozen=True, kw_only=True):
+    token: str
+
+
+class TokenList(msgspec.Struct, frozen=True):
+    tokens: list[TokenRecord]
+
+
+def seal(credentials: Credentials, holder: Holder, purpose: str = "token") -> str:
+    """Text that proves `holder` for this purpose alone. It is safe in a header, a URL and a shell."""
+    group = base64.urlsafe_b64encode(holder.group.encode()).decode().rstrip("=")
+    named = f"sf.{group}.{holder.id}"
+    return f"{named}.{credentials.derive(f'holder {named} {purpose}').hex()}"
+
+
+def unseal(credentials: Credentials, text: str, purpose: str = "token") -> Holder | None:
+    """None unless this cluster sealed exactly this text for this purpose."""
+    try:
+        _, group, token_id, _ = text.split(".")
+        holder = Holder(base64.urlsafe_b64decode(group + "==").decode(), token_id)
+        return holder if text.isascii() and hmac.compare_digest(text, seal(credentials, holder, purpose)) else None
+    except ValueError:
+        return None

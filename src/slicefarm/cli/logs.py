@@ -1,0 +1,46 @@
+"""A node's log, on standard error: text for a person at a terminal, and otherwise one JSON object a line."""
+
+import logging
+import re
+import sys
+from datetime import UTC, datetime
+from typing import Any
+
+from pythonjsonlogger.json import JsonFormatter
+
+_TEXT = "%(asctime)s %(levelname)s %(name)s: %(message)s"
+_SIGNATURE = "[0-9a-f]{64}"
+"""Every token and signed link ends in one. Digests and ids are shorter."""
+
+
+class _JsonLines(JsonFormatter):
+    def __init__(self, node: str, role: str) -> None:
+        super().__init__()
+        self._origin = {"node": node, "role": role}
+
+    def add_fields(self, log_data: dict[str, Any], record: logging.LogRecord, message_dict: dict[str, Any]) -> None:
+        time = datetime.fromtimestamp(record.created, UTC).isoformat(timespec="milliseconds")
+        event = record.name.removeprefix("slicefarm.")  # Unless the record has its own.
+        log_data.update(time=time, level=record.levelname.lower(), **self._origin, event=event)
+        super().add_fields(log_data, record, message_dict)
+
+
+class _Discreet(logging.Formatter):
+    """Libraries quote malformed requests, headers and all."""
+
+    def __init__(self, inner: logging.Formatter, secret: str) -> None:
+        self._inner, self._hidden = inner, re.compile(f"{re.escape(secret)}|{_SIGNATURE}")
+
+    def format(self, record: logging.LogRecord) -> str:
+        return self._hidden.sub("[hidden]", self._inner.format(record))
+
+
+def log_as_text() -> None:
+    logging.basicConfig(level=logging.INFO, format=_TEXT)
+
+
+def log_as_node(name: str, role: str, secret: str) -> None:
+    handler = logging.StreamHandler()
+    handler.setFormatter(_Discreet(logging.Formatter(_TEXT) if sys.stderr.isatty() else _JsonLines(name, role), secret))
+    logging.basicConfig(level=logging.INFO, handlers=[handler])
+    logging.captureWarnings(True)

@@ -1,0 +1,99 @@
+"""What a valid configuration can still get wrong: in its plan, and on the machine where it is read."""
+
+import contextlib
+import os
+import shutil
+import socket
+import ssl
+from collections.abc import Iterator
+from pathlib import Path
+
+import psutil
+
+from slicefarm.model.config import ClusterConfig, Node, is_loopback
+from slicefarm.model.credentials import Credentials
+from slicefarm.model.errors import Problem
+from slicefarm.net.tls import authorities, showing, trusting
+
+
+def risks(config: ClusterConfig, file: Path) -> Iterator[str]:
+    """The cluster runs in spite of these."""
+    if file.stat().st_mode & 0o007:
+        yield f"Anyone on this machine can read the secret. Run: chmod o= {file}"
+    if plain := [node.name for node in config.nodes if not node.uses_tls and not is_loopback(node.host)]:
+        yield f"tls is false, so tokens and data cross the network in the clear, at {', '.join(plain)}."
+    for host in dict.fromkeys(node.host for node in config.nodes):
+        if not _addresses(host):
+            yield f"host {host!r} does not resolve on this machine."
+    for node in config.nodes:
+        if not Path(node.data_dir).is_absolute():
+            yield f"The data_dir of {node.name} is relative, so it depends on where the node is started."
+    if len({node.host for node in config.nodes}) > 1:
+        for role, machines, least, effect in (
+            ("ledgers", {node.host for node in config.ledgers}, 3, "stops the cluster"),
+            ("coordinators", {node.host for node in config.coordinators}, 2, "stops all scans"),
+            ("stores", {s.failure_domain for s in config.stores if s.zone == "tier"}, 3, "stops the taking of frames"),
+        ):
+            if len(machines) < least:
+                yield f"{role} are on fewer than {least} machines, so the loss of one {effect}."
+
+
+def nodes_here(config: ClusterConfig) -> list[Node]:
+    return [node for node in config.nodes if any(map(_is_ours, _addresses(node.host)))]
+
+
+def obstacles(config: ClusterConfig, here: list[Node]) -> Iterator[str]:
+    """What would stop the nodes of this machine, run as this user."""
+    authority = authorities(config)
+    for node in here:
+        if len({each.host for each in config.nodes}) > 1 and _only_here(node.host):
+            yield f"host {node.host!r} is loopback on this machine, so others cannot reach it. Mend /etc/hosts."
+        folder = Path(node.data_dir).absolute()
+        nearest = next(path for path in (folder, *folder.parents) if os.access(path, os.F_OK))
+        if not _is_writable_folder(nearest):
+            yield f"The data_dir of {node.name} cannot be used: {nearest} is not a folder that this user may write."
+        if authority and node.uses_tls and (fault := _certificate_fault(config, node, authority)):
+            yield fault
+    if config.uses_etcd and any(node in config.ledgers for node in here) and not shutil.which("etcd"):
+        yield "Three ledgers need etcd on PATH. On Debian or Ubuntu: apt-get install etcd-server"
+    archives = any(store in here for store in config.stores if store.zone == "tier")
+    if config.archive_dir and archives and not _is_writable_folder(Path(config.archive_dir)):
+        yield f"archive_dir {config.archive_dir} is not a folder that this user may write. Is it mounted?"
+
+
+def _certificate_fault(config: ClusterConfig, node: Node, authority: str) -> str | None:
+    """Shakes hands in memory, as a caller would over the network."""
+    try:
+        context = showing(node, Credentials(config.secret), config.aliases(node))
+        for host in (node.host, *config.aliases(node)):
+            there, back = ssl.MemoryBIO(), ssl.MemoryBIO()
+            caller = trusting(authority).wrap_bio(back, there, server_hostname=host)
+            for end in (caller, context.wrap_bio(there, back, server_side=True), caller):
+                with contextlib.suppress(ssl.SSLWantReadError):
+                    end.do_handshake()
+    except Problem as problem:
+        return problem.detail
+    except ssl.SSLCertVerificationError as error:
+        return f"Callers would refuse the certificate of {node.name}: {error.verify_message}"
+    return None
+
+
+def _addresses(host: str) -> list[str]:
+    try:
+        return [str(found[4][0]) for found in socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)]
+    except OSError:
+        return []
+
+
+def _only_here(host: str) -> bool:
+    """Debian maps a machine's own name to 127.0.1.1."""
+    return not is_loopback(host) and all(map(is_loopback, _addresses(host)))
+
+
+def _is_ours(address: str) -> bool:
+    ours = (each.address for addresses in psutil.net_if_addrs().values() for each in addresses)
+    return is_loopback(address) or address in ours
+
+
+def _is_writable_folder(path: Path) -> bool:
+    return os.access(path, os.W_OK | os.X_OK) and path.is_dir()

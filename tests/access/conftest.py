@@ -1,0 +1,1 @@
+from tests.system.conftest import farm, start_farm  # noqa: F401

@@ -1,0 +1,91 @@
+"""What an operator sees: metrics, logs and format stamps."""
+
+import json
+import socket
+from urllib.parse import urlsplit
+
+import pytest
+from prometheus_client.parser import text_string_to_metric_families
+
+from slicefarm.ledger.files import read_file, write_file
+from slicefarm.ledger.formats import FOLDER_FORMAT, STAMP_FILE, claim_folder
+from slicefarm.model.config import load_config
+from tests.system.commands import refusal
+from tests.system.scans import random_scan
+from tests.waiting import eventually
+
+
+def scrape(farm, url):
+    families = text_string_to_metric_families(farm.ask("GET", "/metrics", [url]).text)
+    return [sample for family in families for sample in family.samples]
+
+
+def total(samples, name, **labels):
+    return sum(s.value for s in samples if s.name == f"slicefarm_{name}" and labels.items() <= s.labels.items())
+
+
+def test_metrics_count_what_happened_and_only_the_leader_speaks_for_the_cluster(start_farm):
+    farm, scan = start_farm(coordinators=2), random_scan("hidden-group/hidden-name")
+    farm.run(scan)
+    for n in range(3):
+        farm.ask(("GET", "PATCH", "COPY")[n], f"/v1/hidden-{n}")
+    standby, leader = sorted((scrape(farm, url) for url in farm.endpoints), key=lambda each: total(each, "leader"))
+    assert (total(standby, "leader"), total(standby, "store_healthy")) == (0, 0)
+    assert [total(leader, name) for name in ("leader", "store_healthy", "worker_healthy")] == [1, 3, 2]
+    assert total(leader, "scans", phase="complete") == total(leader, "scans") == 1
+    assert total(standby + leader, "http_requests_total", route="unknown", status="404") == 3
+
+    stores = [sample for url in farm.ingest for sample in scrape(farm, url)]
+    frames = "PUT /v1/scans/{group}/{name}/{kind}/{index}"
+    assert total(stores, "http_requests_total", route=frames, status="201") == len(scan.slots)
+    assert total(stores, "http_request_seconds_count", route=frames) == len(scan.slots)
+    assert total(stores, "http_received_bytes_total", route=frames) == sum(f.nbytes for f in scan.frames.values())
+    assert total(stores, "http_sent_bytes_total", route="GET /links/{link}/{signature}") > scan.reference.nbytes
+    assert total(stores, "disk_written_bytes_total") > 0
+    assert "process_open_fds" in {sample.name for sample in stores}
+    assert "hidden" not in repr([leader, standby, stores])
+
+
+def test_logs_are_json_lines_without_tokens(farm):
+    token, endpoint = json.loads(farm.file.read_text())["token"], urlsplit(farm.endpoints[0])
+    issued = farm.ask("PUT", "/v1/tokens/logged/one").json()["token"]
+    with socket.create_connection((endpoint.hostname, endpoint.port)) as connection:
+        connection.sendall(f"GET /v1/scans HTTP/1.1\r\nAuthorization Bearer {token}\r\n\r\n".encode())
+        assert b"400" in connection.recv(100)
+    log = farm.file.parent / "logs" / "coordinator-0.log"
+    eventually(lambda: "Bearer [hidden]" in log.read_text())
+    assert token not in log.read_text()
+    assert issued not in log.read_text()
+    lines = [json.loads(line) for line in log.read_text().splitlines()]
+    assert {(line["node"], line["role"]) for line in lines} == {("coordinator-0", "coordinator")}
+    assert all(line["time"] and line["level"] and line["event"] and line["message"] for line in lines)
+    assert ("token_issued", "logged", "one") in [(li["event"], li.get("group"), li.get("token_id")) for li in lines]
+
+
+@pytest.mark.parametrize("role", ["ledger", "coordinator", "store"])
+def test_a_node_refuses_a_folder_from_a_later_version_and_leaves_it_alone(farm, tmp_path, role):
+    text, config = farm.file.with_name("config.toml").read_text(), load_config(farm.file.with_name("config.toml"))
+    (tmp_path / "c.toml").write_text(text.replace(str(farm.file.parent), str(tmp_path)))
+    node = next(node for node in config.nodes if node.name == f"{role}-0")
+    assert read_file(farm.file.parent / node.name / STAMP_FILE, int) == FOLDER_FORMAT
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        port = free.getsockname()[1]
+    (tmp_path / "c.toml").write_text((tmp_path / "c.toml").read_text().replace(f"= {node.port}\n", f"= {port}\n"))
+    write_file(tmp_path / node.name / STAMP_FILE, FOLDER_FORMAT + 1)
+    assert "Upgrade slicefarm" in refusal(role, "--config", tmp_path / "c.toml", "--name", node.name)
+    assert [path.name for path in (tmp_path / node.name).iterdir()] == [STAMP_FILE]
+
+
+def test_up_refuses_a_folder_from_a_later_version(tmp_path):
+    write_file(tmp_path / STAMP_FILE, FOLDER_FORMAT + 1)
+    (tmp_path / "config.toml").write_text("a_later_key = 1")
+    assert "Upgrade slicefarm" in refusal("up", "--dir", tmp_path)
+
+
+def test_a_damaged_stamp_is_not_taken_for_a_later_one(tmp_path):
+    claim_folder(tmp_path)
+    sound = (tmp_path / STAMP_FILE).read_bytes()
+    for place in range(len(sound)):
+        (tmp_path / STAMP_FILE).write_bytes(sound[:place] + bytes([sound[place] ^ 2]) + sound[place + 1 :])
+        claim_folder(tmp_path)
+        assert (tmp_path / STAMP_FILE).read_bytes() == sound

@@ -41,7 +41,7 @@ def test_metrics_count_what_happened_and_only_the_leader_speaks_for_the_cluster(
     assert total(stores, "http_request_seconds_count", route=frames) == len(scan.slots)
     assert total(stores, "http_received_bytes_total", route=frames) == sum(f.nbytes for f in scan.frames.values())
     assert total(stores, "http_sent_bytes_total", route="GET /links/{link}/{signature}") > scan.reference.nbytes
-    assert total(stores, "disk_written_bytes_total") > 0
+    assert total(stores, "disk_free_bytes") > 0
     assert "process_open_fds" in {sample.name for sample in stores}
     assert "hidden" not in repr([leader, standby, stores])
 

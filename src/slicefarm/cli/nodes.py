@@ -142,8 +142,7 @@ def _overridden(settings: WorkerSettings, **flags: float | None) -> WorkerSettin
 
 
 def _prepare(config: Path, name: str, role: str) -> ClusterConfig:
-    """Sets this process up as a node. Call it before numpy is imported."""
-    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # No node uses BLAS, whose pool would start a thread a core.
+    """Sets this process up as a node."""
     raise_open_file_limit()
     cluster = load_config(config)
     log_as_node(name, role, cluster.secret)

@@ -42,7 +42,7 @@ class Rig:
                 for index in range(members)
             ],
             coordinators=[Node(name="coordinator", host=host, port=1, data_dir="unused")],
-            stores=[StoreNode(name=name, machine=name, host=host, port=1, data_dir="unused") for name in "ab"],
+            stores=[StoreNode(name=name, machine=name, host=host, port=ord(name), data_dir=name) for name in "ab"],
         )
         (folder / "config.toml").write_bytes(msgspec.toml.encode(self.config))
         self.members = tuple(range(members))

@@ -1,11 +1,13 @@
 """Runs a coordinator: it stands by, leads for a term, and stands by again. It listens all the while."""
 
 import asyncio
+import functools
 import logging
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 import aiohttp
+import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 from yarl import URL
@@ -27,6 +29,7 @@ from slicefarm.ledger.formats import claim_folder
 from slicefarm.model.config import ClusterConfig, node_named
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.calls import exchange, node_session
+from slicefarm.net.lines import LINE_PATH, decode, serve_line
 from slicefarm.net.loops import run_together
 
 log = logging.getLogger(__name__)
@@ -57,7 +60,7 @@ class _Coordinator:
     def routes(self) -> list[web.RouteDef]:
         return [
             *(web.route(method, path, self._public(handler)) for method, path, handler in public.ROUTES),
-            *(web.post(path, self._internal(handler)) for path, handler in internal.ROUTES),
+            web.get(LINE_PATH, functools.partial(serve_line, answer=self._answer_node)),
             *web_page.routes(self._config),
         ]
 
@@ -108,13 +111,11 @@ class _Coordinator:
 
         return handle
 
-    def _internal(self, handler: Callable[[Term, web.Request], Awaitable[web.Response]]) -> Handler:
-        async def handle(request: web.Request) -> web.Response:
-            if not self._term or not self._term.fence.probably_leads:
-                raise unavailable("This coordinator does not lead.")
-            return await handler(self._term, request)
-
-        return handle
+    async def _answer_node(self, path: str, message: msgspec.Raw) -> object:
+        if not self._term or not self._term.fence.probably_leads:
+            raise unavailable("This coordinator does not lead.")
+        kind, hear = internal.CALLS[path]
+        return await hear(self._term, decode(message, kind))
 
     async def _forward(self, request: web.Request) -> web.Response:
         """A standby passes requests on, since a redirect would lose the token. It gives up if the leader changes."""

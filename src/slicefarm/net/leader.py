@@ -9,7 +9,7 @@ import aiohttp
 from slicefarm.model.config import ClusterConfig, Placement
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages import HEARTBEAT_S
-from slicefarm.net.calls import call
+from slicefarm.net.lines import Lines
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -22,7 +22,7 @@ _COMPLAIN_EVERY = 100
 
 class LeaderLine:
     def __init__(self, session: aiohttp.ClientSession, config: ClusterConfig, seen_from: Placement) -> None:
-        self._session = session
+        self._lines = Lines(session)
         self._urls = [config.url(node, seen_from) for node in config.coordinators]
         self._leader = self._urls[0]
         self.hold_s = HEARTBEAT_S
@@ -47,11 +47,14 @@ class LeaderLine:
             for attempt in attempts:
                 attempt.cancel()
 
+    async def aclose(self) -> None:
+        await self._lines.aclose()
+
     async def _keep_asking(self, url: str, path: str, message: object, answer: type[T]) -> T:
         failures = 0
         while True:
             try:
-                reply = await call(self._session, url + path, message, answer, _TIMEOUT_S)
+                reply = await self._lines.call(url, path, message, answer, _TIMEOUT_S)
             except Problem as problem:
                 if problem.status != 503:
                     raise

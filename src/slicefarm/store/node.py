@@ -54,8 +54,10 @@ async def run_store(config: ClusterConfig, name: str) -> None:
                 *ReaderService(config, disk, previews, read_pool).routes(),
                 *(ArchiveService(archive, disk).routes() if archive else ()),
             ]
-            async with serving_clients(config, node, ledger, routes, _MAX_MESSAGE_BYTES, StoreFigures(disk)):
-                leader = LeaderLine(session, config, node.zone)
+            async with (
+                serving_clients(config, node, ledger, routes, _MAX_MESSAGE_BYTES, StoreFigures(disk)),
+                contextlib.aclosing(LeaderLine(session, config, node.zone)) as leader,
+            ):
                 await run_together(
                     keep_reporting(node, leader, outbox, disk, writer, stores),
                     _keep_scrubbing(disk),

@@ -13,7 +13,6 @@ from collections.abc import Awaitable, Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-import aiohttp
 import psutil
 from msgspec.structs import replace
 
@@ -43,9 +42,12 @@ _LARGE_SLICE_BYTES = 1 << 19
 
 
 async def run_worker(config: ClusterConfig, name: str, settings: WorkerSettings) -> None:
-    async with node_session(config, behind_link=True) as session:
+    async with (
+        node_session(config, behind_link=True) as session,
+        contextlib.aclosing(LeaderLine(session, config, "nodes")) as leader,
+    ):
         with contextlib.ExitStack() as stack:
-            await _Worker(config, name, settings, session, stack).run()
+            await _Worker(config, name, settings, Stores(session, config, "nodes"), leader, stack).run()
 
 
 class _Worker:
@@ -54,14 +56,15 @@ class _Worker:
         config: ClusterConfig,
         name: str,
         settings: WorkerSettings,
-        session: aiohttp.ClientSession,
+        stores: Stores,
+        leader: LeaderLine,
         stack: contextlib.ExitStack,
     ) -> None:
         self._name, self._boot, self._engine = name, secrets.token_hex(8), engine.fingerprint()
         self._cores = settings.cores or len(os.sched_getaffinity(0))
         self._memory_bytes = settings.memory_mb * 1e6 if settings.memory_mb else psutil.virtual_memory().total / 2
         self._usage, self._conveyor, self._news = Usage(), Conveyor[Pixels](settings), Bell()
-        self._leader, self._stores = LeaderLine(session, config, "nodes"), Stores(session, config, "nodes")
+        self._leader, self._stores = leader, stores
         self._fetcher = Fetcher(self._stores, self._usage)
         self._computer = Computer(self._cores, settings.gups, self._usage, stack)
         self._returner = Returner(name, config.placement, self._stores, self._usage)

@@ -11,7 +11,7 @@ from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.forecast import Capacity, Demand, finish_times_s, scarcest, tail_s
 from slicefarm.coordinator.core.outlook import capacity_of, demands_of, room_bytes
 from slicefarm.coordinator.core.scan import Scan
-from slicefarm.engine import sum_bytes
+from slicefarm.engine import check_geometry, sum_bytes
 from slicefarm.model.api import Refusal
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem
@@ -48,9 +48,10 @@ class Admission:
         """Raises a 429 that names the resource that is short. `stored_bytes` is by group, reservations included."""
         self._refused.pop(scan.name, None)
         try:
+            check_geometry(scan.settings)
             self._check(scan, earlier, stored_bytes)
         except Problem as problem:
-            waiting = problem.extra["waiting_may_help"] and problem.extra["resource"] != "share"
+            waiting = problem.extra.get("waiting_may_help", False) and problem.extra["resource"] != "share"
             refusal = Refusal(scan.name, unix_s, problem.detail)
             self._refused[scan.name] = _Refused(refusal, self._fleet.now_s + waiting * _WAITING_S)
             if len(self._refused) > _REFUSALS_KEPT:
@@ -94,7 +95,7 @@ class Admission:
         if (free_bytes := room_bytes(self._fleet)) is None:
             raise _refusal("disk", "Two copies need stores on two machines, and fewer are running.")
         if (needed_bytes := sum(demand.unwritten_bytes for demand in demands)) > free_bytes:
-            detail = f"The stores have room for {free_bytes / 1e9:.3g} GB, and {needed_bytes / 1e9:.3g} GB are needed."
+            detail = f"The stores have room for {_size(free_bytes)}, and {_size(needed_bytes)} are needed."
             raise _refusal("disk", f"{detail} {self._to_free_space()}, or add stores.", wait_s=30)
         return free_bytes - needed_bytes
 
@@ -113,7 +114,7 @@ class Admission:
         held_bytes, new_bytes = stored_bytes.get(group, 0), own[-1].unwritten_bytes
         allowed_bytes = share * (sum(stored_bytes.values()) + new_bytes + spare_bytes)
         if held_bytes and held_bytes + new_bytes > allowed_bytes:
-            detail = f"Group {group!r} holds {held_bytes / 1e9:.3g} GB, and its share is {allowed_bytes / 1e9:.3g} GB."
+            detail = f"Group {group!r} holds {_size(held_bytes)}, and its share is {_size(allowed_bytes)}."
             raise _refusal("share", f"{detail} {self._to_free_space()}.", wait_s=30)
         if len(own) > max(1, share * MAX_ACTIVE_SCANS):
             raise _refusal("share", f"Group {group!r} has {len(own) - 1} scans running, which is its share.")
@@ -144,3 +145,7 @@ def _refusal(resource: str, detail: str, wait_s: float = 2, idle: bool = True) -
     """`idle` says whether the scan could be accepted once this cluster has nothing else to do."""
     extra = {"resource": resource, "retry_after_s": math.ceil(wait_s) if idle else 60, "waiting_may_help": idle}
     return Problem(429, "overloaded", detail, extra)
+
+
+def _size(size_bytes: float) -> str:
+    return f"{size_bytes / 1e9:,.0f} GB" if size_bytes >= 1e11 else f"{size_bytes / 1e9:.3g} GB"

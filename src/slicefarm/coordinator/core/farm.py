@@ -25,7 +25,6 @@ from slicefarm.coordinator.core.previews import Previews
 from slicefarm.coordinator.core.reruns import plan_rerun
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.searches import next_searcher
-from slicefarm.engine import check_geometry
 from slicefarm.model.api import ClusterStatus, ScanStatus
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem, invalid, unavailable
@@ -249,7 +248,6 @@ class Farm:
     def _accept(self, scan: Scan) -> None:
         if not self.admitting:
             raise unavailable("This coordinator has just taken over.")
-        check_geometry(scan.settings)
         try:
             self.admission.admit(scan, self.catalog.active(), self.catalog.stored_bytes(), scan.header.accepted_at or 0)
         except Problem as refusal:

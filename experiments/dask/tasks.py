@@ -19,6 +19,7 @@ from slicefarm import engine
 from slicefarm.blobs.bands import unpack_bands
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.format import check_block
+from slicefarm.blobs.parcels import Parcel
 from slicefarm.blobs.protocol import Band, BandRequest
 from slicefarm.model.errors import unavailable
 from slicefarm.model.messages import Task
@@ -101,7 +102,7 @@ def store(row: int, slices: Sum | dict[int, np.ndarray], scan_id: str) -> tuple[
     toolbox, packed = _toolbox(), pack(slot("slices", row), slices[row])
     stores, layout = toolbox.stores, toolbox.layout
     first = f"store-{layout.me}" if layout.placement == "nodes" else random.choice(stores.in_zone("tier"))
-    holders = toolbox.begin(stores.put_two_copies(first, scan_id, packed.name, packed.blob)).result()
+    holders = toolbox.begin(stores.put_two_copies(first, scan_id, Parcel.of({packed.name: packed.blob}))).result()
     return row, Record(packed.digest, holders)
 
 

@@ -30,7 +30,7 @@ CONFIG = ClusterConfig(
 def disk(tmp_path):
     disk, file = Disk(tmp_path, lambda _: None, lambda _: None), io.BytesIO()
     np.save(file, IMAGE)
-    disk.write(SCAN, BLOB, pack_slice(BLOB, file.getvalue()))
+    disk.write(SCAN, {BLOB: pack_slice(BLOB, file.getvalue())})
     return disk
 
 

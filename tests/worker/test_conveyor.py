@@ -1,4 +1,5 @@
 import pytest
+from msgspec.structs import replace
 
 from slicefarm.model.config import WorkerSettings
 from slicefarm.model.messages import ScanNews, Task, WorkerOrders
@@ -100,3 +101,13 @@ def test_other_slices_wait_for_an_awaited_one_that_is_a_chunk_behind():
     assert conveyor.next_return() is None
     behind.position = 41
     assert [conveyor.next_return()[1] for _ in range(2)] == [3, 8]
+
+
+@pytest.mark.parametrize(("columns", "parcels"), [(2048, [[15], [14], [8]]), (180, [[15, 14], [8, 7, 9, 6]])])
+def test_small_slices_return_in_parcels_and_awaited_ones_take_no_others(columns, parcels):
+    conveyor = conveyor_with({"a": range(41)}, awaited=[14, 15])
+    (job,) = conveyor.jobs.values()
+    job.position, job.scan.settings = 41, replace(SETTINGS, columns=columns)
+    returned = [sorted(job.fill_parcel(conveyor.next_return()[1])) for _ in parcels]
+    assert sorted(returned) == sorted(map(sorted, parcels))
+    assert not job.started_rows.symmetric_difference(row for rows in parcels for row in rows)

@@ -10,6 +10,7 @@ import aiohttp
 import msgspec
 
 from slicefarm.blobs.format import Bytes
+from slicefarm.blobs.parcels import Parcel
 from slicefarm.blobs.protocol import ArchiveRequest, Band, BandRequest, CopyRequest, DropRequest, Listing, ScanRequest
 from slicefarm.model.config import ClusterConfig, Placement
 from slicefarm.model.errors import Problem
@@ -41,7 +42,7 @@ class Stores:
         return [name for name, store in self.nodes.items() if store.zone == zone]
 
     async def keep_connected(self, zone: Placement) -> None:
-        """Otherwise every node would shake hands with every store just as a scan begins, and hold up its first frames."""
+        """Or every node would shake hands with every store just as a scan begins, and hold up its first frames."""
         greet_at = {name: 0.0 for name in self.in_zone(zone) if self.nodes[name].uses_tls}
         while True:
             due = [name for name, at in greet_at.items() if at < time.monotonic() and not self.is_down(name)]
@@ -51,12 +52,13 @@ class Stores:
                     greet_at[name] = time.monotonic() + _GREET_EVERY_S
             await asyncio.sleep(_GREET_AGAIN_S)
 
-    async def put_copy(self, store: str, scan_id: str, name: str, blob: Bytes) -> None:
-        await self._put(store, f"/copies/{scan_id}/{name}", blob)
+    async def put_copy(self, store: str, scan_id: str, parcel: Parcel) -> None:
+        await self._put(store, f"/copies/{scan_id}/{parcel.label}", parcel.body)
 
-    async def put_two_copies(self, store: str, scan_id: str, name: str, blob: Bytes) -> tuple[str, ...]:
-        """Sends the blob once. Returns the two stores that synced it."""
-        return msgspec.msgpack.decode(await self._put(store, f"/pairs/{scan_id}/{name}", blob), type=tuple[str, ...])
+    async def put_two_copies(self, store: str, scan_id: str, parcel: Parcel) -> tuple[str, ...]:
+        """Sends the parcel once. Returns the two stores that synced all of it."""
+        answer = await self._put(store, f"/pairs/{scan_id}/{parcel.label}", parcel.body)
+        return msgspec.msgpack.decode(answer, type=tuple[str, ...])
 
     async def put_preview(self, store: str, scan_id: str, name: str, blob: Bytes) -> None:
         await self._put(store, f"/previews/{scan_id}/{name}", blob)

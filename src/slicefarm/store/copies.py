@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 from slicefarm.blobs.client import Stores
-from slicefarm.blobs.format import Bytes
+from slicefarm.blobs.parcels import Parcel
 from slicefarm.model.config import StoreNode, one_a_machine
 from slicefarm.model.errors import unavailable
 from slicefarm.net.hedging import Hedger
@@ -41,20 +41,20 @@ class CopyWriter:
         self._large_writes, self._counted_until = 0, 0.0
         self.written_bytes, self.writing_s = 0, 0.0
 
-    async def write_here(self, scan_id: str, name: str, blob: Bytes) -> None:
-        with self._measuring(len(blob)) if len(blob) >= _LARGE_BYTES else contextlib.nullcontext():
-            await asyncio.get_running_loop().run_in_executor(self._pool, self._disk.write, scan_id, name, blob)
+    async def write_here(self, scan_id: str, parcel: Parcel) -> None:
+        with self._measuring(len(parcel.body)) if len(parcel.body) >= _LARGE_BYTES else contextlib.nullcontext():
+            await asyncio.get_running_loop().run_in_executor(self._pool, self._disk.write, scan_id, parcel.blobs)
 
-    async def write_two(self, scan_id: str, name: str, blob: Bytes) -> tuple[str, ...]:
-        """Returns the two stores that synced it. This one is among them unless its disk is full or slow."""
+    async def write_two(self, scan_id: str, parcel: Parcel) -> tuple[str, ...]:
+        """Returns the two stores that synced all of it. This one is among them unless its disk is full or slow."""
 
         async def write(store: str) -> None:
             if store == self._node.name:
-                await self.write_here(scan_id, name, blob)
+                await self.write_here(scan_id, parcel)
             else:
-                await self._stores.put_copy(store, scan_id, name, blob)
+                await self._stores.put_copy(store, scan_id, parcel)
 
-        return tuple(await self._hedger.ask(self._candidates(), write, len(blob), need=2))
+        return tuple(await self._hedger.ask(self._candidates(), write, len(parcel.body), need=2))
 
     def _candidates(self) -> list[str]:
         stores = self._hedger.best_first(self._stores.in_zone(self._node.zone))

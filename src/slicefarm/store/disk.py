@@ -8,13 +8,13 @@ import os
 import secrets
 import shutil
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 
 from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.format import Bytes, DamagedError, ReadAt
 from slicefarm.blobs.protocol import Band, Listing
-from slicefarm.ledger.files import sync_directory, write_synced
+from slicefarm.ledger.files import sync_directory
 from slicefarm.model.errors import unavailable
 
 log = logging.getLogger(__name__)
@@ -54,23 +54,25 @@ class Disk:
     def free_bytes(self) -> int:
         return shutil.disk_usage(self._blobs).free
 
-    def write(self, scan_id: str, name: str, blob: Bytes) -> None:
-        """Returns once the blob would survive a power loss. A reader sees it whole or not at all."""
-        draft, folder = self._incoming / secrets.token_hex(8), self._blobs / scan_id
+    def write(self, scan_id: str, blobs: Mapping[str, Bytes]) -> None:
+        """Returns once all the blobs would survive a power loss. A reader sees each whole or not at all."""
+        drafts, folder = {name: self._incoming / secrets.token_hex(8) for name in blobs}, self._blobs / scan_id
         try:
-            write_synced(draft, blob)
+            _write_synced({drafts[name]: blob for name, blob in blobs.items()})
             if scan_id not in self._synced_folders:
                 folder.mkdir(exist_ok=True)
                 sync_directory(self._blobs)
                 self._synced_folders.add(scan_id)
-            draft.replace(folder / name)
+            for name, draft in drafts.items():
+                draft.replace(folder / name)
             sync_directory(folder)
         except OSError as error:
             self._synced_folders.discard(scan_id)
-            with contextlib.suppress(OSError):
-                draft.unlink()
+            for draft in drafts.values():
+                with contextlib.suppress(OSError):
+                    draft.unlink()
             raise unavailable(f"The disk refused a write: {error.strerror}.") from error
-        self._damaged.discard((scan_id, name))
+        self._damaged.difference_update([(scan_id, name) for name in blobs])
         self._on_write(scan_id)
 
     @contextlib.contextmanager
@@ -141,6 +143,22 @@ class Disk:
             if not self._archive:
                 raise
             return os.open(f"{self._archive}/{path}", os.O_RDONLY)
+
+
+def _write_synced(contents: Mapping[Path, Bytes]) -> None:
+    """All files set out for the disk before the first is waited for, so they share its trip and its journal entry."""
+    with contextlib.ExitStack() as stack:
+        descriptors = []
+        for path, content in contents.items():
+            descriptors.append(descriptor := os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o666))
+            stack.callback(os.close, descriptor)
+            rest = memoryview(content)
+            while rest:
+                rest = rest[os.write(descriptor, rest) :]
+            if len(contents) > 1:  # On Linux this advice starts the writing.
+                os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+        for descriptor in descriptors:
+            os.fsync(descriptor)
 
 
 def _has_files(folder: Path) -> bool:

@@ -7,6 +7,7 @@ import msgspec
 from aiohttp import web
 
 from slicefarm.blobs.format import Bytes, pack_frame
+from slicefarm.blobs.parcels import Parcel
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem, deleted_scan, invalid, unknown_scan
 from slicefarm.model.records import HEADERS_PREFIX, OPEN, Header, Record, ScanKeys, blob_name, digest_of
@@ -47,7 +48,7 @@ class Ingest:
             if not header.ended:
                 blob = blob_name(frame_slot, digest)
                 packed = await asyncio.to_thread(_pack, blob, pixels, settings)
-                holders = await self._writer.write_two(header.id, blob, packed)
+                holders = await self._writer.write_two(header.id, Parcel.of({blob: packed}))
         first, created = await self._commit(name, header.id, frame_slot, Record(digest, holders))
         if first is None:
             await self._look_up(name)

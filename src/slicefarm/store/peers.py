@@ -7,9 +7,9 @@ from collections.abc import AsyncIterator
 import msgspec
 from aiohttp import web
 
-from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.client import Stores
-from slicefarm.blobs.format import MAX_BLOB_BYTES, Bytes, DamagedError
+from slicefarm.blobs.format import MAX_BLOB_BYTES, DamagedError
+from slicefarm.blobs.parcels import MOST_BLOBS, Parcel
 from slicefarm.blobs.protocol import BLOB_PATTERN, SCAN_ID_PATTERN, BandRequest, CopyRequest, DropRequest, ScanRequest
 from slicefarm.model.errors import unavailable
 from slicefarm.net.server import message_response, read_body, read_message
@@ -17,7 +17,8 @@ from slicefarm.store.copies import Allowance, CopyWriter
 from slicefarm.store.disk import Disk, NoCopyError
 from slicefarm.store.readers import Previews
 
-_BLOB_PATH = f"/{{scan_id:{SCAN_ID_PATTERN}}}/{{name:{BLOB_PATTERN}}}"
+_LABEL_PATTERN = f"{BLOB_PATTERN}(?:,{BLOB_PATTERN}){{0,{MOST_BLOBS - 1}}}"
+_PARCEL_PATH = f"/{{scan_id:{SCAN_ID_PATTERN}}}/{{label:{_LABEL_PATTERN}}}"
 
 
 class PeerService:
@@ -29,9 +30,9 @@ class PeerService:
 
     def routes(self) -> list[web.RouteDef]:
         return [
-            web.put("/copies" + _BLOB_PATH, self._put_copy),
-            web.put("/pairs" + _BLOB_PATH, self._put_two_copies),
-            web.put("/previews" + _BLOB_PATH, self._put_preview),
+            web.put("/copies" + _PARCEL_PATH, self._put_copy),
+            web.put("/pairs" + _PARCEL_PATH, self._put_two_copies),
+            web.put("/previews" + _PARCEL_PATH, self._put_preview),
             web.post("/greetings", _greet),
             web.post("/bands", self._read_bands),
             web.post("/scans", self._list_scans),
@@ -42,29 +43,28 @@ class PeerService:
         ]
 
     async def _put_copy(self, request: web.Request) -> web.Response:
-        async with self._receiving(request) as blob:
-            await self._writer.write_here(*blob)
+        async with self._receiving(request) as (scan_id, parcel):
+            await self._writer.write_here(scan_id, parcel)
         return message_response(None)
 
     async def _put_two_copies(self, request: web.Request) -> web.Response:
-        async with self._receiving(request) as blob:
-            return message_response(await self._writer.write_two(*blob))
+        async with self._receiving(request) as (scan_id, parcel):
+            return message_response(await self._writer.write_two(scan_id, parcel))
 
     async def _put_preview(self, request: web.Request) -> web.Response:
-        async with self._receiving(request) as blob:
-            self._previews.keep(*blob)
+        async with self._receiving(request) as (scan_id, parcel):
+            for name, blob in parcel.blobs.items():
+                self._previews.keep(scan_id, name, blob)
         return message_response(None)
 
     @contextlib.asynccontextmanager
-    async def _receiving(self, request: web.Request) -> AsyncIterator[tuple[str, str, Bytes]]:
-        name = request.match_info["name"]
+    async def _receiving(self, request: web.Request) -> AsyncIterator[tuple[str, Parcel]]:
         with self._allowance.holding(request.content_length or MAX_BLOB_BYTES):
-            blob = await read_body(request, MAX_BLOB_BYTES)
             try:
-                blob_format.verify(name, blob_format.in_memory(blob))
+                parcel = Parcel.checked(request.match_info["label"], await read_body(request, MAX_BLOB_BYTES))
             except DamagedError as error:
                 raise unavailable(f"Damaged on the way: {error}.") from error
-            yield request.match_info["scan_id"], name, blob
+            yield request.match_info["scan_id"], parcel
 
     async def _read_bands(self, request: web.Request) -> web.Response:
         asked = await read_message(request, BandRequest)
@@ -88,7 +88,7 @@ class PeerService:
             blob = await asyncio.to_thread(self._disk.read_whole, asked.scan_id, asked.blob)
         except NoCopyError as error:
             raise unavailable(f"This store has no sound copy of {asked.blob}.") from error
-        await self._stores.put_copy(asked.to, asked.scan_id, asked.blob, blob)
+        await self._stores.put_copy(asked.to, asked.scan_id, Parcel.of({asked.blob: blob}))
         return message_response(None)
 
     async def _drop(self, request: web.Request) -> web.Response:

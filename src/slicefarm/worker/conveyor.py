@@ -13,6 +13,7 @@ from typing import Generic, TypeVar
 
 from msgspec.structs import replace
 
+from slicefarm.blobs.parcels import slices_a_parcel
 from slicefarm.model.config import WorkerSettings
 from slicefarm.model.messages import ScanNews, Task, WorkerOrders
 from slicefarm.model.recipe import Origin, Sweep
@@ -98,6 +99,15 @@ class Job(Generic[Pixels]):
     def rows_to_return(self) -> list[int]:
         rows = self.task.rows if self.summed else ()
         return [row for row in rows if row not in self.started_rows and row not in self.scan.published]
+
+    def fill_parcel(self, first: int) -> list[int]:
+        """Small slices go with their nearest neighbours. One that is awaited takes only others that are."""
+        awaited = self.scan.awaited
+        alike = (row for row in self.rows_to_return() if first not in awaited or row in awaited)
+        room = slices_a_parcel(self.scan.settings.slice_bytes) - 1
+        others = heapq.nsmallest(room, alike, key=lambda row: abs(row - first))
+        self.started_rows.update(others)
+        return [first, *others]
 
     def lined_up(self, most: int) -> int:
         """How many frames from the next one on are staged or on their way, without a gap."""

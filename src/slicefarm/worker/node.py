@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from slicefarm import engine
 from slicefarm.blobs.client import Stores
+from slicefarm.blobs.parcels import SMALL_BYTES
 from slicefarm.blobs.pictures import reduced
 from slicefarm.model.config import ClusterConfig, WorkerSettings
 from slicefarm.model.errors import Problem
@@ -38,7 +39,6 @@ _FETCH_LANES = 3
 _RETRY_S = 0.2
 _CALIBRATE_EVERY_S = 30.0
 _PREVIEW_REST_FACTOR = 3
-_LARGE_SLICE_BYTES = 1 << 19
 
 
 async def run_worker(config: ClusterConfig, name: str, settings: WorkerSettings) -> None:
@@ -69,7 +69,7 @@ class _Worker:
         self._computer = Computer(self._cores, settings.gups, self._usage, stack)
         self._returner = Returner(name, config.placement, self._stores, self._usage)
         self._packers = stack.enter_context(ThreadPoolExecutor(self._cores))
-        self._returning: set[tuple[Job[Pixels], int]] = set()
+        self._returning: list[tuple[Job[Pixels], list[int]]] = []
         self._results: list[Result] = []
 
     async def run(self) -> None:
@@ -79,7 +79,7 @@ class _Worker:
             self._stores.keep_connected("tier"),
             *(self._keep_stepping(self._fetch_a_chunk) for _ in range(_FETCH_LANES)),
             self._keep_stepping(self._compute_a_chunk),
-            *(self._keep_stepping(self._return_a_slice) for _ in range(MOST_AT_ONCE)),
+            *(self._keep_stepping(self._return_a_parcel) for _ in range(MOST_AT_ONCE)),
             self._keep_stepping(self._report_results),
             self._keep_stepping(self._send_a_preview),
             self._keep_stepping(self._search_a_center),
@@ -118,33 +118,36 @@ class _Worker:
         await self._computer.add(chunk)
         self._conveyor.chunk_computed(chunk)
 
-    async def _return_a_slice(self) -> None:
-        job, row = await self._news.until(self._next_return)
-        self._returning.add((job, row))
-        await self._while_held(job, self._return(job, row))
-        self._returning.remove((job, row))
+    async def _return_a_parcel(self) -> None:
+        job, first = await self._news.until(self._next_return)
+        rows = job.fill_parcel(first)
+        self._returning.append((job, rows))
+        await self._while_held(job, self._return(job, rows))
+        self._returning.remove((job, rows))
         if not self._returning and not any(self._conveyor.returnable()):
             self._returner.start_afresh()
 
     def _next_return(self) -> tuple[Job[Pixels], int] | None:
         """A slice that a reader waits for has this worker's share of the link to itself."""
-        hurrying = any(row in job.scan.awaited for job, row in self._returning)
+        hurrying = any(job.scan.awaited.intersection(rows) for job, rows in self._returning)
         return self._conveyor.next_return(awaited_only=hurrying or len(self._returning) >= self._returner.at_once)
 
-    async def _return(self, job: Job[Pixels], row: int) -> None:
-        packed = await asyncio.get_running_loop().run_in_executor(
-            self._packers, lambda: pack(slot("slices", row), self._computer.final_slice(job, row))
+    async def _return(self, job: Job[Pixels], rows: list[int]) -> None:
+        scan = job.scan
+        slices = await asyncio.get_running_loop().run_in_executor(
+            self._packers, lambda: [pack(slot("slices", row), self._computer.final_slice(job, row)) for row in rows]
         )
         while True:
             try:
-                record = await self._returner.store_slice(job.task.scan_id, packed, awaited=row in job.scan.awaited)
+                records = await self._returner.store_slices(scan.id, slices, awaited=not scan.awaited.isdisjoint(rows))
             except Problem as problem:
-                log.warning("Cannot return slice %d yet. %s", row, problem)
+                log.warning("Cannot return slice %d yet. %s", rows[0], problem)
                 await asyncio.sleep(_RETRY_S)
             else:
-                record = replace(record, flaws=self._computer.flaws(job, row))
-                self._results.append(Result(self._boot, job.task.scan_id, row, job.scan.inputs, self._engine, record))
-                return
+                break
+        for row, record in zip(rows, records, strict=True):
+            noted = replace(record, flaws=self._computer.flaws(job, row))
+            self._results.append(Result(self._boot, scan.id, row, scan.inputs, self._engine, noted))
 
     async def _report_results(self) -> None:
         results, self._results = await self._news.until(lambda: self._results or None), []
@@ -182,7 +185,7 @@ class _Worker:
 
     def _report(self) -> WorkerReport:
         conveyor = self._conveyor
-        large = [job for job, _ in self._returning if job.scan.settings.slice_bytes >= _LARGE_SLICE_BYTES]
+        large = [job for job, _ in self._returning if job.scan.settings.slice_bytes >= SMALL_BYTES]
         return WorkerReport(
             name=self._name,
             boot=self._boot,

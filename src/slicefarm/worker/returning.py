@@ -2,6 +2,7 @@
 
 import io
 import time
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -9,6 +10,7 @@ from numpy.typing import NDArray
 
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.format import pack_slice
+from slicefarm.blobs.parcels import Parcel
 from slicefarm.model.config import Placement
 from slicefarm.model.messages import Usage
 from slicefarm.model.records import Record, blob_name, digest_of
@@ -43,30 +45,31 @@ class Returner:
         self._hedger = Hedger(least_patience_s=1.0, is_down=stores.is_down)
         self.headway = Headway()
         self.at_once = 0
-        """How many slices may be on their way. More than the link can take would only delay each of them."""
+        """How many parcels may be on their way. More than the link can take would only delay each of them."""
         self.start_afresh()
 
     def start_afresh(self) -> None:
         self.at_once = _LEAST_AT_ONCE + 1 if self._placement == "tier" else MOST_AT_ONCE
 
-    async def store_slice(self, scan_id: str, packed: Packed, awaited: bool) -> Record:
+    async def store_slices(self, scan_id: str, slices: Sequence[Packed], awaited: bool) -> list[Record]:
         """The bytes leave this worker once. Raises a 503 if no two machines could sync them.
 
         An awaited slice must cross the link to its reader anyway, so it goes to the tier whatever the placement.
         """
-        began = time.monotonic()
+        began, parcel = time.monotonic(), Parcel.of({packed.name: packed.blob for packed in slices})
         with self.headway:
             answers = await self._hedger.ask(
                 self._candidates("tier" if awaited else self._placement),
-                lambda store: self._stores.put_two_copies(store, scan_id, packed.name, packed.blob),
-                len(packed.blob),
+                lambda store: self._stores.put_two_copies(store, scan_id, parcel),
+                len(parcel.body),
             )
         self.headway.made()
         took_s = time.monotonic() - began
-        self._usage.returned_bytes += len(packed.blob)
+        self._usage.returned_bytes += len(parcel.body)
         change = (took_s < _QUICK_S) - (took_s > _QUEUEING_S)
         self.at_once = min(MOST_AT_ONCE, max(_LEAST_AT_ONCE, self.at_once + change))
-        return Record(packed.digest, answers.popitem()[1])
+        _, holders = answers.popitem()
+        return [Record(packed.digest, holders) for packed in slices]
 
     async def store_preview(self, scan_id: str, packed: Packed) -> str:
         """Returns the store that holds it."""

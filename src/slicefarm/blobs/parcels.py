@@ -1,0 +1,42 @@
+"""Blobs of one scan that travel in one request and are synced together. A large blob is a parcel by itself."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from slicefarm.blobs import format as blob_format
+from slicefarm.blobs.format import Bytes, DamagedError
+
+MOST_BLOBS = 64
+"""Their names must fit in a request's path."""
+SMALL_BYTES = 1 << 19
+"""Below this, a request and its syncs cost more than the bytes do."""
+
+
+@dataclass(frozen=True)
+class Parcel:
+    blobs: Mapping[str, Bytes]
+    body: Bytes
+    """The blobs end to end. Each one's index says where it ends."""
+
+    @classmethod
+    def of(cls, blobs: Mapping[str, Bytes]) -> "Parcel":
+        return cls(blobs, b"".join(blobs.values()) if len(blobs) > 1 else next(iter(blobs.values())))
+
+    @classmethod
+    def checked(cls, label: str, body: Bytes) -> "Parcel":
+        """Raises `DamagedError` unless the body is exactly the blobs that the label names, all sound."""
+        blobs, rest = {}, memoryview(body)
+        for name in label.split(","):
+            end = blob_format.verify(name, blob_format.in_memory(rest)).offsets[-1]
+            blobs[name], rest = rest[:end], rest[end:]
+        if rest:
+            raise DamagedError(f"{len(rest)} bytes follow the last blob")
+        return cls(blobs, body)
+
+    @property
+    def label(self) -> str:
+        return ",".join(self.blobs)
+
+
+def slices_a_parcel(slice_bytes: int) -> int:
+    return min(MOST_BLOBS, max(1, SMALL_BYTES // slice_bytes))

@@ -1,0 +1,27 @@
+import random
+
+import pytest
+
+from slicefarm.blobs.format import DamagedError, pack_slice
+from slicefarm.blobs.parcels import Parcel
+
+NAMES = [f"slices.{row}.abc" for row in range(3)]
+PARCEL = Parcel.of({name: pack_slice(name, random.Random(name).randbytes(40 * n + 4)) for n, name in enumerate(NAMES)})
+
+
+def test_a_parcel_arrives_as_its_blobs():
+    assert Parcel.checked(PARCEL.label, PARCEL.body).blobs == PARCEL.blobs
+
+
+def test_a_body_that_is_cut_padded_or_changed_anywhere_is_refused():
+    body = PARCEL.body
+    flipped = (body[:at] + bytes([body[at] ^ 1]) + body[at + 1 :] for at in range(len(body)))
+    for wrong in [*flipped, *(body[:length] for length in range(len(body))), body + b"\0"]:
+        with pytest.raises(DamagedError):
+            Parcel.checked(PARCEL.label, wrong)
+
+
+@pytest.mark.parametrize("names", [NAMES[::-1], NAMES[:2], [*NAMES, "slices.3.abc"]])
+def test_a_label_for_other_blobs_is_refused(names):
+    with pytest.raises(DamagedError):
+        Parcel.checked(",".join(names), PARCEL.body)

@@ -45,6 +45,7 @@ export class Cuts {
     this.#contrast = contrast;
     this.#slice = slice;
     this.#rows = sampleRows(watch.status.rows);
+    ui.cuts.style.setProperty("--aspect", clamp(watch.status.columns / watch.status.rows, TALLEST, WIDEST));
     this.#cuts = [this.#addCut("x", "y"), this.#addCut("y", "x")];
     this.#loop = new Loop(signal, LEAST_REST_MS, () => this.#gather());
     this.#moveTo({ x: watch.status.columns / 2, y: watch.status.columns / 2 });
@@ -65,7 +66,6 @@ export class Cuts {
     const ui = fromTemplate("cut");
     ui.root.dataset.along = along;
     ui.canvas.ariaLabel = `The cut along ${along}`;
-    ui.root.style.setProperty("--aspect", clamp(columns / rows, TALLEST, WIDEST));
     ui.slider.max = columns - 1;
     ui.slider.addEventListener("input", () => this.#moveTo({ ...this.#place, [fixed]: ui.slider.valueAsNumber }));
     ui.canvas.addEventListener("click", ({ offsetY }) => {

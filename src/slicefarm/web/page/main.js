@@ -33,9 +33,9 @@ function startSession(token) {
     setMessage(page.offline, `${problem.message} The page keeps trying.${age}`);
   }, { signal });
   new Loop(signal, 0, async () => {
-    page.clusterLink.hidden = !(await api.ask("/v1/cluster", signal).catch((problem) => {
-      if (problem.status !== 403) throw problem;
-    }));
+    const { group } = await api.ask("/v1/whoami", signal);
+    page.clusterLink.hidden = group !== null;
+    setText(page.who, group ?? "operator");
     return Infinity;
   });
   route();
@@ -59,7 +59,7 @@ function showSignIn(signal, reason) {
     const token = ui.token.value.trim();
     if (!/^[!-~]{1,4000}$/.test(token)) return setMessage(ui.error, NOT_VALID); // It would not fit in a header.
     try {
-      await new Api(token, endpoints).ask("/v1/scans?limit=1", signal);
+      await new Api(token, endpoints).ask("/v1/whoami", signal);
       startSession(token);
     } catch (problem) {
       setMessage(ui.error, problem.status === 401 ? NOT_VALID : problem.message);

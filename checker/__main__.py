@@ -12,8 +12,10 @@ from typing import Annotated
 import typer
 
 from checker.campaign import HISTORY, RUN_WITHIN_S, SCRATCH, Tally, describe, run_campaign
+from checker.day import DAY_LAYOUT, run_day
 from checker.history import History
 from checker.judge import Verdict, judge
+from checker.judge.day import judge_day, summary
 from checker.judge.overload import judge_overload, measure
 from checker.judge.timing import longest_fetch_s, longest_silence_s
 from checker.lab.cluster import Cluster
@@ -87,6 +89,15 @@ def overload(
     spare_updates_per_s = (WORKERS - 1) * gups * 1e9
     typer.echo(measure(history, spare_updates_per_s))
     _conclude(history, judge_overload(history, spare_updates_per_s))
+
+
+@app.command()
+def day(seed: int = 0, out: Out = RESULTS / "day") -> None:
+    """Run a beamline's day in five minutes: 150 scans from 14 groups, archiving, and a rolling restart."""
+    with _recording(out) as history, tempfile.TemporaryDirectory(prefix="checker-", dir=SCRATCH) as scratch:
+        asyncio.run(run_day(Cluster(DAY_LAYOUT, Path(scratch), out.resolve(), private=False), seed, history))
+    typer.echo(summary(history))
+    _conclude(history, judge_day(history))
 
 
 @app.command(name="judge")

@@ -9,8 +9,9 @@ from concurrent.futures import ThreadPoolExecutor, as_completed
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from checker.history import Call, Declared, Fault, History
+from checker.history import Call, Declared, Drained, Fault, History
 from checker.judge import Verdict, judge
+from checker.judge.story import stories
 from checker.judge.timing import lone_outages, longest_fetch_s, longest_silence_s
 from checker.lab.plan import EVERY_ROLE, KINDS
 from checker.lab.system import PRIVATE, why_unprivileged
@@ -50,6 +51,7 @@ def describe(verdict: Verdict, examples: int = 3) -> str:
 class Tally:
     totals: Counter[str] = field(default_factory=Counter)
     calls: Counter[str] = field(default_factory=Counter)
+    covered: Counter[str] = field(default_factory=Counter)
     faults: Counter[tuple[str, str]] = field(default_factory=Counter)
     broken: Counter[str] = field(default_factory=Counter)
     silences_s: list[float] = field(default_factory=list)
@@ -61,13 +63,14 @@ class Tally:
             {
                 "runs": 1,
                 "failed runs": bool(verdict),
-                "scans": len(history.all(Declared)),
+                "scans": sum(not scan.source and not scan.hoarded for scan in history.all(Declared)),
                 "operations": len(calls),
                 "of unknown outcome": sum(call.unknown for call in calls),
                 "faults": len(faults),
             }
         )
         self.calls.update(call.action for call in calls)
+        self.covered.update(_covered(history))
         self.faults.update((fault.kind, role) for fault in faults for role in fault.roles)
         self.broken.update(list(verdict))
         for fault, until_s in lone_outages(history):
@@ -75,7 +78,8 @@ class Tally:
             self.fetches_s.append(longest_fetch_s(history, fault.start_s, until_s))
 
     def __str__(self) -> str:
-        lines = [", ".join(f"{count:,} {what}" for what, count in c.items()) for c in (self.totals, self.calls)]
+        counters = self.totals, self.calls, self.covered
+        lines = [", ".join(f"{count:,} {what}" for what, count in counter.items()) for counter in counters]
         if self.faults:
             lines.append(f"{'':10}" + "".join(f"{role:>12}" for role in EVERY_ROLE))
             lines += [f"{kind:10}" + "".join(f"{self.faults[kind, r]:12}" for r in EVERY_ROLE) for kind in KINDS]
@@ -86,6 +90,20 @@ class Tally:
             )
         lines += [f"BROKEN {promise}: {runs} runs" for promise, runs in self.broken.items()]
         return "\n".join(lines)
+
+
+def _covered(history: History) -> dict[str, int]:
+    """How often the rarer things happened. A rule says nothing about what never did."""
+    accepted = [story for story in stories(history) if story.reports]
+    answers = Counter(call.resource or call.code for call in history.all(Call) if call.status)
+    return {
+        "centres searched": sum(story.declared.searched for story in accepted),
+        "re-runs": sum(bool(story.declared.source) for story in accepted),
+        "sweeps": sum(story.reports[-1][1].is_sweep for story in accepted),
+        "incomplete": sum(bool(story.declared.lacks) for story in accepted),
+        "archived": sum(story.reports[-1][1].archive == "done" for story in accepted),
+        "stores emptied": len(history.all(Drained)),
+    } | {f"`{code}`": answers[code] for code in ("in_use", "no_archive", "share", "forbidden", "unauthorized")}
 
 
 def run_campaign(seeds: range, kinds: list[str], out: Path, jobs: int, etcd: bool | None) -> Tally:

@@ -8,9 +8,27 @@ from typing import Literal, TypeVar
 import msgspec
 
 from slicefarm.model.api import Publication, ScanStatus
+from slicefarm.model.recipe import Rerun
 
-Action = Literal["open", "reopen", "put", "status", "slice", "preview", "publications", "cancel", "delete"]
-"""`reopen` asks for an accepted name with other settings."""
+ScanAction = Literal[
+    "open",
+    "reopen",
+    "put",
+    "frame",
+    "status",
+    "recipe",
+    "slice",
+    "preview",
+    "publications",
+    "cancel",
+    "archive",
+    "delete",
+]
+"""`open` also asks for a re-run. `reopen` asks for an accepted name with other settings. `frame` reads one back."""
+Action = Literal[ScanAction, "list", "issue", "revoke", "trespass", "follow", "drain", "undrain", "cluster"]
+"""`trespass` asks for what the token must not reach. `follow` opens a link that a token was given earlier."""
+NOBODY = "nobody/forged"
+"""A token that the cluster never issued."""
 
 
 class Entry(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, tag=True):
@@ -26,6 +44,17 @@ class Declared(Entry, frozen=True, kw_only=True):
     updates: float = 0
     abandoned: bool = False
     """Its detector falls silent until the scan is reported as stalled."""
+    optional: bool = False
+    """Whoever asks for it takes no for an answer."""
+    hoarded: bool = False
+    """It only takes up a place: it never gets a frame, and is too slow to stall."""
+    searched: bool = False
+    """It has no centre."""
+    source: str = ""
+    """The scan of which it is a re-run. It then has no frames of its own."""
+    asked: Rerun | None = None
+    lacks: list[str] = []
+    """The frames of its source that were never sent."""
 
 
 class Call(Entry, frozen=True, kw_only=True):
@@ -38,6 +67,10 @@ class Call(Entry, frozen=True, kw_only=True):
     status: int | None
     """None if no whole answer came. The request may then take effect at any later time, or never."""
     url: str = ""
+    token: str = ""
+    """As GROUP/ID, or empty for the operator's."""
+    subject: str = ""
+    """The token, node, group or request that it is about, where that is no scan."""
     frame: str = ""
     row: int = -1
     after: int = 0
@@ -47,10 +80,20 @@ class Call(Entry, frozen=True, kw_only=True):
     """The digest of the whole `.npy` file received."""
     code: str = ""
     retry_after: bool = False
+    resource: str = ""
     partial: bool | None = None
     projections: int = 0
     report: ScanStatus | None = None
     publications: list[Publication] = []
+    center: float | None = None
+    lacks: list[str] = []
+    """These two are from a recipe."""
+    listed: list[str] = []
+    refused: list[str] = []
+    more: bool = False
+    draining: dict[str, bool] = {}
+    leases: dict[str, list[str]] = {}
+    """The scans of which each worker holds rows."""
     malformed: str = ""
     """Why the answer could not be read."""
 
@@ -75,6 +118,8 @@ class Reference(Entry, frozen=True, kw_only=True):
 
     scan: str
     rows: list[str]
+    center: float | None = None
+    """The one that it used, except in a sweep."""
 
 
 class Fault(Entry, frozen=True, kw_only=True):
@@ -113,17 +158,63 @@ class Copy(msgspec.Struct, frozen=True, array_like=True):
     content: str
 
 
+class Archived(msgspec.Struct, frozen=True):
+    """A folder of the archive."""
+
+    scan: str
+    """As its description says, or empty without one."""
+    files: dict[str, str]
+    """The digest of each blob."""
+
+
 class Audit(Entry, frozen=True, kw_only=True):
     """Every blob on every store's disk, once the cluster has settled."""
 
     at_s: float
     copies: list[Copy]
+    archive: list[Archived] = []
 
 
 class Remains(Entry, frozen=True, kw_only=True):
     """Every blob on every store's disk, some time after the audit and a rollback of the ledger."""
 
     copies: list[Copy]
+    archive: list[Archived] = []
+
+
+class Drained(Entry, frozen=True, kw_only=True):
+    """Every blob on the other stores' disks, as soon as a draining store was said to have nothing left to move."""
+
+    store: str
+    at_s: float
+    done: bool
+    copies: list[Copy]
+
+
+class Usage(Entry, frozen=True, kw_only=True):
+    """What a node and its children take, as the operating system counts it."""
+
+    node: str
+    at_s: float
+    memory_mb: float
+    open_files: int
+    disk_mb: float
+
+
+class Restart(Entry, frozen=True, kw_only=True):
+    """A node was asked to stop, and started again."""
+
+    node: str
+    start_s: float
+    end_s: float
+    trouble: str = ""
+
+
+class Period(Entry, frozen=True, kw_only=True):
+    """A part of a day. All get the same bursts of scans, so their figures can be compared."""
+
+    start_s: float
+    end_s: float
 
 
 class Due(Entry, frozen=True, kw_only=True):
@@ -133,7 +224,22 @@ class Due(Entry, frozen=True, kw_only=True):
     at_s: float
 
 
-AnyEntry = Declared | Call | Fetch | Reference | Fault | Repair | Exit | Audit | Remains | Due
+AnyEntry = (
+    Declared
+    | Call
+    | Fetch
+    | Reference
+    | Fault
+    | Repair
+    | Exit
+    | Audit
+    | Remains
+    | Drained
+    | Usage
+    | Restart
+    | Period
+    | Due
+)
 Kind = TypeVar("Kind", bound=Entry)
 
 

@@ -59,4 +59,4 @@ async def run_overload(cluster: Cluster, gups: float, history: History) -> None:
         await asyncio.gather(*(read_everything(client, scan) for scan in accepted))
     reference = await reconstruct(template, {})
     for scan in accepted:
-        history.add(Reference(scan=scan.name, rows=reference.rows))
+        history.add(Reference(scan=scan.name, rows=reference.rows, center=reference.center))

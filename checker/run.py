@@ -2,18 +2,22 @@
 
 import asyncio
 import os
+import random
 import secrets
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 import msgspec
 
-from checker.history import Audit, Call, Declared, History, Remains
-from checker.judge.copies import no_orphans, two_copies
+from checker.history import Audit, Call, Declared, Drained, History, Remains
+from checker.judge.copies import archive_matches, no_orphans, two_copies
 from checker.lab.cluster import REPAIR_WITHIN_S, Cluster
 from checker.lab.faults import Saboteur
 from checker.lab.plan import Plan
 from checker.workload.client import Access, Client, connect
+from checker.workload.groups import Groups
 from checker.workload.mix import Workload
+from checker.workload.scans import references
 
 ROLLBACK_WATCH_S = 8.0
 
@@ -22,36 +26,76 @@ async def run_in_lab(seed: int, plan: Plan, cluster: Cluster, history: History) 
     async with cluster.running(history) as client, asyncio.TaskGroup() as group:
         supervisor = group.create_task(cluster.supervise(history))
         workload, saboteur = Workload(client, seed), Saboteur(cluster, client, plan)
-        await workload.run(saboteur.run)
-        group.create_task(workload.add_references(at_once=2))
+        groups = Groups(client, seed, "group", workload.scans)
+        await _run_together(workload, groups, saboteur.run)
+        group.create_task(_add_references(workload, groups, at_once=3))
         await cluster.wait_for_repair(client, damaged={}, tidy=True)
-        history.add(await _settled_audit(cluster, client, workload))
+        history.add(await settled_audit(cluster, client))
         if plan.rollback:
             async with saboteur.rollback(restart_everything=seed % 2 == 0):
-                await workload.revisit(ROLLBACK_WATCH_S)
+                await asyncio.gather(workload.revisit(ROLLBACK_WATCH_S), groups.revisit(ROLLBACK_WATCH_S))
                 # An old ledger does not know the newer blobs, and must not get them removed as orphans.
-                history.add(Remains(copies=cluster.copies()))
+                history.add(Remains(copies=cluster.copies(), archive=cluster.archived()))
                 supervisor.cancel()
+        else:
+            store = random.Random(f"drain {seed}").choice(cluster.role("store"))
+            history.add(await _drained(cluster, client, store.node.name))
         supervisor.cancel()
 
 
-async def _settled_audit(cluster: Cluster, client: Client, workload: Workload) -> Audit:
+async def _run_together(workload: Workload, groups: Groups, faults: Callable[[], Awaitable[None]]) -> None:
+    healed = asyncio.Event()
+
+    async def faults_with_groups() -> None:
+        both.create_task(groups.run(healed))
+        await faults()
+        healed.set()
+
+    async with asyncio.TaskGroup() as both:
+        await workload.run(faults_with_groups)
+    await groups.read_frames()
+
+
+async def _add_references(workload: Workload, groups: Groups, at_once: int) -> None:
+    workload.client.history.entries += await references(
+        workload.reference_makers() + groups.reference_makers(), at_once
+    )
+
+
+async def _drained(cluster: Cluster, client: Client, store: str) -> Drained:
+    history, done = client.history, False
+    deadline_s = history.now_s() + REPAIR_WITHIN_S
+    # A drain of unknown outcome may have landed after its own undoing, and two at once would be refused.
+    for node, draining in (await client.insist(client.nodes)).draining.items():
+        if draining:
+            await client.insist(client.drain, node, False)
+    await client.insist(client.drain, store, True)
+    while not done and history.now_s() < deadline_s:
+        await asyncio.sleep(0.05)
+        status = await client.cluster()
+        done = bool(status and any(each.name == store and each.scans_to_move == 0 for each in status.stores))
+    return Drained(store=store, at_s=history.now_s(), done=done, copies=cluster.copies(without=store))
+
+
+async def settled_audit(cluster: Cluster, client: Client) -> Audit:
     """Scrubbing and clean-up run in the background, so look until the disks are right or time is up."""
     history = client.history
+    scans = [scan for scan in history.all(Declared) if not scan.hoarded]
     deadline_s = history.now_s() + REPAIR_WITHIN_S
     while True:
-        audit = Audit(at_s=history.now_s(), copies=cluster.copies())
+        audit = Audit(at_s=history.now_s(), copies=cluster.copies(), archive=cluster.archived())
         trial = History([*history.all(Declared), *history.all(Call), audit])
-        if audit.at_s > deadline_s or not [*two_copies(trial), *no_orphans(trial)]:
+        if audit.at_s > deadline_s or not [*two_copies(trial), *no_orphans(trial), *archive_matches(trial)]:
             return audit
         await asyncio.sleep(1)
-        await asyncio.gather(*(client.status(client.endpoints[0], scan.name) for scan in workload.scans))
+        await asyncio.gather(*(client.status(client.endpoints[0], scan.scan) for scan in scans))
 
 
 async def run_against(cluster_file: Path, seed: int, seconds: float, history: History, history_file: Path) -> None:
     async with connect(msgspec.json.decode(cluster_file.read_bytes(), type=Access), history) as client:
         # A name is never used twice, so each run has a group of its own.
         workload = Workload(client, seed, group=f"check-{secrets.token_hex(3)}")
-        await workload.run(lambda: asyncio.sleep(seconds))
+        groups = Groups(client, seed, workload.group, workload.scans)
+        await _run_together(workload, groups, lambda: asyncio.sleep(seconds))
         history.save(history_file)  # The references take a while, and the cluster's answers cannot be had again.
-        await workload.add_references(at_once=len(os.sched_getaffinity(0)))
+        await _add_references(workload, groups, at_once=len(os.sched_getaffinity(0)))

@@ -6,7 +6,7 @@ A rule yields the evidence for each breach, and its name is the promise's name i
 from collections.abc import Callable, Iterator, Sequence
 
 from checker.history import History
-from checker.judge import copies, frames, lifecycle, slices, timing
+from checker.judge import access, copies, frames, lifecycle, operations, recipes, slices, timing
 from checker.judge.story import Story, stories
 
 Verdict = dict[str, list[str]]
@@ -14,6 +14,7 @@ Verdict = dict[str, list[str]]
 
 SCAN_RULES: Sequence[Callable[[Story], Iterator[str]]] = (
     frames.frames_kept,
+    frames.frames_read_back,
     frames.one_winner,
     frames.stalls_reported,
     slices.right_bytes,
@@ -27,11 +28,24 @@ SCAN_RULES: Sequence[Callable[[Story], Iterator[str]]] = (
     lifecycle.deleted_for_ever,
     lifecycle.cancel_stops_work,
     lifecycle.everything_finishes,
+    recipes.one_center,
+    recipes.reruns_marked,
+    recipes.reruns_admitted,
+    recipes.source_in_use,
+    operations.archiving_lasts,
 )
 CLUSTER_RULES: Sequence[Callable[[History], Iterator[str]]] = (
     copies.two_copies,
     copies.no_orphans,
+    copies.archive_matches,
+    copies.drained_store_can_go,
     copies.rollback_removes_nothing,
+    access.groups_private,
+    access.tokens_work,
+    access.revocation_lasts,
+    access.true_lists,
+    access.fair_shares,
+    operations.draining_lasts,
     timing.quick_takeover,
     timing.readable_with_one_down,
     timing.nodes_stay_up,

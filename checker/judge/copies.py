@@ -3,8 +3,8 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from checker.history import Audit, Copy, History, Remains, Repair
-from checker.judge.story import missing, stories
+from checker.history import Audit, Call, Copy, Declared, Drained, History, Remains, Repair
+from checker.judge.story import Story, missing, stories
 from slicefarm.model.scan import FRAME_KINDS
 
 
@@ -31,6 +31,27 @@ def no_orphans(history: History) -> Iterator[str]:
             yield f"a folder with {_summary(blobs)} matches no scan at {audit.at_s:.1f}"
 
 
+def archive_matches(history: History) -> Iterator[str]:
+    """The stores' side of archiving is judged by `no_orphans`."""
+    for audit in history.all(Audit):
+        held = Counter((folder.scan, frozenset(map(_slot, folder.files))) for folder in audit.archive)
+        wanted = Counter((story.declared.scan, blobs) for story, blobs, archived in _kept(history, audit) if archived)
+        for scan, blobs in wanted - held:
+            yield f"the archive lacks {scan} with {_summary(blobs)} at {audit.at_s:.1f}"
+        for scan, blobs in held - wanted:
+            yield f"the archive has {scan or 'a folder'} with {_summary(blobs)} at {audit.at_s:.1f}, and should not"
+
+
+def drained_store_can_go(history: History) -> Iterator[str]:
+    for drained in history.all(Drained):
+        if not drained.done:
+            yield f"{drained.store} still had scans to move at {drained.at_s:.1f}"
+            continue
+        without = Audit(at_s=drained.at_s, copies=drained.copies)
+        for breach in two_copies(History([*history.all(Declared), *history.all(Call), without])):
+            yield f"without {drained.store}, {breach}"
+
+
 def rollback_removes_nothing(history: History) -> Iterator[str]:
     """Only frames may be added: without a ledger nobody can tell that a refused frame lost, so its copies stay."""
     audited = {copy for audit in history.all(Audit) for copy in audit.copies}
@@ -40,13 +61,20 @@ def rollback_removes_nothing(history: History) -> Iterator[str]:
         for copy in set(remains.copies) - audited:
             if not copy.file.startswith(FRAME_KINDS):
                 yield f"{copy} was made after the ledger went back"
+        for folder in (folder for audit in history.all(Audit) for folder in audit.archive):
+            if folder not in remains.archive:
+                yield f"the archive's {folder.scan} was removed or changed after the ledger went back"
+
+
+def _slot(file: str) -> str:
+    """Files are named KIND.INDEX.DIGEST."""
+    return "/".join(file.split(".")[:2])
 
 
 def _by_blob(audit: Audit) -> dict[tuple[str, str], list[Copy]]:
-    """Files are named KIND.INDEX.DIGEST."""
     groups = defaultdict(list)
     for copy in audit.copies:
-        groups[copy.folder, "/".join(copy.file.split(".")[:2])].append(copy)
+        groups[copy.folder, _slot(copy.file)].append(copy)
     return groups
 
 
@@ -59,14 +87,17 @@ def _held(audit: Audit) -> Counter[frozenset[str]]:
 
 
 def _expected(history: History, audit: Audit) -> Counter[frozenset[str]]:
-    expected: Counter[frozenset[str]] = Counter()
+    return Counter(blobs for _, blobs, archived in _kept(history, audit) if blobs and not archived)
+
+
+def _kept(history: History, audit: Audit) -> Iterator[tuple[Story, frozenset[str], bool]]:
+    """Each scan that nobody deleted, its blobs, and whether they belong in the archive."""
     for story in stories(history):
         reports = [report for call, report in story.reports if call.end_s < audit.at_s]
         if reports and not story.asked("delete"):
             slices = {f"slices/{row}" for row, at_s in enumerate(story.published_s) if at_s < audit.at_s}
-            if blobs := (set(story.declared.frames) - missing(reports[-1])) | slices:
-                expected[frozenset(blobs)] += 1
-    return expected
+            blobs = (set(story.declared.frames) - missing(reports[-1])) | slices
+            yield story, frozenset(blobs), bool(story.granted("archive"))
 
 
 def _summary(blobs: frozenset[str]) -> str:

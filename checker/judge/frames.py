@@ -1,5 +1,6 @@
 """Promises about frames."""
 
+import math
 from collections.abc import Iterator
 
 from checker.judge.story import Story, cite, first_start, missing
@@ -15,6 +16,22 @@ def frames_kept(story: Story) -> Iterator[str]:
             yield f"{cite(call)} counts {report.saved_frames} frames, after {len(saved)} were acknowledged"
         if lost := saved & missing(report):
             yield f"{cite(call)} lists the acknowledged {sorted(lost)} as missing"
+
+
+def frames_read_back(story: Story) -> Iterator[str]:
+    read: dict[str, str] = {}
+    for call in story.asked("frame"):
+        puts = story.puts[call.frame]
+        if call.ok:
+            possible = {put.pixels for put in puts if put.ok} or {put.pixels for put in puts if put.unknown}
+            sent = {put.pixels for put in puts if put.start_s < call.end_s}
+            if call.pixels not in possible & sent or read.setdefault(call.frame, call.pixels) != call.pixels:
+                yield f"{cite(call)} has other pixels than those that won"
+        elif not call.unknown and call.status != 410 and story.acknowledged_s[call.frame] < call.start_s:
+            yield f"{cite(call)}, but it was acknowledged at {story.acknowledged_s[call.frame]:.3f}"
+    tried = {call.frame for call in story.asked("frame") if story.acknowledged_s[call.frame] < call.start_s}
+    if story.gone_s == math.inf and (unread := tried - set(read)):
+        yield f"{story.declared.scan}: the acknowledged {sorted(unread)} could not be read"
 
 
 def one_winner(story: Story) -> Iterator[str]:

@@ -8,7 +8,10 @@ from checker.judge.story import Story, cite, first_end, first_start
 
 ANY_REQUEST = {None, 404, 410, 503}
 STATUSES: dict[Action, set[int]] = {
-    "open": {200, 201, 429},
+    "open": {200, 201, 409, 429},
+    "frame": {200, 409},
+    "recipe": {200},
+    "archive": {200, 409},
     "reopen": {409},
     "put": {200, 201, 409},
     "status": {200},
@@ -16,22 +19,32 @@ STATUSES: dict[Action, set[int]] = {
     "preview": {200, 409},
     "publications": {200},
     "cancel": {200},
-    "delete": {200},
+    "delete": {200, 409},
 }
 CODES = {
     404: {"unknown_scan"},
-    409: {"conflict", "not_final", "no_preview", "cancelled"},
     410: {"deleted"},
     429: {"overloaded"},
     503: {"unavailable", "ledger_rolled_back", "ledger_damaged"},
+}
+CONFLICTS: dict[Action, set[str]] = {
+    "open": {"frames_missing"},
+    "reopen": {"conflict"},
+    "put": {"conflict", "cancelled"},
+    "frame": {"not_saved"},
+    "slice": {"not_final"},
+    "preview": {"no_preview"},
+    "archive": {"not_ended", "no_archive"},
+    "delete": {"in_use"},
 }
 
 
 def documented_answers(story: Story) -> Iterator[str]:
     for call in story.calls:
+        codes = CODES | {409: CONFLICTS.get(call.action, set())}
         if call.malformed or call.status not in STATUSES[call.action] | ANY_REQUEST:
             yield f"{cite(call)} {call.malformed}"
-        elif call.status in CODES and call.code and call.code not in CODES[call.status]:
+        elif call.status in codes and call.code and call.code not in codes[call.status]:
             yield f"{cite(call)} has a code that does not go with its status"
 
 
@@ -63,12 +76,11 @@ def never_backwards(story: Story) -> Iterator[str]:
 
 def deleted_for_ever(story: Story) -> Iterator[str]:
     asked_s = first_start(story.asked("delete"))
-    gone_s = first_end(story.granted("delete") + [call for call in story.calls if call.status == 410])
     for call in story.calls:
         if call.status == 410 and call.end_s < asked_s:
             yield f"{cite(call)} although nobody had deleted it"
-        if call.start_s > gone_s and not call.unknown and call.status != 410:
-            yield f"{cite(call)}, but the scan was gone at {gone_s:.3f}"
+        if call.start_s > story.gone_s and not call.unknown and call.status != 410:
+            yield f"{cite(call)}, but the scan was gone at {story.gone_s:.3f}"
 
 
 def cancel_stops_work(story: Story) -> Iterator[str]:
@@ -93,7 +105,8 @@ def everything_finishes(story: Story) -> Iterator[str]:
     if any(call.status == 410 for call in story.calls) or story.granted("delete"):
         return
     if story.accepted_s == math.inf:
-        yield f"{name} was never accepted"
+        if not story.declared.optional:
+            yield f"{name} was never accepted"
         return
     last = story.reports[-1][1] if story.reports else None
     if last is None or last.state not in ("complete", "cancelled"):

@@ -38,10 +38,14 @@ class Admissions:
         )
 
 
+def measure_tails_s(history: History) -> dict[str, float]:
+    complete_s = {story.declared.scan: story.complete_s for story in stories(history)}
+    return {due.scan: complete_s[due.scan] - due.at_s for due in history.all(Due)}
+
+
 def measure(history: History, spare_updates_per_s: float) -> Admissions:
     scans = stories(history)
-    due_s = {due.scan: due.at_s for due in history.all(Due)}
-    tails_s = {s.declared.scan: s.complete_s - due_s[s.declared.scan] for s in scans if s.declared.scan in due_s}
+    tails_s = measure_tails_s(history)
     refusals = [(story, call) for story in scans for call in story.asked("open") if call.status == 429]
 
     def backlog_s(refused: Story, from_s: float, until_s: float) -> float:

@@ -12,7 +12,7 @@ def right_bytes(story: Story) -> Iterator[str]:
     for call in story.finals:
         if story.reference is None:
             yield f"{cite(call)} has no reference to compare with"
-        elif call.pixels != story.reference[call.row]:
+        elif call.pixels != story.reference.rows[call.row]:
             yield f"{cite(call)} differs from the reference"
 
 
@@ -40,6 +40,8 @@ def lasting_order(story: Story) -> Iterator[str]:
 
 
 def final_only_when_whole(story: Story) -> Iterator[str]:
+    if story.declared.source:  # It has no frames of its own.
+        return
     whole_s = max(story.sent_s.values())
     if (first_s := min(story.published_s)) < whole_s:
         yield f"{story.declared.scan} had a final slice at {first_s:.3f}, before its last frame left at {whole_s:.3f}"

@@ -9,8 +9,9 @@ import math
 from collections import defaultdict
 from collections.abc import Iterable
 from functools import cached_property
+from typing import get_args
 
-from checker.history import Action, Call, Declared, History, Reference
+from checker.history import Action, Call, Declared, History, Reference, ScanAction
 from slicefarm.model.api import ScanStatus
 
 
@@ -23,11 +24,20 @@ def first_end(calls: Iterable[Call]) -> float:
 
 
 def cite(call: Call) -> str:
-    subject = call.frame or (call.row if call.row >= 0 else "")
+    subject = call.frame or (call.row if call.row >= 0 else call.subject)
     return (
-        f"{call.action} {call.scan} {subject} at {call.url} "
-        f"[{call.start_s:.3f}, {call.end_s:.3f}] -> {call.status} {call.code}"
+        f"{call.action} {call.scan} {subject} by {call.token or 'the operator'} at {call.url} "
+        f"[{call.start_s:.3f}, {call.end_s:.3f}] -> {call.status} {call.code} {call.resource}"
     ).strip()
+
+
+def calls_of(history: History, *actions: Action) -> list[Call]:
+    return [call for call in history.all(Call) if call.action in actions]
+
+
+def group_of(name: str) -> str:
+    """Of a scan or a token."""
+    return name.partition("/")[0]
 
 
 def missing(report: ScanStatus) -> set[str]:
@@ -35,9 +45,13 @@ def missing(report: ScanStatus) -> set[str]:
 
 
 class Story:
-    def __init__(self, declared: Declared, calls: list[Call], reference: list[str] | None) -> None:
+    def __init__(self, declared: Declared, calls: list[Call], reference: Reference | None) -> None:
         self.declared, self.reference = declared, reference
         self.calls = sorted(calls, key=lambda call: call.start_s)
+        self.source: Story | None = None
+        self.reruns: list[Story] = []
+        self.too_late: list[Call] = []
+        """Requests for this re-run that were told that its source is deleted. They say nothing about the re-run."""
 
     def asked(self, *actions: Action) -> list[Call]:
         return [call for call in self.calls if call.action in actions]
@@ -73,6 +87,16 @@ class Story:
         return first_end(call for call, report in self.reports if report.state == "complete")
 
     @cached_property
+    def ended_s(self) -> float:
+        """When it was first known to need no more work."""
+        ended = [call for call, report in self.reports if report.state in ("complete", "cancelled")]
+        return min(first_end(ended + self.granted("cancel")), self.gone_s)
+
+    @cached_property
+    def gone_s(self) -> float:
+        return first_end(self.granted("delete") + [call for call in self.calls if call.status == 410])
+
+    @cached_property
     def finals(self) -> list[Call]:
         """The answers that carried a final slice."""
         return [call for call in self.granted("slice", "preview") if not call.partial]
@@ -88,8 +112,18 @@ class Story:
 
 
 def stories(history: History) -> list[Story]:
-    calls = defaultdict(list)
-    for call in history.all(Call):
-        calls[call.scan].append(call)
-    references = {reference.scan: reference.rows for reference in history.all(Reference)}
-    return [Story(scan, calls[scan.scan], references.get(scan.scan)) for scan in history.all(Declared)]
+    """They leave out what a group's token was turned away from, which the rules on access judge."""
+    calls, too_late = defaultdict(list), defaultdict(list)
+    reruns = {scan.scan for scan in history.all(Declared) if scan.source}
+    for call in calls_of(history, *get_args(ScanAction)):
+        if call.scan in reruns and call.action in ("open", "reopen") and call.status == 410:
+            too_late[call.scan].append(call)
+        elif not (call.token and call.status == 401):
+            calls[call.scan].append(call)
+    references = {reference.scan: reference for reference in history.all(Reference)}
+    by_name = {scan.scan: Story(scan, calls[scan.scan], references.get(scan.scan)) for scan in history.all(Declared)}
+    for name, story in by_name.items():
+        story.source, story.too_late = by_name.get(story.declared.source), too_late[name]
+        if story.source:
+            story.source.reruns.append(story)
+    return list(by_name.values())

@@ -14,7 +14,7 @@ from typing import Any
 import msgspec
 import psutil
 
-from checker.history import Copy, Exit, History, Repair
+from checker.history import Archived, Copy, Exit, History, Repair, Usage
 from checker.lab.clock import Clock
 from checker.lab.disks import Folder, Volume
 from checker.lab.layout import Layout, Node
@@ -27,6 +27,7 @@ from slicefarm.model.config import load_config
 
 START_WITHIN_S = 90
 REPAIR_WITHIN_S = 60
+STOP_WITHIN_S = 10
 FIRST_PORT = 21000
 PORTS_PER_NODE = 4
 
@@ -36,19 +37,19 @@ class Process:
 
     def __init__(self, node: Node, command: list[str], disk: Folder, clock: Clock, log: Path) -> None:
         self.node, self.disk, self.clock = node, disk, clock
-        self._command, self._log = command, log
+        self._command, self.log = command, log
         self._child: subprocess.Popen[bytes] | None = None
 
     def start(self) -> None:
         if self._child is None:
             environment = os.environ | self.clock.environment
-            with self._log.open("ab") as log:
+            with self.log.open("ab") as log:
                 self._child = subprocess.Popen(
                     self._command, stdout=log, stderr=log, env=environment, start_new_session=True
                 )
 
     def note(self, text: str) -> None:
-        with self._log.open("a") as log:
+        with self.log.open("a") as log:
             log.write(f"---- checker: {text}\n")
 
     def family(self) -> list[psutil.Process]:
@@ -75,6 +76,30 @@ class Process:
                 while member.status() != psutil.STATUS_ZOMBIE or member.num_threads() > 1:
                     time.sleep(0.005)
 
+    def usage(self, at_s: float) -> Usage | None:
+        """None while it is not running."""
+        with contextlib.suppress(psutil.Error):
+            if family := self.family():
+                return Usage(
+                    node=self.node.name,
+                    at_s=at_s,
+                    memory_mb=sum(member.memory_info().rss for member in family) / 1e6,
+                    open_files=sum(member.num_fds() for member in family),
+                    disk_mb=self.disk.used_bytes() / 1e6,
+                )
+        return None
+
+    def stop(self) -> int | None:
+        """As a service manager does. Returns the exit status, or None if it had to be killed."""
+        assert self._child
+        child, self._child = self._child, None
+        child.terminate()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            return child.wait(STOP_WITHIN_S)
+        self._child = child
+        self.kill()
+        return None
+
     def exit_code(self) -> int | None:
         return self._child.poll() if self._child else None
 
@@ -88,6 +113,9 @@ class Cluster:
             call("ip", "link", "set", "lo", "up")
         # A cluster on SQLite must have one host.
         self.network = Bridge(self.machines) if private and layout.etcd else Loopback()
+        self.archive = (Volume if private else Folder)(scratch / "archive")
+        self.archive.data_dir.mkdir()
+        call("sync", "--file-system", self.archive.root)
         self.processes, config_file = [], logs / "config.toml"
         for node in nodes:
             command = [*self.network.enter(node.machine), *SLICEFARM, node.role]
@@ -140,10 +168,18 @@ class Cluster:
         client.history.add(Repair(start_s=start_s, end_s=now_s, done=done, obstacle=obstacle))
         return done
 
-    def copies(self) -> list[Copy]:
+    def archived(self) -> list[Archived]:
+        found = []
+        for folder in _listed(self.archive.data_dir):
+            files = {file.name: digest(_read(file)) for file in _listed(folder) if file.name != "scan.json"}
+            found.append(Archived(msgspec.json.decode(_read(folder / "scan.json") or b"{}").get("name", ""), files))
+        return found
+
+    def copies(self, without: str = "") -> list[Copy]:
         return [
             Copy(store.node.machine, folder.name, file.name, digest(_read(file)))
             for store in self.role("store")
+            if store.node.name != without
             for folder in store.disk.data_dir.glob("blobs/*")
             for file in _listed(folder)
         ]
@@ -166,8 +202,10 @@ class Cluster:
             "secret": secrets.token_hex(24),
             "placement": layout.placement,
             "stall_after_s": layout.stall_after_s,
+            "archive_dir": str(self.archive.data_dir),
             "workers": {"cores": 1, "memory_mb": 1000} | ({"gups": layout.gups} if layout.gups else {}),
         } | ({"task_rows": layout.task_rows} if layout.task_rows else {})
+        config |= {"tls": True} if layout.tls else {}
         for index, process in enumerate(self.processes):
             node, port = process.node, FIRST_PORT + index * PORTS_PER_NODE
             host, data_dir = self.network.address(node.machine), str(process.disk.data_dir)

@@ -23,6 +23,14 @@ class Folder:
         self.root, self.data_dir, self._old = root, root / "data", root.with_suffix(".old")
         root.mkdir(parents=True)
 
+    def used_bytes(self) -> int:
+        used = 0
+        for folder, _, files in os.walk(self.data_dir):
+            for file in files:
+                with contextlib.suppress(FileNotFoundError):
+                    used += Path(folder, file).stat().st_blocks * 512
+        return used
+
     def remember(self) -> None:
         """Keeps a copy for `go_back`. Pause the node first."""
         self.data_dir.mkdir(exist_ok=True)

@@ -117,6 +117,9 @@ class Saboteur:
             held.enter_context(self._recorded(step.kind, targets, "", step.lone))
             if step.kind == "power":
                 _cut_power(targets)
+                if isinstance(archive := self._cluster.archive, Volume):
+                    archive.cut_power()
+                    await asyncio.to_thread(archive.restore_power)
             heals = [await self._inflict(step.kind, process, rng) for process in targets]
             await asyncio.sleep(step.for_s)
             for heal in heals:

@@ -26,6 +26,8 @@ class Layout:
     gups: float | None = None
     task_rows: int | None = None
     stall_after_s: float = 3.0
+    tls: bool = False
+    """On loopback too. Machines with addresses of their own always use it."""
 
     def nodes(self) -> list[Node]:
         counts: dict[Role, int] = {"ledger": 3 if self.etcd else 1, "coordinator": 2 if self.etcd else 1, "store": 3}

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import copy
 import io
 import random
 import ssl
@@ -13,11 +14,14 @@ import msgspec
 import numpy as np
 
 from checker.history import Action, Call, History
-from checker.workload.scans import Pixels, Scan, digest
-from slicefarm.model.api import Accepted, ClusterStatus, Publications, ScanStatus
+from checker.workload.scans import Pixels, Remake, Scan, digest
+from slicefarm.model.api import Accepted, ClusterStatus, Publications, ScanList, ScanStatus
+from slicefarm.model.recipe import Recipe
 
 TIMEOUT_S = 2.0
 RETRY_PAUSE_S = 0.1
+REVOCATION_S = 2.0
+"""For how long the answer to a revocation is held back."""
 
 
 class Access(msgspec.Struct, frozen=True):
@@ -32,7 +36,23 @@ class Client:
     def __init__(self, http: aiohttp.ClientSession, access: Access, history: History) -> None:
         self.history, self.endpoints = history, access.endpoints
         self.ingest: dict[str, list[str]] = {}
+        self.links: dict[str, str] = {}
+        """The last link to a slice that each token was given."""
+        self.saved: dict[str, tuple[str, Pixels]] = {}
+        """The last frame of each scan that was acknowledged."""
+        self.token = ""
+        self._issued: dict[str, str] = {}
         self._http, self._headers = http, {"Authorization": f"Bearer {access.token}"}
+
+    def using(self, token: str) -> "Client":
+        """The same client with the token GROUP/ID, or with a forged one if that was never issued."""
+        other = copy.copy(self)
+        other.token, other._headers = token, {"Authorization": f"Bearer {self._issued.get(token, 'forged')}"}
+        return other
+
+    async def with_new_token(self, token: str) -> "Client":
+        await self.insist(self.issue, token)
+        return self.using(token)
 
     async def open(self, url: str, scan: Scan) -> Call:
         return await self._call("open", "PUT", url, scan.name, body=msgspec.json.encode(scan.settings()))
@@ -41,9 +61,22 @@ class Client:
         other = scan.settings() | {"center": scan.center + 1}
         return await self._call("reopen", "PUT", url, scan.name, body=msgspec.json.encode(other))
 
+    async def rerun(self, url: str, remake: Remake, action: Action = "open") -> Call:
+        path = f"/v1/scans/{remake.source.name}/reruns/{remake.name.partition('/')[2]}"
+        return await self._request(action, "PUT", url, path, scan=remake.name, body=msgspec.json.encode(remake.asked))
+
     async def put(self, url: str, scan: str, frame: str, pixels: Pixels) -> Call:
         body = pixels.tobytes()
-        return await self._call("put", "PUT", url, scan, f"/{frame}", body=body, frame=frame, pixels=digest(body))
+        call = await self._call("put", "PUT", url, scan, f"/{frame}", body=body, frame=frame, pixels=digest(body))
+        if call.ok:
+            self.saved[scan] = frame, pixels
+        return call
+
+    async def frame(self, url: str, scan: str, frame: str) -> Call:
+        return await self._call("frame", "GET", url, scan, f"/{frame}", frame=frame)
+
+    async def recipe(self, url: str, scan: str) -> Call:
+        return await self._call("recipe", "GET", url, scan, "/recipe")
 
     async def status(self, url: str, scan: str) -> Call:
         return await self._call("status", "GET", url, scan)
@@ -67,6 +100,33 @@ class Client:
     async def delete(self, url: str, scan: str) -> Call:
         return await self._call("delete", "DELETE", url, scan)
 
+    async def archive(self, url: str, scan: str) -> Call:
+        return await self._call("archive", "POST", url, scan, "/archive")
+
+    async def list_scans(self, url: str, group: str = "") -> Call:
+        path = f"/v1/scans/{group}".rstrip("/")
+        return await self._request("list", "GET", url, f"{path}?limit=1000", subject=group)
+
+    async def issue(self, url: str, token: str) -> Call:
+        return await self._request("issue", "PUT", url, f"/v1/tokens/{token}", subject=token)
+
+    async def revoke(self, url: str, token: str) -> Call:
+        limit_s = TIMEOUT_S + REVOCATION_S
+        return await self._request("revoke", "DELETE", url, f"/v1/tokens/{token}", timeout_s=limit_s, subject=token)
+
+    async def trespass(self, url: str, method: str, path: str, body: bytes | None = None) -> Call:
+        return await self._request("trespass", method, url, path, body=body, subject=f"{method} {path}")
+
+    async def follow(self, link: str) -> Call:
+        return await self._request("follow", "GET", link, "")
+
+    async def drain(self, url: str, node: str, on: bool) -> Call:
+        path = f"/v1/cluster/draining/{node}"
+        return await self._request("drain" if on else "undrain", "PUT" if on else "DELETE", url, path, subject=node)
+
+    async def nodes(self, url: str) -> Call:
+        return await self._request("cluster", "GET", url, "/v1/cluster")
+
     async def insist(self, request: Callable[..., Awaitable[Call]], *args: Any, urls: list[str] | None = None) -> Call:
         """Repeats a request at one address after another until its outcome is known."""
         while (call := await request(random.choice(urls or self.endpoints), *args)).unknown:
@@ -82,30 +142,34 @@ class Client:
                         return msgspec.json.decode(await reply.read(), type=ClusterStatus)
         return None
 
-    async def _call(
+    async def _call(self, action: Action, method: str, url: str, scan: str, path: str = "", **rest: Any) -> Call:
+        return await self._request(action, method, url, f"/v1/scans/{scan}{path}", scan=scan, **rest)
+
+    async def _request(
         self,
         action: Action,
         method: str,
         url: str,
-        scan: str,
-        path: str = "",
+        path: str,
         *,
+        scan: str = "",
         body: bytes | None = None,
         timeout_s: float = TIMEOUT_S,
         dawdle_s: float = 0,
         **facts: Any,
     ) -> Call:
-        start_s, status = self.history.now_s(), None
+        start_s, status, headers = self.history.now_s(), None, {} if action == "follow" else self._headers
+        facts["token"] = self.token
         try:
             async with (
                 asyncio.timeout(timeout_s),
-                self._http.request(method, f"{url}/v1/scans/{scan}{path}", data=body, headers=self._headers) as reply,
+                self._http.request(method, url + path, data=body, headers=headers) as reply,
             ):
                 await asyncio.sleep(dawdle_s)
                 content = await reply.read()
             status = reply.status
             try:
-                facts |= self._understand(action, scan, reply, content)
+                facts |= self._understand(action, scan or facts.get("subject", ""), reply, content)
             except (ValueError, KeyError, EOFError, msgspec.DecodeError) as error:
                 facts["malformed"] = f"{error!r} in {content[:80]!r}"
         except (aiohttp.ClientError, TimeoutError) as error:
@@ -117,17 +181,32 @@ class Client:
             self.history.add(call)
         return call
 
-    def _understand(self, action: Action, scan: str, reply: aiohttp.ClientResponse, content: bytes) -> dict[str, Any]:
+    def _understand(self, action: Action, name: str, reply: aiohttp.ClientResponse, content: bytes) -> dict[str, Any]:
         if reply.status >= 300:
-            return {"code": msgspec.json.decode(content)["code"], "retry_after": "Retry-After" in reply.headers}
+            problem, retry_after = msgspec.json.decode(content), "Retry-After" in reply.headers
+            return {"code": problem["code"], "resource": problem.get("resource", ""), "retry_after": retry_after}
         match action:
-            case "open":
-                self.ingest[scan] = msgspec.json.decode(content, type=Accepted).ingest
-            case "status":
+            case "open" if "/reruns/" not in reply.url.path:
+                self.ingest[name] = msgspec.json.decode(content, type=Accepted).ingest
+            case "open" | "status" | "archive":
                 return {"report": msgspec.json.decode(content, type=ScanStatus)}
+            case "frame":
+                return {"pixels": digest(content)}
+            case "recipe":
+                return _recipe(msgspec.json.decode(content, type=Recipe))
+            case "list":
+                page = msgspec.json.decode(content, type=ScanList)
+                listed, refused = ([entry.name for entry in entries] for entries in (page.scans, page.refusals))
+                return {"listed": listed, "refused": refused, "more": page.more}
+            case "issue":
+                self._issued[name] = msgspec.json.decode(content)["token"]
+            case "cluster":
+                return _nodes(msgspec.json.decode(content, type=ClusterStatus))
             case "publications":
                 return {"publications": msgspec.json.decode(content, type=Publications).publications}
             case "slice":
+                if reply.history:
+                    self.links[self.token] = str(reply.url)
                 return _image(content)
             case "preview":
                 return _image(content) | {
@@ -135,6 +214,19 @@ class Client:
                     "projections": int(reply.headers["Slicefarm-Projections"]),
                 }
         return {}
+
+
+def _recipe(recipe: Recipe) -> dict[str, Any]:
+    missing = recipe.origin.missing_frames if recipe.origin else {}
+    return {"center": recipe.settings.center, "lacks": [f"{kind}/{i}" for kind in missing for i in missing[kind]]}
+
+
+def _nodes(cluster: ClusterStatus) -> dict[str, Any]:
+    draining = {store.name: store.draining for store in cluster.stores}
+    return {
+        "draining": draining | {worker.name: worker.draining for worker in cluster.workers},
+        "leases": {worker.name: sorted({lease.scan for lease in worker.leases}) for worker in cluster.workers},
+    }
 
 
 def _image(content: bytes) -> dict[str, Any]:

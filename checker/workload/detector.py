@@ -8,13 +8,13 @@ import asyncio
 import random
 from typing import Literal
 
-from checker.history import Due
+from checker.history import Due, Reference
 from checker.workload.client import Client
-from checker.workload.scans import Pixels, Scan, rival
+from checker.workload.readers import wait_until
+from checker.workload.scans import Pixels, Scan, reconstruct, rival
 
 Fate = Literal["complete", "abandon", "cancel", "delete_early", "delete_late"]
 SENDERS = 8
-POLL_S = 0.2
 
 
 class Detector:
@@ -26,8 +26,7 @@ class Detector:
     async def run_untidily(self, fate: Fate) -> None:
         name, frames = self.scan.name, self._shuffled()
         self.client.history.add(self.scan.declared(abandoned=fate == "abandon"))
-        while not (await self.client.insist(self.client.open, self.scan)).ok:
-            await asyncio.sleep(0.5)
+        await self._open()
         withheld = self.rng.randint(1, 3)
         async with asyncio.TaskGroup() as group:
             if fate in ("cancel", "delete_early"):
@@ -42,6 +41,12 @@ class Detector:
         if fate == "delete_late":
             await asyncio.sleep(self.rng.uniform(0, 1))
             await self.client.insist(self.client.delete, name)
+
+    async def send_all_but(self, lost: list[str]) -> None:
+        """Untidily, and returns once every other frame is acknowledged."""
+        self.client.history.add(self.scan.declared())
+        await self._open()
+        await self.stream([frame for frame in self._shuffled() if frame not in lost], untidy=True)
 
     async def run_tidily(self) -> bool:
         """Asks once, and returns whether the scan was accepted."""
@@ -64,11 +69,10 @@ class Detector:
                     group.create_task(self._send(frame, second, due_s + self.rng.choice([-0.02, 0, 0, 0.02])))
 
     async def wait_for(self, *states: str) -> None:
-        while True:
-            call = await self.client.insist(self.client.status, self.scan.name)
-            if call.status == 410 or (call.report and call.report.state in states):
-                return
-            await asyncio.sleep(POLL_S)
+        await wait_until(self.client, self.scan.name, lambda report: report.state in states)
+
+    async def reference(self) -> Reference:
+        return await reconstruct(self.scan, self.winners)
 
     async def contest(self) -> None:
         """Offers other pixels for a frame that was acknowledged long ago."""
@@ -76,6 +80,10 @@ class Detector:
             frame = self.rng.choice(sorted(self.winners))
             url = self.rng.choice(self.client.ingest[self.scan.name])
             await self.client.put(url, self.scan.name, frame, rival(self.winners[frame]))
+
+    async def _open(self) -> None:
+        while not (await self.client.insist(self.client.open, self.scan)).ok:
+            await asyncio.sleep(0.5)
 
     def _shuffled(self) -> list[str]:
         frames = list(self.scan.frames)

@@ -1,4 +1,4 @@
-"""The whole workload: overlapping untidy scans, with readers and probes beside them."""
+"""The operator's own traffic: overlapping untidy scans, with readers and probes beside them."""
 
 import asyncio
 import contextlib
@@ -6,10 +6,11 @@ import itertools
 import random
 from collections.abc import Awaitable, Callable
 
+from checker.history import Reference
 from checker.workload.client import Client
 from checker.workload.detector import Detector, Fate
 from checker.workload.readers import browse, probe_slices, probe_status, read_everything
-from checker.workload.scans import Scan, noisy_scan, reconstruct, uneven_scan
+from checker.workload.scans import Scan, noisy_scan, uneven_scan
 
 FINISH_WITHIN_S = 60.0
 """After the last fault has healed."""
@@ -60,14 +61,8 @@ class Workload:
                     group.create_task(self.client.reopen(self._rng.choice(self.client.endpoints), detector.scan))
                     await asyncio.sleep(0.1)
 
-    async def add_references(self, at_once: int) -> None:
-        waiting = (detector for detector in self._detectors if detector.scan.name in self.client.ingest)
-
-        async def work() -> None:
-            for detector in waiting:
-                self.client.history.add(await reconstruct(detector.scan, detector.winners))
-
-        await asyncio.gather(*(work() for _ in range(at_once)))
+    def reference_makers(self) -> list[Callable[[], Awaitable[Reference]]]:
+        return [detector.reference for detector in self._detectors if detector.scan.name in self.client.ingest]
 
     async def _start_scans(self, detectors: asyncio.TaskGroup) -> None:
         room = asyncio.Semaphore(SCANS_AT_ONCE)

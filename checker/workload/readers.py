@@ -1,26 +1,35 @@
-"""Readers. All but `read_everything` run until they are cancelled."""
+"""Readers. Those that browse or probe run until they are cancelled."""
 
 import asyncio
 import itertools
 import random
+from collections.abc import Callable, Sequence
+from typing import TypeVar
 
 from checker.history import Fetch
 from checker.workload.client import RETRY_PAUSE_S, Client
-from checker.workload.scans import Scan
+from checker.workload.scans import Remake, Scan
+from slicefarm.model.api import ScanStatus
 
 FETCH_ATTEMPT_S = 1.0
+POLL_S = 0.2
+Thing = TypeVar("Thing")
 
 
-async def browse(client: Client, scans: list[Scan], rng: random.Random, per_s: float) -> None:
+async def browse(client: Client, scans: Sequence[Scan | Remake], rng: random.Random, per_s: float) -> None:
     """Favours new scans and low rows. It does not wait for answers, so requests pile up at a paused node."""
     async with asyncio.TaskGroup() as group:
         while True:
             await asyncio.sleep(rng.expovariate(per_s))
-            scan = scans[-1 - int(rng.expovariate(0.3)) % len(scans)]
-            group.create_task(_read_something(client, scan, rng))
+            if scans:
+                group.create_task(_read_something(client, lately(scans, rng), rng))
 
 
-async def _read_something(client: Client, scan: Scan, rng: random.Random) -> None:
+def lately(things: Sequence[Thing], rng: random.Random) -> Thing:
+    return things[-1 - int(rng.expovariate(0.3)) % len(things)]
+
+
+async def _read_something(client: Client, scan: Scan | Remake, rng: random.Random) -> None:
     url, row = rng.choice(client.endpoints), int(scan.rows * rng.random() ** 3)
     match rng.choice(["slice", "slice", "waiting", "slow", "preview", "preview", "status", "publications"]):
         case "slice":
@@ -68,7 +77,22 @@ async def probe_slices(client: Client, scan: Scan) -> None:
             await asyncio.sleep(0.25)
 
 
-async def read_everything(client: Client, scan: Scan) -> None:
+async def wait_until(client: Client, scan: str, reached: Callable[[ScanStatus], bool]) -> None:
+    """Or until it is deleted."""
+    while True:
+        call = await client.insist(client.status, scan)
+        if call.status == 410 or (call.report and reached(call.report)):
+            return
+        await asyncio.sleep(POLL_S)
+
+
+async def read_frames(client: Client, scan: Scan) -> None:
+    for frame in scan.frames:
+        if (await client.insist(client.frame, scan.name, frame)).status in (404, 410):
+            return
+
+
+async def read_everything(client: Client, scan: Scan | Remake) -> None:
     await client.insist(client.status, scan.name)
     after = 0
     while (page := (await client.insist(client.publications, scan.name, after)).publications) and page[-1].seq > after:

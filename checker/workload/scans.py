@@ -5,16 +5,19 @@ import os
 import random
 import sys
 import tempfile
-from dataclasses import dataclass
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
 import h5py
+import msgspec
 import numpy as np
 import numpy.typing as npt
 import xxhash
 
 from checker.history import Declared, Reference
+from slicefarm.model.recipe import Rerun, Sweep
 
 SLICEFARM = [sys.executable, "-m", "slicefarm"]
 DATASETS = {"darks": "data_dark", "flats": "data_white", "projections": "data"}
@@ -33,6 +36,8 @@ class Scan:
     fps: float
     frames: dict[str, Pixels]
     """In the order in which a tidy detector takes them."""
+    searched: bool = False
+    """The centre is kept from the cluster."""
 
     @property
     def rows(self) -> int:
@@ -55,13 +60,39 @@ class Scan:
             "flats": len(stack(self.frames, "flats")),
             "darks": len(stack(self.frames, "darks")),
             "fps": self.fps,
-            "center": self.center,
+            "center": None if self.searched else self.center,
         }
 
-    def declared(self, abandoned: bool = False) -> Declared:
+    def declared(self, **marks: Any) -> Declared:
+        frames = list(self.frames)
         return Declared(
-            scan=self.name, rows=self.rows, frames=list(self.frames), updates=self.updates, abandoned=abandoned
+            scan=self.name, rows=self.rows, frames=frames, updates=self.updates, searched=self.searched, **marks
         )
+
+    def without(self, lost: Sequence[str]) -> "Scan":
+        """As if these projections had never been planned. The others keep their names."""
+        angles_deg = [angle for index, angle in enumerate(self.angles_deg) if f"projections/{index}" not in lost]
+        return replace(self, angles_deg=angles_deg, frames={f: p for f, p in self.frames.items() if f not in lost})
+
+
+@dataclass(frozen=True)
+class Remake:
+    """A re-run or a sweep."""
+
+    name: str
+    source: Scan
+    asked: Rerun
+    lacks: Sequence[str] = ()
+
+    @property
+    def rows(self) -> int:
+        if self.asked.sweep:
+            return len(self.asked.sweep.centers)
+        return len(range(*self.asked.row_range or [self.source.rows]))
+
+    def declared(self, optional: bool) -> Declared:
+        facts: dict[str, Any] = {"source": self.source.name, "asked": self.asked, "lacks": list(self.lacks)}
+        return Declared(scan=self.name, rows=self.rows, frames=[], optional=optional, **facts)
 
 
 def stack(frames: dict[str, Pixels], kind: str) -> list[Pixels]:
@@ -94,19 +125,60 @@ def uneven_scan(name: str, rng: random.Random) -> Scan:
     return noisy_scan(name, rng.getrandbits(32), shape, seconds=rng.uniform(1, 3), dtype=dtype)
 
 
+def some_remake(name: str, source: Scan, lacks: Sequence[str], rng: random.Random) -> Remake:
+    """One in four is a sweep. The others change any of the centre, the filter, the rings and the rows."""
+    row, centers = rng.randrange(source.rows), tuple(source.center + step / 2 for step in rng.sample(range(-5, 6), 2))
+    changes: dict[str, Any] = {
+        "center": centers[0],
+        "filter": rng.choice(["ramlak", "hann", "parzen"]),
+        "remove_rings": True,
+        "row_range": (row, rng.randint(row + 1, source.rows)),
+    }
+    changes = {key: value for key, value in changes.items() if rng.random() < 0.5}
+    if rng.random() < 0.25:
+        changes = {"sweep": Sweep(row=row, centers=centers)}
+    return Remake(name, source, Rerun(**changes, incomplete=bool(lacks) or rng.random() < 0.2), lacks)
+
+
 def rival(pixels: Pixels) -> Pixels:
     """Other pixels for the same frame, which change every row of the result."""
     return np.asarray(pixels // 2, dtype=pixels.dtype)
 
 
-async def reconstruct(scan: Scan, winners: dict[str, Pixels]) -> Reference:
+async def reconstruct_remake(remake: Remake, winners: dict[str, Pixels]) -> Reference:
+    """From whole volumes, so that the choice of rows is not left to the product."""
+    scan, asked = remake.source.without(remake.lacks), remake.asked
+    options = (["--filter", asked.filter] if asked.filter else []) + ["--remove-rings"] * bool(asked.remove_rings)
+
+    async def at(center: float | None) -> Reference:
+        centered = scan if center is None else replace(scan, center=center, searched=False)
+        return await reconstruct(centered, winners, options)
+
+    if asked.sweep:
+        return Reference(scan=remake.name, rows=[(await at(c)).rows[asked.sweep.row] for c in asked.sweep.centers])
+    whole = await at(asked.center)
+    return Reference(scan=remake.name, rows=whole.rows[slice(*asked.row_range or [None])], center=whole.center)
+
+
+async def references(makers: Iterable[Callable[[], Awaitable[Reference]]], at_once: int) -> list[Reference]:
+    room = asyncio.Semaphore(at_once)
+
+    async def make(maker: Callable[[], Awaitable[Reference]]) -> Reference:
+        async with room:
+            return await maker()
+
+    return await asyncio.gather(*map(make, makers))
+
+
+async def reconstruct(scan: Scan, winners: dict[str, Pixels], options: Sequence[str] = ()) -> Reference:
     with tempfile.TemporaryDirectory() as folder:
         source, out = Path(folder, "scan.h5"), Path(folder, "slices.npy")
         with h5py.File(source, "w") as file:
             for kind, dataset in DATASETS.items():
                 file[f"exchange/{dataset}"] = np.stack(stack(scan.frames | winners, kind))
             file["exchange/theta"] = scan.angles_deg
-        command = [*SLICEFARM, "reconstruct", str(source), "--out", str(out), "--center", str(scan.center)]
+        command = [*SLICEFARM, "reconstruct", str(source), "--out", str(out), "--threads", "1", *options]
+        command += [] if scan.searched else ["--center", str(scan.center)]
         environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}  # Its idle threads cost more than a small scan.
         process = await asyncio.create_subprocess_exec(
             *command, stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.STDOUT, env=environment
@@ -114,4 +186,5 @@ async def reconstruct(scan: Scan, winners: dict[str, Pixels]) -> Reference:
         output, _ = await process.communicate()
         if process.returncode:
             raise RuntimeError(f"No reference for {scan.name}: {output.decode()}")
-        return Reference(scan=scan.name, rows=[digest(row.tobytes()) for row in np.load(out)])
+        center = msgspec.json.decode(out.with_suffix(".recipe.json").read_bytes())["settings"]["center"]
+        return Reference(scan=scan.name, rows=[digest(row.tobytes()) for row in np.load(out)], center=center)

@@ -33,7 +33,7 @@ def _cases() -> dict[str, str]:
         "plain": f"{_OURS} --plain",
         "series": f"{_OURS} --scans 10 --period-s 35 --readers 16 --delete --read-every 8",
         "beamlines": f"{_OURS} --beamlines 1 --deadline-s 600",
-        "lost-share": f"{_OURS} --gups 10 --scans 8 --period-s 39 --delete",
+        "lost-share": f"{_OURS} --gups 10 --scans 12 --period-s 39 --delete",
     }
     for placement in ("tier", "nodes"):
         ours, dask = f"{_OURS} --placement {placement}", f"{_DASK} --placement {placement}"

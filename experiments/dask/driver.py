@@ -5,6 +5,7 @@ It ignores the leases that it gets, except to learn which rows readers are waiti
 """
 
 import asyncio
+import contextlib
 import logging
 import math
 
@@ -42,10 +43,11 @@ async def run_driver(layout: DaskLayout) -> None:
         Client(layout.scheduler_address, timeout=_START_PATIENCE_S, asynchronous=True) as client,
         node_session(config) as session,
         open_ledger(config, me) as ledger,
+        contextlib.aclosing(LeaderLine(session, config, "tier")) as leader,
     ):
         await client.wait_for_workers(len(layout.workers))
         log.info("All %d workers have joined.", len(layout.workers))
-        driver = _Driver(layout, client, ledger, LeaderLine(session, config, "tier"))
+        driver = _Driver(layout, client, ledger, leader)
         await run_together(driver.keep_reporting(), driver.keep_taking_scans())
 
 

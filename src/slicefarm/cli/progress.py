@@ -1,7 +1,9 @@
 """Progress bars, which appear only on a terminal."""
 
+from collections.abc import Callable
+
 from rich.console import Console
-from rich.progress import BarColumn, MofNCompleteColumn, Progress, TextColumn, TimeElapsedColumn
+from rich.progress import BarColumn, MofNCompleteColumn, Progress, TextColumn, TimeElapsedColumn, TimeRemainingColumn
 
 from slicefarm.client import AsyncClient
 
@@ -10,8 +12,20 @@ _REFRESH_S = 0.25
 
 def progress_bars() -> Progress:
     console = Console(stderr=True)
-    columns = TextColumn("{task.description}"), BarColumn(), MofNCompleteColumn(), TimeElapsedColumn()
+    columns = (
+        TextColumn("{task.description}"),
+        BarColumn(),
+        MofNCompleteColumn(),
+        TimeElapsedColumn(),
+        TimeRemainingColumn(),
+    )
     return Progress(*columns, console=console, disable=not console.is_terminal)
+
+
+def counter(bars: Progress, description: str) -> Callable[[int, int], None]:
+    """Adds a bar, and gives the function that tells it how much is done, and of how much."""
+    bar = bars.add_task(description, total=None)
+    return lambda done, total: bars.update(bar, completed=done, total=total)
 
 
 async def follow(client: AsyncClient, scan: str, bars: Progress) -> None:

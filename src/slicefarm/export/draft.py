@@ -1,0 +1,199 @@
+"""Where an export stays until it is whole, so that an unfinished one never passes for the result.
+
+    OUT.unfinished/     or OUT/unfinished/, if OUT is a folder that the user made
+        progress.jsonl  whose export this is, then a line for each slab that was written
+        draft           the file or folder so far; named `whole` once it is complete and synced
+
+Nothing here replaces or removes anything outside that folder, and the folder is used only by an equal request.
+"""
+
+import contextlib
+import fcntl
+import os
+import shutil
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import msgspec
+
+from slicefarm.export.formats.volume import Volume
+from slicefarm.export.pieces import Receipt
+from slicefarm.export.record import GreyRange, Record, Request
+from slicefarm.ledger.files import sync_directory
+from slicefarm.model.errors import Problem, invalid
+from slicefarm.sources.output import whole_file
+
+_UNFINISHED = "unfinished"
+_SYNCS = 16
+_PROGRESS = "progress.jsonl"
+_LITTER = {".DS_Store", ".directory", "Thumbs.db", "desktop.ini", "lost+found"}
+"""What systems leave in a folder that people take for empty."""
+
+
+class _Plan(msgspec.Struct, frozen=True):
+    request: Request
+    grey_range: GreyRange | None
+
+
+class Slab(msgspec.Struct, frozen=True, array_like=True):
+    first_row: int
+    low: float
+    high: float
+    clipped: int
+    receipts: list[Receipt]
+
+
+class Draft:
+    def __init__(self, out: Path, folder: Path, request: Request, kind: type[Volume]) -> None:
+        self._out, self._folder, self._request, self._kind = out, folder, request, kind
+        self._progress, self._whole = folder / _PROGRESS, folder / "whole"
+        self.root = folder / "draft"
+        self.grey_range = request.grey_range
+        self.claimed: list[Slab] = []
+        """What earlier runs say that they wrote."""
+
+    def take_up(self) -> Record | None:
+        """Starts the draft, or carries on with it. Gives the record if the export turns out to be finished."""
+        if self._progress.exists():
+            self._read_progress()
+        elif any(not name.startswith(f".{_PROGRESS}") for name in contents(self._folder)):
+            raise in_the_way(self._folder, "is not an export")
+        if self._whole.exists():
+            self._hand_over()
+        if record := _finished(self._out, self._request, self._kind):
+            shutil.rmtree(self._folder)
+            return record
+        self.restart(self.grey_range, self.claimed)
+        return None
+
+    def restart(self, grey_range: GreyRange | None, kept: list[Slab]) -> None:
+        self.grey_range, self.claimed = grey_range, kept
+        with whole_file(self._progress) as file:
+            file.write(msgspec.json.Encoder().encode_lines([_Plan(self._request, grey_range), *kept]))
+
+    def clear(self) -> None:
+        """Removes the files that earlier runs left."""
+        for name in contents(self._folder) - {_PROGRESS}:
+            (self._folder / name).unlink()
+
+    def note(self, slab: Slab) -> None:
+        """Any thread may call it: each line is one write to the end of the file."""
+        with self._progress.open("ab", buffering=0) as file:
+            file.write(msgspec.json.encode(slab) + b"\n")
+
+    def require_room(self, size_bytes: int) -> None:
+        if size_bytes > (free := shutil.disk_usage(self._folder).free):
+            raise invalid(f"{self._out} needs another {size_bytes / 1e6:,.0f} MB, but {free / 1e6:,.0f} MB are free.")
+
+    def drop_if_empty(self) -> None:
+        """A draft with nothing to carry on from would only be in the way of the next export."""
+        if self._progress.exists() and self._progress.read_bytes().count(b"\n") < 2 and not self._whole.exists():
+            shutil.rmtree(self._folder)
+
+    def finish(self) -> None:
+        _sync(self.root)
+        self.root.rename(self._whole)
+        self._hand_over()
+        shutil.rmtree(self._folder)
+
+    def _read_progress(self) -> None:
+        first, _, rest = self._progress.read_bytes().partition(b"\n")
+        try:
+            plan = msgspec.json.decode(first, type=_Plan)
+        except msgspec.DecodeError as error:
+            raise in_the_way(self._folder, "is not an export") from error
+        if plan.request != self._request:
+            raise in_the_way(self._folder, f"is an unfinished export {plan.request.unlike(self._request)}")
+        self.grey_range = plan.grey_range
+        for line in rest.splitlines():
+            with contextlib.suppress(msgspec.DecodeError, UnicodeError):  # A crash can tear a line.
+                self.claimed.append(msgspec.json.decode(line, type=Slab))
+
+    def _hand_over(self) -> None:
+        """A folder that the user made is filled, not replaced: it may be a mount point, or have rights of its own."""
+        if filling := self._kind.is_folder and self._out.is_dir():
+            record_last = sorted(self._whole.iterdir(), key=lambda path: path.name in (".zattrs", "slicefarm.json"))
+            moves = [(path, self._out / path.name) for path in record_last]
+        else:
+            moves = [(self._whole, self._out)]
+        for _, target in moves:
+            if os.path.lexists(target):
+                raise in_the_way(target, "appeared during the export")
+        for source, target in moves:
+            source.rename(target)
+        sync_directory(self._out if filling else self._out.parent)
+        if filling:
+            self._whole.rmdir()
+
+
+@contextlib.contextmanager
+def drafting(out: Path, request: Request, kind: type[Volume]) -> Iterator[Draft | Record]:
+    """Yields the draft, which no other export can use meanwhile, or the record if OUT already is this very export."""
+    with writing_to(out):
+        out = out.expanduser().resolve()
+        folder = out.parent / f"{out.name}.{_UNFINISHED}"
+        if kind.is_folder and out.is_dir() and not folder.exists():
+            folder = out / _UNFINISHED
+        if not folder.exists() and (record := _finished(out, request, kind)):
+            yield record
+            return
+        folder.mkdir(parents=True, exist_ok=True)
+        with _locked(folder):
+            draft = Draft(out, folder, request, kind)
+            record = draft.take_up()
+            try:
+                yield record or draft
+            except BaseException:
+                if not record:
+                    draft.drop_if_empty()
+                raise
+
+
+@contextlib.contextmanager
+def writing_to(out: Path) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        advice = "Once that is put right, the same command carries on."
+        raise invalid(f"Cannot write {out}: {error.strerror or error}. {advice}") from error
+
+
+def _finished(out: Path, request: Request, kind: type[Volume]) -> Record | None:
+    """None if OUT is free. Raises if it holds anything but this export."""
+    if not out.exists() or (kind.is_folder and out.is_dir() and contents(out) <= {_UNFINISHED}):
+        return None
+    try:
+        record = kind.read_record(out)
+    except (OSError, LookupError, TypeError, msgspec.DecodeError) as error:
+        raise in_the_way(out, "holds something other than a whole export") from error
+    if record.request != request:
+        raise in_the_way(out, f"is an export {record.request.unlike(request)}")
+    return record
+
+
+def contents(folder: Path) -> set[str]:
+    return {path.name for path in folder.iterdir()} - _LITTER
+
+
+def in_the_way(path: Path, why: str) -> Problem:
+    return Problem(409, "in_the_way", f"{path} {why}, and was left as it is. Remove it, or export somewhere else.")
+
+
+@contextlib.contextmanager
+def _locked(folder: Path) -> Iterator[None]:
+    descriptor = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError as error:
+            raise Problem(409, "in_the_way", f"Another export is writing {folder} just now.") from error
+        yield
+    finally:
+        os.close(descriptor)
+
+
+def _sync(root: Path) -> None:
+    """Many at once, so that they share their waits for the disk."""
+    with ThreadPoolExecutor(_SYNCS) as pool:
+        list(pool.map(sync_directory, [*root.rglob("*"), root]))

@@ -1,0 +1,84 @@
+"""One HDF5 file: the slices in /exchange/data, as (z, y, x), and the record beside them.
+
+The HDF5 library takes one write at a time, and a kill can leave its metadata unreadable. So it only lays out a
+contiguous dataset, the slices go straight to their offsets, and every run writes the metadata afresh.
+"""
+
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+import h5py
+import msgspec
+
+from slicefarm.export import grey
+from slicefarm.export.formats.volume import VALUE_UNIT, Images, Volume, raw
+from slicefarm.export.pieces import Piece
+from slicefarm.export.record import Record, pretty_json
+
+_DATA = "/exchange/data"
+_PROCESS = "/process/export"
+_HEADER_BYTES = 1 << 14
+
+
+class Hdf5(Volume):
+    is_folder = False
+
+    def prepare(self, root: Path) -> None:
+        root.touch()
+        with root.open("r+b") as file:
+            file.truncate(self._offset(self.settings.rows))
+            file.write(self._header())
+
+    def pieces(self, slab: range, images: Images) -> Iterator[Piece]:
+        yield Piece("", [raw(image) for image in images], self._offset(slab.start))
+
+    def describe(self, root: Path, record: Record) -> None:
+        with h5py.File(root, "r+", locking=False) as file:
+            file["implements"] = "exchange:process"
+            attributes = file[_DATA].attrs
+            attributes.update(axes="z:y:x", units=VALUE_UNIT, first_row=record.first_row, incomplete=record.incomplete)
+            if size_um := self.settings.pixel_size_um:
+                attributes["element_size_um"] = [size_um] * 3
+            if self.grey:
+                attributes.update(grey_range=self.grey, add_offset=self.grey[0], scale_factor=grey.step(self.grey))
+            write_record(file, record)
+
+    @staticmethod
+    def read_record(root: Path) -> Record:
+        with h5py.File(root, "r", locking=False) as file:
+            return msgspec.json.decode(file[f"{_PROCESS}/record"][()], type=Record)
+
+    def _offset(self, row: int) -> int:
+        return _HEADER_BYTES + row * self.slice_bytes
+
+    def _header(self) -> bytes:
+        """All the metadata of a file with only the dataset, from a sparse one."""
+        creation = h5py.h5p.create(h5py.h5p.DATASET_CREATE)
+        creation.set_alloc_time(h5py.h5d.ALLOC_TIME_EARLY)
+        with tempfile.NamedTemporaryFile() as sparse:
+            with h5py.File(sparse.name, "w", meta_block_size=_HEADER_BYTES, locking=False) as file:
+                dataset = file.create_dataset(_DATA, self.shape, self.dtype, dcpl=creation, fill_time="never")
+                assert dataset.id.get_offset() == _HEADER_BYTES
+            assert Path(sparse.name).stat().st_size == self._offset(self.settings.rows), "no metadata may follow"
+            return sparse.read(_HEADER_BYTES)
+
+
+def write_record(file: h5py.File, record: Record) -> None:
+    """Whole, as JSON, and once more as plain values for those who browse the file."""
+    settings, group = record.recipe.settings, file.require_group(_PROCESS)
+    file.attrs.update(title=record.request.title, incomplete=record.incomplete)
+    values = {
+        "record": pretty_json(record).decode(),
+        "scan": record.scan,
+        "warnings": "\n".join(record.warnings).replace("\0", " "),  # HDF5's strings end at a NUL.
+        "center": settings.center,
+        "angles_deg": settings.angles_deg,
+        "filter": settings.filter,
+        "remove_rings": settings.remove_rings,
+        "flats": settings.flats,
+        "darks": settings.darks,
+        "pixel_size_um": settings.pixel_size_um,
+        "software": record.recipe.software,
+    }
+    group.update({name: value for name, value in values.items() if value is not None})

@@ -1,0 +1,138 @@
+"""Multiscale OME-Zarr 0.4, on Zarr format 2.
+
+Each level halves the one before, and a slab makes its own chunks of every level. So slabs can come in any order, and
+nothing is read back. The price: z stops halving at the level where a slab has become one slice.
+"""
+
+import functools
+import itertools
+import math
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+from numcodecs import blosc
+from numpy.typing import NDArray
+
+from slicefarm.export import grey
+from slicefarm.export.formats.volume import Images, Volume
+from slicefarm.export.pieces import Piece
+from slicefarm.export.record import Record, pretty_json
+
+_TILE = 512
+_SMALLEST_SIDE = 128
+_CHUNK_VOXELS = 1 << 21
+_MOST_SLAB_ROWS = 64
+_MOST_SLAB_BYTES = 1 << 28
+_COMPRESSOR = {"id": "blosc", "cname": "lz4", "clevel": 5, "shuffle": blosc.SHUFFLE, "blocksize": 0}
+
+
+class _Attributes(msgspec.Struct):
+    slicefarm: Record
+
+
+class OmeZarr(Volume):
+    packs = True
+
+    @functools.cached_property
+    def slab_rows(self) -> int:
+        """A power of two: enough for chunks of a useful size and for z to halve at each level, if memory allows."""
+        wanted = max(_CHUNK_VOXELS // self._tile(0) ** 2, 2 ** (self._levels - 1))
+        allowed = max(1, min(wanted, _MOST_SLAB_ROWS, _MOST_SLAB_BYTES // self.settings.slice_bytes))
+        return 1 << min(allowed.bit_length() - 1, (self.settings.rows - 1).bit_length())
+
+    def pieces(self, slab: range, images: Images) -> Iterator[Piece]:
+        for level in range(self._levels):
+            if level:
+                images = [_halved(images[first : first + 2]) for first in range(0, len(images), 2)]
+            for y, x in itertools.product(range(math.ceil(len(images[0]) / self._tile(level))), repeat=2):
+                yield Piece(f"{level}/{slab.start // self.slab_rows}/{y}/{x}", self._chunk(images, level, y, x))
+
+    def describe(self, root: Path, record: Record) -> None:
+        for level in range(self._levels):
+            (root / f"{level}/.zarray").write_bytes(pretty_json(self._array(level)))
+        attributes = {"multiscales": [self._multiscale(record)], "omero": self._display(record), "slicefarm": record}
+        (root / ".zgroup").write_bytes(pretty_json({"zarr_format": 2}))
+        (root / ".zattrs").write_bytes(pretty_json(attributes))
+
+    @staticmethod
+    def read_record(root: Path) -> Record:
+        return msgspec.json.decode((root / ".zattrs").read_bytes(), type=_Attributes).slicefarm
+
+    @property
+    def _levels(self) -> int:
+        """Down to a side of at most 256, and two even for a small volume."""
+        return max(2, ((self.settings.columns - 1) // _SMALLEST_SIDE).bit_length())
+
+    def _factors(self, level: int) -> list[int]:
+        return [min(2**level, self.slab_rows), 2**level, 2**level]
+
+    def _tile(self, level: int) -> int:
+        return min(_TILE, math.ceil(self.settings.columns / (1 << level)))
+
+    def _chunk_shape(self, level: int) -> list[int]:
+        return [self.slab_rows // self._factors(level)[0], self._tile(level), self._tile(level)]
+
+    def _chunk(self, images: Images, level: int, y: int, x: int) -> Iterator[bytes]:
+        side, chunk = self._tile(level), np.empty(self._chunk_shape(level), self.dtype)
+        tiles = [image[y * side : (y + 1) * side, x * side : (x + 1) * side] for image in images]
+        if (shape := (len(tiles), *tiles[0].shape)) != chunk.shape:
+            chunk.fill(0)  # A chunk at the edge is stored whole.
+        np.stack(tiles, out=chunk[tuple(map(slice, shape))])
+        yield blosc.compress(chunk, b"lz4", _COMPRESSOR["clevel"], blosc.SHUFFLE)
+
+    def _array(self, level: int) -> dict[str, object]:
+        return {
+            "zarr_format": 2,
+            "shape": [math.ceil(size / factor) for size, factor in zip(self.shape, self._factors(level), strict=True)],
+            "chunks": self._chunk_shape(level),
+            "dtype": self.dtype.str,
+            "compressor": _COMPRESSOR,
+            "fill_value": 0,
+            "order": "C",
+            "filters": None,
+            "dimension_separator": "/",
+        }
+
+    def _multiscale(self, record: Record) -> dict[str, object]:
+        size_um = self.settings.pixel_size_um
+        size, unit = size_um or 1.0, {"unit": "micrometer"} if size_um else {}
+
+        def dataset(level: int) -> dict[str, object]:
+            """A coarse voxel lies at the middle of those that it stands for, and z counts from detector row 0."""
+            factors = np.array(self._factors(level))
+            scale, shift = size * factors, size * ((factors - 1) / 2 + [record.first_row, 0, 0])
+            steps = [{"type": "scale", "scale": scale.tolist()}, {"type": "translation", "translation": shift.tolist()}]
+            return {"path": str(level), "coordinateTransformations": steps}
+
+        return {
+            "version": "0.4",
+            "name": self.request.title,
+            "axes": [{"name": name, "type": "space", **unit} for name in "zyx"],
+            "datasets": [dataset(level) for level in range(self._levels)],
+            "type": "mean",
+            "metadata": {
+                "description": "The mean of 2 x 2 x 2 voxels of the level before, or of as many as there are."
+            },
+        }
+
+    def _display(self, record: Record) -> dict[str, object]:
+        """The label and the contrast that a viewer starts with."""
+        values = np.array(record.value_range, np.float32)
+        low, high = (grey.to_levels(values, self.grey) if self.grey else values).tolist()
+        high = high if high > low else low + 1
+        window = {"min": low, "max": high, "start": low, "end": high}
+        channel = {"label": self.request.title, "color": "FFFFFF", "active": True, "window": window}
+        return {"version": "0.4", "name": self.request.title, "channels": [channel], "rdefs": {"model": "greyscale"}}
+
+
+def _halved(images: Images) -> NDArray[Any]:
+    """The mean of one or two slices, at half their size. An odd last row or column stands alone."""
+    total = np.add(images[0], images[-1], dtype=np.float32)
+    if len(total) % 2:
+        total = np.pad(total, (0, 1), "edge")
+    total = total[::2] + total[1::2]
+    mean: NDArray[Any] = (total[:, ::2] + total[:, 1::2]) / 8
+    return mean if mean.dtype == images[0].dtype else np.rint(mean).astype(images[0].dtype)

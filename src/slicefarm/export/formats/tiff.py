@@ -1,0 +1,66 @@
+"""A folder with one uncompressed TIFF a slice, calibrated for ImageJ and Fiji."""
+
+import functools
+import io
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+
+from slicefarm.export import grey
+from slicefarm.export.formats.volume import VALUE_UNIT, Images, Volume, raw
+from slicefarm.export.pieces import Piece
+from slicefarm.export.record import INCOMPLETE, Record, first_row, pretty_json
+
+_RECORD = "slicefarm.json"
+_STRAIGHT_LINE = 0  # ImageJ's number for the calibration c0 + c1 * level.
+
+
+class TiffStack(Volume):
+    def pieces(self, slab: range, images: Images) -> Iterator[Piece]:
+        for index, image in zip(slab, images, strict=True):
+            yield Piece(_file_name(self, index), [self._header, raw(image)])
+
+    def describe(self, root: Path, record: Record) -> None:
+        (root / _RECORD).write_bytes(pretty_json(record))
+
+    @staticmethod
+    def read_record(root: Path) -> Record:
+        record = msgspec.json.decode((root / _RECORD).read_bytes(), type=Record)
+        stack = TiffStack(record.request, record.recipe, record.grey_range)
+        for index in range(record.recipe.settings.rows):
+            (root / _file_name(stack, index)).stat()
+        return record
+
+    @functools.cached_property
+    def _header(self) -> bytes:
+        """All that comes before the pixels. It is the same for every slice, so pixels are written without a copy."""
+        import tifffile  # Takes as long to import as a small scan takes to export in another format.
+
+        size_um, file = self.settings.pixel_size_um, io.BytesIO()
+        metadata: dict[str, object] = {"Info": f"{self.request.title}\nThe recipe is in {_RECORD}."}
+        if size_um:
+            metadata |= {"unit": "um", "spacing": size_um}
+        if self.grey:
+            metadata |= {"cf": _STRAIGHT_LINE, "c0": self.grey[0], "c1": grey.step(self.grey), "vunit": VALUE_UNIT}
+        pixels = tifffile.imwrite(
+            file,
+            shape=self.shape[1:],
+            dtype=self.dtype,
+            byteorder="<",
+            imagej=True,
+            metadata=metadata,
+            resolution=(1 / size_um, 1 / size_um) if size_um else None,
+            software="slicefarm",
+            returnoffset=True,
+        )
+        assert pixels and sum(pixels) == len(file.getbuffer()), "the pixels must end the file"
+        return bytes(file.getbuffer()[: pixels[0]])
+
+
+def _file_name(stack: Volume, index: int) -> str:
+    """By detector row, so that a re-run of some rows has the names that those rows have in the whole scan."""
+    mark = f"{INCOMPLETE}_" if stack.request.missing_frames else ""
+    if (origin := stack.recipe.origin) and (sweep := origin.asked.sweep):
+        return f"{mark}sweep_{index:05d}_center_{sweep.centers[index]:.2f}.tiff"
+    return f"{mark}recon_{first_row(stack.recipe) + index:05d}.tiff"

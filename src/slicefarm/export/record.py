@@ -1,0 +1,91 @@
+"""What an export says about itself."""
+
+from collections.abc import Callable, Sequence
+from typing import Literal
+
+import msgspec
+
+from slicefarm.model.recipe import Recipe
+
+GreyRange = tuple[float, float]
+"""The attenuations, per pixel, that 16-bit output shows as 0 and as 65535."""
+
+OnProgress = Callable[[int, int], object]
+"""Is told how many slices or frames are written, and of how many."""
+
+INCOMPLETE = "INCOMPLETE"
+
+
+def unwatched(done: int, total: int) -> None:
+    """For an export whose progress nobody follows."""
+
+
+class Request(msgspec.Struct, frozen=True, kw_only=True):
+    """Everything that decides an export's content. Only an equal request may carry it on."""
+
+    scan: str
+    scan_id: str
+    content: Literal["slices", "frames"]
+    missing_frames: int
+    bits: int | None = None
+    grey_range: GreyRange | None = None
+
+    @property
+    def title(self) -> str:
+        return f"{INCOMPLETE} {self.scan}" if self.missing_frames else self.scan
+
+    def unlike(self, other: "Request") -> str:
+        """How this export differs from the one that is asked for."""
+        if self.scan_id != other.scan_id:
+            return f"of another scan, {self.scan}" + " of another cluster" * (self.scan == other.scan)
+        if self.content != other.content:
+            return f"of this scan's {self.content}"
+        if self.missing_frames != other.missing_frames:
+            return f"from when this scan lacked {self.missing_frames} frames"
+        grey = " and the grey range {:g} to {:g}".format(*self.grey_range) if self.grey_range else ""
+        return f"of this scan with {self.bits} bits{grey}"
+
+
+class Record(msgspec.Struct, frozen=True, kw_only=True):
+    scan: str
+    incomplete: bool
+    """Frames were lost, and this does without them."""
+    warnings: list[str]
+    first_row: int
+    """The detector row of slice 0."""
+    grey_range: GreyRange | None
+    value_range: tuple[float, float] | None
+    """The least and the greatest attenuation in the slices."""
+    request: Request
+    recipe: Recipe
+
+
+def first_row(recipe: Recipe) -> int:
+    return recipe.origin.first_row if recipe.origin else 0
+
+
+def frames_left_out(recipe: Recipe) -> int:
+    return sum(map(len, recipe.origin.missing_frames.values())) if recipe.origin else 0
+
+
+def record_of(
+    request: Request,
+    recipe: Recipe,
+    grey_range: GreyRange | None = None,
+    value_range: tuple[float, float] | None = None,
+    warnings: Sequence[str] = (),
+) -> Record:
+    return Record(
+        scan=request.scan,
+        incomplete=request.missing_frames > 0,
+        warnings=[*warnings, *recipe.warnings],
+        first_row=first_row(recipe),
+        grey_range=grey_range,
+        value_range=value_range,
+        request=request,
+        recipe=recipe,
+    )
+
+
+def pretty_json(value: object) -> bytes:
+    return msgspec.json.format(msgspec.json.encode(value)) + b"\n"

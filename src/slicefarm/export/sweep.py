@@ -1,0 +1,86 @@
+"""A sweep of one row over many centres, as pictures for a person to choose from."""
+
+import asyncio
+import contextlib
+import itertools
+import math
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+from PIL import Image
+
+from slicefarm.client import AsyncClient
+from slicefarm.export.draft import contents, in_the_way, writing_to
+from slicefarm.export.feed import Feed, room_for
+from slicefarm.export.record import OnProgress
+from slicefarm.export.tasks import all_of
+from slicefarm.model.errors import invalid
+from slicefarm.model.recipe import MAX_SWEEP_CENTERS, Sweep
+from slicefarm.model.scan import ScanSettings
+
+_FINEST_STEP = 0.01
+_SHOWN_QUANTILES = 0.001, 0.9995
+_ABOUT = "sweep.txt"
+
+
+def plan_sweep(
+    settings: ScanSettings, row: int | None, around: float | None, width: float, step: float, first_row: int = 0
+) -> Sweep:
+    """Centres up to `width` to each side of `around`, as far as they are on the detector."""
+    rows, last = range(first_row, first_row + settings.rows), settings.columns - 1
+    if not (_FINEST_STEP <= step < math.inf and 0 <= width < math.inf):
+        raise invalid(f"A sweep needs a width of 0 or more and a step of {_FINEST_STEP} or more.")
+    if around is None:
+        around = min(step * round((last / 2 if settings.center is None else settings.center) / step), last)
+    if not 0 <= around <= last:
+        raise invalid(f"The sweep is around column {around:g}, but the detector's columns are 0 to {last}.")
+    below, above = (math.floor(min(width, room) / step + 1e-9) for room in (around, last - around))
+    if (count := below + 1 + above) > MAX_SWEEP_CENTERS:
+        raise invalid(f"That makes {count:,} centres, and the most is {MAX_SWEEP_CENTERS:,}. Take a larger step.")
+    row = rows[len(rows) // 2] if row is None else row
+    if row not in rows:
+        raise invalid(f"The scan has the rows {rows[0]} to {rows[-1]}, so there is no row {row}.")
+    return Sweep(row=row, centers=tuple(abs(round(around + step * k, 2)) for k in range(-below, above + 1)))
+
+
+class Pictures:
+    """A folder with one PNG for each centre, at full size, and all with the contrast of the first that is saved.
+
+    Only sweeps of the same row of the same `source` may share it, such as a coarse one and then a fine one.
+    """
+
+    def __init__(self, folder: Path, source: str, sweep: Sweep) -> None:
+        self._folder, self._centers = folder, sweep.centers
+        self._about = f"Row {sweep.row} of {source}. Each picture is named by its rotation centre.\n".encode()
+        self._contrast: list[float] = []
+        with writing_to(folder):
+            found = contents(folder) if folder.exists() else set()
+            if found and not (_ABOUT in found and (folder / _ABOUT).read_bytes() == self._about):
+                raise in_the_way(folder, f"holds something other than a sweep of row {sweep.row} of {source}")
+
+    def save(self, index: int, image: NDArray[np.float32]) -> None:
+        """After the first, many threads may call it at once."""
+        with writing_to(self._folder):
+            if not self._contrast:
+                self._contrast = np.quantile(image, _SHOWN_QUANTILES).tolist()
+                self._folder.mkdir(parents=True, exist_ok=True)
+                (self._folder / _ABOUT).write_bytes(self._about)
+            black, white = self._contrast
+            levels = np.clip((image - black) * (255 / ((white - black) or 1.0)) + 0.5, 0, 255).astype(np.uint8)
+            Image.fromarray(levels).save(self._folder / f"center_{self._centers[index]:07.2f}.png", compress_level=1)
+
+    async def save_scan(self, client: AsyncClient, swept: str, on_progress: OnProgress) -> None:
+        """Saves every slice of `swept`, the re-run that made this sweep."""
+        settings, done = (await client.recipe(swept)).settings, itertools.count(1)
+        room, middle = room_for(2 * settings.slice_bytes), settings.rows // 2
+
+        async def save(index: int) -> None:
+            async with room:
+                await asyncio.to_thread(self.save, index, await feed.read(index))
+            on_progress(next(done), settings.rows)
+
+        with contextlib.closing(Feed(client, swept, settings)) as feed:
+            await feed.follow()
+            await save(middle)
+            await all_of(save(index) for index in range(settings.rows) if index != middle)

@@ -1,0 +1,80 @@
+"""Taking the raw data home."""
+
+import numpy as np
+import pyfive
+import pytest
+
+from slicefarm import Problem
+from slicefarm.export import export_frames, export_slices
+from slicefarm.model.recipe import Rerun
+from tests.export.readers import snapshot
+from tests.system.commands import succeeds
+from tests.system.scans import random_scan
+
+DATASETS = {"projections": "data", "flats": "data_white", "darks": "data_dark"}
+
+
+def assert_reconstructs_as(file, client, scan):
+    succeeds("reconstruct", file, "--out", npy := file.with_suffix(".npy"))
+    slices = [client.slice(scan, row) for row in range(client.wait(scan).rows)]
+    assert np.load(npy).tobytes() == np.stack(slices).tobytes()
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        {"angles": 50},
+        {"dtype": "float32", "filter": "parzen", "remove_rings": True, "pixel_size_um": 2.5},
+        {"dtype": "uint8", "flats": 0, "darks": 0, "flat_value": 240, "rows": 1},
+        {"center": None, "columns": 64, "angles": 40},
+    ],
+)
+def test_exported_frames_reconstruct_to_the_same_bytes(finished, farm, client, tmp_path, settings):
+    scan, out = finished(**settings), tmp_path / "raw.h5"
+    succeeds("export", scan.name, out, "--frames", "--cluster", farm.file)
+    assert list(tmp_path.iterdir()) == [out]
+    with pyfive.File(str(out)) as file:
+        for kind, frames in scan.frames.items():
+            assert not len(frames) or file["exchange"][DATASETS[kind]][:].tobytes() == frames.tobytes()
+    assert_reconstructs_as(out, client, scan.name)
+
+
+def test_a_rerun_gives_its_own_rows_and_settings(finished, client, tmp_path):
+    scan = finished(rows=30)
+    part = client.rerun(scan.name, f"{scan.name}-part", Rerun(row_range=(9, 21), center=10, filter="hann")).name
+    assert export_frames(client, part, tmp_path / "raw.h5").first_row == 9
+    assert_reconstructs_as(tmp_path / "raw.h5", client, part)
+
+
+def test_a_cancelled_scan_gives_the_frames_that_it_has(farm, client, tmp_path):
+    farm.open(scan := random_scan())
+    farm.send(scan, [slot for slot in scan.slots if slot not in [("flats", 0), ("projections", 4)]])
+    client.cancel(scan.name)
+    rescued = client.rerun(scan.name, f"{scan.name}-rescued", Rerun(incomplete=True)).name
+    for name, out in [(scan.name, tmp_path / "saved.h5"), (rescued, tmp_path / "rescued.h5")]:
+        record = export_frames(client, name, out)
+        assert record.incomplete and record.warnings[0].startswith("INCOMPLETE")
+        assert_reconstructs_as(out, client, rescued)
+
+
+def test_an_interrupted_export_of_frames_leaves_no_file_and_starts_again(finished, client, tmp_path):
+    scan, out = finished(angles=60), tmp_path / "raw.h5"
+    with pytest.raises(ZeroDivisionError):
+        export_frames(client, scan.name, out, lambda done, _: 1 / (done - 20))
+    assert not out.exists()
+    export_frames(client, scan.name, out)
+    assert_reconstructs_as(out, client, scan.name)
+
+
+def test_frames_and_slices_never_replace_each_other(finished, client, tmp_path):
+    scan = finished()
+    export_frames(client, scan.name, tmp_path / "raw.h5")
+    export_slices(client, scan.name, tmp_path / "volume.h5")
+    before = snapshot(tmp_path)
+    with pytest.raises(Problem, match="this scan's frames"):
+        export_slices(client, scan.name, tmp_path / "raw.h5")
+    with pytest.raises(Problem, match="this scan's slices"):
+        export_frames(client, scan.name, tmp_path / "volume.h5")
+    with pytest.raises(Problem, match=r"must end in \.h5"):
+        export_frames(client, scan.name, tmp_path / "stack")
+    assert snapshot(tmp_path) == before

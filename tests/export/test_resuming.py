@@ -1,0 +1,267 @@
+"""Interruptions, faults, and things that are in the way."""
+
+import resource
+import shutil
+import signal
+import subprocess
+import sys
+import textwrap
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import h5py
+import pytest
+
+from slicefarm import AsyncClient, Client, Problem
+from slicefarm.export import export_slices, feed, slices
+from tests.export.readers import OUTS, assert_holds, snapshot
+from tests.system.commands import slicefarm
+from tests.system.scans import random_scan
+from tests.waiting import eventually
+
+LARGE = {"rows": 100, "columns": 260}
+
+
+def killed(cluster, scan, out, when, bits=32):
+    """Exports in a process that gets SIGKILL after so many slices, or on its nth rename."""
+    script = f"""
+        import itertools, os, sys
+        from slicefarm import Client
+        from slicefarm.export import export_slices
+
+        def die_at(moment):
+            if moment:
+                os.kill(os.getpid(), 9)
+
+        renames, (what, count) = itertools.count(1), {when!r}
+        sys.addaudithook(lambda event, _: die_at(event == "os.rename" == what and next(renames) == count))
+        client = Client.from_file({str(cluster)!r})
+        watch = lambda done, _: die_at(what == "slices" and done >= count)
+        export_slices(client, {scan!r}, {str(out)!r}, {bits}, on_progress=watch)
+    """
+    return subprocess.run([sys.executable, "-c", textwrap.dedent(script)], timeout=100).returncode == -signal.SIGKILL
+
+
+@pytest.fixture
+def rows_read(monkeypatch):
+    rows, slice_file = [], AsyncClient.slice_file
+    monkeypatch.setattr(AsyncClient, "slice_file", lambda *call: rows.append(call[2]) or slice_file(*call))
+    return rows
+
+
+@pytest.mark.parametrize("name", OUTS)
+def test_a_killed_export_is_not_there_and_carries_on(finished, farm, client, tmp_path, rows_read, name):
+    scan, out = finished(**LARGE), tmp_path / name
+    assert killed(farm.file, scan.name, out, ("slices", 40))
+    assert not out.exists()
+    export_slices(client, scan.name, out)
+    assert_holds(out, scan.reference)
+    assert len(rows_read) <= scan.rows - 40
+
+
+@pytest.mark.parametrize(("name", "made"), [("volume.h5", False), ("stack", True), ("volume.zarr", True)])
+def test_a_kill_at_any_rename_is_made_good(finished, farm, client, tmp_path, name, made):
+    scan = finished(rows=2)
+    for rename in range(1, 20):
+        out = tmp_path / str(rename) / name
+        (out if made else out.parent).mkdir(parents=True)
+        if not killed(farm.file, scan.name, out, ("os.rename", rename)):
+            break
+        assert (
+            not any((out / record).exists() for record in (".zattrs", "slicefarm.json")) if made else not out.exists()
+        )
+        export_slices(client, scan.name, out)
+        assert_holds(out, scan.reference)
+    assert 3 < rename < 19
+
+
+@pytest.mark.parametrize("name", OUTS)
+def test_what_a_power_cut_lost_is_written_again(finished, farm, client, tmp_path, name):
+    scan, out = finished(**LARGE), tmp_path / name
+    assert killed(farm.file, scan.name, out, ("slices", scan.rows))
+    unfinished = tmp_path / f"{name}.unfinished"
+    files = sorted(path for path in [unfinished / "draft", *unfinished.glob("draft/**/*")] if path.is_file())
+    with files[0].open("r+b") as file:
+        file.write(bytes(100_000))
+        file.truncate(files[0].stat().st_size * 2 // 3)
+    for path in files[1::7]:
+        path.unlink()
+    with (unfinished / "progress.jsonl").open("ab") as file:
+        file.write(b"[3,0.1,\0\0\xff")
+    export_slices(client, scan.name, out)
+    assert_holds(out, scan.reference)
+
+
+def test_a_resumed_16_bit_export_equals_an_unbroken_one(finished, farm, client, tmp_path):
+    scan = finished(**LARGE)
+    assert killed(farm.file, scan.name, tmp_path / "resumed.h5", ("slices", 40), bits=16)
+    for name in ("resumed.h5", "unbroken.h5"):
+        export_slices(client, scan.name, tmp_path / name, bits=16)
+    with h5py.File(tmp_path / "unbroken.h5") as file:
+        assert_holds(tmp_path / "resumed.h5", file["exchange/data"][()])
+
+
+@pytest.mark.parametrize("name", OUTS)
+def test_a_full_disk_is_named_and_the_export_carries_on(finished, farm, client, tmp_path, name):
+    scan, out = finished(columns=260), tmp_path / name
+    small_disk = {"preexec_fn": lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (100_000, 100_000))}
+    result = slicefarm("export", scan.name, out, "--cluster", farm.file, **small_disk)
+    assert result.returncode == 1 and result.stderr.startswith(f"Error: Cannot write {out}: File too large")
+    assert not out.exists()
+    export_slices(client, scan.name, out)
+    assert_holds(out, scan.reference)
+
+
+def test_too_little_room_is_refused_at_once(finished, client, tmp_path, monkeypatch, rows_read):
+    scan, usage = finished(), shutil.disk_usage(tmp_path)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage._replace(free=scan.reference.nbytes - 1))
+    with pytest.raises(Problem, match="MB are free"):
+        export_slices(client, scan.name, tmp_path / "stack")
+    assert not rows_read and not list(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize("name", OUTS)
+def test_only_the_same_request_touches_an_export(finished, farm, client, tmp_path, rows_read, name):
+    scan, other, out = finished(), finished(), tmp_path / name
+
+    def assert_others_are_refused():
+        before = snapshot(tmp_path)
+        with pytest.raises(Problem, match=f"of another scan, {scan.name}"):
+            export_slices(client, other.name, out)
+        with pytest.raises(Problem, match="with 32 bits"):
+            export_slices(client, scan.name, out, bits=16)
+        assert snapshot(tmp_path) == before
+
+    assert killed(farm.file, scan.name, out, ("slices", 1))
+    assert_others_are_refused()
+    record = export_slices(client, scan.name, out)
+    assert_others_are_refused()
+    before, rows_read[:] = snapshot(tmp_path), []
+    assert export_slices(client, scan.name, out) == record
+    assert snapshot(tmp_path) == before and not rows_read
+
+
+@pytest.mark.parametrize(
+    ("name", "theirs"),
+    [
+        ("stack", "stack"),
+        ("stack", "stack/recon_00000.tiff"),
+        ("stack", "stack/slicefarm.json"),
+        ("stack", "stack/unfinished/thesis.txt"),
+        ("stack", "stack.unfinished/progress.jsonl"),
+        ("volume.h5", "volume.h5"),
+        ("volume.h5", "volume.h5/thesis.txt"),
+        ("volume.h5", "volume.h5.unfinished/draft"),
+        ("volume.zarr", "volume.zarr/.zattrs"),
+    ],
+)
+def test_what_is_not_ours_is_left_alone(finished, client, tmp_path, name, theirs):
+    (tmp_path / theirs).parent.mkdir(parents=True, exist_ok=True)
+    (tmp_path / theirs).write_text("{}")
+    before = snapshot(tmp_path)
+    with pytest.raises(Problem, match="was left as it is"):
+        export_slices(client, finished().name, tmp_path / name)
+    assert snapshot(tmp_path) == before
+
+
+def test_a_file_that_appears_meanwhile_is_left_alone(finished, client, tmp_path):
+    scan, out = finished(), tmp_path / "volume.h5"
+    with pytest.raises(Problem, match="appeared during the export"):
+        export_slices(client, scan.name, out, on_progress=lambda *_: out.write_text("thesis"))
+    assert out.read_text() == "thesis"
+    out.unlink()
+    export_slices(client, scan.name, out)
+    assert_holds(out, scan.reference)
+
+
+def test_a_stack_that_lost_a_file_does_not_pass_for_whole(finished, client, tmp_path):
+    export_slices(client, (scan := finished()).name, tmp_path)
+    (tmp_path / "recon_00004.tiff").unlink()
+    with pytest.raises(Problem, match="other than a whole export"):
+        export_slices(client, scan.name, tmp_path)
+
+
+def test_altered_bytes_are_never_written(finished, client, tmp_path, monkeypatch):
+    scan, slice_file, flips = finished(), AsyncClient.slice_file, [1, 1, 1, 1]
+
+    async def flipping(client, name, row):
+        file = await slice_file(client, name, row)
+        return file[:-1] + bytes([file[-1] ^ flips.pop()]) if row == 5 and flips else file
+
+    monkeypatch.setattr(AsyncClient, "slice_file", flipping)
+    with pytest.raises(Problem, match=r"Slice 5 .* differed from its published digest"):
+        export_slices(client, scan.name, tmp_path / "stack")
+    assert not (tmp_path / "stack").exists()
+    export_slices(client, scan.name, tmp_path / "stack")
+    assert_holds(tmp_path / "stack", scan.reference)
+
+
+def test_exports_follow_a_running_scan_and_keep_out_of_each_others_way(farm, client, tmp_path):
+    farm.open(scan := random_scan(rows=70))
+    farm.send(scan, scan.slots[:-1])
+    with ThreadPoolExecutor() as pool:
+        exports = [pool.submit(export_slices, client, scan.name, tmp_path / name) for name in OUTS]
+        eventually(lambda: len(list(tmp_path.glob("*.unfinished/progress.jsonl"))) == len(OUTS))
+        with pytest.raises(Problem, match="Another export is writing"):
+            export_slices(client, scan.name, tmp_path / "stack")
+        farm.send(scan, scan.slots[-1:])
+        assert all(export.result() for export in exports)
+    for name in OUTS:
+        assert_holds(tmp_path / name, scan.reference)
+
+
+def test_following_ends_when_the_scan_stalls_or_is_cancelled(start_farm, tmp_path):
+    farm = start_farm(workers=1, stall_after_s=2)
+    farm.open(scan := random_scan())
+    farm.send(scan, scan.slots[:-3])
+    with Client.from_file(farm.file) as client:
+        with pytest.raises(Problem, match="has stalled, with 0 of 10 slices final and 3 of 16 frames missing"):
+            export_slices(client, scan.name, tmp_path / "stack")
+        client.cancel(scan.name)
+        with pytest.raises(Problem, match=r"was cancelled.*rerun --incomplete"):
+            export_slices(client, scan.name, tmp_path / "stack")
+    assert not list(tmp_path.glob("stack*"))
+
+
+@pytest.mark.parametrize("options", [[], ["--frames"]])
+@pytest.mark.parametrize("stop", [signal.SIGINT, signal.SIGTERM])
+def test_a_command_that_waits_for_a_store_stops_when_told(start_farm, tmp_path, stop, options):
+    farm = start_farm(workers=1, stores=2)
+    farm.run(scan := random_scan(columns=520))
+    farm.kill("store-0")
+    farm.kill("store-1")
+    command = ["slicefarm", "export", scan.name, tmp_path / "out.h5", "--cluster", farm.file, *options]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        eventually(lambda: len(list(tmp_path.glob("out.h5.unfinished/*"))) > 1)
+        process.send_signal(stop)
+        assert "Traceback" not in process.communicate(timeout=20)[1]
+    assert process.returncode == 130 and not list(tmp_path.glob("out*"))
+
+
+def test_a_slow_disk_holds_back_the_reading(finished, client, tmp_path, monkeypatch, rows_read):
+    scan, ahead, write_piece = finished(rows=24, columns=400), [], slices.write_piece
+
+    def slowly(*piece):
+        time.sleep(0.02)
+        ahead.append(len(rows_read) - len(ahead))
+        return write_piece(*piece)
+
+    monkeypatch.setattr(slices, "write_piece", slowly)
+    monkeypatch.setattr(feed, "_HELD_BYTES", 3 * scan.reference[0].nbytes)
+    export_slices(client, scan.name, tmp_path / "stack")
+    assert len(ahead) == scan.rows and max(ahead) <= 3
+
+
+@pytest.mark.parametrize("shape", [LARGE, {"rows": 70, "columns": 520}], ids=["small slices", "large slices"])
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+def test_an_export_outlasts_a_store(start_farm, tmp_path, fault, shape):
+    farm = start_farm(workers=1)
+    farm.run(scan := random_scan(**shape))
+    store, faults = next(name for name, node in farm.nodes.items() if node["role"] == "store"), [fault]
+    with Client.from_file(farm.file) as client:
+        strike = lambda done, _: done and faults and farm.signal(store, faults.pop())  # noqa: E731
+        export_slices(client, scan.name, tmp_path / "volume.h5", on_progress=strike)
+    if fault == signal.SIGSTOP:
+        farm.signal(store, signal.SIGCONT)
+    assert not faults
+    assert_holds(tmp_path / "volume.h5", scan.reference)

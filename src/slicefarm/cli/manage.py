@@ -1,7 +1,94 @@
 """Commands that list and manage a cluster's scans."""
 
+import sys
+from typing import TYPE_CHECKING, Annotated
+
+import msgspec
 import typer
+
+from slicefarm.cli import reruns, upkeep
+from slicefarm.cli.connecting import Cluster, Json, Scan, answer, with_client
+from slicefarm.cli.reports import refusal_line, scan_report, scan_table
+from slicefarm.cli.scans import PatienceS
+from slicefarm.model.api import MAX_LISTED_SCANS, ScanStatus
+from slicefarm.model.errors import Problem
+from slicefarm.model.recipe import Recipe
+
+if TYPE_CHECKING:
+    from slicefarm.client import AsyncClient
+
+
+def scans(
+    cluster: Cluster,
+    group: Annotated[str | None, typer.Argument(metavar="[GROUP]", help="Default: all that the token reaches.")] = None,
+    match: Annotated[str, typer.Option(metavar="TEXT", help="Only scans whose names contain this.")] = "",
+    limit: Annotated[int, typer.Option(min=1, max=MAX_LISTED_SCANS, help="List at most this many.")] = 50,
+    skip: Annotated[int, typer.Option(min=0, help="Leave out this many of the newest.")] = 0,
+    as_json: Json = False,
+    patience_s: PatienceS = 60,
+) -> None:
+    """List scans, the newest first, and those that were refused lately."""
+    listed = with_client(cluster, patience_s, lambda client: client.scans(group, match, limit, skip))
+    answer(as_json, listed, scan_table(listed))
+
+
+def status(scan: Scan, cluster: Cluster, as_json: Json = False, patience_s: PatienceS = 60) -> None:
+    """Show how far a scan is, what it lacks, and its centre and warnings."""
+
+    async def ask(client: "AsyncClient") -> tuple[ScanStatus, Recipe]:
+        try:
+            return await client.status(scan), await client.recipe(scan)
+        except Problem as problem:
+            if problem.code == "unknown_scan":
+                for refusal in (await client.scans(scan.partition("/")[0], limit=1)).refusals:
+                    if refusal.name == scan:
+                        raise Problem(404, "refused", refusal_line(refusal)) from problem
+            raise
+
+    found, recipe = with_client(cluster, patience_s, ask)
+    whole = msgspec.structs.asdict(found) | {"recipe": recipe}
+    answer(as_json, whole, scan_report(scan, found, recipe))
+
+
+def cancel(scan: Scan, cluster: Cluster, as_json: Json = False, patience_s: PatienceS = 60) -> None:
+    """Stop the work on a scan, and keep its data."""
+
+    async def ask(client: "AsyncClient") -> ScanStatus:
+        await client.cancel(scan)
+        return await client.status(scan)
+
+    after = with_client(cluster, patience_s, ask)
+    kept = f"Its {after.saved_frames:,} saved frames and {after.final_slices:,} final slices are kept."
+    text = f"{scan} is cancelled. {kept}" if after.state == "cancelled" else f"{scan} was {after.state} already."
+    answer(as_json, after, text)
+
+
+def delete(
+    scan: Scan,
+    cluster: Cluster,
+    yes: Annotated[bool, typer.Option("--yes", "-y", help="Do not ask first. Only a terminal is asked.")] = False,
+    as_json: Json = False,
+    patience_s: PatienceS = 60,
+) -> None:
+    """Remove a scan's frames and slices for good. Its name cannot be used again."""
+    if not yes and sys.stdin.isatty():
+        found = with_client(cluster, patience_s, lambda client: client.status(scan))
+        contents = f"{found.final_slices:,} slices" + f" and {found.saved_frames:,} frames" * (not found.rerun_of)
+        typer.confirm(f"Delete {scan}, with its {contents}, for good?", abort=True, err=True)
+    with_client(cluster, patience_s, lambda client: client.delete(scan))
+    answer(as_json, {"name": scan, "state": "deleted"}, f"{scan} is deleted.")
 
 
 def add_commands(app: typer.Typer) -> None:
-    """None yet."""
+    for command in (
+        scans,
+        status,
+        cancel,
+        delete,
+        reruns.rerun,
+        reruns.sweep,
+        upkeep.archive,
+        upkeep.nodes,
+        upkeep.drain,
+    ):
+        app.command()(command)

@@ -1,0 +1,149 @@
+"""Scans in words, for people. Whatever users wrote is shown as it is, never as markup or as a terminal's codes."""
+
+import itertools
+import time
+
+from slicefarm.model.api import ClusterStatus, Refusal, ScanList, ScanStatus
+from slicefarm.model.recipe import Recipe
+
+_MOST_RUNS = 20
+
+
+def scan_table(listed: ScanList) -> str:
+    lines = ["No scans."]
+    if listed.scans:
+        heads = ["Scan", "State", "Frames", "Slices", "Left", "Centre", "Accepted", "Notes"]
+        lines = _aligned([heads, *map(_table_row, listed.scans)])
+    if listed.more:
+        lines.append("There are older scans. See them with --skip or --limit.")
+    if listed.refusals:
+        lines += ["", *map(refusal_line, listed.refusals)]
+    return "\n".join(lines)
+
+
+def refusal_line(refusal: Refusal) -> str:
+    return f"{refusal.name} was refused at {_local_time(refusal.at)}: {printable(refusal.detail)}"
+
+
+def scan_report(scan: str, status: ScanStatus, recipe: Recipe) -> str:
+    settings = recipe.settings
+    left = "" if status.time_left_s is None else f", about {_duration(status.time_left_s)} left"
+    facts = [
+        ["Scan", scan],
+        ["State", _state(status) + left],
+        ["Accepted", _local_time(status.accepted_at)],
+        ["Frames", f"{status.saved_frames:,} of {status.frames:,} saved"],
+        *(["Missing", f"{kind} {runs(lost)}"] for kind, lost in status.missing_frames.items() if lost),
+        ["Slices", f"{status.final_slices:,} of {status.rows:,} final, each {status.columns} x {status.columns}"],
+        ["Centre", _center(recipe)],
+        ["Filter", settings.filter + ", with ring removal" * settings.remove_rings],
+    ]
+    if origin := recipe.origin:
+        first, last = origin.first_row, origin.first_row + (0 if origin.asked.sweep else status.rows - 1)
+        facts.append(
+            ["Re-run of", f"{origin.scan}, " + (f"rows {first} to {last}" if last > first else f"row {first}")]
+        )
+        facts += (["Without", f"{kind} {runs(lost)}"] for kind, lost in origin.missing_frames.items() if lost)
+    facts += (["Warning", printable(warning)] for warning in status.warnings)
+    if status.state in ("stalled", "cancelled") and status.saved_frames < status.frames:
+        resend = "Send the missing frames, or use" if status.state == "stalled" else "Use"
+        facts.append(["Next", f"{resend} the saved ones with `slicefarm rerun --incomplete`."])
+    return "\n".join(_aligned([fact for fact in facts if fact[1]]))
+
+
+def node_tables(cluster: ClusterStatus) -> str:
+    workers = [
+        [
+            printable(w.name),
+            _health(w.healthy, w.draining, not w.leased_rows),
+            str(w.cores),
+            f"{w.gups:,.1f}",
+            str(w.leased_rows),
+        ]
+        for w in cluster.workers
+    ]
+    stores = [
+        [
+            s.name,
+            _health(s.healthy, s.draining, s.scans_to_move == 0),
+            f"{s.free_bytes / 1e9:,.1f}",
+            f"{s.total_bytes / 1e9:,.1f}",
+        ]
+        for s in cluster.stores
+    ]
+    repairs = f"Scans that wait for a second copy: {cluster.repairs_pending:,}."
+    return "\n".join(
+        [
+            f"{cluster.leader} leads{'' if cluster.admitting else ', and admits no scans yet'}. {repairs}",
+            "",
+            *_aligned([["Worker", "State", "Cores", "Gups", "Leased rows"], *workers]),
+            "",
+            *_aligned([["Store", "State", "Free GB", "Of GB"], *stores]),
+        ]
+    )
+
+
+def runs(indexes: list[int]) -> str:
+    """Such as `3, 7-9 (4 in all)`."""
+    groups = itertools.groupby(enumerate(sorted(indexes)), lambda pair: pair[1] - pair[0])
+    found = [[index for _, index in group] for _, group in groups]
+    shown = [f"{run[0]}-{run[-1]}" if len(run) > 1 else str(run[0]) for run in found[:_MOST_RUNS]]
+    return ", ".join(shown + ["..."] * (len(found) > _MOST_RUNS)) + f" ({len(indexes):,} in all)"
+
+
+def printable(text: str) -> str:
+    return "".join(character if character.isprintable() else ascii(character)[1:-1] for character in text)
+
+
+def _table_row(status: ScanStatus) -> list[str]:
+    notes = [f"{'sweep' if status.is_sweep else 're-run'} of {status.rerun_of}"] if status.rerun_of else []
+    if count := len(status.warnings):
+        notes.append(f"{count} warning{'s' * (count > 1)}")
+    return [
+        status.name,
+        _state(status),
+        f"{status.saved_frames}/{status.frames}",
+        f"{status.final_slices}/{status.rows}",
+        "" if status.time_left_s is None else _duration(status.time_left_s),
+        "" if status.center is None or status.is_sweep else f"{status.center:g}",
+        _local_time(status.accepted_at),
+        ", ".join(notes),
+    ]
+
+
+def _state(status: ScanStatus) -> str:
+    state = "finished" if status.incomplete and status.state == "complete" else status.state
+    archive = {None: "", "asked": ", being archived", "done": ", archived"}[status.archive]
+    return state + ", INCOMPLETE" * status.incomplete + archive
+
+
+def _health(healthy: bool, draining: bool, empty: bool) -> str:
+    return ("up" if healthy else "DOWN") + (", drained" if empty else ", draining") * draining
+
+
+def _center(recipe: Recipe) -> str:
+    if recipe.origin and (sweep := recipe.origin.asked.sweep):
+        return f"a sweep from {min(sweep.centers):g} to {max(sweep.centers):g}"
+    if recipe.settings.center is None:
+        return "to be searched for, once every frame is there"
+    how = f", found by search; the rows agree within {recipe.search.spread:.2g}" if recipe.search else ""
+    return f"{recipe.settings.center:g}{how}"
+
+
+def _duration(seconds: float) -> str:
+    if seconds < 120:
+        return f"{max(seconds, 1):.0f} s"
+    return f"{seconds / 60:.0f} min" if seconds < 7200 else f"{seconds / 3600:.1f} h"
+
+
+def _local_time(unix_time: float | None) -> str:
+    return "" if unix_time is None else time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(unix_time))
+
+
+def _aligned(rows: list[list[str]]) -> list[str]:
+    """Never cut or wrapped, so that a name can be copied, and a line found with grep."""
+    from rich.cells import cell_len
+
+    widths = [max(map(cell_len, column)) + 2 for column in zip(*rows, strict=True)]
+    padded = ((cell + " " * (width - cell_len(cell)) for cell, width in zip(row, widths, strict=True)) for row in rows)
+    return ["".join(cells).rstrip() for cells in padded]

@@ -1,0 +1,90 @@
+"""Commands that look after a running cluster: its nodes, and its archive."""
+
+import asyncio
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from slicefarm.cli.connecting import Cluster, Json, answer, with_client
+from slicefarm.cli.reports import node_tables
+from slicefarm.cli.scans import PatienceS, warn
+from slicefarm.model.api import ClusterStatus, ScanStatus
+from slicefarm.model.errors import Problem
+
+if TYPE_CHECKING:
+    from slicefarm.client import AsyncClient
+
+_POLL_S = 0.25
+
+_Wait = Annotated[bool, typer.Option(help="Wait until it is done. The cluster carries on either way.")]
+
+
+def nodes(cluster: Cluster, as_json: Json = False, patience_s: PatienceS = 60) -> None:
+    """List the workers and stores, with their health and load."""
+    found = with_client(cluster, patience_s, lambda client: client.cluster())
+    answer(as_json, found, node_tables(found))
+
+
+def drain(
+    node: Annotated[str, typer.Argument(metavar="NODE", help="A worker's or a store's name.")],
+    cluster: Cluster,
+    undo: Annotated[bool, typer.Option("--undo", help="Put the node back in use.")] = False,
+    wait: _Wait = True,
+    patience_s: PatienceS = 60,
+) -> None:
+    """Empty a worker or a store, so that it can be stopped at no cost."""
+
+    async def run(client: "AsyncClient") -> str:
+        found, told = await client.drain(node, not undo), None
+        if undo or not wait:
+            return f"{node} is {'back in use' if undo else 'draining'}."
+        while left := _left_to_drain(found, node):
+            if left != told:
+                typer.echo(f"{node} {(told := left)}.", err=True)
+            await asyncio.sleep(_POLL_S)
+            found = await client.cluster()
+        return f"{node} is empty, and can be stopped."
+
+    typer.echo(with_client(cluster, patience_s, run))
+
+
+def archive(
+    scans: Annotated[list[str], typer.Argument(metavar="GROUP/NAME...", help="Scans that have ended.")],
+    cluster: Cluster,
+    wait: _Wait = True,
+    as_json: Json = False,
+    patience_s: PatienceS = 60,
+) -> None:
+    """Move scans from the stores' disks to the archive. They stay readable."""
+
+    async def until_archived(client: "AsyncClient", status: ScanStatus) -> ScanStatus:
+        told: set[str] = set()
+        while status.archive != "done":
+            troubles = {warning for warning in status.warnings if warning.startswith("Archiving is held up")}
+            warn(f"{status.name}: {trouble}" for trouble in troubles - told)
+            told |= troubles
+            await asyncio.sleep(_POLL_S)
+            status = await client.status(status.name)
+        return status
+
+    async def run(client: "AsyncClient") -> list[ScanStatus]:
+        asked = [await client.archive(scan) for scan in scans]
+        return [await until_archived(client, status) for status in asked] if wait else asked
+
+    found = with_client(cluster, patience_s, run)
+    lines = (f"{status.name} is {'archived' if status.archive == 'done' else 'being archived'}." for status in found)
+    answer(as_json, found, "\n".join(lines))
+
+
+def _left_to_drain(cluster: ClusterStatus, node: str) -> str | None:
+    worker = next((worker for worker in cluster.workers if worker.name == node), None)
+    store = next((store for store in cluster.stores if store.name == node), None)
+    if (found := worker or store) and not found.draining:
+        raise Problem(409, "not_draining", f"{node} was put back in use meanwhile.")
+    if store and store.scans_to_move is None:
+        return "has not said yet what it holds" if store.healthy else "does not answer, so what it holds is unknown"
+    if store and store.scans_to_move:
+        return f"still holds copies of {store.scans_to_move:,} scan{'s' * (store.scans_to_move > 1)}"
+    if worker and worker.leased_rows:
+        return "is finishing its rows"
+    return None if cluster.admitting else "is waiting for a new leader to hear from every node"

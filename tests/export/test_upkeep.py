@@ -1,0 +1,44 @@
+"""`nodes`, `drain` and `archive`, as an operator runs them."""
+
+import json
+
+from tests.export.readers import assert_holds
+from tests.system.commands import refusal, slicefarm
+from tests.system.scans import random_scan
+
+
+def says(farm, *arguments):
+    result = slicefarm(*arguments, "--cluster", farm.file)
+    assert result.returncode == 0, result.stderr
+    return result.stdout
+
+
+def line_about(farm, node):
+    return next(line for line in says(farm, "nodes").splitlines() if line.startswith(node))
+
+
+def test_a_drained_node_can_be_stopped(start_farm):
+    farm = start_farm()
+    farm.run(scan := random_scan())
+    assert len(json.loads(says(farm, "nodes", "--json"))["stores"]) == 3
+    for node in ("worker-0", "store-0"):
+        assert says(farm, "drain", node) == f"{node} is empty, and can be stopped.\n"
+        assert "up, drained" in line_about(farm, node)
+    assert "back in use" in says(farm, "drain", "worker-0", "--undo")
+    assert "drain" not in line_about(farm, "worker-0")
+    assert "Add a store first" in refusal("drain", "store-1", "--cluster", farm.file)
+    assert "No store or running worker" in refusal("drain", "store-9", "--cluster", farm.file)
+    farm.kill("store-0")
+    farm.kill("store-1")
+    farm.check(scan)
+
+
+def test_archived_scans_are_marked_and_can_be_exported(start_farm, tmp_path):
+    (tmp_path / "archive").mkdir()
+    farm, scans = start_farm(workers=1, archive_dir=tmp_path / "archive"), [random_scan(), random_scan(columns=520)]
+    for scan in scans:
+        farm.run(scan)
+    assert says(farm, "archive", *(scan.name for scan in scans)) == "".join(f"{s.name} is archived.\n" for s in scans)
+    assert says(farm, "scans").count("complete, archived") == 2
+    says(farm, "export", scans[1].name, tmp_path / "volume.h5")
+    assert_holds(tmp_path / "volume.h5", scans[1].reference)

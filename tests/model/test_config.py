@@ -27,6 +27,18 @@ def test_a_file_saved_on_windows_loads(tmp_path):
         ("port = 7003", "prot = 7003", "unknown field `prot`"),
         ("0123456789abcdef0", "", "secret"),
         ("secret =", "secret", "line 1"),
+        ("port = 7003", "port = 70030", r"stores\[1\].port"),
+        ("port = 7003", "port = 7001", "7001 is both the port of coordinator and the port of b"),
+        ('data_dir = "b"', 'data_dir = "a/"', "both the data_dir of a and the data_dir of b"),
+        ("data_dir", "datadir", "Did you mean `data_dir`"),
+        ("data_dir", 'host = "0.0.0.0", data_dir', "host of ledger must be a name or address that others can dial"),
+        ("data_dir", 'host = "http://tier-a", data_dir', "host of ledger must be"),
+        ("},\n]", "},\n]\n[workers]\ntls = false", "belongs at the top"),
+        ("ledgers =", "link_mb_s = inf\nledgers =", "link_mb_s"),
+        ("ledgers =", "group_share = 50\nledgers =", "group_share"),
+        ("ledgers =", "archive_after_s = 60\nledgers =", "needs an archive_dir"),
+        ("ledgers =", 'relays = {"http://a:1" = "http://b:1"}\nledgers =', "no node's URL"),
+        ("ledgers =", 'relays = {"http://127.0.0.1:7000" = "b:1"}\nledgers =', "must keep its scheme"),
     ],
 )
 def test_a_mistake_is_named(tmp_path, old, new, message):

@@ -82,6 +82,16 @@ def check(config: ConfigFile) -> None:
     typer.echo(f"{config} is in order.")
 
 
+def ready(
+    config: ConfigFile, patience_s: Annotated[float, typer.Option(min=0, help="Give up after this long.")] = 120
+) -> None:
+    """Wait until every listed node serves and no copy is missing. It is then safe to restart the next node."""
+    from slicefarm.local.readiness import wait_until_whole
+
+    wait_until_whole(load_config(config), patience_s)
+    typer.echo("Every listed node serves, and no copy is missing.")
+
+
 def coordinator(config: ConfigFile, name: NodeName) -> None:
     """Run a coordinator, which admits scans, leases work and publishes slices."""
     cluster = _prepare(config, name, "coordinator")
@@ -183,5 +193,5 @@ def _explained(name: str, error: Exception) -> Problem | None:
 
 def add_commands(app: typer.Typer) -> None:
     app.command()(up)
-    for command in (coordinator, store, worker, ledger, check, describe):
+    for command in (coordinator, store, worker, ledger, check, ready, describe):
         app.command(rich_help_panel="A cluster on several machines")(command)

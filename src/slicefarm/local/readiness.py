@@ -1,4 +1,4 @@
-"""Waiting until a new cluster takes scans on all its nodes."""
+"""Waiting until a new cluster takes scans on all its nodes, or a running one can spare a node again."""
 
 import contextlib
 import http.client
@@ -8,57 +8,82 @@ import time
 import msgspec
 
 from slicefarm.client.access import Access, operator_access
+from slicefarm.ledger.protocol import Status
 from slicefarm.local.processes import Supervised
 from slicefarm.model.api import ClusterStatus
 from slicefarm.model.config import ClusterConfig, Node
+from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import unavailable
 from slicefarm.net.tls import trusting
 
 _PATIENCE_S = 60
 _PATIENCE_S_PER_PROCESS = 1
+_STEADY_S = 1.5
+"""Longer than it takes the leader to miss a store, or a standby to miss the leader."""
 
 
 def wait_until_ready(config: ClusterConfig, workers: list[str], processes: Supervised) -> None:
-    patience_s = _PATIENCE_S + _PATIENCE_S_PER_PROCESS * len(processes.programs)
+    access, patience_s = operator_access(config), _PATIENCE_S + _PATIENCE_S_PER_PROCESS * len(processes.programs)
     deadline = time.monotonic() + patience_s
-    while lacking := _lacking(config, workers) if processes.all_running() else "its processes":
+    while lacking := _lacking(config, access, workers) if processes.all_running() else "its processes":
         if time.monotonic() > deadline:
             advice = f" See the logs in {processes.programs[0].log_file.parent}." if processes.programs else ""
             raise unavailable(f"After {patience_s} s the cluster still waits for {lacking}.{advice}")
         time.sleep(0.05)
 
 
-def _lacking(config: ClusterConfig, workers: list[str]) -> str:
+def wait_until_whole(config: ClusterConfig, patience_s: float) -> None:
+    """Until every listed node serves, and everything saved has two copies."""
+    access = operator_access(config)
+    began = steady_since = time.monotonic()
+    while time.monotonic() - steady_since < _STEADY_S:
+        if lacking := _ledgers_lacking(config, access) or _lacking(config, access, [], repaired=True):
+            steady_since = time.monotonic()
+            if steady_since - began > patience_s:
+                raise unavailable(f"After {patience_s:g} s the cluster still waits for {lacking}.")
+        time.sleep(0.1)
+
+
+def _lacking(config: ClusterConfig, access: Access, workers: list[str], repaired: bool = False) -> str:
     """What is not ready yet, or nothing."""
     if silent := [node.name for node in [*config.ledgers, *config.coordinators] if not _listens(node)]:
         return ", ".join(silent)
-    access = operator_access(config)
-    status = next(filter(None, (_status(node, access) for node in config.coordinators)), None)
-    if status is None or not status.admitting:
+    body = next(filter(None, (_ask(node, access, "GET", "/v1/cluster") for node in config.coordinators)), None)
+    if body is None or not (status := msgspec.json.decode(body, type=ClusterStatus)).admitting:
         return "a coordinator that admits scans"
-    healthy = {node.name for node in status.workers if node.healthy} | {
-        node.name for node in status.stores if node.healthy
-    }
-    return ", ".join(name for name in [*(store.name for store in config.stores), *workers] if name not in healthy)
+    healthy = {node.name for node in status.workers if node.healthy}
+    healthy |= {node.name for node in status.stores if node.healthy}
+    absent = ", ".join(name for name in [*(store.name for store in config.stores), *workers] if name not in healthy)
+    return absent or (f"the repair of {status.repairs_pending} scans" if repaired and status.repairs_pending else "")
+
+
+def _ledgers_lacking(config: ClusterConfig, access: Access) -> str:
+    as_node = msgspec.structs.replace(access, token=Credentials(config.secret).node_token)
+
+    def serves(member: Node) -> bool:
+        body = _ask(member, as_node, "POST", "/status")
+        status = msgspec.msgpack.decode(body, type=Status) if body else Status()
+        return status.serving and (bool(status.seats) or not config.uses_etcd)  # Only a voter lists the seats.
+
+    return ", ".join(member.name for member in config.ledgers if not serves(member))
 
 
 def _listens(node: Node) -> bool:
-    with socket.socket() as probe:
-        probe.settimeout(2)
-        return probe.connect_ex((node.host, node.port)) == 0
+    with contextlib.suppress(OSError), socket.create_connection((node.host, node.port), timeout=2):
+        return True
+    return False
 
 
-def _status(coordinator: Node, access: Access) -> ClusterStatus | None:
+def _ask(node: Node, access: Access, method: str, path: str) -> bytes | None:
     # A blocking client, since the caller may be inside an event loop already.
-    place = coordinator.host, coordinator.port
     connection = (
-        http.client.HTTPSConnection(*place, timeout=2, context=trusting(access.authority))
-        if access.authority
-        else http.client.HTTPConnection(*place, timeout=2)
+        http.client.HTTPSConnection(node.host, node.port, timeout=2, context=trusting(access.authority))
+        if access.authority and node.uses_tls
+        else http.client.HTTPConnection(node.host, node.port, timeout=2)
     )
     with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
-        connection.request("GET", "/v1/cluster", headers={"Authorization": f"Bearer {access.token}"})
+        connection.request(method, path, headers={"Authorization": f"Bearer {access.token}"})
         with connection.getresponse() as response:
             if response.status == 200:
-                return msgspec.json.decode(response.read(), type=ClusterStatus)
+                return response.read()
     return None

@@ -48,7 +48,7 @@ async def serving(
             raise unauthorized()
         return await handler(request)
 
-    wrappers = [meter, _sending_in_pieces if node.uses_tls else None, _answering_problems, guard or nodes_only]
+    wrappers = [meter, _sending_in_pieces, _answering_problems, guard or nodes_only]
     middlewares = [web.middleware(functools.partial(wrapper)) for wrapper in wrappers if wrapper]
     app = web.Application(middlewares=middlewares, client_max_size=max_body_bytes)
     admit_browsers(app)
@@ -146,6 +146,7 @@ async def _answering_problems(request: web.Request, handler: Handler) -> web.Str
 
 
 async def _sending_in_pieces(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """That suits TLS. It also frees a large body once it is sent: an idle connection keeps its last answer."""
     response = await handler(request)
     if isinstance(response, web.Response) and isinstance(body := response.body, bytes) and len(body) > TLS_PIECE_BYTES:
         response.body = pieces(memoryview(body), TLS_PIECE_BYTES)

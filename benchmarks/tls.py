@@ -1,0 +1,113 @@
+"""What TLS costs one server and one caller, for each byte and each connection, through the nodes' own HTTP code."""
+
+import asyncio
+import multiprocessing
+import os
+import time
+from collections.abc import Awaitable, Callable
+from multiprocessing.synchronize import Event
+
+import msgspec
+import psutil
+import uvloop
+from aiohttp import web
+
+from benchmarks.flags import parser_for, run
+from slicefarm.local.limits import raise_open_file_limit
+from slicefarm.local.ports import Ports
+from slicefarm.model.config import Node
+from slicefarm.model.credentials import Credentials
+from slicefarm.net.calls import exchange, open_session
+from slicefarm.net.certificates import authority_pem
+from slicefarm.net.server import read_body, serving
+from slicefarm.store.heap import keep_freed_memory
+
+NewLoop = Callable[[], asyncio.AbstractEventLoop]
+
+_FRAME_BYTES = 8 << 20
+_FRAMES = 400
+_CONNECTIONS = 1000
+_BUSY_AT_ONCE = 8
+_CREDENTIALS = Credentials("only for this benchmark, on loopback")
+
+
+class Figures(msgspec.Struct, frozen=True):
+    plain: dict[str, float]
+    tls: dict[str, float]
+
+    def __str__(self) -> str:
+        rows = (f"{name:<48}{self.plain[name]:>8.2f}{self.tls[name]:>8.2f}" for name in self.plain)
+        return "\n".join([f"{'':<48}{'plain':>8}{'TLS':>8}", *rows])
+
+
+def compare(new_loop: NewLoop = uvloop.new_event_loop) -> Figures:
+    raise_open_file_limit()
+    keep_freed_memory()
+    return Figures(*(_measure(tls, new_loop) for tls in (False, True)))
+
+
+def _measure(tls: bool, new_loop: NewLoop) -> dict[str, float]:
+    context, frame = multiprocessing.get_context("fork"), os.urandom(_FRAME_BYTES)
+
+    def in_new_loop(work: Callable[[], Awaitable[dict[str, float]]]) -> dict[str, float]:
+        with asyncio.Runner(loop_factory=new_loop) as runner:
+            return runner.run(work())
+
+    with Ports() as ports:
+        node, listening = Node(name="server", port=ports.claim_any(), data_dir="", tls=tls), context.Event()
+        server = context.Process(target=in_new_loop, args=[lambda: _serve(node, frame, listening)], daemon=True)
+        server.start()
+        try:
+            listening.wait(30)
+            return in_new_loop(lambda: _call(node, frame, psutil.Process(server.pid)))
+        finally:
+            server.kill()
+
+
+async def _serve(node: Node, frame: bytes, listening: Event) -> None:
+    async def put(request: web.Request) -> web.Response:
+        return web.Response(body=(await read_body(request, len(frame)))[-8:])
+
+    async def get(request: web.Request) -> web.Response:
+        size_bytes = int(request.match_info["bytes"])
+        return web.Response(body=frame[:size_bytes])
+
+    async with serving(node, _CREDENTIALS, [web.put("/", put), web.get("/{bytes}", get)], 1 << 20):
+        listening.set()
+        await asyncio.Future()
+
+
+async def _call(node: Node, frame: bytes, server: psutil.Process) -> dict[str, float]:
+    figures, ends = {}, {"server": server, "caller": psutil.Process()}
+
+    async def timed(title: str, unit: str, amount: float, streams: int, turns: int, size_bytes: int | None) -> float:
+        """Each stream fetches `size_bytes` this many times, or sends the frame if that is None."""
+        method, path, body = ("PUT", "/", frame) if size_bytes is None else ("GET", f"/{size_bytes}", None)
+
+        async def stream() -> None:
+            for _ in range(turns):
+                async with exchange(session, method, node.url + path, 120, data=body) as response:
+                    assert await response.read() == (frame[-8:] if body else frame[:size_bytes])
+
+        before, began = {end: sum(process.cpu_times()[:2]) for end, process in ends.items()}, time.monotonic()
+        await asyncio.gather(*(stream() for _ in range(streams)))
+        for end, process in ends.items():
+            figures[f"{title}: {end}'s CPU, {unit}"] = (sum(process.cpu_times()[:2]) - before[end]) / amount
+        return amount / (time.monotonic() - began)
+
+    async with open_session(_CREDENTIALS.node_token, authority=authority_pem(_CREDENTIALS).decode()) as session:
+        gigabytes = _FRAMES * len(frame) / 1e9
+        for title, size_bytes in (("Sending frames", None), ("Fetching", len(frame))):
+            figures[f"{title}: one stream, GB/s"] = await timed(title, "s a GB", gigabytes, 1, _FRAMES, size_bytes)
+        resident = server.memory_info().rss
+        await timed("A new connection", "ms", _CONNECTIONS / 1e3, _CONNECTIONS, 1, 0)
+        await timed("A small request", "ms", _CONNECTIONS / 50, _CONNECTIONS, 20, 0)
+        figures["Server's memory, kB a new connection"] = (server.memory_info().rss - resident) / _CONNECTIONS / 1e3
+        for _ in range(_CONNECTIONS // _BUSY_AT_ONCE):  # The pool hands out its connections in turn.
+            await timed("", "", 1, _BUSY_AT_ONCE, 1, 2 << 20)
+        figures["The same once each has carried 2 MB"] = (server.memory_info().rss - resident) / _CONNECTIONS / 1e3
+    return {name: figure for name, figure in figures.items() if not name.startswith(":")}
+
+
+if __name__ == "__main__":
+    run(parser_for(__doc__), lambda _: compare())

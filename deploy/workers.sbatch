@@ -1,0 +1,19 @@
+#!/bin/bash
+# Lends workers to a running cluster:  sbatch --array=1-16 deploy/workers.sbatch /path/to/cluster.toml
+# Each is a job of its own, so it joins when Slurm has room for it. When one ends, its rows go to the others.
+#SBATCH --job-name=slicefarm-worker
+#SBATCH --nodes=1
+#SBATCH --ntasks=1
+#SBATCH --cpus-per-task=4
+#SBATCH --mem=16G
+#SBATCH --time=12:00:00
+#SBATCH --requeue
+set -euo pipefail
+
+config=${1:?Give the path of cluster.toml}
+
+# By default a worker would plan with half of the whole machine's memory, rather than of the job's.
+exec "${SLICEFARM:-/opt/slicefarm/bin/slicefarm}" worker --config "$config" \
+    --name "$SLURMD_NODENAME-$SLURM_JOB_ID" \
+    --cores "$SLURM_CPUS_PER_TASK" \
+    --memory-mb $((SLURM_MEM_PER_NODE / 2))

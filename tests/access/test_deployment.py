@@ -1,0 +1,38 @@
+import shutil
+import subprocess
+import sys
+
+import pytest
+
+from checker.lab.system import PRIVATE, why_unprivileged
+from tests.access.rehearsal import DEPLOY
+from tests.system.commands import refusal, slicefarm
+
+
+def test_the_guide_gives_a_cluster_that_loses_no_scan_to_a_rolling_restart(tmp_path):
+    if reason := why_unprivileged():
+        pytest.skip(reason)
+    subprocess.run([*PRIVATE, sys.executable, "-m", "tests.access.rehearsal", tmp_path], cwd=DEPLOY.parent, check=True)
+
+
+@pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="There is no `systemd-analyze` on PATH")
+def test_systemd_finds_no_fault_with_the_unit(tmp_path):
+    unit = (DEPLOY / "slicefarm-ROLE@.service").read_text()
+    file = tmp_path / "slicefarm-store@store-a.service"
+    file.write_text(unit.replace("/opt/slicefarm/bin/slicefarm", shutil.which("slicefarm")))
+    verdict = subprocess.run(["systemd-analyze", "verify", file], capture_output=True, text=True)
+    assert (verdict.returncode, "slicefarm" in verdict.stderr) == (0, False), verdict.stderr
+
+
+def test_the_example_is_refused_until_it_has_a_secret():
+    assert "openssl rand" in refusal("check", "--config", DEPLOY / "cluster.toml")
+
+
+def test_check_names_what_this_machine_lacks(farm, tmp_path):
+    text = farm.file.with_name("config.toml").read_text().replace(str(farm.file.parent / "store-1"), str(farm.file))
+    (file := tmp_path / "c.toml").write_text(f'archive_dir = "{tmp_path}/unmounted"\n{text}')
+    file.chmod(0o644)
+    result = slicefarm("check", "--config", file)
+    assert result.returncode == 1
+    for words in ("can read the secret", "The data_dir of store-1 cannot be used", "Is it mounted?"):
+        assert words in result.stderr

@@ -47,7 +47,7 @@ async def run_day(cluster: Cluster, seed: int, history: History) -> None:
             for owner, scan in zip(owners, scans, strict=True)
         ]
         endless = [cluster.supervise(history), _sample_usage(cluster, history)]
-        endless += [look_around(groups[0].client, lambda: groups[0].shelf, _fork(rng))]
+        endless += [look_around(groups[0].client, groups[0].shelf, _fork(rng))]
         for group, weight in zip(groups, weights, strict=True):
             endless.append(browse(group.client, group.shelf, _fork(rng), READS_PER_S * weight / sum(weights)))
         tasks = [background.create_task(each) for each in endless]

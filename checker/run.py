@@ -1,10 +1,11 @@
 """One run of the workload: in the lab under seeded faults, or against a cluster that someone else hurts."""
 
 import asyncio
+import contextlib
 import os
 import random
 import secrets
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 
 import msgspec
@@ -20,6 +21,7 @@ from checker.workload.mix import Workload
 from checker.workload.scans import references
 
 ROLLBACK_WATCH_S = 8.0
+Faults = Callable[[], Awaitable[None]]
 
 
 async def run_in_lab(seed: int, plan: Plan, cluster: Cluster, history: History) -> None:
@@ -27,10 +29,12 @@ async def run_in_lab(seed: int, plan: Plan, cluster: Cluster, history: History) 
         supervisor = group.create_task(cluster.supervise(history))
         workload, saboteur = Workload(client, seed), Saboteur(cluster, client, plan)
         groups = Groups(client, seed, "group", workload.scans)
-        await _run_together(workload, groups, saboteur.run)
+        async with _beside(groups, saboteur.run) as faults:
+            await workload.run(faults)
+            await cluster.wait_for_repair(client, damaged={}, tidy=True)
         group.create_task(_add_references(workload, groups, at_once=3))
-        await cluster.wait_for_repair(client, damaged={}, tidy=True)
         history.add(await settled_audit(cluster, client))
+        await groups.read_frames()  # Only now, since a read would mend the damage that scrubbing has to find.
         if plan.rollback:
             async with saboteur.rollback(restart_everything=seed % 2 == 0):
                 await asyncio.gather(workload.revisit(ROLLBACK_WATCH_S), groups.revisit(ROLLBACK_WATCH_S))
@@ -43,7 +47,9 @@ async def run_in_lab(seed: int, plan: Plan, cluster: Cluster, history: History) 
         supervisor.cancel()
 
 
-async def _run_together(workload: Workload, groups: Groups, faults: Callable[[], Awaitable[None]]) -> None:
+@contextlib.asynccontextmanager
+async def _beside(groups: Groups, faults: Faults) -> AsyncIterator[Faults]:
+    """The groups work for as long as the faults that this yields run, and have finished when it ends."""
     healed = asyncio.Event()
 
     async def faults_with_groups() -> None:
@@ -52,8 +58,7 @@ async def _run_together(workload: Workload, groups: Groups, faults: Callable[[],
         healed.set()
 
     async with asyncio.TaskGroup() as both:
-        await workload.run(faults_with_groups)
-    await groups.read_frames()
+        yield faults_with_groups
 
 
 async def _add_references(workload: Workload, groups: Groups, at_once: int) -> None:
@@ -96,6 +101,8 @@ async def run_against(cluster_file: Path, seed: int, seconds: float, history: Hi
         # A name is never used twice, so each run has a group of its own.
         workload = Workload(client, seed, group=f"check-{secrets.token_hex(3)}")
         groups = Groups(client, seed, workload.group, workload.scans)
-        await _run_together(workload, groups, lambda: asyncio.sleep(seconds))
+        async with _beside(groups, lambda: asyncio.sleep(seconds)) as faults:
+            await workload.run(faults)
+        await groups.read_frames()
         history.save(history_file)  # The references take a while, and the cluster's answers cannot be had again.
         await _add_references(workload, groups, at_once=len(os.sched_getaffinity(0)))

@@ -5,7 +5,8 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
 from checker.history import NOBODY, Call, History
-from checker.judge.story import calls_of, cite, first_end, first_start, group_of, stories
+from checker.judge.story import calls_of, cite, first_end, first_start, stories
+from slicefarm.model.scan import group_of
 
 RUNNING_SHARE = 100
 """Of the 200 scans that may run at once, with the default `group_share`."""

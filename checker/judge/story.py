@@ -35,11 +35,6 @@ def calls_of(history: History, *actions: Action) -> list[Call]:
     return [call for call in history.all(Call) if call.action in actions]
 
 
-def group_of(name: str) -> str:
-    """Of a scan or a token."""
-    return name.partition("/")[0]
-
-
 def missing(report: ScanStatus) -> set[str]:
     return {f"{kind}/{index}" for kind, indexes in report.missing_frames.items() for index in indexes}
 

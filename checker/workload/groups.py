@@ -4,16 +4,17 @@ import asyncio
 import contextlib
 import itertools
 import random
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from dataclasses import dataclass, field, replace
 
 from checker.history import Reference
 from checker.workload.client import Client
 from checker.workload.mix import FINISH_WITHIN_S
-from checker.workload.operator import drain_by_turns, hoard, lend_tokens, trespass
 from checker.workload.readers import browse, lately, read_everything, read_frames
 from checker.workload.scans import Remake, Scan, uneven_scan
 from checker.workload.scientist import ENDINGS, Scientist
+from checker.workload.sharing import drain_by_turns, hoard, lend_tokens, trespass
+from slicefarm.model.scan import group_of
 
 GROUPS = 2
 SCANS_AT_ONCE = 3
@@ -45,20 +46,20 @@ class Group:
         return [made for made in self.shelf if isinstance(made, Scan)]
 
 
-async def look_around(client: Client, made: Callable[[], list[Scan | Remake]], rng: random.Random) -> None:
+async def look_around(client: Client, made: Sequence[Scan | Remake], rng: random.Random) -> None:
     """Reads frames, recipes and lists until it is cancelled, and does not wait for the answers."""
     async with asyncio.TaskGroup() as group:
         while True:
             await asyncio.sleep(rng.expovariate(LOOKS_PER_S))
-            if not made():
+            if not made:
                 continue
-            url, scan, draw = rng.choice(client.endpoints), lately(made(), rng), rng.random()
+            url, scan, draw = rng.choice(client.endpoints), lately(made, rng), rng.random()
             if draw < 0.6 and isinstance(scan, Scan):
                 group.create_task(client.frame(url, scan.name, rng.choice(list(scan.frames))))
             elif draw < 0.85:
                 group.create_task(client.recipe(url, scan.name))
             else:
-                group.create_task(client.list_scans(url, rng.choice(["", scan.name.partition("/")[0]])))
+                group.create_task(client.list_scans(url, rng.choice(["", group_of(scan.name)])))
 
 
 class Groups:
@@ -83,10 +84,9 @@ class Groups:
                 background.create_task(start_the_clock())
                 self._groups = [await Group.founded(self._operator, f"{self._prefix}-{n}") for n in range(GROUPS)]
                 endless = [background.create_task(reader) for reader in self._readers()]
-                scans = lambda: self._groups[0].scans  # noqa: E731
                 await asyncio.gather(
                     self._start_scans(healed, self._fork()),
-                    lend_tokens(self._operator, scans, self._revoked, healed, self._fork()),
+                    lend_tokens(self._operator, self._groups[0].shelf, self._revoked, healed, self._fork()),
                     drain_by_turns(self._operator, healed, self._fork()),
                     hoard(self._operator, f"{self._prefix}-hoarders", healed, self._fork()),
                 )
@@ -111,15 +111,12 @@ class Groups:
         return [maker for scientist in self._scientists for maker in scientist.reference_makers()]
 
     def _readers(self) -> list[Coroutine[None, None, None]]:
-        def made_by(group: Group) -> Callable[[], list[Scan | Remake]]:
-            return lambda: group.shelf
-
         first, second = self._groups[:2]
         return [
             *(browse(group.client, group.shelf, self._fork(), READS_PER_S) for group in self._groups),
-            *(look_around(group.client, made_by(group), self._fork()) for group in self._groups),
-            look_around(self._operator, lambda: list(self._others), self._fork()),
-            trespass(second.client, lambda: first.scans, self._revoked, self._fork()),
+            *(look_around(group.client, group.shelf, self._fork()) for group in self._groups),
+            look_around(self._operator, self._others, self._fork()),
+            trespass(second.client, first.shelf, self._revoked, self._fork()),
         ]
 
     async def _start_scans(self, healed: asyncio.Event, rng: random.Random) -> None:

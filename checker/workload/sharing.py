@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import itertools
 import random
-from collections.abc import Callable
 from dataclasses import replace
 
 import msgspec
@@ -13,7 +12,8 @@ from checker.history import NOBODY
 from checker.judge.access import RUNNING_SHARE
 from checker.workload.client import Client
 from checker.workload.readers import lately
-from checker.workload.scans import Scan, noisy_scan, rival
+from checker.workload.scans import Remake, Scan, noisy_scan, rival
+from slicefarm.model.scan import group_of
 
 TRESPASSES_PER_S = 10
 HOARD_EVERY_S = 40.0
@@ -21,7 +21,7 @@ HOARD_EVERY_S = 40.0
 
 async def lend_tokens(
     operator: Client,
-    scans: Callable[[], list[Scan]],
+    shelf: list[Scan | Remake],
     revoked: list[tuple[Client, Scan]],
     healed: asyncio.Event,
     rng: random.Random,
@@ -37,9 +37,9 @@ async def lend_tokens(
     for number in itertools.count():
         if await _rest(healed, 0.5):
             return
-        if known := [scan for scan in scans() if scan.name in operator.ingest]:
+        if known := _accepted(operator, shelf):
             scan = known[max(0, len(known) - 3)]
-            guest = await operator.with_new_token(token := f"{scan.name.partition('/')[0]}/guest-{number}")
+            guest = await operator.with_new_token(token := f"{group_of(scan.name)}/guest-{number}")
             using = asyncio.create_task(keep_using(guest, scan))
             try:
                 await asyncio.sleep(rng.uniform(0.3, 2))
@@ -49,6 +49,10 @@ async def lend_tokens(
             finally:
                 using.cancel()
             await operator.insist(operator.issue, token)
+
+
+def _accepted(client: Client, shelf: list[Scan | Remake]) -> list[Scan]:
+    return [scan for scan in shelf if isinstance(scan, Scan) and scan.name in client.ingest]
 
 
 async def _use(guest: Client, scan: Scan, rng: random.Random) -> None:
@@ -65,7 +69,7 @@ async def _use(guest: Client, scan: Scan, rng: random.Random) -> None:
 
 
 async def trespass(
-    stranger: Client, scans: Callable[[], list[Scan]], revoked: list[tuple[Client, Scan]], rng: random.Random
+    stranger: Client, shelf: list[Scan | Remake], revoked: list[tuple[Client, Scan]], rng: random.Random
 ) -> None:
     """Until it is cancelled, asks for another group's scans and the operator's pages, and tries revoked tokens."""
     async with asyncio.TaskGroup() as group:
@@ -73,13 +77,13 @@ async def trespass(
             await asyncio.sleep(rng.expovariate(TRESPASSES_PER_S))
             if revoked:
                 group.create_task(_use(*lately(revoked, rng), rng))
-            if known := [scan for scan in scans() if scan.name in stranger.ingest]:
+            if known := _accepted(stranger, shelf):
                 who = stranger.using(NOBODY) if rng.random() < 0.1 else stranger
                 group.create_task(who.trespass(*_forbidden(stranger, lately(known, rng), rng)))
 
 
 def _forbidden(client: Client, scan: Scan, rng: random.Random) -> tuple[str, str, str, bytes | None]:
-    path, group = f"/v1/scans/{scan.name}", scan.name.partition("/")[0]
+    path, group = f"/v1/scans/{scan.name}", group_of(scan.name)
     if rng.random() < 0.3:
         pixels = rival(scan.frames["projections/0"]).tobytes()
         return rng.choice(client.ingest[scan.name]), "PUT", f"{path}/projections/0", pixels

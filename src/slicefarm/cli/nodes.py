@@ -13,12 +13,13 @@ from pathlib import Path
 from typing import Annotated, Any
 
 import msgspec
+import psutil
 import typer
 import uvloop
 
 from slicefarm.cli.logs import log_as_node, log_as_text
 from slicefarm.local.limits import raise_open_file_limit
-from slicefarm.local.plan import LocalPlan
+from slicefarm.local.plan import LocalPlan, stores_for, workers_for
 from slicefarm.model.config import ClusterConfig, Placement, WorkerSettings, load_config
 from slicefarm.model.errors import Problem, invalid
 
@@ -31,9 +32,9 @@ Gups = Annotated[float | None, typer.Option(help="Cap a worker at this many 10^9
 
 def up(
     directory: Annotated[Path, typer.Option("--dir", help="Holds the data, the logs and cluster.json.")],
-    workers: Annotated[int, typer.Option(help="Worker processes.")] = LocalPlan.workers,
+    workers: Annotated[int | None, typer.Option(help="Worker processes. Default: one for 4 cores, or 2.")] = None,
     worker_cores: Annotated[int | None, typer.Option(help="Cores of each worker. Default: an even share.")] = None,
-    stores: Annotated[int, typer.Option(help="Stores in the storage tier.")] = LocalPlan.stores,
+    stores: Annotated[int | None, typer.Option(help="Stores in the tier. Default: one for 4 cores, or 3.")] = None,
     coordinators: Annotated[int, typer.Option(help="More than one needs etcd on PATH.")] = LocalPlan.coordinators,
     placement: Annotated[Placement, typer.Option(help="Where slices are saved first.")] = LocalPlan.placement,
     link_mb_s: Annotated[float | None, typer.Option(help="Cap the workers' link at this many MB/s each way.")] = None,
@@ -43,10 +44,11 @@ def up(
     """Run a cluster on this machine until SIGINT or SIGTERM."""
     from slicefarm.local.cluster import local_cluster
 
+    cores, memory_bytes = len(os.sched_getaffinity(0)), psutil.virtual_memory().total
     plan = LocalPlan(
-        workers=workers,
+        workers=workers_for(cores, memory_bytes, worker_cores) if workers is None else workers,
         worker_cores=worker_cores,
-        stores=stores,
+        stores=stores_for(cores, memory_bytes, directory) if stores is None else stores,
         coordinators=coordinators,
         placement=placement,
         link_mb_s=link_mb_s,

@@ -8,6 +8,10 @@ from slicefarm.model.config import GROUP_SHARE, Placement, WorkerSettings
 from slicefarm.model.errors import invalid
 
 MAX_NODES_IN_A_ROLE = 1024
+_CORES_A_NODE = 4
+"""A node's one event loop can feed about this many."""
+_MEMORY_BYTES_A_NODE = 8e9
+"""A worker's half of this holds a task of the widest scan."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -44,3 +48,17 @@ class LocalPlan:
         for field in ("worker_cores", "link_mb_s", "gups"):
             if (value := getattr(self, field)) is not None and not 0 < value < math.inf:
                 raise invalid(f"--{field.replace('_', '-')} is {value}, but must be a finite number above 0.")
+
+
+def workers_for(cores: int, memory_bytes: int, worker_cores: int | None) -> int:
+    """The default of `up` on a machine of this size."""
+    return max(LocalPlan.workers, _nodes_for(cores, memory_bytes, worker_cores or 0))
+
+
+def stores_for(cores: int, memory_bytes: int, directory: Path) -> int:
+    """Likewise, but a folder that is reopened keeps the stores that it has."""
+    return max(LocalPlan.stores, len(list(directory.glob("store-[0-9]*"))) or _nodes_for(cores, memory_bytes))
+
+
+def _nodes_for(cores: int, memory_bytes: int, cores_each: int = 0) -> int:
+    return min(cores // max(_CORES_A_NODE, cores_each), int(memory_bytes / _MEMORY_BYTES_A_NODE))

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from slicefarm.access.door import serving_clients
 from slicefarm.blobs.client import Stores
+from slicefarm.blobs.heap import keep_freed_memory
 from slicefarm.ledger.client import open_ledger
 from slicefarm.ledger.formats import claim_folder
 from slicefarm.model.config import ClusterConfig, node_named
@@ -17,7 +18,6 @@ from slicefarm.net.loops import run_together
 from slicefarm.store.archive import ArchiveService
 from slicefarm.store.copies import Allowance, CopyWriter
 from slicefarm.store.disk import Disk, NoCopyError
-from slicefarm.store.heap import keep_freed_memory
 from slicefarm.store.heartbeat import Outbox, keep_reporting
 from slicefarm.store.ingest import Ingest
 from slicefarm.store.metrics import StoreFigures

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from slicefarm import engine
 from slicefarm.blobs.client import Stores
+from slicefarm.blobs.heap import keep_freed_memory
 from slicefarm.blobs.parcels import SMALL_BYTES
 from slicefarm.blobs.pictures import reduced
 from slicefarm.model.config import ClusterConfig, WorkerSettings
@@ -42,6 +43,7 @@ _PREVIEW_REST_FACTOR = 3
 
 
 async def run_worker(config: ClusterConfig, name: str, settings: WorkerSettings) -> None:
+    keep_freed_memory()
     async with (
         node_session(config, behind_link=True) as session,
         contextlib.aclosing(LeaderLine(session, config, "nodes")) as leader,

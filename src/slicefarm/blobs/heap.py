@@ -1,7 +1,7 @@
 """Keeping freed memory for the next blob.
 
-By default glibc hands large buffers back to the kernel, so each blob is received into pages that must be faulted in
-again. On a virtual machine that held up a store's event loop for as long as 0.2 s.
+By default glibc hands large buffers back to the kernel, so each blob is made or received in pages that must be
+faulted in again. A virtual machine may have handed those on to its host, and then they cost seconds a gigabyte.
 """
 
 import ctypes

@@ -13,6 +13,7 @@ import uvloop
 from aiohttp import web
 
 from benchmarks.flags import parser_for, run
+from slicefarm.blobs.heap import keep_freed_memory
 from slicefarm.local.limits import raise_open_file_limit
 from slicefarm.local.ports import Ports
 from slicefarm.model.config import Node
@@ -20,7 +21,6 @@ from slicefarm.model.credentials import Credentials
 from slicefarm.net.calls import exchange, open_session
 from slicefarm.net.certificates import authority_pem
 from slicefarm.net.server import read_body, serving
-from slicefarm.store.heap import keep_freed_memory
 
 NewLoop = Callable[[], asyncio.AbstractEventLoop]
 

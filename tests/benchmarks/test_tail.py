@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from benchmarks.usage import Work, usage
+from benchmarks.workload import Workload
 from slicefarm import Client, Problem
 from slicefarm.model.api import ClusterStatus, WorkerStatus
 
@@ -66,3 +67,17 @@ def test_roles_that_share_only_flags_agree_and_wrong_slices_are_noticed(benchmar
     for how in [(), ("--digests-only",)]:
         assert len(benchmark("verifier", *name, "--seed", 9, *how, exit_code=1)["wrong_slices"]) == 20
     assert "Choose another --name" in benchmark("observer", *name, *start, exit_code=1)
+
+
+def test_a_found_centre_and_a_rerun_are_checked_too(benchmark):
+    figures = benchmark("tail", "--name", "bench/again", "--columns", 128, "--find-center", "--rerun")
+    assert figures["verdict"] == {"checked_slices": 40, "wrong_slices": [], "compared": "bytes"}
+    assert figures["observed"]["scans"][0]["rerun_s"] > 0
+
+
+def test_a_quarter_of_the_beamlines_has_the_same_clock_and_a_quarter_of_the_rows():
+    whole, quarter = Workload(beamlines=1).series, Workload(beamlines=0.25).series
+    assert [scan.last_due_s for scan in whole] == [scan.last_due_s for scan in quarter]
+    assert [scan.settings.rows for scan in whole] == [4 * scan.settings.rows for scan in quarter]
+    assert len({scan.settings for scan in whole}) == 4
+    assert len({scan.seed for scan in whole}) == len({scan.name for scan in whole}) == len(whole)

@@ -2,6 +2,7 @@ import os
 import subprocess
 import sys
 
+import msgspec
 import numcodecs
 import numpy as np
 import pytest
@@ -89,3 +90,15 @@ def test_the_scan_reconstructs_to_its_phantom(flats):
     )
     assert np.median(abs(volume - truth)[truth > 0]) < (0.05 if flats else 0.15)
     assert np.corrcoef(volume.ravel(), truth.ravel())[0, 1] > (0.97 if flats else 0.8)
+
+
+@pytest.mark.parametrize("dtype", ["uint8", "uint32", "float32"])
+def test_every_pixel_type_shows_the_same_sample(dtype):
+    def middle_slice(settings):
+        with engine.Threads(1) as threads:
+            return list(engine.reconstruct(settings, SyntheticScan(settings).read_band, threads))[1]
+
+    usual = synthetic_settings(rows=3, columns=64, angles=100)
+    other = msgspec.structs.replace(usual, dtype=dtype)
+    assert read_frame(SyntheticScan(other), "flats", 0).dtype == dtype
+    assert middle_slice(other) == pytest.approx(middle_slice(usual), abs=0.05 * float(middle_slice(usual).max()))

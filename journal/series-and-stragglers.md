@@ -1,0 +1,65 @@
+# Acknowledgements in a series, a hidden straggler, and lost leases
+
+All figures are from the full-size scan on 64 two-core workers, one run each unless stated. The current ones are in
+`docs/performance.md`. Stores and workers ran with timers round each stage, and logged the median and longest every 5 s.
+
+## Acknowledgements took 0.6 to 1.2 s at p99
+
+| Guess | Test | Result |
+|---|---|---|
+| The ledger read behind status requests | The time to commit a frame's record | 9 to 20 ms at the median, and long only when the store's own loop stood still. Wrong |
+| Senders make the next frames on the cores that send | Their CPU, and p99 against the stores' own times | 0.3 of 4 cores while sending, and the stores alone took as long. Wrong, though that work now has the lowest priority |
+| Erasing deleted scans, or scrubbing | Their timers against the slow intervals | Up to 0.19 s in a thread, and in 3 of about 140 slow intervals. Wrong |
+| The stores' cores are full | `top` | 45% busy without TLS, and 65% with it while two scans overlap. Half of that is the machine's network and disk. Partly right |
+| Fresh memory | Page faults against the event loop's delay | Up to 76,000 faults in 5 s, with delays of up to 0.2 s. Intervals with none stayed under 25 ms. Right |
+| Not guessed: paths differ | The time to receive a frame | 30, 107, 166 or 380 ms, the same few values again and again. That is 280 to 22 MB/s, probably by the pair of machines |
+| Not guessed: TLS handshakes | When the slow frames came, once TLS was on | Nearly all in a scan's first 5 s, when opening a connection took up to 0.27 s |
+
+One in a hundred is 30 frames, or 0.3 s of the scan, so a single hiccup sets p99. Three changes followed:
+
+- Stores tell glibc to keep freed memory. After the first two scans they fault in next to nothing.
+- A peer that takes twice the usual time gets one turn in eight. Picking by lot with the same weights was tried first, and
+  spread 30 frames over three equal stores as unevenly as 5 to one of them. Favouring the quickest would fill their disks first.
+- Nodes greet every store before a scan needs it, and a sender does so with its first frame.
+
+| p99, s | One scan | A series, by scan |
+|---|---|---|
+| Before, no TLS, 32 stores | 0.34 | 0.45 to 0.65 |
+| The first two changes, TLS, 32 stores | 0.53 to 0.69 in five runs | 0.49 to 0.80 |
+| All three, TLS, 32 stores | 0.40 to 0.42 in three runs | 0.58 to 0.64 in six scans of a backlog |
+| All three, TLS, 48 stores | | 0.41 to 0.53 |
+
+The first two changes were never measured alone, since TLS arrived with them. While scans overlap, a store moves
+about 170 MB/s through TLS and two synced writes, so the rest is a matter of the tier's size. Forwarding a frame while it
+still arrives would save perhaps a third of each acknowledgement, and was again left out for the code that it needs.
+
+## A worker's speed sank from scan to scan
+
+Nobody was looking for this. In the sixth scan of a series the shares became uneven. By the tenth they ran from 16 to 120
+rows, the largest worker held 4.4 GB, and the tail had reached 26.8 s. Only steps of 20 ms or more updated a worker's speed,
+to keep overheads out. A live scan's steps take 4 ms, so only the unlucky ones counted, and a worker that is never idle
+never calibrates. A step now also counts by its size. All ten scans then had 32 rows on every worker.
+
+## A slow worker under `tier` was not backed up
+
+The earlier guess was that the link slows the others too, and that was half of it. The timeline showed that the slowed
+worker began returning 3 s late, because it had to catch up on computing. After that it took 0.85 s a slice, against the
+0.72 s to which the link held everyone. So it was never 2.5 times slower, and had nine slices left when the rest were done.
+
+| Option | Tail, s |
+|---|---|
+| As it was | 26.8, and 27.8 on other machines |
+| Compare with the pace that the others could keep now that most have left the link. Chosen | 24.5 |
+| Back up early, by each worker's forecast end | Not built. A backup makes its taker late by the same forecast, so backups would breed |
+
+## Healthy workers lost leases
+
+A worker's reports usually took 0.29 s, and now and then 0.55, 1.0 or 2.05 s. Those are TCP's doubling waits: the full link
+drops packets, and four losses running outlast a lease. Smaller send buffers had only made that rarer. A report that is
+0.35 s overdue is now also sent on a second connection, and later on a third. Ten scans had lost 8 leases; the next ten
+lost none. A longer lease would have slowed every real recovery.
+
+## The first look with a paused coordinator
+
+It took 5.6 s. The new leader did not know the awaited row until the reader asked again, so the worker filled its share of
+the link with other slices first. Workers now remember awaited rows across a change of leader: 3.0 s, of which the takeover is about half.

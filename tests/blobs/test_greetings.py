@@ -1,0 +1,31 @@
+import asyncio
+
+import msgspec
+from aiohttp import web
+
+from slicefarm.blobs.client import Stores
+from slicefarm.model.config import StoreNode
+from slicefarm.model.credentials import Credentials
+from slicefarm.net.calls import node_session
+from slicefarm.net.server import message_response, serving
+from tests.coordinator.stage import config
+
+
+async def test_the_first_real_request_finds_a_connection_although_another_store_is_away(unused_tcp_port_factory):
+    nodes = [StoreNode(name=name, machine=name, port=unused_tcp_port_factory(), data_dir="") for name in ("away", "up")]
+    cluster, arrived = msgspec.structs.replace(config(tls=True), stores=nodes), asyncio.Queue()
+
+    async def note(request):
+        arrived.put_nowait(request.transport)
+        return message_response([] if request.path == "/scans" else None)
+
+    routes = [web.post("/greetings", note), web.post("/scans", note)]
+    async with serving(cluster.stores[1], Credentials(cluster.secret), routes, 100), node_session(cluster) as session:
+        stores = Stores(session, cluster, "tier")
+        greeting = asyncio.create_task(stores.keep_connected("tier"))
+        greeted_on = await arrived.get()
+        await asyncio.sleep(0.5)
+        await stores.list_scans("up")
+        assert await arrived.get() is greeted_on
+        assert not greeting.done()
+        greeting.cancel()

@@ -127,6 +127,12 @@ def test_a_list_that_does_not_fit_is_refused(tmp_path, log):
         Read(tiff_folder(tmp_path, angles=log))
 
 
+def test_a_path_means_the_current_folder_before_the_scans(tmp_path, monkeypatch):
+    np.savetxt(tmp_path / "angles.txt", ANGLES)
+    monkeypatch.chdir(tmp_path)
+    assert Read(tiff_folder(tmp_path / "scan", angles=ANGLES + 1), angles="angles.txt").is_the_scan()
+
+
 def test_one_of_several_lists_of_angles_must_be_chosen(tmp_path):
     np.savetxt(tiff_folder(tmp_path) / "theta_old.txt", ANGLES + 1)
     with pytest.raises(Problem, match="several lists of angles"):

@@ -86,6 +86,8 @@ class Contents:
 
     def __init__(self, name: str) -> None:
         self.name = name
+        self.lists: list[Path] = []
+        """Text files that have been read."""
         self.notes: list[str] = []
         """What has been assumed so far. No note holds a path, so that a copy of the file gives the same settings."""
 

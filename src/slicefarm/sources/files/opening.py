@@ -26,10 +26,8 @@ from slicefarm.sources.files.nexus import KeyedFrames, find_entries
 @contextlib.contextmanager
 def open_scan(path: Path, choices: Choices) -> Iterator[FileScan]:
     with hdf5.Hdf5Files() as files:
-        opening = _Opening(path, files)
         with reading(path, *hdf5.FAILURES):
-            scan = opening.scan(choices)
-        scan.files |= {*files.opened, *opening.lists}
+            scan = _Opening(path, files).scan(choices)
         yield scan
 
 
@@ -37,7 +35,7 @@ class _Opening:
     def __init__(self, path: Path, files: hdf5.Hdf5Files) -> None:
         self._path, self._files = path, files
         self._folder = path if path.is_dir() else None
-        self.lists: list[Path] = []
+        self._lists: list[Path] = []
 
     def scan(self, choices: Choices) -> FileScan:
         locators: dict[FrameKind, str | None] = {"flats": choices.flats, "darks": choices.darks}
@@ -54,7 +52,10 @@ class _Opening:
             for kind, locator in locators.items()
             if locator is not None
         }
-        return assemble(contents, choices, None if choices.angles is None else self._angles(choices.angles), borrowed)
+        angles = None if choices.angles is None else self._angles(choices.angles)
+        scan = assemble(contents, choices, angles, borrowed)
+        scan.files |= {*self._files.opened, *self._lists, *contents.lists}
+        return scan
 
     def _contents(self, path: Path, choices: Choices, taken: Sequence[Path] = ()) -> Contents:
         if not path.is_dir() and not path.is_file():
@@ -122,7 +123,7 @@ class _Opening:
         if inside is not None:
             return hdf5.angle_list(hdf5.require(self._files.open(path), inside))
         if path.exists() and not path.is_dir() and not h5py.is_hdf5(path):
-            self.lists.append(path)
+            self._lists.append(path)
             return read_angles(path)
         other = self._contents(path, Choices())
         if (angles := other.angles()) is None:
@@ -133,7 +134,7 @@ class _Opening:
         """The file, and the path inside it."""
         name, separator, inside = locator.partition("::")
         path = Path(name).expanduser()
-        if self._folder and (self._folder / path).exists():
+        if self._folder and not path.exists() and (self._folder / path).exists():
             path = self._folder / path
         if separator:
             return path, inside
@@ -141,12 +142,18 @@ class _Opening:
             file = self._files.open(self._path)
             if hdf5.get(file, locator) is not None or hdf5.broken_link(file, locator):
                 return self._path, locator
-            if not tiff.matching(locator):
+            if not self._tiffs(locator):
                 raise invalid(f"{locator} is neither a file nor a dataset of {self._path}.")
         return path, None
 
     def _tiffs(self, locator: str) -> list[Path]:
-        return tiff.matching(locator, self._folder) or tiff.matching(f"{locator}/*", self._folder)
+        found = (
+            tiff.matching(pattern, root)
+            for root in (Path(), self._folder)
+            if root
+            for pattern in (locator, f"{locator}/*")
+        )
+        return next(filter(None, found), [])
 
 
 def _stacks(file: h5py.File) -> list[str]:

@@ -23,13 +23,10 @@ def is_tiff(path: Path) -> bool:
         return file.read(4) in _SIGNATURES
 
 
-def matching(pattern: str, folder: Path | None = None) -> list[Path]:
-    """The TIFF files that a pattern such as `flat_*.tif` names, in `folder` or else in the current one."""
-    for root in (folder, Path()) if folder else (Path(),):
-        names = [PurePath(name) for name in glob.glob(pattern, root_dir=root)]  # noqa: PTH207 (It may be absolute.)
-        if found := tiff_names.in_natural_order(list(filter(_is_named_tiff, names))):
-            return [root / name for name in found]
-    return []
+def matching(pattern: str, folder: Path) -> list[Path]:
+    """The TIFF files that a pattern such as `flat_*.tif` names."""
+    names = map(PurePath, glob.glob(pattern, root_dir=folder))  # noqa: PTH207 (It may be absolute.)
+    return [folder / name for name in tiff_names.in_natural_order(list(filter(_is_named_tiff, names)))]
 
 
 class TiffFiles(Contents):
@@ -73,7 +70,7 @@ class TiffFolder(TiffFiles):
         if not (tiffs := list(filter(_is_named_tiff, self._names))):
             inside = [name for name in self._names if name.suffix.lower() in (".h5", ".hdf5", ".nx", ".nxs")]
             raise invalid(f"{folder} has no TIFF files." + (f" Name one scan: {listed(inside)}." if inside else ""))
-        chosen = [] if projections is None else matching(projections, folder)
+        chosen = [] if projections is None else matching(projections, folder) or matching(projections, Path())
         if projections is not None and not chosen:
             raise invalid(f"No TIFF file in {folder} matches --projections {projections}.")
         named = {path.absolute() for path in (*taken, *chosen)}
@@ -102,7 +99,8 @@ class TiffFolder(TiffFiles):
         lists = [name for name in self._names if _ANGLE_FILE.fullmatch(name.name) and (self._folder / name).is_file()]
         if len(lists) > 1:
             raise invalid(f"{self.name} has several lists of angles: {listed(lists)}. Choose one with --angles.")
-        return read_angles(self._folder / lists[0]) if lists else None
+        self.lists = [self._folder / name for name in lists]
+        return read_angles(self.lists[0]) if lists else None
 
     def _main_series(self, names: list[PurePath]) -> list[Path]:
         """The one series with several frames. Lone images beside it are strays."""

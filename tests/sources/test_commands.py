@@ -15,7 +15,7 @@ from slicefarm.model.scan import FRAME_KINDS
 from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
 from tests.engine.test_samples import PASS_MARK, distance
 from tests.sources.scan_files import dxchange, tiff_folder
-from tests.system.commands import refusal, slicefarm
+from tests.system.commands import refusal, slicefarm, succeeds
 from tests.waiting import eventually
 
 SOURCE = SyntheticScan(synthetic_settings(rows=11, columns=65, angles=90, flats=5, darks=2), seed=5)
@@ -103,10 +103,30 @@ def test_both_commands_take_the_same_choices_and_find_the_same_centre(scan, loca
     assert said.splitlines()[0] == said_there.splitlines()[0]
 
 
+def test_a_simulation_may_keep_its_centre_secret_in_a_file_and_on_a_cluster(tmp_path, cluster_file, local):
+    flags = ["--rows", 11, "--columns", 65, "--angles", 90, "--find-center", "--filter", "hann", "--remove-rings"]
+    succeeds("simulate", *flags, "--out", tmp_path / "scan.h5")
+    succeeds("simulate", *flags, "--cluster", cluster_file, "--scan", "files/secret", "--fps", 1000)
+    volume, recipe, _ = local(tmp_path / "scan.h5")
+    assert recipe["search"]["center"] == pytest.approx(SETTINGS.center, abs=0.5)
+    assert (recipe["settings"]["filter"], recipe["settings"]["remove_rings"]) == ("hann", True)
+    assert volume.tobytes() == volume_of(cluster_file, "files/secret").tobytes()
+
+
 def test_a_range_of_rows_has_the_bytes_of_those_rows(scan, local, reference):
     volume, recipe, _ = local(scan, *CENTER, "--rows", "3:9")
     assert volume.tobytes() == reference[3:9].tobytes()
     assert recipe["origin"]["asked"] == {"row_range": [3, 9]}
+
+
+def test_a_sweep_gives_one_row_at_many_centres_with_a_picture_of_each(scan, tmp_path, local, reference):
+    volume, recipe, _ = local(scan, *CENTER, "--sweep", 4, "--sweep-width", 1)
+    centers = [SETTINGS.center + step / 2 for step in range(-2, 3)]
+    assert recipe["origin"]["asked"] == {"sweep": {"row": 4, "centers": centers}}
+    assert volume[2].tobytes() == reference[4].tobytes()
+    assert volume[0].tobytes() == local(scan, "--center", centers[0], "--rows", "4:5")[0].tobytes()
+    pictures = sorted((tmp_path / "out-row-4").glob("*.png"))
+    assert [float(path.stem.removeprefix("center_")) for path in pictures] == centers
 
 
 def test_an_earlier_scan_lends_its_centre_flats_and_darks(scan, tmp_path, submit, reference):
@@ -141,6 +161,7 @@ def test_a_full_turn_about_an_axis_near_the_edge_is_refused_by_name(scan, tmp_pa
     ("flags", "words"),
     [
         ("--out out.npy --rows 3:9", "within 0:5"),
+        ("--out out.npy --sweep 5", "no row 5"),
         ("--out out.npy --rows 3", "FIRST:STOP"),
         ("--out tiffs/flat_0.tif --flats tiffs", "the scan itself"),
         ("--out tiffs/angles.txt --angles tiffs/angles.txt", "the scan itself"),

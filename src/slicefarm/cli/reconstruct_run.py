@@ -5,9 +5,13 @@ import uuid
 from pathlib import Path
 
 import msgspec
+import numpy as np
 
 from slicefarm import engine
 from slicefarm.cli.progress import progress_bars
+from slicefarm.cli.reports import printable
+from slicefarm.export.record import pretty_json
+from slicefarm.export.sweep import Pictures
 from slicefarm.model.recipe import SOFTWARE, CenterSearch, Flaws, Origin, Recipe, Rerun, Sweep, warnings_about
 from slicefarm.model.scan import ScanSettings
 from slicefarm.sources.files import FileScan
@@ -39,6 +43,13 @@ def write_slices(
     return Flaws.total(flaws[: len(rows)])
 
 
+def save_pictures(sweep: Path, pictures: Pictures) -> None:
+    """The middle one goes first, since it sets the contrast."""
+    slices = np.load(sweep, "r")
+    for index in sorted(range(len(slices)), key=lambda index: index != len(slices) // 2):
+        pictures.save(index, slices[index])
+
+
 def _by_bands(
     scan: FileScan, rows: range, folder: Path, spare_bytes: int = 0
 ) -> contextlib.AbstractContextManager[FileScan | Unpacked]:
@@ -60,10 +71,10 @@ def write_recipe(
         engine=engine.fingerprint(),
         software=SOFTWARE,
         search=search,
-        origin=Origin(scan=ascii(str(file.absolute()))[1:-1], scan_id="", rows=settings.rows, asked=asked),
+        origin=Origin(scan=printable(str(file.absolute())), scan_id="", rows=settings.rows, asked=asked),
         flaws=flaws,
         warnings=warnings_about(settings, search, flaws, 1 if sweep else count),
     )
     with whole_file(out.with_suffix(".recipe.json")) as stream:
-        stream.write(msgspec.json.format(msgspec.json.encode(recipe)) + b"\n")
+        stream.write(pretty_json(recipe))
     return recipe

@@ -8,16 +8,17 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, Literal
 
 import typer
+from msgspec.structs import replace
 
 from slicefarm.model.errors import invalid
-from slicefarm.model.recipe import CenterSearch, Recipe
+from slicefarm.model.recipe import CenterSearch, Recipe, Sweep
 from slicefarm.model.scan import FilterName, ScanSettings
 
 if TYPE_CHECKING:
     from slicefarm.sources.files import Choices
 
 _SHAPE, _STREAMING, _PARTS, _ANGLES = "The scan", "Streaming", "Where the frames are", "Angles"
-_REUSE = "From an earlier scan on the cluster"
+_SWEEP, _REUSE = "Choosing a centre by eye", "From an earlier scan on the cluster"
 _LOCATOR = "a file, a folder, a 'pattern*.tif', a /dataset of FILE, or OTHER.h5::/dataset"
 
 
@@ -60,6 +61,11 @@ def reconstruct(
     window: Filter = None,
     remove_rings: RemoveRings = None,
     rows: Rows = None,
+    sweep: Annotated[
+        int | None, _option(_SWEEP, "ROW", "Only this row, at many centres, with a picture of each.")
+    ] = None,
+    sweep_width: Annotated[float, _option(_SWEEP, None, "How far to go to each side of the centre, in columns.")] = 10,
+    sweep_step: Annotated[float, _option(_SWEEP, None, "From one centre to the next.")] = 0.5,
     pixel_size_um: _PixelSize = None,
     threads: Annotated[int | None, typer.Option(help="Default: every core. It never changes the result.")] = None,
     entry: _Entry = None,
@@ -78,23 +84,34 @@ def reconstruct(
     Without --center, the centre is searched for. The recipe goes beside the slices, as OUT.recipe.json.
     """
     from slicefarm import engine
-    from slicefarm.cli.reconstruct_run import with_center, write_recipe, write_slices
+    from slicefarm.cli.reconstruct_run import save_pictures, with_center, write_recipe, write_slices
+    from slicefarm.cli.reports import printable
+    from slicefarm.export.sweep import Pictures, plan_sweep
     from slicefarm.sources.files import open_scan
 
+    if sweep is not None and rows is not None:
+        raise invalid("Give only one of --rows and --sweep.")
     with (
         open_scan(file, _choices(locals())) as source,
         engine.Threads(len(os.sched_getaffinity(0)) if threads is None else threads) as pool,
     ):
         if out.is_file() and any(map(out.samefile, source.files)):
             raise invalid(f"--out is the scan itself, or a part of it: {out}. Give the name of a new .npy file.")
-        part = range(*row_range(rows or ":", 0, source.settings.rows))
+        part: range | Sweep = range(*row_range(rows or ":", 0, source.settings.rows))
         warn(source.settings.notes)
         settings, search = with_center(source, out.parent)
         _tell_center(search)
+        folder, pictures = out.parent / f"{out.stem}-row-{sweep}", None
+        if sweep is not None:
+            part = plan_sweep(settings, sweep, center, sweep_width, sweep_step)
+            pictures = Pictures(folder, printable(str(file.resolve())), part)
         flaws = write_slices(source, settings, part, pool, out)
     recipe = write_recipe(file, settings, part, search, flaws, out)
     warn(warning for warning in recipe.warnings if warning not in settings.notes)
     typer.echo(f"Wrote {recipe.settings.rows} slices of {settings.columns} x {settings.columns} to {out}.")
+    if pictures:
+        save_pictures(out, pictures)
+        typer.echo(f"{folder} has a picture for each centre. Pick the sharpest, and give its centre with --center.")
 
 
 def submit(
@@ -163,8 +180,10 @@ def row_range(text: str, first: int, stop: int) -> tuple[int, int]:
 
 
 def warn(warnings: Iterable[str]) -> None:
+    from slicefarm.cli.reports import printable
+
     for warning in warnings:
-        typer.echo(f"Warning: {warning}", err=True)
+        typer.echo(f"Warning: {printable(warning)}", err=True)
 
 
 def _tell_center(search: CenterSearch | None) -> None:
@@ -193,6 +212,11 @@ def simulate(
     flats: Annotated[int, typer.Option(rich_help_panel=_SHAPE)] = 20,
     darks: Annotated[int, typer.Option(rich_help_panel=_SHAPE)] = 10,
     seed: Annotated[int, typer.Option(min=0, help="Decides the gains and the noise.", rich_help_panel=_SHAPE)] = 0,
+    find_center: Annotated[
+        bool, typer.Option("--find-center", help="Keep the centre secret, so that it must be searched for.")
+    ] = False,
+    window: Filter = None,
+    remove_rings: RemoveRings = None,
     fps: Annotated[float, typer.Option(help="Frames a second.", rich_help_panel=_STREAMING)] = 100,
     flats_last: Annotated[bool, typer.Option(help="Flats follow the projections.", rich_help_panel=_STREAMING)] = False,
     deadline_s: Annotated[float, typer.Option(help="The tail to ask for.", rich_help_panel=_STREAMING)] = 60,
@@ -213,8 +237,9 @@ def simulate(
     from slicefarm.sources.synthetic import synthetic_settings
 
     settings = synthetic_settings(rows, columns, angles, flats, darks, fps, deadline_s)
+    settings = replace(settings, filter=window or settings.filter, remove_rings=bool(remove_rings))
     if out is not None and cluster is None and scan is None:
-        _write_synthetic(settings, seed, out)
+        _write_synthetic(settings, seed, find_center, out)
         return
     if out is not None or cluster is None or scan is None:
         raise invalid("Give either --out FILE to write the scan, or --cluster FILE --scan GROUP/NAME to stream it.")
@@ -227,6 +252,7 @@ def simulate(
         settings=settings,
         seed=seed,
         flats_last=flats_last,
+        hides_center=find_center,
         start_at=start_at,
         patience_s=patience_s,
     )
@@ -237,12 +263,16 @@ def simulate(
         _report_tail(cluster, scan, settings, started_at, patience_s)
 
 
-def _write_synthetic(settings: ScanSettings, seed: int, out: Path) -> None:
+def _write_synthetic(settings: ScanSettings, seed: int, hides_center: bool, out: Path) -> None:
     from slicefarm.sources.dxchange import write_dxchange
     from slicefarm.sources.synthetic import SyntheticScan
 
-    write_dxchange(SyntheticScan(settings, seed), out)
-    typer.echo(f"Wrote {settings.frames} frames to {out}. The centre, {settings.center:g}, is recorded there.")
+    source = SyntheticScan(settings, seed)
+    if hides_center:
+        source.settings = replace(settings, center=None)
+    write_dxchange(source, out)
+    recorded = "is not recorded" if hides_center else "is recorded"
+    typer.echo(f"Wrote {settings.frames} frames to {out}. The centre, {settings.center:g}, {recorded} there.")
 
 
 def _report_tail(cluster: Path, scan: str, settings: ScanSettings, started_at: float, patience_s: float) -> None:

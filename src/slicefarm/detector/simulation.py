@@ -11,6 +11,7 @@ from pathlib import Path
 
 import psutil
 import uvloop
+from msgspec.structs import replace
 
 from slicefarm.client import AsyncClient
 from slicefarm.client.access import load_access
@@ -35,6 +36,8 @@ class Simulation:
     settings: ScanSettings
     seed: int = 0
     flats_last: bool = False
+    hides_center: bool = False
+    """Then the cluster has to search for it."""
     start_at: float | None = None
     """Unix time. By default, shortly after the frames are ready."""
     patience_s: float = PATIENCE_S
@@ -82,10 +85,11 @@ def _send_share(
         read = frames.read
     else:
         read = functools.partial(read_frame, SyntheticScan(simulation.settings, simulation.seed))
+    declared = replace(simulation.settings, center=None) if simulation.hides_center else simulation.settings
     start_at = agree_start()
 
     async def send() -> list[Delivery]:
         async with AsyncClient.from_file(simulation.cluster, simulation.patience_s) as client:
-            return await open_and_stream(client, simulation.scan, simulation.settings, exposures, read, start_at)
+            return await open_and_stream(client, simulation.scan, declared, exposures, read, start_at)
 
     return start_at, uvloop.run(send())

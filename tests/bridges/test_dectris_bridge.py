@@ -5,15 +5,18 @@ import hashlib
 import json
 import resource
 import signal
+import socket
 from types import SimpleNamespace
 
+import h5py
 import numpy as np
 import tifffile
 from aiohttp import web
 
 from benchmarks.live_detectors import stream2_array, stream2_message
-from tests.bridges.rig import CENTER, START_DEG, new_scan
+from tests.bridges.rig import CENTER, START_DEG, new_scan, rerun_as_told
 from tests.system.farm import scan_path
+from tests.system.scans import Scan
 from tests.waiting import eventually
 
 RECORDED_SHA256 = "cf12323dbcdb88976a6e32f27a352d8a55b8561fc43409d87dab725dc98c0387"
@@ -138,6 +141,10 @@ def test_lost_and_damaged_frames_are_reported_by_index_and_the_rest_keep_their_a
     for index in (1, 6, 10):
         saved = farm.get(f"{scan_path(scan.name)}/projections/{index}").content
         assert saved == scan.frames["projections"][index].tobytes()
+    scan.name, kept = rerun_as_told(bridge, farm, scan), [1, 2, 3, 6, 8, 9, 10]
+    scan.frames["projections"] = scan.frames["projections"][kept]
+    scan.settings["angles_deg"] = [START_DEG + 15 * index for index in kept]
+    farm.check(scan)
 
 
 def test_an_outage_in_mid_scan_spills_to_disk_and_loses_nothing(start_farm, bridges, dectris):
@@ -254,3 +261,35 @@ def test_images_whose_start_was_missed_are_set_aside_as_tiffs(farm, bridges, dec
     bridge.stops(3)
     files = sorted(bridges.spool.glob("aside/*/*.tiff"))
     assert np.array_equal([tifffile.imread(file) for file in files], scan.frames["projections"][3:])
+
+
+def test_a_peer_that_announces_a_terabyte_is_dropped_and_asked_again(farm, bridges):
+    greeting = b"\xff" + bytes(8) + b"\x7f\x03\x00NULL".ljust(55, b"\0")
+    ready = b"\x04\x1a\x05READY\x0bSocket-Type\0\0\0\x04PUSH"
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        server.settimeout(60)
+        bridge = bridges.start(farm, "dectris", f"127.0.0.1:{server.getsockname()[1]}")
+        with server.accept()[0] as peer:
+            peer.sendall(greeting + ready)
+            bridge.says("Connected to")
+            peer.sendall(b"\x02" + (1 << 40).to_bytes(8))
+            server.accept()[0].close()
+    bridge.stops(3)
+    assert "announced a message of over 1 GiB" in bridge.log
+
+
+def test_the_pin_scan_is_centred_and_gives_the_bytes_of_the_engine(shared, farm, bridges, dectris):
+    with h5py.File(shared / "data/pin/pin.nx") as file:
+        frames = file["entry0000/instrument/detector/data"][:]
+    angles = "--rotation-start", -88, "--rotation-step", 2
+    bridge = bridges.connect(farm, "dectris", dectris.address, *angles, "--scans", 1)
+    for series_id, (marker, some) in enumerate({"dark": frames[:1], "flat": frames[1:2], None: frames[2:]}.items()):
+        send(dectris, series(series_id, some, marker, "bslz4"))
+    bridge.exits(0)
+    settings = {"rows": 135, "columns": 160, "flats": 1, "darks": 1, "angles_deg": list(range(-88, 94, 2))}
+    scan = Scan("", settings, {"darks": frames[:1], "flats": frames[1:2], "projections": frames[2:]})
+    bridge.name(scan)
+    farm.wait(scan)
+    settings["center"] = farm.status(scan)["center"]
+    assert 85.25 <= settings["center"] <= 86.1
+    farm.check(scan)

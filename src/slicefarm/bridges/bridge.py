@@ -129,6 +129,8 @@ class _Bridge:
             if signal.getsignal(number) != signal.SIG_IGN:
                 asyncio.get_running_loop().add_signal_handler(number, self._stop)
         self._spool.sort_out_strays()
+        if not self._spool.state.protocol:
+            self._assembly.end()  # A crash left it open, and nothing can carry it on.
         self._intake.settle()
         if self._assembly.scans:
             log.info("Carrying on with %d scans from %s.", len(self._assembly.scans), self._spool.folder)

@@ -22,6 +22,8 @@ log = logging.getLogger(__name__)
 PORT = 31001
 _QUEUED_MESSAGES = 16
 _LOOK_UP_S = 0.1
+_GIVEN_UP_MS = 2000
+_EVENTS = zmq.EVENT_HANDSHAKE_SUCCEEDED | zmq.EVENT_DISCONNECTED | zmq.EVENT_CONNECT_RETRIED
 _OPTIONS = {
     zmq.RCVHWM: _QUEUED_MESSAGES,
     zmq.MAXMSGSIZE: 1 << 30,
@@ -49,7 +51,7 @@ class Listener:
         with zmq.asyncio.Context() as context, context.socket(zmq.PULL) as socket:
             for option, value in _OPTIONS.items():
                 socket.setsockopt(option, value)
-            with socket.get_monitor_socket(zmq.EVENT_HANDSHAKE_SUCCEEDED | zmq.EVENT_DISCONNECTED) as events:
+            with socket.get_monitor_socket(_EVENTS) as events:
                 try:
                     socket.connect(self._url)
                 except zmq.ZMQError as error:
@@ -57,7 +59,7 @@ class Listener:
                         f"Cannot connect to {self._url}: {error.strerror}. Give HOST or HOST:PORT."
                     ) from error
                 log.info("Waiting for the detector at %s.", self._url)
-                watcher = asyncio.create_task(self._watch(events))
+                watcher = asyncio.create_task(self._watch(socket, events))
                 try:
                     await self._read(socket)
                 finally:
@@ -101,12 +103,16 @@ class Listener:
             self._sorter.ended(message)
         self._intake.settle()
 
-    async def _watch(self, events: zmq.asyncio.Socket) -> None:
+    async def _watch(self, socket: zmq.asyncio.Socket, events: zmq.asyncio.Socket) -> None:
         while True:
             event = parse_monitor_message(await events.recv_multipart())["event"]
             was_connected, self._connected = self._connected, event == zmq.EVENT_HANDSHAKE_SUCCEEDED
             if self._connected != was_connected:
                 log.info("Connected to %s." if self._connected else "Lost %s, and trying again.", self._url)
+            if event == zmq.EVENT_DISCONNECTED and not await events.poll(_GIVEN_UP_MS):
+                self._intake.report.refused("The detector broke ZeroMQ's rules, or announced a message of over 1 GiB.")
+                socket.disconnect(self._url)  # After that, ZeroMQ does not try again by itself.
+                socket.connect(self._url)
 
 
 def _url(address: str) -> str:

@@ -51,6 +51,9 @@ class Part(msgspec.Struct):
     frames: dict[int, Frame] = {}
     """While it waits for projections."""
 
+    def is_same(self, other: "Part") -> bool:
+        return (self.label, self.ids[0]) == (other.label, other.ids[0])
+
 
 class Series(msgspec.Struct):
     key: tuple[int, str]
@@ -194,14 +197,15 @@ class Sorter:
                 self._begin_scan(series, start, part, frame, follows)
             else:
                 self._begin_references(series, part, follows)
-        if series.fault:
-            self._stray(series, frame)
-        elif part.kind and part.first_slot is not None:
+        waiting = next((other for other in self.memory.waiting[::-1] if other.is_same(part)), None)
+        if part.kind and part.first_slot is not None:
             self._assembly.place(part.kind, part.first_slot + index, frame)
-        elif index in self.memory.waiting[-1].frames:
+        elif waiting is None:
+            self._stray(series, frame)
+        elif index in waiting.frames:
             self._assembly.drop([frame])
         else:
-            self.memory.waiting[-1].frames[index] = frame
+            waiting.frames[index] = frame
         return None
 
     def _begin_references(self, series: Series, part: Part, follows: bool) -> None:
@@ -215,6 +219,8 @@ class Sorter:
                 if first_slot is None and scan:
                     scan.uncounted.remove(kind)
                     part.first_slot = self._assembly.expect(kind, len(part.ids))
+                elif len(part.ids) != (count := self._agreed.counts.get(kind)):
+                    self._assembly.remark(f"Series {series_id} has {len(part.ids)} {kind}, but --{kind} is {count}.")
                 return
         self._end_scan()
         if part.kind is None and not self._agreed.order:

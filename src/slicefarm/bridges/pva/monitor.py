@@ -7,7 +7,7 @@ import logging
 import time
 from typing import Any
 
-from p4p.client.raw import Context
+from p4p.client.raw import Context, Disconnected
 
 from slicefarm.bridges.assembly import Frame
 from slicefarm.bridges.bridge import Intake
@@ -48,15 +48,16 @@ class Monitor:
         return b"", []
 
     async def listen(self) -> None:
-        self._intake.assembly.end()  # A crash may have left a scan open.
-        self._intake.settle()
         wake = functools.partial(asyncio.get_running_loop().call_soon_threadsafe, self._arrived.set)
         with open_context() as context, contextlib.ExitStack() as stack:
             variables = {name: stack.enter_context(context.monitor(pv, wake)) for name, pv in self._watched.items()}
             log.info("Waiting for %s.", ", ".join([*self._watched.values(), self._channel]))
             await self._hear_variables(variables)
             request = f"record[queueSize={_QUEUED_UPDATES}]field()"
-            await self._read(stack.enter_context(context.monitor(self._channel, wake, request)), variables)
+            while not self._intake.stopping.is_set():
+                with context.monitor(self._channel, wake, request) as images:
+                    await self._read(images, variables)
+                await self._wait()
         self._sequencer.stop()
 
     async def _hear_variables(self, variables: dict[str, Any]) -> None:
@@ -73,6 +74,9 @@ class Monitor:
             if (update := images.pop()) is not None:
                 self._read_variables(variables)
                 await self._take(update)
+                if isinstance(update, Exception) and not isinstance(update, Disconnected):
+                    await asyncio.sleep(1)
+                    return  # The server ended or refused this subscription, which is not renewed by itself.
                 heard_s = time.monotonic()
                 await asyncio.sleep(0)
             elif last_call_s:

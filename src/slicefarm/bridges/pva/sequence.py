@@ -175,7 +175,8 @@ class Sequencer:
             held.acquisition_start = tick.position
         held.ticks.append(tick)
         held.is_live_view &= held.too_long or not tick.gap or plan.running is False
-        if tick.position - held.acquisition_start >= held.plan.angles:
+        is_idle = held.is_live_view and plan.running is False and plan.before  # No need to hold it for proof.
+        if is_idle or held.too_long or tick.position - held.acquisition_start >= held.plan.angles:
             held.too_long = True
             held.is_live_view |= bool(plan.before) and not self._lead.references and not held.overruns_a_scan
             self._let_go(held, len(held.ticks))

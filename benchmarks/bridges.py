@@ -7,6 +7,7 @@ is how long after the last frame everything is saved. Frames are noisy, and a sa
 
 import argparse
 import contextlib
+import json
 import os
 import re
 import subprocess
@@ -38,8 +39,11 @@ class Load:
     side: int = flag(2048, "rows and columns of a uint16 frame")
     frames: int = flag(600, "projections")
     fps: float | None = flag(None, "the detector's own rate", float)
+    outage_s: float = flag(0.0, "pause every store for this long, a fifth of the way in")
+    memory_mb: int = flag(4000, "the bridge's limit")
+    spool_in: Path = flag(Path(tempfile.gettempdir()), "where the bridge spills", Path)
     stores: int = flag(4, "of the cluster")
-    data_in: Path = flag(Path("/dev/shm"), "where the stores and the spool keep their files", Path)
+    data_in: Path = flag(Path("/dev/shm"), "where the stores keep their files", Path)
 
 
 @dataclass(frozen=True)
@@ -127,12 +131,14 @@ def measure(arguments: argparse.Namespace) -> Figures:
     frames = [generator.poisson(8000, (load.side, load.side)).astype(np.uint16) for _ in range(_DISTINCT_FRAMES)]
     with contextlib.ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=load.data_in)))
-        # No centre is given, and the last frame is followed by a cancel, so that the workers leave the cores alone.
+        # Without a centre, the workers leave the cores alone until the last frame.
         cluster = stack.enter_context(local_cluster(folder / "cluster", LocalPlan(workers=1, stores=load.stores)))
         client = stack.enter_context(Client.from_file(cluster))
         detector = stack.enter_context({"dectris": _dectris, "pva": _pva}[load.protocol](load, frames))
+        spool = stack.enter_context(tempfile.TemporaryDirectory(dir=load.spool_in))
         argv = [sys.executable, "-m", "slicefarm", "bridge", *detector.arguments, "--cluster", str(cluster)]
-        argv += ["--group", "g", "--spool", str(folder / "spool"), "--flat-value", "10000", "--deadline-s", "86400"]
+        argv += ["--group", "g", "--spool", spool, "--flat-value", "10000", "--deadline-s", "86400"]
+        argv += ["--memory-mb", str(load.memory_mb)]
         bridge = stack.enter_context(psutil.Popen(argv, stderr=subprocess.PIPE, env=os.environ | detector.environment))
         stack.callback(bridge.terminate)
         next(line for line in bridge.stderr if b"Connected" in line)
@@ -145,6 +151,8 @@ def measure(arguments: argparse.Namespace) -> Figures:
                 time.sleep(max(0, began_s + index / load.fps - time.monotonic()))
             while not load.fps and index - progress.saved > window and time.monotonic() < began_s + 120:
                 time.sleep(0.002)
+            if load.outage_s and index == load.frames // 5:
+                stack.callback(_pause_stores(cluster, load.outage_s).join)
             detector.send(index)
         sent_s = began_s + (load.frames - 1) / load.fps if load.fps else time.monotonic()
         verdict = next(line for line in bridge.stderr if re.search(b"are saved|are lost|in no scan", line))
@@ -165,6 +173,15 @@ def measure(arguments: argparse.Namespace) -> Figures:
     return Figures(
         title, rate, megabytes, ended_s - sent_s, *cores.tolist(), progress.peak_bytes / 1e6, os.getloadavg()[0]
     )
+
+
+def _pause_stores(cluster: Path, pause_s: float) -> threading.Timer:
+    stores = [psutil.Process(n["pid"]) for n in json.loads(cluster.read_text())["nodes"] if n["role"] == "store"]
+    for store in stores:
+        store.suspend()
+    timer = threading.Timer(pause_s, lambda: [store.resume() for store in stores])
+    timer.start()
+    return timer
 
 
 def _cpu_s(process: psutil.Process) -> np.ndarray:

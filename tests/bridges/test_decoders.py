@@ -13,6 +13,7 @@ from p4p.nt import NTScalar
 
 from benchmarks.live_detectors import area_detector_bytes, hdf5_chunk, nt_array, stream2_array, stream2_message
 from slicefarm.bridges.assembly import Assembly, Frame
+from slicefarm.bridges.dectris import cbor
 from slicefarm.bridges.dectris.messages import Image, Start, decode, marker
 from slicefarm.bridges.dectris.series import Agreement, Memory, Sorter
 from slicefarm.bridges.pixels import Packed, Shape, UnusableError
@@ -95,6 +96,35 @@ def test_data_that_would_unpack_to_far_more_than_a_frame_is_refused(codec):
 def test_damaged_pixels(codec, changes):
     with refusing_within(1 << 20):
         assert Packed(SHAPE, codec, memoryview(edited(PACKED[codec], changes))).unpack().shape == PIXELS.shape
+
+
+LARGE = np.random.default_rng(2).poisson(30, (200, 200)).astype(np.uint16)
+plain = st.recursive(
+    st.none() | st.integers(-(2**63), 2**63) | st.floats(allow_nan=False) | st.text() | st.just(LARGE.tobytes()),
+    lambda item: st.lists(item, max_size=3) | st.dictionaries(st.text(), item, max_size=3),
+    max_leaves=8,
+)
+
+
+@fuzz
+@given(plain, st.booleans())
+def test_cutting_out_large_byte_strings_changes_no_document(document, indefinite):
+    assert cbor.loads(memoryview(cbor2.dumps(document, indefinite_containers=indefinite))) == document
+
+
+def test_a_large_image_is_not_copied_and_keeps_no_other_channel_in_memory():
+    message = stream2_message("image", 1, image_id=0, data={"a": stream2_array(LARGE)})
+    assert decode(message, None)[1].data.obj is message
+    message = stream2_message("image", 1, image_id=0, data={"a": stream2_array(LARGE + 1), "b": stream2_array(LARGE)})
+    assert decode(message, "b")[1].data.obj == LARGE.tobytes()
+
+
+@fuzz
+@given(edits)
+def test_damaged_large_messages(changes):
+    message = edited(stream2_message("image", 1, image_id=0, data={"a": stream2_array(LARGE)}), changes)
+    with refusing_within(1 << 20):
+        decode(message, None)[1].unpack()
 
 
 @fuzz

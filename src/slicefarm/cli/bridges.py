@@ -50,7 +50,9 @@ def _run(
     darks_from: Annotated[str | None, _lender("Use this scan's darks. `previous`: if a scan has none.")] = None,
     flat_value: Annotated[float | None, _option(_RECIPE, "The open beam's counts, if a scan has no flats.")] = None,
     filter: Annotated[FilterName, _option(_RECIPE, "The ramp filter's window.")] = "shepp",
-    remove_rings: Annotated[bool, _option(_RECIPE, "Remove rings.")] = False,
+    remove_rings: Annotated[
+        bool, _option(_RECIPE, "Remove stripes from the sinograms.", "--remove-rings/--keep-rings")
+    ] = False,
     pixel_size_um: Annotated[float | None, _option(_RECIPE, "To record with the result.")] = None,
     fps: Annotated[float | None, _option(_RECIPE, "Frames a second. Default: as the detector shows.")] = None,
     deadline_s: Annotated[float, _option(_RECIPE, "The tail to ask for.")] = 60,

@@ -74,7 +74,7 @@ class Listener:
             if last_call_s is None and self._intake.stopping.is_set():
                 last_call_s = time.monotonic() + 1  # Whatever is on its way is gone once the socket closes.
             with contextlib.suppress(zmq.Again):
-                await self._take(direct.recv(zmq.NOBLOCK))
+                await self._take(direct.recv(zmq.NOBLOCK, copy=False).buffer)
                 heard_s = time.monotonic()
                 await asyncio.sleep(0)
                 continue
@@ -86,7 +86,7 @@ class Listener:
                 self._sorter.fell_silent(self._connected)
                 self._intake.settle()
 
-    async def _take(self, encoded: bytes) -> None:
+    async def _take(self, encoded: memoryview) -> None:
         try:
             message, pixels = decode(encoded, self._channel)
         except UnusableError as error:

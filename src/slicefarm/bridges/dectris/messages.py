@@ -8,14 +8,12 @@ from typing import Annotated, Any
 import cbor2
 import msgspec
 
+from slicefarm.bridges.dectris import cbor
 from slicefarm.bridges.pixels import Packed, Shape, UnusableError
 from slicefarm.model.scan import PIXEL_BYTES, FrameKind, PixelType
 
 _MATRIX_TAG, _COMPRESSED_TAG = 40, 56500
 _PIXEL_TAGS: dict[int, PixelType] = {64: "uint8", 69: "uint16", 70: "uint32", 85: "float32"}
-_COSTLY_TAGS = (0, 1, 2, 3, 4, 5, 25, 28, 29, 30, 35, 36, 256, 258)
-"""Dates, big numbers, references, patterns and sets. None is needed, and a few bytes of some can cost minutes."""
-_LEFT_ALONE: dict[int, Any] = dict.fromkeys(_COSTLY_TAGS, lambda *_: None)
 
 _MARKER_KEYS = ("frame_type", "frametype", "image_type", "kind", "type", "hdf5framelocation")
 _IMAGE_KEYS: dict[int, FrameKind] = {0: "projections", 1: "flats", 2: "darks"}
@@ -59,10 +57,10 @@ class End(Message, frozen=True):
     pass
 
 
-def decode(message: bytes, channel: str | None) -> tuple[Message, Packed | None]:
+def decode(message: bytes | memoryview, channel: str | None) -> tuple[Message, Packed | None]:
     """An image comes with the pixels of `channel`, or else of its first channel."""
     try:
-        fields = cbor2.loads(message, semantic_decoders=_LEFT_ALONE, max_depth=64)
+        fields = cbor.loads(memoryview(message))
         match fields:
             case {"type": "start"}:
                 described = {
@@ -74,7 +72,10 @@ def decode(message: bytes, channel: str | None) -> tuple[Message, Packed | None]
                 return msgspec.convert({**fields, **described}, Start), None
             case {"type": "image", "data": Mapping() as channels}:
                 image = msgspec.convert({**fields, "marker": marker(fields.get("user_data"))}, Image)
-                return image, _pixels(channels, channel)
+                pixels = _pixels(channels, channel)
+                if len(pixels.data) < 0.9 * len(message):  # A view would keep the other channels in memory too.
+                    pixels = msgspec.structs.replace(pixels, data=memoryview(bytes(pixels.data)))
+                return image, pixels
             case {"type": "end"}:
                 return msgspec.convert(fields, End), None
     except (cbor2.CBORError, msgspec.ValidationError) as error:
@@ -112,9 +113,11 @@ def _pixels(channels: Mapping[Any, Any], channel: str | None) -> Packed:
         case _:
             raise UnusableError("An image is not a matrix of little-endian uint8, uint16, uint32 or float32.")
     match typed.value:
-        case bytes(data):
+        case bytes() | memoryview() as data:
             return Packed(shape, "", memoryview(data))
-        case cbor2.CBORTag(tag=tag, value=[str(codec), element_bytes, bytes(data)]) if tag == _COMPRESSED_TAG:
+        case cbor2.CBORTag(tag=tag, value=[str(codec), element_bytes, bytes() | memoryview() as data]) if (
+            tag == _COMPRESSED_TAG
+        ):
             if codec == "bslz4" and element_bytes != PIXEL_BYTES[shape.dtype]:
                 raise UnusableError(f"An image of {shape.dtype} was shuffled as elements of another size.")
             if codec not in ("bslz4", "lz4"):

@@ -293,3 +293,25 @@ def test_the_pin_scan_is_centred_and_gives_the_bytes_of_the_engine(shared, farm,
     settings["center"] = farm.status(scan)["center"]
     assert 85.25 <= settings["center"] <= 86.1
     farm.check(scan)
+
+
+def test_after_a_crash_under_load_the_report_names_exactly_what_the_cluster_lacks(start_farm, bridges, dectris):
+    farm, scan = start_farm(stall_after_s=1), new_scan(angles=1500, center=None)
+    bridge, stream = bridges.connect(farm, "dectris", dectris.address), messages(scan)
+    send(dectris, stream[:1000])
+    bridge.name(scan)
+    eventually(lambda: saved_frames(farm, scan) > 300)
+    bridge.stops(-signal.SIGKILL, signal.SIGKILL)
+
+    bridge = bridges.connect(farm, "dectris", dectris.address, "--scans", 1)
+    send(dectris, stream[1000:1200] + stream[1201:])
+    bridge.exits(3)
+    farm.wait(scan, "stalled")
+    spans = (span.split("-") for listed in bridge.says(r"projections ([-\d, ]+)\.") for span in listed.split(", "))
+    reported = sorted(index for span in spans for index in range(int(span[0]), int(span[-1]) + 1))
+    assert farm.status(scan)["missing_frames"] == {"projections": reported}
+    scan.name = rerun_as_told(bridge, farm, scan)
+    scan.frames["projections"] = np.delete(scan.frames["projections"], reported, axis=0)
+    angles_deg = np.delete(scan.settings["angles_deg"], reported).tolist()
+    scan.settings |= {"angles_deg": angles_deg, "center": farm.status(scan)["center"]}
+    farm.check(scan)

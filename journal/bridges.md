@@ -1,0 +1,53 @@
+# Giving a streamed frame its place, and holding it
+
+## The problem
+
+pvAccess has no start or end message, and a projection's angle is its distance from the first projection, which may be
+the one that was lost. tomoscan takes the first id that it finds, so one lost frame turns its whole scan by a step. Its
+source showed more. Fly scans select the camera's own ids, which a comment there says end at 65535; that these may also
+restart with each acquisition is our assumption. And a frame's label is a process variable that keeps its value after
+the scan, so live view arrives labelled as darks or projections.
+
+## Options for the angle
+
+| Option | Why not |
+|---|---|
+| The first projection seen is the first | Wrong for every scan that loses it, and silent |
+| The id after the last flat is the first | Wrong if the last flat is lost, or if ids restart or jump |
+| Hold every scan to its end, and count | Safe, but all 25 GB of a Kestrel scan would cross the network after its last frame |
+| **Send while the origin is certain; otherwise hold until the count proves one; otherwise set aside** | Chosen. A sound scan is live, and a doubtful one only late |
+
+Only the last was built. A property test over all 16 modes, three kinds of counter and random losses found three faults
+in it, all where ids restart: a restart after the projections was not learnt, so the next scan's third projection could pass for
+its first; a scan without its darks passed for live view; and the next scan's darks were taken for trailing ones. Then 40,000
+random stories found a guess about jumping ids that took the next scan's flats.
+
+The test also asked for the impossible. With restarting ids, "projections, darks, flats" is what both a scan without
+its trailing darks and the next without its leading ones look like, and it wanted each given to its true owner. Such
+darks now go to neither, a test of its own says so, and in such stories the property leaves out only who owns that kind. The cases that
+remain are listed in `docs/detectors.md`.
+
+## Options when memory is full
+
+Dropping at once keeps the socket moving, but loses a burst that the disk would have taken a moment later, and that a
+Dectris detector would have buffered. Waiting without limit lets pvAccess's own queue grow to 8.6 GB. So the bridge waits
+for a working disk where the queue behind it is small, and drops otherwise. Frames stay packed while held, and the list of
+what they are is one file, written twice a second: a record for each frame would put a sync on every frame's path. After
+a crash, the cluster is asked about each frame that the list calls lost.
+
+## Where the time went
+
+At 100 raw frames of 2048 x 2048 a second, on a busy machine:
+
+| Reading a Stream V2 image | Share of the event loop |
+|---|---|
+| ZeroMQ's copy, then cbor2 (3.9 ms a frame by itself, under the GIL) | 0.84 |
+| **No copy: large byte strings are cut out before cbor2 sees the message** | 0.31 to 0.35 |
+
+Unpacking was expected to be the limit. It is not, since every decoder lets go of the GIL.
+
+## Wrong guesses
+
+- Overwriting the end of an LZ4 block does not make it undecodable. Those bytes are literals, and nothing checks them.
+- p4p's low-level `Context` ignores the `EPICS_PVA_` variables unless told otherwise, unlike its threaded one, and
+  then searches its default broadcast addresses. The tests now check the address list before they ask for a channel.

@@ -158,3 +158,11 @@ Each was shown by its test before it was fixed. None was seen on a running clust
 - Cause: what it had loaded was used before its lead was proven again.
 - Fix: one fenced write after loading.
 - Test: `coordinator/test_leadership.py::test_a_leader_that_is_deposed_while_it_loads_a_scan_stands_by`
+
+## Found in archiving and shares
+
+### Drafts stayed in the archive
+- Symptom: four `draft-` files beside an archived scan's blobs, for good.
+- Found by: the fault campaign, seed 3, with a power cut during archiving.
+- Fix: whoever writes `scan.json` removes them.
+- Test: `system/test_retention.py::test_stores_are_not_freed_until_the_archive_works_and_a_bad_copy_is_not_archived`

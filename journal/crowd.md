@@ -32,3 +32,23 @@ Not tried: encoding each frame's record once for all workers, and splitting acce
 
 Collecting garbage only every 1,000,000 objects was a mistake. A refusal that a standby passes on leaves a reference cycle,
 and standbys grew from 73 to 250 MB under readers. At 100,000 they stay under 100 MB, and the crowd's p99 was no worse: 197 ms.
+
+## Lines instead of requests
+
+A profile by time showed no single cause. The loop stood for 30 to 130 ms at each acceptance, at each scan's end, when 256
+workers are woken and answer at once, and while results came. Most of that was HTTP: parsing, routing, middleware and headers.
+Three alternating runs each on a quiet 32-core machine, p99 beyond the hold:
+
+| Change | Before, ms | After, ms | Cores |
+|---|---|---|---|
+| Admission samples 64 workers' speeds; a look for frames decodes only new records | 166, 178, 212 | 127, 131, 177 | 0.61 to 0.62 |
+| Also: calls to the leader go over pooled WebSockets, with a spare opened early (kept) | 153, 161, 213 | 89, 101, 121 | 0.63 to 0.50 |
+
+A line carries one call at a time, so hedging and timeouts work as they did with kept-alive connections. On a faster machine
+under other load, single runs gave 48 and 53 ms.
+
+Collecting garbage every 3,000 objects, with rare full collections, was a wrong guess again. It made 65 pauses of 9 to 61 ms
+out of 3, and p99 rose from 53 to 95 ms.
+
+The goal is still missed. What is left is a tick of 20 to 35 ms that looks at every lease, and the bursts above. Dealing only
+the scans in which something changed, or sharding scans over coordinators, would be next.

@@ -32,8 +32,12 @@ Scans accepted earlier go first, which is a promise. So fairness can only act at
 |---|---|
 | Always hold a group to half of the cluster | One group's Kestrel scans, 35 s apart, would be refused on an idle cluster |
 | Hold it to half only once another group was refused | A queue of files with deadlines of a day would by then be a day long |
-| Let scans with long deadlines give way | It breaks the order that users were promised |
+| Let scans with long deadlines always give way | It breaks the order that users were promised |
 
 The kept rule is the second, with a cap of a minute on any group's queue in a cluster that has other users. `submit` waits
 out the refusal, and a minute of queue keeps the workers busy, so nothing is lost by it. The first scan of a group that finds
 the cluster full is still refused once.
+
+We exempted a group's only scan, which was a wrong guess. The outside check sent one scan worth 1,000 s of computing with a
+deadline of a day, and every other group was refused until it ended. Refusing long scans would have made them impossible. Such
+a scan is now put behind another group's, but only in place of a refusal or a long wait, and only while it still meets its deadline.

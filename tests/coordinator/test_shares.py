@@ -66,3 +66,28 @@ def test_a_link_whose_directions_share_one_rate_carries_less():
 def test_the_time_left_counts_the_frames_to_come_and_the_link():
     stage = Stage(workers=64, link_mb_s=1000)
     assert 53 < stage.farm.status(stage.accept("g/a", kestrel())).time_left_s < 56
+
+
+def test_a_long_job_lets_another_groups_scans_pass_for_as_long_as_it_can_meet_its_deadline():
+    stage, live = Stage(workers=3), settings(rows=64, angles=3000, fps=1000)
+    stage.save(job := stage.accept("hog/long", kestrel(deadline_s=310)))  # 258 s of computing
+    assert refusal(stage, "hog/live", live)["resource"] == "compute"
+    assert refusal(stage, "other/live", live)["resource"] == "compute"
+    stage.farm.scan_cancelled(job)
+
+    stage.save(job := stage.accept("hog/longer", kestrel(deadline_s=86_400)))
+    passing = stage.accept("other/live", live)
+    assert stage.farm.catalog.active() == [passing, job]
+    stage.save(passing)
+    stage.wait(0.1)
+    assert stage.report("w0", []).tasks[0].scan_id == passing.id
+    stage.settle()
+    stage.fail_over()
+    assert [scan.name for scan in stage.farm.catalog.active()] == ["other/live", "hog/longer"]
+
+
+def test_among_others_a_long_job_needs_a_deadline_that_its_share_can_meet():
+    stage = Stage(workers=3)
+    stage.finish(stage.accept("other/earlier", settings()))
+    assert refusal(stage, "hog/long", kestrel(deadline_s=310))["resource"] == "share"
+    assert stage.accept("hog/long", kestrel(deadline_s=600))

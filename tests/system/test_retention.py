@@ -62,8 +62,12 @@ def test_stores_are_not_freed_until_the_archive_works_and_a_bad_copy_is_not_arch
 
     for blob in blobs_on(farm, "store-1"):
         blob.write_bytes(blob.read_bytes()[:-1] + bytes([blob.read_bytes()[-1] ^ 1]))
-    folder.mkdir()
+    draft = tmp_path / "mended" / blobs_on(farm)[0].parent.name / "draft-0"  # As a store that lost power leaves it.
+    draft.parent.mkdir(parents=True)
+    draft.touch()
+    (tmp_path / "mended").rename(folder)
     archived(farm, scan)
+    assert not list(folder.glob("*/draft-*"))
     farm.check(scan)
     assert not any("Archiving" in warning for warning in farm.status(scan)["warnings"])
 

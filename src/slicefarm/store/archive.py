@@ -51,6 +51,8 @@ class ArchiveService:
                         _write_whole(folder / name, self._disk.read_whole(asked.scan_id, name))
             if asked.description:
                 _write_whole(folder / _DESCRIPTION, asked.description)
+                for draft in folder.glob("draft-*"):  # Of stores that died while writing.
+                    draft.unlink(missing_ok=True)
             sync_directory(folder)
             sync_directory(self._folder)
 

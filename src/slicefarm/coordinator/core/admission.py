@@ -8,8 +8,9 @@ from collections.abc import Mapping
 from dataclasses import dataclass, replace
 
 from slicefarm.coordinator.core.fleet import Fleet
-from slicefarm.coordinator.core.forecast import Capacity, Demand, finish_times_s, scarcest, tail_s
+from slicefarm.coordinator.core.forecast import USABLE_DEADLINE, Capacity, Demand, finish_times_s, scarcest, tail_s
 from slicefarm.coordinator.core.outlook import capacity_of, demands_of, room_bytes
+from slicefarm.coordinator.core.overtaking import scans_to_overtake
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.engine import check_geometry, sum_bytes
 from slicefarm.model.api import Refusal
@@ -18,8 +19,6 @@ from slicefarm.model.errors import Problem
 from slicefarm.model.scan import BLOCK_ROWS, MAX_DEADLINE_S, USUAL_DEADLINE_S, group_of
 
 MAX_ACTIVE_SCANS = 200
-_USABLE_DEADLINE = 0.85
-"""The rest is for what a fluid does not show: last chunks, uneven shares, noticing a fault."""
 _REFUSALS_KEPT = 200
 _WAITING_S = 120.0
 """A group counts as waiting for this long after it was refused for lack of room."""
@@ -44,12 +43,15 @@ class Admission:
     def refusals(self) -> list[Refusal]:
         return [refused.refusal for refused in reversed(self._refused.values())]
 
-    def admit(self, scan: Scan, earlier: list[Scan], stored_bytes: Mapping[str, float], unix_s: float) -> None:
-        """Raises a 429 that names the resource that is short. `stored_bytes` is by group, reservations included."""
+    def admit(self, scan: Scan, earlier: list[Scan], stored_bytes: Mapping[str, float], unix_s: float) -> list[Scan]:
+        """Returns the earlier scans that must go behind this one, or raises a 429 that names what is short.
+
+        `stored_bytes` is by group, reservations included.
+        """
         self._refused.pop(scan.name, None)
         try:
             check_geometry(scan.settings)
-            self._check(scan, earlier, stored_bytes)
+            overtaken = self._check(scan, earlier, stored_bytes)
         except Problem as problem:
             waiting = problem.extra.get("waiting_may_help", False) and problem.extra["resource"] != "share"
             refusal = Refusal(scan.name, unix_s, problem.detail)
@@ -58,6 +60,7 @@ class Admission:
                 del self._refused[next(iter(self._refused))]
             raise
         self._forecast_at_s = -math.inf
+        return overtaken
 
     def time_left_s(self, scan: Scan, active: list[Scan]) -> float | None:
         """As admission reckons it, so on the long side."""
@@ -71,7 +74,7 @@ class Admission:
         finish_s = self._finish_s.get(scan.id, math.inf)
         return round(max(0, finish_s - fleet.now_s), 1) if finish_s < math.inf else None
 
-    def _check(self, scan: Scan, earlier: list[Scan], stored_bytes: Mapping[str, float]) -> None:
+    def _check(self, scan: Scan, earlier: list[Scan], stored_bytes: Mapping[str, float]) -> list[Scan]:
         fleet, settings = self._fleet, scan.settings
         workers = [worker.report for worker in fleet.workers_in_use() if worker.report.engine == scan.header.engine]
         if not workers:
@@ -83,12 +86,15 @@ class Admission:
             detail = f"No worker has the {block_bytes / 1e6:.0f} MB that the least task needs."
             raise _refusal("memory", detail, idle=False)
         scans = [*earlier, scan]
-        demands, capacity = demands_of(scans, workers, fleet), capacity_of(workers, fleet, self._config)
-        spare_bytes = self._check_space(demands)
-        _check_time(demands, capacity)
-        if self._config.group_share < 1:
-            own = [demand for other, demand in zip(scans, demands, strict=True) if other.group == scan.group]
+        demands = dict(zip(scans, demands_of(scans, workers, fleet), strict=True))
+        capacity, shared = capacity_of(workers, fleet, self._config), self._config.group_share < 1
+        spare_bytes = self._check_space(list(demands.values()))
+        overtaken = scans_to_overtake(scan, demands, capacity, fleet.now_s) if shared else []
+        _check_time([demand for other, demand in demands.items() if other not in overtaken], capacity)
+        if shared:
+            own = [demand for other, demand in demands.items() if other.group == scan.group]
             self._check_shares(scan.group, own, capacity, stored_bytes, spare_bytes)
+        return overtaken
 
     def _check_space(self, demands: list[Demand]) -> float:
         """Returns the bytes that would be left."""
@@ -102,10 +108,11 @@ class Admission:
     def _check_shares(
         self, group: str, own: list[Demand], capacity: Capacity, stored_bytes: Mapping[str, float], spare_bytes: float
     ) -> None:
-        """A group that is alone may use everything, and so may a group's only scan.
+        """A group that is alone may use everything.
 
         Earlier scans go first, so a long queue of one group's would keep all others out, whatever its own deadlines.
         It is held to the usual deadline; and while another group is waiting, to that on its share of the cluster.
+        A single long scan must fit its own deadline on that share, so that it has the time to let others pass.
         """
         now_s, share = self._fleet.now_s, self._config.group_share
         waiting = {group_of(name) for name, refused in self._refused.items() if refused.waits_until_s > now_s} - {group}
@@ -121,6 +128,12 @@ class Admission:
         if len(own) > 1 and tail_s(own, capacity.times(share if waiting else 1), USUAL_DEADLINE_S) > USUAL_DEADLINE_S:
             detail = f"Group {group!r} has its share of the cluster in use, and other groups need the rest."
             raise _refusal("share", f"{detail} Wait for its earlier scans.", wait_s=5)
+        deadline_s = own[-1].settings.deadline_s
+        if deadline_s > USUAL_DEADLINE_S and tail_s(own[-1:], capacity.times(share), deadline_s) > deadline_s:
+            detail = (
+                f"Other groups use this cluster, and on its group's share this scan would take over {deadline_s:g} s."
+            )
+            raise _refusal("share", f"{detail} Raise deadline_s.", idle=False)
 
     def _to_free_space(self) -> str:
         archive = "`slicefarm archive`" if self._config.archive_dir else "after configuring an archive_dir"
@@ -129,7 +142,7 @@ class Admission:
 
 def _check_time(demands: list[Demand], capacity: Capacity) -> None:
     deadline_s = demands[-1].settings.deadline_s
-    allowed_s = deadline_s * _USABLE_DEADLINE
+    allowed_s = deadline_s * USABLE_DEADLINE
     if (late_s := tail_s(demands, capacity, 2 * deadline_s) - allowed_s) <= 0:
         return
     for_memory = tail_s(demands, replace(capacity, memory=math.inf), allowed_s) <= allowed_s

@@ -249,15 +249,26 @@ class Farm:
         if not self.admitting:
             raise unavailable("This coordinator has just taken over.")
         try:
-            self.admission.admit(scan, self.catalog.active(), self.catalog.stored_bytes(), scan.header.accepted_at or 0)
+            stored_bytes, unix_s = self.catalog.stored_bytes(), scan.header.accepted_at or 0
+            overtaken = self.admission.admit(scan, self.catalog.active(), stored_bytes, unix_s)
         except Problem as refusal:
             self.notes.add("scan_refused", f"Scan {scan.name!r} is refused. {refusal}", scan=scan.name, **refusal.extra)
             self.counters["refused_scans"] += 1
             raise
         scan.last_frame_s = self.fleet.now_s
         self.catalog.accept(scan)
+        for other in overtaken:
+            self._let_pass(other, scan)
         self.notes.add("scan_accepted", f"Accepting scan {scan.name!r}, with the id {scan.id}.", scan=scan.name)
         self._deal()
+
+    def _let_pass(self, scan: Scan, quicker: Scan) -> None:
+        """It goes to the back, and gives up the memory of the tasks that it has not begun."""
+        self.catalog.change_phase(scan, "active")
+        for worker, lease in self._leases(scan):
+            if not lease.projections:
+                del worker.leases[lease.task]
+        self.notes.add("scan_overtaken", f"Scan {scan.name!r} lets {quicker.name!r} pass.", scan=scan.name)
 
     def _deal(self) -> None:
         if not self.admitting:

@@ -11,6 +11,8 @@ from dataclasses import dataclass, replace
 from slicefarm.engine import sum_bytes
 from slicefarm.model.scan import ScanSettings
 
+USABLE_DEADLINE = 0.85
+"""The rest is for what a fluid does not show: last chunks, uneven shares, noticing a fault."""
 _STEPS_DURING = 100
 _LEAST_STEP_S = 0.3
 _STEP_GROWTH = 0.02

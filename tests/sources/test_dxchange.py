@@ -69,7 +69,7 @@ def test_the_centre_that_an_earlier_simulate_recorded_is_used(h5):
         ({"data": {"shape": (3, 5, 7), "dtype": "u2", "compression": 511, "allow_unknown_filter": True}}, "filter 511"),
         ({"data_white": None}, "--flat-value"),
         ({"data_white": 0 * FLATS[:1]}, "--flat-value"),
-        ({"data_white": FLATS[:, :1]}, "data_white has frames of 1 x 7, but /exchange/data of 5 x 7"),
+        ({"data_white": FLATS[:, :1]}, r"data_white has frames of 1 x 7, but .*scan.h5::/exchange/data of 5 x 7"),
         ({"theta": None}, "--angle-range"),
         ({"theta": np.where(ANGLES == 15, np.nan, ANGLES)}, "projection 1 the angle nan"),
         ({"theta": 0 * ANGLES}, "Every angle .* is 0"),
@@ -206,6 +206,8 @@ def test_flats_and_darks_come_from_other_files_in_any_format(h5, tmp_path):
         Read(h5, flats=str(dxchange(tmp_path / "bare.h5", data_white=None)))
     with pytest.raises(Problem, match="neither a file nor a dataset"):
         Read(h5, flats="absent.h5")
+    with pytest.raises(Problem, match="no file absent"):
+        Read(h5, flats="absent.h5::/flats")
     with pytest.raises(Problem, match="only one of --flats and --flat-value"):
         Read(h5, flats=str(other), flat_value=1)
 

@@ -118,7 +118,7 @@ def _from_list(
     elif last + 1 < len(values) and not choices.stopped_early:
         raise invalid(
             f"{angles.name} has {len(values)} angles for {last + 1} projections. If the missing projections are the "
-            f"last ones, give --stopped-early. Otherwise: {_ADVICE}"
+            "last ones, give --stopped-early. Otherwise give other angles with --angles or --angle-range."
         )
     return _Plan(_in_degrees(angles, values[places], written, contents, choices), places, len(values))
 

@@ -88,7 +88,9 @@ def assemble(
             raise invalid(f"The {kind} that were given are empty.")
     for frame in itertools.chain(*frames.values()):
         if frame.stack.frame_shape != first.frame_shape:
-            raise invalid(f"{frame.stack.name} has frames of {_size(frame.stack)}, but {first.name} of {_size(first)}.")
+            raise invalid(
+                f"{_place(frame.stack)} has frames of {_size(frame.stack)}, but {_place(first)} of {_size(first)}."
+            )
     for frame in frames["projections"]:
         if frame.stack.dtype.name != first.dtype.name:
             raise invalid(
@@ -177,6 +179,10 @@ def _center(contents: Contents, choices: Choices) -> float | None:
 
 def _pixel_size_um(contents: Contents, choices: Choices, own: Recorded) -> float | None:
     return (own.pixel_size_um or contents.pixel_size_um()) if choices.pixel_size_um is None else choices.pixel_size_um
+
+
+def _place(stack: Stack) -> str:
+    return stack.name if stack.name == str(stack.path) else f"{stack.path}::{stack.name}"
 
 
 def _size(stack: Stack) -> str:

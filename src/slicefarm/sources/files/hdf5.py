@@ -40,6 +40,8 @@ class Hdf5Files(contextlib.ExitStack):
 
     def open(self, path: Path) -> h5py.File:
         if path not in self.opened:
+            if not path.is_file():
+                raise invalid(f"There is no file {path}.")
             with reading(path):
                 # With a larger cache, HDF5 would load a whole uncompressed frame to give a few of its rows.
                 self.opened[path] = self.enter_context(h5py.File(path, "r", rdcc_nbytes=1 << 16))

@@ -7,7 +7,7 @@ from typing import Any
 from unittest.mock import patch
 
 from slicefarm.cli import main
-from slicefarm.coordinator.core import farm
+from slicefarm.coordinator.core import leasing
 from slicefarm.coordinator.core.dealing import Grant, deal
 from slicefarm.coordinator.core.scan import Scan
 
@@ -17,5 +17,5 @@ def deal_once_saved(scans: list[Scan], *others: Any) -> list[Grant]:
 
 
 if __name__ == "__main__":
-    with patch.object(farm, "deal", deal_once_saved):
+    with patch.object(leasing, "deal", deal_once_saved):
         main()

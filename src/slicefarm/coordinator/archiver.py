@@ -49,7 +49,7 @@ class Archiver:
 
     async def _copy_some(self, scan: Scan, checked: set[str]) -> None:
         left = {slot: record for slot, record in scan.records.items() if slot not in checked}
-        stores = {name: self._stores.nodes[name] for name in self._farm.running_tier()}
+        stores = {name: self._stores.nodes[name] for name in self._term.running_tier()}
         failure = unavailable("What is left has no copy in the tier just now, or no second machine can check it.")
 
         async def copy(batch: Batch) -> None:
@@ -74,6 +74,6 @@ class Archiver:
         blobs = {slot: blob_name(slot, record.digest) for slot, record in scan.records.items()}
         description = {"format": FORMAT, "name": scan.name, "recipe": scan.recipe(), "blobs": blobs}
         request = ArchiveRequest(scan.id, [], msgspec.json.encode(description))
-        await self._stores.write_to_archive(self._farm.running_tier()[0], request)
+        await self._stores.write_to_archive(self._term.running_tier()[0], request)
         self._farm.scan_archived(scan)
         self.forget(scan.id)

@@ -69,7 +69,7 @@ class Auditor:
 
     async def _sweep_archive(self) -> None:
         if self._farm.config.archive_dir:
-            for header in self._headers(await self._stores.list_archive(self._farm.running_tier()[0])):
+            for header in self._headers(await self._stores.list_archive(self._term.running_tier()[0])):
                 if header.phase == "deleted":
                     self._farm.audits.add(header.id)
 
@@ -127,7 +127,7 @@ class Auditor:
         await self._term.settle()
         _, all_erased = await self._ask_stores(lambda store: self._stores.erase(store, header.id))
         if header.phase == "deleted" and header.archive and self._farm.config.archive_dir:
-            await self._stores.erase_from_archive(self._farm.running_tier()[0], header.id)
+            await self._stores.erase_from_archive(self._term.running_tier()[0], header.id)
         return Outcome(again_in_s=None if all_erased else _RETRY_S)
 
     async def _archive(self, scan: Scan) -> Outcome:

@@ -10,8 +10,9 @@ from collections.abc import Callable
 from weakref import WeakKeyDictionary, WeakValueDictionary
 
 from slicefarm.coordinator.core.catalog import Catalog, take_batch
-from slicefarm.coordinator.core.farm import Farm, Topic
+from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.core.fleet import STORE_LOST_S
+from slicefarm.coordinator.core.notes import Topic
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.leadership import DeposedError, Fence
 from slicefarm.ledger.client import Ledger
@@ -110,6 +111,13 @@ class Term:
             values = await self._ledger.read_prefix(ScanKeys(scan_id).everything)
             await self.settle()  # Had another leader folded the scan meanwhile, the pages would not add up.
             return catalog.load(name, values)
+
+    def running_tier(self) -> list[str]:
+        """The stores that can reach the archive, in random order. Raises a 503 if there is none."""
+        names = [s.name for s in self.farm.config.stores if s.zone == "tier" and self.farm.fleet.is_up(s.name)]
+        if not names:
+            raise unavailable("No store of the tier was heard from just now.")
+        return random.sample(names, len(names))
 
     async def read(self, keys: list[str]) -> dict[str, bytes]:
         return (await self._ledger.transact(read=keys)).values if keys else {}

@@ -4,27 +4,25 @@ Each method is an event. It changes the state and leaves instructions for the sh
 ledger, `changed` topics to wake waiters on, `audits` to make and `notes` to log. Time comes only from `time_passed`.
 """
 
-import itertools
 import logging
 import math
-import random
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 
 from msgspec.structs import replace
 
 from slicefarm.coordinator.core.admission import Admission
 from slicefarm.coordinator.core.audits import Audits
 from slicefarm.coordinator.core.catalog import Catalog
-from slicefarm.coordinator.core.dealing import deal, note_publication
+from slicefarm.coordinator.core.dealing import note_publication
 from slicefarm.coordinator.core.draining import check_drain
-from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
-from slicefarm.coordinator.core.notes import Notes
+from slicefarm.coordinator.core.fleet import Fleet, Worker
+from slicefarm.coordinator.core.leasing import Leasing
+from slicefarm.coordinator.core.notes import Notes, Topic
 from slicefarm.coordinator.core.orders import orders_for
 from slicefarm.coordinator.core.previews import Previews
 from slicefarm.coordinator.core.reruns import plan_rerun
 from slicefarm.coordinator.core.scan import Scan
-from slicefarm.coordinator.core.searches import next_searcher
 from slicefarm.model.api import ClusterStatus, ScanStatus
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem, invalid, unavailable
@@ -32,9 +30,6 @@ from slicefarm.model.messages import Preview, Result, StoreReport, WorkerOrders,
 from slicefarm.model.recipe import CenterSearch, Rerun
 from slicefarm.model.records import Header, Record
 from slicefarm.model.scan import ScanSettings
-
-Topic = str | tuple[str, int]
-"""A worker's boot, a scan's id, or a scan's id and a row."""
 
 GRACE_S = 0.8
 """After a takeover, nodes get this long to report what they hold before anything is dealt or admitted."""
@@ -51,6 +46,7 @@ class Farm:
         """Why archiving gets no further, by the scan's id."""
         self.notes = Notes()
         self.counters = Counter(duplicate_results=0, mismatched_results=0, expired_leases=0, backup_leases=0)
+        self._leasing = Leasing(catalog, self.fleet, config.task_rows, self.changed, self.notes, self.counters)
         self._engine, self._term = engine, term
 
     @property
@@ -68,15 +64,9 @@ class Farm:
             scan.awaited = {row: until_s for row, until_s in scan.awaited.items() if now_s < until_s}
             scan.previews.time_passed(now_s)
             self._adopt_new_engine(scan)
-        for worker in self.fleet.workers.values():
-            if worker.leases and not self.fleet.is_healthy(worker):
-                self.counters["expired_leases"] += len(worker.leases)
-                name = worker.report.name
-                self.notes.add("leases_expired", f"Worker {name!r} has gone silent, and loses its leases.", worker=name)
-                worker.leases.clear()
-            for task in [task for task in worker.leases if not self.catalog.open[task.scan_id].needs(task)]:
-                del worker.leases[task]
-        self._deal()
+        self._leasing.expire()
+        if self.admitting:
+            self._leasing.deal()
 
     def scan_requested(self, name: str, settings: ScanSettings, new_id: str, unix_s: float = 0) -> None:
         """For a name that is not taken."""
@@ -106,9 +96,7 @@ class Farm:
         if not self.config.archive_dir:
             raise Problem(409, "no_archive", "This cluster has no archive. Set archive_dir in its configuration.")
         if not scan.header.ended:
-            raise Problem(
-                409, "not_ended", f"Scan {scan.name!r} is {scan.state}. Wait until it is complete, or cancel it."
-            )
+            raise Problem(409, "not_ended", f"Scan {scan.name!r} is {scan.state}. Let it complete, or cancel it.")
         if not scan.header.archive:
             self.catalog.change_header(scan, archive="asked")
             self.audits.add(scan.id)
@@ -135,8 +123,8 @@ class Farm:
         if new and scan.header.phase == "stalled":
             self.catalog.change_phase(scan, "active")
         if new and not scan.unsaved:
-            self._wake(worker for worker, _ in self._leases(scan))
-            self._deal_search(scan)
+            self._leasing.wake_holders(scan)
+            self._leasing.deal_search(scan)
 
     def search_ended(self, scan: Scan, outcome: CenterSearch | str) -> None:
         """The first centre is kept. Workers hear of it only after `search_settled`, so that no slice has another."""
@@ -152,7 +140,7 @@ class Farm:
     def search_settled(self, scan: Scan) -> None:
         """Whatever `search_ended` recorded is in the ledger."""
         scan.use_found_center()
-        self._wake(worker for worker, _ in self._leases(scan))
+        self._leasing.wake_holders(scan)
 
     def store_reported(self, report: StoreReport) -> None:
         if report.name not in self.fleet.stores:
@@ -168,14 +156,7 @@ class Farm:
                 self.frames_seen(scan, {slot: record})
 
     def worker_reported(self, report: WorkerReport) -> Worker:
-        """Renews the worker's leases, and adopts any running task that is worth keeping."""
-        worker = self.fleet.worker_reported(report)
-        for task, projections in report.tasks:
-            if task in worker.leases:
-                worker.leases[task].projections = projections
-            elif (scan := self.catalog.open.get(task.scan_id)) and self._may_work_on(worker, scan) and scan.needs(task):
-                self._adopt(worker, scan, Lease(task, projections))
-        return worker
+        return self._leasing.renew(report)
 
     def orders_for(self, worker: Worker) -> WorkerOrders:
         return orders_for(worker, self.catalog.open, self.fleet, self._term)
@@ -201,7 +182,7 @@ class Farm:
     def reader_waits(self, scan: Scan, row: int, wait_s: float) -> None:
         """The row stays awaited a little longer, since a long wait is usually many short ones."""
         if row not in scan.awaited:
-            self._wake_holders(scan, row)
+            self._leasing.wake_holders(scan, row)
         scan.awaited[row] = max(scan.awaited.get(row, 0), self.fleet.now_s + wait_s + _READER_RETURNS_S)
 
     def status(self, scan: Scan, listing_frames: bool = True) -> ScanStatus:
@@ -214,13 +195,6 @@ class Farm:
             warning = f"No worker runs this scan's engine, {scan.header.engine}. Start one, or re-run the scan."
             return replace(status, warnings=[warning, *status.warnings])
         return replace(status, time_left_s=self.admission.time_left_s(scan, self.catalog.active()))
-
-    def running_tier(self) -> list[str]:
-        """The stores that can reach the archive, in random order. Raises a 503 if there is none."""
-        names = [store.name for store in self.config.stores if store.zone == "tier" and self.fleet.is_up(store.name)]
-        if not names:
-            raise unavailable("No store of the tier was heard from just now.")
-        return random.sample(names, len(names))
 
     def cluster_status(self, leader: str) -> ClusterStatus:
         names = {scan_id: scan.name for scan_id, scan in self.catalog.open.items()}
@@ -237,7 +211,7 @@ class Farm:
     def preview_requested(self, scan: Scan, row: int, size: int) -> bool:
         """Returns whether one may come."""
         if scan.previews.want(row, size, self.fleet.now_s):
-            self._wake_holders(scan, row)
+            self._leasing.wake_holders(scan, row)
         return scan.ready_angles > 0 and scan.header.phase == "active"
 
     def preview_stored(self, preview: Preview) -> None:
@@ -260,34 +234,13 @@ class Farm:
         for other in overtaken:
             self._let_pass(other, scan)
         self.notes.add("scan_accepted", f"Accepting scan {scan.name!r}, with the id {scan.id}.", scan=scan.name)
-        self._deal()
+        self._leasing.deal()
 
     def _let_pass(self, scan: Scan, quicker: Scan) -> None:
         """It goes to the back, and gives up the memory of the tasks that it has not begun."""
         self.catalog.change_phase(scan, "active")
-        for worker, lease in self._leases(scan):
-            if not lease.projections:
-                del worker.leases[lease.task]
+        self._leasing.revoke(scan, begun_too=False)
         self.notes.add("scan_overtaken", f"Scan {scan.name!r} lets {quicker.name!r} pass.", scan=scan.name)
-
-    def _deal(self) -> None:
-        if not self.admitting:
-            return
-        scans = self.catalog.active()
-        for grant in deal(scans, self.fleet, self.config.task_rows):
-            grant.worker.leases[grant.task] = Lease(grant.task)
-            if grant.is_backup:
-                self.counters["backup_leases"] += 1
-                name = grant.worker.report.name
-                self.notes.add("backed_up", f"{grant.task} is late, so {name!r} backs it up.", worker=name)
-            self._wake([grant.worker])
-        for scan in scans:
-            self._deal_search(scan)
-
-    def _deal_search(self, scan: Scan) -> None:
-        if scan.header.phase == "active" and (worker := next_searcher(scan, self.fleet)):
-            scan.searchers[worker.report.boot] = self.fleet.now_s
-            self._wake([worker])
 
     def _lacks_workers(self, scan: Scan) -> bool:
         """It is from before an upgrade, and every worker is from after it."""
@@ -299,22 +252,6 @@ class Farm:
         """One scan never mixes versions, so it can change only while it has no slice."""
         if not scan.publications and self._lacks_workers(scan):
             self.catalog.change_header(scan, engine=self._engine)
-
-    def _adopt(self, worker: Worker, scan: Scan, lease: Lease) -> None:
-        """The task is from before a takeover or a pause. If it was dealt again, the one further along keeps it."""
-        blocks = set(lease.task.blocks)
-        rivals = [(w, rival) for w, rival in self._leases(scan) if not blocks.isdisjoint(rival.task.blocks)]
-        ahead = [rival.task.blocks for _, rival in rivals if rival.projections > lease.projections]
-        if blocks <= set(itertools.chain(*ahead)):
-            return
-        for other, rival in rivals:
-            if rival.projections == 0 < lease.projections and blocks >= set(rival.task.blocks):
-                del other.leases[rival.task]
-        worker.leases[lease.task] = lease
-        self.counters["adopted_leases"] += 1
-
-    def _may_work_on(self, worker: Worker, scan: Scan) -> bool:
-        return scan.header.phase == "active" and not worker.set_aside and worker.report.engine == scan.header.engine
 
     def _is_safe(self, record: Record) -> bool:
         stores = self.fleet.stores
@@ -328,22 +265,9 @@ class Farm:
             worker.set_aside = True
             worker.leases.clear()
 
-    def _leases(self, scan: Scan) -> list[tuple[Worker, Lease]]:
-        workers = self.fleet.workers.values()
-        return [(w, lease) for w in workers for lease in w.leases.values() if lease.task.scan_id == scan.id]
-
-    def _wake_holders(self, scan: Scan, row: int) -> None:
-        self._wake(worker for worker, lease in self._leases(scan) if row in lease.task.rows)
-
-    def _wake(self, workers: Iterable[Worker]) -> None:
-        for worker in workers:
-            worker.has_news = True
-            self.changed.add(worker.report.boot)
-
     def _release(self, scan: Scan) -> None:
         """The scan is no longer active."""
-        for worker, lease in self._leases(scan):
-            del worker.leases[lease.task]
+        self._leasing.revoke(scan)
         scan.previews, scan.source = Previews(), None
         self.changed.update([scan.id, *((scan.id, row) for row in scan.unpublished)])
         self.audits.add(scan.id)

@@ -1,7 +1,10 @@
-"""What the state machine wants logged."""
+"""What the state machine leaves for its shell: notes to log, and topics to wake waiters on."""
 
 import logging
 from dataclasses import dataclass
+
+Topic = str | tuple[str, int]
+"""A worker's boot, a scan's id, or a scan's id and a row."""
 
 
 @dataclass(frozen=True)

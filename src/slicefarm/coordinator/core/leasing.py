@@ -1,0 +1,103 @@
+"""Granting, renewing and ending leases. They live only in memory, and only steer work."""
+
+import itertools
+from collections import Counter
+from collections.abc import Iterable
+
+from slicefarm.coordinator.core.catalog import Catalog
+from slicefarm.coordinator.core.dealing import deal
+from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
+from slicefarm.coordinator.core.notes import Notes, Topic
+from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.searches import next_searcher
+from slicefarm.model.messages import WorkerReport
+
+
+class Leasing:
+    def __init__(
+        self,
+        catalog: Catalog,
+        fleet: Fleet,
+        task_rows: int | None,
+        changed: set[Topic],
+        notes: Notes,
+        counters: Counter[str],
+    ) -> None:
+        self._catalog, self._fleet, self._task_rows = catalog, fleet, task_rows
+        self._changed, self._notes, self._counters = changed, notes, counters
+
+    def expire(self) -> None:
+        """Ends the leases of silent workers, and those with nothing left to do."""
+        for worker in self._fleet.workers.values():
+            if worker.leases and not self._fleet.is_healthy(worker):
+                self._counters["expired_leases"] += len(worker.leases)
+                name = worker.report.name
+                self._notes.add(
+                    "leases_expired", f"Worker {name!r} has gone silent, and loses its leases.", worker=name
+                )
+                worker.leases.clear()
+            for task in [task for task in worker.leases if not self._catalog.open[task.scan_id].needs(task)]:
+                del worker.leases[task]
+
+    def renew(self, report: WorkerReport) -> Worker:
+        """Renews the worker's leases, and adopts any running task that is worth keeping."""
+        worker = self._fleet.worker_reported(report)
+        for task, projections in report.tasks:
+            if task in worker.leases:
+                worker.leases[task].projections = projections
+            elif (
+                (scan := self._catalog.open.get(task.scan_id)) and self._may_work_on(worker, scan) and scan.needs(task)
+            ):
+                self._adopt(worker, scan, Lease(task, projections))
+        return worker
+
+    def deal(self) -> None:
+        scans = self._catalog.active()
+        for grant in deal(scans, self._fleet, self._task_rows):
+            grant.worker.leases[grant.task] = Lease(grant.task)
+            if grant.is_backup:
+                self._counters["backup_leases"] += 1
+                name = grant.worker.report.name
+                self._notes.add("backed_up", f"{grant.task} is late, so {name!r} backs it up.", worker=name)
+            self._wake([grant.worker])
+        for scan in scans:
+            self.deal_search(scan)
+
+    def deal_search(self, scan: Scan) -> None:
+        if scan.header.phase == "active" and (worker := next_searcher(scan, self._fleet)):
+            scan.searchers[worker.report.boot] = self._fleet.now_s
+            self._wake([worker])
+
+    def revoke(self, scan: Scan, begun_too: bool = True) -> None:
+        for worker, lease in self._leases(scan):
+            if begun_too or not lease.projections:
+                del worker.leases[lease.task]
+
+    def wake_holders(self, scan: Scan, row: int | None = None) -> None:
+        """Of this row, or of any."""
+        self._wake(worker for worker, lease in self._leases(scan) if row is None or row in lease.task.rows)
+
+    def _adopt(self, worker: Worker, scan: Scan, lease: Lease) -> None:
+        """The task is from before a takeover or a pause. If it was dealt again, the one further along keeps it."""
+        blocks = set(lease.task.blocks)
+        rivals = [(w, rival) for w, rival in self._leases(scan) if not blocks.isdisjoint(rival.task.blocks)]
+        ahead = [rival.task.blocks for _, rival in rivals if rival.projections > lease.projections]
+        if blocks <= set(itertools.chain(*ahead)):
+            return
+        for other, rival in rivals:
+            if rival.projections == 0 < lease.projections and blocks >= set(rival.task.blocks):
+                del other.leases[rival.task]
+        worker.leases[lease.task] = lease
+        self._counters["adopted_leases"] += 1
+
+    def _may_work_on(self, worker: Worker, scan: Scan) -> bool:
+        return scan.header.phase == "active" and not worker.set_aside and worker.report.engine == scan.header.engine
+
+    def _leases(self, scan: Scan) -> list[tuple[Worker, Lease]]:
+        workers = self._fleet.workers.values()
+        return [(w, lease) for w in workers for lease in w.leases.values() if lease.task.scan_id == scan.id]
+
+    def _wake(self, workers: Iterable[Worker]) -> None:
+        for worker in workers:
+            worker.has_news = True
+            self._changed.add(worker.report.boot)

@@ -2,30 +2,32 @@
 
 Frames go as fast as the cluster takes them. The tail runs from the last acknowledgement until the scan is complete.
 The CLI is timed as a whole command. A `simulate` streams the shape live, and its tail counts from the detector's clock.
+Every slice that the client and HTTP read is compared with the result of `reconstruct`.
 """
 
 import argparse
-import functools
-import json
+import contextlib
 import re
 import statistics
 import subprocess
 import sys
 import tempfile
 import time
-import urllib.request
 from collections import defaultdict
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
+from urllib.error import HTTPError
 
 import msgspec
+import numpy as np
 
 from benchmarks.flags import parser_for, run
-from slicefarm.client import Client
-from slicefarm.client.access import load_access
+from benchmarks.plain_http import PlainHttp
+from slicefarm.client import Client, Problem
 from slicefarm.local.cluster import LocalPlan, local_cluster
+from slicefarm.model.recipe import Rerun, Sweep
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
 from slicefarm.sources.files import Choices, open_scan
 from slicefarm.sources.source import Pixels, read_frame
@@ -40,113 +42,153 @@ _SHAPES = {
 }
 """Angles, rows and columns. "Usual" is what `simulate` makes by default."""
 _THREADS = 8
-Steps = dict[str, Callable[[], object]]
+_SWEEP_WIDTH, _SWEEP_STEP = 2.5, 0.5
+_POLL_S, _PATIENCE_S = 0.02, 120
+Frame = tuple[FrameKind, int, Pixels]
 
 
 @dataclass(frozen=True)
 class Trial:
     cluster: Path
     file: Path
-    name: str
     settings: ScanSettings
-    frames: list[tuple[FrameKind, int, Pixels]]
+    frames: list[Frame]
+    reference: np.ndarray
 
 
 class Figures(msgspec.Struct, frozen=True):
     seconds: dict[str, dict[str, float]]
+    wrong_slices: list[str]
 
     def __str__(self) -> str:
-        steps = {case: ", ".join(f"{k} {s:.3f}" for k, s in times.items()) for case, times in self.seconds.items()}
-        return "\n".join(["Medians, in seconds", *(f"{case}: {text}" for case, text in steps.items())])
+        steps = {case: ", ".join(f"{k} {s:.2f}" for k, s in times.items()) for case, times in self.seconds.items()}
+        title = f"Medians, in seconds. Wrong slices: {self.wrong_slices[:10] or 'none'}"
+        return "\n".join([title, *(f"{case}: {text}" for case, text in steps.items())])
 
 
-def _timed(steps: Steps) -> dict[str, float]:
-    seconds = {}
-    for what, step in steps.items():
+class _Watch(dict[str, float]):
+    def __call__(self, what: str, step: Callable[..., object], *arguments: object) -> None:
         began = time.monotonic()
-        step()
-        seconds[what] = time.monotonic() - began
-    return seconds
+        step(*arguments)
+        self[what] = time.monotonic() - began
 
 
 def _command(*arguments: object) -> str:
     argv = [sys.executable, "-m", "slicefarm", *map(str, arguments)]
-    return subprocess.run(argv, check=True, capture_output=True, text=True).stdout
+    done = subprocess.run(argv, capture_output=True, text=True)
+    if done.returncode:
+        raise Problem(500, "failed", f"{argv[3:]} failed: {done.stderr}")
+    return done.stdout
 
 
 def _shape_flags(angles: int, rows: int, columns: int) -> list[object]:
     return ["--angles", angles, "--rows", rows, "--columns", columns]
 
 
-def _by_cli(trial: Trial) -> dict[str, float]:
-    settings, where = trial.settings, ["--cluster", trial.cluster, "--scan"]
-    centre = ["--center", settings.center]
-    submit = functools.partial(_command, "submit", trial.file, *centre, *where, trial.name)
-    reconstruct = functools.partial(_command, "reconstruct", trial.file, *centre, "--out", f"{trial.file}.npy")
-    shape = _shape_flags(settings.angles, settings.rows, settings.columns)
-    live = _command("simulate", *shape, "--fps", 300, *where, f"{trial.name}-live")
-    tail_s = float(re.findall(r"final ([\d.]+) s", live)[-1])
-    return _timed({"submit": submit, "reconstruct": reconstruct}) | {"live tail": tail_s}
+def _by_cli(trial: Trial, own_name: str) -> _Watch:
+    settings, scan, watch = trial.settings, f"cli/{own_name}", _Watch()
+
+    def command(*arguments: object) -> str:
+        return _command(*arguments, "--cluster", trial.cluster)
+
+    shape, centre = _shape_flags(settings.angles, settings.rows, settings.columns), ["--center", settings.center]
+    live = command("simulate", *shape, "--fps", 300, "--scan", f"{scan}-live")
+    watch["live tail"] = float(re.findall(r"final ([\d.]+) s", live)[-1])
+    with tempfile.TemporaryDirectory(dir=trial.file.parent) as out:
+        watch("reconstruct", _command, "reconstruct", trial.file, *centre, "--out", f"{out}/volume.npy")
+        watch("submit", command, "submit", trial.file, *centre, "--scan", scan)
+        watch("no centre", command, "submit", trial.file, "--scan", f"{scan}-search")
+        watch("export", command, "export", scan, f"{out}/volume.h5")
+        watch("re-run", command, "rerun", scan, f"{own_name}-again", "--filter", "hann")
+        watch("sweep", command, "sweep", scan, "--width", _SWEEP_WIDTH, "--step", _SWEEP_STEP, "--out", f"{out}/sweep")
+    with Client.from_file(trial.cluster) as client:
+        client.open(f"{scan}-given-up", settings)
+    watch("cancel", command, "cancel", f"{scan}-given-up")
+    watch("archive", command, "archive", scan)
+    watch("delete", command, "delete", scan)
+    return watch
 
 
-def _by_client(trial: Trial) -> dict[str, float]:
-    name, rows = trial.name, range(trial.settings.rows)
-    with Client.from_file(trial.cluster) as client, ThreadPoolExecutor(_THREADS) as pool:
-        return _timed(
-            {
-                "open": lambda: client.open(name, trial.settings),
-                "send": lambda: list(pool.map(lambda frame: client.put_frame(name, *frame), trial.frames)),
-                "tail": lambda: client.wait(name),
-                "read all": lambda: list(pool.map(lambda row: client.slice(name, row), rows)),
-                "feed": lambda: client.publications(name),
-                "delete": lambda: client.delete(name),
-            }
-        )
+def _by_requests(trial: Trial, api: Client | PlainHttp, scan: str, wrong: list[str]) -> _Watch:
+    settings, watch = trial.settings, _Watch()
+    centers = settings.known_center + np.arange(-_SWEEP_WIDTH, _SWEEP_WIDTH + _SWEEP_STEP, _SWEEP_STEP)
 
+    def send(name: str, frames: list[Frame]) -> None:
+        list(pool.map(lambda frame: api.put_frame(name, *frame), frames))
 
-def _by_http(trial: Trial) -> dict[str, float]:
-    access, path, ingest = load_access(trial.cluster), f"/v1/scans/{trial.name}", list[str]()
+    def complete(name: str) -> None:
+        if (status := api.wait(name, _PATIENCE_S)).state != "complete":
+            raise Problem(504, "timeout", f"Gave up on {status}.")
 
-    def ask(method: str, rest: str = "", body: bytes | None = None, host: str = access.endpoints[0]) -> bytes:
-        request = urllib.request.Request(host + path + rest, body, method=method)
-        request.add_header("Authorization", f"Bearer {access.token}")
-        with opener.open(request) as response:
-            return bytes(response.read())
+    def read(row: int) -> None:
+        if not np.array_equal(api.slice(scan, row), trial.reference[row]):
+            wrong.append(f"{scan}/slices/{row}")
 
-    def put(frame: tuple[FrameKind, int, Pixels]) -> None:
-        kind, index, pixels = frame
-        ask("PUT", f"/{kind}/{index}", pixels.tobytes(), ingest[index % len(ingest)])
+    def rerun(suffix: str, changes: Rerun) -> None:
+        api.rerun(scan, f"{scan.partition('/')[2]}-{suffix}", changes)
+        complete(f"{scan}-{suffix}")
 
-    opener, declared = urllib.request.build_opener(urllib.request.ProxyHandler({})), msgspec.json.encode(trial.settings)
+    def archive() -> None:
+        api.archive(scan)
+        _until(lambda: api.wait(scan, 0).archive == "done")
+
     with ThreadPoolExecutor(_THREADS) as pool:
-        return _timed(
-            {
-                "open": lambda: ingest.extend(json.loads(ask("PUT", body=declared))["ingest"]),
-                "send": lambda: list(pool.map(put, trial.frames)),
-                "tail": lambda: ask("GET", "?wait=300"),
-                "read all": lambda: list(pool.map(lambda r: ask("GET", f"/slices/{r}"), range(trial.settings.rows))),
-                "feed": lambda: ask("GET", "/publications"),
-                "delete": lambda: ask("DELETE"),
-            }
-        )
+        watch("open", api.open, scan, settings)
+        watch("send", send, scan, trial.frames)
+        watch("tail", complete, scan)
+        watch("read all", lambda: list(pool.map(read, range(settings.rows))))
+        watch("feed", api.publications, scan)
+        watch("re-run", rerun, "again", Rerun(filter="hann"))
+        watch("sweep", rerun, "sweep", Rerun(sweep=Sweep(row=settings.rows // 2, centers=tuple(centers.tolist()))))
+        api.open(f"{scan}-search", msgspec.structs.replace(settings, center=None))
+        send(f"{scan}-search", trial.frames)
+        watch("no centre's tail", complete, f"{scan}-search")
+        api.open(f"{scan}-half", settings)
+        send(f"{scan}-half", trial.frames[: -(settings.angles // 2)])
+        watch("preview", _until, lambda: api.preview(f"{scan}-half", settings.rows // 3) is not None)
+        watch("cancel", api.cancel, f"{scan}-half")
+        watch("archive", archive)
+        watch("delete", api.delete, scan)
+    return watch
+
+
+def _until(done: Callable[[], bool]) -> None:
+    """A 409 means not yet."""
+    deadline = time.monotonic() + _PATIENCE_S
+    while time.monotonic() < deadline:
+        try:
+            if done():
+                return
+        except (Problem, HTTPError) as refusal:
+            if refusal.status != 409:
+                raise
+        time.sleep(_POLL_S)
+    raise Problem(504, "timeout", f"Gave up after {_PATIENCE_S} s.")
+
+
+def _trial(cluster: Path, file: Path, shape: tuple[int, int, int]) -> Trial:
+    center = (shape[2] - 1) / 2
+    _command("simulate", *_shape_flags(*shape), "--out", file)
+    _command("reconstruct", file, "--center", center, "--out", f"{file}.npy")
+    with open_scan(file, Choices(center=center)) as source:
+        frames = [(k, i, read_frame(source, k, i)) for k in FRAME_KINDS for i in range(source.settings.count(k))]
+        return Trial(cluster, file, source.settings, frames, np.load(f"{file}.npy"))
 
 
 def _measure(flags: argparse.Namespace) -> Figures:
-    runs: defaultdict[str, list[dict[str, float]]] = defaultdict(list)
-    with (
-        tempfile.TemporaryDirectory(prefix="slicefarm-", dir=flags.data_in) as folder,
-        local_cluster(Path(folder) / "cluster", LocalPlan(worker_cores=2)) as cluster,
-    ):
-        for shape in flags.shapes:
-            _command("simulate", *_shape_flags(*_SHAPES[shape]), "--out", file := Path(folder) / f"{shape}.h5")
-            with open_scan(file, Choices(center=(_SHAPES[shape][2] - 1) / 2)) as source:
-                settings = source.settings
-                frames = [(k, i, read_frame(source, k, i)) for k in FRAME_KINDS for i in range(settings.count(k))]
-            for interface, through in {"CLI": _by_cli, "client": _by_client, "HTTP": _by_http}.items():
-                for repeat in range(flags.repeats):
-                    name = f"{interface}/{shape.replace(' ', '-')}-{repeat}"
-                    runs[f"{shape}, {interface}"].append(through(Trial(cluster, file, name, settings, frames)))
-    return Figures({case: {k: statistics.median(t[k] for t in ts) for k in ts[0]} for case, ts in runs.items()})
+    runs, wrong = defaultdict[str, list[_Watch]](list), list[str]()
+    for shape in flags.shapes:
+        with contextlib.ExitStack() as stack:
+            folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="slicefarm-", dir=flags.data_in)))
+            plan = LocalPlan(worker_cores=2, archive_dir=folder / "archive")
+            cluster = stack.enter_context(local_cluster(folder / "cluster", plan))
+            trial = _trial(cluster, folder / "scan.h5", _SHAPES[shape])
+            apis = {"client": stack.enter_context(Client.from_file(cluster)), "HTTP": PlainHttp(cluster)}
+            for repeat in range(flags.repeats):
+                runs[f"{shape}, CLI"].append(_by_cli(trial, f"run-{repeat}"))
+                for name, api in apis.items():
+                    runs[f"{shape}, {name}"].append(_by_requests(trial, api, f"{name}/run-{repeat}", wrong))
+    return Figures({case: {k: statistics.median(t[k] for t in ts) for k in ts[0]} for case, ts in runs.items()}, wrong)
 
 
 if __name__ == "__main__":

@@ -12,6 +12,7 @@ import numpy as np
 from experiments.engines.ramp import filter_tables
 from slicefarm import engine
 from slicefarm.engine.angles import angle_weights, cos_sin
+from slicefarm.engine.flat_field import FlatField
 from slicefarm.engine.running_sum import _aligned
 from slicefarm.model.scan import ScanSettings
 
@@ -44,7 +45,7 @@ def library() -> c.CDLL:
 
 
 class ImageSum:
-    """Sums a multiple of 4 rows of a scan with a `flat_value`: as integers, if given the largest filtered sample."""
+    """Sums a multiple of 4 rows: as integers, if given the largest filtered sample. With flats, set `field` first."""
 
     def __init__(self, settings: ScanSettings, rows: int, instruction_set: str, largest: float | None = None) -> None:
         self._native, self._settings, self._avx512, self._added = library(), settings, instruction_set == "avx512", 0
@@ -56,8 +57,8 @@ class ImageSum:
         self._plan = c.c_void_p(self._native.plan_new(columns, axis, views, len(degrees), twiddles, response, points))
         self._limit = min(2**15 - 1, (2**31 - 1) // (WEIGHT_ONE * settings.angles))  # So that no sum can wrap.
         self._unit = largest * weights.max() / self._limit if largest else 0
-        self._dark = np.zeros((rows, columns), np.float32)
-        self._gain = np.full((rows, columns), 1 / settings.flat_value, np.float32)
+        dark = np.zeros((rows, columns), np.float32)
+        self.field = FlatField(dark, np.full_like(dark, 1 / (settings.flat_value or 1)))
         self._filtered = np.empty(0, np.float32)
         self._sums = _aligned(np.zeros, rows * self._native.floats_per_sum(self._plan)).reshape(rows, -1)
         self.held_bytes = self._sums.nbytes
@@ -67,7 +68,7 @@ class ImageSum:
         if len(self._filtered) < (floats := angles * rows * self._native.floats_per_line(self._plan)):
             self._filtered = _aligned(np.empty, floats)
         pixels = frames.ctypes.data, *frames.strides[:2], _PIXEL_TYPES.index(frames.dtype.name)
-        buffers = (array.ctypes.data for array in (self._dark, self._gain, self._filtered, self._sums))
+        buffers = (array.ctypes.data for array in (*self.field, self._filtered, self._sums))
         chunk = _Chunk(self._plan, self._added, angles, rows, *pixels, *buffers)
         if not self._native.add(c.byref(chunk), self._avx512, c.c_float(self._unit), c.c_float(self._limit)):
             raise OverflowError("A filtered sample is too large for the integers' scale")

@@ -1,0 +1,31 @@
+"""The back-projections that lost, behind the interface of `RunningSum`. They use one core, and mend no bad pixels."""
+
+import numpy as np
+
+from experiments.engines.image_space import LARGEST_FILTERED, ImageSum
+from slicefarm.engine import Threads
+from slicefarm.engine.flat_field import Exposures, flat_field
+from slicefarm.model.recipe import Flaws
+from slicefarm.model.scan import FrameKind, ScanSettings
+
+_LARGEST = {"float": None, "integer": LARGEST_FILTERED}
+
+
+class RivalSum:
+    def __init__(self, name: str, settings: ScanSettings, rows: int, threads: Threads) -> None:
+        self._settings, self.projections = settings, 0
+        self._exposures = {kind: Exposures(rows, settings.columns) for kind in ("darks", "flats")}
+        self._sum = ImageSum(settings, rows, threads.instruction_set, _LARGEST[name])
+        self.slice = self._sum.slice
+
+    def add(self, kind: FrameKind, frames: np.ndarray) -> None:
+        if kind != "projections":
+            self._exposures[kind].add(frames)
+            return
+        if not self.projections:
+            self._sum.field = flat_field(self._settings, **self._exposures)
+        self._sum.add(frames)
+        self.projections += len(frames)
+
+    def flaws(self, row: int) -> Flaws:
+        return Flaws()

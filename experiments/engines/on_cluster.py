@@ -30,9 +30,10 @@ if __name__ == "__main__":
     own, others = parser.parse_known_args()
     for _, case, name in itertools.product(range(own.turns), _CASES, ["fourier", "float", "integer"]):
         seen = measure(name, [*_CASES[case], *others])["observed"]
+        usage = seen["usage"]
         print(
             f"{case}, {name}: tail {seen['tail_s']:.2f} s, first look {seen['first_look_s']:.2f} s, "
-            f"workers {seen['usage']['os_cpu_s']['worker']:.1f} core-s, returned {seen['usage']['returned_bytes'] / 1e6:.0f} MB, "
+            f"workers {usage['os_cpu_s']['worker']:.1f} core-s, returned {usage['returned_bytes'] / 1e6:.0f} MB, "
             f"load {os.getloadavg()[0]:.0f}",
             flush=True,
         )

@@ -1,5 +1,7 @@
 """The back-projections that lost, behind the interface of `RunningSum`. They use one core, and mend no bad pixels."""
 
+import os
+
 import numpy as np
 
 from experiments.engines.image_space import LARGEST_FILTERED, ImageSum
@@ -12,10 +14,10 @@ _LARGEST = {"float": None, "integer": LARGEST_FILTERED}
 
 
 class RivalSum:
-    def __init__(self, name: str, settings: ScanSettings, rows: int, threads: Threads) -> None:
+    def __init__(self, settings: ScanSettings, rows: int, threads: Threads) -> None:
         self._settings, self.projections = settings, 0
         self._exposures = {kind: Exposures(rows, settings.columns) for kind in ("darks", "flats")}
-        self._sum = ImageSum(settings, rows, threads.instruction_set, _LARGEST[name])
+        self._sum = ImageSum(settings, rows, threads.instruction_set, _LARGEST[os.environ["RIVAL_ENGINE"]])
         self.slice = self._sum.slice
 
     def add(self, kind: FrameKind, frames: np.ndarray) -> None:

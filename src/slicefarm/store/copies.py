@@ -3,18 +3,23 @@
 import asyncio
 import contextlib
 import time
+from collections import defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 from slicefarm.blobs.client import Stores
-from slicefarm.blobs.parcels import Parcel
+from slicefarm.blobs.format import Bytes
+from slicefarm.blobs.parcels import MOST_BLOBS, Parcel
+from slicefarm.ledger.batching import Batcher
 from slicefarm.model.config import StoreNode, one_a_machine
-from slicefarm.model.errors import unavailable
+from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.hedging import Hedger
 from slicefarm.store.disk import Disk
 
 _LARGE_BYTES = 1 << 20
 """Smaller writes measure the disk's latency and not its rate."""
+_OVERTAKE_AFTER_S = 0.02
+"""The most that sharing a parcel can add to a frame's wait."""
 
 
 class Allowance:
@@ -40,6 +45,8 @@ class CopyWriter:
         self._hedger = Hedger(is_down=stores.is_down)
         self._large_writes, self._counted_until = 0, 0.0
         self.written_bytes, self.writing_s = 0, 0.0
+        self.shared_writes = Batcher(self._write_together, _OVERTAKE_AFTER_S)
+        """Like `write_two` for a scan's id, a name and a tiny blob, in one parcel with others that are waiting."""
 
     async def write_here(self, scan_id: str, parcel: Parcel) -> None:
         with self._measuring(len(parcel.body)) if len(parcel.body) >= _LARGE_BYTES else contextlib.nullcontext():
@@ -55,6 +62,21 @@ class CopyWriter:
                 await self._stores.put_copy(store, scan_id, parcel)
 
         return tuple(await self._hedger.ask(self._candidates(), write, len(parcel.body), need=2))
+
+    async def _write_together(self, blobs: list[tuple[str, str, Bytes]]) -> list[tuple[str, ...] | Problem]:
+        keys = [(scan_id, place // MOST_BLOBS) for place, (scan_id, _, _) in enumerate(blobs)]
+        contents: defaultdict[tuple[str, int], dict[str, Bytes]] = defaultdict(dict)
+        for key, (_, name, blob) in zip(keys, blobs, strict=True):
+            contents[key][name] = blob
+
+        async def write(key: tuple[str, int]) -> tuple[str, ...] | Problem:
+            try:
+                return await self.write_two(key[0], Parcel.of(contents[key]))
+            except Problem as problem:
+                return problem
+
+        outcomes = dict(zip(contents, await asyncio.gather(*map(write, contents)), strict=True))
+        return [outcomes[key] for key in keys]
 
     def _candidates(self) -> list[str]:
         stores = self._hedger.best_first(self._stores.in_zone(self._node.zone))

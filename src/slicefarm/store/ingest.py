@@ -17,6 +17,8 @@ from slicefarm.store.copies import Allowance, CopyWriter
 from slicefarm.store.heartbeat import Outbox
 
 _REMEMBERED_SCANS = 256
+_TINY_BYTES, _TINY_BLOCKS = 1 << 16, 16
+"""Such a frame is packed sooner than it is handed to a thread."""
 
 
 class Ingest:
@@ -46,9 +48,7 @@ class Ingest:
             pixels = await read_body(request, settings.frame_bytes, exactly=True)
             digest, holders = digest_of(pixels), tuple[str, ...]()
             if not header.ended:
-                blob = blob_name(frame_slot, digest)
-                packed = await asyncio.to_thread(_pack, blob, pixels, settings)
-                holders = await self._writer.write_two(header.id, Parcel.of({blob: packed}))
+                holders = await self._write(header.id, blob_name(frame_slot, digest), pixels, settings)
         first, created = await self._commit(name, header.id, frame_slot, Record(digest, holders))
         if first is None:
             await self._look_up(name)
@@ -56,6 +56,12 @@ class Ingest:
         if first.digest != digest:
             raise Problem(409, "conflict", f"Other pixels are already saved as {frame_slot} of {name!r}.")
         return json_response({"digest": digest}, 201 if created else 200)
+
+    async def _write(self, scan_id: str, blob: str, pixels: Bytes, settings: ScanSettings) -> tuple[str, ...]:
+        if len(pixels) <= _TINY_BYTES and settings.blocks <= _TINY_BLOCKS:
+            return await self._writer.shared_writes.submit((scan_id, blob, _pack(blob, pixels, settings)))
+        packed = await asyncio.to_thread(_pack, blob, pixels, settings)
+        return await self._writer.write_two(scan_id, Parcel.of({blob: packed}))
 
     async def _commit(self, name: str, scan_id: str, frame_slot: str, record: Record) -> tuple[Record | None, bool]:
         """Returns the slot's lasting record, if it has one, and whether this call wrote it."""

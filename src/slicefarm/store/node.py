@@ -60,6 +60,7 @@ async def run_store(config: ClusterConfig, name: str) -> None:
             ):
                 await run_together(
                     keep_reporting(node, leader, outbox, disk, writer, stores),
+                    writer.shared_writes.run(),
                     _keep_scrubbing(disk),
                     stores.keep_connected(node.zone),
                 )

@@ -29,7 +29,9 @@ class _Chunk(c.Structure):
         ("frames", c.c_void_p),
         *((name, c.c_ssize_t) for name in ("frame_stride", "row_stride")),
         ("pixel_type", c.c_int),
-        *((name, c.c_void_p) for name in ("dark", "gain", "filtered", "sums")),
+        *((name, c.c_void_p) for name in ("dark", "gain")),
+        ("columns", c.c_int),
+        *((name, c.c_void_p) for name in ("filtered", "sums")),
     )
 
 
@@ -68,8 +70,8 @@ class ImageSum:
         if len(self._filtered) < (floats := angles * rows * self._native.floats_per_line(self._plan)):
             self._filtered = _aligned(np.empty, floats)
         pixels = frames.ctypes.data, *frames.strides[:2], _PIXEL_TYPES.index(frames.dtype.name)
-        buffers = (array.ctypes.data for array in (*self.field, self._filtered, self._sums))
-        chunk = _Chunk(self._plan, self._added, angles, rows, *pixels, *buffers)
+        dark, gain, *buffers = (array.ctypes.data for array in (*self.field, self._filtered, self._sums))
+        chunk = _Chunk(self._plan, self._added, angles, rows, *pixels, dark, gain, self._settings.columns, *buffers)
         if not self._native.add(c.byref(chunk), self._avx512, c.c_float(self._unit), c.c_float(self._limit)):
             raise OverflowError("A filtered sample is too large for the integers' scale")
         self._added += angles

@@ -1,4 +1,4 @@
-"""The back-projections that lost, behind the interface of `RunningSum`. They use one core, and mend no bad pixels."""
+"""The back-projections that lost, behind the interface of `RunningSum`. They use one core, and count no flaws."""
 
 import os
 

@@ -64,6 +64,15 @@ typedef struct {
 
 typedef enum { UINT8, UINT16, UINT32, FLOAT32 } PixelType;
 
+/* What the package's correct.h reads. */
+typedef struct {
+    const char *pixels;
+    ptrdiff_t frame_stride, row_stride; /* In bytes. */
+    PixelType pixel_type;
+    const float *dark, *gain; /* (row, column) */
+    int columns;
+} Frames;
+
 /* One FFT point of LANES lines. */
 typedef struct {
     _Alignas(CACHE_LINE) float re[LANES];
@@ -74,12 +83,9 @@ typedef struct {
 typedef struct {
     const Plan *plan;
     int first_angle, angles, rows;
-    const char *frames;
-    ptrdiff_t frame_stride, row_stride; /* In bytes. */
-    PixelType pixel_type;
-    const float *dark, *gain; /* (row, column) */
-    float *filtered;          /* (row, angle, line_floats) */
-    float *sums;              /* (row, tile, pixel). All zero if `first_angle` is 0. */
+    Frames frames;
+    float *filtered; /* (row, angle, line_floats) */
+    float *sums;     /* (row, tile, pixel). All zero if `first_angle` is 0. */
 } Chunk;
 
 /* The same arithmetic, compiled for one instruction set. */

@@ -81,9 +81,7 @@ TARGET static void filter(const Chunk *chunk, size_t first_line, int lines, Poin
     memset(workspace, 0, points * sizeof *workspace);
     for (int lane = 0; lane < lines; lane++) {
         ptrdiff_t row = (first_line + lane) / chunk->angles, angle = (first_line + lane) % chunk->angles;
-        read_counts(chunk->frames + angle * chunk->frame_stride + row * chunk->row_stride, chunk->pixel_type, columns,
-                    line);
-        correct(line, chunk->dark + row * columns, chunk->gain + row * columns, columns);
+        correct(&chunk->frames, angle, row, line);
         /* The differences of -ln T. Zeros after them stand for edge values that repeat for ever. */
         for (int column = 1; column < columns; column++) samples[column][lane] = line[column - 1] - line[column];
     }

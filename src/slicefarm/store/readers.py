@@ -92,24 +92,33 @@ class ReaderService:
         return self._disk.reading(link.scan_id, link.blob)
 
     async def _stream(self, request: web.Request, response: web.StreamResponse, link: Link, read_at: ReadAt) -> None:
-        response.content_length, blocks = await self._content(link, read_at)
+        left_bytes, block, others = await self._content(link, read_at)
+        response.content_length = left_bytes
         await response.prepare(request)
-        while request.method == "GET" and (block := await self._in_thread(lambda: next(blocks, None))):
+        while request.method == "GET" and block:
             try:
                 await asyncio.wait_for(response.write(block), _READER_SILENCE_S)
             except TimeoutError:
                 return response.force_close()
+            left_bytes -= len(block)
+            block = await self._in_thread(lambda: next(others, b"")) if left_bytes else b""
         return None
 
-    async def _content(self, link: Link, read_at: ReadAt) -> tuple[int, Iterator[Bytes]]:
-        """The size in bytes and the pieces. Damage shows here, while the reader can still be sent elsewhere."""
+    async def _content(self, link: Link, read_at: ReadAt) -> tuple[int, Bytes, Iterator[Bytes]]:
+        """The size in bytes, the first piece and the others. Damage shows here, while the reader can go elsewhere."""
+
+        def begin() -> tuple[int, Bytes, Iterator[Bytes]]:
+            index = blob_format.verify(link.blob, read_at)
+            pieces = blob_format.unpack(link.blob, read_at, index)
+            return index.payload_bytes, next(pieces), pieces
+
         if link.size:
             index = await self._in_thread(lambda: blob_format.read_index(link.blob, read_at))
             if index.payload_bytes > _NPY_HEADER_BYTES + 4 * link.size**2:
                 file = memoryview(await self._reduction(link, link.size, read_at, index))
-                return len(file), (file[start : start + _PIECE_BYTES] for start in range(0, len(file), _PIECE_BYTES))
-        index = await self._in_thread(lambda: blob_format.verify(link.blob, read_at))
-        return index.payload_bytes, blob_format.unpack(link.blob, read_at, index)
+                pieces = (file[start : start + _PIECE_BYTES] for start in range(0, len(file), _PIECE_BYTES))
+                return len(file), next(pieces), pieces
+        return await self._in_thread(begin)
 
     async def _reduction(self, link: Link, size: int, read_at: ReadAt, index: Index) -> Bytes:
         def reduce() -> bytes:

@@ -15,14 +15,17 @@ from checker.campaign import HISTORY, RUN_WITHIN_S, SCRATCH, Tally, describe, ru
 from checker.day import DAY_LAYOUT, run_day
 from checker.history import History
 from checker.judge import Verdict, judge
-from checker.judge.day import judge_day, summary
+from checker.judge.day import DAY_RULES, summary
 from checker.judge.overload import judge_overload, measure
+from checker.judge.shares import SHARE_RULES
 from checker.judge.timing import longest_fetch_s, longest_silence_s
 from checker.lab.cluster import Cluster
+from checker.lab.layout import Layout
 from checker.lab.plan import KINDS, draw_plan
 from checker.lab.system import why_impossible
 from checker.overload import WORKERS, overload_layout, run_overload
 from checker.run import run_against, run_in_lab
+from checker.shares import SHARES_LAYOUT, run_shares
 
 
 class Ledger(enum.StrEnum):
@@ -83,8 +86,7 @@ def overload(
     out: Out = RESULTS / "overload",
 ) -> None:
     """Offer 1.7 times the work that a cluster can do, and judge its admissions. Takes about three minutes."""
-    with _recording(out) as history, tempfile.TemporaryDirectory(prefix="checker-", dir=SCRATCH) as scratch:
-        cluster = Cluster(overload_layout(gups), Path(scratch), out.resolve(), private=False)
+    with _recording(out) as history, _on_loopback(overload_layout(gups), out) as cluster:
         asyncio.run(run_overload(cluster, gups, history))
     spare_updates_per_s = (WORKERS - 1) * gups * 1e9
     typer.echo(measure(history, spare_updates_per_s))
@@ -94,10 +96,18 @@ def overload(
 @app.command()
 def day(seed: int = 0, out: Out = RESULTS / "day") -> None:
     """Run a beamline's day in five minutes: 150 scans from 14 groups, archiving, and a rolling restart."""
-    with _recording(out) as history, tempfile.TemporaryDirectory(prefix="checker-", dir=SCRATCH) as scratch:
-        asyncio.run(run_day(Cluster(DAY_LAYOUT, Path(scratch), out.resolve(), private=False), seed, history))
+    with _recording(out) as history, _on_loopback(DAY_LAYOUT, out) as cluster:
+        asyncio.run(run_day(cluster, seed, history))
     typer.echo(summary(history))
-    _conclude(history, judge_day(history))
+    _conclude(history, judge(history, also=DAY_RULES))
+
+
+@app.command()
+def shares(out: Out = RESULTS / "shares") -> None:
+    """Let one group ask for all the workers' time, and judge whether another still gets in."""
+    with _recording(out) as history, _on_loopback(SHARES_LAYOUT, out) as cluster:
+        asyncio.run(run_shares(cluster, history))
+    _conclude(history, judge(history, also=SHARE_RULES))
 
 
 @app.command(name="judge")
@@ -132,6 +142,12 @@ def _recording(out: Path) -> Iterator[History]:
         yield history
     finally:
         history.save(out / HISTORY)
+
+
+@contextlib.contextmanager
+def _on_loopback(layout: Layout, out: Path) -> Iterator[Cluster]:
+    with tempfile.TemporaryDirectory(prefix="checker-", dir=SCRATCH) as scratch:
+        yield Cluster(layout, Path(scratch), out.resolve(), private=False)
 
 
 def _conclude(history: History, verdict: Verdict, examples: int = 3) -> None:

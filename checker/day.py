@@ -56,7 +56,7 @@ async def run_day(cluster: Cluster, seed: int, history: History) -> None:
             async with asyncio.timeout(PERIODS * PERIOD_S + 2 * FINISH_WITHIN_S), asyncio.TaskGroup() as work:
                 for period in range(PERIODS):
                     if period == PERIODS - 1:
-                        work.create_task(restart_one_by_one(cluster, operator))
+                        work.create_task(restart_one_by_one(cluster, history))
                     await _period(work, scientists[period * sum(BURSTS) :][: sum(BURSTS)], history)
         for task in tasks[1:]:
             task.cancel()

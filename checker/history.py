@@ -74,6 +74,8 @@ class Call(Entry, frozen=True, kw_only=True):
     frame: str = ""
     row: int = -1
     after: int = 0
+    wait_s: int = 0
+    """For how long a status was to be held."""
     pixels: str = ""
     """The digest of the pixels sent or received."""
     file: str = ""

@@ -52,8 +52,8 @@ CLUSTER_RULES: Sequence[Callable[[History], Iterator[str]]] = (
 )
 
 
-def judge(history: History) -> Verdict:
+def judge(history: History, also: Sequence[Callable[[History], Iterator[str]]] = ()) -> Verdict:
     scans = stories(history)
     verdict = {rule.__name__: [breach for story in scans for breach in rule(story)] for rule in SCAN_RULES}
-    verdict |= {rule.__name__: list(rule(history)) for rule in CLUSTER_RULES}
+    verdict |= {rule.__name__: list(rule(history)) for rule in (*CLUSTER_RULES, *also)}
     return {promise: evidence for promise, evidence in verdict.items() if evidence}

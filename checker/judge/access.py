@@ -41,7 +41,8 @@ def revocation_lasts(history: History) -> Iterator[str]:
     revoked_s = {token: first_end(calls) for token, calls in revoked.items()}
     for call in history.all(Call):
         token, refusal = (call.subject, 410) if call.action == "issue" else (call.token, 401)
-        if call.start_s > revoked_s.get(token, math.inf) and call.status not in (None, 503, refusal):
+        held_s = call.wait_s if call.report and call.report.state not in ("complete", "cancelled") else 0
+        if call.start_s + held_s > revoked_s.get(token, math.inf) and call.status not in (None, 503, refusal):
             yield f"{cite(call)}, but the token was revoked at {revoked_s[token]:.3f}"
     for token in _by_subject(calls_of(history, "revoke")).keys() - revoked.keys():
         yield f"{token} could not be revoked"

@@ -6,7 +6,6 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from checker.history import Due, History, Period, Restart, Usage
-from checker.judge import Verdict, judge
 from checker.judge.overload import DEADLINE_S, measure_tails_s
 from checker.judge.story import calls_of, cite
 
@@ -17,15 +16,14 @@ LEVELS = {"memory_mb": (1.1, 10.0), "open_files": (1.25, 20.0), "disk_mb": (1.25
 """A node's median in a period may be this many times its level, and this much more."""
 
 
-def judge_day(history: History) -> Verdict:
-    verdict = judge(history) | {rule.__name__: list(rule(history)) for rule in DAY_RULES}
-    return {promise: evidence for promise, evidence in verdict.items() if evidence}
-
-
 def no_failed_scan(history: History) -> Iterator[str]:
     for call in calls_of(history, "open"):
         if call.status == 429:
             yield f"{cite(call)} was refused"
+    yield from missed_deadlines(history)
+
+
+def missed_deadlines(history: History) -> Iterator[str]:
     for scan, tail_s in measure_tails_s(history).items():
         if tail_s > DEADLINE_S:
             yield f"{scan} had a tail of {tail_s:.1f} s"

@@ -37,19 +37,19 @@ class Process:
 
     def __init__(self, node: Node, command: list[str], disk: Folder, clock: Clock, log: Path) -> None:
         self.node, self.disk, self.clock = node, disk, clock
-        self._command, self.log = command, log
+        self._command, self._log = command, log
         self._child: subprocess.Popen[bytes] | None = None
 
     def start(self) -> None:
         if self._child is None:
             environment = os.environ | self.clock.environment
-            with self.log.open("ab") as log:
+            with self._log.open("ab") as log:
                 self._child = subprocess.Popen(
                     self._command, stdout=log, stderr=log, env=environment, start_new_session=True
                 )
 
     def note(self, text: str) -> None:
-        with self.log.open("a") as log:
+        with self._log.open("a") as log:
             log.write(f"---- checker: {text}\n")
 
     def family(self) -> list[psutil.Process]:
@@ -116,15 +116,15 @@ class Cluster:
         self.archive = (Volume if private else Folder)(scratch / "archive")
         self.archive.data_dir.mkdir()
         call("sync", "--file-system", self.archive.root)
-        self.processes, config_file = [], logs / "config.toml"
+        self.processes, self.config_file = [], logs / "config.toml"
         for node in nodes:
             command = [*self.network.enter(node.machine), *SLICEFARM, node.role]
-            command += ["--config", str(config_file), "--name", node.name]
+            command += ["--config", str(self.config_file), "--name", node.name]
             disk = (Volume if private and node.role != "worker" else Folder)(scratch / node.name)
             clock = Clock(scratch / f"{node.name}.clock")
             self.processes.append(Process(node, command, disk, clock, logs / f"{node.name}.log"))
-        config_file.write_bytes(msgspec.toml.encode(self._config()))
-        self.access = msgspec.convert(operator_access(load_config(config_file)), Access, from_attributes=True)
+        self.config_file.write_bytes(msgspec.toml.encode(self._config()))
+        self.access = msgspec.convert(operator_access(load_config(self.config_file)), Access, from_attributes=True)
 
     def role(self, role: str) -> list[Process]:
         return [process for process in self.processes if process.node.role == role]

@@ -81,6 +81,11 @@ class Client:
     async def status(self, url: str, scan: str) -> Call:
         return await self._call("status", "GET", url, scan)
 
+    async def held_status(self, url: str, scan: str, wait_s: int) -> Call:
+        return await self._call(
+            "status", "GET", url, scan, f"?wait={wait_s}", timeout_s=TIMEOUT_S + wait_s, wait_s=wait_s
+        )
+
     async def slice(
         self, url: str, scan: str, row: int, wait_s: int = 0, dawdle_s: float = 0, timeout_s: float = TIMEOUT_S
     ) -> Call:

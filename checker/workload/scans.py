@@ -38,6 +38,7 @@ class Scan:
     """In the order in which a tidy detector takes them."""
     searched: bool = False
     """The centre is kept from the cluster."""
+    deadline_s: float | None = None
 
     @property
     def rows(self) -> int:
@@ -61,7 +62,7 @@ class Scan:
             "darks": len(stack(self.frames, "darks")),
             "fps": self.fps,
             "center": None if self.searched else self.center,
-        }
+        } | ({"deadline_s": self.deadline_s} if self.deadline_s else {})
 
     def declared(self, **marks: Any) -> Declared:
         frames = list(self.frames)

@@ -43,7 +43,8 @@ async def lend_tokens(
             using = asyncio.create_task(keep_using(guest, scan))
             try:
                 await asyncio.sleep(rng.uniform(0.3, 2))
-                await operator.insist(operator.revoke, token)
+                held = guest.held_status(rng.choice(guest.endpoints), _accepted(operator, shelf)[-1].name, wait_s=3)
+                await asyncio.gather(held, operator.insist(operator.revoke, token))
                 revoked.append((guest, scan))
                 await asyncio.sleep(0.5)
             finally:

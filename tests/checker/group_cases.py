@@ -195,6 +195,10 @@ BAD = [
     ("revocation_lasts", revoked(a=read(42.1, 0, token="g/t"))),
     ("revocation_lasts", revoked(a=call(90, "follow", scan="", token="g/t"))),
     ("revocation_lasts", revoked(a=call(90, "issue", 201, scan="", subject="g/t"))),
+    (
+        "revocation_lasts",
+        revoked(revoke=revoke(6), a=status(6, "acquiring", saved=2, token="g/t", wait_s=3, lasting_s=3)),
+    ),
     ("revocation_lasts", revoked(revoke=revoke(40, 503))),
     ("true_lists", good(a=listing(2, []))),
     ("true_lists", good(a=listing(2, [], ""))),

@@ -3,7 +3,8 @@
 import pytest
 
 from checker.history import Call, History, Period, Restart, Usage
-from checker.judge.day import DAY_RULES, judge_day
+from checker.judge import judge
+from checker.judge.day import DAY_RULES
 from tests.checker.test_overload_judge import accepted
 
 RESTART = Restart(node="a", start_s=310, end_s=315)
@@ -17,7 +18,7 @@ def verdict(tails_s=(9, 2, 2, 2), memory_mb=(50, 100, 105, 60), files=(40,) * 4,
         history.entries += accepted(str(number), 100 * number + 1, tail_s)
         if memory:
             history.add(Usage(node="a", at_s=100 * number + 1, memory_mb=memory, open_files=count, disk_mb=disk))
-    return judge_day(history)
+    return judge(history, also=DAY_RULES)
 
 
 BAD = [

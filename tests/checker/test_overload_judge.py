@@ -7,14 +7,14 @@ from checker.judge.overload import judge_overload
 from slicefarm.model.api import Publication, ScanStatus
 
 
-def accepted(name, at_s, tail_s, updates=1):
+def accepted(name, at_s, tail_s, updates=1, group="g"):
     def call(action, start_s, **facts):
-        return Call(action=action, scan=f"g/{name}", start_s=start_s, end_s=start_s, status=200, **facts)
+        return Call(action=action, scan=f"{group}/{name}", start_s=start_s, end_s=start_s, status=200, **facts)
 
     return [
-        Declared(scan=f"g/{name}", rows=1, frames=["projections/0"], updates=updates),
-        Due(scan=f"g/{name}", at_s=at_s),
-        Reference(scan=f"g/{name}", rows=["pixels"]),
+        Declared(scan=f"{group}/{name}", rows=1, frames=["projections/0"], updates=updates),
+        Due(scan=f"{group}/{name}", at_s=at_s),
+        Reference(scan=f"{group}/{name}", rows=["pixels"]),
         call("open", at_s),
         call("put", at_s, frame="projections/0"),
         call("status", at_s + tail_s, report=ScanStatus("complete", 1, 1, 1, 1, 1, {})),

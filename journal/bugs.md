@@ -159,7 +159,21 @@ Each was shown by its test before it was fixed. None was seen on a running clust
 - Fix: one fenced write after loading.
 - Test: `coordinator/test_leadership.py::test_a_leader_that_is_deposed_while_it_loads_a_scan_stands_by`
 
-## Found in archiving and shares
+## Found around archiving, groups and bridges
+
+### Open files only ever rose
+- Symptom: over a scaled day, a standby went from 62 to 101 descriptors, in steps.
+- Found by: `checker day`.
+- Cause: aiohttp reuses idle connections in turn. Under steady traffic none was idle for long, so each pool kept its peak.
+- Fix: the newest is reused first, and the rest close after 30 s. That overrides a private method, so a test guards it.
+- Test: `net/test_calls.py`
+
+### A bridge could have joined another's scan
+- Cause: a repeated declaration was allowed to differ in its notes, so that an interrupted `submit` could resume after an upgrade.
+  The bridges rely on their notes to tell two scans of one name apart.
+- Found by: reading the code.
+- Fix: a repeat must be equal in every field again.
+- Test: `system/test_reruns.py::test_a_declaration_with_other_notes_is_another_scan`
 
 ### Drafts stayed in the archive
 - Symptom: four `draft-` files beside an archived scan's blobs, for good.

@@ -182,3 +182,10 @@ def test_lists_show_the_newest_first_in_pages(farm):
     assert names("limit=1&skip=1") == (["tooth"], True)
     assert names("match=BONE") == (["bone 2", "Bone 1"], False)
     assert [refusal["name"] for refusal in farm.get("/v1/scans?match=listed/").json()["refusals"]] == ["listed/huge"]
+
+
+def test_a_declaration_with_other_notes_is_another_scan(farm):
+    farm.open(scan := random_scan(notes=["From series 7."], lost_frames=2))
+    assert farm.status(scan)["incomplete"]
+    scan.settings["notes"] = ["From series 8."]
+    assert problem_code(farm.declare(scan), 409) == "conflict"

@@ -14,7 +14,7 @@ from slicefarm.blobs.parcels import Parcel
 from slicefarm.blobs.protocol import ArchiveRequest, Band, BandRequest, CopyRequest, DropRequest, Listing, ScanRequest
 from slicefarm.model.config import ClusterConfig, Placement
 from slicefarm.model.errors import Problem
-from slicefarm.net.calls import call, exchange
+from slicefarm.net.calls import KEEP_IDLE_S, call, exchange
 
 T = TypeVar("T")
 
@@ -22,8 +22,7 @@ _TIMEOUT_S = 5.0
 _ARCHIVE_TIMEOUT_S = 30.0
 _SLOWEST_BYTES_PER_S = 20e3
 """Hedging deals with slow peers. Timeouts only end requests that nobody is left to hedge."""
-_GREET_EVERY_S = 90.0
-"""Less than the time for which a session keeps an idle connection."""
+_GREET_EVERY_S = KEEP_IDLE_S * 2 / 3
 _GREET_AGAIN_S = 2.0
 
 

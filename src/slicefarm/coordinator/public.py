@@ -25,7 +25,7 @@ async def put_scan(term: Term, request: web.Request) -> web.Response:
     farm, name, settings = term.farm, requested_scan(request), await read_json(request, ScanSettings)
     if new := name not in farm.catalog.headers:
         farm.scan_requested(name, settings, secrets.token_hex(8), time.time())
-    elif (scan := await term.scan(name)).origin or not scan.declared.matches(settings):
+    elif (scan := await term.scan(name)).origin or scan.declared != settings:
         raise _name_taken(name)
     tier = [store for store in farm.config.stores if store.zone == "tier" and store.name not in farm.fleet.draining]
     tier.sort(key=lambda store: not farm.fleet.is_up(store.name))

@@ -36,7 +36,7 @@ class ScanStatus(msgspec.Struct, frozen=True):
     rerun_of: str | None = None
     is_sweep: bool = False
     incomplete: bool = False
-    """It is a re-run that does without some frames."""
+    """It does without frames that were lost."""
     time_left_s: float | None = None
     """A forecast of the time until it is complete, while it runs."""
     warnings: list[str] = []

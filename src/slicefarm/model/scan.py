@@ -49,8 +49,10 @@ class ScanSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     fps: float = 100.0
     deadline_s: float = USUAL_DEADLINE_S
     pixel_size_um: float | None = None
+    lost_frames: int = 0
+    """Frames that were lost and are left out of the above. Any marks the result as incomplete."""
     notes: tuple[str, ...] = ()
-    """What the sender assumed or reused. These two are only recorded with the result."""
+    """What the sender assumed or reused. These three are only recorded with the result."""
 
     def __post_init__(self) -> None:
         _require_within("rows", self.rows, 1, MAX_SIDE)
@@ -61,6 +63,7 @@ class ScanSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
         _require_within("center", self.center or 0, 0, self.columns - 1)
         _require_within("fps", self.fps, 0.001, 1e6)
         _require_within("deadline_s", self.deadline_s, 1, MAX_DEADLINE_S)
+        _require_within("lost_frames", self.lost_frames, 0, 1e9)
         _require_within("The number of notes", len(self.notes), 0, MAX_NOTES)
         _require_within("The length of a note", max(map(len, self.notes), default=0), 0, MAX_NOTE_LENGTH)
         if self.pixel_size_um is not None:
@@ -108,10 +111,6 @@ class ScanSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     @property
     def blocks(self) -> int:
         return math.ceil(self.rows / BLOCK_ROWS)
-
-    def matches(self, other: "ScanSettings") -> bool:
-        """Senders of one scan may differ in what is only recorded. The first one's is kept."""
-        return msgspec.structs.replace(other, notes=self.notes, pixel_size_um=self.pixel_size_um) == self
 
     def count(self, kind: FrameKind) -> int:
         return {"darks": self.darks, "flats": self.flats, "projections": self.angles}[kind]

@@ -16,8 +16,18 @@ from slicefarm.net.tls import TLS_PIECE_BYTES, authorities, trusting
 
 T = TypeVar("T")
 
+KEEP_IDLE_S = 30.0
 _PIECE_BYTES = 1 << 20
 _SEND_BUFFER_BYTES = 1 << 19
+
+
+class _NewestFirst(aiohttp.TCPConnector):
+    """aiohttp lets idle connections take turns, so under steady traffic a pool would keep its peak size for ever."""
+
+    def _release(self, key: Any, protocol: Any, *, should_close: bool = False) -> None:
+        super()._release(key, protocol, should_close=should_close)
+        if (idle := self._conns.get(key)) and idle[-1][0] is protocol:
+            idle.rotate()
 
 
 def node_session(config: ClusterConfig, behind_link: bool = False) -> aiohttp.ClientSession:
@@ -40,7 +50,7 @@ def open_session(token: str, behind_link: bool = False, authority: str | None = 
 
     return aiohttp.ClientSession(
         headers={"Authorization": f"Bearer {token}"},
-        connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=120, socket_factory=open_socket, ssl=verifying),
+        connector=_NewestFirst(limit=0, keepalive_timeout=KEEP_IDLE_S, socket_factory=open_socket, ssl=verifying),
         read_bufsize=1 << 20,
     )
 

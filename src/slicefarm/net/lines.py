@@ -22,6 +22,7 @@ _Line = aiohttp.ClientWebSocketResponse
 LINE_PATH = "/line"
 _IDLE_S = 600.0
 """Then the caller's machine is taken to have gone without a word."""
+_MOST_IDLE_LINES = 4
 _MAX_CALL_BYTES = 16_000_000
 
 
@@ -101,7 +102,10 @@ class Lines:
             ]:
                 await useless.close()
             raise
-        self._idle.setdefault(url, deque()).append(line)
+        if len(idle := self._idle.setdefault(url, deque())) < _MOST_IDLE_LINES:
+            idle.append(line)
+        else:
+            await line.close()
         return decode(frame.data, _Answer)
 
     async def _take(self, url: str) -> _Line:

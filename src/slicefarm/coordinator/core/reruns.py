@@ -49,6 +49,7 @@ def _without(settings: ScanSettings, missing: dict[FrameKind, list[int]]) -> Sca
         angles_deg=tuple(angle for index, angle in enumerate(settings.angles_deg) if index not in lost),
         flats=settings.flats - len(missing.get("flats", ())),
         darks=settings.darks - len(missing.get("darks", ())),
+        lost_frames=settings.lost_frames + sum(map(len, missing.values())),
     )
     return _noting(fewer, f"INCOMPLETE: this was made without {lack}.")
 

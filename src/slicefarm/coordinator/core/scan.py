@@ -178,7 +178,7 @@ class Scan:
             center=settings.center,
             rerun_of=self.header.rerun_of,
             is_sweep=bool(origin and origin.asked.sweep),
-            incomplete=bool(origin and origin.missing_frames),
+            incomplete=settings.lost_frames > 0,
             warnings=self.warnings(),
             archive=self.header.archive,
         )

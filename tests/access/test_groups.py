@@ -13,6 +13,8 @@ import requests
 from slicefarm import Client, Problem
 from slicefarm.access.tokens import TRUST_S
 from slicefarm.coordinator.public import ROUTES
+from slicefarm.local.cluster import LocalPlan, local_cluster
+from slicefarm.model.config import load_config
 from tests.system.commands import refusal, slicefarm, succeeds
 from tests.system.farm import Farm, problem_code, scan_path
 from tests.system.scans import random_scan
@@ -160,3 +162,15 @@ def test_issuing_is_safe_to_repeat(farm):
     problem_code(farm.ask("PUT", path + ".x"), 422)
     problem_code(farm.ask("PUT", path, json={"label": "x" * 201}), 422)
     assert problem_code(farm.ask("DELETE", path + "2"), 404) == "unknown_token"
+
+
+def test_a_new_secret_ends_every_token_and_keeps_the_scans(tmp_path):
+    plan, config = LocalPlan(coordinators=2, worker_cores=1), tmp_path / "config.toml"
+    with local_cluster(tmp_path, plan) as file, contextlib.closing(Farm(file)) as farm, member(farm, "g01") as own:
+        own.run(scan := random_scan("g01/kept"))
+        old = [own.http.headers["Authorization"], farm.http.headers["Authorization"]]
+    config.write_text(config.read_text().replace(load_config(config).secret, uuid.uuid4().hex))
+    with local_cluster(tmp_path, plan) as file, contextlib.closing(Farm(file)) as farm, member(farm, "g01") as own:
+        own.check(scan)
+        for header in old:
+            problem_code(farm.ask("GET", "/v1/scans", headers={"Authorization": header}), 401)

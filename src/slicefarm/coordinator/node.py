@@ -16,7 +16,7 @@ from slicefarm import engine
 from slicefarm import web as web_page
 from slicefarm.access.door import serving_clients
 from slicefarm.blobs.client import Stores
-from slicefarm.coordinator import internal, public
+from slicefarm.coordinator import internal, openapi, public
 from slicefarm.coordinator.auditor import Auditor
 from slicefarm.coordinator.core.catalog import Write
 from slicefarm.coordinator.core.farm import Farm
@@ -62,6 +62,7 @@ class _Coordinator:
             *(web.route(method, path, self._public(handler)) for method, path, handler in public.ROUTES),
             web.get(LINE_PATH, functools.partial(serve_line, answer=self._answer_node)),
             *web_page.routes(self._config),
+            *openapi.routes(self._config),
         ]
 
     async def run(self) -> None:

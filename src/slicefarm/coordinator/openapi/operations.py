@@ -1,0 +1,189 @@
+"""Every public request: what it takes, what it answers, and how it can be refused."""
+
+from dataclasses import dataclass
+from typing import Annotated, Any, Literal
+
+import msgspec
+from msgspec import Meta
+
+from slicefarm.access.tokens import IssuedToken, TokenId, TokenList, TokenRecord, TokenRequest
+from slicefarm.coordinator.requests import MAX_WAIT_S
+from slicefarm.model.api import MAX_LISTED_SCANS, Accepted, ClusterStatus, Publications, ScanList, ScanStatus
+from slicefarm.model.recipe import Recipe, Rerun
+from slicefarm.model.scan import MAX_NAME_LENGTH, FrameKind, ScanSettings
+
+
+class Deleted(msgspec.Struct):
+    state: Literal["deleted"]
+
+
+class FrameSaved(msgspec.Struct):
+    digest: str
+
+
+class Identity(msgspec.Struct):
+    """`group` is null for the operator."""
+
+    group: str | None
+
+
+class Problem(msgspec.Struct):
+    """RFC 9457. `center` comes with `offset_axis`, and the fields after it with `overloaded`."""
+
+    title: str
+    status: int
+    code: str
+    detail: str
+    center: float | msgspec.UnsetType = msgspec.UNSET
+    resource: Literal["compute", "link", "memory", "disk", "scans", "share"] | msgspec.UnsetType = msgspec.UNSET
+    retry_after_s: int | msgspec.UnsetType = msgspec.UNSET
+    waiting_may_help: bool | msgspec.UnsetType = msgspec.UNSET
+
+
+@dataclass(frozen=True)
+class Operation:
+    name: str
+    request: str
+    summary: str
+    answer: Any
+    """A type that comes as JSON, or else `bytes` or `str`."""
+    errors: str = ""
+    """Codes, besides those that any request can get."""
+    body: Any = None
+    query: str = ""
+    creates: bool = False
+    """It answers 201, or 200 for a repeat."""
+    redirects: bool = False
+    at: tuple[Literal["coordinators", "stores"], ...] = ("coordinators",)
+
+
+_Name = Annotated[str, Meta(min_length=1, max_length=MAX_NAME_LENGTH, pattern=r"^[^./\\][^/\\]*$")]
+_Natural = Annotated[int, Meta(ge=0)]
+
+PARAMETERS: dict[str, tuple[Any, str]] = {
+    "group": (_Name, "The group"),
+    "name": (_Name, "The scan's name in its group"),
+    "rerun": (_Name, "The new scan's name, in the same group"),
+    "kind": (FrameKind, "The kind of frame"),
+    "index": (_Natural, "Counted from 0 in each kind"),
+    "row": (_Natural, "Counted from 0"),
+    "node": (str, "The name of a worker or store"),
+    "id": (TokenId, "Chosen by whoever issues the token"),
+    "link": (str, "As in a redirect"),
+    "signature": (str, "As in a redirect"),
+    "wait": (Annotated[float, Meta(ge=0)], f"Seconds to hold the answer until it is ready. Cut to {MAX_WAIT_S:g}"),
+    "size": (Annotated[int, Meta(ge=1)], "Reduces the picture to at most this many pixels a side"),
+    "after": (_Natural, "The last `seq` that is already known"),
+    "match": (str, "A part of the name, in any case"),
+    "limit": (Annotated[int, Meta(ge=0, le=MAX_LISTED_SCANS)], "How many scans to list"),
+    "skip": (_Natural, "How many of the newest to leave out"),
+}
+
+ERRORS = {
+    401: "unauthorized",
+    403: "forbidden",
+    404: "not_found unknown_scan unknown_node unknown_token",
+    405: "method_not_allowed",
+    409: "conflict not_final no_preview not_saved cancelled frames_missing in_use not_ended no_archive",
+    410: "deleted revoked",
+    413: "request_entity_too_large",
+    422: "invalid offset_axis",
+    429: "overloaded",
+    500: "newer_format",
+    503: "unavailable ledger_rolled_back ledger_damaged",
+}
+ANY_REQUEST_CAN_GET = f"unauthorized forbidden not_found invalid request_entity_too_large {ERRORS[500]} {ERRORS[503]}"
+
+_S, _GONE = "/v1/scans/{group}/{name}", "unknown_scan deleted"
+_FRAME, _TOKEN, _DRAINING = _S + "/{kind}/{index}", "/v1/tokens/{group}/{id}", "/v1/cluster/draining/{node}"
+_PAGING = "match limit skip"
+
+OPERATIONS = [
+    Operation("list_scans", "GET /v1/scans", "The scans that the token reaches, newest first", ScanList, query=_PAGING),
+    Operation("list_group", "GET /v1/scans/{group}", "One group's scans, newest first", ScanList, query=_PAGING),
+    Operation(
+        "open_scan",
+        f"PUT {_S}",
+        "Declares a scan, and gives the URLs that take its frames",
+        Accepted,
+        "conflict deleted offset_axis overloaded",
+        body=ScanSettings,
+        creates=True,
+    ),
+    Operation(
+        "put_frame",
+        f"PUT {_FRAME}",
+        "Saves rows x columns little-endian pixels on two machines. Send it to any of the scan's `ingest` URLs",
+        FrameSaved,
+        f"{_GONE} conflict cancelled method_not_allowed",
+        body=bytes,
+        creates=True,
+        at=("stores",),
+    ),
+    Operation("get_frame", f"GET {_FRAME}", "A frame, as it was sent", bytes, f"{_GONE} not_saved", redirects=True),
+    Operation("get_status", f"GET {_S}", "The scan's status. `wait` is for its end", ScanStatus, _GONE, query="wait"),
+    Operation(
+        "get_slice",
+        f"GET {_S}/slices/{{row}}",
+        "The final slice, as a .npy file of float32",
+        bytes,
+        f"{_GONE} not_final",
+        query="wait size",
+        redirects=True,
+    ),
+    Operation(
+        "get_preview",
+        f"GET {_S}/previews/{{row}}",
+        "The slice so far, as a .npy file, with the headers Slicefarm-Partial and Slicefarm-Projections",
+        bytes,
+        f"{_GONE} no_preview",
+        query="size",
+        redirects=True,
+    ),
+    Operation(
+        "follow_link",
+        "GET /links/{link}/{signature}",
+        "Where a request for a picture is redirected. It needs no token",
+        bytes,
+        redirects=True,
+        at=("stores",),
+    ),
+    Operation(
+        "get_publications", f"GET {_S}/publications", "Final slices, each once", Publications, _GONE, query="after"
+    ),
+    Operation("get_recipe", f"GET {_S}/recipe", "What the slices were made from", Recipe, _GONE),
+    Operation(
+        "rerun",
+        f"PUT {_S}/reruns/{{rerun}}",
+        "Reconstructs the scan's frames again, as a new scan",
+        ScanStatus,
+        f"{_GONE} conflict frames_missing offset_axis overloaded",
+        body=Rerun,
+        creates=True,
+    ),
+    Operation("cancel", f"POST {_S}/cancel", "Stops the work and keeps the data", ScanStatus, _GONE),
+    Operation(
+        "archive", f"POST {_S}/archive", "Has an ended scan archived", ScanStatus, f"{_GONE} not_ended no_archive"
+    ),
+    Operation("delete", f"DELETE {_S}", "Removes the data. The name cannot be used again", Deleted, f"{_GONE} in_use"),
+    Operation("get_cluster", "GET /v1/cluster", "For the operator: the leader, workers and stores", ClusterStatus),
+    Operation("drain", f"PUT {_DRAINING}", "For the operator: drains a node", ClusterStatus, "unknown_node conflict"),
+    Operation("undrain", f"DELETE {_DRAINING}", "For the operator: puts it back in use", ClusterStatus, "unknown_node"),
+    Operation(
+        "issue_token",
+        f"PUT {_TOKEN}",
+        "For the operator: a token for this group",
+        IssuedToken,
+        "conflict revoked",
+        body=TokenRequest,
+        creates=True,
+    ),
+    Operation(
+        "revoke_token", f"DELETE {_TOKEN}", "For the operator: ends a token everywhere", TokenRecord, "unknown_token"
+    ),
+    Operation("list_tokens", "GET /v1/tokens", "For the operator: all tokens' records", TokenList),
+    Operation("list_group_tokens", "GET /v1/tokens/{group}", "For the operator: those of one group", TokenList),
+    Operation("whoami", "GET /v1/whoami", "The token's group", Identity),
+    Operation("metrics", "GET /metrics", "For the operator: Prometheus text", str, at=("coordinators", "stores")),
+    Operation("describe", "GET /v1/openapi.json", "This description", dict[str, Any]),
+]

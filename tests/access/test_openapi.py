@@ -1,0 +1,174 @@
+"""The OpenAPI description, against the routes and the answers of a running cluster."""
+
+import json
+import re
+import signal
+from unittest.mock import Mock
+from urllib.parse import parse_qsl, urlsplit
+
+import jsonschema
+import msgspec
+import openapi_spec_validator
+import pytest
+
+from slicefarm.access.routes import token_routes
+from slicefarm.coordinator import public
+from slicefarm.coordinator.openapi.operations import ERRORS
+from slicefarm.model.errors import Problem
+from slicefarm.model.scan import ScanSettings
+from slicefarm.store.ingest import Ingest
+from slicefarm.store.readers import ReaderService
+from tests.system.farm import scan_path
+from tests.system.scans import random_scan
+from tests.waiting import eventually
+
+NEED_A_BAD_DISK = {"newer_format", "ledger_rolled_back", "ledger_damaged"}
+
+
+@pytest.fixture
+def document(farm):
+    return farm.get("/v1/openapi.json").json()
+
+
+def operations(document):
+    return {(method.upper(), path): each for path, item in document["paths"].items() for method, each in item.items()}
+
+
+class Witness:
+    """Checks every exchange of a session against the description, and notes what it has seen."""
+
+    def __init__(self, document):
+        self.document, self.succeeded, self.codes = document, set(), set()
+
+    def __call__(self, reply, **_):
+        request, url = reply.request, urlsplit(reply.request.url)
+        candidates = [
+            (found.groupdict(), operation)
+            for (method, path), operation in operations(self.document).items()
+            if method == request.method
+            and (found := re.fullmatch(re.sub(r"{(\w+)}", r"(?P<\1>[^/]*)", path), url.path))
+        ]
+        in_path, operation = min(candidates, key=lambda candidate: len(candidate[0]))
+        answer = operation["responses"][str(reply.status_code)]
+        assert all(name in reply.headers for name in answer.get("headers", {}))
+        if reply.status_code != 307:
+            self._check(reply.content, reply.headers["Content-Type"].partition(";")[0], answer["content"])
+        if not reply.ok:
+            self.codes.add(reply.json()["code"])
+            return
+        self.succeeded.add(operation["operationId"])
+        servers = [server["url"] for server in operation.get("servers", self.document["servers"])]
+        assert f"{url.scheme}://{url.netloc}" in servers
+        parameters = {each["name"]: each["schema"] for each in operation["parameters"]}
+        for name, text in [*in_path.items(), *parse_qsl(url.query)]:
+            is_number = parameters[name].get("type") in ("integer", "number")
+            self._validate(json.loads(text) if is_number else text, parameters[name])
+        assert bool(request.body) == ("requestBody" in operation)
+        if request.body:
+            kind = request.headers.get("Content-Type", "application/octet-stream")
+            self._check(request.body, kind, operation["requestBody"]["content"])
+
+    def _check(self, body, kind, content):
+        schema = content[kind]["schema"]
+        if kind.endswith("json"):
+            self._validate(json.loads(body), schema)
+
+    def _validate(self, value, schema):
+        """More strictly than the description, which leaves room for later fields: no field may be undescribed."""
+        closed = {
+            n: each | {"additionalProperties": False} for n, each in self.document["components"]["schemas"].items()
+        }
+        jsonschema.Draft202012Validator(schema | {"components": {"schemas": closed}}).validate(value)
+
+
+def test_it_is_valid_and_has_exactly_the_public_routes(document):
+    openapi_spec_validator.validate(document, cls=openapi_spec_validator.OpenAPIV31SpecValidator)
+    routes = [*token_routes(Mock(), Mock()), *Ingest.routes(Mock()), *ReaderService.routes(Mock())]
+    served = [(route.method, route.path) for route in routes] + [(method, path) for method, path, _ in public.ROUTES]
+    served += [("GET", "/metrics"), ("GET", "/v1/openapi.json")]
+    assert set(operations(document)) == {(method, re.sub(r":[^}]*", "", path)) for method, path in served}
+
+
+def test_the_limits_that_it_states_are_the_servers(document):
+    properties = document["components"]["schemas"]["ScanSettings"]["properties"]
+    limits = [(field, schema) for field, schema in properties.items() if "maximum" in schema]
+    assert limits
+    for field, schema in limits:
+        for limit, beyond in ((schema["minimum"], -1), (schema["maximum"], 1)):
+            settings = {"rows": 1, "columns": 2, "angles_deg": [0], "flats": 0, "flat_value": 1, field: limit}
+            settings |= {"flat_value": None} if settings["flats"] else {}
+            msgspec.convert(settings, ScanSettings)
+            with pytest.raises(Problem, match=f"{field} is"):
+                msgspec.convert(settings | {field: limit + beyond}, ScanSettings)
+
+
+def test_every_operation_and_refusal_of_a_session_is_as_described(farm, start_farm, tmp_path):
+    own = start_farm(archive_dir=tmp_path / "archive", stores=2)
+    witness = Witness(own.get("/v1/openapi.json").json())
+    own.http.hooks["response"].append(witness)
+    _use_scans(own)
+    _operate(own)
+    own.kill("ledger-0")
+    own.http.get(f"{own.endpoints[0]}/v1/tokens")
+
+    farm.run(scan := random_scan())
+    farm.http.hooks["response"].append(witness)
+    farm.ask("POST", f"{scan_path(scan.name)}/archive")
+
+    assert witness.succeeded == {each["operationId"] for each in operations(witness.document).values()}
+    assert witness.codes == {code for codes in ERRORS.values() for code in codes.split()} - NEED_A_BAD_DISK
+
+
+def _use_scans(farm):
+    scan, unfinished = random_scan("g/done", notes=["A note"], pixel_size_um=1.5), random_scan("g/unfinished")
+    done, part = scan_path(scan.name), scan_path(unfinished.name)
+    farm.run(scan)
+    farm.declare(scan)
+    farm.put(scan, "darks", 0)
+    farm.put(scan, "darks", 0, scan.frames["darks"][1].tobytes())
+    farm.ask("PUT", f"{done}/darks/0", data=b"To a coordinator")
+    farm.open(unfinished)
+    farm.send(unfinished, unfinished.slots[:-1])
+    for path in ("?wait=0.5", "/slices/0?wait=1&size=8", "/previews/0?size=8", "/flats/1", "/recipe", "/slices/99"):
+        farm.ask("GET", done + path)
+    for path in ("/v1/scans?match=o&limit=5&skip=0", "/v1/scans/g", "/v1/scans/g/none", f"{done}/other/0"):
+        farm.ask("GET", path)
+    farm.ask("POST", f"{part}/archive")
+    farm.ask("PUT", f"{part}/reruns/early", json={})
+    farm.ask("POST", f"{part}/cancel")
+    farm.put(unfinished, *unfinished.slots[-1])
+    for path in ("/slices/0", "/previews/0", "/projections/11"):
+        farm.ask("GET", part + path)
+    farm.ask("PUT", f"{part}/reruns/sweep", json={"incomplete": True, "sweep": {"row": 1, "centers": [11, 12]}})
+    farm.get("/v1/scans/g/sweep/recipe")
+
+    huge = {"rows": 8192, "columns": 8192, "angles_deg": list(range(30_000)), "flats": 1, "center": 4096}
+    farm.ask("PUT", "/v1/scans/g/huge", json=huge | {"fps": 1e6, "deadline_s": 1})
+    farm.ask("PUT", "/v1/scans/g/half", json=scan.settings | {"angles_deg": list(range(0, 360, 10)), "center": 1})
+    farm.ask("PUT", "/v1/scans/g/long", data=b" " * 4_000_001)
+    farm.get("/v1/scans")
+
+    for name in ("worker-0", "worker-1"):
+        farm.signal(name, signal.SIGSTOP)
+    farm.ask("PUT", f"{done}/reruns/again", json={"center": 12, "filter": "hann", "row_range": [0, 4]})
+    farm.ask("DELETE", done)
+    farm.cluster()
+    for name in ("worker-0", "worker-1"):
+        farm.signal(name, signal.SIGCONT)
+    farm.ask("POST", f"{done}/archive")
+    eventually(lambda: farm.ask("DELETE", part).ok)
+    farm.ask("GET", part)
+
+
+def _operate(farm):
+    for method, node in (("PUT", "worker-0"), ("DELETE", "worker-0"), ("PUT", "store-0"), ("PUT", "nobody")):
+        farm.ask(method, f"/v1/cluster/draining/{node}")
+    token = farm.ask("PUT", "/v1/tokens/g/one", json={"label": "A label"}).json()["token"]
+    for path in ("/v1/whoami", "/v1/openapi.json", "/v1/cluster"):
+        farm.ask("GET", path, headers={"Authorization": f"Bearer {token}"})
+    for method, path in (("DELETE", "g/one"), ("PUT", "g/one"), ("DELETE", "g/two"), ("GET", "g")):
+        farm.ask(method, f"/v1/tokens/{path}")
+    farm.ask("GET", "/v1/whoami", headers={"Authorization": f"Bearer {token}"})
+    for path in ("/v1/whoami", "/v1/tokens", "/metrics"):
+        farm.get(path)
+    farm.ask("GET", "/metrics", farm.ingest)

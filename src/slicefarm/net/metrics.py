@@ -8,8 +8,9 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 from prometheus_client.registry import Collector
 
+from slicefarm.net.server import CALLER_LEFT
+
 _BUCKETS_S = (0.001, 0.005, 0.025, 0.1, 0.25, 1, 2.5, 10, 60)
-_CLIENT_LEFT = 499
 
 
 class Meter:
@@ -22,7 +23,7 @@ class Meter:
         def counter(name: str, text: str, *labels: str) -> prometheus.Counter:
             return prometheus.Counter(f"slicefarm_http_{name}", text, ["route", *labels], registry=registry)
 
-        self._requests = counter("requests", f"Requests that ended. {_CLIENT_LEFT}: the caller left first", "status")
+        self._requests = counter("requests", f"Requests that ended. {CALLER_LEFT}: the caller left first", "status")
         self._received = counter("received_bytes", "Bytes in the bodies of requests")
         self._sent = counter("sent_bytes", "Bytes in the bodies of answers")
         self._seconds = prometheus.Histogram(
@@ -42,7 +43,7 @@ class Meter:
             self._sent.labels(route).inc(response.content_length or 0)
             return response
         except asyncio.CancelledError:
-            status = _CLIENT_LEFT
+            status = CALLER_LEFT
             raise
         finally:
             self._requests.labels(route, status).inc()

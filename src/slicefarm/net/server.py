@@ -28,6 +28,7 @@ LINK_PATH = "/links/{link}/{signature}"
 GROUP = web.RequestKey[str | None]("group")
 """The one group that the request's token reaches. None for the operator, who reaches all."""
 
+CALLER_LEFT = 499
 _BODY_SILENCE_S = 20
 
 
@@ -143,6 +144,10 @@ async def _answering_problems(request: web.Request, handler: Handler) -> web.Str
         return _problem_response(invalid("The body is not encoded as its headers say."))
     except Problem as problem:
         return _problem_response(problem)
+    except ConnectionResetError:
+        if request.transport and not request.transport.is_closing():
+            raise
+        return web.Response(status=CALLER_LEFT)  # Nobody hears this, and it is no error of ours.
 
 
 async def _sending_in_pieces(request: web.Request, handler: Handler) -> web.StreamResponse:

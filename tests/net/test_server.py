@@ -1,0 +1,25 @@
+import pytest
+from aiohttp import web
+
+from slicefarm.local.ports import Ports
+from slicefarm.model.config import Node
+from slicefarm.model.credentials import Credentials
+from slicefarm.model.errors import Problem
+from slicefarm.net.calls import call, open_session
+from slicefarm.net.server import serving
+
+
+@pytest.mark.parametrize("caller_left", [True, False])
+async def test_a_reset_is_logged_as_an_error_unless_it_is_the_caller_who_left(caplog, caller_left):
+    async def answer(request):
+        if caller_left:
+            request.transport.close()
+        raise ConnectionResetError
+
+    credentials = Credentials("s" * 32)
+    with Ports() as ports:
+        node = Node(name="node", port=ports.claim_any(), data_dir="")
+        async with serving(node, credentials, [web.post("/", answer)], 100), open_session(credentials.node_token) as s:
+            with pytest.raises(Problem):
+                await call(s, node.url, None, str, 20)
+    assert bool(caplog.records) != caller_left

@@ -11,7 +11,6 @@ import msgspec
 import psutil
 import uvloop
 from aiohttp import web
-from slicefarm.store.heap import keep_freed_memory
 
 from benchmarks.flags import parser_for, run
 from slicefarm.blobs.heap import keep_freed_memory

@@ -85,7 +85,7 @@ def test_16_bits_have_one_range_and_clip_nothing(finished, client, tmp_path, out
     scan = finished(rows=40)
     export_slices(client, scan.name, tmp_path / out, bits=16)
     levels, _ = assert_within_a_grey_level(tmp_path / out, scan.reference)
-    assert np.ptp(levels) > 40_000
+    assert np.ptp(levels) >= 2**15 - 1
 
 
 @pytest.mark.parametrize("out", OUTS)

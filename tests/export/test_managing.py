@@ -8,8 +8,10 @@ import uuid
 
 import numpy as np
 import pytest
+from typer.testing import CliRunner
 
-from slicefarm import Problem
+from slicefarm import AsyncClient, Problem
+from slicefarm.cli import app
 from slicefarm.cli.reports import runs
 from slicefarm.export.sweep import plan_sweep
 from tests.export.readers import read_tiff, snapshot
@@ -143,3 +145,18 @@ def test_a_sweep_stays_on_the_detector_and_within_its_limit(finished, client):
     for row, around, width, step in [(10, 5, 1, 1), (0, 24, 1, 1), (0, 5, -1, 1), (0, 5, 1, 0), (0, 9, 5, 0.01)]:
         with pytest.raises(Problem):
             plan_sweep(settings, row, around, width, step)
+
+
+def test_rerun_waits_for_room_and_says_why(finished, farm, monkeypatch, caplog):
+    scan, rerun = finished(), AsyncClient.rerun
+    refusals = [Problem(429, "overloaded", "The link is full.", {"retry_after_s": 0.01})] * 2
+
+    async def crowded(*request):
+        if refusals:
+            raise refusals.pop()
+        return await rerun(*request)
+
+    monkeypatch.setattr(AsyncClient, "rerun", crowded)
+    result = CliRunner().invoke(app, ["rerun", scan.name, f"{scan.name}-later", "--cluster", str(farm.file)])
+    assert (result.exit_code, caplog.text.count("The link is full.")) == (0, 2)
+    assert farm.slice(f"{scan.name}-later", 9).tobytes() == scan.reference[9].tobytes()

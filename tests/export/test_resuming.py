@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import textwrap
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -265,3 +266,30 @@ def test_an_export_outlasts_a_store(start_farm, tmp_path, fault, shape):
         farm.signal(store, signal.SIGCONT)
     assert not faults
     assert_holds(tmp_path / "volume.h5", scan.reference)
+
+
+def test_exports_outlast_the_coordinator_while_another_scan_streams(start_farm, tmp_path):
+    farm, under_way, killed_it = start_farm(), threading.Barrier(len(OUTS) + 1), threading.Event()
+    farm.run(scan := random_scan(rows=300, columns=260))
+    farm.open(live := random_scan(rows=32, columns=128, angles=300))
+
+    def export(name):
+        def meet_the_fault(done, _):
+            if done and not killed_it.is_set():
+                under_way.wait(60)
+                killed_it.wait(60)
+
+        with Client.from_file(farm.file) as client:
+            return export_slices(client, scan.name, tmp_path / name, on_progress=meet_the_fault)
+
+    with ThreadPoolExecutor() as pool:
+        work = [*(pool.submit(export, name) for name in OUTS), pool.submit(farm.send, live, live.slots)]
+        under_way.wait(60)
+        farm.kill("coordinator-0")
+        killed_it.set()
+        farm.restart("coordinator-0")
+        for each in work:
+            each.result()
+    farm.check(live)
+    for name in OUTS:
+        assert_holds(tmp_path / name, scan.reference)

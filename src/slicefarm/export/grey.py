@@ -11,7 +11,7 @@ from slicefarm.model.errors import invalid
 WHITE = 65535
 
 _SAMPLED_ROWS = 16
-_HEADROOM = 0.25
+_HEADROOM = 0.5
 
 
 def checked(grey: GreyRange) -> GreyRange:

@@ -180,3 +180,28 @@ Each was shown by its test before it was fixed. None was seen on a running clust
 - Found by: the fault campaign, seed 3, with a power cut during archiving.
 - Fix: whoever writes `scan.json` removes them.
 - Test: `system/test_retention.py::test_stores_are_not_freed_until_the_archive_works_and_a_bad_copy_is_not_archived`
+
+### A replaced archive lost data
+- Symptom: 25 of 26 blobs gone, after an operator swapped a full archive for an empty one while a scan was half archived.
+- Found by: a review, with a test.
+- Cause: the leader still vouched for the blobs that it had checked on the old file system.
+- Fix: before the ledger says `done`, every running store of the tier must list every blob.
+- Test: `system/test_archive_faults.py::test_an_archive_that_is_replaced_half_way_loses_nothing`
+
+### One unreadable frame stopped every group
+- Symptom: a re-run from an unmounted or damaged archive never ended, and no later scan got a worker.
+- Found by: the same review.
+- Cause: its leases counted as work in hand, and its retries held all of a worker's fetch lanes.
+- Fix: a first scan whose workers are stuck goes to the back. Cancelling it would have turned a passing fault into a failure.
+- Test: `system/test_archive_faults.py`, `coordinator/test_recipes.py`
+
+### A busy leader ignored SIGTERM
+- Found by: the rolling restart of `checker day`.
+- Cause: on Python 3.11, `asyncio.wait_for` loses a cancellation that meets its event being set, so the writing loop lived on.
+- Fix: `asyncio.timeout` everywhere, and the linter bans the other.
+
+### A re-run's slices stayed on the stores under an id that no ledger knew
+- Found by: the fault campaign, seeds 0 and 13.
+- Cause: a re-run has its frames at once, so it was computed before its acceptance had landed, and a crash lost that.
+- Fix: it is dealt only afterwards.
+- Test: `coordinator/test_recipes.py::test_a_rerun_gets_no_work_until_its_acceptance_is_in_the_ledger`

@@ -115,6 +115,7 @@ class Stage:
     def settle(self):
         while self.farm.catalog.writes:
             apply(self.ledger, take_batch(self.farm.catalog.writes))
+        self.farm.reruns_settled(self.farm.catalog.unsettled_reruns.copy())
 
     def fail_over(self):
         self.farm = take_over(self.config, self.ledger, "second")

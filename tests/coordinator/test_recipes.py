@@ -108,3 +108,28 @@ def test_an_unfinished_scan_of_format_1_opens_and_takes_the_new_engine_unless_it
     assert (status.saved_frames, status.final_slices) == (3, published)
     assert bool(stage.rows("w0")) != published
     assert any("re-run" in warning for warning in status.warnings) == published
+
+
+def test_a_scan_whose_frames_cannot_be_read_says_so_and_lets_later_ones_pass():
+    stage = Stage()
+    stage.save(blocked := stage.accept("g/a", settings(angles=3000, deadline_s=600)))
+    stage.save(later := stage.accept("g/b", settings(deadline_s=600)))
+    stage.workers = {name: {"stuck": True} for name in stage.workers}
+    for projections in (1, 2):  # Slow is not blocked.
+        stage.progress = dict.fromkeys(stage.workers, projections)
+        stage.wait(4)
+    assert (stage.farm.catalog.active(), stage.farm.status(blocked).warnings) == ([blocked, later], [])
+    stage.wait(1.2)
+    assert stage.tasks("w0")[0].scan_id == later.id
+    assert "nowhere" in stage.farm.status(blocked).warnings[0]
+    stage.result("w0", blocked, 0)
+    assert stage.farm.status(blocked).warnings == []
+
+
+def test_a_rerun_gets_no_work_until_its_acceptance_is_in_the_ledger():
+    stage = Stage()
+    stage.rerun("g/b", saved_in_ledger(stage, "g/a"))
+    stage.wait(1)
+    assert stage.rows("w0") == stage.rows("w1") == []
+    stage.settle()
+    assert len(stage.rows("w0") + stage.rows("w1")) == 64

@@ -91,6 +91,9 @@ class Stores:
     async def list_archive(self, store: str) -> list[str]:
         return await self._call(store, "/archive/scans", None, list[str])
 
+    async def list_archived_blobs(self, store: str, scan_id: str) -> set[str]:
+        return await self._call(store, "/archive/listings", ScanRequest(scan_id), set[str], _ARCHIVE_TIMEOUT_S)
+
     async def erase_from_archive(self, store: str, scan_id: str) -> None:
         await self._call(store, "/archive/erasures", ScanRequest(scan_id), type(None), _ARCHIVE_TIMEOUT_S)
 

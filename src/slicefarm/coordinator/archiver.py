@@ -1,7 +1,7 @@
 """Moves ended scans to the archive, a round at a time, in their turns to be audited.
 
-The order keeps it safe: write every blob, check it from another machine, settle that in the ledger, and only then let
-the auditor free the stores. A new leader starts again, and finds most blobs there already.
+The order keeps it safe: write every blob, check it from another machine, see that all are still there, settle that in
+the ledger, and only then let the auditor free the stores. A new leader starts again, and finds most blobs in place.
 """
 
 import asyncio
@@ -34,7 +34,7 @@ class Archiver:
             if len(checked) < len(scan.records):
                 await self._copy_some(scan, checked)
             else:
-                await self._finish(scan)
+                await self._finish(scan, checked)
         except Problem as problem:
             if self._farm.archive_troubles.get(scan.id) != problem.detail:
                 log.warning("Cannot archive %r yet. %s", scan.name, problem, extra={"event": "archive_failing"})
@@ -70,10 +70,16 @@ class Archiver:
         if len(checked) == before:
             raise failure
 
-    async def _finish(self, scan: Scan) -> None:
+    async def _finish(self, scan: Scan, checked: set[str]) -> None:
         blobs = {slot: blob_name(slot, record.digest) for slot, record in scan.records.items()}
         description = {"format": FORMAT, "name": scan.name, "recipe": scan.recipe(), "blobs": blobs}
         request = ArchiveRequest(scan.id, [], msgspec.json.encode(description))
-        await self._stores.write_to_archive(self._term.running_tier()[0], request)
+        stores = self._term.running_tier()
+        await self._stores.write_to_archive(stores[0], request)
+        # The first checks may be hours old, and the file system replaced since. Readers will be sent to any store.
+        listings = await asyncio.gather(*(self._stores.list_archived_blobs(store, scan.id) for store in stores))
+        checked -= {slot for slot, blob in blobs.items() if not any(blob in listing for listing in listings)}
+        if blind := [store for store, listing in zip(stores, listings, strict=True) if set(blobs.values()) - listing]:
+            raise unavailable(f"{', '.join(sorted(blind))} cannot see all that was written. Is archive_dir mounted?")
         self._farm.scan_archived(scan)
         self.forget(scan.id)

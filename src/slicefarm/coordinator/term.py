@@ -18,7 +18,7 @@ from slicefarm.coordinator.leadership import DeposedError, Fence
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.records import DRAINING_KEY, HEADERS_PREFIX, ScanKeys
-from slicefarm.net.loops import Bell
+from slicefarm.net.loops import Bell, wait_until_set
 
 log = logging.getLogger(__name__)
 
@@ -144,15 +144,16 @@ class Term:
         while True:
             self._write_due.clear()
             written, self._next_write = self._next_write, asyncio.Event()
-            pending = writes.copy()
+            pending, reruns = writes.copy(), self.farm.catalog.unsettled_reruns.copy()
             writes.clear()
             await self.fence.commit(take_batch(pending))
             while pending:
                 await self.fence.commit(take_batch(pending))
             written.set()
+            self.farm.reruns_settled(reruns)
+            self.act()
             await asyncio.sleep(_LEAST_WRITE_GAP_S)
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._write_due.wait(), _BEAT_S)
+            await wait_until_set(self._write_due, _BEAT_S)
 
     async def keep_time(self) -> None:
         """The farm's clock stands while this process is paused or cut off, so that it blames nobody for that."""

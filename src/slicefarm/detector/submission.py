@@ -43,12 +43,12 @@ async def send_file(
 
 
 async def when_there_is_room(ask: Callable[[], Awaitable[T]]) -> T:
-    """Asks again after each 429, as late as that says."""
+    """Asks again after each 429, as late as that says, unless the scan would be too much even for an idle cluster."""
     while True:
         try:
             return await ask()
         except Problem as problem:
-            if problem.status != 429:
+            if problem.status != 429 or not problem.extra["waiting_may_help"]:
                 raise
             retry_after_s = problem.extra["retry_after_s"]
             log.warning("%s Asking again in %g s.", problem, retry_after_s)

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.files import read_file, write_file
+from slicefarm.net.loops import wait_until_set
 
 log = logging.getLogger(__name__)
 
@@ -43,8 +44,7 @@ async def kept_mark(path: Path, caller: str) -> AsyncIterator[Mark]:
 
     async def save_until_closed() -> None:
         while not closed.is_set():
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(closed.wait(), _SAVE_EVERY_S)
+            await wait_until_set(closed, _SAVE_EVERY_S)
             await save()
         await save()
 

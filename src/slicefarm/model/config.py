@@ -108,7 +108,7 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     archive_dir: Text | None = None
     """A folder on the facility's file system that every store of the tier has mounted."""
     archive_after_s: Positive | None = None
-    """Scans are archived by themselves this long after they end. By default, only when someone asks."""
+    """Ended scans are archived this long after they were accepted. By default, only when someone asks."""
     group_share: Annotated[float, msgspec.Meta(gt=0, le=1)] = GROUP_SHARE
     """The part of capacity and disk that one group may take while others use the cluster."""
     relays: dict[str, str] = {}

@@ -20,6 +20,13 @@ async def run_together(*loops: Coroutine[Any, Any, None]) -> None:
         await asyncio.gather(*tasks, return_exceptions=True)
 
 
+async def wait_until_set(event: asyncio.Event, timeout_s: float | None) -> None:
+    """Or until the time is up. `asyncio.wait_for` would lose a cancellation that comes just as the event is set."""
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(timeout_s):
+            await event.wait()
+
+
 class Bell:
     """Wakes everyone who is waiting when it rings, and nobody later."""
 
@@ -31,9 +38,7 @@ class Bell:
         self._event.clear()
 
     async def wait(self, timeout_s: float | None = None) -> None:
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(timeout_s):
-                await self._event.wait()
+        await wait_until_set(self._event, timeout_s)
 
     async def until(self, produce: Callable[[], T | None]) -> T:
         """Returns the first thing that `produce` gives, trying now and after every ring."""

@@ -36,6 +36,7 @@ class ArchiveService:
             web.post("/archive/writes", self._write),
             web.post("/archive/checks", self._check),
             web.post("/archive/scans", self._list_scans),
+            web.post("/archive/listings", self._list_blobs),
             web.post("/archive/erasures", self._erase),
         ]
 
@@ -65,6 +66,10 @@ class ArchiveService:
 
     async def _list_scans(self, _: web.Request) -> web.Response:
         return await self._answer(lambda: [folder.name for folder in self._folder.iterdir()])
+
+    async def _list_blobs(self, request: web.Request) -> web.Response:
+        folder = self._folder / (await read_message(request, ScanRequest)).scan_id
+        return await self._answer(lambda: [file.name for file in folder.glob("*")])
 
     async def _erase(self, request: web.Request) -> web.Response:
         folder = self._folder / (await read_message(request, ScanRequest)).scan_id

@@ -54,6 +54,8 @@ class Catalog:
         self.open: dict[str, Scan] = {}
         """Active and stalled scans, by id."""
         self.writes: deque[Write] = deque()
+        self.unsettled_reruns: set[str] = set()
+        """They get no work until they are in the ledger. Slices under an id that a crash lost would stay for ever."""
         self._loaded: WeakValueDictionary[str, Scan] = WeakValueDictionary()
         self._ended: OrderedDict[str, Scan] = OrderedDict()
         """Keeps those that were used last in memory. So does a re-run its source."""
@@ -111,6 +113,8 @@ class Catalog:
     def accept(self, scan: Scan) -> None:
         keys, scan.header = ScanKeys(scan.id), replace(scan.header, order=self._next_order())
         self.names[scan.id] = scan.name
+        if scan.origin:
+            self.unsettled_reruns.add(scan.id)
         frames = {keys.origin: msgspec.msgpack.encode(scan.origin)} if scan.origin else {keys.open: OPEN}
         self._save_header(scan, put={keys.settings: msgspec.msgpack.encode(scan.settings), **frames})
 

@@ -11,6 +11,7 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
+from slicefarm.coordinator.core import blockage
 from slicefarm.coordinator.core.admission import Admission
 from slicefarm.coordinator.core.audits import Audits
 from slicefarm.coordinator.core.catalog import Catalog
@@ -25,7 +26,7 @@ from slicefarm.coordinator.core.reruns import plan_rerun
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.api import ClusterStatus, ScanStatus
 from slicefarm.model.config import ClusterConfig
-from slicefarm.model.errors import Problem, invalid, unavailable
+from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.messages import Preview, Result, StoreReport, WorkerOrders, WorkerReport
 from slicefarm.model.recipe import CenterSearch, Rerun
 from slicefarm.model.records import Header, Record
@@ -47,6 +48,7 @@ class Farm:
         self.notes = Notes()
         self.counters = Counter(duplicate_results=0, mismatched_results=0, expired_leases=0, backup_leases=0)
         self._leasing = Leasing(catalog, self.fleet, config.task_rows, self.changed, self.notes, self.counters)
+        self._blockage = blockage.Blockage()
         self._engine, self._term = engine, term
 
     @property
@@ -65,6 +67,10 @@ class Farm:
             scan.previews.time_passed(now_s)
             self._adopt_new_engine(scan)
         self._leasing.expire()
+        if blocked := self._blockage.blocked_scan(active := self.catalog.active(), self.fleet):
+            blocked.blocked_at = len(blocked.publications)
+            if blocked is not active[-1]:
+                self._let_pass(blocked, active[-1], begun_too=True)
         if self.admitting:
             self._leasing.deal()
 
@@ -79,6 +85,12 @@ class Farm:
         scan = Scan(name, header, settings, {}, origin)
         scan.borrow_frames(source)
         self._accept(scan)
+
+    def reruns_settled(self, scan_ids: set[str]) -> None:
+        """They were among `catalog.unsettled_reruns` before the writes that have now landed were taken."""
+        if scan_ids:
+            self.catalog.unsettled_reruns -= scan_ids
+            self._leasing.deal()
 
     def scan_cancelled(self, scan: Scan) -> None:
         if not scan.header.ended:
@@ -144,7 +156,7 @@ class Farm:
 
     def store_reported(self, report: StoreReport) -> None:
         if report.name not in self.fleet.stores:
-            raise invalid(f"The coordinator's configuration has no store named {report.name!r}.")
+            raise unavailable(f"The leader's configuration has no store named {report.name!r} yet.")
         self.audits.sweep_due |= self.fleet.store_reported(report)
         for scan_id in report.to_repair:
             self.audits.add(scan_id, repair=True)
@@ -191,6 +203,8 @@ class Farm:
             return replace(status, warnings=[f"Archiving is held up. {trouble}", *status.warnings])
         if scan.header.phase != "active":
             return status
+        if scan.blocked_at == len(scan.publications):
+            return replace(status, warnings=[blockage.WARNING, *status.warnings])
         if self._lacks_workers(scan):
             warning = f"No worker runs this scan's engine, {scan.header.engine}. Start one, or re-run the scan."
             return replace(status, warnings=[warning, *status.warnings])
@@ -236,10 +250,10 @@ class Farm:
         self.notes.add("scan_accepted", f"Accepting scan {scan.name!r}, with the id {scan.id}.", scan=scan.name)
         self._leasing.deal()
 
-    def _let_pass(self, scan: Scan, quicker: Scan) -> None:
-        """It goes to the back, and gives up the memory of the tasks that it has not begun."""
+    def _let_pass(self, scan: Scan, quicker: Scan, begun_too: bool = False) -> None:
+        """It goes to the back, and gives up its tasks' memory."""
         self.catalog.change_phase(scan, "active")
-        self._leasing.revoke(scan, begun_too=False)
+        self._leasing.revoke(scan, begun_too)
         self.notes.add("scan_overtaken", f"Scan {scan.name!r} lets {quicker.name!r} pass.", scan=scan.name)
 
     def _lacks_workers(self, scan: Scan) -> bool:

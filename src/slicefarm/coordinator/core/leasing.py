@@ -52,7 +52,7 @@ class Leasing:
         return worker
 
     def deal(self) -> None:
-        scans = self._catalog.active()
+        scans = [scan for scan in self._catalog.active() if scan.id not in self._catalog.unsettled_reruns]
         for grant in deal(scans, self._fleet, self._task_rows):
             grant.worker.leases[grant.task] = Lease(grant.task)
             if grant.is_backup:

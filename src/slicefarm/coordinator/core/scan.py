@@ -55,6 +55,8 @@ class Scan:
         self.inputs: str | None = None
         """Known once every frame is saved."""
         self.last_frame_s = 0.0
+        self.blocked_at: int | None = None
+        """How many slices it had when it was last seen to get nowhere."""
         self.paces: dict[str, Pace] = {}
         """By the worker's boot."""
         self.awaited: dict[int, float] = {}

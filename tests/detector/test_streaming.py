@@ -85,6 +85,13 @@ async def test_a_file_waits_out_a_full_cluster_and_says_why(client, coordinator,
     assert json.loads(coordinator.bodies["/v1/scans/g/s"])["deadline_s"] >= 3600
 
 
+async def test_a_file_that_could_never_fit_is_refused_at_once(client, coordinator, store):
+    coordinator.script = [problem(429, "overloaded", retry_after_s=60, waiting_may_help=False)]
+    with pytest.raises(Problem, match="overloaded"):
+        await send_file(client, "g/s", SOURCE)
+    assert not store.bodies
+
+
 async def test_several_sender_processes_send_one_scan(coordinator, store, tmp_path):
     (tmp_path / "cluster.json").write_text(json.dumps({"endpoints": [coordinator.url], "token": "t"}))
     simulation = Simulation(cluster=tmp_path / "cluster.json", scan="g/s", settings=SOURCE.settings, seed=SOURCE.seed)

@@ -48,7 +48,7 @@ async def when_there_is_room(ask: Callable[[], Awaitable[T]]) -> T:
         try:
             return await ask()
         except Problem as problem:
-            if problem.status != 429 or not problem.extra["waiting_may_help"]:
+            if problem.status != 429 or problem.extra.get("waiting_may_help") is False:
                 raise
             retry_after_s = problem.extra["retry_after_s"]
             log.warning("%s Asking again in %g s.", problem, retry_after_s)

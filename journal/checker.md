@@ -33,6 +33,22 @@ hosts and processes end with it. `tests/checker/test_lab.py` shows that the faul
 
 A seed fixes the layout, the faults and the scans, but not the interleaving. That is why a failed run keeps its history and logs.
 
+## Adding re-runs, groups and the archive
+
+| Option | Verdict |
+|---|---|
+| Re-run, archive and delete the scans that the workload already had | Not built. It changes what each seed does, and a deletion that gets `in_use` is another fate |
+| Groups with their own scans and their own random stream, beside the old traffic | Chosen. Each seed keeps its faults and scans, and takeovers are still timed by the old probes alone |
+
+A re-run is declared as a scan without frames, so every rule about slices applies unchanged. Its reference is cut from
+a whole volume of `reconstruct`, which leaves the choice of rows to the checker.
+
+Under faults a share of compute cannot be judged, since nobody knows the capacity. The count of running scans can, so
+the greedy group asks for 108 scans that are too slow to stall. Compute has a check of its own, without faults.
+
+The day's rolling restart comes last, because a restart empties memory and would hide a leak. Its limits were set
+before its first run, and have not moved.
+
 ## What it found
 
 | Where | Seen from outside | Cause |
@@ -41,6 +57,14 @@ A seed fixes the layout, the faults and the scans, but not the interleaving. Tha
 | Seed 29 | A scan stayed `stalled` with 17 of 17 frames saved | Its last frames came during a takeover, and only a frame that was new to the leader resumed a scan |
 | Seed 31 | A takeover of 3.15 s, the one failure in 94 runs on saturated cores | The standby's wait began only after etcd's election |
 | Overload | Tails of up to 70 s | With a deep queue, healthy workers were called late and backed up: 61 times in a run without faults. A scan took 6.2 s instead of 3.5 s |
+| Seeds 3 and 30 | Files stayed in the archive that no `scan.json` named | A store that lost power while archiving left its drafts |
+| Seeds 0, 13 and 55 | Slices of no known scan stayed on the stores | A re-run was leased before its acceptance was in the ledger, and a takeover then forgot it |
+| Reading the rules for shares | One scan with a day's deadline got every other group's scans refused | A group's only scan was exempt from its share, and earlier scans always went first |
+| The first day | A coordinator's open files went 62, 63, 75, 75, 101 | Pools reused their oldest connection first, so none was ever idle for long enough to close |
+| The second day | A busy leader ignored SIGTERM | Python 3.11's `wait_for` swallows a cancellation that meets its result |
+
+Seeds 95, 103, 187 and 188 broke time limits; `bugs.md` has the causes. Three of them had passed on an earlier commit that
+had the same bugs, so 200 clean runs do not rule out a rare one.
 
 ## Wrong guesses
 
@@ -50,3 +74,5 @@ A seed fixes the layout, the faults and the scans, but not the interleaving. Tha
   refuses leave copies, which it is right to keep. The rule is now that no copy from before the rollback may go or change.
 - Between two losses of data the lab first waited for `audits_pending` to stay at 0, which also counts tidying and
   need never happen on a busy cluster. It now waits for `repairs_pending`, and so strikes again sooner.
+- Every frame was at first read back before the audit of the disks. But a read mends a damaged copy, which would have
+  hidden a scrub that misses it. Frames are now read afterwards.

@@ -11,6 +11,7 @@ from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Any
 
+import aiohttp
 import msgspec
 import psutil
 
@@ -20,7 +21,7 @@ from checker.lab.disks import Folder, Volume
 from checker.lab.layout import Layout, Node
 from checker.lab.network import Bridge, Loopback
 from checker.lab.system import call
-from checker.workload.client import Access, Client, connect
+from checker.workload.client import Access, Client, Pool, connect
 from checker.workload.scans import SLICEFARM, digest
 from slicefarm.client.access import operator_access
 from slicefarm.model.config import load_config
@@ -130,11 +131,11 @@ class Cluster:
         return [process for process in self.processes if process.node.role == role]
 
     @contextlib.asynccontextmanager
-    async def running(self, history: History) -> AsyncIterator[Client]:
+    async def running(self, history: History, pool: Pool = aiohttp.TCPConnector) -> AsyncIterator[Client]:
         try:
             for process in self.processes:
                 process.start()
-            async with connect(self.access, history) as client:
+            async with connect(self.access, history, pool) as client:
                 async with asyncio.timeout(START_WITHIN_S):
                     while await self._why_unsettled(client, tidy=True):
                         if ended := [p.node.name for p in self.processes if p.exit_code() is not None]:

@@ -22,6 +22,7 @@ TIMEOUT_S = 2.0
 RETRY_PAUSE_S = 0.1
 REVOCATION_S = 2.0
 """For how long the answer to a revocation is held back."""
+Pool = type[aiohttp.TCPConnector]
 
 
 class Access(msgspec.Struct, frozen=True):
@@ -242,7 +243,7 @@ def _image(content: bytes) -> dict[str, Any]:
 
 
 @contextlib.asynccontextmanager
-async def connect(access: Access, history: History) -> AsyncIterator[Client]:
+async def connect(access: Access, history: History, pool: Pool = aiohttp.TCPConnector) -> AsyncIterator[Client]:
     verifying = ssl.create_default_context(cadata=access.authority)
-    async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, ssl=verifying)) as http:
+    async with aiohttp.ClientSession(connector=pool(limit=0, ssl=verifying)) as http:
         yield Client(http, access, history)

@@ -122,6 +122,7 @@ def test_a_scan_whose_frames_cannot_be_read_says_so_and_lets_later_ones_pass():
     stage.wait(1.2)
     assert stage.tasks("w0")[0].scan_id == later.id
     assert "nowhere" in stage.farm.status(blocked).warnings[0]
+    assert stage.accept("g/c", settings(deadline_s=3))
     stage.result("w0", blocked, 0)
     assert stage.farm.status(blocked).warnings == []
 
@@ -133,3 +134,24 @@ def test_a_rerun_gets_no_work_until_its_acceptance_is_in_the_ledger():
     assert stage.rows("w0") == stage.rows("w1") == []
     stage.settle()
     assert len(stage.rows("w0") + stage.rows("w1")) == 64
+
+
+def test_slices_that_crawl_over_the_link_are_no_blockage():
+    stage = Stage()
+    stage.save(first := stage.accept("g/a", settings()))
+    stage.save(second := stage.accept("g/b", settings()))
+    stage.workers, stage.progress = {name: {"stuck": True} for name in stage.workers}, dict.fromkeys(stage.workers, 100)
+    stage.wait(7)
+    assert stage.farm.catalog.active() == [first, second]
+
+
+def test_a_scan_that_no_worker_can_finish_after_an_upgrade_keeps_nobody_out():
+    stage = Stage()
+    stage.save(old := stage.accept("g/old", settings(rows=2048, angles=3000, deadline_s=3000)))
+    stage.result("w0", old, 0)
+    stage.farm.catalog.change_header(old, engine="engine-0")
+    stage.settle()
+    stage.fail_over()
+    stage.wait(1)
+    tiny = stage.accept("g/tiny", settings(rows=8, columns=64))
+    assert {task.scan_id for task in stage.tasks("w0") + stage.tasks("w1")} == {tiny.id}

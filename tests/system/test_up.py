@@ -161,8 +161,7 @@ def test_describe_gives_clients_what_up_does(cluster_file):
 
 
 def test_the_documented_configuration_is_valid_once_it_has_a_secret(tmp_path):
-    page = (Path(__file__).parents[2] / "docs/running.md").read_text()
-    example, config = page.split("```toml")[1].split("```")[0], tmp_path / "cluster.toml"
+    example, config = (Path(__file__).parents[2] / "deploy/cluster.toml").read_text(), tmp_path / "cluster.toml"
     config.write_text(example)
     assert "secret" in refusal("describe", "--config", config)
     config.write_text(example.replace("REPLACE", "0" * 64))

@@ -23,10 +23,15 @@ def main() -> None:
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # No command uses BLAS, whose pool would start a thread a core.
     # Every request to stop unwinds like Ctrl-C, so that a command stops the processes that it started.
     signal.signal(signal.SIGINT, signal.default_int_handler)
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    signal.signal(signal.SIGTERM, _interrupt)
     if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:  # As under nohup.
-        signal.signal(signal.SIGHUP, signal.default_int_handler)
+        signal.signal(signal.SIGHUP, _interrupt)
     try:
         app(prog_name="slicefarm")
     except Problem as problem:
         sys.exit(f"Error: {problem}")
+
+
+def _interrupt(*_: object) -> None:
+    """asyncio turns SIGINT into a cancellation. A `KeyboardInterrupt` raised inside its loop could be lost."""
+    signal.raise_signal(signal.SIGINT)

@@ -132,6 +132,7 @@ class Auditor:
 
     async def _archive(self, scan: Scan) -> Outcome:
         """Until it is archived, the scan is looked after like any other."""
+        await self._term.settle()  # Or a deletion under the next leader would not know to clear the archive.
         audited = None
         if self._farm.audits.is_repair(scan.id) or not scan.folded:
             audited = await self._audit(scan)

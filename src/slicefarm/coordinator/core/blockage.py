@@ -3,7 +3,7 @@
 Its leases count as work to be done, so no worker would be hungry for a later scan's. It is sent to the back instead.
 """
 
-from slicefarm.coordinator.core.fleet import Fleet
+from slicefarm.coordinator.core.fleet import Fleet, Lease
 from slicefarm.coordinator.core.scan import Scan
 
 WARNING = "Workers get nowhere with this scan, so later ones pass it. Is a store or the archive out of reach?"
@@ -20,7 +20,7 @@ class Blockage:
         """Ask at every tick."""
         first = next((scan for scan in active if not scan.waits), None)
         stuck = [worker for worker in fleet.workers.values() if worker.report.stuck]
-        if not first or not any(task.scan_id == first.id for worker in stuck for task in worker.leases):
+        if not first or not any(_is_fetching(lease, first) for worker in stuck for lease in worker.leases.values()):
             self._progress = None
             return None
         leases = [lease for w in fleet.workers.values() for task, lease in w.leases.items() if task.scan_id == first.id]
@@ -28,3 +28,8 @@ class Blockage:
         if progress != self._progress:
             self._progress, self._since_s = progress, fleet.now_s
         return first if fleet.now_s - self._since_s > _PATIENCE_S else None
+
+
+def _is_fetching(lease: Lease, scan: Scan) -> bool:
+    """A worker also calls itself stuck while its first slices cross a slow link."""
+    return lease.task.scan_id == scan.id and lease.projections < scan.settings.angles

@@ -203,12 +203,12 @@ class Farm:
             return replace(status, warnings=[f"Archiving is held up. {trouble}", *status.warnings])
         if scan.header.phase != "active":
             return status
-        if scan.blocked_at == len(scan.publications):
+        if scan.blocked:
             return replace(status, warnings=[blockage.WARNING, *status.warnings])
         if self._lacks_workers(scan):
             warning = f"No worker runs this scan's engine, {scan.header.engine}. Start one, or re-run the scan."
             return replace(status, warnings=[warning, *status.warnings])
-        return replace(status, time_left_s=self.admission.time_left_s(scan, self.catalog.active()))
+        return replace(status, time_left_s=self.admission.time_left_s(scan, self._moving_scans()))
 
     def cluster_status(self, leader: str) -> ClusterStatus:
         names = {scan_id: scan.name for scan_id, scan in self.catalog.open.items()}
@@ -238,7 +238,7 @@ class Farm:
             raise unavailable("This coordinator has just taken over.")
         try:
             stored_bytes, unix_s = self.catalog.stored_bytes(), scan.header.accepted_at or 0
-            overtaken = self.admission.admit(scan, self.catalog.active(), stored_bytes, unix_s)
+            overtaken = self.admission.admit(scan, self._moving_scans(), stored_bytes, unix_s)
         except Problem as refusal:
             self.notes.add("scan_refused", f"Scan {scan.name!r} is refused. {refusal}", scan=scan.name, **refusal.extra)
             self.counters["refused_scans"] += 1
@@ -255,6 +255,10 @@ class Farm:
         self.catalog.change_phase(scan, "active")
         self._leasing.revoke(scan, begun_too)
         self.notes.add("scan_overtaken", f"Scan {scan.name!r} lets {quicker.name!r} pass.", scan=scan.name)
+
+    def _moving_scans(self) -> list[Scan]:
+        """Those that get nowhere hold up nobody, so forecasts leave them out."""
+        return [scan for scan in self.catalog.active() if not scan.blocked and not self._lacks_workers(scan)]
 
     def _lacks_workers(self, scan: Scan) -> bool:
         """It is from before an upgrade, and every worker is from after it."""

@@ -92,6 +92,10 @@ class Scan:
         return max(self.settings.frame_bytes, self.settings.slice_bytes)
 
     @property
+    def blocked(self) -> bool:
+        return self.blocked_at == len(self.publications)
+
+    @property
     def waits(self) -> bool:
         """For frames or for its centre, so that no worker can finish."""
         return bool(self.unsaved) or self.settings.center is None

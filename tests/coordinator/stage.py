@@ -5,7 +5,7 @@ from slicefarm.coordinator.core.farm import Farm
 from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
 from slicefarm.model.messages import Result, StoreReport, WorkerReport
 from slicefarm.model.recipe import Rerun
-from slicefarm.model.records import HEADERS_PREFIX, Record, ScanKeys
+from slicefarm.model.records import DRAINING_KEY, HEADERS_PREFIX, Record, ScanKeys
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.speed import Speed
 
@@ -51,7 +51,7 @@ def under(ledger, prefix):
 
 
 def take_over(cluster, ledger, term):
-    catalog = Catalog(under(ledger, HEADERS_PREFIX))
+    catalog = Catalog(under(ledger, HEADERS_PREFIX), under(ledger, DRAINING_KEY))
     values = {name: under(ledger, ScanKeys(header.id).everything) for name, header in catalog.headers.items()}
     catalog.load_open({name: values[name] for name in catalog.needed_at_first()})
     for name, header in catalog.headers.items():

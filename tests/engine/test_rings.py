@@ -33,7 +33,12 @@ def test_a_cylinder_a_tube_and_a_wire_on_the_axis_keep_their_edges():
     for inner, outer in [(0, 2), (97.5, 99.5), (128, 131)]:
         ring = (inner <= radius) & (radius < outer)
         assert image[ring].mean() == pytest.approx(truth[ring].mean(), rel=0.03)
-    assert abs(image[(radius > 133.5) & (radius < 136)].mean()) < 0.05 * scene.rods[0][-1]
+    assert abs(image[(radius > 133.5) & (radius < 136)].mean()) < 0.03 * scene.rods[0][-1]
+
+
+def test_no_pixel_of_a_centred_cylinder_moves_by_a_twentieth_of_its_contrast():
+    scene = scene_with(grains=0, off_axis=0)
+    assert np.abs(slice_of(scene) - slice_of(scene, remove_rings=False)).max() < 0.05 * scene.rods[0][-1]
 
 
 def test_a_scan_without_stripes_is_hardly_changed():

@@ -114,6 +114,6 @@ class AreaDetector:
 
 def _variable(name: str, value: float | str) -> Value:
     if isinstance(value, str):
-        choices = ["Done", "Acquire"] if name == "StartScan" else MODES
+        choices = {"StartScan": ["Done", "Acquire"], "AbortScan": ["No", "Yes"]}.get(name, MODES)
         return NTEnum().wrap({"index": choices.index(value), "choices": choices})
     return NTScalar("i" if isinstance(value, int) else "d").wrap(value)

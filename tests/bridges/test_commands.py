@@ -21,7 +21,7 @@ def test_a_missing_extra_is_named(extra, module):
     program = f"import sys; sys.modules[{module!r}] = None; from slicefarm.cli import main; main()"
     argv = [sys.executable, "-c", program, "bridge", extra, "127.0.0.1", "--cluster", "none", "--group", "g"]
     result = subprocess.run(argv, capture_output=True, text=True)
-    assert result.returncode == 1 and f"pip install 'beamline-slice-dispatcher[{extra}]'" in result.stderr
+    assert result.returncode == 1 and f"pip install '.[{extra}]'" in result.stderr
 
 
 @pytest.mark.parametrize(

@@ -178,6 +178,12 @@ def test_an_update_whose_fields_lie(sizes, codec, parameters, label):
         updates.read(value, None).pixels.unpack()
 
 
+def test_time_is_the_iocs_since_a_driver_may_leave_its_own_stamp_at_the_epics_epoch():
+    value = nt_array(PIXELS, FrameType=2)
+    value["dataTimeStamp.secondsPastEpoch"], value["timeStamp.secondsPastEpoch"] = 631_152_000, 1_800_000_000
+    assert updates.read(value, None).time_s == 1_800_000_000
+
+
 def test_a_channel_of_another_type_is_refused():
     with pytest.raises(UnusableError, match="not an NTNDArray"):
         updates.read(NTScalar("d").wrap(1.0), None)

@@ -58,6 +58,8 @@ async def test_the_recorded_image_is_sent_intact(shared, fakes, bridges, dectris
         return web.json_response({"ingest": [store.url], "scans": [], "more": False, "refusals": []})
 
     async def hash_frame(request):
+        if request.method != "PUT":  # A sender that has waited takes the store's pulse.
+            return web.Response(status=404)
         digests[request.path.partition("-15614/")[2]] = hashlib.sha256(await request.content.read()).hexdigest()
         return web.Response(status=201)
 

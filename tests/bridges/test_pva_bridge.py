@@ -86,6 +86,24 @@ def test_tomoscans_variables_are_followed_and_a_stale_frame_and_live_view_are_le
     farm.check(second)
 
 
+def test_live_view_straight_after_an_abort_does_not_complete_the_scan(farm, bridges, start_camera):
+    camera = start_camera(StartScan="Done", AbortScan="No")
+    shooter, scan = Shooter(camera), new_scan()
+    flags = *PLAN, "--tomoscan", "tomo:", "--flat-mode", "start", "--dark-mode", "start"
+    bridge = connect(bridges, farm, camera, *flags)
+    camera.set(StartScan="Acquire")
+    for kind, frames in scan.frames.items():
+        shooter.shoot(kind, frames[:9])
+    bridge.name(scan)
+    eventually(lambda: farm.status(scan)["saved_frames"] == 13)
+    camera.set(AbortScan="Yes")
+    bridge.says("tomoscan was told to abort")
+    shooter.shoot("projections", new_scan().frames["projections"])
+    bridge.says("never came: projections 9-11.")
+    bridge.stops(3)
+    assert farm.status(scan)["saved_frames"] == 13
+
+
 def test_lost_frames_shift_no_angle_and_a_lost_leading_flat_costs_no_scan(start_farm, bridges, start_camera):
     farm, shooter, gappy, short = start_farm(stall_after_s=1), Shooter(start_camera()), new_scan(), new_scan()
     bridge = connect(bridges, farm, shooter.camera, *PLAN, "--scans", 2)

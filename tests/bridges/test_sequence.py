@@ -1,5 +1,6 @@
 """Stories for the pvAccess sequencer. A frame's serial number stands for its pixels."""
 
+import dataclasses
 import itertools
 
 import pytest
@@ -24,14 +25,14 @@ class Beamline:
         self.assembly = Assembly()
         self.sequencer = Sequencer(self.assembly, "camera", pause_s=2)
         self.next_id, self.restart_at, self.after, self.time_s = first_id, restart_at, after, 0.0
-        self.truth, self.scans = {}, itertools.count()
+        self.truth, self.scans, self.warned = {}, itertools.count(), {}
 
-    def frames(self, kind, indexes, scan="live", lost=()):
+    def frames(self, kind, indexes, scan="live", lost=(), reconnected=False):
         for index in indexes:
             number, self.next_id, self.time_s = self.next_id, self.after(self.next_id), self.time_s + 0.1
             if (kind, index) not in lost:
                 self.truth[serial := len(self.truth)] = scan, kind, index
-                self.sequencer.take(Frame(serial, number, SHAPE), kind, self.time_s, self.plan, "now")
+                self.sequencer.take(Frame(serial, number, SHAPE), kind, self.time_s, self.plan, "now", reconnected)
 
     def pause(self):
         self.time_s += 40
@@ -43,6 +44,9 @@ class Beamline:
         trailing = [(kind, range(before.get(kind, 0), before.get(kind, 0) + n)) for kind, n in after.items()]
         return [*((kind, range(n)) for kind, n in before.items()), ("projections", range(ANGLES)), *trailing]
 
+    def tomoscan_says(self, running):
+        self.plan = dataclasses.replace(self.plan, running=running, run=self.plan.run + running)
+
     def scan(self, lost=(), abort_at=None):
         scan = next(self.scans)
         for kind, indexes in self.phases():
@@ -51,14 +55,17 @@ class Beamline:
             if kind == "projections" and abort_at:
                 break
 
-    def stop(self, owned=FRAME_KINDS):
+    def stop(self):
         """Checks what must always hold, and returns the frames that each scan lacks, by its number."""
         self.sequencer.stop()
         fates, lacking = [*self.assembly.dropped, *(aside.serial for aside in self.assembly.aside)], {}
         for scan in self.assembly.scans:
-            (source,) = {self.truth[serial][0] for kind, _, serial in scan.unsaved() if kind in owned}
+            (source,) = {self.truth[serial][0] for kind, _, serial in scan.unsaved() if kind == "projections"}
             assert source not in lacking
+            if warned := [kind for kind in FRAME_KINDS if f"leading {kind} follow a scan" in " ".join(scan.notes)]:
+                self.warned[source] = warned
             for kind, index, serial in scan.unsaved():
+                assert self.truth[serial][0] == source or (kind in warned and self.truth[serial][0] < source)
                 assert self.truth[serial][1] == kind
                 assert kind != "projections" or self.truth[serial][2] == index
                 fates.append(serial)
@@ -86,7 +93,12 @@ def test_every_mode_gives_whole_scans_with_live_view_between_them(flats, darks, 
             beamline.frames(beamline.phases()[-1][0], range(live_frames))
     beamline.scan()
     assert beamline.stop() == {0: [], 1: [], 2: [], 3: []}
-    assert not beamline.reports_loss
+    # Where ids restart, brief live view reads exactly like a scan that lost both its ends.
+    is_in_doubt = restart_at is not None and bool(beamline.plan.before) and not beamline.plan.after
+    assert [beamline.truth[aside.serial] for aside in beamline.assembly.aside] == [
+        ("live", "projections", 0)
+    ] * is_in_doubt
+    assert beamline.reports_loss == is_in_doubt
     assert {len(scan.unsaved()) for scan in beamline.assembly.scans} == {sum(len(i) for _, i in beamline.phases())}
 
 
@@ -200,6 +212,75 @@ def test_darks_that_could_end_one_scan_or_begin_the_next_go_to_neither(losses):
     assert len(beamline.assembly.aside) == 2 and beamline.assembly.scans[1].counts["darks"] == 2
 
 
+def test_references_that_may_end_a_scan_that_was_cut_short_are_used_with_a_warning():
+    beamline = Beamline("Both", "None", restart_at=0)
+    beamline.scan(projections(9))
+    beamline.scan([("flats", index) for index in range(3)])
+    beamline.scan()
+    assert set(beamline.stop()) == {0, 1, 2} and beamline.warned == {1: ["flats"]}
+
+
+def test_tomoscans_word_shows_that_references_after_an_abort_are_the_next_scans():
+    beamline = Beamline("Both", "None", restart_at=0)
+    for abort_at in (4, None):
+        beamline.tomoscan_says(running=True)
+        beamline.scan(abort_at=abort_at)
+    assert beamline.stop()[1] == [] and not beamline.warned
+
+
+def test_a_scan_that_lost_its_last_flat_keeps_its_trailing_darks_from_the_next():
+    beamline = Beamline("Both", "Both", restart_at=0)
+    for lost in [(), [("flats", 5)], [("darks", 0), ("darks", 1), *projections(3)], ()]:
+        beamline.scan(lost)
+    assert len(beamline.stop()) == 4 and not beamline.warned
+
+
+def test_live_view_of_just_the_length_that_a_failed_scan_lacks_does_not_complete_it():
+    beamline = Beamline()
+    beamline.tomoscan_says(running=True)
+    beamline.scan(abort_at=4)
+    beamline.time_s += 40
+    beamline.frames("projections", range(2))
+    beamline.tomoscan_says(running=False)
+    beamline.frames("projections", range(4))
+    beamline.pause()
+    assert beamline.stop() == {0: projections(*range(4, 10))}
+
+
+@pytest.mark.parametrize("tomoscan", [False, True])
+def test_an_outage_that_ends_in_the_next_scan_at_the_same_id_joins_no_scans(tomoscan):
+    beamline = Beamline(restart_at=0)
+    if tomoscan:
+        beamline.tomoscan_says(running=True)
+    beamline.scan(abort_at=4)
+    beamline.time_s += 400
+    if tomoscan:
+        beamline.tomoscan_says(running=True)
+    beamline.frames("projections", [4], 1, reconnected=not tomoscan)
+    beamline.frames("projections", range(5, 10), 1)
+    assert beamline.stop() == {0: projections(*range(4, 10))}
+    assert len(beamline.assembly.aside) == 6
+
+
+def test_live_view_that_begins_before_tomoscan_says_done_is_no_scan():
+    beamline = Beamline("None", "None")
+    for _ in range(2):
+        beamline.tomoscan_says(running=True)
+        beamline.scan()
+        beamline.pause()
+        beamline.frames("projections", range(5))
+        beamline.tomoscan_says(running=False)
+        beamline.frames("projections", range(20))
+    assert beamline.stop() == {0: [], 1: []} and not beamline.reports_loss and not beamline.assembly.aside
+
+
+def test_a_scan_without_both_its_ends_is_not_dropped_as_live_view():
+    beamline = Beamline(restart_at=0)
+    beamline.scan()
+    beamline.scan([*(("darks", i) for i in range(2)), *(("flats", i) for i in range(3)), *projections(8, 9)])
+    assert beamline.stop() == {0: []} and len(beamline.assembly.aside) == 8 and beamline.reports_loss
+
+
 _SLOTS = [*projections(*range(ANGLES)), *(("flats", i) for i in range(6)), *(("darks", i) for i in range(4))]
 
 
@@ -214,11 +295,11 @@ def test_no_loss_gives_a_frame_the_wrong_scan_kind_or_angle_or_goes_unreported(f
     beamline = Beamline(flats, darks, restart_at=restart_at)
     for lost in [(), *losses, ()]:
         beamline.scan(lost)
-    # Where ids restart, one scan without its last acquisition reads exactly like the next without its first.
+    lacking = beamline.stop()
+    assert not beamline.warned or any(("projections", ANGLES - 1) in lost for lost in losses)
+    # Where ids restart, one scan without its last acquisition reads like the next without its first. Neither gets it.
     gone = {kind for kind, indexes in beamline.phases() for lost in losses if {(kind, i) for i in indexes} <= lost}
     unknowable = gone & set(beamline.plan.before) & set(beamline.plan.after) if restart_at is not None else ()
-    owned = [kind for kind in FRAME_KINDS if kind not in unknowable]
-    lacking = beamline.stop(owned)
-    assert not [kind for kind, _ in lacking[0] + lacking[len(losses) + 1] if kind in owned]
+    assert not [kind for kind, _ in lacking[0] + lacking[len(losses) + 1] if kind not in unknowable]
     taken = {(kind, index) for kind, indexes in beamline.phases() for index in indexes}
     assert beamline.reports_loss == any(taken & lost for lost in losses)

@@ -28,6 +28,8 @@ class References(msgspec.Struct):
     taken: int
     frames: dict[int, Frame] = {}
     """By index, of those that came."""
+    may_be_earlier: bool = False
+    """They could also be the trailing ones of the scan before."""
 
 
 class Geometry(msgspec.Struct, frozen=True, kw_only=True):
@@ -115,6 +117,9 @@ class Assembly(msgspec.Struct):
                 text = f"Of {references.taken} leading {kind}, these were lost and are left out: {ranges(missing, 20)}."
                 scan.notes.append(text)
                 self.remark(f"{name}: {text}", is_loss=True)
+            if references.may_be_earlier and usable:
+                scan.notes.append(f"The leading {kind} follow a scan that was cut short, and may be its trailing ones.")
+                self.remark(f"{name}: {scan.notes[-1]}")
             for index, frame in enumerate(usable.values(), self.expect(kind, len(usable))):
                 self.place(kind, index, frame)
 

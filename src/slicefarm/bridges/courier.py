@@ -26,7 +26,6 @@ log = logging.getLogger(__name__)
 
 _COMPLAIN_EVERY_S = 15.0
 _LONGEST_WAIT_S = 5.0
-_UNDER_WAY_BYTES = 400 << 20
 _UNPACKED_IN_PLACE_BYTES = 1 << 17
 """Smaller frames cost less to unpack than to hand to a thread."""
 
@@ -66,7 +65,7 @@ class Courier:
                 self._refused.append(scan)
                 self._report.scans += 1
                 return
-            await self._changed.until(lambda: self._drop_frames(scan) or scan.ended or None)
+            await self._changed.until(lambda: self._drop_frames(scan) or None)
             self._report.abandoned(scan, problem.detail)
         else:
             self._report.delivered(scan)
@@ -106,7 +105,7 @@ class Courier:
 
     async def _send(self, scan: LiveScan, settings: ScanSettings) -> None:
         reuse = Reuse(flats_from=scan.lenders.get("flats"), darks_from=scan.lenders.get("darks"))
-        room = asyncio.Semaphore(min(max(_UNDER_WAY_BYTES // settings.frame_bytes, 4), 64))
+        room = asyncio.Semaphore(min(max(self._spool.holding.under_way_bytes // settings.frame_bytes, 4), 64))
         try:
             async with asyncio.TaskGroup() as senders:
                 senders.create_task(self._persist(lambda: reuse.send_frames(self._client, scan.name, settings)))
@@ -156,10 +155,11 @@ class Courier:
             return problem.code == "deleted"
 
     def _drop_frames(self, scan: LiveScan) -> bool:
+        """Says whether those were the last."""
         for kind, index, serial in scan.unsaved():
             scan.placed[kind][index] = None
             self._spool.holding.release(serial)
-        return False
+        return scan.ended
 
     async def _persist(self, request: Callable[[], Awaitable[T]], wait_for_room: bool = True) -> T:
         while True:

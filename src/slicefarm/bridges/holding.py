@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import shutil
 import time
 from collections import OrderedDict
@@ -23,16 +24,23 @@ KEEP_FREE_BYTES = 256 << 20
 _WRITERS = 8
 _OVERHEAD_BYTES = 1024
 _DISK_PATIENCE_S = 5.0
+_DELIVERY_PATIENCE_S = 2.0
 _LOOK_AGAIN_S = 0.25
+_MOST_UNDER_WAY_BYTES, _LEAST_UNDER_WAY_BYTES = 400 << 20, 32 << 20
+_COPIES_UNDER_WAY = 3
+"""A frame is copied as it is written, read back and unpacked."""
 
 
 class Holding:
     def __init__(self, folder: Path, memory_bytes: int, next_serial: int) -> None:
-        self._folder, self._limit_bytes = folder, memory_bytes
+        spare_bytes = min(max(memory_bytes // 8 - _LEAST_UNDER_WAY_BYTES, 0), _MOST_UNDER_WAY_BYTES)
+        self.under_way_bytes = max(spare_bytes, _LEAST_UNDER_WAY_BYTES)
+        """For frames on their way to the cluster. It comes out of `memory_bytes`, unless that is very little."""
+        self._folder, self._limit_bytes = folder, memory_bytes - _COPIES_UNDER_WAY * spare_bytes
         folder.mkdir(exist_ok=True)
         self.on_disk = {int(file.name) for file in folder.iterdir() if file.name.isdecimal()}
         self.next_serial = max(next_serial, max(self.on_disk, default=0) + 1)
-        self.memory_bytes = 0
+        self._held_bytes, self._released_s = 0, -math.inf
         self._in_memory: dict[int, Packed] = {}
         self._unwritten: OrderedDict[int, float] = OrderedDict()
         """Since when each has been held, oldest first."""
@@ -40,17 +48,17 @@ class Holding:
         self._crowded, self._freed = Bell(), Bell()
 
     async def add(self, pixels: Packed, may_wait: bool) -> int | None:
-        """The serial number, or None if there is no room. It may wait for a disk that works, never for the cluster."""
+        """The serial number, or None if there is no room. It may wait while the disk or the cluster makes room."""
         deadline_s = time.monotonic() + _DISK_PATIENCE_S
-        while self._in_memory and self.memory_bytes + _size(pixels) > self._limit_bytes:
+        while self._in_memory and self._held_bytes + _size(pixels) > self._limit_bytes:
             self._disk_fails |= time.monotonic() > deadline_s
-            if self._disk_fails or not may_wait:
+            if not may_wait or (self._disk_fails and time.monotonic() > self._released_s + _DELIVERY_PATIENCE_S):
                 return None
             self._crowded.ring()
             await self._freed.wait(_LOOK_AGAIN_S)
         serial, self.next_serial = self.next_serial, self.next_serial + 1
         self._in_memory[serial], self._unwritten[serial] = pixels, time.monotonic()
-        self.memory_bytes += _size(pixels)
+        self._held_bytes += _size(pixels)
         if self._is_crowded:
             self._crowded.ring()
         return serial
@@ -64,6 +72,8 @@ class Holding:
         return None
 
     def release(self, serial: int) -> None:
+        if serial in self._in_memory:
+            self._released_s = time.monotonic()
         self._forget(serial)
         if serial in self.on_disk:
             self.on_disk.remove(serial)
@@ -81,7 +91,7 @@ class Holding:
 
     @property
     def _is_crowded(self) -> bool:
-        return self._flushing or self.memory_bytes > self._limit_bytes / 2
+        return self._flushing or self._held_bytes > self._limit_bytes / 2
 
     async def _spill_when_due(self) -> None:
         while True:
@@ -114,7 +124,7 @@ class Holding:
     def _forget(self, serial: int) -> None:
         if pixels := self._in_memory.pop(serial, None):
             self._unwritten.pop(serial, None)
-            self.memory_bytes -= _size(pixels)
+            self._held_bytes -= _size(pixels)
             self._freed.ring()
 
     def _file(self, serial: int) -> Path:

@@ -15,8 +15,9 @@ from slicefarm.bridges.assembly import Aside, Assembly, Frame
 from slicefarm.bridges.holding import Holding, require_room
 from slicefarm.bridges.pixels import Packed, UnusableError
 from slicefarm.ledger.checksums import DamagedError
-from slicefarm.ledger.files import read_file, write_file
+from slicefarm.ledger.files import read_file, sync_directory, write_file
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.sources.output import whole_file
 
 log = logging.getLogger(__name__)
 
@@ -85,7 +86,11 @@ class Spool:
                 await asyncio.to_thread(self._write_tiff, aside, pixels)
             else:
                 failure = "it could not be held"
-        except (OSError, UnusableError) as error:
+        except UnusableError as error:
+            failure = str(error)
+        except (OSError, Problem) as error:
+            if aside.serial in self.holding.on_disk:
+                return f"{error}. It stays in the spool, and the next start puts it in aside/crash."
             failure = str(error)
         self.holding.release(aside.serial)
         return failure
@@ -95,7 +100,10 @@ class Spool:
         file = self.folder / "aside" / aside.folder / f"{aside.number:06}.tiff"
         file.parent.mkdir(parents=True, exist_ok=True)
         # Ids can repeat, where they restart.
-        tifffile.imwrite(file.with_stem(f"{file.stem}.{aside.serial}") if file.exists() else file, pixels.unpack())
+        with whole_file(file.with_stem(f"{file.stem}.{aside.serial}") if file.exists() else file) as stream:
+            tifffile.imwrite(stream, pixels.unpack())
+        for folder in file.relative_to(self.folder).parents[1:]:  # The frame's own file is about to go.
+            sync_directory(self.folder / folder)
 
 
 @contextlib.contextmanager
@@ -109,6 +117,7 @@ def open_spool(folder: Path, memory_bytes: int) -> Iterator[Spool]:
                 if (folder / "frames").exists():
                     raise invalid(f"{folder} has a folder named frames, but is no spool. Give another --spool.")
                 write_file(folder / "state", State())
+                sync_directory(folder.parent)
             spool = Spool(folder, read_file(folder / "state", State), memory_bytes)
         except BlockingIOError:
             raise Problem(409, "in_use", f"Another bridge is using {folder}. Give each its own --spool.") from None

@@ -57,9 +57,7 @@ def _run(
     fps: Annotated[float | None, _option(_RECIPE, "Frames a second. Default: as the detector shows.")] = None,
     deadline_s: Annotated[float, _option(_RECIPE, "The tail to ask for.")] = 60,
     spool: Annotated[Path, _option(_HOLDING, "Frames wait here.", metavar="FOLDER")] = Path("slicefarm-spool"),
-    memory_mb: Annotated[
-        int | None, _option(_HOLDING, "Default: a quarter of what is available, up to 8,000.", min=1)
-    ] = None,
+    memory_mb: Annotated[int | None, _option(_HOLDING, "For frames. Default: half of what is free.", min=1)] = None,
     drain_s: Annotated[float, _option(_HOLDING, "After a signal, deliver for this long.", min=0, max=1e6)] = 10,
     silence_s: Annotated[float, _option(_HOLDING, "Stop waiting for a scan's frames after this.", min=0.1)] = 60,
 ) -> None:
@@ -67,15 +65,18 @@ def _run(
     import psutil
     import uvloop
 
+    from slicefarm.blobs.heap import keep_freed_memory
+
     with _needing("dectris"):
         from slicefarm.bridges.bridge import Operation, run_bridge
         from slicefarm.bridges.choices import Choices
 
     choices = Choices(**{field.name: given[field.name] for field in dataclasses.fields(Choices)})
-    memory_bytes = memory_mb * 10**6 if memory_mb else min(psutil.virtual_memory().available // 4, 8 * 10**9)
+    memory_bytes = memory_mb * 10**6 if memory_mb else psutil.virtual_memory().available // 2
     operation = Operation(cluster, spool, memory_bytes, group, prefix, scans, drain_s, silence_s)
     logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%Y-%m-%d %H:%M:%S", force=True)
     logging.getLogger("slicefarm.bridges").setLevel(logging.INFO)
+    keep_freed_memory()  # Or each thread's arena keeps its own peak.
     sys.exit(uvloop.run(run_bridge(connect, choices, operation)))
 
 
@@ -170,8 +171,8 @@ def _needing(extra: str) -> Iterator[None]:
     except ModuleNotFoundError as error:
         if (error.name or "").partition(".")[0] not in _EXTRA_MODULES:
             raise
-        install = f"pip install 'beamline-slice-dispatcher[{extra}]'"
-        raise invalid(f"This command needs the extra {extra}, and {error.name} is missing. Run: {install}") from error
+        install = f"In slicefarm's source folder, run: pip install '.[{extra}]'"
+        raise invalid(f"This command needs the extra {extra}, and {error.name} is missing. {install}") from error
 
 
 def _command(protocol: Callable[..., "Connect"]) -> Callable[..., None]:

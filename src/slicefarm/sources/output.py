@@ -9,6 +9,7 @@ from typing import BinaryIO
 import numpy as np
 from numpy.typing import NDArray
 
+from slicefarm.ledger.files import sync_directory
 from slicefarm.model.errors import invalid
 
 
@@ -26,6 +27,8 @@ def whole_file(path: Path) -> Iterator[BinaryIO]:
             stream.flush()
             os.fsync(stream.fileno())
             partial.replace(path)
+        with contextlib.suppress(PermissionError):  # A folder may take files and yet not be readable.
+            sync_directory(path.parent)
     except OSError as error:
         raise invalid(f"Cannot write {path}: {error.strerror or error}.") from error
 

@@ -14,15 +14,23 @@ class Lead:
         """The position of the scan's very first frame, if that is certain and ids count nothing but its frames."""
         self.first_id: int | None = None
         """What the id restarts at, once a whole acquisition has shown it."""
+        self._owed: list[FrameKind] = []
+        self._owed_run = 0
         self._run: list[Tick] = []
 
-    def add(self, tick: Tick, count: int) -> None:
+    def owe(self, plan: Plan) -> None:
+        """A scan has ended before its trailing frames. If they still come, no id tells them from leading ones."""
+        self._owed, self._owed_run = [kind for kind in plan.after if kind in plan.before], plan.run
+
+    def add(self, tick: Tick, kind: FrameKind, plan: Plan) -> None:
+        if plan.run != self._owed_run:
+            self._owed = []
         self._run.append(tick)
-        if len(self._run) > count + 1:  # Live view, under the label that the last scan left behind.
+        if len(self._run) > plan.before.get(kind, 0) + 1:  # Live view, under the label that the last scan left behind.
             self._assembly.drop([self._run.pop(0).frame])
 
     def take(self) -> dict[FrameKind, References]:
-        references, self.references, self.scan_start = self.references, {}, None
+        references, self.references, self.scan_start, self._owed = self.references, {}, None, []
         return references
 
     def expected(self, tick: Tick, plan: Plan) -> int | None:
@@ -42,6 +50,9 @@ class Lead:
         run, self._run = self._run, []
         if not run or (kind := run[0].kind) not in plan.before:
             return self._assembly.drop(tick.frame for tick in run)
+        runs_on = following and following.kind == plan.following(kind) and not (following.gap or following.restarted)
+        is_owed = kind in self._owed and not runs_on
+        self._owed = self._owed[self._owed.index(kind) + 1 :] if is_owed else []
         first, last, count = run[0], run[-1], plan.before[kind]
         expected, fits = self.expected(first, plan), range(last.position - count + 1, first.position + 1)
         is_certain = True
@@ -60,6 +71,6 @@ class Lead:
             self._assembly.drop(self.references.pop(outdated, References(0)).frames.values())
         frames = {tick.position - start: tick.frame for tick in run if 0 <= tick.position - start < count}
         self._assembly.drop(tick.frame for tick in run if tick.position - start not in frames)
-        self.references[kind] = References(count, frames)
+        self.references[kind] = References(count, frames, may_be_earlier=is_owed)
         self.scan_start = start - plan.offset(kind) if is_certain and following and following.relabelled else None
         return None

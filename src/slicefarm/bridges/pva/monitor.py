@@ -13,7 +13,7 @@ from slicefarm.bridges.assembly import Frame
 from slicefarm.bridges.bridge import Intake
 from slicefarm.bridges.pixels import UnusableError
 from slicefarm.bridges.pva import updates
-from slicefarm.bridges.pva.plan import VARIABLES, Plan, plan_from
+from slicefarm.bridges.pva.plan import OPTIONAL_VARIABLES, VARIABLES, Plan, plan_from
 from slicefarm.bridges.pva.sequence import Sequencer
 
 log = logging.getLogger(__name__)
@@ -40,6 +40,7 @@ class Monitor:
         self._variables, self._plan = dict(given), None if tomoscan else plan_from(given)
         self._sequencer = Sequencer(intake.assembly, repr(channel), pause_s)
         self._is_first, self._has_reconnected = True, False
+        self._run = 0
         self._arrived = asyncio.Event()
         intake.recall(type(None))
 
@@ -132,20 +133,29 @@ class Monitor:
         if self._plan is None:
             if unheard := self._unheard():
                 raise UnusableError(f"There is no word from {', '.join(unheard)}, so the frames cannot be placed.")
-            self._plan = plan_from(self._variables)
+            self._plan = plan_from(self._variables, self._run)
         return self._plan
 
     def _unheard(self) -> list[str]:
-        return [pv for name, pv in self._watched.items() if name not in self._variables and name != "StartScan"]
+        return [pv for name, pv in self._watched.items() if name not in (*self._variables, *OPTIONAL_VARIABLES)]
 
     def _read_variables(self, variables: dict[str, Any]) -> None:
         for name, subscription in variables.items():
             while (update := subscription.pop()) is not None:
                 self._plan = None
                 if not isinstance(update, Exception):
-                    self._variables[name] = _plain(update.get("value"))
-                elif name == "StartScan":  # The others keep their last value, which the scan under way has too.
+                    self._hear(name, _plain(update.get("value")))
+                elif name in OPTIONAL_VARIABLES:  # The others keep their last value, which the scan under way has too.
                     self._variables.pop(name, None)
+
+    def _hear(self, name: str, value: object) -> None:
+        if name == "StartScan" and value not in ("Done", self._variables.get(name)):
+            self._run += 1
+        elif name == "AbortScan" and value == "Yes" and name in self._variables:  # The first value may be old.
+            log.info("tomoscan was told to abort.")
+            self._sequencer.fell_silent()  # Live view may follow at once, with the same label and the next id.
+            self._intake.settle()
+        self._variables[name] = value
 
 
 def open_context() -> Any:

@@ -25,8 +25,9 @@ class _Variables(msgspec.Struct, rename="pascal"):
     start_scan: str | None = None
 
 
-VARIABLES: tuple[str, ...] = _Variables.__struct_encode_fields__
+VARIABLES: tuple[str, ...] = (*_Variables.__struct_encode_fields__, "AbortScan")
 """The names of tomoscan's process variables."""
+OPTIONAL_VARIABLES = ("StartScan", "AbortScan")
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -39,10 +40,17 @@ class Plan:
     """Counts of flats and darks, in the order taken."""
     running: bool | None = None
     """Whether tomoscan says that it is scanning, if that is known."""
+    run: int = 0
+    """How many scans tomoscan has been seen to start."""
 
     @property
     def first_kind(self) -> FrameKind:
         return next(iter(self.before), "projections")
+
+    def following(self, kind: FrameKind) -> FrameKind:
+        """What comes after these leading frames."""
+        order = list[FrameKind]([*self.before, "projections"])
+        return order[order.index(kind) + 1]
 
     def offset(self, kind: FrameKind) -> int:
         """How many of the scan's frames precede its first of this kind."""
@@ -50,7 +58,7 @@ class Plan:
         return sum(counts[: list(self.before).index(kind)] if kind in self.before else counts)
 
 
-def plan_from(variables: Mapping[str, object]) -> Plan:
+def plan_from(variables: Mapping[str, object], run: int = 0) -> Plan:
     try:
         scan = msgspec.convert(variables, _Variables)
     except msgspec.ValidationError as error:
@@ -68,4 +76,5 @@ def plan_from(variables: Mapping[str, object]) -> Plan:
         before={kind: count for kind, count, mode in phases if count and mode in ("Start", "Both")},
         after={kind: count for kind, count, mode in reversed(phases) if count and mode in ("End", "Both")},
         running=None if scan.start_scan is None else scan.start_scan != "Done",
+        run=run,
     )

@@ -6,7 +6,7 @@ nothing has broken the acquisition since. Otherwise they are held as *undecided*
 end exactly one scan's length from it. What is never proved is set aside, and gets no angle.
 """
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from slicefarm.bridges.assembly import Assembly, Frame, Geometry, References
 from slicefarm.bridges.pva.counter import Counter, Tick
@@ -32,6 +32,10 @@ class _Open:
         """The position after the last projection."""
         return self.origin + self.plan.angles
 
+    def is_over(self, now: Plan) -> bool:
+        """By tomoscan's word, which can overtake the last frames. So it only decides what is in doubt anyway."""
+        return now.run != self.plan.run or (self.plan.running is True and now.running is False)
+
 
 @dataclass
 class _Undecided:
@@ -56,6 +60,8 @@ class Sequencer:
         self._open: _Open | None = None
         self._undecided: _Undecided | None = None
         self._last_placed: int | None = None
+        self._spent_run: int | None = None
+        """tomoscan's count of the last scan that began. It starts live view before it says that a scan is done."""
         self._wary = False
         """The last scan was cut short, so what looks like a new one may be its rest."""
         self._ids_are_tight: bool | None = None
@@ -65,6 +71,8 @@ class Sequencer:
         self, frame: Frame, kind: FrameKind | None, time_s: float, plan: Plan, when: str, reconnected: bool = False
     ) -> None:
         before, tick = self.counter.last, self.counter.tick(frame, kind, time_s, kind not in (None, plan.first_kind))
+        if plan.running and plan.run == self._spent_run and not self._open:
+            plan = replace(plan, running=False)
         self._plan, self._when = plan, when
         if before and tick.gap >= plan.angles:  # Ids also jump while the channel's plugin is switched off.
             text = f"The frames between {before.frame.number} and {frame.number} never came: enough for a whole scan."
@@ -75,9 +83,9 @@ class Sequencer:
             self._settle_trailing(tick)
             self._lead.close_run(tick, plan)
             self._decide(tick)
-            self._end_if_broken(tick)
+            self._end_if_broken(tick, reconnected)
         if kind == "projections":
-            self._projection(tick, plan)
+            self._projection(tick, plan, reconnected)
         elif kind is None:
             self._assembly.drop([frame])
         elif not self._trails(tick, kind):
@@ -85,7 +93,7 @@ class Sequencer:
             self._end_scan()
             if kind not in plan.before and tick.breaks:
                 self._assembly.remark(f"Ignoring {kind} from frame {frame.number} on: none are due before a scan.")
-            self._lead.add(tick, plan.before.get(kind, 0))
+            self._lead.add(tick, kind, plan)
 
     def paused(self) -> None:
         """No frame has come for longer than an acquisition would leave."""
@@ -105,10 +113,10 @@ class Sequencer:
             self._lead.close_run(None, self._plan)
         self._set_lead_aside(self._when, "the bridge stopped before any projections followed")
 
-    def _end_if_broken(self, tick: Tick) -> None:
-        scan = self._open
+    def _end_if_broken(self, tick: Tick, reconnected: bool) -> None:
         # Where ids restart, lost frames may hide that they did.
-        is_elsewhere = tick.paused and (tick.restarted or bool(tick.gap and scan and scan.ids_restart))
+        may_hide_restart = self._open and self._open.ids_restart and (tick.gap or reconnected)
+        is_elsewhere = tick.paused and (tick.restarted or may_hide_restart)
         if tick.relabelled or is_elsewhere or (self._undecided and self._undecided.too_long):
             self._give_up()
         if tick.kind == "projections" and (tick.relabelled or is_elsewhere):
@@ -120,11 +128,12 @@ class Sequencer:
             return False
         (start, slot), count = scan.trailing[kind], scan.plan.after[kind]
         if tick.relabelled and tick.restarted:  # The ids say nothing, so go by what the scan has had.
-            if kind in scan.plan.before and scan.reached != start - 1:
+            if kind in scan.plan.before and scan.reached < scan.end - 1:
                 return False
             expected = self._lead.expected(tick, scan.plan)
             start = tick.position if expected is None else expected
-            scan.doubtful = [] if kind in scan.plan.before and scan.plan.running is None else None
+            is_vouched_for = scan.plan.running is not None and self._plan and self._plan.run == scan.plan.run
+            scan.doubtful = [] if kind in scan.plan.before and not is_vouched_for else None
         elif tick.relabelled and scan.reached == start - 1 and count <= tick.gap < scan.plan.angles:
             start = start if kind in scan.plan.before else tick.position  # The ids count other frames too.
         if not 0 <= (index := tick.position - start) < count:
@@ -156,7 +165,7 @@ class Sequencer:
         if not scan.trailing:
             self._end_scan()
 
-    def _projection(self, tick: Tick, plan: Plan) -> None:
+    def _projection(self, tick: Tick, plan: Plan, reconnected: bool) -> None:
         if self._undecided is None:
             if self._open and tick.position >= self._open.end:
                 self._end_scan()
@@ -166,10 +175,13 @@ class Sequencer:
             if not self._open and self._is_origin(tick, expected, plan):
                 return self._place(self._begin(tick.position, tick, plan, self._when), [tick])
             # Between scans, the camera's frames keep the last label. No flats or darks lead them, and none were lost.
-            is_alone = bool(plan.before) and tick.breaks and not tick.relabelled and not tick.gap and tick.position > 0
+            hides_losses = tick.gap or tick.restarted or reconnected
+            is_alone = bool(plan.before) and tick.paused and not tick.relabelled and not hides_losses
             is_live_view = not self._lead.references and not self._open and (plan.running is False or is_alone)
             overruns = not tick.breaks and self._last_placed == tick.position - tick.gap - 1
             self._undecided = _Undecided(plan, self._when, expected, is_live_view, overruns)
+        if self._open and self._open.is_over(plan):
+            self._end_scan()
         held = self._undecided
         if tick.breaks or not (held.ticks or held.too_long):
             held.acquisition_start = tick.position
@@ -200,6 +212,9 @@ class Sequencer:
         starts = {tick.position: place for place, tick in enumerate(held.ticks) if tick.breaks or place == 0}
         if scan and origin == known:
             self._undecided = None
+            if scan.plan.running is None:
+                name, index = self._assembly.scans[-1].name, held.ticks[0].position - origin
+                self._assembly.remark(f"{name}: It resumed at projection {index}, and the count of frames fits.")
             self._place(scan, held.ticks)
         elif origin == known or origin in starts:
             self._ids_are_tight = False if not scan and known not in (None, origin) else self._ids_are_tight
@@ -225,7 +240,9 @@ class Sequencer:
         self._report(held)
         if not held.is_live_view:
             self._set_lead_aside(held.when, "their projections are not")
-        self._lead.take()
+            self._lead.owe(held.plan)
+        else:
+            self._lead.take()
         return None
 
     def _let_go(self, held: _Undecided, count: int) -> None:
@@ -264,7 +281,7 @@ class Sequencer:
         lead = {kind: References(count) for kind, count in plan.before.items()} | self._lead.take()
         self._assembly.begin(f"{when}-{origin_id}", source, first.frame.shape, geometry, lead)
         self._open = scan = _Open(plan, origin, ids_restart=first.restarted)
-        self._wary, start = False, scan.end
+        self._wary, self._spent_run, start = False, plan.run, scan.end
         for kind, count in plan.after.items():
             scan.trailing[kind] = start, self._assembly.expect(kind, count)
             start += count
@@ -282,7 +299,9 @@ class Sequencer:
         self._lead.scan_start = last.position + 1
 
     def _end_scan(self) -> None:
-        if self._open and self.counter.last:
-            self._wary = self._open.reached < self._open.end - 1 and self.counter.last.position < self._open.end
+        if (scan := self._open) and self.counter.last:
+            self._wary = scan.reached < scan.end - 1 and self.counter.last.position < scan.end
+            if scan.ids_restart and scan.reached < scan.end - 1:
+                self._lead.owe(scan.plan)
         self._open = None
         self._assembly.end()

@@ -27,7 +27,7 @@ _SCALAR_TYPES = ("bool", "int8", "int16", "int32", "int64", "uint8", "uint16", "
 class Update:
     unique_id: int
     time_s: float | None
-    """By the detector's clock."""
+    """By the IOC's clock, or else by the driver's, which may be a camera's that restarts or stands still."""
     kind: FrameKind | None
     """None for a label such as `/exchange/Pause`."""
     pixels: Packed
@@ -66,7 +66,7 @@ def _kind(attributes: dict[str, Any], attribute: str | None) -> FrameKind | None
 
 
 def _time_s(value: Any) -> float | None:
-    for stamp in (value.get("dataTimeStamp"), value.get("timeStamp")):
+    for stamp in (value.get("timeStamp"), value.get("dataTimeStamp")):
         if stamp is not None and (time_s := float(stamp["secondsPastEpoch"] + stamp["nanoseconds"] / 1e9)):
             return time_s
     return None

@@ -1,0 +1,60 @@
+"""Frames are let go only when something else has them, or when nothing makes room."""
+
+import asyncio
+import os
+
+import numpy as np
+import tifffile
+
+from slicefarm.bridges import holding, spool
+from slicefarm.bridges.assembly import Aside
+from slicefarm.bridges.pixels import Packed, Shape
+from slicefarm.net.loops import run_together
+
+PIXELS = np.arange(100 * 100, dtype=np.uint16).reshape(100, 100)
+FRAME = Packed(Shape(100, 100, "uint16"), "", memoryview(PIXELS.tobytes()))
+FULL_DISK = 1 << 60
+
+
+async def test_a_burst_waits_for_a_slower_cluster_when_the_disk_is_full(tmp_path, monkeypatch):
+    monkeypatch.setattr(holding, "KEEP_FREE_BYTES", FULL_DISK)
+    held, serials = holding.Holding(tmp_path, 10 * len(FRAME.data), next_serial=1), asyncio.Queue()
+
+    async def burst():
+        for _ in range(50):
+            serial = await held.add(FRAME, may_wait=True)
+            assert serial
+            serials.put_nowait(serial)
+
+    async def deliver():
+        while True:
+            held.release(await serials.get())
+            await asyncio.sleep(0.01)
+
+    await run_together(burst(), deliver(), held.keep_spilling())
+
+
+async def on_disk(opened):
+    serial = await opened.holding.add(FRAME, may_wait=True)
+    await run_together(opened.holding.keep_spilling(), opened.holding.flush())
+    return serial
+
+
+async def test_a_frame_that_is_set_aside_is_synced_before_its_own_file_goes(tmp_path, monkeypatch):
+    with spool.open_spool(tmp_path, 10**6) as opened:
+        serial, synced = await on_disk(opened), set()
+        monkeypatch.setattr(os, "fsync", lambda descriptor: synced.add(os.fstat(descriptor).st_ino))
+        assert await opened.write_aside(Aside("now/flats", 7, serial)) is None
+    file = tmp_path / "aside/now/flats/000007.tiff"
+    assert np.array_equal(tifffile.imread(file), PIXELS)
+    assert {path.stat().st_ino for path in (file, *file.parents[:4])} <= synced
+
+
+async def test_a_frame_that_cannot_be_set_aside_stays_in_the_spool(tmp_path, monkeypatch):
+    monkeypatch.setattr(spool, "_ROOM_FOR_SCANS_BYTES", FULL_DISK)
+    with spool.open_spool(tmp_path, 10**6) as opened:
+        serial = await on_disk(opened)
+        assert "It stays in the spool" in await opened.write_aside(Aside("now", 7, serial))
+    with spool.open_spool(tmp_path, 10**6) as opened:
+        opened.sort_out_strays()
+        assert opened.state.assembly.aside == [Aside("crash", serial, serial)]

@@ -4,8 +4,10 @@ import asyncio
 import contextlib
 import fcntl
 import os
+import re
 import shutil
 import socket
+import subprocess
 import tempfile
 from collections.abc import AsyncIterator, Iterator, Mapping
 from dataclasses import dataclass
@@ -42,8 +44,6 @@ _MEMBER_FLAGS = (
     # The check makes a joiner wait 5 s, and guards against nothing here: only dead seats are ever removed.
     "--strict-reconfig-check=false",
     "--peer-client-cert-auth=true",
-    # The certificate is the credential. The address that a peer dials from need not be the one it listens on.
-    "--experimental-peer-skip-client-san-verification=true",
 )
 _SALVAGE_FLAGS = (
     "--force-new-cluster=true",
@@ -57,6 +57,17 @@ _DIE_WITH_PARENT = ("setpriv", "--pdeathsig", "KILL", "sh", "-c", '[ "$PPID" = "
 
 def peer_url(node: LedgerNode) -> str:
     return f"https://{node.host}:{node.peer_port}"
+
+
+def member_flags(banner: str) -> tuple[str, ...]:
+    """For the etcd that prints this for `--version`. Refuses one that cannot keep the ledger."""
+    version = tuple(map(int, re.findall(r"\d+", banner)[:3]))
+    # Older gateways cut answers at 4 MiB, so that no disk could be read. The first of 3.5 diverge after a crash.
+    if version < (3, 4, 17) or (3, 5) <= version < (3, 5, 3):
+        found = ".".join(map(str, version)) or "of no known version"
+        raise invalid(f"The etcd on PATH is {found}. The ledger needs 3.4.17 or later, and none of 3.5.0 to 3.5.2.")
+    # The certificate is the credential. The address that a peer dials from need not be the one it listens on.
+    return *_MEMBER_FLAGS, f"--{'experimental-' * (version < (3, 6))}peer-skip-client-san-verification=true"
 
 
 @dataclass(frozen=True)
@@ -84,6 +95,9 @@ class Spawner:
             if not shutil.which(program):
                 raise invalid(f"Three ledgers need `{program}` on PATH. On Debian: apt-get install {package}")
         self._node, self._credentials, self._etcd_dir = node, credentials, etcd_dir
+        self._environment = {"PATH": os.pathsep.join(os.get_exec_path())}  # Without stray ETCD_* or proxy settings.
+        banner = subprocess.run(["etcd", "--version"], capture_output=True, text=True, env=self._environment).stdout
+        self._member_flags = member_flags(banner)
 
     @contextlib.asynccontextmanager
     async def member(self, cluster: str, peer_urls: Mapping[str, str]) -> AsyncIterator[Child]:
@@ -95,7 +109,7 @@ class Spawner:
             memory_file(node_pem(self._credentials, [node.host])) as identity,
         ):
             flags = (
-                *_MEMBER_FLAGS,
+                *self._member_flags,
                 f"--listen-peer-urls=https://{found[0][4][0]}:{node.peer_port}",
                 f"--initial-advertise-peer-urls={peer_url(node)}",
                 f"--initial-cluster={','.join(f'{name}={url}' for name, url in peer_urls.items())}",
@@ -122,8 +136,7 @@ class Spawner:
                 cwd=directory,
                 pass_fds=descriptors,
                 stdin=asyncio.subprocess.DEVNULL,
-                # Stray ETCD_* and proxy settings must not reach it.
-                env={"PATH": os.pathsep.join(os.get_exec_path())},
+                env=self._environment,
             )
             try:
                 connector = aiohttp.UnixConnector(socket_path, limit=0)

@@ -36,7 +36,8 @@ async def salvage(disk: Disk, spawner: Spawner) -> Contents | None:
 
 async def _extract(disk: Disk, spawner: Spawner) -> None:
     async with spawner.salvager() as child:
-        await asyncio.wait_for(child.answers(), _UNSERVED_START_TIMEOUT_S if disk.has_salvaged() else _START_TIMEOUT_S)
+        async with asyncio.timeout(_UNSERVED_START_TIMEOUT_S if disk.has_salvaged() else _START_TIMEOUT_S):
+            await child.answers()
         contents = await Keyspace(child.gateway).dump()
     if contents is None:
         raise DamagedError("etcd's files hold no ledger.")

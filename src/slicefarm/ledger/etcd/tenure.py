@@ -62,12 +62,14 @@ class Tenure:
         """Empty unless etcd votes and answers."""
         if self.votes:
             with contextlib.suppress(Problem, TimeoutError):
-                return await asyncio.wait_for(self.gateway.seats(), _SEATS_TIMEOUT_S)
+                async with asyncio.timeout(_SEATS_TIMEOUT_S):
+                    return await self.gateway.seats()
         return []
 
     async def load(self, contents: Contents) -> Seat:
         """Fills a new cluster, of which this member is the only one."""
-        await asyncio.wait_for(self._child.answers(), _CATCH_UP_TIMEOUT_S)
+        async with asyncio.timeout(_CATCH_UP_TIMEOUT_S):
+            await self._child.answers()
         await self._keyspace.load(contents)
         await self._disk.note_voting()
         self._seats = await self.gateway.seats()

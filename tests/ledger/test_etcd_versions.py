@@ -1,0 +1,20 @@
+import pytest
+
+from slicefarm.ledger.etcd.process import member_flags
+from slicefarm.model.errors import Problem
+
+
+def banner(version):
+    return f"etcd Version: {version}\nGit SHA: d19fbe541\nGo Version: go1.19.8\n"
+
+
+@pytest.mark.parametrize("version", ["3.3.25", "3.4.16", "3.5.0", "3.5.2"])
+def test_an_etcd_that_cannot_keep_the_ledger_is_refused(version):
+    with pytest.raises(Problem, match=f"is {version}. The ledger needs"):
+        member_flags(banner(version))
+
+
+@pytest.mark.parametrize(("version", "prefix"), [("3.4.23", "--exp"), ("3.5.16", "--exp"), ("3.7.1", "--peer")])
+def test_a_flag_that_etcd_renamed_goes_by_the_name_that_it_knows(version, prefix):
+    (flag,) = [flag for flag in member_flags(banner(version)) if "skip-client-san" in flag]
+    assert flag.startswith(prefix)

@@ -7,6 +7,7 @@ import pytest
 from slicefarm import Problem
 from slicefarm.export import export_frames, export_slices
 from slicefarm.model.recipe import Rerun
+from slicefarm.sources.files import Choices, open_scan
 from tests.export.readers import snapshot
 from tests.system.commands import succeeds
 from tests.system.scans import random_scan
@@ -55,6 +56,8 @@ def test_a_cancelled_scan_gives_the_frames_that_it_has(farm, client, tmp_path):
         record = export_frames(client, name, out)
         assert record.incomplete and record.warnings[0].startswith("INCOMPLETE")
         assert_reconstructs_as(out, client, rescued)
+        with open_scan(out, Choices()) as saved:
+            assert saved.settings.lost_frames == 2
 
 
 def test_an_interrupted_export_of_frames_leaves_no_file_and_starts_again(finished, client, tmp_path):

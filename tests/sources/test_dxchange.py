@@ -136,6 +136,7 @@ def test_frame_ids_give_the_angles_and_the_gaps_of_a_scan_that_lost_frames(h5, t
     read = Read(dxchange(h5, ids(np.multiply(KEPT, stride) + 7) | more, data=PROJECTIONS[KEPT], theta=theta), **choices)
     assert read.is_the_scan(KEPT)
     assert "Incomplete: 3 of 12 projections were lost or never taken (counting from 0: 3 to 4, 10)" in read.notes
+    assert read.settings.lost_frames == 3
 
 
 def test_even_angles_beside_ids_with_gaps_are_ambiguous_until_confirmed(h5):

@@ -1,6 +1,7 @@
 """However HDF5 keeps the frames, they read the same, and none is ever made up of fill values."""
 
 import collections
+import ctypes
 
 import h5py
 import hdf5plugin
@@ -30,6 +31,22 @@ FILTERS = {
 def test_every_filter_and_chunk_shape(h5, name, chunks, monkeypatch):
     monkeypatch.setattr(hdf5_frames, "SLAB_BYTES", PROJECTIONS[:7].nbytes)
     assert Read(dxchange(h5, data={"data": PROJECTIONS.astype(">u2"), "chunks": chunks, **FILTERS[name]})).is_the_scan()
+
+
+def test_gzip_chunks_at_the_edge_may_be_stored_unfiltered(h5):
+    creation, dont_filter_partial_chunks = h5py.h5p.create(h5py.h5p.DATASET_CREATE), 2
+    creation.set_chunk((1, 2, 7))
+    creation.set_deflate(1)
+    set_options = ctypes.CDLL(h5py.h5p.__file__).H5Pset_chunk_opts  # h5py has no word for it.
+    assert set_options(ctypes.c_int64(creation.id), dont_filter_partial_chunks) == 0
+    with h5py.File(dxchange(h5), "a", libver="latest") as file:
+        del file["exchange/data"]
+        space = h5py.h5s.create_simple(PROJECTIONS.shape)
+        h5py.h5d.create(file["exchange"].id, b"data", h5py.h5t.py_create(PROJECTIONS.dtype), space, creation)
+        file["exchange/data"][...] = PROJECTIONS
+    with h5py.File(h5) as file:
+        assert file["exchange/data"].id.read_direct_chunk((0, 4, 0))[1].startswith(PROJECTIONS[0, 4].tobytes())
+    assert Read(h5).is_the_scan()
 
 
 def test_a_damaged_chunk_is_an_error(h5):

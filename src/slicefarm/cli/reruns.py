@@ -84,7 +84,8 @@ def sweep(
         finally:
             if not keep_as:
                 with contextlib.suppress(Problem, TimeoutError):  # It may never have been accepted.
-                    await asyncio.wait_for(client.delete(name), _TIDYING_S)
+                    async with asyncio.timeout(_TIDYING_S):
+                        await client.delete(name)
         warn(done.warnings)
         return (
             f"{folder} holds row {planned.row} at {len(planned.centers)} centres, from {planned.centers[0]:g} to "

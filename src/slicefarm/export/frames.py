@@ -22,7 +22,6 @@ from slicefarm.export.record import (
     Record,
     Request,
     first_row,
-    frames_left_out,
     record_of,
     unwatched,
 )
@@ -58,15 +57,17 @@ async def export_frames_async(
         lacking = "flat" if saved["projections"] else "projection"
         raise Problem(409, "not_saved", f"No {lacking} of {scan} was saved, so its frames cannot make a scan's file.")
 
-    lost = frames_left_out(recipe) if origin else sum(map(len, missing.values()))
+    never_came = 0 if origin else sum(map(len, missing.values()))
+    lost = recipe.settings.lost_frames + never_came
     request = Request(scan=scan, scan_id=recipe.id, content="frames", missing_frames=lost)
-    marks = [f"{INCOMPLETE}: {lost:,} of the scan's frames never came."] if lost and not origin else []
+    marks = [f"{INCOMPLETE}: {never_came:,} of the scan's frames never came."] if never_came else []
     record = record_of(request, recipe, warnings=marks)
     settings = msgspec.structs.replace(
         recipe.settings,
         darks=len(saved["darks"]),
         flats=len(saved["flats"]),
         angles_deg=tuple(whole.angles_deg[index] for index in saved["projections"]),
+        lost_frames=lost,
         notes=(*marks, *recipe.settings.notes)[:MAX_NOTES],
     )
     with drafting(Path(out), request, Hdf5) as draft:

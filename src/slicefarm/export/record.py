@@ -64,10 +64,6 @@ def first_row(recipe: Recipe) -> int:
     return recipe.origin.first_row if recipe.origin else 0
 
 
-def frames_left_out(recipe: Recipe) -> int:
-    return sum(map(len, recipe.origin.missing_frames.values())) if recipe.origin else 0
-
-
 def record_of(
     request: Request,
     recipe: Recipe,

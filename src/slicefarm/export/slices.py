@@ -21,7 +21,6 @@ from slicefarm.export.record import (
     OnProgress,
     Record,
     Request,
-    frames_left_out,
     record_of,
     unwatched,
 )
@@ -58,7 +57,7 @@ async def export_slices_async(
         scan=scan,
         scan_id=recipe.id,
         content="slices",
-        missing_frames=frames_left_out(recipe),
+        missing_frames=recipe.settings.lost_frames,
         bits=bits,
         grey_range=asked_range,
     )

@@ -27,6 +27,7 @@ class Recorded(msgspec.Struct, frozen=True, kw_only=True):
     remove_rings: bool = False
     pixel_size_um: float | None = None
     notes: tuple[str, ...] = ()
+    lost_frames: int = 0
 
 
 def write_dxchange(source: Source, path: Path) -> None:

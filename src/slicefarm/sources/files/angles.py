@@ -48,6 +48,7 @@ def angles_of(contents: Contents, given: AngleList | None, written: Indexes, sto
     else:
         raise invalid(f"{contents.name} has no angles. {_ADVICE}")
     if (lost := np.setdiff1d(np.arange(plan.count), plan.places[written])).size:
+        contents.lost_projections = len(lost)
         notes.append(
             f"Incomplete: {len(lost)} of {plan.count} projections were lost or never taken "
             f"(counting from 0: {listed(runs(lost))}). The others keep their own angles."

@@ -112,6 +112,7 @@ def assemble(
         filter=choices.filter or own.filter,
         remove_rings=own.remove_rings if choices.remove_rings is None else choices.remove_rings,
         pixel_size_um=_pixel_size_um(contents, choices, own),
+        lost_frames=own.lost_frames + contents.lost_projections,
         notes=tuple(dict.fromkeys(_printable(note) for note in (*own.notes, *contents.notes)))[:MAX_NOTES],
     )
     return FileScan(settings, frames)

@@ -90,6 +90,7 @@ class Contents:
         """Text files that have been read."""
         self.notes: list[str] = []
         """What has been assumed so far. No note holds a path, so that a copy of the file gives the same settings."""
+        self.lost_projections = 0
 
     def frames(self, kind: FrameKind) -> Frames:
         raise NotImplementedError

@@ -25,7 +25,7 @@ class GzipChunks:
         return cls(dataset, _SHUFFLE in filters) if is_plain and filters in ([_GZIP], [_SHUFFLE, _GZIP]) else None
 
     def read(self, box: Sequence[range], pool: Executor) -> Pixels | None:
-        """None if a chunk is absent or has skipped a filter. HDF5 knows what to do then."""
+        """None if a chunk is absent, damaged or not filtered. HDF5 knows what to do then."""
         out = np.empty([len(side) for side in box], self._dtype)
         starts = (range(s.start - s.start % size, s.stop, size) for s, size in zip(box, self._chunk, strict=True))
         corners = list(itertools.product(*starts))
@@ -40,7 +40,10 @@ class GzipChunks:
         if skipped:
             return False
         size = math.prod(self._chunk) * self._dtype.itemsize
-        plain = np.frombuffer(imagecodecs.deflate_decode(packed, out=size), np.uint8)
+        try:
+            plain = np.frombuffer(imagecodecs.deflate_decode(packed, out=size), np.uint8)
+        except imagecodecs.DeflateError:  # A writer may leave chunks at the edge unfiltered, and no mask says so.
+            return False
         if self._shuffled:
             plain = np.stack(list(plain.reshape(self._dtype.itemsize, -1)), axis=1)
         inside, there = [], []

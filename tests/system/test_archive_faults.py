@@ -1,0 +1,49 @@
+"""The archive's file system is swapped, rots or goes away."""
+
+import time
+
+from tests.system.farm import scan_path
+from tests.system.scans import random_scan
+from tests.system.test_reruns import rerun
+from tests.system.test_retention import archive, archived, blobs_on
+from tests.waiting import eventually
+
+
+def test_an_archive_that_is_replaced_half_way_loses_nothing(start_farm, tmp_path):
+    farm = start_farm(archive_dir=(folder := tmp_path / "archive"))
+    farm.run(scan := random_scan())
+    eventually(lambda: farm.cluster()["audits_pending"] == 0)
+    blob = blobs_on(farm)[0]
+    (folder / blob.parent.name / blob.name).mkdir(parents=True)  # One write fails, as on a file system that fills up.
+    archive(farm, scan)
+    eventually(lambda: any("held up" in warning for warning in farm.status(scan)["warnings"]))
+    folder.rename(tmp_path / "full")  # The operator mounts a larger, empty one.
+    folder.mkdir()
+    archived(farm, scan)
+    assert len(list(folder.glob("*/*.*.*"))) == len(scan.slots) + scan.rows
+
+
+def run_another(farm):
+    farm.open(other := random_scan("other/live"))
+    farm.send(other, other.slots)
+    eventually(lambda: farm.status(other)["state"] == "complete", patience_s=25)
+
+
+def test_a_rerun_from_an_unmounted_archive_holds_up_no_other_scan(start_farm, tmp_path):
+    farm = start_farm(archive_dir=(folder := tmp_path / "archive"))
+    farm.run(scan := random_scan(rows=32, angles=400))
+    archived(farm, scan)
+    folder.rename(tmp_path / "away")
+    assert rerun(farm, scan, center=7).status_code == 201
+    time.sleep(2)
+    run_another(farm)
+
+
+def test_a_rerun_with_one_damaged_frame_holds_up_no_other_scan(start_farm, tmp_path):
+    farm = start_farm(archive_dir=(folder := tmp_path / "archive"), gups=0.005)
+    farm.run(scan := random_scan(rows=32, columns=128, angles=60))  # 3 s of work for each worker.
+    archived(farm, scan)
+    next(folder.glob("*/projections.1.*")).write_bytes(b"rot")
+    assert rerun(farm, scan, center=60).status_code == 201
+    time.sleep(2)
+    run_another(farm)

@@ -18,7 +18,7 @@ from checker.workload.mix import FINISH_WITHIN_S
 from checker.workload.readers import browse, read_frames
 from checker.workload.scans import Scan, noisy_scan, references
 from checker.workload.scientist import Scientist
-from slicefarm.net.calls import _NewestFirst
+from slicefarm.net.calls import NewestFirst
 
 DAY_LAYOUT = Layout(workers=4, gups=0.05, stall_after_s=15, tls=True)
 GROUPS = 14
@@ -42,7 +42,7 @@ async def run_day(cluster: Cluster, seed: int, history: History) -> None:
     scans = [_scan(f"g{owner:02}/scan-{number}", number, rng) for number, owner in enumerate(owners)]
 
     # aiohttp's own pool never shrinks under steady traffic, and its idle connections would count against the nodes.
-    async with cluster.running(history, _NewestFirst) as operator, asyncio.TaskGroup() as background:
+    async with cluster.running(history, NewestFirst) as operator, asyncio.TaskGroup() as background:
         groups = [await Group.founded(operator, f"g{number:02}") for number in range(GROUPS)]
         scientists = [
             Scientist(groups[owner].client, scan, groups[owner].shelf, _fork(rng))

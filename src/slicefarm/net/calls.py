@@ -21,7 +21,7 @@ _PIECE_BYTES = 1 << 20
 _SEND_BUFFER_BYTES = 1 << 19
 
 
-class _NewestFirst(aiohttp.TCPConnector):
+class NewestFirst(aiohttp.TCPConnector):
     """aiohttp lets idle connections take turns, so under steady traffic a pool would keep its peak size for ever."""
 
     def _release(self, key: Any, protocol: Any, *, should_close: bool = False) -> None:
@@ -50,7 +50,7 @@ def open_session(token: str, behind_link: bool = False, authority: str | None = 
 
     return aiohttp.ClientSession(
         headers={"Authorization": f"Bearer {token}"},
-        connector=_NewestFirst(limit=0, keepalive_timeout=KEEP_IDLE_S, socket_factory=open_socket, ssl=verifying),
+        connector=NewestFirst(limit=0, keepalive_timeout=KEEP_IDLE_S, socket_factory=open_socket, ssl=verifying),
         read_bufsize=1 << 20,
     )
 

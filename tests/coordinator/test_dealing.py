@@ -198,6 +198,36 @@ def test_a_worker_that_started_late_and_kept_the_links_pace_is_backed_up_once_th
     assert {row for name in stage.workers.keys() - {"w0"} for row in stage.rows(name)} >= scan.unpublished != set()
 
 
+def crowded_link():
+    """Each of 64 workers has 4 MB/s, and returns a wide scan. A few also hold a small, later one."""
+    stage = Stage(workers=64, link_mb_s=250)
+    stage.workers = {name: {"gups": 200, "returning": True} for name in stage.workers}
+    stage.wait(0.1)
+    wide = stage.accept("g/wide", settings(512, 2048, 100, deadline_s=600))
+    small = stage.accept("h/small", settings(64, 512, 100, deadline_s=600))
+    stage.save(wide)
+    stage.save(small)
+    stage.progress = dict.fromkeys(stage.workers, 100)
+    return stage, wide
+
+
+def test_slices_that_wait_behind_an_earlier_scans_are_not_late():
+    stage, _ = crowded_link()
+    stage.wait(20)
+    assert stage.farm.counters["backup_leases"] == 0
+
+
+def test_a_worker_with_a_thin_share_of_the_link_is_stuck_only_once_its_slices_should_have_crossed():
+    stage, wide = crowded_link()
+    stage.wait(4)
+    stage.workers["w5"] |= {"stuck": True}
+    stage.wait(5)
+    assert stage.farm.counters["backup_leases"] == 0
+    stage.wait(4)
+    others = {task for name in stage.workers.keys() - {"w5"} for task in stage.tasks(name)}
+    assert others >= {task for task in stage.tasks("w5") if task.scan_id == wide.id} != set()
+
+
 def test_a_row_stays_awaited_between_a_readers_short_waits():
     stage = Stage(workers=1)
     stage.farm.reader_waits(stage.accept("g/a", settings()), 3, wait_s=0.5)

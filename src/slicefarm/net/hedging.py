@@ -25,8 +25,14 @@ _MOST_ROUNDS = 30
 class Hedger:
     """Learns how long one kind of request takes, which peers are slow at it, and which let it down lately."""
 
-    def __init__(self, least_patience_s: float = 0.15, is_down: Callable[[str], bool] = lambda _: False) -> None:
+    def __init__(
+        self,
+        least_patience_s: float = 0.15,
+        is_down: Callable[[str], bool] = lambda _: False,
+        first_guess_bytes_per_s: float = _FIRST_GUESS_BYTES_PER_S,
+    ) -> None:
         self._least_patience_s, self._is_down = least_patience_s, is_down
+        self._first_guess_bytes_per_s = first_guess_bytes_per_s
         self._durations_by_size: defaultdict[int, deque[float]] = defaultdict(lambda: deque(maxlen=64))
         self._avoided_until: dict[str, float] = {}
         self._s_per_byte: dict[str, float] = {}
@@ -56,7 +62,7 @@ class Hedger:
         """How long to wait before asking another peer: twice what nine in ten requests of this size took."""
         durations = sorted(self._durations_by_size[size_bytes.bit_length()])
         if len(durations) < 4:
-            return 2 * self._least_patience_s + size_bytes / _FIRST_GUESS_BYTES_PER_S
+            return 2 * self._least_patience_s + size_bytes / self._first_guess_bytes_per_s
         return max(self._least_patience_s, 2 * durations[len(durations) * 9 // 10])
 
     async def ask(

@@ -30,6 +30,9 @@ _LATE_FACTOR = 1.5
 _SLOW_FACTOR = 2.5
 _SLICES_TO_JUDGE = 3
 _MAX_LEASES_A_BLOCK = 3
+_SLICES_ON_THEIR_WAY = 4
+_STUCK_AFTER_S = 4.0
+"""A worker calls itself stuck after about this long. With a thin share of the link, its first slices need longer."""
 _ONE_WORKER_BYTES_PER_S = 150e6
 """A guess, used only to compare workers and to judge when a backup could be quicker."""
 
@@ -41,6 +44,17 @@ class Grant:
     is_backup: bool
 
 
+@dataclass(frozen=True)
+class _LinkLoad:
+    bytes_per_s: float
+    queueing: int
+    """Workers whose slices, of any scan, are waiting for it."""
+
+    def turn_s(self, size_bytes: float) -> float:
+        """How long this much takes one of them."""
+        return size_bytes * self.queueing / self.bytes_per_s
+
+
 @dataclass(eq=False)
 class _Hand:
     """A worker's load, counting the scans dealt so far: later ones do not delay them."""
@@ -50,6 +64,7 @@ class _Hand:
     stuck: bool
     busy_s: float = 0
     runnable_s: float = 0
+    owes_earlier_slices: bool = False
 
     def seconds(self, settings: ScanSettings, rows: int, angles: int) -> float:
         return self.worker.report.speed.adding_s(settings, rows, max(0, angles))
@@ -70,10 +85,14 @@ def deal(scans: list[Scan], fleet: Fleet, task_rows: int | None) -> list[Grant]:
     workers, row_bytes = fleet.healthy_workers(), {scan.id: sum_bytes(scan.settings, 1) for scan in scans}
     # When most workers are stuck, the trouble is not theirs.
     blame = 2 * sum(worker.report.stuck for worker in workers) <= len(workers)
+    link = _LinkLoad(fleet.link_bytes_per_s(), fleet.queueing_for_link())
+    slice_bytes = max((scan.settings.packed_slice_bytes for scan in scans if not scan.waits), default=0)
+    excused_since_s = fleet.now_s - _SLICES_ON_THEIR_WAY * link.turn_s(slice_bytes) + _STUCK_AFTER_S
     hands, leases_by_scan = [], defaultdict(list)
     for worker in workers:
         held_bytes = sum(len(task.rows) * row_bytes[task.scan_id] for task in worker.leases)
-        hands.append(hand := _Hand(worker, worker.report.memory_bytes - held_bytes, blame and worker.report.stuck))
+        stuck = blame and worker.report.stuck and worker.moving_s <= excused_since_s
+        hands.append(hand := _Hand(worker, worker.report.memory_bytes - held_bytes, stuck))
         for task, lease in worker.leases.items():
             leases_by_scan[task.scan_id].append((hand, lease))
     grants: list[Grant] = []
@@ -81,7 +100,10 @@ def deal(scans: list[Scan], fleet: Fleet, task_rows: int | None) -> list[Grant]:
     for scan in scans:
         takers = [hand for hand in willing if hand.worker.report.engine == scan.header.engine]
         task_blocks = math.ceil((task_rows or default_task_rows(scan.settings)) / BLOCK_ROWS)
-        grants += _ScanDeal(scan, fleet, takers, leases_by_scan[scan.id]).grants(task_blocks, fixed=bool(task_rows))
+        leases = leases_by_scan[scan.id]
+        grants += _ScanDeal(scan, fleet, link, takers, leases).grants(task_blocks, fixed=bool(task_rows))
+        for hand, _ in leases:
+            hand.owes_earlier_slices |= not scan.waits
     return grants
 
 
@@ -98,15 +120,17 @@ def note_publication(worker: Worker, scan: Scan, now_s: float) -> None:
 
 
 class _ScanDeal:
-    def __init__(self, scan: Scan, fleet: Fleet, takers: list[_Hand], leases: list[tuple[_Hand, Lease]]) -> None:
-        self._scan, self._fleet, self._takers, self._leases = scan, fleet, takers, leases
+    def __init__(
+        self, scan: Scan, fleet: Fleet, link: _LinkLoad, takers: list[_Hand], leases: list[tuple[_Hand, Lease]]
+    ) -> None:
+        self._scan, self._fleet, self._link, self._takers, self._leases = scan, fleet, link, takers, leases
         self._block_rows = min(BLOCK_ROWS, scan.settings.rows)
         self._return_s = self._block_rows * scan.settings.slice_bytes / _ONE_WORKER_BYTES_PER_S
         self._ready_angles = scan.ready_angles
         self._finish_s: dict[tuple[_Hand, Task], float] = {}
         self._holders: defaultdict[int, list[_Hand]] = defaultdict(list)
         self._working = len({hand for hand, _ in leases})
-        self._busy_with_earlier = {hand for hand, _ in leases if hand.runnable_s}
+        self._busy_with_earlier = {hand for hand, _ in leases if hand.runnable_s or hand.owes_earlier_slices}
         for hand, lease in leases:
             hand.take(scan, lease, self._ready_angles)
             self._finish_s[hand, lease.task] = hand.busy_s
@@ -126,7 +150,7 @@ class _ScanDeal:
         takers = [hand for hand in self._takers if any(hand not in self._holders[block] for block in waiting)]
         # Frames that are saved already must cross the link before a task can return anything, and the workers share it.
         saved_bytes = self._block_rows * self._scan.settings.row_bytes * self._ready_angles
-        fetch_s = saved_bytes * min(len(takers), len(waiting)) / self._fleet.link_bytes_per_s()
+        fetch_s = saved_bytes * min(len(takers), len(waiting)) / self._link.bytes_per_s
         for hand, quota in self._quotas(takers, len(waiting)).items():
             most = task_blocks if fixed else min(task_blocks, max(1, int(_TASK_S / (self._block_s(hand) + fetch_s))))
             while quota and hand.runnable_s < _HUNGRY_S and (run := self._run(hand, waiting, min(quota, most))):
@@ -141,7 +165,8 @@ class _ScanDeal:
         in_good_time_s = _LATE_FACTOR * scan.remaining_s + _PATIENCE_S
         # Whatever holds up the last few workers, a backup is worth it once it would have been finished by now.
         last_few = self._working <= max(1, len(self._takers) // 4)
-        return_s = self._return_s + len(scan.unpublished) * settings.slice_bytes / self._fleet.link_bytes_per_s()
+        return_s = self._return_s + len(scan.unpublished) * settings.slice_bytes / self._link.bytes_per_s
+        return_s = max(return_s, self._link.turn_s(self._block_rows * settings.slice_bytes))
         on_time: set[int] = set()
         for hand, lease in self._leases:
             finish_s = self._finish_s[hand, lease.task]
@@ -170,7 +195,7 @@ class _ScanDeal:
             return False
         rows = [row for task in hand.worker.leases if task.scan_id == self._scan.id for row in task.rows]
         left_s = len(self._scan.unpublished.intersection(rows)) * pace.slice_s
-        possible_s = self._usual_slice_s * min(1, self._working / len(self._takers))
+        possible_s = self._usual_slice_s * min(1, max(self._working, self._link.queueing) / len(self._takers))
         return left_s > backup_s and pace.slice_s > _SLOW_FACTOR * possible_s
 
     @functools.cached_property
@@ -181,7 +206,7 @@ class _ScanDeal:
     def _redo_s(self) -> float:
         """This and the next look at every worker, and most ticks need neither."""
         frames_bytes = self._block_rows * self._scan.settings.row_bytes * self._scan.settings.frames
-        fetch_s = frames_bytes / min(self._fleet.link_bytes_per_s(), _ONE_WORKER_BYTES_PER_S)
+        fetch_s = frames_bytes / min(self._link.bytes_per_s, _ONE_WORKER_BYTES_PER_S)
         return min(hand.busy_s + self._block_s(hand) for hand in self._takers) + fetch_s
 
     @functools.cached_property

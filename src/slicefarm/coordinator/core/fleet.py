@@ -64,6 +64,8 @@ class Worker:
     """Its next orders should not wait."""
     set_aside: bool = False
     """It returned other bytes than the published ones."""
+    moving_s: float = 0
+    """When it last reported that it was not stuck."""
 
 
 @dataclass
@@ -95,6 +97,7 @@ class Fleet:
         worker = self.workers.setdefault(report.boot, Worker(report, self.now_s))
         self._returned_bytes += report.usage.returned_bytes - worker.report.usage.returned_bytes
         worker.report, worker.heard_s = report, self.now_s
+        worker.moving_s = worker.moving_s if report.stuck else self.now_s
         return worker
 
     def store_reported(self, report: StoreReport) -> bool:
@@ -143,6 +146,9 @@ class Fleet:
 
     def link_bytes_per_s(self) -> float:
         return self._link.rate(self.now_s) or self._stated_link_bytes_per_s
+
+    def queueing_for_link(self) -> int:
+        return sum(worker.report.returning for worker in self.healthy_workers()) if self._returns_cross_link else 0
 
     def worker_statuses(self, scan_names: Mapping[str, str]) -> list[WorkerStatus]:
         alive = {worker.report.name for worker in self.healthy_workers()}

@@ -1,6 +1,7 @@
 """What an operator sees: metrics, logs and format stamps."""
 
 import json
+import re
 import socket
 from urllib.parse import urlsplit
 
@@ -65,12 +66,12 @@ def test_logs_are_json_lines_without_tokens(farm):
 @pytest.mark.parametrize("role", ["ledger", "coordinator", "store"])
 def test_a_node_refuses_a_folder_from_a_later_version_and_leaves_it_alone(farm, tmp_path, role):
     text, config = farm.file.with_name("config.toml").read_text(), load_config(farm.file.with_name("config.toml"))
-    (tmp_path / "c.toml").write_text(text.replace(str(farm.file.parent), str(tmp_path)))
     node = next(node for node in config.nodes if node.name == f"{role}-0")
     assert read_file(farm.file.parent / node.name / STAMP_FILE, int) == FOLDER_FORMAT
     with socket.create_server(("127.0.0.1", 0)) as free:
         port = free.getsockname()[1]
-    (tmp_path / "c.toml").write_text((tmp_path / "c.toml").read_text().replace(f"= {node.port}\n", f"= {port}\n"))
+    moved = re.sub(rf"\bport = {node.port}\b", f"port = {port}", text.replace(str(farm.file.parent), str(tmp_path)))
+    (tmp_path / "c.toml").write_text(moved)
     write_file(tmp_path / node.name / STAMP_FILE, FOLDER_FORMAT + 1)
     assert "Upgrade slicefarm" in refusal(role, "--config", tmp_path / "c.toml", "--name", node.name)
     assert [path.name for path in (tmp_path / node.name).iterdir()] == [STAMP_FILE]

@@ -1,12 +1,16 @@
 PYTHON ?= python3
 BIN := .venv/bin
+RUNNABLE := .venv/runnable
 INSTALLED := .venv/installed
+# Installing also compiles the kernel, in place.
+BUILT_FROM := pyproject.toml setup.py $(shell find src -name '*.[ch]')
+PIP_INSTALL := $(BIN)/pip install --quiet --disable-pip-version-check --editable
 # Each test process runs clusters of several processes, so more than 8 only get in each other's way.
 JOBS ?= $(shell n=$$(nproc); echo $$((n > 8 ? 8 : n)))
 
 .PHONY: demo test lint
 
-demo: $(INSTALLED)
+demo: $(RUNNABLE)
 	$(BIN)/slicefarm demo
 
 test: $(INSTALLED)
@@ -23,7 +27,12 @@ $(BIN)/pip:
 	@$(PYTHON) -c 'import sys; sys.version_info >= (3, 11) or sys.exit("Python 3.11 or later is needed. Name one: make PYTHON=python3.12")'
 	$(PYTHON) -m venv .venv
 
-# Installing also compiles the kernel, in place.
-$(INSTALLED): pyproject.toml setup.py $(shell find src -name '*.[ch]') | $(BIN)/pip
-	$(BIN)/pip install --quiet --disable-pip-version-check --editable '.[dev]'
-	touch $@
+$(RUNNABLE): $(BUILT_FROM) | $(BIN)/pip
+	@echo "Installing slicefarm in .venv. The first time takes about a minute."
+	$(PIP_INSTALL) .
+	@touch $@
+
+$(INSTALLED): $(BUILT_FROM) | $(BIN)/pip
+	@echo "Installing slicefarm and its development tools in .venv. The first time takes a few minutes."
+	$(PIP_INSTALL) '.[dev]'
+	@touch $@ $(RUNNABLE)

@@ -2,7 +2,6 @@
 
 import time
 
-from tests.system.farm import scan_path
 from tests.system.scans import random_scan
 from tests.system.test_reruns import rerun
 from tests.system.test_retention import archive, archived, blobs_on

@@ -205,3 +205,15 @@ Each was shown by its test before it was fixed. None was seen on a running clust
 - Cause: a re-run has its frames at once, so it was computed before its acceptance had landed, and a crash lost that.
 - Fix: it is dealt only afterwards.
 - Test: `coordinator/test_recipes.py::test_a_rerun_gets_no_work_until_its_acceptance_is_in_the_ledger`
+
+### A hanging archive froze every store
+- Found by: the review, with a FIFO in place of an archived slice.
+- Cause: the fallback to the archive opened its file on the event loop, and read it in the threads that ingest shares.
+- Fix: four threads of its own, and 10 s of patience.
+- Test: `system/test_archive_faults.py`
+
+### Reads of older scans slowed tenfold in a day
+- Symptom: open files rose, and the p99 of a status went from under 0.1 s to 0.5 to 1.4 s.
+- Found by: `checker day`. We first blamed the pools above, and then the checker's own. Both leaked, and neither was the main cause.
+- Cause: 14 groups read more than the 32 ended scans that were kept in memory, and all misses queued behind one lock.
+- Fix: the cache is bounded by records, and different scans load side by side.

@@ -7,7 +7,7 @@ A day is 9 TB before second copies, and 14 groups share the stores. These choice
 | Option | For | Against |
 |---|---|---|
 | HDF5 for frames and slices | Any program reads it | One writer a file, so 60 GB pass through one machine. Serving the same bytes needs a second read path |
-| **The stores' own blobs (kept)** | Every store writes its part at once. Reading is one fallback in `Disk`, so slices, frames and re-runs all work, checksums included | Other programs need `export` |
+| **The stores' own blobs (kept)** | Every store writes its part at once. Reading is the stores' own code on another folder, so slices, frames and re-runs all work, checksums included | Other programs need `export` |
 
 A record with no holders means "in the archive", and any store of the tier serves it. Workers with old holders still get
 their bands, from the fallback.

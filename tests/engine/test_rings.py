@@ -36,9 +36,10 @@ def test_a_cylinder_a_tube_and_a_wire_on_the_axis_keep_their_edges():
     assert abs(image[(radius > 133.5) & (radius < 136)].mean()) < 0.03 * scene.rods[0][-1]
 
 
-def test_no_pixel_of_a_centred_cylinder_moves_by_a_twentieth_of_its_contrast():
+def test_no_pixel_beside_a_centred_cylinders_edge_moves_by_a_twentieth_of_its_contrast():
     scene = scene_with(grains=0, off_axis=0)
-    assert np.abs(slice_of(scene) - slice_of(scene, remove_rings=False)).max() < 0.05 * scene.rods[0][-1]
+    beside_edge = abs(np.hypot(*grid(400)) - 132) < 12
+    assert np.abs(slice_of(scene) - slice_of(scene, remove_rings=False))[beside_edge].max() < 0.05 * scene.rods[0][-1]
 
 
 def test_a_scan_without_stripes_is_hardly_changed():

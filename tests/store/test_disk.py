@@ -7,7 +7,8 @@ import pytest
 
 from slicefarm.blobs import format as blob_format
 from slicefarm.model.errors import Problem
-from slicefarm.store.disk import Disk, NoCopyError
+from slicefarm.store.disk import Disk
+from slicefarm.store.shelf import NoCopyError
 
 NAME = "projections.0.abc"
 PIXELS = random.Random(1).randbytes(250)

@@ -1,7 +1,12 @@
-"""The archive's file system is swapped, rots or goes away."""
+"""The archive's file system is swapped, hangs, rots or goes away."""
 
+import contextlib
+import os
 import time
 
+import requests
+
+from tests.system.farm import scan_path
 from tests.system.scans import random_scan
 from tests.system.test_reruns import rerun
 from tests.system.test_retention import archive, archived, blobs_on
@@ -20,6 +25,23 @@ def test_an_archive_that_is_replaced_half_way_loses_nothing(start_farm, tmp_path
     folder.mkdir()
     archived(farm, scan)
     assert len(list(folder.glob("*/*.*.*"))) == len(scan.slots) + scan.rows
+
+
+def test_reading_from_an_archive_that_hangs_does_not_freeze_the_stores(start_farm, tmp_path):
+    farm = start_farm(archive_dir=(folder := tmp_path / "archive"))
+    farm.run(scan := random_scan())
+    archived(farm, scan)
+    (blob,) = folder.glob("*/slices.0.*")
+    blob.unlink()
+    os.mkfifo(blob)  # Opening it blocks, as on a hard NFS mount whose server is away.
+    try:
+        for _ in range(6):
+            with contextlib.suppress(requests.Timeout):
+                farm.http.get(f"{farm.endpoints[0]}{scan_path(scan.name)}/slices/0", timeout=1.5)
+        time.sleep(1.5)
+        assert [store["healthy"] for store in farm.cluster()["stores"]] == [True] * 3
+    finally:
+        os.close(os.open(blob, os.O_RDWR))
 
 
 def run_another(farm):

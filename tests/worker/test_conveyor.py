@@ -111,3 +111,9 @@ def test_small_slices_return_in_parcels_and_awaited_ones_take_no_others(columns,
     returned = [sorted(job.fill_parcel(conveyor.next_return()[1])) for _ in parcels]
     assert sorted(returned) == sorted(map(sorted, parcels))
     assert not job.started_rows.symmetric_difference(row for rows in parcels for row in rows)
+
+
+def test_a_job_whose_frames_do_not_come_leaves_its_lanes_to_later_ones():
+    conveyor = conveyor_with({"a": range(41), "b": range(41)})
+    conveyor.chunk_fetched(conveyor.next_fetch(0), {}, retry_at_s=1)
+    assert [conveyor.next_fetch(now_s).job.task.scan_id for now_s in (0.5, 1)] == ["b", "a"]

@@ -28,6 +28,7 @@ _LONGEST_DELAY_S = 0.2
 _BEAT_S = 0.2
 _LEAST_WRITE_GAP_S = 0.003
 _SETTLE_S = 2.0
+_LOADS_AT_ONCE = 8
 _LOOK_FOR_FEW_S = 0.3
 _FEW_FRAMES = 64
 STATUS_LAG_S = 1.5
@@ -55,7 +56,8 @@ class Term:
         self._write_due = asyncio.Event()
         self._next_write = asyncio.Event()
         self._topics: WeakValueDictionary[Topic, Bell] = WeakValueDictionary()
-        self._loading = asyncio.Lock()
+        self._loading: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+        self._loaders = asyncio.Semaphore(_LOADS_AT_ONCE)
         self._looking: WeakKeyDictionary[Scan, asyncio.Lock] = WeakKeyDictionary()
         self._looked_at: WeakKeyDictionary[Scan, float] = WeakKeyDictionary()
 
@@ -104,7 +106,7 @@ class Term:
         scan_id = catalog.header(name).id
         if scan := catalog.in_memory(scan_id):
             return scan
-        async with self._loading:
+        async with self._loading.setdefault(scan_id, asyncio.Lock()), self._loaders:
             if scan := catalog.in_memory(scan_id):
                 return scan
             await self.settle()

@@ -20,7 +20,8 @@ from slicefarm.blobs.protocol import ArchiveRequest, ScanRequest
 from slicefarm.ledger.files import sync_directory, write_synced
 from slicefarm.model.errors import unavailable
 from slicefarm.net.server import message_response, read_message
-from slicefarm.store.disk import Disk, NoCopyError
+from slicefarm.store.disk import Disk
+from slicefarm.store.shelf import NoCopyError
 
 _DESCRIPTION = "scan.json"
 

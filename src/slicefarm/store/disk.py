@@ -1,45 +1,25 @@
 """One file a blob, in a folder a scan. Every method blocks, and any thread may call it."""
 
 import contextlib
-import errno
-import functools
-import logging
 import os
 import secrets
 import shutil
 import threading
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 
-from slicefarm.blobs import format as blob_format
-from slicefarm.blobs.format import Bytes, DamagedError, ReadAt
-from slicefarm.blobs.protocol import Band, Listing
+from slicefarm.blobs.format import Bytes
+from slicefarm.blobs.protocol import Listing
 from slicefarm.ledger.files import sync_directory
 from slicefarm.model.errors import unavailable
-
-log = logging.getLogger(__name__)
-
-
-class NoCopyError(Exception):
-    """This disk has no sound copy. That says nothing about other disks."""
+from slicefarm.store.shelf import Shelf
 
 
-class Disk:
-    def __init__(
-        self,
-        folder: Path,
-        on_write: Callable[[str], None],
-        on_bad_copy: Callable[[str], None],
-        archive: Path | None = None,
-    ) -> None:
-        """The callbacks get the scan's id after each write, and whenever a read finds a copy missing or damaged.
-
-        A blob that is not here is read from the `archive`.
-        """
-        self._archive = archive
-        self._blobs, self._incoming = folder / "blobs", folder / "incoming"
-        self._on_write, self._on_bad_copy = on_write, on_bad_copy
-        self._damaged: set[tuple[str, str]] = set()
+class Disk(Shelf):
+    def __init__(self, folder: Path, on_write: Callable[[str], None], on_bad_copy: Callable[[str], None]) -> None:
+        """The callbacks get the scan's id after each write, and whenever a read finds a copy missing or damaged."""
+        super().__init__(folder / "blobs", on_bad_copy)
+        self._incoming, self._on_write = folder / "incoming", on_write
         self._synced_folders: set[str] = set()
         self._tickets: dict[str, str] = {}
         self._listing_lock = threading.Lock()
@@ -75,34 +55,6 @@ class Disk:
         self._damaged.difference_update([(scan_id, name) for name in blobs])
         self._on_write(scan_id)
 
-    @contextlib.contextmanager
-    def reading(self, scan_id: str, name: str) -> Iterator[ReadAt]:
-        """Turns a missing file, or damage found inside the block, into `NoCopyError`."""
-        try:
-            descriptor = self._open(f"{scan_id}/{name}")
-            try:
-                yield functools.partial(os.pread, descriptor)
-            finally:
-                os.close(descriptor)
-        except (OSError, DamagedError) as error:
-            # The file is kept: its other blocks may be the only sound ones left.
-            if isinstance(error, DamagedError) or error.errno == errno.EIO:
-                log.warning("Damaged copy in scan %s: %s", scan_id, error)
-                self._damaged.add((scan_id, name))
-            self._on_bad_copy(scan_id)
-            raise NoCopyError(name) from error
-
-    def read_band(self, scan_id: str, name: str, blocks: range) -> Band | None:
-        with contextlib.suppress(NoCopyError), self.reading(scan_id, name) as read_at:
-            return blob_format.read_blocks(name, read_at, blob_format.read_index(name, read_at), blocks)
-        return None
-
-    def read_whole(self, scan_id: str, name: str) -> Bytes:
-        with self.reading(scan_id, name) as read_at:
-            blob = read_at(blob_format.read_index(name, read_at).offsets[-1], 0)
-            blob_format.verify(name, blob_format.in_memory(blob))
-            return blob
-
     def scans(self) -> list[str]:
         """Those that it has any copy of."""
         return [folder.name for folder in self._blobs.iterdir() if _has_files(folder)]
@@ -135,14 +87,6 @@ class Disk:
         self._synced_folders.discard(scan_id)
         self._tickets.pop(scan_id, None)
         shutil.rmtree(self._blobs / scan_id, ignore_errors=True)
-
-    def _open(self, path: str) -> int:
-        try:
-            return os.open(f"{self._blobs}/{path}", os.O_RDONLY)
-        except FileNotFoundError:
-            if not self._archive:
-                raise
-            return os.open(f"{self._archive}/{path}", os.O_RDONLY)
 
 
 def _write_synced(contents: Mapping[Path, Bytes]) -> None:

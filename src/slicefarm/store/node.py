@@ -16,13 +16,15 @@ from slicefarm.net.calls import node_session
 from slicefarm.net.leader import LeaderLine
 from slicefarm.net.loops import run_together
 from slicefarm.store.archive import ArchiveService
+from slicefarm.store.archive_shelf import ArchiveShelf
 from slicefarm.store.copies import Allowance, CopyWriter
-from slicefarm.store.disk import Disk, NoCopyError
+from slicefarm.store.disk import Disk
 from slicefarm.store.heartbeat import Outbox, keep_reporting
 from slicefarm.store.ingest import Ingest
 from slicefarm.store.metrics import StoreFigures
 from slicefarm.store.peers import PeerService
 from slicefarm.store.readers import READER_THREADS, Previews, ReaderService
+from slicefarm.store.shelf import NoCopyError
 
 _WRITER_THREADS = 16
 _WAITING_BYTES = 750_000_000
@@ -39,7 +41,8 @@ async def run_store(config: ClusterConfig, name: str) -> None:
     claim_folder(Path(node.data_dir))
     outbox, previews = Outbox(), Previews()
     archive = Path(config.archive_dir) if config.archive_dir and node.zone == "tier" else None
-    disk = Disk(Path(node.data_dir), outbox.copy_written, outbox.to_repair.add, archive)
+    disk = Disk(Path(node.data_dir), outbox.copy_written, outbox.to_repair.add)
+    archived = ArchiveShelf(archive, outbox.to_repair.add) if archive else None
     with ThreadPoolExecutor(_WRITER_THREADS) as write_pool, ThreadPoolExecutor(READER_THREADS) as read_pool:
         async with (
             node_session(config, behind_link=node.zone == "nodes") as session,
@@ -50,8 +53,8 @@ async def run_store(config: ClusterConfig, name: str) -> None:
             # Frames wait for their second copies, so with one allowance two busy stores could starve each other.
             routes = [
                 *Ingest(ledger, writer, Allowance(_WAITING_BYTES), outbox).routes(),
-                *PeerService(disk, writer, Allowance(_WAITING_BYTES), previews, stores).routes(),
-                *ReaderService(config, disk, previews, read_pool).routes(),
+                *PeerService(disk, writer, Allowance(_WAITING_BYTES), previews, stores, archived).routes(),
+                *ReaderService(config, disk, previews, read_pool, archived).routes(),
                 *(ArchiveService(archive, disk).routes() if archive else ()),
             ]
             async with (

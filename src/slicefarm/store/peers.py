@@ -13,9 +13,11 @@ from slicefarm.blobs.parcels import MOST_BLOBS, Parcel
 from slicefarm.blobs.protocol import BLOB_PATTERN, SCAN_ID_PATTERN, BandRequest, CopyRequest, DropRequest, ScanRequest
 from slicefarm.model.errors import unavailable
 from slicefarm.net.server import message_response, read_body, read_message
+from slicefarm.store.archive_shelf import ArchiveShelf
 from slicefarm.store.copies import Allowance, CopyWriter
-from slicefarm.store.disk import Disk, NoCopyError
+from slicefarm.store.disk import Disk
 from slicefarm.store.readers import Previews
+from slicefarm.store.shelf import NoCopyError, Shelf
 
 _LABEL_PATTERN = f"{BLOB_PATTERN}(?:,{BLOB_PATTERN}){{0,{MOST_BLOBS - 1}}}"
 _PARCEL_PATH = f"/{{scan_id:{SCAN_ID_PATTERN}}}/{{label:{_LABEL_PATTERN}}}"
@@ -23,10 +25,16 @@ _PARCEL_PATH = f"/{{scan_id:{SCAN_ID_PATTERN}}}/{{label:{_LABEL_PATTERN}}}"
 
 class PeerService:
     def __init__(
-        self, disk: Disk, writer: CopyWriter, allowance: Allowance, previews: Previews, stores: Stores
+        self,
+        disk: Disk,
+        writer: CopyWriter,
+        allowance: Allowance,
+        previews: Previews,
+        stores: Stores,
+        archive: ArchiveShelf | None = None,
     ) -> None:
         self._disk, self._writer, self._allowance = disk, writer, allowance
-        self._previews, self._stores = previews, stores
+        self._previews, self._stores, self._archive = previews, stores, archive
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -70,10 +78,15 @@ class PeerService:
         asked = await read_message(request, BandRequest)
         blocks = range(asked.first_block, asked.first_block + asked.blocks)
 
-        def gather() -> bytes:
-            return msgspec.msgpack.encode([self._disk.read_band(asked.scan_id, name, blocks) for name in asked.blobs])
+        def gather(shelf: Shelf) -> bytes:
+            return msgspec.msgpack.encode([shelf.read_band(asked.scan_id, name, blocks) for name in asked.blobs])
 
-        return web.Response(body=await asyncio.to_thread(gather))
+        # A scan is archived whole, so one blob tells for all.
+        if (archive := self._archive) and asked.blobs and not self._disk.has(asked.scan_id, asked.blobs[0]):
+            with contextlib.suppress(NoCopyError):
+                if await archive.run(lambda: archive.has(asked.scan_id, asked.blobs[0])):
+                    return web.Response(body=await archive.run(lambda: gather(archive)))
+        return web.Response(body=await asyncio.to_thread(gather, self._disk))
 
     async def _list_scans(self, _: web.Request) -> web.Response:
         return message_response(await asyncio.to_thread(self._disk.scans))

@@ -10,7 +10,7 @@ import io
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from typing import TypeVar
+from typing import NamedTuple, Protocol, TypeVar
 
 import msgspec
 import numpy as np
@@ -24,7 +24,9 @@ from slicefarm.model.config import ClusterConfig, node_named
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import unavailable
 from slicefarm.net.server import LINK_PATH
-from slicefarm.store.disk import Disk, NoCopyError
+from slicefarm.store.archive_shelf import ArchiveShelf
+from slicefarm.store.disk import Disk
+from slicefarm.store.shelf import NoCopyError
 
 T = TypeVar("T")
 
@@ -61,8 +63,27 @@ class Previews:
             self._size_bytes -= len(self._blobs.pop(key))
 
 
+class _Run(Protocol):
+    async def __call__(self, work: Callable[[], T], /) -> T: ...
+
+
+class _Reading(NamedTuple):
+    link: Link
+    read_at: ReadAt
+    run: _Run
+    """Gives a thread in which `read_at` may be called."""
+
+
 class ReaderService:
-    def __init__(self, config: ClusterConfig, disk: Disk, previews: Previews, pool: ThreadPoolExecutor) -> None:
+    def __init__(
+        self,
+        config: ClusterConfig,
+        disk: Disk,
+        previews: Previews,
+        pool: ThreadPoolExecutor,
+        archive: ArchiveShelf | None = None,
+    ) -> None:
+        self._archive = archive
         self._config, self._disk, self._previews, self._pool = config, disk, previews, pool
         self._credentials = Credentials(config.secret)
         self._readers = asyncio.Semaphore(_MAX_READERS)
@@ -77,35 +98,40 @@ class ReaderService:
             return self._send_elsewhere(link)
         async with self._readers:
             response = web.StreamResponse(headers={"Content-Type": "application/octet-stream", **link.headers})
+            opening, run = self._source(link)
             try:
-                with self._open(link) as read_at, contextlib.suppress(ConnectionError):
-                    await self._stream(request, response, link, read_at)
+                with opening as read_at, contextlib.suppress(ConnectionError):
+                    await self._stream(request, response, _Reading(link, read_at, run))
             except NoCopyError:
                 if not response.prepared:
                     return self._send_elsewhere(link)
                 response.force_close()  # The reader gets too few bytes, never wrong ones.
             return response
 
-    def _open(self, link: Link) -> contextlib.AbstractContextManager[ReadAt]:
+    def _source(self, link: Link) -> tuple[contextlib.AbstractContextManager[ReadAt], _Run]:
         if preview := self._previews.get(link.scan_id, link.blob):
-            return contextlib.nullcontext(blob_format.in_memory(preview))
-        return self._disk.reading(link.scan_id, link.blob)
+            return contextlib.nullcontext(blob_format.in_memory(preview)), self._in_thread
+        if self._archive and not self._disk.has(link.scan_id, link.blob):
+            return self._archive.reading(link.scan_id, link.blob), self._archive.run
+        return self._disk.reading(link.scan_id, link.blob), self._in_thread
 
-    async def _stream(self, request: web.Request, response: web.StreamResponse, link: Link, read_at: ReadAt) -> None:
-        left_bytes, block, others = await self._content(link, read_at)
+    async def _stream(self, request: web.Request, response: web.StreamResponse, reading: _Reading) -> None:
+        left_bytes, block, others = await self._content(reading)
         response.content_length = left_bytes
         await response.prepare(request)
         while request.method == "GET" and block:
             try:
-                await asyncio.wait_for(response.write(block), _READER_SILENCE_S)
+                async with asyncio.timeout(_READER_SILENCE_S):
+                    await response.write(block)
             except TimeoutError:
                 return response.force_close()
             left_bytes -= len(block)
-            block = await self._in_thread(lambda: next(others, b"")) if left_bytes else b""
+            block = await reading.run(lambda: _next_piece(others)) if left_bytes else b""
         return None
 
-    async def _content(self, link: Link, read_at: ReadAt) -> tuple[int, Bytes, Iterator[Bytes]]:
+    async def _content(self, reading: _Reading) -> tuple[int, Bytes, Iterator[Bytes]]:
         """The size in bytes, the first piece and the others. Damage shows here, while the reader can go elsewhere."""
+        link, read_at, run = reading
 
         def begin() -> tuple[int, Bytes, Iterator[Bytes]]:
             index = blob_format.verify(link.blob, read_at)
@@ -113,14 +139,16 @@ class ReaderService:
             return index.payload_bytes, next(pieces), pieces
 
         if link.size:
-            index = await self._in_thread(lambda: blob_format.read_index(link.blob, read_at))
+            index = await run(lambda: blob_format.read_index(link.blob, read_at))
             if index.payload_bytes > _NPY_HEADER_BYTES + 4 * link.size**2:
-                file = memoryview(await self._reduction(link, link.size, read_at, index))
+                file = memoryview(await self._reduction(reading, link.size, index))
                 pieces = (file[start : start + _PIECE_BYTES] for start in range(0, len(file), _PIECE_BYTES))
                 return len(file), next(pieces), pieces
-        return await self._in_thread(begin)
+        return await run(begin)
 
-    async def _reduction(self, link: Link, size: int, read_at: ReadAt, index: Index) -> Bytes:
+    async def _reduction(self, reading: _Reading, size: int, index: Index) -> Bytes:
+        link, read_at, run = reading
+
         def reduce() -> bytes:
             whole, small = io.BytesIO(b"".join(blob_format.unpack(link.blob, read_at, index))), io.BytesIO()
             np.save(small, reduced(np.load(whole), size))
@@ -130,7 +158,7 @@ class ReaderService:
         if file := self._reductions.get(*key):
             return file
         async with self._reducing:
-            file = self._reductions.get(*key) or await self._in_thread(reduce)  # Another reader may have made it.
+            file = self._reductions.get(*key) or await run(reduce)  # Another reader may have made it.
             self._reductions.keep(*key, file)
             return file
 
@@ -143,3 +171,12 @@ class ReaderService:
             raise unavailable("No store could serve this just now.")
         url = self._config.url(node_named(self._config.stores, onward.holders[0]), "tier")
         return web.Response(status=307, headers={"Location": url + onward.path(self._credentials)})
+
+
+def _next_piece(blocks: Iterator[Bytes]) -> Bytes:
+    """Small blocks, as frames have, go several at a time. Empty at the end."""
+    taken, size = [], 0
+    while size < _PIECE_BYTES and (block := next(blocks, None)):
+        taken.append(block)
+        size += len(block)
+    return b"".join(taken)

@@ -72,6 +72,7 @@ class Job(Generic[Pixels]):
     position: int = 0
     """Every frame before this one is in the running sum."""
     fetched_at_s: float = float("-inf")
+    rests_until_s: float = 0
     started_rows: set[int] = field(default_factory=set)
     """Rows whose return has begun."""
 
@@ -155,7 +156,7 @@ class Conveyor(Generic[Pixels]):
         lined_up = 0
         for job in self.jobs.values():
             lined_up += job.lined_up(window) if job.computable else 0
-            if not job.unfetched:
+            if not job.unfetched or now_s < job.rests_until_s:
                 continue
             needed_soon = job.computable and lined_up <= window - chunk and job.unfetched[0] < job.position + window
             # Near the scan's end nothing waits for a whole chunk: what is left then is part of the tail.
@@ -168,12 +169,13 @@ class Conveyor(Generic[Pixels]):
                 return FetchChunk(job, positions)
         return None
 
-    def chunk_fetched(self, fetch: FetchChunk[Pixels], frames: Mapping[int, Pixels]) -> None:
-        """Frames that did not come are asked for again."""
+    def chunk_fetched(self, fetch: FetchChunk[Pixels], frames: Mapping[int, Pixels], retry_at_s: float = 0) -> None:
+        """Frames that did not come are asked for again. Until then the job rests, and later ones get its lanes."""
         fetch.job.staged.update(frames)
         fetch.job.fetching.difference_update(fetch.positions)
         for position in set(fetch.positions) - frames.keys():
             heapq.heappush(fetch.job.unfetched, position)
+            fetch.job.rests_until_s = retry_at_s
 
     def next_compute(self, speed: Speed) -> ComputeChunk[Pixels] | None:
         """One at a time: `chunk_computed` comes before the next."""

@@ -108,9 +108,9 @@ class _Worker:
 
     async def _fetch(self, chunk: FetchChunk[Pixels]) -> None:
         frames = await self._fetcher.fetch(chunk.job.scan, chunk.job.detector_rows, chunk.positions)
+        self._conveyor.chunk_fetched(chunk, frames, retry_at_s=time.monotonic() + _RETRY_S)
         if len(frames) < len(chunk.positions):
-            await asyncio.sleep(_RETRY_S)
-        self._conveyor.chunk_fetched(chunk, frames)
+            asyncio.get_running_loop().call_later(_RETRY_S + 0.01, self._news.ring)
 
     async def _compute_a_chunk(self) -> None:
         while not (chunk := self._conveyor.next_compute(self._computer.speed)):

@@ -31,7 +31,10 @@ from slicefarm.model.scan import ScanSettings, group_of, slot
 
 T = TypeVar("T")
 
-_ENDED_IN_MEMORY = 32
+_ENDED_RECORDS_IN_MEMORY = 300_000
+"""About 60 Kestrel scans, and 150 MB."""
+_LEAST_RECORDS = 300
+"""What even an empty scan counts as."""
 
 
 @dataclass(frozen=True)
@@ -177,12 +180,17 @@ class Catalog:
             self.open[scan.id] = scan
         else:
             self._ended[scan.id] = scan
-            if len(self._ended) > _ENDED_IN_MEMORY:
-                self._ended.popitem(last=False)
+            records = sum(map(_records, self._ended.values()))
+            while records > _ENDED_RECORDS_IN_MEMORY:
+                records -= _records(self._ended.popitem(last=False)[1])
 
     def _next_order(self) -> int:
         self._last_order += 1
         return self._last_order
+
+
+def _records(scan: Scan) -> int:
+    return max(_LEAST_RECORDS, scan.settings.frames + scan.settings.rows)
 
 
 def _decoded(value: bytes | None, kind: type[T]) -> T | None:

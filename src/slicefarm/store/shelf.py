@@ -1,0 +1,63 @@
+"""Reading checked blobs from a folder that has one for each scan: a store's own disk, or the archive."""
+
+import contextlib
+import errno
+import functools
+import logging
+import os
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+from slicefarm.blobs import format as blob_format
+from slicefarm.blobs.format import Bytes, DamagedError, ReadAt
+from slicefarm.blobs.protocol import Band
+
+log = logging.getLogger(__name__)
+
+
+class NoCopyError(Exception):
+    """This disk has no sound copy. That says nothing about other disks."""
+
+
+class Shelf:
+    """Every method blocks, and any thread may call it."""
+
+    def __init__(self, folder: Path, on_bad_copy: Callable[[str], None]) -> None:
+        self._blobs, self._on_bad_copy = folder, on_bad_copy
+        self._damaged: set[tuple[str, str]] = set()
+
+    @contextlib.contextmanager
+    def reading(self, scan_id: str, name: str) -> Iterator[ReadAt]:
+        """Turns a missing file, or damage found inside the block, into `NoCopyError`."""
+        try:
+            with self._opened(f"{self._blobs}/{scan_id}/{name}") as read_at:
+                yield read_at
+        except (OSError, DamagedError) as error:
+            # The file is kept: its other blocks may be the only sound ones left.
+            if isinstance(error, DamagedError) or error.errno == errno.EIO:
+                log.warning("Damaged copy in scan %s: %s", scan_id, error)
+                self._damaged.add((scan_id, name))
+            self._on_bad_copy(scan_id)
+            raise NoCopyError(name) from error
+
+    def has(self, scan_id: str, name: str) -> bool:
+        return os.access(f"{self._blobs}/{scan_id}/{name}", os.F_OK)
+
+    def read_band(self, scan_id: str, name: str, blocks: range) -> Band | None:
+        with contextlib.suppress(NoCopyError), self.reading(scan_id, name) as read_at:
+            return blob_format.read_blocks(name, read_at, blob_format.read_index(name, read_at), blocks)
+        return None
+
+    def read_whole(self, scan_id: str, name: str) -> Bytes:
+        with self.reading(scan_id, name) as read_at:
+            blob = read_at(blob_format.read_index(name, read_at).offsets[-1], 0)
+            blob_format.verify(name, blob_format.in_memory(blob))
+            return blob
+
+    @contextlib.contextmanager
+    def _opened(self, path: str) -> Iterator[ReadAt]:
+        descriptor = os.open(path, os.O_RDONLY)
+        try:
+            yield functools.partial(os.pread, descriptor)
+        finally:
+            os.close(descriptor)

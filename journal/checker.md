@@ -62,6 +62,7 @@ before its first run, and have not moved.
 | Reading the rules for shares | One scan with a day's deadline got every other group's scans refused | A group's only scan was exempt from its share, and earlier scans always went first |
 | The first day | A coordinator's open files went 62, 63, 75, 75, 101 | Pools reused their oldest connection first, so none was ever idle for long enough to close |
 | The second day | A busy leader ignored SIGTERM | Python 3.11's `wait_for` swallows a cancellation that meets its result |
+| The third and fourth days | Open files rose by half after two minutes, and the p99 of a status went from 0.1 s to over 1 s | Only 32 ended scans were kept in memory. Fourteen groups read more than that, and every miss queued behind one lock |
 
 Seeds 95, 103, 187 and 188 broke time limits; `bugs.md` has the causes. Three of them had passed on an earlier commit that
 had the same bugs, so 200 clean runs do not rule out a rare one.
@@ -76,3 +77,6 @@ had the same bugs, so 200 clean runs do not rule out a rare one.
   need never happen on a busy cluster. It now waits for `repairs_pending`, and so strikes again sooner.
 - Every frame was at first read back before the audit of the disks. But a read mends a damaged copy, which would have
   hidden a scrub that misses it. Frames are now read afterwards.
+- The third day's open files were blamed on a starved machine and on the checker's own pool, which never shrank either.
+  With that pool mended the fourth day failed too. Plotting latency against a scan's age, not sockets against time,
+  found the cause, which had been in all four histories.

@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import glob
 import os
 import random
 import secrets
@@ -48,7 +49,9 @@ class Folder:
 
     def flip_bits(self, pattern: str, rng: random.Random, at_most: int) -> dict[Path, bytes]:
         """Flips one bit in each of some files, in place. Returns their damaged contents."""
-        files = sorted(path for path in self.data_dir.glob(pattern) if path.is_file())
+        # Path.glob fails if a running store removes a folder meanwhile.
+        names = glob.glob(pattern, root_dir=self.data_dir, recursive=True, include_hidden=True)
+        files = sorted(path for name in names if (path := self.data_dir / name).is_file())
         damaged = {}
         for path in rng.sample(files, min(at_most, len(files))):
             with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:

@@ -117,3 +117,10 @@ def test_a_job_whose_frames_do_not_come_leaves_its_lanes_to_later_ones():
     conveyor = conveyor_with({"a": range(41), "b": range(41)})
     conveyor.chunk_fetched(conveyor.next_fetch(0), {}, retry_at_s=1)
     assert [conveyor.next_fetch(now_s).job.task.scan_id for now_s in (0.5, 1)] == ["b", "a"]
+
+
+def test_searches_take_turns():
+    conveyor = conveyor_with({"a": range(41), "b": range(41)})
+    for scan in conveyor.scans.values():
+        scan.to_search = True
+    assert [conveyor.next_search().id for _ in range(3)] == ["a", "b", "a"]

@@ -42,6 +42,8 @@ class Auditor:
     def __init__(self, term: Term, stores: Stores) -> None:
         self._term, self._farm, self._stores = term, term.farm, stores
         self._archiver = Archiver(term, stores)
+        self._archiving = asyncio.Semaphore(_SCANS_AT_ONCE // 2)
+        """An archive that hangs must leave turns for repairs."""
         self._failed_targets: dict[str, float] = {}
 
     async def keep_auditing(self) -> None:
@@ -136,8 +138,12 @@ class Auditor:
         audited = None
         if self._farm.audits.is_repair(scan.id) or not scan.folded:
             audited = await self._audit(scan)
-        if scan.folded and await self._archiver.take_a_round(scan):
-            return Outcome(0, audited.at_risk if audited else False)
+        at_risk = audited.at_risk if audited else False
+        if self._archiving.locked():
+            return Outcome(_RETRY_S, at_risk)
+        async with self._archiving:
+            if scan.folded and await self._archiver.take_a_round(scan):
+                return Outcome(0, at_risk)
         audited = audited or await self._audit(scan)  # Its slices may still have to move to the tier.
         return Outcome(0 if audited.again_in_s == 0 else _RETRY_S, audited.at_risk)
 

@@ -42,7 +42,7 @@ class KnownScan:
         self.awaited_earlier: set[int] = set()
         """Under earlier leaders. A new one hears of a reader only when it asks again."""
         self.to_preview: dict[int, int] = {}
-        self.to_search = False
+        self.to_search, self.search_tries = False, 0
 
     @property
     def sweep(self) -> Sweep | None:
@@ -226,7 +226,11 @@ class Conveyor(Generic[Pixels]):
         return None
 
     def next_search(self) -> KnownScan | None:
-        return next((scan for scan in self.scans.values() if self.searches(scan)), None)
+        """Scans take turns, in case one's frames cannot be had."""
+        scan = min(filter(self.searches, self.scans.values()), key=lambda scan: scan.search_tries, default=None)
+        if scan:
+            scan.search_tries += 1
+        return scan
 
     def searches(self, scan: KnownScan) -> bool:
         return self.scans.get(scan.id) is scan and scan.to_search

@@ -14,6 +14,8 @@ from slicefarm.worker.conveyor import KnownScan
 from slicefarm.worker.fetching import Fetcher, Pixels
 
 _RETRY_S = 0.2
+_TRIES = 10
+"""Then other scans get their turn to be searched."""
 
 
 class _AbandonedError(Exception):
@@ -21,14 +23,16 @@ class _AbandonedError(Exception):
 
 
 async def search(scan: KnownScan, fetcher: Fetcher, wanted: Callable[[], bool]) -> CenterSearch | str | None:
-    """The centre, or why the scan cannot be reconstructed. None if it was no longer wanted."""
+    """The centre, or why the scan cannot be reconstructed. None if it was no longer wanted, or frames did not come."""
     loop, running = asyncio.get_running_loop(), True
     # A re-run of a few rows searches them all, and so finds the centre that the original would.
     settings = replace(scan.settings, rows=scan.origin.rows) if scan.origin else scan.settings
 
     async def fetch_all(rows: range, positions: list[int]) -> list[Pixels]:
         frames: dict[int, Pixels] = {}
-        while running and wanted():
+        for _ in range(_TRIES):
+            if not (running and wanted()):
+                break
             frames |= await fetcher.fetch(scan, rows, [position for position in positions if position not in frames])
             if len(frames) == len(positions):
                 return [frames[position] for position in positions]

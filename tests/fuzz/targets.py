@@ -1,6 +1,7 @@
 """The project's own parsers, as functions of bytes that raise only for a bug, with sound inputs to start from.
 
 Where a checksum would stop all damage at the door, a target also seals the damaged bytes anew.
+A guided fuzzer also learns checksums from the comparisons, so no target assumes that it cannot forge one.
 """
 
 import asyncio
@@ -66,7 +67,7 @@ BLOBS = {name: blob_format.pack_frame(name, PIXELS.tobytes(), 100, 2) for name i
 @target(b"".join(BLOBS.values()))
 def parcel(data):
     with contextlib.suppress(blob_format.DamagedError):
-        assert Parcel.checked(",".join(BLOBS), data).blobs == BLOBS
+        assert b"".join(Parcel.checked(",".join(BLOBS), data).blobs.values()) == data
 
 
 @target(BLOBS["flats.0.a"])
@@ -98,7 +99,9 @@ def token(data):
     assert tokens.unseal(CREDENTIALS, text, "link a") is None
 
 
-@target("0\n1.5\n3\n", "n;angle (deg)\n1;0,5\n2;1,5\n", "[0. 1e1 -2]", '# a\n"x","theta"\n7,0.1\n7,0.2\n')
+@target(
+    "0\n1.5\n3\n", "n;angle (deg)\n1;0,5\n2;1,5\n", "[0. 1e1 -2]", "0\n1\n2,x\n',", '# a\n"x","theta"\n7,0.1\n7,0.2\n'
+)
 def angle_list(data):
     with contextlib.suppress(Problem):
         assert parse_angles(data.decode(errors="replace"), "a.txt").values.ndim == 1
@@ -110,7 +113,9 @@ MARK = checksums.seal(b"file", msgspec.msgpack.encode({"store": 7}))
 @target(MARK)
 def ledger_file(data):
     with file_of(data) as path, contextlib.suppress(checksums.DamagedError):
-        assert files.read_file(path, dict[str, int]) == {"store": 7}
+        with contextlib.suppress(msgspec.DecodeError, UnicodeError):
+            files.read_file(path, dict[str, int])
+        assert data == checksums.seal(b"file", data[8:])
 
 
 def _spool_state():

@@ -14,6 +14,13 @@ def test_any_bytes_are_read_or_refused(name, data):
     function(data.draw(st.builds(edited, st.sampled_from(seeds), edits) | st.binary()))
 
 
+@pytest.mark.parametrize("name", TARGETS)
+def test_the_seeds(name):
+    function, seeds = TARGETS[name]
+    for seed in seeds:
+        function(seed)
+
+
 @pytest.mark.parametrize("name", ["request_body"])
 def test_nesting_without_end_is_refused(name):
     TARGETS[name][0]((b"a = " if name == "configuration" else b'{"a": ') + b"[" * 100_000)

@@ -121,6 +121,6 @@ def open_spool(folder: Path, memory_bytes: int) -> Iterator[Spool]:
             spool = Spool(folder, read_file(folder / "state", State), memory_bytes)
         except BlockingIOError:
             raise Problem(409, "in_use", f"Another bridge is using {folder}. Give each its own --spool.") from None
-        except (OSError, DamagedError, msgspec.DecodeError) as error:
+        except (OSError, DamagedError, UnusableError, msgspec.DecodeError) as error:
             raise invalid(f"Cannot use {folder} as a spool: {error}. Give another --spool.") from error
         yield spool

@@ -150,6 +150,8 @@ class Gateway:
         return msgspec.json.decode(body, type=answer, strict=False)
 
     async def _request(self, method: str, path: str, content: bytes = b"") -> bytes:
+        if self._session.closed:  # aiohttp would raise a bare RuntimeError.
+            raise unavailable("etcd has stopped.")
         url, timeout = f"http://localhost/{path}", aiohttp.ClientTimeout(_TIMEOUT_S)
         try:
             async with self._session.request(method, url, data=content, timeout=timeout) as response:

@@ -132,7 +132,7 @@ def _header(above: list[_Line], separator: str, width: int) -> list[str]:
 
 
 def _refuse_totals(rows: list[list[str]], body: list[_Line], name: str) -> None:
-    if len(rows) > 2 and _numbers(rows[0][:1] + rows[1][:1]) and rows[-1][0] and not _numbers(rows[-1][:1]):
+    if len(rows) > 2 and _numbers(rows[0][:1] + rows[1][:1]) and any(rows[-1][:1]) and not _numbers(rows[-1][:1]):
         raise invalid(f"Line {body[-1].number} of {name}, {body[-1].text[:40]!r}, is not a projection's. Remove it.")
 
 

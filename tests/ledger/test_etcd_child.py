@@ -1,5 +1,7 @@
+import aiohttp
 import pytest
 
+from slicefarm.ledger.etcd.gateway import Gateway
 from slicefarm.ledger.etcd.process import member_flags
 from slicefarm.model.errors import Problem
 
@@ -18,3 +20,10 @@ def test_an_etcd_that_cannot_keep_the_ledger_is_refused(version):
 def test_a_flag_that_etcd_renamed_goes_by_the_name_that_it_knows(version, prefix):
     (flag,) = [flag for flag in member_flags(banner(version)) if "skip-client-san" in flag]
     assert flag.startswith(prefix)
+
+
+async def test_a_call_that_outlives_etcd_is_unavailable():
+    async with aiohttp.ClientSession() as session:
+        gateway = Gateway(session)
+    with pytest.raises(Problem, match="etcd has stopped"):
+        await gateway.seats()

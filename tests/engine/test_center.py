@@ -5,10 +5,13 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from benchmarks.scenes import AWKWARD, HALF_ACQUISITIONS, HOPELESS, Scene, turn
-from slicefarm.engine import Threads, check_geometry, find_center, reconstruct
+from slicefarm.engine import Threads, check_geometry, find_center, geometry_warnings, reconstruct
 from slicefarm.model.errors import Problem
 from slicefarm.model.scan import BLOCK_ROWS, FRAME_KINDS, PIXEL_BYTES, ScanSettings
 from tests.engine.scans import frames_of, outside_circle, reader, scan_of, slices_of, true_slice
+
+GAPPY = tuple(np.delete(turn(360, 800), [*range(100, 104), *np.random.default_rng(0).choice(800, 40)]).tolist())
+UNEVEN = tuple(np.random.default_rng(0).uniform(0, 360, 1200).tolist())
 
 
 def search_in(scene):
@@ -123,14 +126,33 @@ def test_a_half_acquisition_with_no_overlap_to_match_is_refused_too():
         search_in(Scene(angles_deg=turn(360, 600), axis=0, radius=0.8, grains=0, off_axis=0))
 
 
+@pytest.mark.parametrize(
+    ("axis", "arc", "count", "warns"),
+    [
+        (0.3, 350, 700, True),
+        (0.3, 300, 600, True),
+        (0.5, 350, 700, False),
+        (0.3, 360, 40, False),
+        (0.3, 180, 90, False),
+    ],
+)
+def test_a_gap_in_a_full_turn_about_an_axis_off_the_middle_is_warned_of(axis, arc, count, warns):
+    scene = Scene(angles_deg=turn(arc, count), axis=axis)
+    assert bool(geometry_warnings(replace(scene.settings, center=scene.center))) == warns
+
+
 def test_half_a_turn_may_have_its_axis_anywhere():
     check_geometry(replace(Scene().settings, center=3.0))
 
 
 @pytest.mark.parametrize("axis", [0.27, 0.35, 0.46, 0.49, 0.5, 0.6, 0.73])
-@pytest.mark.parametrize("angles_deg", [turn(360, 800), turn(360, 801), turn(360, 801, end_point=True)], ids=len)
-def test_a_full_turn_is_true_even_where_only_one_side_sees_the_sample(axis, angles_deg):
+@pytest.mark.parametrize(
+    ("angles_deg", "error"),
+    [(turn(360, 800), 0.02), (turn(360, 801), 0.02), (turn(360, 801, True), 0.02), (GAPPY, 0.025), (UNEVEN, 0.025)],
+    ids=["even", "odd", "both ends", "gappy", "uneven"],
+)
+def test_a_full_turn_is_true_even_where_only_one_side_sees_the_sample(axis, angles_deg, error):
     scene = Scene(rows=1, columns=200, angles_deg=angles_deg, axis=axis, radius=0.44, off_axis=0.03)
     image = slices_of(*scan_of(scene.line_integrals(range(len(angles_deg)), scene.center), angles_deg, scene.center))[0]
     truth, inside = true_slice(scene), ~outside_circle(200)
-    assert np.linalg.norm((image - truth)[inside]) < 0.02 * np.linalg.norm(truth)
+    assert np.linalg.norm((image - truth)[inside]) < error * np.linalg.norm(truth)

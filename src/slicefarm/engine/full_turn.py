@@ -13,6 +13,7 @@ HALF_ACQUISITION_ARC_DEG = 270
 CENTRED_WITHIN = 0.02
 """Of the width, from the middle. What is seen only once is then the slice's outermost rim."""
 FULL_TURN_ARC_DEG = 345
+HARMLESS_GAP_DEG, HARMLESS_GAP_STEPS = 5, 4
 
 
 def arc_deg(angles_deg: Sequence[float]) -> float:
@@ -44,6 +45,27 @@ def refuse_if_full_turn(settings: ScanSettings, sign: str, center: float | None 
         )
 
 
+def geometry_warnings(settings: ScanSettings) -> list[str]:
+    if settings.center is None or not _is_off_centre(settings, settings.center):
+        return []
+    gap_deg = 360 - arc_deg(settings.angles_deg)
+    if not max(HARMLESS_GAP_DEG, HARMLESS_GAP_STEPS * 360 / settings.angles) < gap_deg < 360 - HALF_ACQUISITION_ARC_DEG:
+        return []
+    return [
+        f"The axis is off the middle, and the turn has a gap of {gap_deg:.0f} degrees. If the sample leaves the view "
+        "at some angles, expect streaks and wrong values."
+    ]
+
+
+def is_one_sided(settings: ScanSettings, center: float) -> bool:
+    """Whether opposite projections have different shares, so that neither can stand in for the other."""
+    return _is_off_centre(settings, center) and arc_deg(settings.angles_deg) >= FULL_TURN_ARC_DEG
+
+
+def _is_off_centre(settings: ScanSettings, center: float) -> bool:
+    return abs((settings.columns - 1) / 2 - center) > CENTRED_WITHIN * settings.columns
+
+
 def column_shares(settings: ScanSettings, centers: Sequence[float]) -> np.ndarray:
     """Factors, (centre, column), with which a ray and its opposite always add up to 2.
 
@@ -51,11 +73,9 @@ def column_shares(settings: ScanSettings, centers: Sequence[float]) -> np.ndarra
     """
     columns = settings.columns
     shares = np.ones((len(centers), columns), np.float32)
-    if arc_deg(settings.angles_deg) < FULL_TURN_ARC_DEG:
-        return shares
     for share, center in zip(shares, centers, strict=True):
-        offset = (columns - 1) / 2 - center
-        if abs(offset) > CENTRED_WITHIN * columns:
+        if is_one_sided(settings, center):
+            offset = (columns - 1) / 2 - center
             margin = max(min(center, columns - 1 - center), 1)
             beyond = (np.arange(columns) - center) * np.sign(offset)
             ramp = min(margin, 2 * abs(offset))

@@ -14,11 +14,11 @@ _FIXED_ONE = 1 << 32
 
 
 class Plan:
-    """native/engine.h says how each table is laid out. None depends on the centre."""
+    """native/engine.h says how each table is laid out."""
 
-    def __init__(self, columns: int, angles_deg: tuple[float, ...]) -> None:
+    def __init__(self, columns: int, angles_deg: tuple[float, ...], one_sided: bool = False) -> None:
         degrees = np.array(angles_deg, np.float64)
-        weights = angle_weights(degrees)
+        weights = angle_weights(degrees / 2 if one_sided else degrees)  # Halved, opposite angles no longer coincide.
         cells, points = grid.cells_for(columns), grid.points_for(columns)
         floats = twiddles(points), twiddles(cells), grid.kernel(), grid.unblur(columns)
         self.native = _native.new_plan(

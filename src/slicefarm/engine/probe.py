@@ -9,7 +9,7 @@ from slicefarm.engine.running_sum import RunningSum
 from slicefarm.engine.threads import Threads
 from slicefarm.model.scan import FRAME_KINDS, FilterName, ScanSettings
 
-VERSION = "fourier-2"
+VERSION = "fourier-3"
 """Change it with anything that changes a slice's bytes."""
 
 ROWS, COLUMNS, ANGLES = 5, 101, 21

@@ -1,5 +1,6 @@
 """Slices that grow as frames arrive."""
 
+import itertools
 import threading
 from collections.abc import Callable, Sequence
 
@@ -7,7 +8,7 @@ import numpy as np
 
 from slicefarm.engine import _native
 from slicefarm.engine.flat_field import Exposures, FlatField, flat_field, readable
-from slicefarm.engine.full_turn import column_shares
+from slicefarm.engine.full_turn import column_shares, is_one_sided
 from slicefarm.engine.grid import floats_per_sum
 from slicefarm.engine.plan import plan_for
 from slicefarm.engine.ramp import response
@@ -33,7 +34,9 @@ class _Sums:
     def __init__(self, settings: ScanSettings, rows: int, centers: Sequence[float], threads: Threads) -> None:
         self._settings, self._rows, self._threads = settings, rows, threads
         self._centers = list(map(float, centers))  # A numpy float32 would round differently.
-        self._plan = plan_for(settings.columns, settings.angles_deg)
+        self._plans = [
+            plan_for(settings.columns, settings.angles_deg, is_one_sided(settings, c)) for c in self._centers
+        ]
         self._response = np.stack([response(settings.filter, settings.columns, center) for center in self._centers])
         self._shares = column_shares(settings, self._centers)
         self._added = dict.fromkeys(FRAME_KINDS, 0)
@@ -74,7 +77,7 @@ class _Sums:
             return self._invert(row)
 
     def _invert(self, row: int) -> np.ndarray:
-        shape, plan = (self._settings.columns, self._settings.columns), self._plan
+        shape, plan = (self._settings.columns, self._settings.columns), self._plans[row % len(self._plans)]
         if not self.projections:
             return np.zeros(shape, np.float32)
         image, workspace = np.empty(shape, np.float32), _aligned(np.empty, _native.workspace_floats(plan.native))
@@ -126,20 +129,17 @@ class _Sums:
 
     def _spread(self, frames: np.ndarray, first_angle: int, field: FlatField, mended: np.ndarray) -> None:
         step = max(16, PASS_PIXELS // field.gain.size)
-        for start in range(0, len(frames), step):
+        firsts = [k for k, plan in enumerate(self._plans) if k == 0 or plan is not self._plans[k - 1]]
+        alike = [slice(first, stop) for first, stop in itertools.zip_longest(firsts, firsts[1:])]  # Sums of one plan.
+        for start, sums in itertools.product(range(0, len(frames), step), alike):
             part = readable(frames[start : start + step])
             _native.add(
                 self._threads.team,
                 self._threads.instruction_set,
-                self._plan.native,
+                self._plans[sums.start].native,
                 first_angle + start,
-                np.broadcast_to(part, (len(part), *field.gain.shape)),
-                field.dark,
-                field.gain,
-                self._response,
-                self._shares,
-                mended,
-                self._sums,
+                np.broadcast_to(part, (len(part), *field.gain.shape))[:, sums],
+                *(table[sums] for table in (field.dark, field.gain, self._response, self._shares, mended, self._sums)),
             )
 
 

@@ -65,7 +65,8 @@ class Beamline:
             if warned := [kind for kind in FRAME_KINDS if f"leading {kind} follow a scan" in " ".join(scan.notes)]:
                 self.warned[source] = warned
             for kind, index, serial in scan.unsaved():
-                assert self.truth[serial][0] == source or (kind in warned and self.truth[serial][0] < source)
+                is_warned_of = kind in warned and index < self.plan.before[kind] and self.truth[serial][0] < source
+                assert self.truth[serial][0] == source or is_warned_of
                 assert self.truth[serial][1] == kind
                 assert kind != "projections" or self.truth[serial][2] == index
                 fates.append(serial)
@@ -296,7 +297,9 @@ def test_no_loss_gives_a_frame_the_wrong_scan_kind_or_angle_or_goes_unreported(f
     for lost in [(), *losses, ()]:
         beamline.scan(lost)
     lacking = beamline.stop()
-    assert not beamline.warned or any(("projections", ANGLES - 1) in lost for lost in losses)
+    for scan in beamline.warned:  # Since the last scan that came to anything, one has lost its last projection.
+        since = max(earlier for earlier in lacking if earlier < scan)
+        assert any(("projections", ANGLES - 1) in lost for lost in [(), *losses][since:scan])
     # Where ids restart, one scan without its last acquisition reads like the next without its first. Neither gets it.
     gone = {kind for kind, indexes in beamline.phases() for lost in losses if {(kind, i) for i in indexes} <= lost}
     unknowable = gone & set(beamline.plan.before) & set(beamline.plan.after) if restart_at is not None else ()

@@ -48,6 +48,7 @@ def test_scans_lists_a_group_with_names_as_they_are(finished, says):
     assert [scan["name"] for scan in json.loads(says("scans", group, "--match", "bold", "--json"))["scans"]] == names[
         :1
     ]
+    assert says("scans", f"{group}/bold") == says("scans", group, "--match", "bold")
     assert "There are older scans" in says("scans", "--limit", 1)
 
 

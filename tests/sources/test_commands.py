@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 
+import h5py
 import numpy as np
 import pytest
 
@@ -149,6 +150,13 @@ def test_a_scan_without_beam_is_finite_and_warned_of(tmp_path, local):
     assert "No centre was found" in said
 
 
+def test_a_gap_in_a_turn_about_an_axis_off_the_middle_is_in_the_recipe(scan, local, tmp_path, cluster_file):
+    flags = "--angle-range", 0, 330, "--center", 24
+    assert "a gap of 30 degrees" in " ".join(local(scan, *flags)[1]["warnings"])
+    sent = slicefarm("submit", scan, "--cluster", cluster_file, "--scan", "files/gap", *flags)
+    assert "a gap of 30 degrees" in sent.stderr
+
+
 def test_a_full_turn_about_an_axis_near_the_edge_is_refused_by_name(scan, tmp_path, cluster_file):
     flags = "--angle-range", 0, 356, "--center", 6
     here = refusal("reconstruct", scan, "--out", tmp_path / "out.npy", *flags)
@@ -163,6 +171,8 @@ def test_a_full_turn_about_an_axis_near_the_edge_is_refused_by_name(scan, tmp_pa
         ("--out out.npy --rows 3:9", "within 0:5"),
         ("--out out.npy --sweep 5", "no row 5"),
         ("--out out.npy --rows 3", "FIRST:STOP"),
+        ("--out tiffs/dark_0.tif", "must end in .npy"),
+        ("--out no/out.npy", "no folder no"),
         ("--out tiffs/flat_0.tif --flats tiffs", "the scan itself"),
         ("--out tiffs/angles.txt --angles tiffs/angles.txt", "the scan itself"),
     ],
@@ -173,6 +183,17 @@ def test_a_mistake_changes_no_file(h5, tmp_path, flags, words):
     result = slicefarm("reconstruct", h5, *flags.split(), cwd=tmp_path)
     assert (result.returncode, words in result.stderr) == (1, True)
     assert {path: path.read_bytes() for path in tmp_path.rglob("*.*")} == before
+
+
+def test_simulate_replaces_only_its_own_files(h5, tmp_path):
+    small, real = ("--rows", 2, "--columns", 16, "--angles", 4), dxchange(h5).read_bytes()
+    for _ in range(2):
+        succeeds("simulate", *small, "--out", own := tmp_path / "own.h5")
+    with h5py.File(own, "a") as file:
+        file.create_group("process/export")
+    for path in (h5, own):
+        assert "left as it is" in refusal("simulate", *small, "--out", path)
+    assert h5.read_bytes() == real
 
 
 def test_several_files_get_through_while_a_store_and_a_worker_die_and_a_sender_is_killed(start_cluster, tmp_path):

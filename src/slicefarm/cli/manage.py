@@ -28,6 +28,9 @@ def scans(
     patience_s: PatienceS = 60,
 ) -> None:
     """List scans, the newest first, and those that were refused lately."""
+    if group and "/" in group:  # A scan's name, or the start of one.
+        group, _, name = group.partition("/")
+        match = match or name
     listed = with_client(cluster, patience_s, lambda client: client.scans(group, match, limit, skip))
     answer(as_json, listed, scan_table(listed))
 

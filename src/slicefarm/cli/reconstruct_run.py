@@ -73,7 +73,7 @@ def write_recipe(
         search=search,
         origin=Origin(scan=printable(str(file.absolute())), scan_id="", rows=settings.rows, asked=asked),
         flaws=flaws,
-        warnings=warnings_about(settings, search, flaws, 1 if sweep else count),
+        warnings=warnings_about(settings, search, flaws, 1 if sweep else count) + engine.geometry_warnings(settings),
     )
     with whole_file(out.with_suffix(".recipe.json")) as stream:
         stream.write(pretty_json(recipe))

@@ -97,6 +97,10 @@ def reconstruct(
     ):
         if out.is_file() and any(map(out.samefile, source.files)):
             raise invalid(f"--out is the scan itself, or a part of it: {out}. Give the name of a new .npy file.")
+        if out.suffix.lower() != ".npy":
+            raise invalid(f"--out must end in .npy, unlike {out}. Other formats come from `slicefarm export`.")
+        if not out.parent.is_dir():
+            raise invalid(f"Cannot write {out}: there is no folder {out.parent}.")
         part: range | Sweep = range(*row_range(rows or ":", 0, source.settings.rows))
         warn(source.settings.notes)
         settings, search = with_center(source, out.parent)
@@ -264,9 +268,11 @@ def simulate(
 
 
 def _write_synthetic(settings: ScanSettings, seed: int, hides_center: bool, out: Path) -> None:
-    from slicefarm.sources.dxchange import write_dxchange
+    from slicefarm.sources.dxchange import is_simulated, write_dxchange
     from slicefarm.sources.synthetic import SyntheticScan
 
+    if out.is_file() and not is_simulated(out):
+        raise invalid(f"{out} is not a file that `simulate` wrote, and was left as it is. Give another name.")
     source = SyntheticScan(settings, seed)
     if hides_center:
         source.settings = replace(settings, center=None)

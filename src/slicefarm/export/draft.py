@@ -177,7 +177,7 @@ def contents(folder: Path) -> set[str]:
 
 
 def in_the_way(path: Path, why: str) -> Problem:
-    return Problem(409, "in_the_way", f"{path} {why}, and was left as it is. Remove it, or export somewhere else.")
+    return Problem(409, "in_the_way", f"{path} {why}, and was left as it is. Export somewhere else.")
 
 
 @contextlib.contextmanager

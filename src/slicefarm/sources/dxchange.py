@@ -1,5 +1,6 @@
 """The DXchange layout, and writing a scan in it. `files.dxchange` reads it."""
 
+import contextlib
 from pathlib import Path
 
 import h5py
@@ -17,6 +18,7 @@ FRAMES: dict[FrameKind, str] = {
 THETA = "/exchange/theta"
 FLAT_VALUE = "/process/acquisition/flat_fields/flat_field_value"
 RECORDED = "/process/slicefarm/settings"
+EXPORTED = "/process/export"
 
 
 class Recorded(msgspec.Struct, frozen=True, kw_only=True):
@@ -28,6 +30,13 @@ class Recorded(msgspec.Struct, frozen=True, kw_only=True):
     pixel_size_um: float | None = None
     notes: tuple[str, ...] = ()
     lost_frames: int = 0
+
+
+def is_simulated(path: Path) -> bool:
+    """The other files with our settings are exports, which hold real frames."""
+    with contextlib.suppress(OSError), h5py.File(path, "r") as file:
+        return RECORDED in file and EXPORTED not in file
+    return False
 
 
 def write_dxchange(source: Source, path: Path) -> None:

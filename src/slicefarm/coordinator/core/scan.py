@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from slicefarm.coordinator.core.previews import Previews
+from slicefarm.engine import geometry_warnings
 from slicefarm.model.api import Publication, ScanState, ScanStatus
 from slicefarm.model.messages import Task
 from slicefarm.model.recipe import SOFTWARE, CenterSearch, Flaws, Origin, Recipe, warnings_about
@@ -167,7 +168,8 @@ class Scan:
 
     def warnings(self) -> list[str]:
         reasons = [self.header.reason] if self.header.reason else []
-        return reasons + warnings_about(self.settings, self.search, self.flaws, len(self.publications))
+        found = warnings_about(self.settings, self.search, self.flaws, len(self.publications))
+        return reasons + found + geometry_warnings(self.settings)
 
     def status(self, listing_frames: bool = True) -> ScanStatus:
         settings, origin = self.settings, self.origin

@@ -15,9 +15,9 @@ from slicefarm.export import grey
 from slicefarm.export.formats.volume import VALUE_UNIT, Images, Volume, raw
 from slicefarm.export.pieces import Piece
 from slicefarm.export.record import Record, pretty_json
+from slicefarm.sources.dxchange import EXPORTED
 
 _DATA = "/exchange/data"
-_PROCESS = "/process/export"
 _HEADER_BYTES = 1 << 14
 
 
@@ -47,7 +47,7 @@ class Hdf5(Volume):
     @staticmethod
     def read_record(root: Path) -> Record:
         with h5py.File(root, "r", locking=False) as file:
-            return msgspec.json.decode(file[f"{_PROCESS}/record"][()], type=Record)
+            return msgspec.json.decode(file[f"{EXPORTED}/record"][()], type=Record)
 
     def _offset(self, row: int) -> int:
         return _HEADER_BYTES + row * self.slice_bytes
@@ -66,7 +66,7 @@ class Hdf5(Volume):
 
 def write_record(file: h5py.File, record: Record) -> None:
     """Whole, as JSON, and once more as plain values for those who browse the file."""
-    settings, group = record.recipe.settings, file.require_group(_PROCESS)
+    settings, group = record.recipe.settings, file.require_group(EXPORTED)
     file.attrs.update(title=record.request.title, incomplete=record.incomplete)
     values = {
         "record": pretty_json(record).decode(),

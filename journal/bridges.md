@@ -24,14 +24,18 @@ random stories found a guess about jumping ids that took the next scan's flats.
 
 The test also asked for the impossible. With restarting ids, "projections, darks, flats" is what both a scan without
 its trailing darks and the next without its leading ones look like, and it wanted each given to its true owner. Such
-darks now go to neither, a test of its own says so, and in such stories the property leaves out only who owns that kind. The cases that
-remain are listed in `docs/detectors.md`.
+darks now go to neither. Exempting such stories from ownership hid real mixing, so the property asserts it for every frame.
+
+One case keeps a warning instead. After a scan that lacks its last projections, the next flats either end it or, if it
+was aborted, lead the next. Setting them aside would leave every scan after an abort without flats, so they are used,
+and that scan's warnings say so. A scan that pauses and resumes at the exact count is likewise kept whole, and only
+logged, since a scan's notes are fixed when it opens. With tomoscan's variables neither is in doubt.
 
 ## Options when memory is full
 
 Dropping at once keeps the socket moving, but loses a burst that the disk would have taken a moment later, and that a
 Dectris detector would have buffered. Waiting without limit lets pvAccess's own queue grow to 8.6 GB. So the bridge waits
-for a working disk where the queue behind it is small, and drops otherwise. Frames stay packed while held, and the list of
+while the disk or the cluster makes room, where the queue behind it is small, and drops otherwise. Frames stay packed while held, and the list of
 what they are is one file, written twice a second: a record for each frame would put a sync on every frame's path. After
 a crash, the cluster is asked about each frame that the list calls lost.
 

@@ -1,18 +1,44 @@
 # Where the CPU goes at 839 MB/s
 
-Alone, packing a 4 MB frame takes 6 ms, writing it to RAM 2.7 ms, and reading one band 27 microseconds. In the running
-cluster the stores use three to four times the sum of such costs.
+One machine missed its 8 s tail, with up to 70% of all CPU time in the kernel. There were two separate causes.
+
+## Fresh pages
+
+`perf record -e cpu-clock -g` on every node put 59% of the samples during the scan, and 50% in the tail, in two kernel
+functions that clear a new page. Unmapping and socket copies were a few percent at most.
+
+| Whose pages | During the scan | In the tail |
+|---|---|---|
+| Running sums (24 GB) and other large arrays | 30% | 4% |
+| Files in tmpfs | 20% | 33% |
+| Buffers that are filled by a copy | 8% | 12% |
+
+Clearing is not slow in itself. This guest reports free pages to its host after 2 s, and the host must supply them again
+at the next touch. A gigabyte of huge pages took 0.03 s when just freed, and up to 0.34 s eight seconds later. Only the
+last row is ours to avoid, so workers now keep freed buffers as stores do. The first scan on a freshly started machine
+is still the slowest.
+
+## Thin bands
+
+On a quiet machine 16-row tasks left the workers starved for 78% of the time, and eight stores used 330 core-seconds.
+A store makes five system calls for each band of each frame, and gives up the GIL for each. That this is what costs so much
+is likely and not shown: alone a band takes 27 microseconds, and the quiet machine was not profiled.
 
 | Option | Measured | Kept? |
 |---|---|---|
-| Build a slice's `.npy` with one copy outside the GIL, not with `np.save` | Packing 41 ms to 20 ms; page faults 6,092 to 356 | Yes |
-| 64 rows a task and 12 stores, not 16 rows and 8 | Tail 15.5 s to 8.2 s | As advice: small tasks shorten a cold or late tail |
-| Make glibc keep freed buffers | At quarter size, 93 to 89 core-seconds, but workers grow from 1.1 to 1.5 GB. At full size, a tail of 8.4 s against 8.2 s | No |
+| 2 workers of 16 cores and 3 stores, the earlier default of `up` | Admission refused the scan, at a load of 44 | No |
+| 8 workers and 8 stores, freed buffers kept, 16 rows a task | Quiet: tails of 36.6, 35.2 and 35.7 s | The counts |
+| The same with 64 rows | Quiet: 24.3, 9.4 and 11.0 s | Yes, in `up` with 24 or more worker cores and no cap |
+| Wider tasks on every cluster | Not tried: small tasks [keep a slow link busy](task-and-chunk-sizes.md) | No |
+| Build a slice's `.npy` with one copy outside the GIL | Packing 41 ms to 20 ms | Yes |
 | LZ4 level 1, not 9 | 3.9 ms against 4.6 ms a frame, for 3% more bytes on the link | No |
 | Byte shuffle, not bit shuffle | 6.9 ms, and 17% more bytes | No |
 | One thread for bands and one for packing, not 32 | Overloaded stores used 54 core-seconds against 64 | No: one thread would serialise a cold disk |
-| Idle return lanes skip ranking the rows | A scan of 3,001 narrow rows: 5.2 s before, 4.7 to 5.4 s after | Yes, but it did not close that gap |
 
-Wrong guesses: that fresh pages from freed buffers were the cost (see the third row), and that filling tmpfs set the
-tail (12 writers put the tail's 24 GB there in 1.7 s). The kernel's 70% share of the tail is not explained. Handing over
-the GIL at every system call and every Blosc block is the open suspect.
+The next thing to try is one native call that gathers all the bands of a request, and one that packs a whole frame.
+
+## Wrong guesses
+
+A busy machine was taken for the harder case. On one, 32 rows gave a tail of 3.3 s and 16 rows 9.3 s, and the stores used
+110 core-seconds in both, so the width seemed not to matter to them. The quiet machine needed three times that CPU, for a
+reason that was not found. Neither run separates the gain from kept buffers, which an earlier trial did not see.

@@ -39,8 +39,24 @@ Those turns reuse memory that the machine has just freed. The first sum in a new
 slice, and profiles of such runs showed up to half of the time in the kernel, clearing pages. In `benchmarks/kernel.py`,
 2 threads were idle for at most 4% of `add`, and 8 threads for 5 to 23%: a short chunk touches few tiles.
 
-A hierarchical back-projection was not built, because the grid had already passed the goal. On a running cluster the
-float kernel is the baseline commit, which `docs/performance.md` sets beside today's figures.
+A hierarchical back-projection was not built, because the grid had already passed the goal.
+
+## In real workers
+
+`python -m experiments.engines.on_cluster --data-in /dev/shm` streams 3000 x 64 x 2048 in 7.5 s to eight workers of one
+core. So each core has eight rows, as when 256 share the Kestrel scan, and a quarter of the time. Three turns, at a load
+average of 17 to 74. Every slice matched the same engine on one machine, and each engine returned 740 MB.
+
+| Engine | Live tail, s | Tail with the flats last, s | Workers' core-seconds, all six runs |
+|---|---|---|---|
+| **Fourier grid** | 0.59, 1.15, 0.98 | 1.42, 1.37, 1.46 | 9.3 to 10.6 |
+| Float | 0.70, 1.04, 0.74 | 5.01, 4.29, 4.82 | 31.3 to 35.3 |
+| Integer | 1.04, 1.11, 1.08 | 4.39, 3.30, 3.70 | 24.2 to 28.4 |
+
+While all three keep up, the live tail cannot tell them apart: the grid's extra work after the scan is lost in the noise.
+When the computing comes last, the grid is about three times as quick. Its lead in CPU is 3.4 times here and 8 times
+alone, because fetching and packing cost every engine the same. The integer engine added frames in order like the
+others, so its freedom from order was not used.
 
 ## Why not integers
 

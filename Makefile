@@ -8,13 +8,15 @@ PIP_INSTALL := $(BIN)/pip install --quiet --disable-pip-version-check --editable
 # Each test process runs clusters of several processes, so more than 8 only get in each other's way.
 JOBS ?= $(shell n=$$(nproc); echo $$((n > 8 ? 8 : n)))
 
-.PHONY: demo test lint
+.PHONY: demo tools test lint
 
 demo: $(RUNNABLE)
 	$(BIN)/slicefarm demo
 
-test: $(INSTALLED)
+tools:
 	sh .ci/install-tools
+
+test: tools $(INSTALLED)
 	$(BIN)/pytest -n $(JOBS) --dist worksteal $(ARGS)
 
 lint: $(INSTALLED)

@@ -50,7 +50,7 @@ class Folder:
     def flip_bits(self, pattern: str, rng: random.Random, at_most: int) -> dict[Path, bytes]:
         """Flips one bit in each of some files, in place. Returns their damaged contents."""
         # Path.glob fails if a running store removes a folder meanwhile.
-        names = glob.glob(pattern, root_dir=self.data_dir, recursive=True, include_hidden=True)
+        names = glob.glob(pattern, root_dir=self.data_dir, recursive=True, include_hidden=True)  # noqa: PTH207
         files = sorted(path for name in names if (path := self.data_dir / name).is_file())
         damaged = {}
         for path in rng.sample(files, min(at_most, len(files))):

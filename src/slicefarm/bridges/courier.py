@@ -115,7 +115,10 @@ class Courier:
                         await room.acquire()
                         sender = senders.create_task(self._send_frame(scan, kind, index))
                         sender.add_done_callback(lambda _: room.release())
-        except* Problem as problems:
+        except ExceptionGroup as failures:  # Before Python 3.11.4, `except*` would wrap the problem again.
+            problems, others = failures.split(Problem)
+            if others or not problems:
+                raise
             raise problems.exceptions[0] from None
         for slots in scan.lost.values():
             slots[:] = [(kind, index) for kind, index in slots if kind not in scan.lenders]

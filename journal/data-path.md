@@ -27,9 +27,9 @@ is likely and not shown: alone a band takes 27 microseconds, and the quiet machi
 | Option | Measured | Kept? |
 |---|---|---|
 | 2 workers of 16 cores and 3 stores, the earlier default of `up` | Admission refused the scan, at a load of 44 | No |
-| 8 workers and 8 stores, freed buffers kept, 16 rows a task | Quiet: tails of 36.6, 35.2 and 35.7 s | The counts |
+| 8 workers and 8 stores, freed buffers kept, 16 rows a task | Quiet: tails of 36.6, 35.2 and 35.7 s | The workers |
 | The same with 64 rows | Quiet: 24.3, 9.4 and 11.0 s | Yes, in `up` with 24 or more worker cores and no cap |
-| 64 rows and 16 stores | Quiet: 10.9, 7.3 and 7.1 s | As advice |
+| 64 rows and 16 stores | Quiet: 10.9, 7.3 and 7.1 s | Yes |
 | Wider tasks on every cluster | Not tried: small tasks [keep a slow link busy](task-and-chunk-sizes.md) | No |
 | Build a slice's `.npy` with one copy outside the GIL | Packing 41 ms to 20 ms | Yes |
 | LZ4 level 1, not 9 | 3.9 ms against 4.6 ms a frame, for 3% more bytes on the link | No |

@@ -6,7 +6,7 @@ from slicefarm.local.ports import Ports
 
 
 @pytest.mark.parametrize(
-    ("cores", "memory_gb", "workers", "stores"), [(1, 2, 2, 3), (8, 32, 2, 3), (32, 128, 8, 8), (64, 32, 4, 4)]
+    ("cores", "memory_gb", "workers", "stores"), [(1, 2, 2, 3), (8, 32, 2, 4), (32, 128, 8, 16), (64, 32, 4, 8)]
 )
 def test_the_default_cluster_grows_with_the_machine(tmp_path, cores, memory_gb, workers, stores):
     assert workers_for(cores, memory_gb * 10**9, None) == workers

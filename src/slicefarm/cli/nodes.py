@@ -34,7 +34,7 @@ def up(
     directory: Annotated[Path, typer.Option("--dir", help="Holds the data, the logs and cluster.json.")],
     workers: Annotated[int | None, typer.Option(help="Worker processes. Default: one for 4 cores, or 2.")] = None,
     worker_cores: Annotated[int | None, typer.Option(help="Cores of each worker. Default: an even share.")] = None,
-    stores: Annotated[int | None, typer.Option(help="Stores in the tier. Default: one for 4 cores, or 3.")] = None,
+    stores: Annotated[int | None, typer.Option(help="Stores in the tier. Default: two for 4 cores, or 3.")] = None,
     coordinators: Annotated[int, typer.Option(help="More than one needs etcd on PATH.")] = LocalPlan.coordinators,
     placement: Annotated[Placement, typer.Option(help="Where slices are saved first.")] = LocalPlan.placement,
     link_mb_s: Annotated[float | None, typer.Option(help="Cap the workers' link at this many MB/s each way.")] = None,

@@ -8,8 +8,9 @@ from slicefarm.model.config import GROUP_SHARE, Placement, WorkerSettings
 from slicefarm.model.errors import invalid
 
 MAX_NODES_IN_A_ROLE = 1024
+_STORES_A_WORKER = 2
 _CORES_A_NODE = 4
-"""A node's one event loop can feed about this many."""
+"""A worker's one event loop can feed about this many."""
 _MEMORY_BYTES_A_NODE = 8e9
 """A worker's half of this holds a task of the widest scan."""
 
@@ -57,7 +58,8 @@ def workers_for(cores: int, memory_bytes: int, worker_cores: int | None) -> int:
 
 def stores_for(cores: int, memory_bytes: int, directory: Path) -> int:
     """Likewise, but a folder that is reopened keeps the stores that it has."""
-    return max(LocalPlan.stores, len(list(directory.glob("store-[0-9]*"))) or _nodes_for(cores, memory_bytes))
+    had = len(list(directory.glob("store-[0-9]*")))
+    return max(LocalPlan.stores, had or _STORES_A_WORKER * _nodes_for(cores, memory_bytes))
 
 
 def _nodes_for(cores: int, memory_bytes: int, cores_each: int = 0) -> int:

@@ -67,6 +67,9 @@ before its first run, and have not moved.
 Seeds 95, 103, 187 and 188 broke time limits; `bugs.md` has the causes. Three of them had passed on an earlier commit that
 had the same bugs, so 200 clean runs do not rule out a rare one.
 
+With the groups' traffic, seeds 60 to 199 ran on eecb264 and seeds 0 to 59 on de05051, and no promise broke. Seed 173
+first crashed the lab, which listed a folder just as a store removed it, and passed once that was mended.
+
 ## Wrong guesses
 
 - The overload failure was first blamed on a busy machine. A second run slowed to the same 6.2 s a scan, and the workers'

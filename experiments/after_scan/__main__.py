@@ -7,8 +7,8 @@ from typing import Any
 from unittest.mock import patch
 
 from slicefarm.cli import main
-from slicefarm.coordinator.core import leasing
-from slicefarm.coordinator.core.dealing import Grant, deal
+from slicefarm.coordinator.core.leases import leasing
+from slicefarm.coordinator.core.leases.dealing import Grant, deal
 from slicefarm.coordinator.core.scan import Scan
 
 

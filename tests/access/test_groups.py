@@ -12,7 +12,7 @@ import requests
 
 from slicefarm import Client, Problem
 from slicefarm.access.tokens import TRUST_S
-from slicefarm.coordinator.public import ROUTES
+from slicefarm.coordinator.api.public import ROUTES
 from slicefarm.local.cluster import LocalPlan, local_cluster
 from slicefarm.model.config import load_config
 from tests.system.commands import refusal, slicefarm, succeeds

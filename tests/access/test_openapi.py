@@ -12,8 +12,8 @@ import openapi_spec_validator
 import pytest
 
 from slicefarm.access.routes import token_routes
-from slicefarm.coordinator import public
-from slicefarm.coordinator.openapi.operations import ERRORS
+from slicefarm.coordinator.api import public
+from slicefarm.coordinator.api.openapi.operations import ERRORS
 from slicefarm.model.errors import Problem
 from slicefarm.model.scan import ScanSettings
 from slicefarm.store.ingest import Ingest

@@ -1,4 +1,4 @@
-from slicefarm.coordinator.core.audits import Audits, Outcome
+from slicefarm.coordinator.core.upkeep.audits import Audits, Outcome
 
 
 def test_scans_that_keep_asking_cannot_starve_an_old_one_that_lost_a_copy():

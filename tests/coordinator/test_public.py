@@ -5,7 +5,7 @@ import msgspec
 import pytest
 from aiohttp.test_utils import make_mocked_request
 
-from slicefarm.coordinator.public import cancel_scan, get_scan
+from slicefarm.coordinator.api.public import cancel_scan, get_scan
 from slicefarm.coordinator.term import Term
 from slicefarm.model.records import Record, ScanKeys
 from tests.coordinator.stage import HOLDERS, Stage, settings, under

@@ -3,7 +3,7 @@ from hypothesis import settings as hypothesis_settings
 from hypothesis import strategies as st
 
 from slicefarm.blobs.protocol import Listing
-from slicefarm.coordinator.core.repair import Copy, plan_repairs
+from slicefarm.coordinator.core.upkeep.repair import Copy, plan_repairs
 from slicefarm.model.config import StoreNode
 from slicefarm.model.records import Record, blob_name
 

@@ -12,8 +12,8 @@ import msgspec
 
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.protocol import ArchiveRequest
-from slicefarm.coordinator.core.archiving import Batch, plan_batches
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.upkeep.archiving import Batch, plan_batches
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.records import FORMAT, blob_name

@@ -17,9 +17,9 @@ from msgspec.structs import replace
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.protocol import CopyRequest, DropRequest
 from slicefarm.coordinator.archiver import Archiver
-from slicefarm.coordinator.core.audits import Outcome
-from slicefarm.coordinator.core.repair import Copy, plan_repairs
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.upkeep.audits import Outcome
+from slicefarm.coordinator.core.upkeep.repair import Copy, plan_repairs
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import Header

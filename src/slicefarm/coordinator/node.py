@@ -16,13 +16,13 @@ from slicefarm import engine
 from slicefarm import web as web_page
 from slicefarm.access.door import serving_clients
 from slicefarm.blobs.client import Stores
-from slicefarm.coordinator import internal, openapi, public
+from slicefarm.coordinator.api import internal, openapi, public
+from slicefarm.coordinator.api.metrics import ClusterFigures
+from slicefarm.coordinator.api.requests import wait_s
 from slicefarm.coordinator.auditor import Auditor
 from slicefarm.coordinator.core.catalog import Write
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.leadership import SILENCE_S, DeposedError, Fence, Standby
-from slicefarm.coordinator.metrics import ClusterFigures
-from slicefarm.coordinator.requests import wait_s
 from slicefarm.coordinator.term import IsolatedError, Term, load_catalog
 from slicefarm.ledger.client import Ledger, open_ledger
 from slicefarm.ledger.formats import claim_folder

@@ -11,19 +11,19 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from slicefarm.coordinator.core import blockage
-from slicefarm.coordinator.core.admission import Admission
-from slicefarm.coordinator.core.audits import Audits
+from slicefarm.coordinator.core.admitting.admission import Admission
 from slicefarm.coordinator.core.catalog import Catalog
-from slicefarm.coordinator.core.dealing import note_publication
-from slicefarm.coordinator.core.draining import check_drain
 from slicefarm.coordinator.core.fleet import Fleet, Worker
-from slicefarm.coordinator.core.leasing import Leasing
+from slicefarm.coordinator.core.leases import blockage
+from slicefarm.coordinator.core.leases.dealing import note_publication
+from slicefarm.coordinator.core.leases.leasing import Leasing
+from slicefarm.coordinator.core.leases.orders import orders_for
 from slicefarm.coordinator.core.notes import Notes, Topic
-from slicefarm.coordinator.core.orders import orders_for
 from slicefarm.coordinator.core.previews import Previews
 from slicefarm.coordinator.core.reruns import plan_rerun
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.upkeep.audits import Audits
+from slicefarm.coordinator.core.upkeep.draining import check_drain
 from slicefarm.model.api import ClusterStatus, ScanStatus
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem, unavailable

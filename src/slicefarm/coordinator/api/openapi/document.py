@@ -6,7 +6,7 @@ from typing import Any
 
 import msgspec
 
-from slicefarm.coordinator.openapi.operations import (
+from slicefarm.coordinator.api.openapi.operations import (
     ANY_REQUEST_CAN_GET,
     ERRORS,
     OPERATIONS,

@@ -2,7 +2,7 @@
 
 from aiohttp import web
 
-from slicefarm.coordinator.openapi.document import describe
+from slicefarm.coordinator.api.openapi.document import describe
 from slicefarm.model.config import ClusterConfig
 from slicefarm.net.server import json_response
 

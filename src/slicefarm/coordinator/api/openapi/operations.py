@@ -7,7 +7,7 @@ import msgspec
 from msgspec import Meta
 
 from slicefarm.access.tokens import IssuedToken, TokenId, TokenList, TokenRecord, TokenRequest
-from slicefarm.coordinator.requests import MAX_WAIT_S
+from slicefarm.coordinator.api.requests import MAX_WAIT_S
 from slicefarm.model.api import MAX_LISTED_SCANS, Accepted, ClusterStatus, Publications, ScanList, ScanStatus
 from slicefarm.model.recipe import Recipe, Rerun
 from slicefarm.model.scan import MAX_NAME_LENGTH, FrameKind, ScanSettings

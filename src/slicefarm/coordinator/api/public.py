@@ -8,9 +8,9 @@ import time
 
 from aiohttp import web
 
-from slicefarm.coordinator.listing import list_scans
-from slicefarm.coordinator.reading import get_frame, get_preview, get_slice
-from slicefarm.coordinator.requests import count, scan_of, wait_s
+from slicefarm.coordinator.api.listing import list_scans
+from slicefarm.coordinator.api.reading import get_frame, get_preview, get_slice
+from slicefarm.coordinator.api.requests import count, scan_of, wait_s
 from slicefarm.coordinator.term import STATUS_LAG_S, Term
 from slicefarm.model.api import Accepted, Publications
 from slicefarm.model.errors import Problem

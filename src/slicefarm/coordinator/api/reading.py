@@ -7,8 +7,8 @@ import msgspec
 from aiohttp import web
 
 from slicefarm.blobs.protocol import Link
+from slicefarm.coordinator.api.requests import scan_of, wait_s
 from slicefarm.coordinator.core.scan import Scan
-from slicefarm.coordinator.requests import scan_of, wait_s
 from slicefarm.coordinator.term import Term
 from slicefarm.model.api import PREVIEW_WAIT_S
 from slicefarm.model.credentials import Credentials

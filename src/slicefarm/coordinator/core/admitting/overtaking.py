@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 
-from slicefarm.coordinator.core.forecast import USABLE_DEADLINE, Capacity, Demand, finish_times_s, tail_s
+from slicefarm.coordinator.core.admitting.forecast import USABLE_DEADLINE, Capacity, Demand, finish_times_s, tail_s
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.scan import MAX_DEADLINE_S, USUAL_DEADLINE_S
 

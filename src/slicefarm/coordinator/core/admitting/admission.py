@@ -7,10 +7,17 @@ import math
 from collections.abc import Mapping
 from dataclasses import dataclass, replace
 
+from slicefarm.coordinator.core.admitting.forecast import (
+    USABLE_DEADLINE,
+    Capacity,
+    Demand,
+    finish_times_s,
+    scarcest,
+    tail_s,
+)
+from slicefarm.coordinator.core.admitting.outlook import capacity_of, demands_of, room_bytes
+from slicefarm.coordinator.core.admitting.overtaking import scans_to_overtake
 from slicefarm.coordinator.core.fleet import Fleet
-from slicefarm.coordinator.core.forecast import USABLE_DEADLINE, Capacity, Demand, finish_times_s, scarcest, tail_s
-from slicefarm.coordinator.core.outlook import capacity_of, demands_of, room_bytes
-from slicefarm.coordinator.core.overtaking import scans_to_overtake
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.engine import check_geometry, sum_bytes
 from slicefarm.model.api import Refusal

@@ -5,11 +5,11 @@ from collections import Counter
 from collections.abc import Iterable
 
 from slicefarm.coordinator.core.catalog import Catalog
-from slicefarm.coordinator.core.dealing import deal
 from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
+from slicefarm.coordinator.core.leases.dealing import deal
+from slicefarm.coordinator.core.leases.searches import next_searcher
 from slicefarm.coordinator.core.notes import Notes, Topic
 from slicefarm.coordinator.core.scan import Scan
-from slicefarm.coordinator.core.searches import next_searcher
 from slicefarm.model.messages import WorkerReport
 
 

@@ -3,8 +3,8 @@
 import math
 from collections import defaultdict
 
+from slicefarm.coordinator.core.admitting.forecast import Capacity, Demand
 from slicefarm.coordinator.core.fleet import Fleet
-from slicefarm.coordinator.core.forecast import Capacity, Demand
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.messages import WorkerReport

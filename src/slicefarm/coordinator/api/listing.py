@@ -3,7 +3,7 @@
 import msgspec
 from aiohttp import web
 
-from slicefarm.coordinator.requests import count
+from slicefarm.coordinator.api.requests import count
 from slicefarm.coordinator.term import Term
 from slicefarm.model.api import MAX_LISTED_SCANS, ScanList, ScanStatus
 from slicefarm.model.errors import Problem, invalid

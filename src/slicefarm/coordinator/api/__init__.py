@@ -1,0 +1,1 @@
+"""What a coordinator answers: to clients, to other nodes and to Prometheus."""

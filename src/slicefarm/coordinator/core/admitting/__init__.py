@@ -1,0 +1,1 @@
+"""Whether a scan is accepted: forecasts, and the groups' shares."""

@@ -1,0 +1,1 @@
+"""Who works on what. Nothing here can change a result."""

@@ -1,0 +1,1 @@
+"""Looking after what is saved: audits, repair, archiving and draining."""

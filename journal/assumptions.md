@@ -79,6 +79,7 @@ Opened: `fsync(2)`.
 |---|---|
 | A new name needs its folder synced | Stores, archive and ledger did so. **Result files and a new spool did not** |
 | A frame in `aside/` is safe before its spool file goes | **No.** It was never synced |
+| Every file system syncs folders | **No**, some answer `EINVAL`. Exports and result files now do without. Stores, archive and ledger still refuse |
 | A failed sync is not retried | Holds: the draft is dropped, and the write refused |
 | A write-back error reaches a descriptor that is opened later | **Not promised**, and an export syncs that way. Left: it would need a descriptor for each of thousands of files, and the cluster keeps the slices |
 

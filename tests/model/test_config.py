@@ -39,6 +39,7 @@ def test_a_file_saved_on_windows_loads(tmp_path):
         ("ledgers =", "archive_after_s = 60\nledgers =", "needs an archive_dir"),
         ("ledgers =", 'relays = {"http://a:1" = "http://b:1"}\nledgers =', "no node's URL"),
         ("ledgers =", 'relays = {"http://127.0.0.1:7000" = "b:1"}\nledgers =', "must keep its scheme"),
+        ("ledgers =", 'relays = {"http://127.0.0.1:7000" = "http://[:e:1]:9"}\nledgers =', "give a host and a port"),
     ],
 )
 def test_a_mistake_is_named(tmp_path, old, new, message):

@@ -20,9 +20,8 @@ import msgspec
 from slicefarm.export.formats.volume import Volume
 from slicefarm.export.pieces import Receipt
 from slicefarm.export.record import GreyRange, Record, Request
-from slicefarm.ledger.files import sync_directory
 from slicefarm.model.errors import Problem, invalid
-from slicefarm.sources.output import whole_file
+from slicefarm.sources.output import sync_result, whole_file
 
 _UNFINISHED = "unfinished"
 _SYNCS = 16
@@ -122,7 +121,7 @@ class Draft:
                 raise in_the_way(target, "appeared during the export")
         for source, target in moves:
             source.rename(target)
-        sync_directory(self._out if filling else self._out.parent)
+        sync_result(self._out if filling else self._out.parent)
         if filling:
             self._whole.rmdir()
 
@@ -196,4 +195,4 @@ def _locked(folder: Path) -> Iterator[None]:
 def _sync(root: Path) -> None:
     """Many at once, so that they share their waits for the disk."""
     with ThreadPoolExecutor(_SYNCS) as pool:
-        list(pool.map(sync_directory, [*root.rglob("*"), root]))
+        list(pool.map(sync_result, [*root.rglob("*"), root]))

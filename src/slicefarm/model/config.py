@@ -186,7 +186,7 @@ def one_a_machine(names: Iterable[str], stores: Mapping[str, StoreNode]) -> list
 def load_config(path: Path) -> ClusterConfig:
     try:
         config = msgspec.toml.decode(path.read_text("utf-8-sig"), type=ClusterConfig)
-    except (OSError, UnicodeError, msgspec.DecodeError) as error:
+    except (OSError, UnicodeError, RecursionError, msgspec.DecodeError) as error:
         raise invalid(f"Cannot use the configuration {path}: {error}{_advice(str(error))}") from error
     if mistakes := [*_mistakes_in_nodes(config), *_mistakes_in_relays(config)]:
         raise invalid(f"Cannot use the configuration {path}: {' '.join(mistakes)}")
@@ -227,8 +227,13 @@ def _mistakes_in_relays(config: ClusterConfig) -> Iterator[str]:
     for url, relay in config.relays.items():
         if url not in urls:
             yield f"relays lists {url}, which is no node's URL. Those are like {urls[0]}."
-        elif not re.fullmatch(rf"{urlsplit(url).scheme}://([\w.-]+|\[[0-9a-fA-F:]+\]):\d+", relay):
+        elif not _is_origin(relay, urlsplit(url).scheme):
             yield f"relays maps {url} to {relay!r}, but must keep its scheme, and give a host and a port."
+
+
+def _is_origin(url: str, scheme: str) -> bool:
+    found = re.fullmatch(rf"{scheme}://(?:([\w.-]+)|\[([0-9a-fA-F]*:[0-9a-fA-F:]+)\]):\d+", url, re.ASCII)
+    return bool(found and (found[1] or _can_be_dialled(found[2])))
 
 
 def _can_be_dialled(host: str) -> bool:

@@ -1,6 +1,7 @@
 """Result files, which appear whole or not at all."""
 
 import contextlib
+import errno
 import os
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -27,10 +28,18 @@ def whole_file(path: Path) -> Iterator[BinaryIO]:
             stream.flush()
             os.fsync(stream.fileno())
             partial.replace(path)
-        with contextlib.suppress(PermissionError):  # A folder may take files and yet not be readable.
-            sync_directory(path.parent)
+        sync_result(path.parent)
     except OSError as error:
         raise invalid(f"Cannot write {path}: {error.strerror or error}.") from error
+
+
+def sync_result(path: Path) -> None:
+    """A file or a folder. People's folders may be unreadable, or on a file system that cannot sync one."""
+    try:
+        sync_directory(path)
+    except OSError as error:
+        if error.errno not in (errno.EINVAL, errno.EACCES) or not path.is_dir():
+            raise
 
 
 def write_volume(slices: Iterable[NDArray[np.float32]], count: int, columns: int, path: Path) -> None:

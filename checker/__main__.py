@@ -12,7 +12,7 @@ from typing import Annotated
 import typer
 
 from checker.campaign import HISTORY, RUN_WITHIN_S, SCRATCH, Tally, describe, run_campaign
-from checker.day import DAY_LAYOUT, run_day
+from checker.day import DAY_LAYOUT, PERIODS, run_day
 from checker.history import History
 from checker.judge import Verdict, judge
 from checker.judge.day import DAY_RULES, summary
@@ -94,10 +94,10 @@ def overload(
 
 
 @app.command()
-def day(seed: int = 0, out: Out = RESULTS / "day") -> None:
+def day(seed: int = 0, out: Out = RESULTS / "day", periods: int = PERIODS) -> None:
     """Run a beamline's day in five minutes: 150 scans from 14 groups, archiving, and a rolling restart."""
     with _recording(out) as history, _on_loopback(DAY_LAYOUT, out) as cluster:
-        asyncio.run(run_day(cluster, seed, history))
+        asyncio.run(run_day(cluster, seed, history, periods))
     typer.echo(summary(history))
     _conclude(history, judge(history, also=DAY_RULES))
 

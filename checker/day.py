@@ -34,10 +34,10 @@ READS_PER_S = 100
 SAMPLE_EVERY_S = 2.0
 
 
-async def run_day(cluster: Cluster, seed: int, history: History) -> None:
+async def run_day(cluster: Cluster, seed: int, history: History, periods: int = PERIODS) -> None:
     rng = random.Random(f"day {seed}")
     weights = [1 / rank for rank in range(1, GROUPS + 1)]
-    count = PERIODS * sum(BURSTS)
+    count = periods * sum(BURSTS)
     owners = [*range(GROUPS), *rng.choices(range(GROUPS), weights, k=count - GROUPS)]
     scans = [_scan(f"g{owner:02}/scan-{number}", number, rng) for number, owner in enumerate(owners)]
 
@@ -55,9 +55,9 @@ async def run_day(cluster: Cluster, seed: int, history: History) -> None:
         tasks = [background.create_task(each) for each in endless]
 
         with contextlib.suppress(TimeoutError):  # The judge finds what is unfinished.
-            async with asyncio.timeout(PERIODS * PERIOD_S + 2 * FINISH_WITHIN_S), asyncio.TaskGroup() as work:
-                for period in range(PERIODS):
-                    if period == PERIODS - 1:
+            async with asyncio.timeout(periods * PERIOD_S + 2 * FINISH_WITHIN_S), asyncio.TaskGroup() as work:
+                for period in range(periods):
+                    if period == periods - 1:
                         work.create_task(restart_one_by_one(cluster, history))
                     await _period(work, scientists[period * sum(BURSTS) :][: sum(BURSTS)], history)
         for task in tasks[1:]:

@@ -21,6 +21,6 @@ def test_the_seeds(name):
         function(seed)
 
 
-@pytest.mark.parametrize("name", ["configuration", "request_body"])
+@pytest.mark.parametrize("name", ["cluster_file", "configuration", "request_body"])
 def test_nesting_without_end_is_refused(name):
     TARGETS[name][0]((b"a = " if name == "configuration" else b'{"a": ') + b"[" * 100_000)

@@ -7,6 +7,8 @@ from pathlib import Path
 
 import pytest
 
+from slicefarm.model.recipe import SOFTWARE
+
 ROOT = Path(__file__).resolve().parents[2]
 
 
@@ -41,5 +43,6 @@ def test_the_demo_runs_from_an_installed_package_outside_the_checkout(sources, t
     install = [sys.executable, "-m", "pip", "--python", programs / "python", "install", "--no-compile"]
     run(*install, package(sources), cwd=tmp_path)
     shutil.rmtree(sources)
+    assert subprocess.check_output([programs / "slicefarm", "--version"], text=True) == f"{SOFTWARE}\n"
     run(programs / "slicefarm", "demo", cwd=tmp_path)
     assert (tmp_path / "slicefarm-demo.png").read_bytes().startswith(b"\x89PNG")

@@ -3,6 +3,7 @@
 import os
 import signal
 import sys
+from typing import Annotated
 
 import typer
 
@@ -17,6 +18,21 @@ app = typer.Typer(
 )
 for module in (demo, nodes, scans, export, manage, bridges, access):
     module.add_commands(app)
+
+
+def _print_version(asked: bool) -> None:
+    if asked:
+        from slicefarm.model.recipe import SOFTWARE
+
+        typer.echo(SOFTWARE)
+        raise typer.Exit
+
+
+@app.callback()
+def _options(
+    version: Annotated[bool, typer.Option("--version", callback=_print_version, help="Print the version.")] = False,
+) -> None:
+    pass
 
 
 def main() -> None:

@@ -28,6 +28,9 @@ def operator_access(config: ClusterConfig) -> Access:
 def load_access(path: Path) -> Access:
     try:
         return msgspec.json.decode(path.read_text("utf-8-sig"), type=Access)
-    except (OSError, UnicodeError, msgspec.DecodeError) as error:
+    except FileNotFoundError as error:
+        advice = "`slicefarm up` writes its cluster.json once it is ready, and removes it when it stops."
+        raise invalid(f"Cannot use {path}, which does not exist. {advice}") from error
+    except (OSError, UnicodeError, RecursionError, msgspec.DecodeError) as error:
         source = "`slicefarm up`, `slicefarm describe` or `slicefarm token --out`"
         raise invalid(f"Cannot use {path}: {error}. Give a cluster.json from {source}.") from error

@@ -30,6 +30,10 @@ GROUP = web.RequestKey[str | None]("group")
 
 CALLER_LEFT = 499
 _BODY_SILENCE_S = 20
+_NO_VALID_TOKEN = (
+    "The token is missing, wrong or revoked. Commands take it from cluster.json. "
+    "Over HTTP, send it as `Authorization: Bearer TOKEN`."
+)
 
 
 @contextlib.asynccontextmanager
@@ -131,7 +135,7 @@ def matches(given: str, expected: str) -> bool:
     return given.isascii() and hmac.compare_digest(given, expected)
 
 
-def unauthorized(detail: str = "Send a valid token, as `Authorization: Bearer TOKEN`.") -> Problem:
+def unauthorized(detail: str = _NO_VALID_TOKEN) -> Problem:
     return Problem(401, "unauthorized", detail)
 
 

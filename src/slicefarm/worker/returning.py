@@ -19,6 +19,8 @@ from slicefarm.worker.headway import Headway
 
 MOST_AT_ONCE = 8
 _LEAST_AT_ONCE = 2
+_FIRST_GUESS_BYTES_PER_S = {"tier": 1e6, "nodes": 5e6}
+"""A slice's share of the link may be thin, and a hedge would only make it thinner."""
 _QUICK_S, _QUEUEING_S = 0.8, 2.0
 
 
@@ -42,7 +44,8 @@ def pack(slot: str, image: NDArray[np.float32]) -> Packed:
 class Returner:
     def __init__(self, machine: str, placement: Placement, stores: Stores, usage: Usage) -> None:
         self._machine, self._placement, self._stores, self._usage = machine, placement, stores, usage
-        self._hedger = Hedger(least_patience_s=1.0, is_down=stores.is_down)
+        first_guess = _FIRST_GUESS_BYTES_PER_S[placement]
+        self._hedger = Hedger(least_patience_s=1.0, is_down=stores.is_down, first_guess_bytes_per_s=first_guess)
         self.headway = Headway()
         self.at_once = 0
         """How many parcels may be on their way. More than the link can take would only delay each of them."""

@@ -30,6 +30,8 @@ GROUP = web.RequestKey[str | None]("group")
 
 CALLER_LEFT = 499
 _BODY_SILENCE_S = 20
+_ROUTING_CODES = {404: "not_found", 405: "method_not_allowed", 413: "request_entity_too_large"}
+"""For aiohttp's own refusals. `HTTPStatus` names them differently from one Python to the next."""
 _NO_VALID_TOKEN = (
     "The token is missing, wrong or revoked. Commands take it from cluster.json. "
     "Over HTTP, send it as `Authorization: Bearer TOKEN`."
@@ -143,7 +145,7 @@ async def _answering_problems(request: web.Request, handler: Handler) -> web.Str
     try:
         return await handler(request)
     except web.HTTPError as error:
-        return _problem_response(Problem(error.status, HTTPStatus(error.status).name.lower(), error.text or ""))
+        return _problem_response(Problem(error.status, _ROUTING_CODES.get(error.status, "invalid"), error.text or ""))
     except web.RequestPayloadError:
         return _problem_response(invalid("The body is not encoded as its headers say."))
     except Problem as problem:

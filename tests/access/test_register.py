@@ -49,6 +49,7 @@ async def test_a_burst_shares_one_read_and_a_busy_token_never_waits_for_the_next
     node.now_s = 0.9 * TRUST_S
     for _ in range(100):
         assert await asyncio.wait_for(node.register.in_force(HOLDER), 20)
+        await asyncio.sleep(0)  # Lets a renewal begin.
     assert node.ledger.calls == 2
 
 

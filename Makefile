@@ -7,6 +7,9 @@ BUILT_FROM := pyproject.toml setup.py $(shell find src -name '*.[ch]')
 PIP_INSTALL := $(BIN)/pip install --quiet --disable-pip-version-check --editable
 # Each test process runs clusters of several processes, so more than 8 only get in each other's way.
 JOBS ?= $(shell n=$$(nproc); echo $$((n > 8 ? 8 : n)))
+# These hold a cluster of 15 processes to promises in seconds, so on a small machine nothing else runs beside them.
+TIMED := tests/checker/test_fault_runs.py
+TIMED_JOBS ?= $(shell n=$$(nproc); echo $$((n >= 16 ? 3 : 1)))
 
 .PHONY: demo tools test lint
 
@@ -17,7 +20,8 @@ tools:
 	sh .ci/install-tools
 
 test: tools $(INSTALLED)
-	$(BIN)/pytest -n $(JOBS) --dist worksteal $(ARGS)
+	$(BIN)/pytest -n $(TIMED_JOBS) $(TIMED); timed=$$?; \
+	$(BIN)/pytest -n $(JOBS) --dist worksteal --ignore $(TIMED) && exit $$timed
 
 lint: $(INSTALLED)
 	$(BIN)/ruff check .

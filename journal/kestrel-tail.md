@@ -2,7 +2,7 @@
 
 The first full-size run gave 24.1 s under `tier`, against a link floor of 23.7 s, and 4.8 s under `nodes`. So the design
 needed no change. The work was in what that run and the later ones showed beside the tail. Each figure here is one run;
-the current ones are in `docs/performance.md`.
+the current ones are in `docs/performance.md`, and [series-and-stragglers](series-and-stragglers.md) continues the story.
 
 ## Frames took 0.4 s to acknowledge
 

@@ -35,8 +35,8 @@ tail, for as long as the workers' disks last. Under `tier` the tails of one run 
 in order would give about 25, 33, 41 and 50; the likely cause of the rest is that later scans' fetches compete with an
 earlier scan's returns. These scans asked for a deadline of an hour, and admission counts each direction by itself.
 
-At full size, with synced disks, `nodes` has a tail of 3.4 to 4.1 s and `tier` of 23.4 s (`docs/performance.md`). The whole
-volume and the shared link were measured only at the scale above.
+`docs/performance.md` has the full-size tails, with synced disks. There the one reading process was slower than either
+placement, so the whole volume, like the shared link, is compared only at the scale above.
 
 ## Choice
 

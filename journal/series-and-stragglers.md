@@ -63,3 +63,22 @@ lost none. A longer lease would have slowed every real recovery.
 
 It took 5.6 s. The new leader did not know the awaited row until the reader asked again, so the worker filled its share of
 the link with other slices first. Workers now remember awaited rows across a change of leader: 3.0 s, of which the takeover is about half.
+
+## Four beamlines did their work twice
+
+The first run of four unlike beamlines, on 64 one-core workers with 4 MB/s of the link each, repeated 78% of its updates.
+The 368 backups overloaded the stores, and it took 104 s. One Kestrel scan at a time had never shown this.
+
+- A lease's due time ignored the earlier scans' slices that its worker must return first.
+- It also assumed the whole link, although other scans' workers were sharing it.
+- Three slices of 11.6 MB need 9 s at that rate. A worker calls itself stuck after 4 s, and hedged after 4.3 s.
+
+These were read from the code and mended together, so their parts are not known. The same run then repeated 3 to 7% and took
+73 to 74 s, about what the link allows. With so thin a share, healthy workers still lost up to 9 leases a run.
+Four times the rows on 256 workers took 80 and 82 s, and lost 39 and 55 leases. What the extra 7 s were spent on was not traced.
+
+## A longer backlog did not lower the lost share
+
+Eight scans lost 3.2%, of which the last task's return was more than half. Twelve should have diluted that to about 2.6%, and
+lost 3.5%. The workers were computing for 98.2% of the time in both, and their capped rate fell from 9.86 to 9.82 GUPS. The
+later commit also made 57 backups where the earlier made 9. Why the idle share did not shrink was not found.

@@ -91,7 +91,8 @@ class SyntheticScan:
         generator = np.random.PCG64([stream, self.seed]).advance(rows.start * words_per_row)
         words: NDArray[np.uint64] = generator.random_raw((len(rows), words_per_row))
         draws = words.astype("<u8", copy=False).view("<u2")[:, : self.settings.columns]
-        return _normal_quantiles().take(draws, mode="wrap")  # Every draw is in range, and this mode does not check.
+        # Every draw is in range, and this mode does not check.
+        return np.asarray(_normal_quantiles().take(draws, mode="wrap"))
 
 
 def transmission(integrals: Floats) -> Floats:

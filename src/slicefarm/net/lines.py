@@ -44,7 +44,10 @@ async def serve_line(
 ) -> web.StreamResponse:
     """`answer` gets each call's path and its message, still encoded."""
     line = web.WebSocketResponse(compress=False, max_msg_size=_MAX_CALL_BYTES, receive_timeout=_IDLE_S)
-    await line.prepare(request)
+    try:
+        await line.prepare(request)
+    except ConnectionError:  # The caller gave up while it waited to be let in.
+        return web.Response(status=503)
     with contextlib.suppress(TimeoutError, ConnectionError):
         while (frame := await line.receive()).type == aiohttp.WSMsgType.BINARY:
             reply: tuple[object, tuple[int, str, str] | None]

@@ -217,3 +217,10 @@ Each was shown by its test before it was fixed. None was seen on a running clust
 - Found by: `checker day`. We first blamed the pools above, and then the checker's own. Both leaked, and neither was the main cause.
 - Cause: 14 groups read more than the 32 ended scans that were kept in memory, and all misses queued behind one lock.
 - Fix: the cache is bounded by records, and different scans load side by side.
+
+### A slow archive never got anywhere
+- Symptom: "Archiving is held up" for minutes, on a network file system that took a second a file.
+- Found by: following the deployment guide on separate machines.
+- Cause: a batch of 256 small blobs outlasted its request, so none of it counted.
+- Fix: a store works on a batch for 3 s, and the rest comes in the next round.
+- Test: `store/test_archive.py`

@@ -8,7 +8,8 @@ import contextlib
 import os
 import secrets
 import shutil
-from collections.abc import Callable
+import time
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -24,6 +25,7 @@ from slicefarm.store.disk import Disk
 from slicefarm.store.shelf import NoCopyError
 
 _DESCRIPTION = "scan.json"
+_BATCH_S = 3.0
 
 
 class ArchiveService:
@@ -47,7 +49,7 @@ class ArchiveService:
 
         def write() -> None:
             folder.mkdir(mode=0o700, exist_ok=True)  # But never the archive itself, which may just not be mounted.
-            for name in asked.blobs:
+            for name in _for_a_while(asked.blobs):
                 if not _is_sound(folder / name):
                     with contextlib.suppress(NoCopyError):
                         _write_whole(folder / name, self._disk.read_whole(asked.scan_id, name))
@@ -63,7 +65,8 @@ class ArchiveService:
     async def _check(self, request: web.Request) -> web.Response:
         """Answers with the blobs that are sound there."""
         asked = await read_message(request, ArchiveRequest)
-        return await self._answer(lambda: [n for n in asked.blobs if _is_sound(self._folder / asked.scan_id / n)])
+        folder = self._folder / asked.scan_id
+        return await self._answer(lambda: [name for name in _for_a_while(asked.blobs) if _is_sound(folder / name)])
 
     async def _list_scans(self, _: web.Request) -> web.Response:
         return await self._answer(lambda: [folder.name for folder in self._folder.iterdir()])
@@ -81,6 +84,15 @@ class ArchiveService:
             return message_response(await asyncio.get_running_loop().run_in_executor(self._thread, work))
         except OSError as error:
             raise unavailable(f"The archive {self._folder} cannot be used: {error.strerror}.") from error
+
+
+def _for_a_while(names: list[str]) -> Iterator[str]:
+    """The first, and as many more as fit. On a slow file system a whole batch would outlast its request."""
+    deadline = time.monotonic() + _BATCH_S
+    for name in names:
+        yield name
+        if time.monotonic() > deadline:
+            return
 
 
 def _write_whole(path: Path, content: Bytes) -> None:

@@ -1,0 +1,26 @@
+import itertools
+from types import SimpleNamespace
+
+from aiohttp import web
+from aiohttp.test_utils import TestServer
+
+from slicefarm.blobs.format import pack_slice
+from slicefarm.blobs.protocol import ArchiveRequest
+from slicefarm.net.calls import call, open_session
+from slicefarm.store.archive import ArchiveService
+from slicefarm.store.disk import Disk
+
+
+async def test_on_a_slow_file_system_a_batch_is_cut_short_and_what_was_done_counts(tmp_path, monkeypatch):
+    monkeypatch.setattr("slicefarm.store.archive.time", SimpleNamespace(monotonic=itertools.count(step=2).__next__))
+    names = [f"slices.{row}.ab" for row in range(5)]
+    disk = Disk(tmp_path / "store", print, print)
+    disk.write("0a", {name: pack_slice(name, b"pixels!!") for name in names})
+    (tmp_path / "archive").mkdir()
+    app = web.Application()
+    app.add_routes(ArchiveService(tmp_path / "archive", disk).routes())
+    async with TestServer(app) as server, open_session("token") as session:
+        request = ArchiveRequest("0a", names)
+        await call(session, str(server.make_url("/archive/writes")), request, type(None), 5)
+        assert await call(session, str(server.make_url("/archive/checks")), request, list[str], 5) == names[:2]
+    assert sorted(file.name for file in tmp_path.glob("archive/0a/*")) == names[:2]

@@ -1,4 +1,5 @@
 from slicefarm.coordinator.core.upkeep.audits import Audits, Outcome
+from tests.coordinator.stage import Stage, settings
 
 
 def test_scans_that_keep_asking_cannot_starve_an_old_one_that_lost_a_copy():
@@ -32,3 +33,13 @@ def test_a_known_repair_overtakes_a_sweep_in_every_round():
         turns.append(audits.begin_next(0))
         audits.finished(turns[-1], outcome, 0)
     assert turns == ["damaged", "damaged", "new", "old"]
+
+
+def test_a_frame_that_is_committed_after_its_holder_was_drained_gets_an_audit():
+    stage = Stage()
+    scan = stage.accept("g/a", settings())
+    stage.save(scan, ["flats/0"])
+    assert stage.farm.audits.begin_next(0) is None
+    stage.farm.draining_requested("s0", True)
+    stage.save(scan, ["projections/0"])
+    assert stage.farm.audits.begin_next(0) == scan.id

@@ -1,7 +1,8 @@
 import pytest
+from msgspec.structs import replace
 
 from slicefarm.model.messages import Task
-from tests.coordinator.stage import Stage, kestrel, settings
+from tests.coordinator.stage import Stage, kestrel, settings, worker_report
 
 
 def test_a_live_scan_is_shared_out_evenly_at_once():
@@ -235,3 +236,39 @@ def test_a_row_stays_awaited_between_a_readers_short_waits():
     assert stage.report("w0", []).scans[0].awaited == [3]
     stage.wait(1)
     assert stage.report("w0", []).scans[0].awaited == []
+
+
+def test_a_restarted_worker_frees_the_rows_of_its_last_run_at_once():
+    stage = Stage()
+    stage.accept("g/a", settings())
+    lost = stage.rows("w0")
+    del stage.workers["w0"]
+    stage.farm.worker_reported(replace(worker_report("w0"), boot="again"))
+    stage.wait(0.1)
+    assert lost and not stage.rows("w0")
+    assert sorted(stage.rows("again") + stage.rows("w1")) == list(range(64))
+    assert [worker.name for worker in stage.farm.cluster_status("leader").workers] == ["w0", "w1"]
+
+
+def test_two_running_workers_of_one_name_both_keep_their_rows():
+    stage = Stage(workers=1)
+    stage.farm.worker_reported(twin := replace(worker_report("w0"), boot="twin"))
+    stage.wait(0.1)
+    stage.accept("g/a", settings())
+    for _ in range(5):
+        stage.farm.worker_reported(twin)
+        stage.farm.time_passed(0.1)
+        assert len(stage.rows("w0")) == len(stage.rows("twin")) == 32
+
+
+def test_a_worker_that_says_it_is_leaving_gives_up_its_rows_and_gets_no_more():
+    stage = Stage()
+    stage.accept("g/a", settings())
+    held = [(task, 5) for task in stage.tasks("w0")]
+    del stage.workers["w0"]
+    stage.farm.worker_reported(worker_report("w0", tasks=held, leaving=True))
+    stage.report("w0", held)  # An earlier report, overtaken on its way.
+    stage.wait(0.1)
+    stage.accept("g/b", settings())
+    assert not stage.rows("w0") and len(stage.rows("w1")) == 128
+    assert stage.farm.counters["expired_leases"] == 0

@@ -15,10 +15,10 @@ STORES = {
 BLOB = blob_name("slices/0", "d1")
 
 
-def plan(holders, disks, ended=False, damaged=()):
+def plan(holders, disks, ended=False, damaged=(), draining=()):
     listings = {store: Listing(set(blobs), {BLOB} if store in damaged else set(), "") for store, blobs in disks.items()}
     records = {"slices/0": Record("d1", holders)} if holders else {}
-    return plan_repairs(records, listings, STORES, list(disks), ended)
+    return plan_repairs(records, listings, STORES, list(disks), ended, draining)
 
 
 def test_a_lost_copy_is_made_again_on_another_machine():
@@ -33,6 +33,19 @@ def test_two_copies_on_one_machine_count_as_one_and_neither_is_dropped():
 def test_a_copy_without_a_record_stays_until_nobody_can_commit_it():
     assert plan((), {"a": [BLOB]}).drops == {}
     assert plan((), {"a": [BLOB]}, ended=True).drops == {"a": [BLOB]}
+
+
+def test_a_copy_without_a_record_leaves_a_draining_store_once_two_other_machines_have_it():
+    disks = {"a": [], "a2": [], "b": [], "c": [BLOB]}
+    for target in ("a", "b"):
+        repairs = plan((), disks, draining={"c"})
+        assert ([copy.target for copy in repairs.copies], repairs.drops) == ([target], {})
+        disks[target] = [BLOB]
+    assert plan((), disks | {"a2": [BLOB], "b": []}, draining={"c"}).drops == {}
+    assert plan((), disks, draining={"b", "c"}).drops == {}
+    repairs = plan((), disks, draining={"c"})
+    assert (repairs.copies, repairs.drops, repairs.holders, repairs.at_risk) == ([], {"c": [BLOB]}, {}, False)
+    assert plan(("c", "a"), disks | {"c": []}, draining={"c"}).holders == {"slices/0": ("a", "b")}
 
 
 def test_the_loser_of_a_conflict_and_a_third_copy_are_dropped():

@@ -1,10 +1,13 @@
 """`nodes`, `drain` and `archive`, as an operator runs them."""
 
 import json
+import subprocess
+import sys
 
 from tests.export.readers import assert_holds
 from tests.system.commands import refusal, slicefarm
 from tests.system.scans import random_scan
+from tests.waiting import eventually
 
 
 def says(farm, *arguments):
@@ -31,6 +34,22 @@ def test_a_drained_node_can_be_stopped(start_farm):
     farm.kill("store-0")
     farm.kill("store-1")
     farm.check(scan)
+
+
+def test_a_drain_that_cannot_end_names_its_scan_and_what_to_do(start_farm):
+    farm = start_farm(workers=1)
+    farm.run(scan := random_scan())
+    farm.kill("store-1")
+    eventually(lambda: not farm.cluster()["stores"][1]["healthy"])
+    command = [sys.executable, "-m", "slicefarm", "drain", "store-0", "--cluster", farm.file]
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as draining:
+        try:
+            assert scan.name in next(line for line in draining.stderr if "still holds" in line)
+            assert "two other machines" in next(line for line in draining.stderr if "still holds" not in line)
+            farm.restart("store-1")
+            assert draining.wait() == 0
+        finally:
+            draining.kill()
 
 
 def test_archived_scans_are_marked_and_can_be_exported(start_farm, tmp_path):

@@ -62,3 +62,14 @@ def test_a_coordinator_killed_mid_scan_loses_no_task_and_little_work(start_farm,
     farm.check(scan)
     eventually(lambda: len(farm.workers()) == 3 and farm.total("leased_rows") == 0)
     assert scan.updates <= farm.total("updates") < 1.05 * scan.updates, farm.cluster()["counters"]
+
+
+def test_a_worker_that_is_told_to_stop_hands_back_its_rows_without_a_lease_running_out(start_farm):
+    farm = start_farm(workers=2)
+    farm.open(scan := random_scan(rows=32))
+    eventually(lambda: farm.workers()["worker-0"]["leased_rows"])
+    farm.signal("worker-0", signal.SIGTERM)
+    eventually(lambda: not farm.workers()["worker-0"]["healthy"])
+    farm.send(scan, scan.slots)
+    farm.check(scan)
+    assert farm.cluster()["counters"]["expired_leases"] == 0

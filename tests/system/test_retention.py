@@ -4,6 +4,8 @@ import json
 import shutil
 from pathlib import Path
 
+from slicefarm.blobs.format import pack_frame
+from slicefarm.model.records import blob_name
 from tests.system.farm import problem_code, scan_path
 from tests.system.scans import random_scan
 from tests.system.test_reruns import as_if_sent, rerun
@@ -113,3 +115,21 @@ def test_a_store_and_a_worker_that_were_drained_during_a_scan_can_be_taken_away(
     farm.check(scan)
     assert farm.ask("DELETE", "/v1/cluster/draining/worker-0").status_code == 200
     assert not farm.workers()["worker-0"]["draining"]
+
+
+def test_a_drain_ends_beside_a_stalled_scan_and_keeps_a_copy_that_could_still_be_committed(start_farm):
+    farm = start_farm(stores=3, workers=1, stall_after_s=1)
+    farm.open(scan := random_scan())
+    farm.send(scan, scan.slots[:-1])
+    farm.wait(scan, "stalled")
+    uncommitted = blob_name("/".join(map(str, scan.slots[-1])), "0" * 32)
+    (blobs_on(farm, "store-0")[0].parent / uncommitted).write_bytes(pack_frame(uncommitted, bytes(64), 64, 2))
+    assert farm.ask("PUT", "/v1/cluster/draining/store-0").status_code == 200
+    eventually(lambda: farm.cluster()["stores"][0]["scans_to_move"] == 0)
+    assert farm.status(scan)["state"] == "stalled" and not blobs_on(farm, "store-0")
+    assert [blob.name for blob in blobs_on(farm)].count(uncommitted) == 2
+
+    farm.kill("store-0")
+    farm.send(scan, scan.slots[-1:])
+    farm.check(scan)
+    eventually(lambda: uncommitted not in [blob.name for blob in blobs_on(farm)])

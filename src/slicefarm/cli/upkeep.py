@@ -1,6 +1,8 @@
 """Commands that look after a running cluster: its nodes, and its archive."""
 
 import asyncio
+import math
+import time
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -15,6 +17,11 @@ if TYPE_CHECKING:
     from slicefarm.client import AsyncClient
 
 _POLL_S = 0.25
+_ADVISE_AFTER_S = 10.0
+_ADVICE = (
+    "A copy leaves once two other machines have it. If this lasts, see with `slicefarm nodes` that stores on two are "
+    "up and have room. If they are, look for a damaged copy in the logs, and cancel its scan if that has stalled."
+)
 
 _Wait = Annotated[bool, typer.Option(help="Wait until it is done. The cluster carries on either way.")]
 
@@ -38,9 +45,15 @@ def drain(
         found, told = await client.drain(node, not undo), None
         if undo or not wait:
             return f"{node} is {'back in use' if undo else 'draining'}."
+        advise_at_s = math.inf
         while left := _left_to_drain(found, node):
             if left != told:
                 typer.echo(f"{node} {(told := left)}.", err=True)
+                holds_copies = any(store.name == node and store.scans_to_move for store in found.stores)
+                advise_at_s = time.monotonic() + _ADVISE_AFTER_S if holds_copies else math.inf
+            elif time.monotonic() > advise_at_s:
+                typer.echo(_ADVICE, err=True)
+                advise_at_s = math.inf
             await asyncio.sleep(_POLL_S)
             found = await client.cluster()
         return f"{node} is empty, and can be stopped."
@@ -84,7 +97,8 @@ def _left_to_drain(cluster: ClusterStatus, node: str) -> str | None:
     if store and store.scans_to_move is None:
         return "has not said yet what it holds" if store.healthy else "does not answer, so what it holds is unknown"
     if store and store.scans_to_move:
-        return f"still holds copies of {store.scans_to_move:,} scan{'s' * (store.scans_to_move > 1)}"
+        names = ", ".join(store.some_to_move) + " and more" * (store.scans_to_move > len(store.some_to_move))
+        return f"still holds copies of {store.scans_to_move:,} scan{'s' * (store.scans_to_move > 1)}: {names}"
     if worker and worker.leased_rows:
         return "is finishing its rows"
     return None if cluster.admitting else "is waiting for a new leader to hear from every node"

@@ -83,7 +83,7 @@ class Auditor:
                 if name in self._farm.fleet.draining and self._farm.fleet.is_up(name):
                     with contextlib.suppress(Problem):
                         held = self._headers(await self._stores.list_scans(name))
-                store.scans_to_move = None if held is None else len(held)
+                store.scans_to_move = None if held is None else sorted(self._farm.catalog.names[h.id] for h in held)
                 for header in held or ():
                     self._farm.audits.add(header.id, routine=True)
             await asyncio.sleep(_RETRY_S)

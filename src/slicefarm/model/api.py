@@ -108,6 +108,8 @@ class StoreStatus(msgspec.Struct, frozen=True):
     scans_to_move: int | None = None
     """While it is draining and answers: the scans that it still has copies of. At 0 it can be removed."""
     total_bytes: int = 0
+    some_to_move: list[str] = []
+    """The names of up to three of those scans."""
 
 
 class ClusterStatus(msgspec.Struct, frozen=True):

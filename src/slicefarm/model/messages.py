@@ -59,6 +59,8 @@ class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
     """A transfer has made no headway for much longer than usual."""
     returning: bool = False
     """Large slices are waiting for the network."""
+    leaving: bool = False
+    """This is its last report."""
     term: str = ""
     cursors: dict[str, int] = {}
     """How much of each scan's frame feed it has heard in that term."""

@@ -38,6 +38,7 @@ log = logging.getLogger(__name__)
 
 _FETCH_LANES = 3
 _RETRY_S = 0.2
+_LEAVE_TAKING_S = 0.5
 _CALIBRATE_EVERY_S = 30.0
 _PREVIEW_REST_FACTOR = 3
 
@@ -49,7 +50,11 @@ async def run_worker(config: ClusterConfig, name: str, settings: WorkerSettings)
         contextlib.aclosing(LeaderLine(session, config, "nodes")) as leader,
     ):
         with contextlib.ExitStack() as stack:
-            await _Worker(config, name, settings, Stores(session, config, "nodes"), leader, stack).run()
+            worker = _Worker(config, name, settings, Stores(session, config, "nodes"), leader, stack)
+            try:
+                await worker.run()
+            finally:
+                await worker.take_leave()
 
 
 class _Worker:
@@ -87,6 +92,13 @@ class _Worker:
             self._keep_stepping(self._search_a_center),
             self._keep_stepping(self._calibrate_if_idle),
         )
+
+    async def take_leave(self) -> None:
+        """Saves the wait for its leases to run out, in which it would even be dealt more rows."""
+        if self._conveyor.term:
+            with contextlib.suppress(TimeoutError, Problem):
+                async with asyncio.timeout(_LEAVE_TAKING_S):
+                    await self._leader.call("/workers", replace(self._report(), leaving=True), WorkerOrders)
 
     async def _keep_stepping(self, step: Callable[[], Awaitable[None]]) -> None:
         """Each step's locals end with it, so a finished job's memory is freed at once."""

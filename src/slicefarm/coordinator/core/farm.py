@@ -132,6 +132,8 @@ class Farm:
         for slot, record in new.items():
             scan.remember(slot, record)
             scan.last_frame_s = self.fleet.now_s
+            if not self.fleet.draining.isdisjoint(record.holders):  # Its copies may have moved before it was committed.
+                self.audits.add(scan.id)
         if new and scan.header.phase == "stalled":
             self.catalog.change_phase(scan, "active")
         if new and not scan.unsaved:

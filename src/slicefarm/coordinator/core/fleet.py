@@ -6,6 +6,8 @@ from collections import deque
 from collections.abc import Mapping, Set
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from slicefarm.model.api import LeaseStatus, StoreStatus, WorkerStatus
 from slicefarm.model.config import ClusterConfig, StoreNode
 from slicefarm.model.messages import HEARTBEAT_S, StoreReport, Task, WorkerReport
@@ -64,6 +66,8 @@ class Worker:
     """Its next orders should not wait."""
     set_aside: bool = False
     """It returned other bytes than the published ones."""
+    gone: bool = False
+    """It said that it was leaving, or another has started under its name since it last reported."""
     moving_s: float = 0
     """When it last reported that it was not stuck."""
 
@@ -75,7 +79,7 @@ class Store:
     heard_s: float = 0
     lost: bool = False
     disk: Gauge = field(default_factory=Gauge)
-    scans_to_move: int | None = None
+    scans_to_move: list[str] | None = None
 
 
 class Fleet:
@@ -94,7 +98,14 @@ class Fleet:
         self._returns_cross_link = config.placement == "tier"
 
     def worker_reported(self, report: WorkerReport) -> Worker:
+        if report.boot not in self.workers and not report.term:
+            for earlier in self.workers.values():
+                if earlier.report.name == report.name:
+                    earlier.gone, earlier.leases = True, {}
         worker = self.workers.setdefault(report.boot, Worker(report, self.now_s))
+        worker.gone = report.leaving or worker.report.leaving
+        if worker.gone:  # Its reports may overtake each other, and the last one stands.
+            report, worker.leases, worker.has_news = replace(report, leaving=True), {}, True
         self._returned_bytes += report.usage.returned_bytes - worker.report.usage.returned_bytes
         worker.report, worker.heard_s = report, self.now_s
         worker.moving_s = worker.moving_s if report.stuck else self.now_s
@@ -128,7 +139,7 @@ class Fleet:
         return self.hold_s - share * (self.hold_s - HEARTBEAT_S) / 3
 
     def is_healthy(self, worker: Worker) -> bool:
-        return self.now_s - worker.heard_s <= LEASE_S and not worker.set_aside
+        return self.now_s - worker.heard_s <= LEASE_S and not worker.set_aside and not worker.gone
 
     def healthy_workers(self) -> list[Worker]:
         return [worker for worker in self.workers.values() if self.is_healthy(worker)]
@@ -162,7 +173,8 @@ class Fleet:
                 self.is_up(n),
                 s.report.free_bytes if s.report else 0,
                 draining=n in self.draining,
-                scans_to_move=s.scans_to_move,
+                scans_to_move=None if s.scans_to_move is None else len(s.scans_to_move),
+                some_to_move=(s.scans_to_move or [])[:3],
                 total_bytes=s.report.total_bytes if s.report else 0,
             )
             for n, s in self.stores.items()

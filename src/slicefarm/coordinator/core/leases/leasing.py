@@ -91,7 +91,8 @@ class Leasing:
         self._counters["adopted_leases"] += 1
 
     def _may_work_on(self, worker: Worker, scan: Scan) -> bool:
-        return scan.header.phase == "active" and not worker.set_aside and worker.report.engine == scan.header.engine
+        is_able = self._fleet.is_healthy(worker) and worker.report.engine == scan.header.engine
+        return scan.header.phase == "active" and is_able
 
     def _leases(self, scan: Scan) -> list[tuple[Worker, Lease]]:
         workers = self._fleet.workers.values()

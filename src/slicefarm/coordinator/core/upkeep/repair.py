@@ -50,6 +50,15 @@ def plan_repairs(
 
     repairs, moves, planned = Repairs(), list[Copy](), Counter[str]()
     homes = [store for store in targets if stores[store].zone == "tier" and store not in draining]
+
+    def next_copy(blob: str, source: str, staying: list[str]) -> Copy | None:
+        taken = {stores[store].failure_domain for store in staying}
+        if not (free := [store for store in homes if stores[store].failure_domain not in taken]):
+            return None
+        target = min(free, key=lambda store: planned[store] + len(listings[store].sound))
+        planned[target] += 1
+        return Copy(blob, source, target)
+
     found: defaultdict[str, list[str]] = defaultdict(list)
     for store, listing in listings.items():
         for blob in listing.sound:
@@ -69,14 +78,20 @@ def plan_repairs(
             repairs.holders[slot] = tuple(dict.fromkeys([*kept, *record.holders]))[:2]
         staying = [store for store in kept if not must_leave(store)]
         if len(staying) < 2:
-            taken = {stores[store].failure_domain for store in staying}
-            free = [t for t in homes if stores[t].failure_domain not in taken]
-            if free:
-                target = min(free, key=lambda store: planned[store] + len(listings[store].sound))
-                planned[target] += 1
-                (repairs.copies if len(kept) < 2 else moves).append(Copy(blob, kept[0], target))
+            if copy := next_copy(blob, kept[0], staying):
+                (repairs.copies if len(kept) < 2 else moves).append(copy)
             else:
                 repairs.short += 1
+
+    # With no record yet, a paused writer could still commit a copy. So it leaves a draining store like a saved one.
+    moved: set[str] = set()
+    for blob in sorted({b for s in listings if s in draining for b in listings[s].sound | listings[s].damaged}):
+        if not ended and blob_slot(blob) not in records and found[blob]:
+            staying = one_a_machine([store for store in found[blob] if store not in draining], stores)
+            if len(staying) >= 2:
+                moved.add(blob)
+            elif copy := next_copy(blob, (staying or found[blob])[0], staying):
+                moves.append(copy)
     repairs.copies += moves
 
     for store, listing in listings.items():
@@ -84,8 +99,8 @@ def plan_repairs(
             slot = blob_slot(blob)
             if slot in keepers:
                 needless = blob != keepers[slot][0] or store not in keepers[slot][1]
-            else:  # With no record yet, a paused writer could still commit this very copy.
-                needless = ended and slot not in records
+            else:
+                needless = (ended and slot not in records) or (blob in moved and store in draining)
             if needless:
                 repairs.drops[store].append(blob)
     return repairs

@@ -104,6 +104,62 @@ def test_live_view_straight_after_an_abort_does_not_complete_the_scan(farm, brid
     assert farm.status(scan)["saved_frames"] == 13
 
 
+def begin_and_break_off(farm, bridges, shooter, scan):
+    bridge = connect(bridges, farm, shooter.camera, *PLAN, "--scans", 1)
+    for kind, frames in scan.frames.items():
+        shooter.shoot(kind, frames[:9])
+    bridge.name(scan)
+    eventually(lambda: farm.status(scan)["saved_frames"] == 13)
+    return bridge
+
+
+def test_without_tomoscan_live_view_after_an_abort_does_not_complete_the_scan(farm, bridges, start_camera):
+    bridge = begin_and_break_off(farm, bridges, shooter := Shooter(start_camera()), scan := new_scan())
+    shooter.time_s += 0.3
+    shooter.shoot("projections", new_scan().frames["projections"])
+    bridge.exits(3)
+    assert "never came: projections 9-11." in bridge.log and farm.status(scan)["saved_frames"] == 13
+
+
+@pytest.mark.parametrize("pause_s", [0.3, 30])
+def test_a_scan_whose_rest_may_be_live_view_is_finished_only_under_a_warning(farm, bridges, start_camera, pause_s):
+    bridge = begin_and_break_off(farm, bridges, shooter := Shooter(start_camera()), scan := new_scan())
+    shooter.time_s += pause_s
+    shooter.shoot("projections", scan.frames["projections"][9:])
+    bridge.exits(0)
+    assert [farm.status(scan)[field] for field in ("state", "saved_frames", "final_slices")] == ["cancelled", 13, 0]
+    scan.name += ".2"
+    farm.check(scan)
+    (warning,) = [text for text in farm.get(f"{scan_path(scan.name)}/recipe").json()["warnings"] if "live" in text]
+    assert "projection 9" in warning and warning in farm.status(scan)["warnings"] and warning in bridge.log
+
+
+def test_a_scan_that_someone_cancelled_is_not_carried_on_under_a_warning(farm, bridges, start_camera):
+    bridge = begin_and_break_off(farm, bridges, shooter := Shooter(start_camera()), scan := new_scan())
+    assert farm.ask("POST", f"{scan_path(scan.name)}/cancel").status_code == 200
+    shooter.time_s += 1
+    shooter.shoot("projections", scan.frames["projections"][9:])
+    bridge.exits(3)
+    assert "remaining frames were dropped" in bridge.log
+    assert farm.ask("GET", scan_path(f"{scan.name}.2")).status_code == 404
+
+
+def test_a_warning_that_comes_during_an_outage_survives_a_stop(start_farm, bridges, start_camera):
+    farm = start_farm(workers=1)
+    bridge = begin_and_break_off(farm, bridges, shooter := Shooter(start_camera()), scan := new_scan())
+    farm.kill("ledger-0")
+    shooter.time_s += 1
+    shooter.shoot("projections", scan.frames["projections"][9:])
+    bridge.says("may be live view")
+    bridge.stops(4)
+    farm.restart("ledger-0")
+    bridges.start(farm, "deliver").exits(0)
+    assert farm.status(scan)["state"] == "cancelled"
+    scan.name += ".2"
+    farm.check(scan)
+    assert any("may be live view" in warning for warning in farm.status(scan)["warnings"])
+
+
 def test_lost_frames_shift_no_angle_and_a_lost_leading_flat_costs_no_scan(start_farm, bridges, start_camera):
     farm, shooter, gappy, short = start_farm(stall_after_s=1), Shooter(start_camera()), new_scan(), new_scan()
     bridge = connect(bridges, farm, shooter.camera, *PLAN, "--scans", 2)

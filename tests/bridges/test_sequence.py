@@ -26,10 +26,11 @@ class Beamline:
         self.sequencer = Sequencer(self.assembly, "camera", pause_s=2)
         self.next_id, self.restart_at, self.after, self.time_s = first_id, restart_at, after, 0.0
         self.truth, self.scans, self.warned = {}, itertools.count(), {}
+        self.doubted = []
 
-    def frames(self, kind, indexes, scan="live", lost=(), reconnected=False):
-        for index in indexes:
-            number, self.next_id, self.time_s = self.next_id, self.after(self.next_id), self.time_s + 0.1
+    def frames(self, kind, indexes, scan="live", lost=(), reconnected=False, steps_s=(0.1,)):
+        for index, step_s in zip(indexes, itertools.cycle(steps_s)):
+            number, self.next_id, self.time_s = self.next_id, self.after(self.next_id), self.time_s + step_s
             if (kind, index) not in lost:
                 self.truth[serial := len(self.truth)] = scan, kind, index
                 self.sequencer.take(Frame(serial, number, SHAPE), kind, self.time_s, self.plan, "now", reconnected)
@@ -55,6 +56,19 @@ class Beamline:
             if kind == "projections" and abort_at:
                 break
 
+    def begin(self, projections, steps_s):
+        for kind, indexes in self.phases()[: len(self.plan.before)]:
+            self.pause()
+            self.frames(kind, indexes, 0)
+        self.pause()
+        self.frames("projections", range(projections), 0, steps_s=steps_s)
+
+    def is_marked(self):
+        """Whether the only scan has a warning in place of a proof."""
+        self.sequencer.stop()
+        (scan,) = self.assembly.scans
+        return bool(scan.doubt)
+
     def stop(self):
         """Checks what must always hold, and returns the frames that each scan lacks, by its number."""
         self.sequencer.stop()
@@ -62,6 +76,8 @@ class Beamline:
         for scan in self.assembly.scans:
             (source,) = {self.truth[serial][0] for kind, _, serial in scan.unsaved() if kind == "projections"}
             assert source not in lacking
+            if scan.doubt:
+                self.doubted.append(source)
             if warned := [kind for kind in FRAME_KINDS if f"leading {kind} follow a scan" in " ".join(scan.notes)]:
                 self.warned[source] = warned
             for kind, index, serial in scan.unsaved():
@@ -93,7 +109,7 @@ def test_every_mode_gives_whole_scans_with_live_view_between_them(flats, darks, 
         if beamline.plan.before:
             beamline.frames(beamline.phases()[-1][0], range(live_frames))
     beamline.scan()
-    assert beamline.stop() == {0: [], 1: [], 2: [], 3: []}
+    assert beamline.stop() == {0: [], 1: [], 2: [], 3: []} and not beamline.doubted
     # Where ids restart, brief live view reads exactly like a scan that lost both its ends.
     is_in_doubt = restart_at is not None and bool(beamline.plan.before) and not beamline.plan.after
     assert [beamline.truth[aside.serial] for aside in beamline.assembly.aside] == [
@@ -154,7 +170,7 @@ def test_projections_whose_origin_nothing_proves_get_no_angle():
 def test_an_id_that_wraps_in_mid_scan_shifts_no_angle(first_id, after):
     beamline = Beamline(first_id=first_id, after=after)
     beamline.scan(projections(7))
-    assert beamline.stop() == {0: projections(7)}
+    assert beamline.stop() == {0: projections(7)} and bool(beamline.doubted) == (first_id == 100)
 
 
 @pytest.mark.parametrize("restart_at", [None, 1])
@@ -172,12 +188,90 @@ def test_an_aborted_scan_takes_nothing_from_live_view_or_the_next_scan(flats, da
     assert [slot for slot in lacking[1] if slot[0] == "projections"] == projections(*range(4, 10))
 
 
-def test_a_scan_that_pauses_and_resumes_is_whole():
+def test_a_scan_that_pauses_and_resumes_is_whole_with_a_warning():
     beamline = Beamline()
     beamline.scan(abort_at=4)
     beamline.pause()
     beamline.frames("projections", range(4, 10), 0)
-    assert beamline.stop() == {0: []}
+    assert beamline.stop() == {0: []} and "projection 4" in beamline.assembly.scans[0].doubt
+
+
+@pytest.mark.parametrize("live_frames", [2, 7, 40])
+@pytest.mark.parametrize(("scan_s", "gap_s", "live_s"), [(0.01, 0.2, 0.01), (0.01, 1.5, 0.1), (0.3, 1.5, 0.3)])
+def test_live_view_soon_after_an_abort_gets_no_place_in_the_scan(scan_s, gap_s, live_s, live_frames):
+    beamline = Beamline()
+    beamline.begin(4, [scan_s])
+    beamline.time_s += gap_s
+    beamline.frames("projections", range(live_frames), steps_s=[live_s])
+    assert beamline.stop() == {0: projections(*range(4, 10))} and not beamline.doubted
+    assert len(beamline.assembly.aside) <= ANGLES, "live view must not fill the disk"
+
+
+@pytest.mark.parametrize(
+    ("scan_s", "gap_s", "live_s", "live_frames"),
+    [(0.01, 0.2, 0.01, 6), (0.01, 40, 0.01, 6), (1, 1, 0.1, 6), (0.01, 0, 0.03, 6), (0.1, 0, 0.1, 7), (1, 1, 0.1, 30)],
+    ids=["short gap", "long gap", "quicker", "slower", "in step but too many", "quicker and too many"],
+)
+def test_frames_that_may_be_live_view_complete_no_scan_without_a_warning(scan_s, gap_s, live_s, live_frames):
+    beamline = Beamline()
+    beamline.begin(4, [scan_s])
+    beamline.time_s += gap_s
+    beamline.frames("projections", range(live_frames), steps_s=[live_s])
+    assert beamline.is_marked()
+
+
+def test_live_view_whose_ids_restart_in_step_completes_no_scan_without_a_warning():
+    beamline = Beamline()
+    beamline.begin(4, [0.1])
+    beamline.next_id = 1
+    beamline.frames("projections", range(6))
+    assert beamline.is_marked()
+
+
+_SOUND_STEPS_S = {
+    "fly": [0.01],
+    "jitter": [0.002, 0.019, 0.01, 0.0, 0.03],
+    "stamped late, then catching up": [*[0.05] * 4, 0.25, *[0.0] * 4, *[0.05] * 191],
+    "steps": [0.9, 1.4, 0.6, 1.1, 1.0, 0.7, 1.5],
+    "steps longer than a pause": [6.0, 9.0, 5.0, 12.0],
+    "bursts": [0.01] * 2 + [1.0],
+}
+
+
+@pytest.mark.parametrize("angles", [10, 200])
+@pytest.mark.parametrize("steps_s", _SOUND_STEPS_S.values(), ids=_SOUND_STEPS_S)
+def test_sound_scans_have_no_warning_and_end_with_a_brief_silence(steps_s, angles):
+    beamline = Beamline(NumAngles=angles)
+    beamline.begin(angles, steps_s)
+    beamline.sequencer.paused()
+    beamline.sequencer.heard_nothing_for(1.25 * max(steps_s[:16]) + 0.3)
+    assert beamline.assembly.scans[0].ended
+    assert beamline.stop() == {0: []} and not beamline.doubted
+
+
+@pytest.mark.parametrize("name", ["fly", "jitter", "stamped late, then catching up", "steps"])
+def test_a_sound_scan_is_sent_as_it_comes_but_for_its_last_projection(name):
+    beamline = Beamline(NumAngles=200)
+    beamline.begin(200, _SOUND_STEPS_S[name])
+    assert len(beamline.assembly.open.placed["projections"]) == 199
+
+
+def test_live_view_soon_after_a_whole_scan_is_left_out_and_raises_no_doubt():
+    beamline = Beamline()
+    beamline.begin(ANGLES, [0.01])
+    beamline.time_s += 0.3
+    beamline.frames("projections", range(40), steps_s=[0.01])
+    assert beamline.stop() == {0: []} and not beamline.doubted and not beamline.reports_loss
+
+
+def test_with_tomoscans_word_nothing_waits_and_a_pause_raises_no_doubt():
+    beamline = Beamline()
+    beamline.tomoscan_says(running=True)
+    beamline.begin(4, [0.01])
+    beamline.time_s += 1
+    beamline.frames("projections", range(4, 10), 0)
+    assert beamline.assembly.scans[0].ended
+    assert beamline.stop() == {0: []} and not beamline.doubted
 
 
 def test_flats_in_mid_scan_do_not_make_its_rest_a_new_scan():
@@ -297,6 +391,7 @@ def test_no_loss_gives_a_frame_the_wrong_scan_kind_or_angle_or_goes_unreported(f
     for lost in [(), *losses, ()]:
         beamline.scan(lost)
     lacking = beamline.stop()
+    assert not beamline.doubted
     for scan in beamline.warned:  # Since the last scan that came to anything, one has lost its last projection.
         since = max(earlier for earlier in lacking if earlier < scan)
         assert any(("projections", ANGLES - 1) in lost for lost in [(), *losses][since:scan])

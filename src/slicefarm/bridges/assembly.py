@@ -53,10 +53,18 @@ class LiveScan(msgspec.Struct, kw_only=True):
     lost: dict[str, list[tuple[FrameKind, int]]] = {}
     """By cause. Frames that never came are added at the end."""
     ended: bool = False
+    doubt: str | None = None
+    """A warning that may come after it was declared. No frame placed since then may go to a scan without it."""
 
     settings: ScanSettings | None = None
     """Once the cluster has accepted it."""
     lenders: dict[FrameKind, str] = {}
+    replaces: str | None = None
+    """The name that it had without its `doubt`, until the frames that were saved there are copied."""
+
+    @property
+    def lacks_its_warning(self) -> bool:
+        return bool(self.doubt and self.settings and self.doubt not in self.settings.notes)
 
     def unsaved(self) -> list[tuple[FrameKind, int, int]]:
         frames = ((kind, index, serial) for kind in FRAME_KINDS for index, serial in self.placed[kind].items())
@@ -146,6 +154,12 @@ class Assembly(msgspec.Struct):
             scan.placed[kind][index] = frame.serial
             scan.queue.append((kind, index))
         scan.ended = not scan.uncounted and all(len(scan.placed[kind]) == n for kind, n in scan.counts.items())
+
+    def doubt(self, text: str) -> None:
+        """About frames that are yet to be placed in the open scan."""
+        if scan := self.open:
+            scan.doubt = text
+            self.remark(f"{scan.name}: {text}")
 
     def end(self) -> None:
         """No more frames will come for the open scan, if there is one."""

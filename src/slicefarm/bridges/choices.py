@@ -63,7 +63,7 @@ class Choices:
         return Reuse(flats_from=lender("flats", self.flats_from), darks_from=lender("darks", self.darks_from))
 
     async def settings(self, client: AsyncClient, scan: LiveScan, previous: dict[str, str]) -> ScanSettings:
-        reuse, geometry, notes = self.reuse(scan, previous), scan.geometry, list(scan.notes)
+        reuse, geometry, notes = self.reuse(scan, previous), scan.geometry, [*filter(None, [scan.doubt]), *scan.notes]
         if not (scan.counts["flats"] or reuse.flats_from or self.flat_value):
             raise invalid("It has no flats. Give --flats-from or --flat-value.")
         if not (scan.counts["darks"] or reuse.darks_from):

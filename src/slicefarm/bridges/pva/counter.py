@@ -7,7 +7,7 @@ from slicefarm.model.scan import FrameKind
 
 _LONGEST_FRAME_S = 30.0
 """Assumed until two frames of one acquisition have shown the rate."""
-_JITTER = 1.25
+JITTER = 1.25
 
 
 @dataclass(frozen=True)
@@ -55,7 +55,7 @@ class Counter:
             self.restarts_with_kind = True
         restarted = step <= 0 or (relabelled and self.restarts_with_kind)
         step = 1 if restarted else step
-        usual_s = _LONGEST_FRAME_S if self.interval_s is None else self.interval_s * _JITTER
+        usual_s = _LONGEST_FRAME_S if self.interval_s is None else self.interval_s * JITTER
         paused = abs(time_s - last.time_s) > step * usual_s + self._pause_s
         self.last = tick = Tick(frame, kind, time_s, last.position + step, step - 1, relabelled, restarted, paused)
         if tick.breaks:

@@ -94,13 +94,13 @@ class Monitor:
         self._arrived.clear()
 
     def _note_silence(self, silent_s: float) -> None:
-        if silent_s < min(self._pause_s + 2 * (self._sequencer.counter.interval_s or 0), self._intake.silence_s):
-            return
-        state = self._variables.get("StartScan")
-        if state == "Done" or (state is None and silent_s > self._intake.silence_s):
-            self._sequencer.fell_silent()
-        else:
-            self._sequencer.paused()
+        if silent_s >= min(self._pause_s + 2 * (self._sequencer.counter.interval_s or 0), self._intake.silence_s):
+            state = self._variables.get("StartScan")
+            if state == "Done" or (state is None and silent_s > self._intake.silence_s):
+                self._sequencer.fell_silent()
+            else:
+                self._sequencer.paused()
+        self._sequencer.heard_nothing_for(silent_s)
         self._intake.settle()
 
     async def _take(self, value: Any) -> None:

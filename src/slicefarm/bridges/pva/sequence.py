@@ -4,15 +4,20 @@ A projection's angle follows from its distance to the scan's first projection, t
 Frames are placed as they come only while the origin is certain: the ids run on from the leading flats and darks, and
 nothing has broken the acquisition since. Otherwise they are held as *undecided* until the count proves an origin: they
 end exactly one scan's length from it. What is never proved is set aside, and gets no angle.
+
+Where a scan ends is tomoscan's word, or else judged by its `Cadence`.
 """
 
 from dataclasses import dataclass, field, replace
 
 from slicefarm.bridges.assembly import Assembly, Frame, Geometry, References
+from slicefarm.bridges.pva.cadence import Cadence
 from slicefarm.bridges.pva.counter import Counter, Tick
 from slicefarm.bridges.pva.lead import Lead
 from slicefarm.bridges.pva.plan import Plan
 from slicefarm.model.scan import FrameKind
+
+_SLACK_OF_A_PAUSE = 0.05
 
 
 @dataclass
@@ -20,6 +25,8 @@ class _Open:
     plan: Plan
     origin: int
     ids_restart: bool
+    cadence: Cadence | None
+    """Until its projections are over, if tomoscan does not say so."""
     reached: int = -1
     """The position of the latest frame placed."""
     trailing: dict[FrameKind, tuple[int, int]] = field(default_factory=dict)
@@ -54,7 +61,7 @@ class _Undecided:
 class Sequencer:
     def __init__(self, assembly: Assembly, source: str, pause_s: float) -> None:
         self._assembly, self._source = assembly, source
-        self.counter, self._lead = Counter(pause_s), Lead(assembly)
+        self.counter, self._lead, self._slack_s = Counter(pause_s), Lead(assembly), pause_s * _SLACK_OF_A_PAUSE
         self._plan: Plan | None = None
         self._when = ""
         self._open: _Open | None = None
@@ -83,6 +90,9 @@ class Sequencer:
             self._settle_trailing(tick)
             self._lead.close_run(tick, plan)
             self._decide(tick)
+        if self._open and (tick.relabelled or (tick.position >= self._open.end and not self._undecided)):
+            self._judge_ending(tick)
+        if tick.breaks:
             self._end_if_broken(tick, reconnected)
         if kind == "projections":
             self._projection(tick, plan, reconnected)
@@ -99,6 +109,11 @@ class Sequencer:
         """No frame has come for longer than an acquisition would leave."""
         self._decide(None)
 
+    def heard_nothing_for(self, silent_s: float) -> None:
+        scan = self._open
+        if scan and scan.cadence and scan.reached == scan.end - 1 and silent_s > scan.cadence.patience_s:
+            self._judge_ending(None)
+
     def fell_silent(self) -> None:
         """No more frames of this scan are to be expected."""
         self._settle_trailing(None)
@@ -112,6 +127,34 @@ class Sequencer:
         if self._plan:
             self._lead.close_run(None, self._plan)
         self._set_lead_aside(self._when, "the bridge stopped before any projections followed")
+
+    def _judge_ending(self, following: Tick | None) -> None:
+        """Places the projections that have waited, or sets them aside, now that no more of them can come."""
+        if (scan := self._open) is None or (cadence := scan.cadence) is None:
+            return
+        scan.cadence, ticks, seam = None, cadence.ticks, cadence.seam()
+        overruns = following is not None and cadence.goes_on_with(following)
+        next_kind_at = following.position if following and following.relabelled and not following.restarted else None
+        count_fits = scan.end in (scan.reached + 1, next_kind_at) and not overruns
+        kept = len(ticks) if seam is None or count_fits else max(seam, cadence.released)
+        if seam is not None and seam < kept:
+            index = ticks[seam].position - scan.origin
+            self._assembly.doubt(
+                f"The rhythm or the ids of the frames break at projection {index}. If the scan was aborted there, "
+                "the later ones may be live view, and then the slices are wrong."
+            )
+        elif seam is None and overruns:
+            self._assembly.doubt(
+                "Frames went on in step after the last projection. If the scan was aborted, "
+                "its later projections may be live view, and then the slices are wrong."
+            )
+        self._send(scan, ticks[cadence.released : kept])
+        why = "they follow a break in the rhythm, and do not end where the scan should"
+        self._assembly.set_aside(f"{self._when}/projections", [tick.frame for tick in ticks[kept:]], why)
+        scan.reached = ticks[kept - 1].position
+        if following and following.position >= scan.end and (kept < len(ticks) or not overruns):
+            self._last_placed = None  # What follows is another acquisition, and no sign of too few --angles.
+        self._complete_if_whole(scan, ticks[kept - 1])
 
     def _end_if_broken(self, tick: Tick, reconnected: bool) -> None:
         # Where ids restart, lost frames may hide that they did.
@@ -212,9 +255,6 @@ class Sequencer:
         starts = {tick.position: place for place, tick in enumerate(held.ticks) if tick.breaks or place == 0}
         if scan and origin == known:
             self._undecided = None
-            if scan.plan.running is None:
-                name, index = self._assembly.scans[-1].name, held.ticks[0].position - origin
-                self._assembly.remark(f"{name}: It resumed at projection {index}, and the count of frames fits.")
             self._place(scan, held.ticks)
         elif origin == known or origin in starts:
             self._ids_are_tight = False if not scan and known not in (None, origin) else self._ids_are_tight
@@ -280,7 +320,8 @@ class Sequencer:
         source = f"From {self._source}, with the first projection at uniqueId {origin_id} near time {first.time_s:.3f}."
         lead = {kind: References(count) for kind, count in plan.before.items()} | self._lead.take()
         self._assembly.begin(f"{when}-{origin_id}", source, first.frame.shape, geometry, lead)
-        self._open = scan = _Open(plan, origin, ids_restart=first.restarted)
+        cadence = None if plan.running else Cadence(origin + plan.angles - 1, self._slack_s)
+        self._open = scan = _Open(plan, origin, first.restarted, cadence)
         self._wary, self._spent_run, start = False, plan.run, scan.end
         for kind, count in plan.after.items():
             scan.trailing[kind] = start, self._assembly.expect(kind, count)
@@ -289,16 +330,24 @@ class Sequencer:
 
     def _place(self, scan: _Open, ticks: list[Tick]) -> None:
         for tick in ticks:
-            self._assembly.place("projections", tick.position - scan.origin, tick.frame)
+            self._send(scan, scan.cadence.add(tick) if scan.cadence else [tick])
         self._last_placed = scan.reached = ticks[-1].position
-        if scan.reached == scan.end - 1 and not scan.trailing:
-            self._complete(ticks[-1])
+        self._complete_if_whole(scan, ticks[-1])
+
+    def _send(self, scan: _Open, ticks: list[Tick]) -> None:
+        for tick in ticks:
+            self._assembly.place("projections", tick.position - scan.origin, tick.frame)
+
+    def _complete_if_whole(self, scan: _Open, last: Tick) -> None:
+        if scan.reached == scan.end - 1 and not scan.trailing and not scan.cadence:
+            self._complete(last)
 
     def _complete(self, last: Tick) -> None:
         self._end_scan()
         self._lead.scan_start = last.position + 1
 
     def _end_scan(self) -> None:
+        self._judge_ending(None)
         if (scan := self._open) and self.counter.last:
             self._wary = scan.reached < scan.end - 1 and self.counter.last.position < scan.end
             if scan.ids_restart and scan.reached < scan.end - 1:

@@ -2,7 +2,7 @@ import pytest
 
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages import Usage
-from tests.coordinator.stage import Stage, kestrel, settings
+from tests.coordinator.stage import Stage, kestrel, settings, worker_report
 
 
 def refusal(stage, name, scan_settings):
@@ -105,3 +105,14 @@ def test_the_first_seconds_of_returning_are_not_taken_for_a_slow_link(ticks):
         stage.workers = {name: {"returning": True, "usage": usage} for name in stage.workers}
         stage.wait(0.1)
     assert stage.accept("g/a", kestrel())
+
+
+def test_a_worker_that_has_just_left_is_counted_on_for_as_long_as_a_restart_takes():
+    stage = Stage(workers=1)
+    del stage.workers["w0"]
+    stage.farm.worker_reported(worker_report("w0", leaving=True))
+    stage.wait(2)
+    assert stage.accept("g/a", settings()).state == "acquiring"
+    stage.wait(1)
+    with pytest.raises(Problem, match="No worker is running"):
+        stage.accept("g/b", settings())

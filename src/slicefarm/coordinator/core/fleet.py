@@ -147,6 +147,12 @@ class Fleet:
     def workers_in_use(self) -> list[Worker]:
         return [worker for worker in self.healthy_workers() if worker.report.name not in self.draining]
 
+    def workers_counted_on(self) -> list[Worker]:
+        """For admission. One that has just left is taken to be restarting, until its leases would have run out."""
+        left = {w.report.name: w for w in self.workers.values() if w.gone and self.now_s - w.heard_s <= LEASE_S}
+        in_use = self.workers_in_use()
+        return in_use + [left[name] for name in sorted(left.keys() - self.draining - {w.report.name for w in in_use})]
+
     @property
     def stores_to_avoid(self) -> list[str]:
         return self.stores_down + [name for name in self.draining if name in self.stores]

@@ -83,7 +83,7 @@ class Admission:
 
     def _check(self, scan: Scan, earlier: list[Scan], stored_bytes: Mapping[str, float]) -> list[Scan]:
         fleet, settings = self._fleet, scan.settings
-        workers = [worker.report for worker in fleet.workers_in_use() if worker.report.engine == scan.header.engine]
+        workers = [w.report for w in fleet.workers_counted_on() if w.report.engine == scan.header.engine]
         if not workers:
             raise _refusal("compute", "No worker is running, or all are being drained.")
         if len(earlier) >= MAX_ACTIVE_SCANS:

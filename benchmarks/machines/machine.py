@@ -51,14 +51,16 @@ class _Machine:
 
     async def run(self) -> object:
         layout = self._layout
-        with supervising(programs := layout.prepare(self._watching.gups), grace_s=0) as nodes:
-            async with self._meeting.hosted(), self._meeting.sharing_failure(programs):
+        programs = layout.prepare(self._watching.gups)
+        async with self._meeting.hosted(), self._meeting.sharing_failure(programs):
+            with supervising(programs, grace_s=0) as nodes:
                 await self._meeting.meet("started")
                 await asyncio.to_thread(self._wait_until_ready, nodes)
                 early_check = asyncio.create_task(self._check()) if self._watching.delete else None
                 await self._stream(programs)
                 await (early_check or self._check())
                 await self._meeting.meet("checked", self._part)
+            await self._meeting.meet("stopped")  # Or the next run's nodes could join this one's, on the same ports.
         return self._figures() if layout.me == layout.observer else ""
 
     def _wait_until_ready(self, nodes: Supervised) -> None:

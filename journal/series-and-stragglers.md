@@ -82,3 +82,21 @@ Four times the rows on 256 workers took 80 and 82 s, and lost 39 and 55 leases. 
 Eight scans lost 3.2%, of which the last task's return was more than half. Twelve should have diluted that to about 2.6%, and
 lost 3.5%. The workers were computing for 98.2% of the time in both, and their capped rate fell from 9.86 to 9.82 GUPS. The
 later commit also made 57 backups where the earlier made 9. Why the idle share did not shrink was not found.
+
+## Cores waited for the event loop
+
+Between two steps of computing, the event loop had to wake, note the result and hand over the next chunk. On two busy cores
+that took several milliseconds, twice a second. The next chunk now waits in the computing thread's own queue. Steps are half
+as long, so a more urgent job waits no longer than before.
+
+Two workers on two cores each, with their 32 rows of four Kestrel scans 31 s apart, at 10 GUPS. Old and new ran at the same
+time on other cores of a busy machine, and swapped cores between runs. Ideally they take 161.1 s, and 5.9 s for the last return.
+
+| | Seconds |
+|---|---|
+| One chunk at a time | 170.1, 170.3, 169.1 |
+| One more queued. Chosen | 168.6, 169.2, 168.6 |
+
+A first try, with three scans 39 s apart, showed no gain. No task can end before its scan's last frame, and the link then
+needs 24 s, so a backlog that short is bound by the link. Letting the cap make up for late wake-ups would also lower the
+figure. That was left alone, since it would hide real delays.

@@ -45,6 +45,28 @@ def test_it_stages_past_a_missing_frame_but_computes_only_up_to_it():
     assert not conveyor.waits_for_data()
 
 
+def test_the_next_chunk_is_handed_out_while_one_is_being_added_and_counts_only_once_it_is():
+    conveyor = conveyor_with({"a": range(41)})
+    fetch_all(conveyor)
+    chunks = list(iter(lambda: conveyor.next_compute(Speed(1e12)), None))
+    assert [frame for chunk in chunks for frame in chunk.frames] == list(range(41))
+    for chunk in chunks:
+        assert conveyor.next_return() is None
+        conveyor.chunk_computed(chunk)
+    assert conveyor.next_return()
+
+
+def test_cores_wait_for_data_only_while_there_is_nothing_to_add():
+    conveyor = conveyor_with({"a": range(41), "b": range(41)})
+    fetches = list(iter(lambda: conveyor.next_fetch(0), None))
+    assert conveyor.waits_for_data()
+    conveyor.chunk_fetched(fetches[0], {0: 0})
+    chunk = conveyor.next_compute(Speed(1e12))
+    assert not conveyor.waits_for_data()
+    conveyor.chunk_computed(chunk)
+    assert conveyor.waits_for_data()
+
+
 def test_a_scan_that_waits_for_its_flats_holds_no_core():
     conveyor = conveyor_with({"a": range(1, 41), "b": range(3)})
     assert len(fetch_all(conveyor)) == 43

@@ -45,19 +45,16 @@ class Computer:
         self.speed = Speed(math.inf, self._cap)
 
     async def add(self, chunk: ComputeChunk[Pixels]) -> None:
+        """Chunks are added in the order of these calls."""
         job = chunk.job
-        if job not in self._sums:
-            self._sums[job] = await self._run(lambda: self._new_sum(job))
-        running = self._sums[job]
         work = len(job.task.rows), len(chunk.frames) * (chunk.kind == "projections")
-        updates, expected_s = job.scan.settings.updates(*work), self.speed.adding_s(job.scan.settings, *work)
-        began = time.monotonic()
-        await self._run(lambda: self._add(running, chunk, updates))
-        elapsed_s = time.monotonic() - began
+        updates = job.scan.settings.updates(*work)
+        elapsed_s = await self._run(lambda: self._add(chunk, updates))
         self._usage.updates += updates
         self._usage.compute_s += elapsed_s
         large = math.prod(work) * job.scan.settings.columns >= _LARGE_STEP_SAMPLES
         if (large or (updates and elapsed_s >= _LEAST_MEASURED_S)) and not job.scan.sweep:
+            expected_s = self.speed.adding_s(job.scan.settings, *work)
             weight = min(_MOST_WEIGHT, elapsed_s / _SPEED_MEMORY_S)
             self.speed = self.speed.times(1 + weight * (expected_s / elapsed_s - 1))
 
@@ -81,11 +78,15 @@ class Computer:
             return SweepSum(job.scan.settings, sweep.centers[job.task.start : job.task.stop], self._threads)
         return RunningSum(job.scan.settings, len(job.task.rows), self._threads)
 
-    def _add(self, running: RunningSum | SweepSum, chunk: ComputeChunk[Pixels], updates: float) -> None:
+    def _add(self, chunk: ComputeChunk[Pixels], updates: float) -> float:
+        """Returns how long it took."""
+        if chunk.job not in self._sums:
+            self._sums[chunk.job] = self._new_sum(chunk.job)
         began = time.monotonic()
-        running.add(chunk.kind, np.stack(chunk.frames))
+        self._sums[chunk.job].add(chunk.kind, np.stack(chunk.frames))
         if self._cap < math.inf:
             list(self._burners.map(_burn_until, [began + updates / self._cap] * self._cores))
+        return time.monotonic() - began
 
     def _probe_samples_per_s(self) -> float:
         rows, columns, angles = 16, 1024, 64

@@ -25,8 +25,8 @@ Pixels = TypeVar("Pixels")
 
 _CHUNKS_AHEAD = 3
 _PARTIAL_CHUNK_AFTER_S = 1.0
-_LONGEST_STEP_S = 0.5
-"""A more urgent job waits for at most this much computing."""
+_LONGEST_STEP_S = 0.25
+"""A more urgent job waits for at most two such steps: the one that runs, and the one queued behind it."""
 
 
 class KnownScan:
@@ -71,6 +71,8 @@ class Job(Generic[Pixels]):
     staged: dict[int, Pixels] = field(default_factory=dict)
     position: int = 0
     """Every frame before this one is in the running sum."""
+    computing: int = 0
+    """How many frames from there on have been handed out to be added."""
     fetched_at_s: float = float("-inf")
     rests_until_s: float = 0
     started_rows: set[int] = field(default_factory=set)
@@ -178,24 +180,27 @@ class Conveyor(Generic[Pixels]):
             fetch.job.rests_until_s = retry_at_s
 
     def next_compute(self, speed: Speed) -> ComputeChunk[Pixels] | None:
-        """One at a time: `chunk_computed` comes before the next."""
+        """Chunks must be added in the order in which they are handed out."""
         for job in self.jobs.values():
-            if job.position in job.staged and job.computable:
-                kind, end = job.scan.kind_at(job.position)
+            if (start := job.position + job.computing) in job.staged and job.computable:
+                kind, end = job.scan.kind_at(start)
                 affordable = int(_LONGEST_STEP_S / speed.adding_s(job.scan.settings, len(job.task.rows), 1))
-                stop = min(end, job.position + min(self._settings.chunk_angles, max(8, affordable)))
-                positions = itertools.takewhile(job.staged.__contains__, range(job.position, stop))
-                return ComputeChunk(job, kind, [job.staged[position] for position in positions])
+                stop = min(end, start + min(self._settings.chunk_angles, max(8, affordable)))
+                frames = [job.staged[p] for p in itertools.takewhile(job.staged.__contains__, range(start, stop))]
+                job.computing += len(frames)
+                return ComputeChunk(job, kind, frames)
         return None
 
     def chunk_computed(self, chunk: ComputeChunk[Pixels]) -> None:
+        chunk.job.computing -= len(chunk.frames)
         for _ in chunk.frames:
             del chunk.job.staged[chunk.job.position]
             chunk.job.position += 1
 
     def waits_for_data(self) -> bool:
-        """Some job's next frame is on its way here."""
-        return any(job.position in job.fetching for job in self.jobs.values())
+        """There is nothing to compute, and some job's next frame is on its way here."""
+        busy = any(job.position in job.staged and job.computable for job in self.jobs.values())
+        return not busy and any(job.position in job.fetching for job in self.jobs.values())
 
     def next_return(self, awaited_only: bool = False) -> tuple[Job[Pixels], int] | None:
         """Within the earliest scan: rows that readers wait for, then from the middle outward."""

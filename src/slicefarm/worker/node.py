@@ -37,6 +37,8 @@ from slicefarm.worker.searching import search
 log = logging.getLogger(__name__)
 
 _FETCH_LANES = 3
+_COMPUTE_LANES = 2
+"""One chunk waits behind the one being added, so the cores never wait for the event loop."""
 _RETRY_S = 0.2
 _LEAVE_TAKING_S = 0.5
 _CALIBRATE_EVERY_S = 30.0
@@ -85,7 +87,8 @@ class _Worker:
             self._keep_in_touch(),
             self._stores.keep_connected("tier"),
             *(self._keep_stepping(self._fetch_a_chunk) for _ in range(_FETCH_LANES)),
-            self._keep_stepping(self._compute_a_chunk),
+            *(self._keep_stepping(self._compute_a_chunk) for _ in range(_COMPUTE_LANES)),
+            self._keep_timing_starvation(),
             *(self._keep_stepping(self._return_a_parcel) for _ in range(MOST_AT_ONCE)),
             self._keep_stepping(self._report_results),
             self._keep_stepping(self._send_a_preview),
@@ -125,12 +128,15 @@ class _Worker:
             asyncio.get_running_loop().call_later(_RETRY_S + 0.01, self._news.ring)
 
     async def _compute_a_chunk(self) -> None:
-        while not (chunk := self._conveyor.next_compute(self._computer.speed)):
+        chunk = await self._news.until(lambda: self._conveyor.next_compute(self._computer.speed))
+        await self._computer.add(chunk)
+        self._conveyor.chunk_computed(chunk)
+
+    async def _keep_timing_starvation(self) -> None:
+        while True:
             starved, began = self._conveyor.waits_for_data(), time.monotonic()
             await self._news.wait()
             self._usage.starved_s += starved * (time.monotonic() - began)
-        await self._computer.add(chunk)
-        self._conveyor.chunk_computed(chunk)
 
     async def _return_a_parcel(self) -> None:
         job, first = await self._news.until(self._next_return)

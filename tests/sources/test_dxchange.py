@@ -72,6 +72,7 @@ def test_the_centre_that_an_earlier_simulate_recorded_is_used(h5):
         ({"data_white": FLATS[:, :1]}, r"data_white has frames of 1 x 7, but .*scan.h5::/exchange/data of 5 x 7"),
         ({"theta": None}, "--angle-range"),
         ({"theta": np.where(ANGLES == 15, np.nan, ANGLES)}, "projection 1 the angle nan"),
+        ({"theta": np.r_[np.nan, 0, ANGLES]}, "Angle 1 of 14 .* is nan"),
         ({"theta": 0 * ANGLES}, "Every angle .* is 0"),
         ({"theta": ANGLES[:2]}, "2 angles for 12 projections"),
         ({"theta": np.arange(13) * 15}, "13 angles for 12 projections.*--stopped-early"),

@@ -117,6 +117,8 @@ def _from_list(
     if last + 1 < len(values) and ids and ids.from_camera and not given:
         contents.notes.append(_MISSING_LAST)
     elif last + 1 < len(values) and not choices.stopped_early:
+        if (bad := np.flatnonzero(~np.isfinite(values))).size:
+            raise invalid(f"Angle {bad[0] + 1} of {len(values)} in {angles.name} is {values[bad[0]]:g}. {_ADVICE}")
         raise invalid(
             f"{angles.name} has {len(values)} angles for {last + 1} projections. If the missing projections are the "
             "last ones, give --stopped-early. Otherwise give other angles with --angles or --angle-range."

@@ -220,6 +220,17 @@ def test_frames_that_may_be_live_view_complete_no_scan_without_a_warning(scan_s,
     assert beamline.is_marked()
 
 
+@pytest.mark.parametrize(
+    ("taken", "scan_s", "live_s", "live_frames"), [(2, 0.01, 1, 8), (8, 1, 0.1, 2), (9, 1, 0.1, 9)]
+)
+def test_live_view_at_a_very_different_rate_shows_even_at_either_end_of_the_scan(taken, scan_s, live_s, live_frames):
+    beamline = Beamline()
+    beamline.begin(taken, [scan_s])
+    beamline.time_s += 0.9
+    beamline.frames("projections", range(live_frames), steps_s=[live_s])
+    assert beamline.is_marked()
+
+
 def test_live_view_whose_ids_restart_in_step_completes_no_scan_without_a_warning():
     beamline = Beamline()
     beamline.begin(4, [0.1])

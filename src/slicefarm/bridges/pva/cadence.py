@@ -12,11 +12,12 @@ import numpy as np
 
 from slicefarm.bridges.pva.counter import JITTER, Tick
 
-_GAP_FACTOR = 3
+_GAP_FACTOR = 2
 _HABITUAL_GAPS = 4
 """So many gaps of one length are how this scan moves."""
 _CATCH_UP_FACTOR = 8
 _STEPS_OF_A_RATE = 3
+_FEW_STEPS_FACTOR = 3
 _RECENT_STEPS = 16
 _DELIVERY_S = 0.25
 
@@ -43,8 +44,10 @@ class Cadence:
 
     def goes_on_with(self, following: Tick) -> bool:
         """Whether that frame is of the same acquisition as the last one here."""
-        is_alike = not following.relabelled and not following.restarted
-        return is_alike and len(self.ticks) > 1 and self._is_within(following, JITTER, self._slack_s / 2)
+        if following.relabelled or following.restarted or len(self.ticks) < 2:
+            return False
+        is_too_soon = _step_s(self.ticks[-1], following) < min(2 * self._slack_s, *self._recent_steps_s())
+        return is_too_soon or self._is_within(following, JITTER, self._slack_s / 2)
 
     @property
     def patience_s(self) -> float:
@@ -56,7 +59,8 @@ class Cadence:
         if len(self.ticks) < 2:
             return None
         steps_s = np.array([_step_s(*pair) for pair in pairwise(self.ticks)])
-        return min([*self._restarts(), *self._gaps(steps_s), *_changes_of_rate(steps_s)], default=None)
+        breaks = [*self._restarts(), *self._gaps(steps_s)]
+        return min([*breaks, *_changes_of_rate(steps_s, self._slack_s)], default=None)
 
     def _restarts(self) -> list[int]:
         """A 16-bit id may skip 0, and a camera that is started for every step may restart with it."""
@@ -95,12 +99,15 @@ def _step_s(before: Tick, after: Tick) -> float:
     return abs(after.time_s - before.time_s) / (after.position - before.position)
 
 
-def _changes_of_rate(steps_s: np.ndarray) -> list[int]:
-    """Where every later step is clearly longer than every earlier one, or clearly shorter."""
-    places = np.arange(_STEPS_OF_A_RATE, len(steps_s) - _STEPS_OF_A_RATE + 1)
+def _changes_of_rate(steps_s: np.ndarray, slack_s: float) -> list[int]:
+    """Where every later step is clearly longer than every earlier one, or shorter. Few steps must differ by more."""
+    places = np.arange(1, len(steps_s))
+    are_few = np.minimum(places, places[::-1]) < _STEPS_OF_A_RATE
+    factor, margin_s = np.where(are_few, _FEW_STEPS_FACTOR, JITTER), are_few * slack_s
     (least_before, least_after), (most_before, most_after) = (
-        (extreme.accumulate(steps_s)[places - 1], extreme.accumulate(steps_s[::-1])[::-1][places])
+        (extreme.accumulate(steps_s)[:-1], extreme.accumulate(steps_s[::-1])[::-1][1:])
         for extreme in (np.minimum, np.maximum)
     )
-    slower, quicker = places[least_after > most_before * JITTER], places[most_after < least_before / JITTER]
+    slower = places[least_after > most_before * factor + margin_s]
+    quicker = places[least_before > most_after * factor + margin_s]
     return [*(slower + 1).tolist(), *quicker.tolist()]  # A quick step already begins at a frame of the new acquisition.

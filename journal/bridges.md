@@ -28,8 +28,31 @@ darks now go to neither. Exempting such stories from ownership hid real mixing, 
 
 One case keeps a warning instead. After a scan that lacks its last projections, the next flats either end it or, if it
 was aborted, lead the next. Setting them aside would leave every scan after an abort without flats, so they are used,
-and that scan's warnings say so. A scan that pauses and resumes at the exact count is likewise kept whole, and only
-logged, since a scan's notes are fixed when it opens. With tomoscan's variables neither is in doubt.
+and that scan's warnings say so. With tomoscan's variables it is not in doubt.
+
+## Options for an abort that nobody announces
+
+| Option | Why not |
+|---|---|
+| Log a scan that resumes at the exact count | Built first. Wrong slices were final with no sign, as they were after live view that came within `--pause-s` |
+| Warn on every scan without `--tomoscan` | A warning that is always there says nothing |
+| Set aside whatever follows a pause | A scan that really paused ends as TIFF files |
+| Let a client add a warning to a running scan | A new request and ledger key, and an export that has read the recipe would miss it |
+| **Hold from a break in the rhythm and at the last projection; declare a doubtful scan again, with its warning** | Chosen. It costs 0.3 s of tail, and a doubtful scan's frames cross the network twice |
+
+Random stories, 400 sound and 400 aborted for each of six rhythms, with 12 to 400 angles. Live view began 0.2 to 3 s after
+the abort, at 1 to 100 frames a second, and half of the time had exactly the length that the scan lacked.
+
+| Rhythm | Sound, but warned of | Completed by live view with no warning: at the exact length | At any other |
+|---|---|---|---|
+| Fly scan at 100 a second | 0 | 1 of 200 | 0 |
+| Its stamps late by up to 30 ms | 1 | 0 of 212 | 0 |
+| One frame in 300 held up for up to 0.5 s | 34 | 1 of 206 | 0 |
+| Steps of 1 s, within 10% | 0 | 24 of 223 | 0 |
+| Steps of 1 s, within 50% | 1 | 30 of 230 | 0 |
+| Steps of 8 s, within 30% | 0 | 8 of 169 | 0 |
+
+The first thresholds, three times the usual step and three steps for any change of rate, let 171 and 11 through.
 
 ## Options when memory is full
 

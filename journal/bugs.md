@@ -224,3 +224,32 @@ Each was shown by its test before it was fixed. None was seen on a running clust
 - Cause: a batch of 256 small blobs outlasted its request, so none of it counted.
 - Fix: a store works on a batch for 3 s, and the rest comes in the next round.
 - Test: `store/test_archive.py`
+
+### Live view completed an aborted scan
+- Symptom: without `--tomoscan`, wrong slices were final and carried no warning.
+- Found by: rereading the caveats.
+- Cause: only a pause of 2 s counted as a break, a scan was complete the moment that its last slot was filled, and a doubt
+  that arose after it was declared could only be logged.
+- Fix: see [the options](bridges.md#options-for-an-abort-that-nobody-announces).
+- Test: `bridges/test_sequence.py`, and the tests of warnings in `bridges/test_pva_bridge.py`
+
+### A drain never ended beside a stalled scan
+- Found by: rereading the caveats.
+- Cause: a copy with no record can still be committed, so it was never dropped, and only recorded copies were moved.
+- Fix: it moves to two other machines like any other. A record that names a draining store asks for an audit, which corrects it.
+- Test: `system/test_retention.py`, `coordinator/test_repair.py`
+
+### A rolling restart of workers gave tails of seconds
+- Symptom: 6.6 s on tiny scans, once. With four workers restarted 0, 1 or 2 s apart under 30 tiny scans, the worst tail
+  of each of nine runs was 2.3 to 5.2 s.
+- Cause: a stopped worker counted as healthy for 2.5 s and was dealt more, so rows went from one dead worker to the next.
+- Fix: a worker says that it is leaving, and a new start under its name ends the old leases. The second alone is too
+  late where starting takes as long as a lease. In turn with those runs, the worst tails were 0.09 to 0.30 s.
+- That fix made admission refuse two scans while all four were down, so it counts on a worker for 2.5 s after it left.
+- Test: the last three in `coordinator/test_dealing.py`, `system/test_faults.py`, `coordinator/test_admission.py`
+
+### A Dask case joined the scheduler of the one before
+- Symptom: in a suite, the second case's workers lost their scheduler and never came back.
+- Cause: the observer kept its nodes for a second after the last meeting, on the ports that the next run uses.
+- Fix: the machines meet once more, after stopping their nodes.
+- Test: `experiments/test_machines.py`

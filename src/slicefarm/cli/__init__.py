@@ -1,5 +1,6 @@
 """The `slicefarm` command. Each command imports its heavy modules itself, so that nodes start fast."""
 
+import gc
 import os
 import signal
 import sys
@@ -46,6 +47,8 @@ def main() -> None:
         app(prog_name="slicefarm")
     except Problem as problem:
         sys.exit(f"Error: {problem}")
+    finally:
+        gc.freeze()  # Spares the tenth of a second in which Python would collect every module on its way out.
 
 
 def _interrupt(*_: object) -> None:

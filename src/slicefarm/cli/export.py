@@ -1,5 +1,6 @@
 """The command that takes results home."""
 
+import gc
 from pathlib import Path
 from typing import Annotated
 
@@ -25,10 +26,12 @@ def export(
     patience_s: PatienceS = 60,
 ) -> None:
     """Write a scan's slices to disk, with its recipe. It follows a running scan. If it is interrupted, run it again."""
+    gc.disable()  # Imports leave no garbage, and looking for it takes a fifth of their time.
     from slicefarm.cli.progress import counter, progress_bars
     from slicefarm.client import AsyncClient
     from slicefarm.export import Record, export_frames_async, export_slices_async
 
+    gc.enable()
     if frames and (bits != 32 or grey_range):
         raise invalid("Frames are written as they were saved. Leave out --bits and --grey-range.")
 

@@ -113,7 +113,7 @@ def _simulation(cluster: Path, scan: str, shape: tuple[int, int, int]) -> list[o
 
 def _wrong_rows(client: Client, scan: str, out: Path, bits: int = 32) -> list[int]:
     if bits == 16:
-        low, high = msgspec.json.decode((out / "slicefarm.json").read_bytes())["grey_range"]
+        low, high = msgspec.json.decode((out / "recipe/slicefarm.json").read_bytes())["grey_range"]
         step, images = (high - low) / 65535, enumerate(map(tifffile.imread, sorted(out.glob("*.tiff"))))
         return [row for row, grey in images if np.ptp(client.slice(scan, row) - grey * np.float32(step)) > 1.1 * step]
     digests = {publication.row: publication.digest for publication in client.publications(scan)}

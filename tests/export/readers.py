@@ -28,7 +28,7 @@ def read_export(out):
     if out.suffix == ".zarr":
         return read_level(out, 0), json.loads((out / ".zattrs").read_bytes())["slicefarm"]
     volume = np.stack([read_tiff(path) for path in sorted(out.glob("*.tiff"))])
-    return volume, json.loads((out / "slicefarm.json").read_bytes())
+    return volume, json.loads((out / "recipe/slicefarm.json").read_bytes())
 
 
 def assert_holds(out, expected):

@@ -57,12 +57,18 @@ def test_the_pixel_size_is_where_each_viewer_looks(finished, client, tmp_path):
     ]
 
 
+def test_a_stack_has_no_other_file_for_a_viewer_to_take_for_a_slice(finished, client, tmp_path):
+    export_slices(client, finished().name, tmp_path)
+    assert {path.suffix for path in tmp_path.iterdir() if path.is_file()} == {".tiff"}
+
+
 @pytest.mark.parametrize("bits", [16, 32])
-def test_each_zarr_level_is_the_mean_of_the_one_before(finished, client, tmp_path, bits):
-    scan, out = finished(rows=19, columns=523), tmp_path / "volume.zarr"
+@pytest.mark.parametrize(("rows", "columns", "levels"), [(19, 523, 3), (5, 1025, 4), (5, 1537, 4)])
+def test_each_zarr_level_is_the_mean_of_the_one_before(finished, client, tmp_path, bits, rows, columns, levels):
+    scan, out = finished(rows=rows, columns=columns), tmp_path / "volume.zarr"
     export_slices(client, scan.name, out, bits)
-    assert len(OmeImage.from_zarr(zarr.open_group(out, mode="r")).attributes.multiscales[0].datasets) == 3
-    for level in (1, 2):
+    assert len(OmeImage.from_zarr(zarr.open_group(out, mode="r")).attributes.multiscales[0].datasets) == levels
+    for level in range(1, levels):
         finer = read_level(out, level - 1).astype(float)
         finer = np.pad(finer, [(0, size % 2) for size in finer.shape], constant_values=np.nan)
         blocks = finer.reshape(len(finer) // 2, 2, finer.shape[1] // 2, 2, -1, 2)

@@ -68,9 +68,7 @@ def test_a_kill_at_any_rename_is_made_good(finished, farm, client, tmp_path, nam
         (out if made else out.parent).mkdir(parents=True)
         if not killed(farm.file, scan.name, out, ("os.rename", rename)):
             break
-        assert (
-            not any((out / record).exists() for record in (".zattrs", "slicefarm.json")) if made else not out.exists()
-        )
+        assert not any((out / record).exists() for record in (".zattrs", "recipe")) if made else not out.exists()
         export_slices(client, scan.name, out)
         assert_holds(out, scan.reference)
     assert 3 < rename < 19
@@ -148,6 +146,7 @@ def test_only_the_same_request_touches_an_export(finished, farm, client, tmp_pat
         ("stack", "stack"),
         ("stack", "stack/recon_00000.tiff"),
         ("stack", "stack/slicefarm.json"),
+        ("stack", "stack/recipe/slicefarm.json"),
         ("stack", "stack/unfinished/thesis.txt"),
         ("stack", "stack.unfinished/progress.jsonl"),
         ("volume.h5", "volume.h5"),

@@ -58,7 +58,6 @@ class AsyncClient:
     ) -> None:
         if not endpoints or isinstance(endpoints, str):
             raise invalid("Give a list of at least one endpoint URL.")
-        self.authority = authority
         self._session = open_session(token, authority=authority)
         patience = Patience(patience_s)
         self._endpoints = Endpoints(self._session, endpoints, patience)
@@ -146,8 +145,11 @@ class AsyncClient:
 
     async def slice_link(self, scan: str, row: int) -> str:
         """A URL at a store that serves the final slice, and needs no token. Raises 409 `not_final`."""
-        answer = await self._endpoints.ask("GET", f"{scan_path(scan)}/slices/{row}", allow_redirects=False)
-        return answer.headers["Location"]
+        return await self._link(f"{scan_path(scan)}/slices/{row}")
+
+    async def frame_link(self, scan: str, kind: FrameKind, index: int) -> str:
+        """Likewise for a saved frame. Raises 409 `not_saved`."""
+        return await self._link(f"{scan_path(scan)}/{slot(kind, index)}")
 
     async def preview(self, scan: str, row: int) -> Preview:
         """The slice so far. Raises 409 `no_preview` if computing has not begun on that row."""
@@ -188,6 +190,9 @@ class AsyncClient:
 
     async def cluster(self) -> ClusterStatus:
         return await self._ask(ClusterStatus, "GET", "/v1/cluster")
+
+    async def _link(self, path: str) -> str:
+        return (await self._endpoints.ask("GET", path, allow_redirects=False)).headers["Location"]
 
     async def _ask(self, answer: type[T], method: str, path: str, **options: Any) -> T:
         body = (await self._endpoints.ask(method, path, **options)).body

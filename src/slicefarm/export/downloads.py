@@ -1,50 +1,100 @@
-"""Downloading large slices in threads, each straight into its array.
+"""Downloading in threads, straight into the caller's arrays.
 
 An event loop copies every byte several times, and one core of that is slower than a fast disk. This is only the first
 try: whatever goes wrong, the client's own request takes over, with its patience and its other stores.
+
+So it does with TLS. That is read 16 kB a call, and threads then spend their time passing the interpreter's lock around.
 """
 
 import asyncio
 import contextlib
 import http.client
+import socket
 import threading
-import urllib.request
+import weakref
+from collections import defaultdict
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
+from urllib.parse import urlsplit
 
-import numpy as np
-import xxhash
+T = TypeVar("T")
 
-from slicefarm.client import AsyncClient
-from slicefarm.net.tls import trusting
+STREAMS = 16
 
-_PIECE_BYTES = 1 << 20
 _SILENCE_S = 2.0
 
 
+class BrokenDownloadError(Exception):
+    """Not an `OSError`, so that it is never taken for a failure of the disk, nor the other way round."""
+
+
+class Download:
+    def __init__(self, body: http.client.HTTPResponse, unwanted: threading.Event) -> None:
+        self._body, self._unwanted = body, unwanted
+        self.size = body.length or 0
+
+    def fill(self, buffer: memoryview) -> None:
+        with _network():
+            if self._unwanted.is_set() or self._body.readinto(buffer) < len(buffer):
+                raise BrokenDownloadError
+
+
 class Downloads:
-    def __init__(self, client: AsyncClient, streams: int) -> None:
-        self._client, self._pool = client, ThreadPoolExecutor(streams)
-        https = urllib.request.HTTPSHandler(context=trusting(client.authority) if client.authority else None)
-        self._opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), https)
+    """The threads of one export, and their connections to the stores."""
+
+    def __init__(self) -> None:
+        self._pool, self._closed = ThreadPoolExecutor(STREAMS), threading.Event()
+        self._idle = defaultdict[str, list[http.client.HTTPConnection]](list)
+        self._all, self._lock = weakref.WeakSet[http.client.HTTPConnection](), threading.Lock()
 
     def close(self) -> None:
-        self._pool.shutdown(wait=False)
+        """Returns once no thread is at work, so that nothing is written afterwards."""
+        self._closed.set()
+        with self._lock:
+            for opened in filter(None, [connection.sock for connection in self._all]):
+                with contextlib.suppress(OSError):
+                    opened.shutdown(socket.SHUT_RDWR)  # Wakes the thread that waits on it.
+        self._pool.shutdown(cancel_futures=True)
+        for connection in self._all:
+            connection.close()
 
-    async def slice_file(self, scan: str, row: int, digest: str) -> memoryview | None:
-        """The slice's `.npy` file, or None unless it came whole and with this digest."""
-        url, unwanted = await self._client.slice_link(scan, row), threading.Event()
+    async def in_thread(self, work: Callable[..., T], *arguments: object) -> T:
+        return await asyncio.get_running_loop().run_in_executor(self._pool, work, *arguments)
+
+    @contextlib.contextmanager
+    def start(self, links: list[str]) -> Iterator[list[Download]]:
+        """Blocks. Every request is sent before any answer is awaited, so that the stores prepare them together."""
+        with contextlib.ExitStack() as stack:
+            with _network():
+                connections = [stack.enter_context(self._asking(link)) for link in links]
+                bodies = [stack.enter_context(connection.getresponse()) for connection in connections]
+            if any(body.status != 200 for body in bodies):
+                raise BrokenDownloadError
+            yield [Download(body, self._closed) for body in bodies]
+            assert not any(body.length for body in bodies), "only a connection that was read to its end may be kept"
+
+    @contextlib.contextmanager
+    def _asking(self, link: str) -> Iterator[http.client.HTTPConnection]:
+        scheme, store, path, *_ = urlsplit(link)
+        if scheme != "http":
+            raise BrokenDownloadError
+        with self._lock:
+            idle = self._idle[store]
+            connection = idle.pop() if idle else http.client.HTTPConnection(store, timeout=_SILENCE_S)
+            self._all.add(connection)
         try:
-            return await asyncio.get_running_loop().run_in_executor(self._pool, self._download, url, digest, unwanted)
-        finally:
-            unwanted.set()
+            connection.request("GET", path)
+            yield connection
+        except BaseException:
+            connection.close()
+            raise
+        idle.append(connection)
 
-    def _download(self, url: str, digest: str, unwanted: threading.Event) -> memoryview | None:
-        with contextlib.suppress(OSError, http.client.HTTPException), self._opener.open(url, None, _SILENCE_S) as body:
-            file, received = np.empty(body.length or 0, np.uint8).data, xxhash.xxh3_128()
-            for start in range(0, len(file), _PIECE_BYTES):
-                piece = file[start : start + _PIECE_BYTES]
-                if unwanted.is_set() or body.readinto(piece) < len(piece):
-                    return None
-                received.update(piece)
-            return file if received.hexdigest() == digest else None
-        return None
+
+@contextlib.contextmanager
+def _network() -> Iterator[None]:
+    try:
+        yield
+    except (OSError, http.client.HTTPException) as error:
+        raise BrokenDownloadError from error

@@ -17,6 +17,7 @@ from pathlib import Path
 
 import msgspec
 
+from slicefarm.export.formats.tiff import RECORD_FOLDER
 from slicefarm.export.formats.volume import Volume
 from slicefarm.export.pieces import Receipt
 from slicefarm.export.record import GreyRange, Record, Request
@@ -112,7 +113,7 @@ class Draft:
     def _hand_over(self) -> None:
         """A folder that the user made is filled, not replaced: it may be a mount point, or have rights of its own."""
         if filling := self._kind.is_folder and self._out.is_dir():
-            record_last = sorted(self._whole.iterdir(), key=lambda path: path.name in (".zattrs", "slicefarm.json"))
+            record_last = sorted(self._whole.iterdir(), key=lambda path: path.name in (".zattrs", RECORD_FOLDER))
             moves = [(path, self._out / path.name) for path in record_last]
         else:
             moves = [(self._whole, self._out)]

@@ -1,28 +1,40 @@
-"""Reading a scan's slices as they are published, each checked against its published digest."""
+"""Reading a scan's slices as they are published, each checked against its published digest.
+
+A large slice is never whole in memory: one thread takes a slab from its sockets a band at a time, into one buffer. So
+the size of a slice does not limit how many are under way. Bands are megabytes, since after every call into C a thread
+has to queue for the interpreter's lock.
+"""
 
 import asyncio
-import io
+import contextlib
 import logging
+from collections.abc import Callable
+from typing import TypeVar
 
 import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
 from slicefarm.client import AsyncClient
-from slicefarm.export.downloads import Downloads
+from slicefarm.export.bands import Bands, bands_of, raw
+from slicefarm.export.downloads import STREAMS, BrokenDownloadError, Download, Downloads
+from slicefarm.export.tasks import all_of
 from slicefarm.model.api import ScanStatus
 from slicefarm.model.errors import Problem
 from slicefarm.model.scan import ScanSettings
 
+T = TypeVar("T")
+
 log = logging.getLogger(__name__)
 
 POLL_S = 0.2
-STREAMS = 16
 _STREAMS_WHILE_RUNNING = 2
+_MOST_CONNECTIONS = 64
 _HELD_BYTES = 1 << 29
 _THREADED_BYTES = 1 << 20
+_TURN_BYTES = 1 << 20
 _TRIES = 3
-_NPY_HEADER_BYTES = 4096
+_MOST_NPY_HEADER_BYTES = 4096
 
 
 class Feed:
@@ -31,12 +43,17 @@ class Feed:
     It never asks for a slice that is not final, since the cluster would put that slice first.
     """
 
-    def __init__(self, client: AsyncClient, scan: str, settings: ScanSettings) -> None:
-        self._client, self._scan = client, scan
+    def __init__(self, client: AsyncClient, scan: str, settings: ScanSettings, slab_rows: int, band_lines: int) -> None:
+        self._client, self._scan, self._settings, self._band_lines = client, scan, settings, band_lines
         self._published = [asyncio.Event() for _ in range(settings.rows)]
         self._digests: dict[int, str] = {}
-        self._streams = asyncio.Semaphore(_STREAMS_WHILE_RUNNING)
-        self._downloads, self._large = Downloads(client, STREAMS), settings.slice_bytes >= _THREADED_BYTES
+        self._downloads, self._large = Downloads(), settings.slice_bytes >= _THREADED_BYTES
+        self._streams, self._slabs = (asyncio.Semaphore(_STREAMS_WHILE_RUNNING) for _ in range(2))
+        self._room = asyncio.Semaphore(most_held(slab_rows * settings.slice_bytes))
+        band_bytes = slab_rows * band_lines * settings.slice_bytes // settings.columns
+        self._most_slabs = most_held(2 * band_bytes)  # As much again for working copies.
+        if self._large:
+            self._most_slabs = min(self._most_slabs, _MOST_CONNECTIONS // slab_rows)
 
     def close(self) -> None:
         self._downloads.close()
@@ -49,33 +66,76 @@ class Feed:
             for publication in await self._client.publications(self._scan, after):
                 after, self._digests[publication.row] = publication.seq, publication.digest
                 self._published[publication.row].set()
-            if len(self._digests) == len(self._published):
+            if self._complete:
                 break
             await asyncio.sleep(POLL_S)
         for _ in range(STREAMS - _STREAMS_WHILE_RUNNING):
             self._streams.release()
+        for _ in range(self._most_slabs - _STREAMS_WHILE_RUNNING):
+            self._slabs.release()
 
     async def until_published(self, rows: range) -> None:
         for row in rows:
             await self._published[row].wait()
 
-    async def read(self, row: int) -> NDArray[np.float32]:
-        """For a row that is published."""
+    async def take(self, rows: range, work: Callable[[Bands], T]) -> T:
+        """Has a thread do `work` on a published slab. It must take every band.
+
+        The last band comes only once the digests are known to match. If they do not, or a store fails, taking a band
+        raises, and `work` is called again from the start.
+        """
+        async with self._slabs:
+            if self._large and (self._complete or len(rows) == 1):  # A stream for each slice would not be gentle.
+                links = await all_of(self._client.slice_link(self._scan, row) for row in rows)
+                with contextlib.suppress(BrokenDownloadError):
+                    return await self._downloads.in_thread(self._stream, rows, links, work)
+            async with self._room:
+                images = await all_of(map(self._read_whole, rows))
+                return await self._downloads.in_thread(work, bands_of(images, self._band_lines))
+
+    @property
+    def _complete(self) -> bool:
+        return len(self._digests) == len(self._published)
+
+    def _stream(self, rows: range, links: list[str], work: Callable[[Bands], T]) -> T:
+        with self._downloads.start(links) as downloads, np.errstate(all="ignore"):  # A band may be garbage.
+            return work(self._bands(downloads, [self._digests[row] for row in rows]))
+
+    def _bands(self, downloads: list[Download], digests: list[str]) -> Bands:
+        side, received = self._settings.columns, [xxhash.xxh3_128(self._header(each)) for each in downloads]
+        buffers = np.empty((len(downloads), self._band_lines, side), "<f4")
+        for first in range(0, side, self._band_lines):
+            band = buffers[:, : side - first]
+            turn = _TURN_BYTES if len(band) > 1 else band.nbytes  # A store drops a reader that pauses for long.
+            for start in range(0, band[0].nbytes, turn):
+                for download, lines, digest in zip(downloads, band, received, strict=True):
+                    download.fill(piece := raw(lines)[start : start + turn])
+                    digest.update(piece)
+            if first + self._band_lines >= side and [digest.hexdigest() for digest in received] != digests:
+                raise BrokenDownloadError
+            yield band
+
+    def _header(self, download: Download) -> bytearray:
+        if not 0 < (size := download.size - self._settings.slice_bytes) <= _MOST_NPY_HEADER_BYTES:
+            raise BrokenDownloadError
+        download.fill(memoryview(header := bytearray(size)))
+        return header
+
+    async def _read_whole(self, row: int) -> NDArray[np.float32]:
         async with self._streams:
-            if self._large and (direct := await self._downloads.slice_file(self._scan, row, self._digests[row])):
-                return _pixels(direct)
             for _ in range(_TRIES):
                 file = await self._client.slice_file(self._scan, row)
                 if xxhash.xxh3_128_hexdigest(file) == self._digests[row]:
-                    return _pixels(file)
+                    pixels = np.frombuffer(file, "<f4", offset=len(file) - self._settings.slice_bytes)
+                    return pixels.reshape(self._settings.columns, -1)
                 log.warning("Slice %d of %s came with other bytes than were published.", row, self._scan)
-        detail = f"Slice {row} of {self._scan} differed from its published digest {_TRIES} times, and was not written."
+        detail = f"Slice {row} of {self._scan} differed from its published digest {_TRIES} times, and was not kept."
         raise Problem(502, "wrong_slice", f"{detail} Something between the stores and this machine alters data.")
 
 
-def room_for(size_bytes: int) -> asyncio.Semaphore:
-    """Bounds how many things of this size are in memory. With two, one can be read while the other is written."""
-    return asyncio.Semaphore(min(max(_HELD_BYTES // size_bytes, 2), 2 * STREAMS))
+def most_held(size_bytes: int) -> int:
+    """How many things of this size may be in memory. With two, one can be read while the other is written."""
+    return min(max(_HELD_BYTES // size_bytes, 2), STREAMS)
 
 
 def require_slices_to_come(scan: str, status: ScanStatus) -> None:
@@ -92,11 +152,3 @@ def require_slices_to_come(scan: str, status: ScanStatus) -> None:
     if status.warnings:  # Where the cluster itself cancelled the scan, this is why.
         detail += f" Its first warning is {status.warnings[0]!r}."
     raise Problem(409, status.state, detail)
-
-
-def _pixels(file: bytes | memoryview) -> NDArray[np.float32]:
-    """A view of a `.npy` file's array, where `np.load` would copy it."""
-    header = io.BytesIO(file[:_NPY_HEADER_BYTES])
-    np.lib.format.read_magic(header)
-    shape, _, dtype = np.lib.format.read_array_header_1_0(header)
-    return np.frombuffer(file, dtype, offset=header.tell()).reshape(shape)

@@ -1,21 +1,25 @@
-"""Exporting a scan's saved frames as a DXchange file."""
+"""Exporting a scan's saved frames as a DXchange file. HDF5 lays it out, and threads put each frame at its offset."""
 
 import asyncio
-import collections
-import concurrent.futures
+import contextlib
 import itertools
-import threading
+from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import h5py
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from slicefarm.client import AsyncClient
+from slicefarm.export.bands import raw
+from slicefarm.export.downloads import BrokenDownloadError, Downloads
 from slicefarm.export.draft import Draft, drafting
-from slicefarm.export.feed import POLL_S, STREAMS
+from slicefarm.export.feed import POLL_S, most_held
 from slicefarm.export.formats import format_of
 from slicefarm.export.formats.hdf5 import Hdf5, write_record
+from slicefarm.export.pieces import Piece, write_piece
 from slicefarm.export.record import (
     INCOMPLETE,
     OnProgress,
@@ -25,12 +29,12 @@ from slicefarm.export.record import (
     record_of,
     unwatched,
 )
+from slicefarm.export.tasks import all_of
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.scan import FRAME_KINDS, MAX_NOTES, FrameKind, ScanSettings
-from slicefarm.sources.dxchange import write_dxchange
-from slicefarm.sources.source import Pixels
+from slicefarm.sources.dxchange import lay_out_dxchange
 
-_HELD_BYTES = 1 << 28
+_THREADED_BYTES = 1 << 21
 
 
 async def export_frames_async(
@@ -70,68 +74,61 @@ async def export_frames_async(
         lost_frames=lost,
         notes=(*marks, *recipe.settings.notes)[:MAX_NOTES],
     )
-    with drafting(Path(out), request, Hdf5) as draft:
+    with drafting(Path(out), request, Hdf5) as draft, contextlib.closing(Downloads()) as downloads:
         if isinstance(draft, Record):
             return draft
-        source = _SavedFrames(client, owner, whole, saved, settings, first_row(recipe), on_progress)
-        writing = asyncio.ensure_future(asyncio.to_thread(_write, source, draft, record))
-        try:
-            await asyncio.shield(writing)
-        finally:
-            source.stop()
-            await asyncio.gather(writing, return_exceptions=True)
+        offsets = await downloads.in_thread(_lay_out, draft, settings, record)
+        rows = slice(first_row(recipe), first_row(recipe) + settings.rows)
+        copier, done = _Copier(client, downloads, owner, whole, rows, draft.root), itertools.count(1)
+        places = (
+            (kind, index, offset + place * settings.frame_bytes)
+            for kind, offset in offsets.items()
+            for place, index in enumerate(saved[kind])
+        )
+
+        async def copy_some() -> None:
+            for place in places:
+                await copier.copy(*place)
+                on_progress(next(done), settings.frames)
+
+        await all_of(copy_some() for _ in range(most_held(2 * whole.frame_bytes)))
+        await downloads.in_thread(draft.finish)
     return record
 
 
-def _write(source: "_SavedFrames", draft: Draft, record: Record) -> None:
-    """The writer makes its file in one go, so whatever an earlier run left is of no use."""
+def _lay_out(draft: Draft, settings: ScanSettings, record: Record) -> dict[FrameKind, int]:
+    """Writes all but the pixels, and gives where each kind's start. Whatever an earlier run left is removed."""
     draft.clear()
-    draft.require_room(source.settings.frames * source.settings.frame_bytes)
-    write_dxchange(source, draft.root)
-    with h5py.File(draft.root, "r+", locking=False) as file:
+    draft.require_room(settings.frames * settings.frame_bytes)
+    with draft.root.open("w+b") as stream, h5py.File(stream, "w") as file:
         write_record(file, record)
-    draft.finish()
+        return {kind: frames.id.get_offset() for kind, frames in lay_out_dxchange(file, settings).items()}
 
 
-class _SavedFrames:
-    """A `Source` for one thread that takes every frame once, in order. It reads ahead on the client's event loop."""
+@dataclass(frozen=True)
+class _Copier:
+    client: AsyncClient
+    downloads: Downloads
+    owner: str
+    whole: ScanSettings
+    rows: slice
+    file: Path
 
-    def __init__(
-        self,
-        client: AsyncClient,
-        owner: str,
-        whole: ScanSettings,
-        saved: dict[FrameKind, list[int]],
-        settings: ScanSettings,
-        first_row: int,
-        on_progress: OnProgress,
-    ) -> None:
-        self.settings, self._first_row, self._on_progress = settings, first_row, on_progress
-        loop = asyncio.get_running_loop()
-        self._reads = (
-            asyncio.run_coroutine_threadsafe(client.frame(owner, kind, index, whole), loop)
-            for kind in FRAME_KINDS
-            for index in saved[kind]
-        )
-        self._most_ahead = min(max(_HELD_BYTES // whole.frame_bytes, 2), STREAMS)
-        self._ahead: collections.deque[concurrent.futures.Future[Pixels]] = collections.deque()
-        self._taken, self._stopped, self._lock = 0, False, threading.Lock()
+    async def copy(self, kind: FrameKind, index: int, offset: int) -> None:
+        if self.whole.frame_bytes >= _THREADED_BYTES:
+            link = await self.client.frame_link(self.owner, kind, index)
+            with contextlib.suppress(BrokenDownloadError):
+                return await self.downloads.in_thread(self._download, link, offset)
+        frame = await self.client.frame(self.owner, kind, index, self.whole)
+        return await self.downloads.in_thread(self._write, frame, offset)
 
-    def read_band(self, kind: FrameKind, frames: range, rows: range, /) -> Pixels:
-        assert self.settings.position(kind, frames.start) == self._taken and len(frames) == 1
-        with self._lock:
-            if self._stopped:
-                raise concurrent.futures.CancelledError
-            self._ahead.extend(itertools.islice(self._reads, self._most_ahead - len(self._ahead)))
-        frame = self._ahead[0].result()
-        with self._lock:
-            self._ahead.popleft()
-        self._taken += 1
-        self._on_progress(self._taken, self.settings.frames)
-        return frame[np.newaxis, self._first_row + rows.start : self._first_row + rows.stop]
+    def _download(self, link: str, offset: int) -> None:
+        frame = np.empty((self.whole.rows, self.whole.columns), self.whole.dtype)
+        with self.downloads.start([link]) as [download]:
+            if download.size != frame.nbytes:
+                raise BrokenDownloadError
+            download.fill(raw(frame))
+        self._write(frame, offset)
 
-    def stop(self) -> None:
-        with self._lock:
-            self._stopped = True
-            for read in self._ahead:
-                read.cancel()
+    def _write(self, frame: NDArray[Any], offset: int) -> None:
+        write_piece(self.file, Piece("", [raw(frame[self.rows])], offset))

@@ -12,16 +12,16 @@ from typing import NamedTuple
 import msgspec
 import xxhash
 
-from slicefarm.blobs.format import Bytes
-
-_WRITE_BACK_BYTES = 1 << 18
+_LEAST_WRITE_BACK_BYTES = 1 << 18
+_RUN_BYTES = 1 << 22
+"""What goes to the disk, or comes from it, at a time: enough to be worth a seek."""
 
 
 class Piece(NamedTuple):
     name: str
     """A path inside the export, or nothing where the export is one file."""
-    parts: Iterable[Bytes]
-    """Taken once, by the thread that writes them."""
+    parts: Iterable[bytes | memoryview]
+    """Taken once, and each is written before the next is taken."""
     offset: int | None = None
     """Without one, the piece is a whole file."""
 
@@ -34,25 +34,48 @@ class Receipt(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 def write_piece(root: Path, piece: Piece) -> Receipt:
-    path, offset, checksum = root / piece.name, piece.offset or 0, xxhash.xxh3_64()
-    if "/" in piece.name:
-        path.parent.mkdir(parents=True, exist_ok=True)
-    with path.open("wb" if piece.offset is None else "r+b") as file:
-        file.seek(offset)
-        for part in piece.parts:
-            file.write(part)
-            checksum.update(part)
-        size = file.tell() - offset
-        if size >= _WRITE_BACK_BYTES:  # Sets the disk to work now, rather than at the final sync.
-            file.flush()
-            os.posix_fadvise(file.fileno(), offset, size, os.POSIX_FADV_DONTNEED)
-    return Receipt(piece.name, offset, size, checksum.intdigest())
+    """It makes few system calls. Python's own files make a dozen, and each gives up the interpreter's lock."""
+    start = unsent = end = piece.offset or 0
+    descriptor, checksum = _opened(root, piece), xxhash.xxh3_64()
+    try:
+        for content in piece.parts:
+            checksum.update(part := memoryview(content))
+            while part:
+                written = os.pwrite(descriptor, part, end)
+                part, end = part[written:], end + written
+            unsent = _write_back(descriptor, unsent, end, _RUN_BYTES)
+        _write_back(descriptor, unsent, end, _LEAST_WRITE_BACK_BYTES)
+    finally:
+        os.close(descriptor)
+    return Receipt(piece.name, start, end - start, checksum.intdigest())
 
 
 def is_intact(root: Path, receipt: Receipt) -> bool:
+    checksum = xxhash.xxh3_64()
     try:
         with (root / receipt.name).open("rb") as file:
             file.seek(receipt.offset)
-            return xxhash.xxh3_64_intdigest(file.read(receipt.size)) == receipt.checksum
+            for start in range(0, receipt.size, _RUN_BYTES):
+                checksum.update(file.read(min(_RUN_BYTES, receipt.size - start)))
     except FileNotFoundError:
         return False
+    return checksum.intdigest() == receipt.checksum
+
+
+def _opened(root: Path, piece: Piece) -> int:
+    path, flags = root / piece.name, os.O_WRONLY | (os.O_CREAT | os.O_TRUNC if piece.offset is None else 0)
+    try:
+        return os.open(path, flags, 0o666)
+    except FileNotFoundError:
+        if "/" not in piece.name:
+            raise
+    path.parent.mkdir(parents=True, exist_ok=True)
+    return os.open(path, flags, 0o666)
+
+
+def _write_back(descriptor: int, start: int, end: int, least_bytes: int) -> int:
+    """Sets the disk to work now, rather than at the final sync, if there is enough to do. Gives the next start."""
+    if end - start < least_bytes:
+        return start
+    os.posix_fadvise(descriptor, start, end - start, os.POSIX_FADV_DONTNEED)
+    return end

@@ -1,4 +1,4 @@
-"""Exporting slices: each slab waits until it is published, is read over many streams, and is written by a thread."""
+"""Exporting slices: each slab waits until it is published, and is then read and written by a thread."""
 
 import asyncio
 import contextlib
@@ -11,10 +11,11 @@ from typing import Any, TypeVar
 
 from slicefarm.client import AsyncClient
 from slicefarm.export import grey
+from slicefarm.export.bands import Band, Bands
 from slicefarm.export.draft import Draft, Slab, drafting
-from slicefarm.export.feed import Feed, require_slices_to_come, room_for
+from slicefarm.export.feed import Feed, require_slices_to_come
 from slicefarm.export.formats import format_of
-from slicefarm.export.formats.volume import Images, Volume
+from slicefarm.export.formats.volume import Volume
 from slicefarm.export.pieces import is_intact, write_piece
 from slicefarm.export.record import (
     GreyRange,
@@ -61,15 +62,15 @@ async def export_slices_async(
         bits=bits,
         grey_range=asked_range,
     )
+    layout = kind(request, recipe, None)
     with (
         drafting(Path(out), request, kind) as draft,
-        contextlib.closing(Feed(client, scan, recipe.settings)) as feed,
-        ThreadPoolExecutor(_THREADS) as piece_threads,
-        ThreadPoolExecutor(_THREADS) as slab_threads,
+        ThreadPoolExecutor(_THREADS) as threads,
+        contextlib.closing(Feed(client, scan, recipe.settings, layout.slab_rows, layout.band_lines)) as feed,
     ):
         if isinstance(draft, Record):
             return draft
-        return await _Export(client, request, recipe, kind, draft, feed, slab_threads, piece_threads, on_progress).run()
+        return await _Export(client, request, recipe, kind, draft, feed, threads, on_progress).run()
 
 
 @dataclass(frozen=True)
@@ -80,8 +81,7 @@ class _Export:
     kind: type[Volume]
     draft: Draft
     feed: Feed
-    slab_threads: ThreadPoolExecutor
-    piece_threads: ThreadPoolExecutor
+    threads: ThreadPoolExecutor
     on_progress: OnProgress
 
     async def run(self) -> Record:
@@ -108,20 +108,20 @@ class _Export:
         return slabs
 
     async def _guess_grey_range(self) -> GreyRange:
-        room = room_for(self.recipe.settings.slice_bytes)
+        def measure(bands: Bands) -> tuple[float, float]:
+            lows, highs = zip(*map(_extremes, bands), strict=True)
+            return min(lows), max(highs)
 
-        async def extremes(row: int) -> list[float]:
-            await self.feed.until_published(range(row, row + 1))
-            async with room:
-                image = await self.feed.read(row)
-                return await self._in_thread(lambda: [float(image.min()), float(image.max())])
+        async def extremes(row: int) -> tuple[float, float]:
+            await self.feed.until_published(rows := range(row, row + 1))
+            return await self.feed.take(rows, measure)
 
         lows, highs = zip(*await all_of(map(extremes, grey.sampled_rows(self.recipe.settings.rows))), strict=True)
         return grey.with_headroom(min(lows), max(highs))
 
     async def _write_volume(self) -> list[Slab]:
         volume, claimed = self._volume(), {slab.first_row: slab for slab in self.draft.claimed}
-        room, done = room_for(volume.slab_rows * self.recipe.settings.slice_bytes), 0
+        done = 0
         if not self.draft.root.exists():
             self.draft.require_room(volume.shape[0] * volume.slice_bytes)
         await self._in_thread(volume.prepare, self.draft.root)
@@ -129,11 +129,9 @@ class _Export:
         async def save(rows: range) -> Slab:
             nonlocal done
             await self.feed.until_published(rows)
-            async with room:
-                slab = claimed.get(rows.start)
-                if not slab or not await self._in_thread(self._is_intact, slab):
-                    images = await all_of(map(self.feed.read, rows))
-                    slab = await self._in_thread(self._write_slab, volume, rows, images)
+            slab = claimed.get(rows.start)
+            if not slab or not await self._in_thread(self._is_intact, slab):
+                slab = await self.feed.take(rows, functools.partial(self._write_slab, volume, rows))
             done += len(rows)
             self.on_progress(done, self.recipe.settings.rows)
             return slab
@@ -143,23 +141,29 @@ class _Export:
     def _is_intact(self, slab: Slab) -> bool:
         return all(is_intact(self.draft.root, receipt) for receipt in slab.receipts)
 
-    def _write_slab(self, volume: Volume, rows: range, images: Images) -> Slab:
-        low, high = min(float(image.min()) for image in images), max(float(image.max()) for image in images)
-        clipped = 0
-        if volume.grey:
-            if low < volume.grey[0] or high > volume.grey[1]:
-                clipped = sum(grey.count_clipped(image, volume.grey) for image in images)
-            images = [grey.to_levels(image, volume.grey) for image in images]
-        each = self.piece_threads.map if volume.packs else map
-        receipts = list(each(functools.partial(write_piece, self.draft.root), volume.pieces(rows, images)))
-        self.draft.note(slab := Slab(rows.start, low, high, clipped, receipts))
+    def _write_slab(self, volume: Volume, rows: range, bands: Bands) -> Slab:
+        seen: list[tuple[float, float, int]] = []
+
+        def as_stored(band: Band) -> Band:
+            (low, high), span = _extremes(band), volume.grey
+            clipped = grey.count_clipped(band, span) if span and (low < span[0] or high > span[1]) else 0
+            seen.append((low, high, clipped))
+            return grey.to_levels(band, span) if span else band
+
+        receipts = [write_piece(self.draft.root, piece) for piece in volume.pieces(rows, map(as_stored, bands))]
+        lows, highs, clipped = zip(*seen, strict=True)
+        self.draft.note(slab := Slab(rows.start, min(lows), max(highs), sum(clipped), receipts))
         return slab
 
     def _volume(self) -> Volume:
         return self.kind(self.request, self.recipe, self.draft.grey_range)
 
     async def _in_thread(self, work: Callable[..., T], *arguments: object) -> T:
-        return await asyncio.get_running_loop().run_in_executor(self.slab_threads, work, *arguments)
+        return await asyncio.get_running_loop().run_in_executor(self.threads, work, *arguments)
+
+
+def _extremes(band: Band) -> tuple[float, float]:
+    return float(band.min()), float(band.max())
 
 
 def _value_range(slabs: list[Slab]) -> tuple[float, float]:

@@ -1,6 +1,5 @@
 """A sweep of one row over many centres, as pictures for a person to choose from."""
 
-import asyncio
 import contextlib
 import itertools
 import math
@@ -12,7 +11,7 @@ from PIL import Image
 
 from slicefarm.client import AsyncClient
 from slicefarm.export.draft import contents, in_the_way, writing_to
-from slicefarm.export.feed import Feed, room_for
+from slicefarm.export.feed import Feed
 from slicefarm.export.record import OnProgress
 from slicefarm.export.tasks import all_of
 from slicefarm.model.errors import invalid
@@ -73,14 +72,13 @@ class Pictures:
     async def save_scan(self, client: AsyncClient, swept: str, on_progress: OnProgress) -> None:
         """Saves every slice of `swept`, the re-run that made this sweep."""
         settings, done = (await client.recipe(swept)).settings, itertools.count(1)
-        room, middle = room_for(2 * settings.slice_bytes), settings.rows // 2
+        middle = settings.rows // 2
 
         async def save(index: int) -> None:
-            async with room:
-                await asyncio.to_thread(self.save, index, await feed.read(index))
+            await feed.take(range(index, index + 1), lambda bands: self.save(index, next(bands)[0]))
             on_progress(next(done), settings.rows)
 
-        with contextlib.closing(Feed(client, swept, settings)) as feed:
+        with contextlib.closing(Feed(client, swept, settings, slab_rows=1, band_lines=settings.columns)) as feed:
             await feed.follow()
             await save(middle)
             await all_of(save(index) for index in range(settings.rows) if index != middle)

@@ -6,7 +6,7 @@ from pathlib import Path
 import h5py
 import msgspec
 
-from slicefarm.model.scan import FRAME_KINDS, FilterName, FrameKind
+from slicefarm.model.scan import FRAME_KINDS, FilterName, FrameKind, ScanSettings
 from slicefarm.sources.output import whole_file
 from slicefarm.sources.source import Source, read_frame
 
@@ -41,16 +41,23 @@ def is_simulated(path: Path) -> bool:
 
 def write_dxchange(source: Source, path: Path) -> None:
     """Writes frame by frame."""
-    settings = source.settings
     with whole_file(path) as stream, h5py.File(stream, "w") as file:
-        file[THETA] = settings.angles_deg
-        file[THETA].attrs["units"] = "degrees"
-        file[RECORDED] = msgspec.json.encode({name: getattr(settings, name) for name in Recorded.__struct_fields__})
-        if settings.flat_value is not None:
-            file[FLAT_VALUE] = [float(settings.flat_value)]
-        for kind in filter(settings.count, FRAME_KINDS):
-            shape = (settings.count(kind), settings.rows, settings.columns)
-            frames = file.create_dataset(FRAMES[kind], shape, settings.dtype)
-            frames.attrs["axes"] = "theta:y:x"
+        for kind, frames in lay_out_dxchange(file, source.settings).items():
             for index in range(len(frames)):
                 frames[index] = read_frame(source, kind, index)
+
+
+def lay_out_dxchange(file: h5py.File, settings: ScanSettings) -> dict[FrameKind, h5py.Dataset]:
+    """Writes all but the pixels. Each dataset is contiguous, and has its place in the file already."""
+    file[THETA] = settings.angles_deg
+    file[THETA].attrs["units"] = "degrees"
+    file[RECORDED] = msgspec.json.encode({name: getattr(settings, name) for name in Recorded.__struct_fields__})
+    if settings.flat_value is not None:
+        file[FLAT_VALUE] = [float(settings.flat_value)]
+    creation, datasets = h5py.h5p.create(h5py.h5p.DATASET_CREATE), {}
+    creation.set_alloc_time(h5py.h5d.ALLOC_TIME_EARLY)
+    for kind in filter(settings.count, FRAME_KINDS):
+        shape = (settings.count(kind), settings.rows, settings.columns)
+        datasets[kind] = file.create_dataset(FRAMES[kind], shape, settings.dtype, dcpl=creation, fill_time="never")
+        datasets[kind].attrs["axes"] = "theta:y:x"
+    return datasets

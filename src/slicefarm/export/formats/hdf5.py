@@ -12,7 +12,8 @@ import h5py
 import msgspec
 
 from slicefarm.export import grey
-from slicefarm.export.formats.volume import VALUE_UNIT, Images, Volume, raw
+from slicefarm.export.bands import Bands, raw
+from slicefarm.export.formats.volume import VALUE_UNIT, Volume
 from slicefarm.export.pieces import Piece
 from slicefarm.export.record import Record, pretty_json
 from slicefarm.sources.dxchange import EXPORTED
@@ -30,8 +31,8 @@ class Hdf5(Volume):
             file.truncate(self._offset(self.settings.rows))
             file.write(self._header())
 
-    def pieces(self, slab: range, images: Images) -> Iterator[Piece]:
-        yield Piece("", [raw(image) for image in images], self._offset(slab.start))
+    def pieces(self, slab: range, bands: Bands) -> Iterator[Piece]:
+        yield Piece("", (raw(lines) for band in bands for lines in band), self._offset(slab.start))
 
     def describe(self, root: Path, record: Record) -> None:
         with h5py.File(root, "r+", locking=False) as file:

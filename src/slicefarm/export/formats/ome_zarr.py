@@ -5,7 +5,6 @@ nothing is read back. The price: z stops halving at the level where a slab has b
 """
 
 import functools
-import itertools
 import math
 from collections.abc import Iterator
 from pathlib import Path
@@ -17,7 +16,8 @@ from numcodecs import blosc
 from numpy.typing import NDArray
 
 from slicefarm.export import grey
-from slicefarm.export.formats.volume import Images, Volume
+from slicefarm.export.bands import Band, Bands
+from slicefarm.export.formats.volume import Volume
 from slicefarm.export.pieces import Piece
 from slicefarm.export.record import Record, pretty_json
 
@@ -34,8 +34,6 @@ class _Attributes(msgspec.Struct):
 
 
 class OmeZarr(Volume):
-    packs = True
-
     @functools.cached_property
     def slab_rows(self) -> int:
         """A power of two: enough for chunks of a useful size and for z to halve at each level, if memory allows."""
@@ -43,12 +41,28 @@ class OmeZarr(Volume):
         allowed = max(1, min(wanted, _MOST_SLAB_ROWS, _MOST_SLAB_BYTES // self.settings.slice_bytes))
         return 1 << min(allowed.bit_length() - 1, (self.settings.rows - 1).bit_length())
 
-    def pieces(self, slab: range, images: Images) -> Iterator[Piece]:
-        for level in range(self._levels):
-            if level:
-                images = [_halved(images[first : first + 2]) for first in range(0, len(images), 2)]
-            for y, x in itertools.product(range(math.ceil(len(images[0]) / self._tile(level))), repeat=2):
-                yield Piece(f"{level}/{slab.start // self.slab_rows}/{y}/{x}", self._chunk(images, level, y, x))
+    @property
+    def band_lines(self) -> int:
+        return self._tile(0)
+
+    def pieces(self, slab: range, bands: Bands) -> Iterator[Piece]:
+        chunks = [np.empty(self._chunk_shape(level), self.dtype) for level in range(self._levels)]
+        upper_halves: dict[int, Band] = {}
+        for y, band in enumerate(bands):  # A band is a row of chunks. Two, halved, make a band of the next level.
+            for level, chunk in enumerate(chunks):
+                for x, left in enumerate(range(0, self._side(level), _TILE)):
+                    packed = _packed(band[:, :, left : left + _TILE], chunk)
+                    yield Piece(f"{level}/{slab.start // self.slab_rows}/{y}/{x}", [packed])
+                if level + 1 == self._levels:
+                    break
+                if y % 2:
+                    band = np.concatenate([upper_halves.pop(level), _halved(band)], axis=1)
+                elif (y + 1) * _TILE >= self._side(level):
+                    band = _halved(band)
+                else:
+                    upper_halves[level] = _halved(band)
+                    break
+                y //= 2
 
     def describe(self, root: Path, record: Record) -> None:
         for level in range(self._levels):
@@ -69,19 +83,14 @@ class OmeZarr(Volume):
     def _factors(self, level: int) -> list[int]:
         return [min(2**level, self.slab_rows), 2**level, 2**level]
 
+    def _side(self, level: int) -> int:
+        return math.ceil(self.settings.columns / (1 << level))
+
     def _tile(self, level: int) -> int:
-        return min(_TILE, math.ceil(self.settings.columns / (1 << level)))
+        return min(_TILE, self._side(level))
 
     def _chunk_shape(self, level: int) -> list[int]:
         return [self.slab_rows // self._factors(level)[0], self._tile(level), self._tile(level)]
-
-    def _chunk(self, images: Images, level: int, y: int, x: int) -> Iterator[bytes]:
-        side, chunk = self._tile(level), np.empty(self._chunk_shape(level), self.dtype)
-        tiles = [image[y * side : (y + 1) * side, x * side : (x + 1) * side] for image in images]
-        if (shape := (len(tiles), *tiles[0].shape)) != chunk.shape:
-            chunk.fill(0)  # A chunk at the edge is stored whole.
-        np.stack(tiles, out=chunk[tuple(map(slice, shape))])
-        yield blosc.compress(chunk, b"lz4", _COMPRESSOR["clevel"], blosc.SHUFFLE)
 
     def _array(self, level: int) -> dict[str, object]:
         return {
@@ -128,11 +137,28 @@ class OmeZarr(Volume):
         return {"version": "0.4", "name": self.request.title, "channels": [channel], "rdefs": {"model": "greyscale"}}
 
 
-def _halved(images: Images) -> NDArray[Any]:
-    """The mean of one or two slices, at half their size. An odd last row or column stands alone."""
-    total = np.add(images[0], images[-1], dtype=np.float32)
-    if len(total) % 2:
-        total = np.pad(total, (0, 1), "edge")
-    total = total[::2] + total[1::2]
-    mean: NDArray[Any] = (total[:, ::2] + total[:, 1::2]) / 8
-    return mean if mean.dtype == images[0].dtype else np.rint(mean).astype(images[0].dtype)
+def _packed(tile: Band, chunk: NDArray[Any]) -> bytes:
+    """`chunk` is room to work in."""
+    if tile.shape != chunk.shape:
+        chunk.fill(0)  # A chunk at the edge is stored whole.
+    chunk[tuple(map(slice, tile.shape))] = tile
+    packed: bytes = blosc.compress(chunk, b"lz4", _COMPRESSOR["clevel"], blosc.SHUFFLE)
+    return packed
+
+
+def _halved(band: Band) -> Band:
+    """The means of 2 x 2 x 2 voxels."""
+    mean = functools.reduce(_sums_of_pairs, range(3), band)
+    mean /= 8
+    return mean if mean.dtype == band.dtype else np.rint(mean, out=mean).astype(band.dtype)
+
+
+def _sums_of_pairs(values: NDArray[Any], axis: int) -> NDArray[np.float32]:
+    """An odd last one is paired with itself."""
+    pairs, odd = divmod(values.shape[axis], 2)
+    sums = np.empty((*values.shape[:axis], pairs + odd, *values.shape[axis + 1 :]), np.float32)
+    source, target = values.swapaxes(0, axis), sums.swapaxes(0, axis)
+    np.add(source[:-1:2], source[1::2], out=target[:pairs], dtype=np.float32)
+    if odd:
+        np.add(source[-1], source[-1], out=target[-1], dtype=np.float32)
+    return sums

@@ -2,26 +2,34 @@
 
 import functools
 import io
+import itertools
+import math
 from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
 
 from slicefarm.export import grey
-from slicefarm.export.formats.volume import VALUE_UNIT, Images, Volume, raw
+from slicefarm.export.bands import Bands, raw
+from slicefarm.export.formats.volume import VALUE_UNIT, Volume
 from slicefarm.export.pieces import Piece
 from slicefarm.export.record import INCOMPLETE, Record, first_row, pretty_json
 
-_RECORD = "slicefarm.json"
+RECORD_FOLDER = "recipe"
+"""Beside the slices, ImageJ would count the record as one more of them, and napari would refuse the folder."""
+_RECORD = f"{RECORD_FOLDER}/slicefarm.json"
 _STRAIGHT_LINE = 0  # ImageJ's number for the calibration c0 + c1 * level.
 
 
 class TiffStack(Volume):
-    def pieces(self, slab: range, images: Images) -> Iterator[Piece]:
-        for index, image in zip(slab, images, strict=True):
-            yield Piece(_file_name(self, index), [self._header, raw(image)])
+    def pieces(self, slab: range, bands: Bands) -> Iterator[Piece]:
+        parts = (raw(lines) for band in bands for lines in band)
+        for index in slab:
+            pixels = itertools.islice(parts, math.ceil(self.settings.columns / self.band_lines))
+            yield Piece(_file_name(self, index), itertools.chain([self._header], pixels))
 
     def describe(self, root: Path, record: Record) -> None:
+        (root / RECORD_FOLDER).mkdir(exist_ok=True)
         (root / _RECORD).write_bytes(pretty_json(record))
 
     @staticmethod

@@ -1,29 +1,26 @@
-"""What every format offers. A *slab* is a run of consecutive slices that is written, and resumed, as one."""
+"""What every format offers."""
 
 import abc
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from pathlib import Path
-from typing import Any, ClassVar
+from typing import ClassVar
 
 import numpy as np
-from numpy.typing import NDArray
 
+from slicefarm.export.bands import Bands
 from slicefarm.export.pieces import Piece
 from slicefarm.export.record import GreyRange, Record, Request
 from slicefarm.model.recipe import Recipe
 
-Images = Sequence[NDArray[Any]]
-
 VALUE_UNIT = "1/pixel"
 
 _SLAB_BYTES = 1 << 20
+_BAND_BYTES = 1 << 23
 _MOST_SLICES_A_SLAB = 32
 
 
 class Volume(abc.ABC):
     is_folder: ClassVar[bool] = True
-    packs: ClassVar[bool] = False
-    """Whether a slab's pieces take enough computing to be worth a thread each."""
 
     def __init__(self, request: Request, recipe: Recipe, grey: GreyRange | None) -> None:
         self.request, self.recipe, self.settings, self.grey = request, recipe, recipe.settings, grey
@@ -35,6 +32,11 @@ class Volume(abc.ABC):
     def slab_rows(self) -> int:
         return min(max(_SLAB_BYTES // self.settings.slice_bytes, 1), _MOST_SLICES_A_SLAB)
 
+    @property
+    def band_lines(self) -> int:
+        """A slab of several slices is one band, so their bytes come in the order of a file."""
+        return min(_BAND_BYTES * self.settings.columns // self.settings.slice_bytes, self.settings.columns)
+
     def slabs(self) -> list[range]:
         rows = range(self.settings.rows)
         return [rows[first : first + self.slab_rows] for first in rows[:: self.slab_rows]]
@@ -44,8 +46,8 @@ class Volume(abc.ABC):
         root.mkdir(exist_ok=True)
 
     @abc.abstractmethod
-    def pieces(self, slab: range, images: Images) -> Iterator[Piece]:
-        """Touches no file, and may run in many threads at once."""
+    def pieces(self, slab: range, bands: Bands) -> Iterator[Piece]:
+        """Touches no file, and may run in many threads at once. Each piece is written before the next is taken."""
 
     @abc.abstractmethod
     def describe(self, root: Path, record: Record) -> None:
@@ -55,7 +57,3 @@ class Volume(abc.ABC):
     @abc.abstractmethod
     def read_record(root: Path) -> Record:
         """Raises `OSError`, `LookupError` or `msgspec.DecodeError` unless `root` is a whole export."""
-
-
-def raw(image: NDArray[Any]) -> memoryview:
-    return image.data.cast("B")

@@ -99,8 +99,10 @@ def coordinator(config: ConfigFile, name: NodeName) -> None:
     cluster = _prepare(config, name, "coordinator")
     from slicefarm.coordinator.node import run_coordinator
 
-    # Each collection walks all held requests, 60 ms for 1,000 workers. A higher threshold lets refusals pile up.
-    gc.set_threshold(100_000)
+    # Each collection walks all held requests, so they are rare. A higher threshold lets refusals pile up.
+    # Survivors move on at the next one: gathered over ten, a crowd's connections took 0.2 s to walk.
+    gc.freeze()
+    gc.set_threshold(100_000, 0)
     _run(name, run_coordinator(cluster, name))
 
 

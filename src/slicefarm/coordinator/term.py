@@ -15,10 +15,12 @@ from slicefarm.coordinator.core.fleet import STORE_LOST_S
 from slicefarm.coordinator.core.notes import Topic
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.leadership import DeposedError, Fence
+from slicefarm.coordinator.packing import Packer
+from slicefarm.coordinator.waiters import Waiters
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.records import DRAINING_KEY, HEADERS_PREFIX, ScanKeys
-from slicefarm.net.loops import Bell, wait_until_set
+from slicefarm.net.loops import wait_until_set
 
 log = logging.getLogger(__name__)
 
@@ -52,10 +54,11 @@ async def load_catalog(ledger: Ledger) -> Catalog:
 class Term:
     def __init__(self, farm: Farm, fence: Fence, ledger: Ledger) -> None:
         self.farm, self.fence, self._ledger = farm, fence, ledger
+        self.packer = Packer()
         self._over = False
         self._write_due = asyncio.Event()
         self._next_write = asyncio.Event()
-        self._topics: WeakValueDictionary[Topic, Bell] = WeakValueDictionary()
+        self._waiters = Waiters()
         self._loading: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._loaders = asyncio.Semaphore(_LOADS_AT_ONCE)
         self._looking: WeakKeyDictionary[Scan, asyncio.Lock] = WeakKeyDictionary()
@@ -64,8 +67,7 @@ class Term:
     def act(self) -> None:
         """Carries out what the farm's last events asked for."""
         while self.farm.changed:
-            if bell := self._topics.get(self.farm.changed.pop()):
-                bell.ring()
+            self._waiters.wake(self.farm.changed.pop())
         if self.farm.catalog.writes:
             self._write_due.set()
         for note in self.farm.notes:
@@ -87,8 +89,7 @@ class Term:
 
     async def changed(self, topic: Topic, timeout_s: float) -> None:
         self.act()
-        bell = self._topics.setdefault(topic, Bell())
-        await bell.wait(0 if self._over else timeout_s)
+        await self._waiters.wait(topic, 0 if self._over else timeout_s)
 
     async def until(self, topic: Topic, condition: Callable[[], object], timeout_s: float) -> None:
         deadline = time.monotonic() + timeout_s
@@ -97,8 +98,7 @@ class Term:
 
     def end(self) -> None:
         self._over = True
-        for bell in list(self._topics.values()):
-            bell.ring()
+        self._waiters.wake_all()
 
     async def scan(self, name: str) -> Scan:
         """Raises 404 or 410. A scan that ended long ago is read from the ledger."""

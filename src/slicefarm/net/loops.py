@@ -31,17 +31,31 @@ class Bell:
     """Wakes everyone who is waiting when it rings, and nobody later."""
 
     def __init__(self) -> None:
-        self._event = asyncio.Event()
+        self._waiters: dict[asyncio.Future[None], None] = {}
 
     def ring(self) -> None:
-        self._event.set()
-        self._event.clear()
+        for waiter in self._waiters:
+            _wake(waiter)
 
     async def wait(self, timeout_s: float | None = None) -> None:
-        await wait_until_set(self._event, timeout_s)
+        """Most waits time out, so that is a plain wake-up: a cancellation would cost several times as much."""
+        loop = asyncio.get_running_loop()
+        self._waiters[waiter := loop.create_future()] = None
+        timer = None if timeout_s is None else loop.call_later(timeout_s, _wake, waiter)
+        try:
+            await waiter
+        finally:
+            del self._waiters[waiter]
+            if timer:
+                timer.cancel()
 
     async def until(self, produce: Callable[[], T | None]) -> T:
         """Returns the first thing that `produce` gives, trying now and after every ring."""
         while (produced := produce()) is None:
-            await self._event.wait()
+            await self.wait()
         return produced
+
+
+def _wake(waiter: asyncio.Future[None]) -> None:
+    if not waiter.done():
+        waiter.set_result(None)

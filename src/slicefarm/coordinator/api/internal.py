@@ -3,8 +3,10 @@
 from collections.abc import Awaitable, Callable
 from typing import Any
 
+import msgspec
+
 from slicefarm.coordinator.term import Term
-from slicefarm.model.messages import Preview, Result, Searched, StoreOrders, StoreReport, WorkerOrders, WorkerReport
+from slicefarm.model.messages import Preview, Result, Searched, StoreOrders, StoreReport, WorkerReport
 
 
 async def hear_store(term: Term, report: StoreReport) -> StoreOrders:
@@ -13,12 +15,12 @@ async def hear_store(term: Term, report: StoreReport) -> StoreOrders:
     return StoreOrders(term.farm.fleet.stores_to_avoid)
 
 
-async def hear_worker(term: Term, report: WorkerReport) -> WorkerOrders:
+async def hear_worker(term: Term, report: WorkerReport) -> msgspec.Raw:
     """This is how a worker pulls work: the answer is held for a moment, unless there is news that cannot wait."""
     worker = term.farm.worker_reported(report)
     if not worker.has_news:
         await term.changed(report.boot, term.farm.fleet.hold_of(worker))
-    return term.farm.orders_for(worker)
+    return term.packer.pack(term.farm.orders_for(worker), term.farm.catalog.open)
 
 
 async def hear_results(term: Term, results: list[Result]) -> None:

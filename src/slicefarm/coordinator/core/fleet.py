@@ -49,12 +49,18 @@ class Gauge:
         return max(rates) if len(rates) >= self._LEAST_SAMPLES else None
 
 
-@dataclass
+@dataclass(slots=True)
 class Lease:
     task: Task
     projections: int = 0
     due_s: float = math.inf
     """Set once the scan waits for little else."""
+    rows: range = field(init=False)
+    blocks: range = field(init=False)
+    """The task's, kept because every tick needs them."""
+
+    def __post_init__(self) -> None:
+        self.rows, self.blocks = self.task.rows, self.task.blocks
 
 
 @dataclass(eq=False)

@@ -152,6 +152,11 @@ class Scan:
     def task(self, blocks: range) -> Task:
         return Task(self.id, blocks.start * BLOCK_ROWS, min(blocks.stop * BLOCK_ROWS, self.settings.rows))
 
+    def unfinished_blocks(self) -> set[int]:
+        if not self.publications:
+            return set(range(self.settings.blocks))
+        return {row // BLOCK_ROWS for row in self.unpublished}
+
     def needs(self, task: Task) -> bool:
         return not self.unpublished.isdisjoint(task.rows)
 

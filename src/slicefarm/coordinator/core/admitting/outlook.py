@@ -34,7 +34,7 @@ def demands_of(scans: list[Scan], workers: list[WorkerReport], fleet: Fleet) -> 
     for worker in fleet.healthy_workers():
         for task, lease in worker.leases.items():
             by_block = added[task.scan_id]
-            for block in task.blocks:
+            for block in lease.blocks:
                 by_block[block] = max(by_block.get(block, 0), lease.projections)
     speeds = sorted((worker.speed for worker in workers), key=lambda speed: speed.gups(columns=2048))[:-1]
     speeds = speeds or [workers[0].speed]

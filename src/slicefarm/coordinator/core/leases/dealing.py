@@ -55,7 +55,7 @@ class _LinkLoad:
         return size_bytes * self.queueing / self.bytes_per_s
 
 
-@dataclass(eq=False)
+@dataclass(eq=False, slots=True)
 class _Hand:
     """A worker's load, counting the scans dealt so far: later ones do not delay them."""
 
@@ -65,14 +65,6 @@ class _Hand:
     busy_s: float = 0
     runnable_s: float = 0
     owes_earlier_slices: bool = False
-
-    def seconds(self, settings: ScanSettings, rows: int, angles: int) -> float:
-        return self.worker.report.speed.adding_s(settings, rows, max(0, angles))
-
-    def take(self, scan: Scan, lease: Lease, ready_angles: int) -> None:
-        angle_s = self.seconds(scan.settings, len(lease.task.rows), 1)
-        self.busy_s += angle_s * max(0, scan.settings.angles - lease.projections)
-        self.runnable_s += angle_s * max(0, ready_angles - lease.projections)
 
 
 def default_task_rows(settings: ScanSettings) -> int:
@@ -88,22 +80,24 @@ def deal(scans: list[Scan], fleet: Fleet, task_rows: int | None) -> list[Grant]:
     link = _LinkLoad(fleet.link_bytes_per_s(), fleet.queueing_for_link())
     slice_bytes = max((scan.settings.packed_slice_bytes for scan in scans if not scan.waits), default=0)
     excused_since_s = fleet.now_s - _SLICES_ON_THEIR_WAY * link.turn_s(slice_bytes) + _STUCK_AFTER_S
-    hands, leases_by_scan = [], defaultdict(list)
+    takers_by_engine, leases_by_scan = defaultdict(list), defaultdict(list)
     for worker in workers:
-        held_bytes = sum(len(task.rows) * row_bytes[task.scan_id] for task in worker.leases)
         stuck = blame and worker.report.stuck and worker.moving_s <= excused_since_s
-        hands.append(hand := _Hand(worker, worker.report.memory_bytes - held_bytes, stuck))
+        hand = _Hand(worker, worker.report.memory_bytes, stuck)
+        if not stuck and worker.report.name not in fleet.draining:
+            takers_by_engine[worker.report.engine].append(hand)
         for task, lease in worker.leases.items():
+            hand.free_bytes -= len(lease.rows) * row_bytes[task.scan_id]
             leases_by_scan[task.scan_id].append((hand, lease))
     grants: list[Grant] = []
-    willing = [hand for hand in hands if not hand.stuck and hand.worker.report.name not in fleet.draining]
     for scan in scans:
-        takers = [hand for hand in willing if hand.worker.report.engine == scan.header.engine]
+        takers = takers_by_engine[scan.header.engine]
         task_blocks = math.ceil((task_rows or default_task_rows(scan.settings)) / BLOCK_ROWS)
         leases = leases_by_scan[scan.id]
         grants += _ScanDeal(scan, fleet, link, takers, leases).grants(task_blocks, fixed=bool(task_rows))
-        for hand, _ in leases:
-            hand.owes_earlier_slices |= not scan.waits
+        if not scan.waits:
+            for hand, _ in leases:
+                hand.owes_earlier_slices = True
     return grants
 
 
@@ -126,22 +120,16 @@ class _ScanDeal:
         self._scan, self._fleet, self._link, self._takers, self._leases = scan, fleet, link, takers, leases
         self._block_rows = min(BLOCK_ROWS, scan.settings.rows)
         self._return_s = self._block_rows * scan.settings.slice_bytes / _ONE_WORKER_BYTES_PER_S
-        self._ready_angles = scan.ready_angles
-        self._finish_s: dict[tuple[_Hand, Task], float] = {}
-        self._holders: defaultdict[int, list[_Hand]] = defaultdict(list)
+        self._angles, self._ready_angles = scan.settings.angles, scan.ready_angles
         self._working = len({hand for hand, _ in leases})
         self._busy_with_earlier = {hand for hand, _ in leases if hand.runnable_s or hand.owes_earlier_slices}
-        for hand, lease in leases:
-            hand.take(scan, lease, self._ready_angles)
-            self._finish_s[hand, lease.task] = hand.busy_s
-            for block in lease.task.blocks:
-                self._holders[block].append(hand)
+        self._finishes_s = [self._take(hand, lease) for hand, lease in leases]
 
     def grants(self, task_blocks: int, fixed: bool) -> Iterator[Grant]:
         if not self._takers:
             return
-        unfinished = {row // BLOCK_ROWS for row in self._scan.unpublished}
-        unleased = {block for block in unfinished if not self._holders.get(block)}
+        unfinished = self._scan.unfinished_blocks()
+        unleased = unfinished.difference(*(lease.blocks for _, lease in self._leases))
         late = unfinished - unleased - self._blocks_on_time(all_leased=not unleased)
         backups = {block for block in late if len(self._holders[block]) < _MAX_LEASES_A_BLOCK}
         if not (waiting := self._most_urgent_first(unleased | backups, task_blocks)):
@@ -155,10 +143,19 @@ class _ScanDeal:
             most = task_blocks if fixed else min(task_blocks, max(1, int(_TASK_S / (self._block_s(hand) + fetch_s))))
             while quota and hand.runnable_s < _HUNGRY_S and (run := self._run(hand, waiting, min(quota, most))):
                 task = self._scan.task(run)
-                hand.take(self._scan, Lease(task), self._ready_angles)
+                self._take(hand, Lease(task))
                 hand.free_bytes -= sum_bytes(self._scan.settings, len(task.rows))
                 quota -= len(run)
                 yield Grant(hand.worker, task, is_backup=run.start in backups)
+
+    def _take(self, hand: _Hand, lease: Lease) -> float:
+        """Adds the lease to the hand's load, and returns when it would be computed."""
+        angle_s = hand.worker.report.speed.adding_s(self._scan.settings, len(lease.rows), 1)
+        if self._angles > lease.projections:
+            hand.busy_s += angle_s * (self._angles - lease.projections)
+        if self._ready_angles > lease.projections:
+            hand.runnable_s += angle_s * (self._ready_angles - lease.projections)
+        return hand.busy_s
 
     def _blocks_on_time(self, all_leased: bool) -> set[int]:
         scan, settings, now_s = self._scan, self._scan.settings, self._fleet.now_s
@@ -168,8 +165,7 @@ class _ScanDeal:
         return_s = self._return_s + len(scan.unpublished) * settings.slice_bytes / self._link.bytes_per_s
         return_s = max(return_s, self._link.turn_s(self._block_rows * settings.slice_bytes))
         on_time: set[int] = set()
-        for hand, lease in self._leases:
-            finish_s = self._finish_s[hand, lease.task]
+        for (hand, lease), finish_s in zip(self._leases, self._finishes_s, strict=True):
             if hand in self._busy_with_earlier:
                 lease.due_s = math.inf
             elif lease.due_s == math.inf and last_few and all_leased and not scan.waits:
@@ -177,7 +173,7 @@ class _ScanDeal:
             slow = finish_s > in_good_time_s and self._is_slow(hand, finish_s)
             trickling = lease.due_s < math.inf and self._is_trickling(hand, self._redo_s + return_s + _PATIENCE_S)
             if not hand.stuck and not slow and not trickling and now_s <= lease.due_s:
-                on_time.update(lease.task.blocks)
+                on_time.update(lease.blocks)
         return on_time
 
     def _is_slow(self, hand: _Hand, finish_s: float) -> bool:
@@ -197,6 +193,14 @@ class _ScanDeal:
         left_s = len(self._scan.unpublished.intersection(rows)) * pace.slice_s
         possible_s = self._usual_slice_s * min(1, max(self._working, self._link.queueing) / len(self._takers))
         return left_s > backup_s and pace.slice_s > _SLOW_FACTOR * possible_s
+
+    @functools.cached_property
+    def _holders(self) -> defaultdict[int, list[_Hand]]:
+        holders = defaultdict(list)
+        for hand, lease in self._leases:
+            for block in lease.blocks:
+                holders[block].append(hand)
+        return holders
 
     @functools.cached_property
     def _usual_slice_s(self) -> float:
@@ -226,12 +230,14 @@ class _ScanDeal:
 
     def _quotas(self, takers: list[_Hand], blocks: int) -> Counter[_Hand]:
         block_bytes, quotas = sum_bytes(self._scan.settings, self._block_rows), Counter[_Hand]()
-        held = Counter(hand for hand, lease in self._leases for _ in lease.task.blocks)
+        remaining_s = self._scan.remaining_s
+        held = Counter(hand for hand, lease in self._leases for _ in lease.blocks)
 
         def finish_s(hand: _Hand) -> float:
             """With one more block. While workers keep up with the detector, only returning is left to even out."""
-            computed_s = max(hand.busy_s + (quotas[hand] + 1) * self._block_s(hand), self._scan.remaining_s)
-            return computed_s + (held[hand] + quotas[hand]) * self._return_s
+            quota = quotas.get(hand, 0)
+            computed_s = max(hand.busy_s + (quota + 1) * self._block_s(hand), remaining_s)
+            return computed_s + (held.get(hand, 0) + quota) * self._return_s
 
         queue = [(finish_s(hand), -hand.free_bytes, place) for place, hand in enumerate(takers)]
         heapq.heapify(queue)
@@ -256,4 +262,4 @@ class _ScanDeal:
         return range(run[0], run[-1] + 1) if run else range(0)
 
     def _block_s(self, hand: _Hand) -> float:
-        return hand.seconds(self._scan.settings, self._block_rows, self._scan.settings.angles)
+        return hand.worker.report.speed.adding_s(self._scan.settings, self._block_rows, self._angles)

@@ -17,7 +17,7 @@ def orders_for(worker: Worker, open_scans: Mapping[str, Scan], fleet: Fleet, ter
     worker.leases = {task: worker.leases[task] for task in sorted(worker.leases, key=urgency)}
     worker.has_news = False
     scans = {task.scan_id: open_scans[task.scan_id] for task in worker.leases}
-    scans |= {scan.id: scan for scan in open_scans.values() if _searches(worker, scan)}
+    scans |= {scan.id: scan for scan in open_scans.values() if scan.searchers and _searches(worker, scan)}
     cursors = worker.report.cursors if worker.report.term == term else {}
     news = [_news(worker, scan, cursors.get(scan.id)) for scan in scans.values()]
     return WorkerOrders(term, list(worker.leases), news, fleet.stores_to_avoid, fleet.hold_of(worker))
@@ -28,7 +28,7 @@ def _searches(worker: Worker, scan: Scan) -> bool:
 
 
 def _news(worker: Worker, scan: Scan, cursor: int | None) -> ScanNews:
-    rows = {row for task in worker.leases if task.scan_id == scan.id for row in task.rows}
+    rows = {row for task, lease in worker.leases.items() if task.scan_id == scan.id for row in lease.rows}
     frames, next_cursor = scan.frames_after(cursor or 0)
     return ScanNews(
         scan_id=scan.id,

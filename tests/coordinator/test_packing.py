@@ -20,7 +20,8 @@ def frames_heard(stage):
     def hear(scan, cursor):
         report = worker_report("w0", term="first", cursors={} if cursor is None else {scan.id: cursor})
         orders = stage.farm.orders_for(stage.farm.worker_reported(report))
-        assert msgspec.msgpack.decode(packer.pack(orders, stage.farm.catalog.open), type=WorkerOrders) == orders
+        sent = msgspec.msgpack.encode(packer.pack(orders, stage.farm.catalog.open))
+        assert msgspec.msgpack.decode(sent, type=WorkerOrders) == orders
         return next(len(news.frames) for news in orders.scans if news.scan_id == scan.id)
 
     return hear

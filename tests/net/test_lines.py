@@ -2,7 +2,7 @@ import asyncio
 import contextlib
 
 import pytest
-from aiohttp import web
+from aiohttp import WSMsgType, web
 from aiohttp.test_utils import TestServer
 
 from slicefarm.model.errors import Problem, invalid
@@ -63,3 +63,10 @@ async def test_a_restarted_server_costs_one_failed_call():
             with pytest.raises(Problem):
                 await lines.call(url, "/echo", 0.0, float, 5)
             assert await lines.call(url, "/echo", 0.0, float, 5) == 0
+
+
+async def test_the_server_closes_a_silent_line(monkeypatch):
+    monkeypatch.setattr("slicefarm.net.lines._IDLE_S", 0.05)
+    async with echo_server() as (port, _), open_session("token") as session:
+        line = await session.ws_connect(f"http://127.0.0.1:{port}{LINE_PATH}")
+        assert (await line.receive()).type == WSMsgType.CLOSE

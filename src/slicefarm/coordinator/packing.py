@@ -19,10 +19,9 @@ class Packer:
     def __init__(self) -> None:
         self._scans: WeakKeyDictionary[Scan, _PackedScan] = WeakKeyDictionary()
 
-    def pack(self, orders: WorkerOrders, open_scans: Mapping[str, Scan]) -> msgspec.Raw:
-        """The orders must be fresh from the farm."""
-        scans = [self._pack_news(news, open_scans[news.scan_id]) for news in orders.scans]
-        return msgspec.Raw(_encode(replace(orders, scans=scans)))
+    def pack(self, orders: WorkerOrders, open_scans: Mapping[str, Scan]) -> object:
+        """Returns something that encodes like these orders, which must be fresh from the farm."""
+        return replace(orders, scans=[self._pack_news(news, open_scans[news.scan_id]) for news in orders.scans])
 
     def _pack_news(self, news: ScanNews, scan: Scan) -> ScanNews:
         if not (packed := self._scans.get(scan)):
@@ -42,4 +41,4 @@ class _PackedScan:
         for frame in frames:
             self._feed += _encode(frame)
             self._starts.append(len(self._feed))
-        return msgspec.Raw(_LIST + count.to_bytes(4) + self._feed[self._starts[-1 - count] :])
+        return msgspec.Raw(_LIST + count.to_bytes(4) + memoryview(self._feed)[self._starts[-1 - count] :])

@@ -43,20 +43,25 @@ async def serve_line(
     request: web.Request, answer: Callable[[str, msgspec.Raw], Awaitable[object]]
 ) -> web.StreamResponse:
     """`answer` gets each call's path and its message, still encoded."""
-    line = web.WebSocketResponse(compress=False, max_msg_size=_MAX_CALL_BYTES, receive_timeout=_IDLE_S)
+    line = web.WebSocketResponse(compress=False, max_msg_size=_MAX_CALL_BYTES)
     try:
         await line.prepare(request)
     except ConnectionError:  # The caller gave up while it waited to be let in.
         return web.Response(status=503)
+    now, renew_at = asyncio.get_running_loop().time, 0.0
     with contextlib.suppress(TimeoutError, ConnectionError):
-        while (frame := await line.receive()).type == aiohttp.WSMsgType.BINARY:
-            reply: tuple[object, tuple[int, str, str] | None]
-            try:
-                call = decode(frame.data, _Call)
-                reply = await answer(call.path, call.message), None
-            except Problem as problem:
-                reply = None, (problem.status, problem.code, problem.detail)
-            await line.send_bytes(_encode(reply))
+        async with asyncio.timeout(_IDLE_S) as silence:
+            while (frame := await line.receive()).type == aiohttp.WSMsgType.BINARY:
+                if now() > renew_at:  # A new timer for every call would cost a crowd's server 5%.
+                    renew_at = now() + _IDLE_S / 10
+                    silence.reschedule(renew_at + _IDLE_S)
+                reply: tuple[object, tuple[int, str, str] | None]
+                try:
+                    call = decode(frame.data, _Call)
+                    reply = await answer(call.path, call.message), None
+                except Problem as problem:
+                    reply = None, (problem.status, problem.code, problem.detail)
+                await line.send_bytes(_encode(reply))
     return line
 
 

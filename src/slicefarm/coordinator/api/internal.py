@@ -3,8 +3,6 @@
 from collections.abc import Awaitable, Callable
 from typing import Any
 
-import msgspec
-
 from slicefarm.coordinator.term import Term
 from slicefarm.model.messages import Preview, Result, Searched, StoreOrders, StoreReport, WorkerReport
 
@@ -15,7 +13,7 @@ async def hear_store(term: Term, report: StoreReport) -> StoreOrders:
     return StoreOrders(term.farm.fleet.stores_to_avoid)
 
 
-async def hear_worker(term: Term, report: WorkerReport) -> msgspec.Raw:
+async def hear_worker(term: Term, report: WorkerReport) -> object:
     """This is how a worker pulls work: the answer is held for a moment, unless there is news that cannot wait."""
     worker = term.farm.worker_reported(report)
     if not worker.has_news:

@@ -135,7 +135,8 @@ class _ScanDeal:
         if not (waiting := self._most_urgent_first(unleased | backups, task_blocks)):
             return
         # A worker that would only back up its own rows must not keep them from the others.
-        takers = [hand for hand in self._takers if any(hand not in self._holders[block] for block in waiting)]
+        holding_all = set(self._holders[waiting[0]]).intersection(*(self._holders[block] for block in waiting))
+        takers = [hand for hand in self._takers if hand not in holding_all]
         # Frames that are saved already must cross the link before a task can return anything, and the workers share it.
         saved_bytes = self._block_rows * self._scan.settings.row_bytes * self._ready_angles
         fetch_s = saved_bytes * min(len(takers), len(waiting)) / self._link.bytes_per_s

@@ -29,6 +29,8 @@ def draining_lasts(history: History) -> Iterator[str]:
         if order.malformed or order.status not in (None, 200, 404, 409, 503):
             yield f"{cite(order)} {order.malformed}"
     for call in calls_of(history, "cluster"):
+        if call.malformed or call.status not in (None, 200, 503):
+            yield f"{cite(call)} {call.malformed}"
         for node, draining in call.draining.items():
             standing = _standing([order for order in orders if order.subject == node], call)
             if standing and draining != (standing.action == "drain"):

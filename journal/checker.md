@@ -70,6 +70,21 @@ had the same bugs, so 200 clean runs do not rule out a rare one.
 With the groups' traffic, seeds 60 to 199 ran on eecb264 and seeds 0 to 59 on de05051, and no promise broke. Seed 173
 first crashed the lab, which listed a folder just as a store removed it, and passed once that was mended.
 
+## On separate machines
+
+The first run with an archive (5a4a4a9, `tier`, seed 1) broke `archiving_lasts` for three scans, and so never reached its
+last reads. The fault was the test's file system. `rclone mount --vfs-cache-mode writes --vfs-write-back 0s` uploads when
+a file is released, which races with the rename: it logged "failed to open source object", kept the file in its own
+cache, and never sent it. The second store's check caught every lost blob, so no store was freed early. Once the archive
+was mounted again with `--vfs-cache-mode off`, the waiting scans were archived within 5 s. The same seed and faults then passed.
+
+That run showed two weak points, both only on a file system that loses synced files. `scan.json` is not read back as the
+blobs are, and two scans were marked as archived without one. And a writer that finds a blob in its own cache never
+writes it again.
+
+The passing runs showed what no rule judges: a slow re-run from the archive is first in the queue and never counts as
+stuck, since it makes headway. Everything behind it waited, and admission had forecast it at the stores' speed.
+
 ## Wrong guesses
 
 - The overload failure was first blamed on a busy machine. A second run slowed to the same 6.2 s a scan, and the workers'

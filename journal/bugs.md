@@ -253,3 +253,20 @@ Each was shown by its test before it was fixed. None was seen on a running clust
 - Cause: the observer kept its nodes for a second after the last meeting, on the ports that the next run uses.
 - Fix: the machines meet once more, after stopping their nodes.
 - Test: `experiments/test_machines.py`
+
+### Memory that still rose at the end of the scaled day
+- Symptom: up to 6 MB a minute after five minutes.
+- Found by: `python -m checker day --periods 36 --seed 1`, sampling each process's resident memory once a minute.
+
+| MB in minute | 5 | 10 | 15 | 20 | 25 | 30 | 35 |
+|---|---|---|---|---|---|---|---|
+| Leading coordinator | 116 | 134 | 150 | 168 | 190 | 207 | 212 |
+| Standby | 108 | 115 | 118 | 122 | 129 | 131 | 135 |
+| Largest store | 145 | 157 | 168 | 170 | 175 | 176 | 180 |
+| Largest ledger node, without etcd | 86 | 96 | 110 | 113 | 116 | 116 | 116 |
+| Largest etcd | 113 | 130 | 129 | 138 | 125 | 125 | 124 |
+
+- Cause, for the leader: its cache of ended scans fills, and holds 1,000 of this size. That takes 31 minutes. The pure
+  core stays at 68 MB from 1,200 scans to 2,400, and then keeps about 200 bytes for each name.
+- Not explained: both coordinators go on gaining about 0.7 MB a minute, and stores a few MB now and then.
+- A ledger's disk grows in steps of 64 MB, the size of one of etcd's log files, which breaks `level_usage` from the seventh period.

@@ -164,6 +164,21 @@ def test_a_scan_that_stalls_is_cancelled_rerun_without_its_gaps_and_deleted(star
     assert visitor.requests_during(1.5) == []
 
 
+def test_turning_to_a_row_does_not_undo_leaving_the_scan(farm, visitor):
+    farm.run(scan := random_scan())
+    page = visitor.open(farm, scan.name)
+    expect(visitor.part("state")).to_have_text("complete")
+    # `pushState` sends no event, like a navigation whose event a busy browser has yet to deliver.
+    page.get_by_role("slider", name="Row slider").evaluate("""slider => {
+        slider.value = 0;
+        slider.dispatchEvent(new Event("input"));
+        history.pushState(null, "", "#/cluster");
+    }""")
+    page.evaluate("new Promise(done => setTimeout(done, 1000))")
+    expect(page.get_by_role("heading", name="Row 0")).to_be_visible()
+    assert page.url.endswith("#/cluster")
+
+
 def test_previews_are_rationed_and_a_hidden_tab_asks_for_nothing(farm, visitor):
     farm.open(scan := random_scan(rows=64, angles=400, **SLOW))
     farm.send(scan, scan.slots[:70])

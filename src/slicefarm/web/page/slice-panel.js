@@ -72,8 +72,10 @@ export class SlicePanel extends EventTarget {
     this.#isScrubbing = performance.now() - this.#turnedAt < SETTLE_MS;
     this.#turnedAt = performance.now();
     clearTimeout(this.#addressTimer); // Browsers limit how often the address may change.
-    const address = `${scanLink(this.#watch.scan)}?row=${this.row}`;
-    this.#addressTimer = setTimeout(() => history.replaceState(null, "", address), SETTLE_MS);
+    const [before, address] = [location.hash, `${scanLink(this.#watch.scan)}?row=${this.row}`];
+    this.#addressTimer = setTimeout(() => {
+      if (location.hash === before) history.replaceState(null, "", address); // A view hears late that it was left.
+    }, SETTLE_MS);
     this.#loop.nudge();
     this.dispatchEvent(new Event("row"));
   }

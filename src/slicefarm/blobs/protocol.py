@@ -46,6 +46,9 @@ class CopyRequest(msgspec.Struct, frozen=True):
     to: str
 
 
+ARCHIVE_DESCRIPTION = "scan.json"
+
+
 class ArchiveRequest(msgspec.Struct, frozen=True):
     scan_id: ScanId
     blobs: list[BlobName]

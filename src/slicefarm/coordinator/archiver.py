@@ -11,7 +11,7 @@ import random
 import msgspec
 
 from slicefarm.blobs.client import Stores
-from slicefarm.blobs.protocol import ArchiveRequest
+from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, ArchiveRequest
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.upkeep.archiving import Batch, plan_batches
 from slicefarm.coordinator.term import Term
@@ -79,7 +79,8 @@ class Archiver:
         # The first checks may be hours old, and the file system replaced since. Readers will be sent to any store.
         listings = await asyncio.gather(*(self._stores.list_archived_blobs(store, scan.id) for store in stores))
         checked -= {slot for slot, blob in blobs.items() if not any(blob in listing for listing in listings)}
-        if blind := [store for store, listing in zip(stores, listings, strict=True) if set(blobs.values()) - listing]:
+        written = {ARCHIVE_DESCRIPTION, *blobs.values()}
+        if blind := [store for store, listing in zip(stores, listings, strict=True) if written - listing]:
             raise unavailable(f"{', '.join(sorted(blind))} cannot see all that was written. Is archive_dir mounted?")
         self._farm.scan_archived(scan)
         self.forget(scan.id)

@@ -17,14 +17,13 @@ from aiohttp import web
 
 from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.format import Bytes, DamagedError
-from slicefarm.blobs.protocol import ArchiveRequest, ScanRequest
+from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, ArchiveRequest, ScanRequest
 from slicefarm.ledger.files import sync_directory, write_synced
 from slicefarm.model.errors import unavailable
 from slicefarm.net.server import message_response, read_message
 from slicefarm.store.disk import Disk
 from slicefarm.store.shelf import NoCopyError
 
-_DESCRIPTION = "scan.json"
 _BATCH_S = 3.0
 
 
@@ -54,7 +53,7 @@ class ArchiveService:
                     with contextlib.suppress(NoCopyError):
                         _write_whole(folder / name, self._disk.read_whole(asked.scan_id, name))
             if asked.description:
-                _write_whole(folder / _DESCRIPTION, asked.description)
+                _write_whole(folder / ARCHIVE_DESCRIPTION, asked.description)
                 for draft in folder.glob("draft-*"):  # Of stores that died while writing.
                     draft.unlink(missing_ok=True)
             sync_directory(folder)

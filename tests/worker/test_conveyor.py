@@ -141,6 +141,17 @@ def test_a_job_whose_frames_do_not_come_leaves_its_lanes_to_later_ones():
     assert [conveyor.next_fetch(now_s).job.task.scan_id for now_s in (0.5, 1)] == ["b", "a"]
 
 
+def test_frames_on_their_way_from_the_archive_take_no_lane_or_window_from_a_later_scan():
+    conveyor = conveyor_with({"a": range(41), "b": range(41)}, awaited=[3], prefetch_chunks=1)
+    conveyor.scans["a"].from_archive = True
+    slow = list(iter(lambda: conveyor.next_fetch(0, from_archive=True), None))
+    assert [chunk.job.task.scan_id for chunk in slow] == ["a", "a"]
+    slow[0].job.position, conveyor.scans["b"].awaited = 40, set()  # Its awaited slice is nearly summed, too.
+    while fetch_all(conveyor):
+        compute_all(conveyor)
+    assert conveyor.next_return()[0].task.scan_id == "b"
+
+
 def test_searches_take_turns():
     conveyor = conveyor_with({"a": range(41), "b": range(41)})
     for scan in conveyor.scans.values():

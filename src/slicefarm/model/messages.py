@@ -84,6 +84,8 @@ class ScanNews(msgspec.Struct, frozen=True):
     """None until it is found and in the ledger, if the settings have none."""
     to_search: bool = False
     """This worker should find the centre."""
+    from_archive: bool = False
+    """Its frames may come at any speed."""
 
 
 class WorkerOrders(msgspec.Struct, frozen=True):

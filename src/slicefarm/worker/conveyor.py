@@ -43,6 +43,7 @@ class KnownScan:
         """Under earlier leaders. A new one hears of a reader only when it asks again."""
         self.to_preview: dict[int, int] = {}
         self.to_search, self.search_tries = False, 0
+        self.from_archive = False
 
     @property
     def sweep(self) -> Sweep | None:
@@ -150,13 +151,16 @@ class Conveyor(Generic[Pixels]):
     def holds(self, job: Job[Pixels]) -> bool:
         return self.jobs.get(job.task) is job
 
-    def next_fetch(self, now_s: float) -> FetchChunk[Pixels] | None:
-        """The next few chunks to be computed are always fetched. The rest are staged while there is room."""
+    def next_fetch(self, now_s: float, from_archive: bool = False) -> FetchChunk[Pixels] | None:
+        """The next few chunks to be computed are always fetched. The rest are staged while there is room.
+
+        The archive may be slow, so its frames have lanes and a window of their own.
+        """
         chunk, depth = self._settings.chunk_angles, self._settings.prefetch_chunks
         window = chunk * (1 + (_CHUNKS_AHEAD if depth is None else depth))
         room = depth is None and sum(job.held_bytes for job in self.jobs.values()) < self._settings.staging_mb * 1e6
         lined_up = 0
-        for job in self.jobs.values():
+        for job in (job for job in self.jobs.values() if job.scan.from_archive == from_archive):
             lined_up += job.lined_up(window) if job.computable else 0
             if not job.unfetched or now_s < job.rests_until_s:
                 continue
@@ -244,7 +248,7 @@ class Conveyor(Generic[Pixels]):
         """Slices that set out now would be in the awaited one's way a moment later."""
         frames = job.scan.settings.frames
         nearly = len(job.scan.frames) == frames and 0 < frames - job.position <= 2 * self._settings.chunk_angles
-        return nearly and not job.scan.awaited.isdisjoint(job.task.rows)
+        return nearly and not job.scan.from_archive and not job.scan.awaited.isdisjoint(job.task.rows)
 
     def _updated_scan(self, news: ScanNews) -> KnownScan | None:
         scan = self.scans.get(news.scan_id)
@@ -260,6 +264,7 @@ class Conveyor(Generic[Pixels]):
         if scan.settings.center is None and news.center is not None:
             scan.settings = replace(scan.settings, center=news.center)
         scan.cursor, scan.to_preview, scan.to_search = news.cursor, dict(news.to_preview), news.to_search
+        scan.from_archive = news.from_archive
         scan.published, scan.awaited = set(news.published), {*news.awaited, *scan.awaited_earlier}
         return scan
 

@@ -11,6 +11,7 @@ import secrets
 import time
 from collections.abc import Awaitable, Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import Any
 
 import psutil
@@ -37,6 +38,7 @@ from slicefarm.worker.searching import search
 log = logging.getLogger(__name__)
 
 _FETCH_LANES = 3
+"""For frames on the stores, and as many again for those in the archive."""
 _COMPUTE_LANES = 2
 """One chunk waits behind the one being added, so the cores never wait for the event loop."""
 _RETRY_S = 0.2
@@ -86,7 +88,7 @@ class _Worker:
         await run_together(
             self._keep_in_touch(),
             self._stores.keep_connected("tier"),
-            *(self._keep_stepping(self._fetch_a_chunk) for _ in range(_FETCH_LANES)),
+            *(self._keep_stepping(partial(self._fetch_a_chunk, archive)) for archive in [False, True] * _FETCH_LANES),
             *(self._keep_stepping(self._compute_a_chunk) for _ in range(_COMPUTE_LANES)),
             self._keep_timing_starvation(),
             *(self._keep_stepping(self._return_a_parcel) for _ in range(MOST_AT_ONCE)),
@@ -116,8 +118,8 @@ class _Worker:
             self._conveyor.orders_received(orders)
             self._news.ring()
 
-    async def _fetch_a_chunk(self) -> None:
-        chunk = await self._news.until(lambda: self._conveyor.next_fetch(time.monotonic()))
+    async def _fetch_a_chunk(self, from_archive: bool) -> None:
+        chunk = await self._news.until(lambda: self._conveyor.next_fetch(time.monotonic(), from_archive))
         self._news.ring()  # An idle compute stage is starved from now on.
         await self._while_held(chunk.job, self._fetch(chunk))
 

@@ -97,6 +97,10 @@ class Scan:
         return self.blocked_at == len(self.publications)
 
     @property
+    def reads_archive(self) -> bool:
+        return self.source is not None and self.source.header.archive == "done"
+
+    @property
     def waits(self) -> bool:
         """For frames or for its centre, so that no worker can finish."""
         return bool(self.unsaved) or self.settings.center is None

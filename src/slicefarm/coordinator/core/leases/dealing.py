@@ -64,6 +64,8 @@ class _Hand:
     stuck: bool
     busy_s: float = 0
     runnable_s: float = 0
+    from_archive_s: float = 0
+    """Like `runnable_s`, but the archive may be slow, so only scans that read it too are kept waiting by this."""
     owes_earlier_slices: bool = False
 
 
@@ -121,6 +123,7 @@ class _ScanDeal:
         self._block_rows = min(BLOCK_ROWS, scan.settings.rows)
         self._return_s = self._block_rows * scan.settings.slice_bytes / _ONE_WORKER_BYTES_PER_S
         self._angles, self._ready_angles = scan.settings.angles, scan.ready_angles
+        self._reads_archive = scan.reads_archive
         self._working = len({hand for hand, _ in leases})
         self._busy_with_earlier = {hand for hand, _ in leases if hand.runnable_s or hand.owes_earlier_slices}
         self._finishes_s = [self._take(hand, lease) for hand, lease in leases]
@@ -142,7 +145,7 @@ class _ScanDeal:
         fetch_s = saved_bytes * min(len(takers), len(waiting)) / self._link.bytes_per_s
         for hand, quota in self._quotas(takers, len(waiting)).items():
             most = task_blocks if fixed else min(task_blocks, max(1, int(_TASK_S / (self._block_s(hand) + fetch_s))))
-            while quota and hand.runnable_s < _HUNGRY_S and (run := self._run(hand, waiting, min(quota, most))):
+            while quota and self._is_hungry(hand) and (run := self._run(hand, waiting, min(quota, most))):
                 task = self._scan.task(run)
                 self._take(hand, Lease(task))
                 hand.free_bytes -= sum_bytes(self._scan.settings, len(task.rows))
@@ -154,9 +157,14 @@ class _ScanDeal:
         angle_s = hand.worker.report.speed.adding_s(self._scan.settings, len(lease.rows), 1)
         if self._angles > lease.projections:
             hand.busy_s += angle_s * (self._angles - lease.projections)
-        if self._ready_angles > lease.projections:
+        if self._reads_archive:
+            hand.from_archive_s += angle_s * max(0, self._ready_angles - lease.projections)
+        elif self._ready_angles > lease.projections:
             hand.runnable_s += angle_s * (self._ready_angles - lease.projections)
         return hand.busy_s
+
+    def _is_hungry(self, hand: _Hand) -> bool:
+        return hand.runnable_s + self._reads_archive * hand.from_archive_s < _HUNGRY_S
 
     def _blocks_on_time(self, all_leased: bool) -> set[int]:
         scan, settings, now_s = self._scan, self._scan.settings, self._fleet.now_s

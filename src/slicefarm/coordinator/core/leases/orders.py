@@ -41,4 +41,5 @@ def _news(worker: Worker, scan: Scan, cursor: int | None) -> ScanNews:
         origin=scan.origin if cursor is None else None,
         center=scan.settings.center,
         to_search=_searches(worker, scan),
+        from_archive=scan.reads_archive,
     )

@@ -270,3 +270,22 @@ Each was shown by its test before it was fixed. None was seen on a running clust
   core stays at 68 MB from 1,200 scans to 2,400, and then keeps about 200 bytes for each name.
 - Not explained: both coordinators go on gaining about 0.7 MB a minute, and stores a few MB now and then.
 - A ledger's disk grows in steps of 64 MB, the size of one of etcd's log files, which breaks `level_usage` from the seventh period.
+
+### A slow archive made other scans miss their deadlines
+- Symptom: a tail of 50 s with a deadline of 5, behind a re-run that read an archive over WebDAV.
+- Found by: the check on separate machines. Every local archive was either quick or hung, and only a hang was handled.
+- Cause: the re-run's leases counted as work that could be done now, and its fetches filled each worker's three lanes.
+- Fix: frames from the archive have their own lanes, and make a worker busy only for other such re-runs. Sending the re-run
+  to the back was rejected: it would still fill the lanes, and live scans could starve it even with a quick archive.
+- Test: `coordinator/test_recipes.py`, `worker/test_conveyor.py`. With 60 ms added to each opening of an archived frame, a
+  small scan behind a re-run had a tail of 3.7 s before and 0.11 s after.
+
+### A scan was archived without its description
+- Found by: the same check, on a mount that lost renamed files. Blobs were read back, but `scan.json` was not.
+- Fix: every store must list it too.
+
+### The page went back to a scan that had just been left
+- Symptom: after "Re-run", the original was shown again. Once, in the tests on two cores.
+- Cause: the timer that writes the row into the address fired between the navigation and its `hashchange` event.
+- Fix: it writes only if the address is unchanged.
+- Test: `web/test_scan.py`

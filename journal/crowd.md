@@ -19,7 +19,7 @@ Each row adds to the one before. The machine was shared, so only large differenc
 Nothing changes for up to 250 workers. The hold stops at 1 s so that two reports fit in a lease. It costs a crowd's tail
 up to 0.75 s, for which results gather.
 
-The goal of 50 ms at p99 is missed. Wrong guesses:
+That missed the goal of 50 ms at p99. Wrong guesses:
 
 - That the collector made the p99. It did pause for 100 to 140 ms at 100,000 objects, and for 50 to 100 ms far more often
   at 10,000, to free at most 54 objects. Making it rare left the p99 where it was.
@@ -50,5 +50,38 @@ under other load, single runs gave 48 and 53 ms.
 Collecting garbage every 3,000 objects, with rare full collections, was a wrong guess again. It made 65 pauses of 9 to 61 ms
 out of 3, and p99 rose from 53 to 95 ms.
 
-The goal is still missed. What is left is a tick of 20 to 35 ms that looks at every lease, and the bursts above. Dealing only
-the scans in which something changed, or sharding scans over coordinators, would be next.
+## Short turns
+
+A trace of every stall of the loop, with the calls inside it, showed four causes. Times are from a busy machine.
+
+| Stall | Remedy |
+|---|---|
+| 256 workers woken in one turn of the loop, and their next reports in another: 50 to 130 ms | Wake 64 a turn. Up to 64 workers are still woken at once |
+| Encoding the same frames and settings for each worker: 14% of all CPU | Encode each once, and copy the bytes. That halved it |
+| A tick of 21 ms on average | Keep each lease's rows and blocks, group workers by engine once, and list a block's holders only when it may be dealt. Now 10 ms |
+| One collection of the middle generation, which walked every connection: 180 to 230 ms | Survivors move on at the next collection. The longest left during scans is about 50 ms |
+
+A hold now ends by a plain wake-up instead of a cancellation, and a line renews its idle timer once a minute instead of at
+every call. Dealing decides as before: old and new gave the same grants and due times in all 22,989 deals of the
+coordinator's tests.
+
+Alternating runs on a quiet 32-core machine, in ms:
+
+| Change | p99 before | p99 after | Grants' p99 before | Grants' p99 after |
+|---|---|---|---|---|
+| The four remedies | 96, 101, 115 | 42, 43, 48 | 95, 107, 110 | 96, 102, 133 |
+| Also the idle timer, and two copies fewer | 75, 81, 102, 102, 136 | 36, 38, 43, 43, 47 | 67, 87, 96, 98, 119 | 87, 101, 117, 126, 131 |
+
+The median grant came 4 ms sooner, but the last grants of a run's worst acceptance came about 20 ms later: the requests
+that now pass are served before them. The ranges overlap.
+
+Options that lost, each tried on a busy machine:
+
+- Waking 16 a turn gave a p99 of 21 and 45 ms, but moved the delay: the median grant took 57 and 70 ms, against 43.
+- Making a tick wait until a woken crowd is answered changed nothing. In four pairs of runs, an acceptance's last grant
+  came after 78 to 112 ms on average, against 79 to 110.
+- aiohttp writes a large message's header separately. One write would save 8 of 40 microseconds, and `TCP_CORK` cost 5 more.
+
+Dealing only in scans where something changed was not built. A scan's deal depends on the load from every earlier scan and
+on the clock, and an acceptance needs all of that anyway. What is left is the acceptance itself: admission and a whole deal
+in one step.

@@ -38,6 +38,44 @@ loop helped. The client's request stays, for slices under 1 MB and as the second
 Zarr stayed at 3.3 s. Packing a slab's chunks in 8 threads, then in 16, did not help, because the cost was for each file.
 Chunks of 512 pixels a side in place of 256 brought it to 2.0 s.
 
+## Bands in place of whole slices
+
+Holding 0.5 GB of whole slices left five streams at 5003 columns, or four for Zarr, and each read and then wrote in turn.
+Downloading alone took 0.9 to 1.15 s with four streams, and 0.6 to 0.7 s with 16. Now one thread takes a slab from its
+sockets to the disk through one buffer. Bytes reach the draft before their digest is known, but get no receipt until it
+matches. The TIFF, HDF5 and Zarr files of the inputs that were compared kept their bytes.
+
+Seconds from Python, on an idle machine, old and new in turn:
+
+| | Whole slices | Bands |
+|---|---|---|
+| 5003², TIFF | 1.64, 1.65, 1.74 | 1.40, 1.36, 1.33 |
+| 5003², HDF5 | 1.42, 1.72, 1.57 | 1.19, 1.16, 1.06 |
+| 5003², Zarr | 3.76, 3.92, 3.64 | 1.88, 1.90, 1.77 |
+| 2048², TIFF | 2.66, 3.09, 2.55 | 2.29, 2.37, 2.32 |
+| 2048², HDF5 | 2.56, 2.70, 2.51 | 2.23, 2.59, 2.31 |
+| 2048², Zarr | 4.09, 4.36, 4.27 | 2.79, 2.93, 2.96 |
+| Frames of 1 MB | 2.29, 2.18, 2.11 | 1.77, 1.97, 1.92 |
+
+The wrong guess was that bands should fit the processor's cache. With 1 MB bands nothing was gained: a digest that takes
+0.02 ms alone took nearly 1 ms, queueing for the interpreter's lock. What counts is the number of calls into C. The
+figures below are from a loaded machine, and single runs unless several are given.
+
+| Tried | Result |
+|---|---|
+| Bands of 8 MB, not 1 MB (chosen) | 5003² TIFF from 1.75 to 1.0 s |
+| Halving a band at a time, not a chunk, and `pwrite` for Python's files (chosen) | 5003² Zarr from 3.9 to 1.8 s |
+| `MSG_WAITALL` | No gain |
+| Threads for 1 MB frames | 2.4 s against the event loop's 1.7 s, so they start at 2 MB. 4 MB frames: 0.61 against 0.77 s |
+| Threads over TLS, which reads 16 kB a call | 2.1 GB took 12.0, 10.6 and 12.2 s, against the loop's 4.8, 7.1 and 6.4 s (chosen). One thread at a time, under a lock, matched the loop, but a paused store would hold up all |
+| `O_DIRECT`, in a bare probe | 2 GB in 0.4 to 0.6 s against 0.6 to 1.0 s, with a twentieth of the CPU. Not built: slices are not aligned to blocks |
+
+## What viewers made of it
+
+With `slicefarm.json` beside the slices, ImageJ's virtual stack had one slice too many, and napari refused the folder.
+The tests' readers had picked the files by suffix, and so never saw it. A hidden file and a subfolder both satisfy ImageJ. The subfolder
+was chosen, since `cp *` would leave a hidden record behind.
+
 ## The 16-bit range
 
 The true range needs the whole volume before the first byte is written, which is two passes. Percentiles of a sample need
@@ -48,7 +86,10 @@ beside 4.2 s for floats, at 10 Gbit/s. That scan is the only large one that the 
 
 ## What is still slow
 
-- Tiny slices: 0.3 ms each, for a redirect and a download. Only a request for many slices at once would change that.
-  At the limit of 8,192 rows it comes to under 3 s, so none was added.
-- Frames go through the event loop (1 GB/s at best) and one HDF5 writer, which syncs only at the end. A store also hands
-  each block of 8 rows to a thread by itself. With blocks sent 1 MB at a time, export went from 350 to 480 MB/s or more.
+- One interpreter's lock limits large slices, and TLS most of all. Reading in several processes is the next step. Three
+  stores on one machine gave 2.5 to 3.5 GB/s to a reader that kept nothing, so they would be the limit after that.
+- Tiny slices and 1 MB frames pay for a redirect and a download each. Only a request for many at once would change that.
+- The command's start is imports: aiohttp 0.1 s, typer with pydantic 0.1 s, numpy 0.05 s. Keeping the garbage collector
+  out of the start and the exit saved about 0.1 s.
+- A scan of 256 rows and 1,024 columns had a tail of 0.82 s alone, and 0.81 s with an export following it (`--tails 5`).
+  That was with whole slices, and has not been measured with bands.

@@ -82,6 +82,12 @@ That run showed two weak points, both only on a file system that loses synced fi
 blobs are, and two scans were marked as archived without one. And a writer that finds a blob in its own cache never
 writes it again.
 
+An independent review of that record also blames the mount: of the 17 blobs that the archive lacked, 16 lay whole on the
+server under their draft names and one had the logged error, all still had two copies on the stores, and
+`everything_finishes` broke on five rows that the checker, out of time, never asked for after the faults. The uncached
+mount is as strict for a file system that keeps renamed files, with the same rules, seed and faults, but these runs no
+longer try one that loses them.
+
 The passing runs showed what no rule judges: a slow re-run from the archive is first in the queue and never counts as
 stuck, since it makes headway. Everything behind it waited, and admission had forecast it at the stores' speed.
 

@@ -195,7 +195,7 @@ def _measure(flags: argparse.Namespace) -> Figures:
     with (
         tempfile.TemporaryDirectory(prefix="slicefarm-", dir=flags.data_in) as data,
         tempfile.TemporaryDirectory(prefix="slicefarm-", dir=flags.out_in) as outs,
-        local_cluster(Path(data) / "cluster", LocalPlan(worker_cores=2)) as cluster,
+        local_cluster(Path(data) / "cluster", LocalPlan(worker_cores=2, stores=flags.stores, tls=flags.tls)) as cluster,
         Client.from_file(cluster) as client,
     ):
         for shape in flags.shapes:
@@ -209,6 +209,8 @@ def _measure(flags: argparse.Namespace) -> Figures:
 if __name__ == "__main__":
     parser = parser_for(__doc__)
     parser.add_argument("--shapes", nargs="*", choices=_SHAPES, default=list(_SHAPES))
+    parser.add_argument("--stores", type=int, default=3)
+    parser.add_argument("--tls", action="store_true", help="as on a cluster of several machines")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--tails", type=int, default=0, help="stream this many scans alone, and as many with an export")
     parser.add_argument("--data-in", type=Path, help="where the cluster keeps its data meanwhile")

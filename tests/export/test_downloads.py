@@ -8,6 +8,7 @@ import time
 import tracemalloc
 
 import numpy as np
+import psutil
 import pyfive
 import pytest
 from aiohttp import web
@@ -15,7 +16,10 @@ from aiohttp.test_utils import TestServer as Server
 
 from slicefarm import AsyncClient
 from slicefarm.export import export_frames_async, export_slices, export_slices_async
+from slicefarm.export.downloads import BrokenDownloadError, Downloads
 from slicefarm.export.formats import volume
+from slicefarm.model.credentials import Credentials
+from slicefarm.net.certificates import authority_pem
 from tests.export.readers import OUTS, assert_holds, snapshot
 from tests.system.commands import succeeds
 
@@ -157,5 +161,13 @@ async def test_an_export_trusts_the_clusters_own_authority(start_cluster, tmp_pa
     async with AsyncClient.from_file(cluster) as client:
         expected = np.stack([await client.slice("g/tls", row) for row in range(2)])
         assert (await client.slice_link("g/tls", 0)).startswith("https://")
+        client.slice_file, others = None, psutil.Process().children()  # Only the tunnels are left to read with.
         await export_slices_async(client, "g/tls", tmp_path / "stack")
+        assert psutil.Process().children() == others
+        link = await client.slice_link("g/tls", 0)
     assert_holds(tmp_path / "stack", expected)
+
+    stranger = authority_pem(Credentials("another cluster's secret" * 2)).decode()
+    for authority, url in [(stranger, link), (None, link), (client.authority, link.replace("127.0.0.1", "127.1"))]:
+        with contextlib.closing(Downloads(authority)) as downloads, pytest.raises(BrokenDownloadError):
+            downloads.start([url]).__enter__()

@@ -58,7 +58,7 @@ class AsyncClient:
     ) -> None:
         if not endpoints or isinstance(endpoints, str):
             raise invalid("Give a list of at least one endpoint URL.")
-        self._session = open_session(token, authority=authority)
+        self.authority, self._session = authority, open_session(token, authority=authority)
         patience = Patience(patience_s)
         self._endpoints = Endpoints(self._session, endpoints, patience)
         self._ingest = Ingest(self._session, patience)

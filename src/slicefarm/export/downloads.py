@@ -2,8 +2,6 @@
 
 An event loop copies every byte several times, and one core of that is slower than a fast disk. This is only the first
 try: whatever goes wrong, the client's own request takes over, with its patience and its other stores.
-
-So it does with TLS. That is read 16 kB a call, and threads then spend their time passing the interpreter's lock around.
 """
 
 import asyncio
@@ -17,6 +15,8 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 from urllib.parse import urlsplit
+
+from slicefarm.export.tunnels import Tunnels
 
 T = TypeVar("T")
 
@@ -43,7 +43,8 @@ class Download:
 class Downloads:
     """The threads of one export, and their connections to the stores."""
 
-    def __init__(self) -> None:
+    def __init__(self, authority: str | None) -> None:
+        self._tunnels = Tunnels(authority)
         self._pool, self._closed = ThreadPoolExecutor(STREAMS), threading.Event()
         self._idle = defaultdict[str, list[http.client.HTTPConnection]](list)
         self._all, self._lock = weakref.WeakSet[http.client.HTTPConnection](), threading.Lock()
@@ -58,6 +59,7 @@ class Downloads:
         self._pool.shutdown(cancel_futures=True)
         for connection in self._all:
             connection.close()
+        self._tunnels.close()
 
     async def in_thread(self, work: Callable[..., T], *arguments: object) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._pool, work, *arguments)
@@ -76,15 +78,16 @@ class Downloads:
 
     @contextlib.contextmanager
     def _asking(self, link: str) -> Iterator[http.client.HTTPConnection]:
-        scheme, store, path, *_ = urlsplit(link)
-        if scheme != "http":
-            raise BrokenDownloadError
+        url = urlsplit(link)
         with self._lock:
-            idle = self._idle[store]
-            connection = idle.pop() if idle else http.client.HTTPConnection(store, timeout=_SILENCE_S)
+            idle = self._idle[url.netloc]
+            connection = idle.pop() if idle else http.client.HTTPConnection(url.netloc, timeout=_SILENCE_S)
             self._all.add(connection)
         try:
-            connection.request("GET", path)
+            if url.scheme == "https" and not connection.sock:  # Or it would connect by itself, in the clear.
+                connection.sock = self._tunnels.open(url.hostname or "", url.port or http.client.HTTPS_PORT)
+                connection.sock.settimeout(_SILENCE_S)
+            connection.request("GET", url.path)
             yield connection
         except BaseException:
             connection.close()

@@ -47,7 +47,7 @@ class Feed:
         self._client, self._scan, self._settings, self._band_lines = client, scan, settings, band_lines
         self._published = [asyncio.Event() for _ in range(settings.rows)]
         self._digests: dict[int, str] = {}
-        self._downloads, self._large = Downloads(), settings.slice_bytes >= _THREADED_BYTES
+        self._downloads, self._large = Downloads(client.authority), settings.slice_bytes >= _THREADED_BYTES
         self._streams, self._slabs = (asyncio.Semaphore(_STREAMS_WHILE_RUNNING) for _ in range(2))
         self._room = asyncio.Semaphore(most_held(slab_rows * settings.slice_bytes))
         band_bytes = slab_rows * band_lines * settings.slice_bytes // settings.columns

@@ -74,7 +74,7 @@ async def export_frames_async(
         lost_frames=lost,
         notes=(*marks, *recipe.settings.notes)[:MAX_NOTES],
     )
-    with drafting(Path(out), request, Hdf5) as draft, contextlib.closing(Downloads()) as downloads:
+    with drafting(Path(out), request, Hdf5) as draft, contextlib.closing(Downloads(client.authority)) as downloads:
         if isinstance(draft, Record):
             return draft
         offsets = await downloads.in_thread(_lay_out, draft, settings, record)

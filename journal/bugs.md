@@ -289,3 +289,11 @@ Each was shown by its test before it was fixed. None was seen on a running clust
 - Cause: the timer that writes the row into the address fired between the navigation and its `hashchange` event.
 - Fix: it writes only if the address is unchanged.
 - Test: `web/test_scan.py`
+
+### A standby refused reads at the moment when it took over
+- Symptom: in 200 seeds at a load of 90 to 100 on 32 cores, seed 31 read a slice in 5.30 s against 5, and seed 109 had no
+  status for 3.41 s against 3. In both, the leader's machine had stopped hearing the others.
+- Cause, in part: reads that the standby had passed on got 503 once it had won, so the reader spent another second on the
+  old leader. The rest was the checker's own loop, in which a pause of 0.1 s took up to 0.8 s.
+- Fix: the new leader answers those reads itself. Writes, and reads with `wait`, still get 503.
+- Test: `system/test_faults.py`

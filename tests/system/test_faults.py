@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from tests.system.farm import scan_path
 from tests.system.scans import random_scan
 from tests.waiting import eventually
 
@@ -62,6 +63,17 @@ def test_a_coordinator_killed_mid_scan_loses_no_task_and_little_work(start_farm,
     farm.check(scan)
     eventually(lambda: len(farm.workers()) == 3 and farm.total("leased_rows") == 0)
     assert scan.updates <= farm.total("updates") < 1.05 * scan.updates, farm.cluster()["counters"]
+
+
+def test_a_read_that_a_standby_passed_to_a_paused_leader_is_answered_once_it_has_taken_over(start_farm):
+    farm = start_farm(coordinators=2)
+    farm.run(scan := random_scan())
+    leader = farm.cluster()["leader"]
+    farm.signal(leader, signal.SIGSTOP)
+    standby = farm.endpoints[leader == "coordinator-0"]
+    reply = farm.http.get(f"{standby}{scan_path(scan.name)}", timeout=30)
+    farm.signal(leader, signal.SIGCONT)
+    assert (reply.status_code, reply.json().get("state")) == (200, "complete")
 
 
 def test_a_worker_that_is_told_to_stop_hands_back_its_rows_without_a_lease_running_out(start_farm):

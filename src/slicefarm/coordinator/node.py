@@ -30,7 +30,7 @@ from slicefarm.model.config import ClusterConfig, node_named
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.calls import exchange, node_session
 from slicefarm.net.lines import LINE_PATH, decode, serve_line
-from slicefarm.net.loops import run_together
+from slicefarm.net.loops import Bell, run_together
 
 log = logging.getLogger(__name__)
 
@@ -38,6 +38,7 @@ _MAX_BODY_BYTES = 4_000_000
 _FORWARDED = "Slicefarm-Forwarded"
 _FORWARD_S = 5.0
 _LOADING_BEAT_S = 0.3
+_LOADING_WAIT_S = 1.0
 
 
 async def run_coordinator(config: ClusterConfig, name: str) -> None:
@@ -55,6 +56,7 @@ class _Coordinator:
         self._engine = engine.fingerprint()
         self._standby = Standby(ledger, name)
         self._term: Term | None = None
+        self._loading, self._loaded = False, Bell()
         self.figures = ClusterFigures(name, lambda: self._term)
 
     def routes(self) -> list[web.RouteDef]:
@@ -77,13 +79,15 @@ class _Coordinator:
                 hold_back_s = 2 * SILENCE_S if isinstance(reason, IsolatedError) else 0.1
 
     async def _lead(self, fence: Fence) -> None:
-        loading = asyncio.create_task(load_catalog(self._ledger))
+        loading, self._loading = asyncio.create_task(load_catalog(self._ledger)), True
         try:
             while not (await asyncio.wait([loading], timeout=_LOADING_BEAT_S))[0]:
                 await fence.commit(Write({}))
             await fence.commit(Write({}))  # Had another leader written meanwhile, the pages would not add up.
         finally:
             loading.cancel()
+            self._loading = False
+            self._loaded.ring()
         term = Term(Farm(self._config, loading.result(), self._engine, fence.term), fence, self._ledger)
         auditor = Auditor(term, Stores(self._session, self._config, "tier"))
         self._term = term
@@ -100,7 +104,11 @@ class _Coordinator:
 
         async def handle(request: web.Request) -> web.Response:
             if not (term := self._term):
-                return await self._forward(request)
+                try:
+                    return await self._forward(request)
+                except Problem as problem:
+                    if problem.status != 503 or not (term := await self._own_term_for(request)):
+                        raise
             try:
                 response = await handler(term, request)
             except Problem as problem:
@@ -111,6 +119,14 @@ class _Coordinator:
             return response
 
         return handle
+
+    async def _own_term_for(self, request: web.Request) -> Term | None:
+        """A read that met this coordinator's takeover stays here. Sent away, it would try the dead leader next."""
+        if request.method != "GET" or wait_s(request):
+            return None
+        if self._loading:
+            await self._loaded.wait(_LOADING_WAIT_S)
+        return self._term
 
     async def _answer_node(self, path: str, message: msgspec.Raw) -> object:
         if not self._term or not self._term.fence.probably_leads:

@@ -70,6 +70,23 @@ figures below are from a loaded machine, and single runs unless several are give
 | Threads over TLS, which reads 16 kB a call | 2.1 GB took 12.0, 10.6 and 12.2 s, against the loop's 4.8, 7.1 and 6.4 s (chosen). One thread at a time, under a lock, matched the loop, but a paused store would hold up all |
 | `O_DIRECT`, in a bare probe | 2 GB in 0.4 to 0.6 s against 0.6 to 1.0 s, with a twentieth of the CPU. Not built: slices are not aligned to blocks |
 
+## TLS in other processes
+
+TLS is the default beyond loopback, yet every figure above was without it. With it an export reached a third of 10 Gbit/s.
+Moving whole slabs to other processes would have needed their start, their failures and their late writes to be handled.
+Tunnels move only the decryption: a child that imports nothing but `ssl` carries each connection to a socket pair, and the
+threads read that as they read plain HTTP. Any failure falls back on the client's own request, as before.
+
+MB/s for 256 slices of 2048², at 10 Gbit/s from six stores, on an idle machine, old and new in turn:
+
+| | One event loop | Tunnels. Chosen |
+|---|---|---|
+| TIFF, Python | 472, 385, 343 | 947, 1,050, 1,157 |
+| HDF5, Python | 459, 439, 355 | 1,031, 1,067, 1,181 |
+| Zarr, Python | 429, 423, 303 | 866, 944, 865 |
+| TIFF, command | 391, 386, 404 | 931, 704, 994 |
+| Frames of 1 MB, which stay on the loop | 281, 236, 255 | 250, 272, 383 |
+
 ## What viewers made of it
 
 With `slicefarm.json` beside the slices, ImageJ's virtual stack had one slice too many, and napari refused the folder.
@@ -86,7 +103,7 @@ beside 4.2 s for floats, at 10 Gbit/s. That scan is the only large one that the 
 
 ## What is still slow
 
-- One interpreter's lock limits large slices, and TLS most of all. Reading in several processes is the next step. Three
+- One interpreter's lock limits large slices. Writing from several processes is the next step. Three
   stores on one machine gave 2.5 to 3.5 GB/s to a reader that kept nothing, so they would be the limit after that.
 - Tiny slices and 1 MB frames pay for a redirect and a download each. Only a request for many at once would change that.
 - The command's start is imports: aiohttp 0.1 s, typer with pydantic 0.1 s, numpy 0.05 s. Keeping the garbage collector

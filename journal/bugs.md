@@ -297,3 +297,11 @@ Each was shown by its test before it was fixed. None was seen on a running clust
   old leader. The rest was the checker's own loop, in which a pause of 0.1 s took up to 0.8 s.
 - Fix: the new leader answers those reads itself. Writes, and reads with `wait`, still get 503.
 - Test: `system/test_faults.py`
+
+### Seed 31 failed again, with no status for 3.18 s
+- Wrong guess: that the rest of the last failure was the checker's load. The ledger served again after 1.0 s, yet the standby
+  waited 2 s more.
+- Cause: two ways to put off a takeover fit the record, which does not say which it was. Every further stall of the ledger
+  excused the leader for 0.4 s more. And a leader that can send but not hear still lands one write, which began the 1.2 s afresh.
+- Fix: only the first stall excuses it, and it takes three beats to earn the whole wait again.
+- Test: `coordinator/test_leadership.py`

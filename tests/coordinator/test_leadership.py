@@ -58,24 +58,36 @@ async def test_a_standby_leaves_a_beating_leader_alone():
     await challenge
 
 
-@pytest.mark.parametrize("beats_just_before", [False, True])
-async def test_a_stalled_ledger_and_a_silent_leader_are_waited_for_together_not_in_turn(beats_just_before, monkeypatch):
+async def takeover_s(monkeypatch, stalls_s, beats):
+    """Both are by the number of the standby's poll. Other polls take 0.1 s."""
     ledger, now_s, polls = MemoryLedger(), 0, 0
     fence = await Standby(ledger, "a").win()
-    answer = ledger.transact
 
     async def transact(**request):
         nonlocal now_s, polls
         polls += 1
-        now_s += 1.5 if polls == 2 else 0.1
-        if polls == 2 and beats_just_before:
+        now_s += stalls_s.get(polls, 0.1)
+        if polls in beats:
             await fence.commit(Write({}))
-        return await answer(**request)
+        return await ledger.transact(**request)
 
-    ledger.transact = transact
     monkeypatch.setattr("slicefarm.coordinator.leadership.time", types.SimpleNamespace(monotonic=lambda: now_s))
-    await Standby(ledger, "b").win()
-    assert 2 < now_s < 2.4
+    await Standby(types.SimpleNamespace(transact=transact), "b").win()
+    return now_s
+
+
+@pytest.mark.parametrize("beats", [[], [2]])
+async def test_a_stalled_ledger_and_a_silent_leader_are_waited_for_together_not_in_turn(beats, monkeypatch):
+    assert 2 < await takeover_s(monkeypatch, {2: 1.5}, beats) < 2.4
+
+
+@pytest.mark.parametrize(("stalls_s", "beats"), [({}, [5]), ({}, [2, 5]), ({5: 0.5, 8: 0.5}, [])])
+async def test_neither_a_deaf_leaders_last_write_nor_more_stalls_start_the_wait_again(stalls_s, beats, monkeypatch):
+    assert 2 < await takeover_s(monkeypatch, {2: 1.5} | stalls_s, beats) < 2.8
+
+
+async def test_a_leader_that_beats_on_after_a_stall_gets_the_whole_wait_again(monkeypatch):
+    assert await takeover_s(monkeypatch, {2: 1.5}, [5, 8, 11]) > 2.5 + 1.2
 
 
 async def test_a_leader_gives_up_on_a_ledger_that_has_gone_backwards():

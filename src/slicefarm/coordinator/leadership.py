@@ -8,6 +8,7 @@ standby takes over when the beat has stood still for a while. Time decides when 
 import asyncio
 import contextlib
 import logging
+import math
 import secrets
 import time
 
@@ -25,6 +26,8 @@ SILENCE_S = 1.2
 """A standby takes over after this long without a beat."""
 _AFTER_STALL_S = 0.4
 """When the ledger itself has stalled, the leader gets only this long to write again: its machine may be the cause."""
+_BEATS_OF_PROOF = 3
+"""After a stall, the first may be from before it, and the second a write whose answer the leader never hears."""
 _POLL_S = 0.1
 
 
@@ -86,7 +89,7 @@ class Standby:
     async def win(self, hold_back_s: float = 0) -> Fence:
         """Watches the beat, and returns once this coordinator has taken over."""
         mine = Beat(self._name, secrets.token_hex(8), 0)
-        claim, seen, excused = msgspec.msgpack.encode(mine), None, False
+        claim, seen, beats_owed = msgspec.msgpack.encode(mine), None, 0
         answered_at = due = time.monotonic()
         earliest = answered_at + hold_back_s
         while True:
@@ -95,13 +98,12 @@ class Standby:
                 value = (await self._ledger.transact(read=[LEADER_KEY])).values.get(LEADER_KEY)
                 previous_at, answered_at = answered_at, time.monotonic()
                 stalled = answered_at - previous_at > _AFTER_STALL_S
-                if value != seen and stalled and seen is not None:  # This beat may be from before the stall.
-                    seen, due = value, max(previous_at + SILENCE_S, answered_at + _AFTER_STALL_S)
-                elif value != seen:
-                    seen, due = value, answered_at + SILENCE_S
-                elif stalled and not excused:
-                    due = max(due, answered_at + _AFTER_STALL_S)
-                excused = stalled
+                if stalled and not beats_owed and seen is not None:  # Only the first stall excuses the leader.
+                    beats_owed, due = _BEATS_OF_PROOF, max(due, answered_at + _AFTER_STALL_S)
+                if value != seen:
+                    seen, beats_owed = value, max(0, beats_owed - 1)
+                    alive_at = answered_at if not beats_owed else previous_at if stalled else -math.inf
+                    due = max(due, alive_at + SILENCE_S, answered_at + _AFTER_STALL_S)
                 holder = msgspec.msgpack.decode(value, type=Beat).coordinator if value else self._name
                 # Our own name means an earlier life of ours: we hold its port.
                 self._follow(None if holder == self._name else holder)

@@ -104,3 +104,8 @@ stuck, since it makes headway. Everything behind it waited, and admission had fo
 - The third day's open files were blamed on a starved machine and on the checker's own pool, which never shrank either.
   With that pool mended the fourth day failed too. Plotting latency against a scan's age, not sockets against time,
   found the cause, which had been in all four histories.
+
+## Its own SIGKILL taken for an exit
+
+Seed 57 once broke `nodes_stay_up`: a ledger ended with -9, 31 ms into a `flip` fault, which kills that ledger first. The
+supervisor had taken hold of the child just before the fault's thread disowned and killed it. It now looks again after polling.

@@ -102,7 +102,9 @@ class Process:
         return None
 
     def exit_code(self) -> int | None:
-        return self._child.poll() if self._child else None
+        """None if it runs, or if a fault's thread has killed it, even during this call."""
+        code = child.poll() if (child := self._child) else None
+        return code if self._child is child else None
 
 
 class Cluster:

@@ -305,3 +305,9 @@ Each was shown by its test before it was fixed. None was seen on a running clust
   excused the leader for 0.4 s more. And a leader that can send but not hear still lands one write, which began the 1.2 s afresh.
 - Fix: only the first stall excuses it, and it takes three beats to earn the whole wait again.
 - Test: `coordinator/test_leadership.py`
+
+### Open: a takeover on a starved machine
+- Symptom: seed 2 had no status for 3.97 s against 3, while a ledger member could send but not hear.
+- Seen: 18 clusters and a compiler were sharing 32 cores, and frames took about 1 s to be acknowledged before the fault began.
+  The ledger served again after 1.2 s. The standby then won, and needed several more ledger calls in a row before it could answer.
+- Not fixed. A standby that kept the catalog loaded would save most of those calls.

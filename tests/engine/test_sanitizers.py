@@ -7,6 +7,8 @@ import sys
 import sysconfig
 from pathlib import Path
 
+import pytest
+
 import slicefarm
 
 FLAGS = ["-O1", "-g1", "-ffp-contract=off", "-Wno-psabi", "-fno-sanitize-recover=all", "-shared", "-fPIC"]
@@ -15,6 +17,7 @@ MOSTLY_NUMPY = ("test_center.py", "test_rings.py")
 """Slow under the sanitizers, and they reach no native code that the others do not."""
 
 
+@pytest.mark.timeout(1200)  # It runs a whole folder of tests, several times slower than usual.
 def test_the_native_code_is_clean_under_the_sanitizers(tmp_path):
     package = shutil.copytree(
         Path(slicefarm.__file__).parent, tmp_path / "slicefarm", ignore=shutil.ignore_patterns("*.so", "__pycache__")

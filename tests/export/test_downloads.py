@@ -23,7 +23,7 @@ from slicefarm.net.certificates import authority_pem
 from tests.export.readers import OUTS, assert_holds, snapshot
 from tests.system.commands import succeeds
 
-FAULTS = [None, "altered", "cut short", "too long", "refused", "silent"]
+FAULTS = [None, "altered", "altered at the end", "cut short", "too long", "refused", "silent"]
 
 
 @contextlib.asynccontextmanager
@@ -40,6 +40,7 @@ async def flawed_store(content, fault, flawed):
         await response.prepare(request)
         bodies = {
             "altered": file[:200] + bytes([file[200] ^ 1]) + file[201:],
+            "altered at the end": file[:-1] + bytes([file[-1] ^ 1]),
             "cut short": file[:-9],
             "too long": file + b"\0",
             "refused": b"",
@@ -74,7 +75,7 @@ async def test_only_a_sound_download_is_kept(finished, cluster_file, tmp_path, m
     assert record["value_range"] == [scan.reference.min(), scan.reference.max()]
 
 
-@pytest.mark.parametrize("fault", [fault for fault in FAULTS if fault != "altered"])  # Frames publish no digest.
+@pytest.mark.parametrize("fault", [fault for fault in FAULTS if "altered" not in str(fault)])  # They have no digest.
 async def test_only_a_whole_frame_is_kept(finished, cluster_file, tmp_path, monkeypatch, fault):
     monkeypatch.setattr("slicefarm.export.frames._THREADED_BYTES", 0)
     scan, asked_again = finished(flats=0, darks=0, flat_value=60_000), []

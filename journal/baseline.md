@@ -6,14 +6,10 @@ already staged and computed during the scan, with the float back-projection. It 
 
 ## Full size, on separate machines
 
-One run of `python -m benchmarks.machines`, with the machines and flags in `docs/performance.md`, placement `tier`.
-
-| Tail | First look | Acknowledgement p50, p99 | CPU seconds a worker |
-|---|---|---|---|
-| 23.7 s | 1.7 s | 0.33 s, 0.61 s | 23 |
-
-So the first version was at the link's floor for this case, and later work could not shorten it. The gains since are in
-acknowledgements, CPU, the cold tail and faults.
+`python -m benchmarks.machines` under `tier`, in turn with the current code: the figures are in `docs/performance.md`.
+The first version was already at the link's floor for this case, and later work could shorten it by only 0.4 s. The gains
+since are in acknowledgements, the first look, CPU, the cold tail and faults. A single early run, on four-core workers, had
+given 23.7 s and a first look of 1.7 s, and so hid how much its first look varies.
 
 ## An eighth of the scan with flats last, on one machine
 

@@ -311,3 +311,10 @@ Each was shown by its test before it was fixed. None was seen on a running clust
 - Seen: 18 clusters and a compiler were sharing 32 cores, and frames took about 1 s to be acknowledged before the fault began.
   The ledger served again after 1.2 s. The standby then won, and needed several more ledger calls in a row before it could answer.
 - Not fixed. A standby that kept the catalog loaded would save most of those calls.
+
+### Open: tails that rose in a run of 36 periods
+- Symptom: the median tail went from 0.3 s to between 1 and 2 s. A run of 20 periods stayed at or under 0.72 s.
+- Seen: every kind of request slowed alike, even at the fifth percentile, frames included, which no coordinator handles. In
+  a later run of 22 periods at a load of 90, no node's CPU time a minute grew by more than a quarter, and tails did not trend.
+  A profile showed the checker's one event loop 84% busy, beside a thread that lists all the machine's processes.
+- So the checker on a shared machine is the suspect, but that is not proven. It needs a run on an idle machine.

@@ -100,3 +100,8 @@ time on other cores of a busy machine, and swapped cores between runs. Ideally t
 A first try, with three scans 39 s apart, showed no gain. No task can end before its scan's last frame, and the link then
 needs 24 s, so a backlog that short is bound by the link. Letting the cap make up for late wake-ups would also lower the
 figure. That was left alone, since it would hide real delays.
+
+At full size the lost share went from 3.5% to 3.3%, one run each, so the target of 3% is still missed. A second run was
+stopped after a minute, since it could not have changed that. Earlier, eight scans on four-core workers without TLS lost
+2.8%. One more run back then was refused its third scan for lack of disk, after requests had gone unanswered for seconds
+while machines were joining the network.

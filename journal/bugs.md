@@ -318,3 +318,9 @@ Each was shown by its test before it was fixed. None was seen on a running clust
   a later run of 22 periods at a load of 90, no node's CPU time a minute grew by more than a quarter, and tails did not trend.
   A profile showed the checker's one event loop 84% busy, beside a thread that lists all the machine's processes.
 - So the checker on a shared machine is the suspect, but that is not proven. It needs a run on an idle machine.
+
+### The page gave up on a re-run just after a takeover
+- Symptom: "Re-run" did nothing, once, in `web/test_cluster.py`. The scan had completed 0.2 s into the new leader's term.
+- Cause, by that timing: a new leader admits nothing for 0.8 s, and the page took its 503 as final.
+- Fix: the page asks again for up to 5 s.
+- Test: `web/test_scan.py`

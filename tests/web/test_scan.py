@@ -164,6 +164,15 @@ def test_a_scan_that_stalls_is_cancelled_rerun_without_its_gaps_and_deleted(star
     assert visitor.requests_during(1.5) == []
 
 
+def test_a_rerun_is_asked_for_again_while_a_new_leader_admits_nothing(farm, visitor):
+    farm.run(scan := random_scan())
+    page = visitor.open(farm, scan.name)
+    refusal = {"status": 503, "code": "unavailable", "detail": "This coordinator has just taken over."}
+    page.route("**/reruns/*", lambda route: route.fulfill(status=503, json=refusal), times=3)
+    page.get_by_role("button", name="Re-run").click()
+    expect(page.get_by_role("heading", level=1)).to_have_text(f"{scan.name}-rerun")
+
+
 def test_turning_to_a_row_does_not_undo_leaving_the_scan(farm, visitor):
     farm.run(scan := random_scan())
     page = visitor.open(farm, scan.name)

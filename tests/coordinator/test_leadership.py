@@ -1,36 +1,23 @@
 import asyncio
 import types
+from unittest.mock import Mock
 
 import pytest
 
 from slicefarm.coordinator.core.catalog import Write
 from slicefarm.coordinator.leadership import DeposedError, Standby
 from slicefarm.coordinator.node import _Coordinator
-from slicefarm.ledger.client import Outcome
 from slicefarm.ledger.protocol import rolled_back
-from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.errors import Problem
 from slicefarm.model.records import HEADERS_PREFIX, LEADER_KEY
+from tests.coordinator.memory_ledger import MemoryLedger
 from tests.coordinator.stage import Stage, settings, under
-
-
-class MemoryLedger:
-    def __init__(self):
-        self.values, self.lose_next_answer, self.history = {}, False, []
-
-    async def transact(self, *, expect=None, put=None, delete_prefixes=(), read=()):
-        self.history.append({"expect": expect, "put": put})
-        if succeeded := all(self.values.get(key) == value for key, value in (expect or {}).items()):
-            self.values |= put or {}
-        if self.lose_next_answer:
-            self.lose_next_answer = False
-            raise unavailable("timed out")
-        return Outcome(succeeded, {key: self.values[key] for key in read if key in self.values})
 
 
 async def test_a_deposed_leader_writes_nothing():
     ledger = MemoryLedger()
-    old = await Standby(ledger, "a").win()
-    await Standby(ledger, "b").win()
+    old = await Standby(ledger, "a", Mock()).win()
+    await Standby(ledger, "b", Mock()).win()
     with pytest.raises(DeposedError):
         await old.commit(Write({"key": b"old"}))
     assert "key" not in ledger.values
@@ -38,7 +25,7 @@ async def test_a_deposed_leader_writes_nothing():
 
 async def test_a_write_whose_answer_was_lost_counts_as_landed_and_cannot_land_again_later():
     ledger = MemoryLedger()
-    fence = await Standby(ledger, "a").win()
+    fence = await Standby(ledger, "a", Mock()).win()
     ledger.lose_next_answer = True
     await fence.commit(Write({"key": b"first"}))
     delayed = ledger.history[-1]
@@ -49,7 +36,7 @@ async def test_a_write_whose_answer_was_lost_counts_as_landed_and_cannot_land_ag
 
 async def test_a_standby_leaves_a_beating_leader_alone():
     ledger = MemoryLedger()
-    fence, standby = await Standby(ledger, "a").win(), Standby(ledger, "b")
+    fence, standby = await Standby(ledger, "a", Mock()).win(), Standby(ledger, "b", Mock())
     challenge = asyncio.create_task(standby.win())
     for _ in range(40):
         await fence.commit(Write({}))
@@ -61,7 +48,7 @@ async def test_a_standby_leaves_a_beating_leader_alone():
 async def takeover_s(monkeypatch, stalls_s, beats):
     """Both are by the number of the standby's poll. Other polls take 0.1 s."""
     ledger, now_s, polls = MemoryLedger(), 0, 0
-    fence = await Standby(ledger, "a").win()
+    fence = await Standby(ledger, "a", Mock()).win()
 
     async def transact(**request):
         nonlocal now_s, polls
@@ -72,7 +59,7 @@ async def takeover_s(monkeypatch, stalls_s, beats):
         return await ledger.transact(**request)
 
     monkeypatch.setattr("slicefarm.coordinator.leadership.time", types.SimpleNamespace(monotonic=lambda: now_s))
-    await Standby(types.SimpleNamespace(transact=transact), "b").win()
+    await Standby(types.SimpleNamespace(transact=transact), "b", Mock()).win()
     return now_s
 
 
@@ -92,7 +79,7 @@ async def test_a_leader_that_beats_on_after_a_stall_gets_the_whole_wait_again(mo
 
 async def test_a_leader_gives_up_on_a_ledger_that_has_gone_backwards():
     ledger = MemoryLedger()
-    fence = await Standby(ledger, "a").win()
+    fence = await Standby(ledger, "a", Mock()).win()
 
     async def refuse(**_):
         raise rolled_back("a store")
@@ -106,7 +93,7 @@ async def test_a_leader_that_is_deposed_while_it_loads_a_scan_stands_by():
     stage, ledger = Stage(), MemoryLedger()
     scan = stage.accept("g/a", settings())
     stage.settle()
-    fence = await Standby(ledger, "coordinator").win()
+    fence = await Standby(ledger, "coordinator", Mock()).win()
 
     async def read_prefix(prefix):
         if prefix != HEADERS_PREFIX:  # Another coordinator has taken over by now, and deleted the scan.

@@ -11,6 +11,7 @@ import logging
 import math
 import secrets
 import time
+from typing import Protocol
 
 import msgspec
 
@@ -29,6 +30,8 @@ _AFTER_STALL_S = 0.4
 _BEATS_OF_PROOF = 3
 """After a stall, the first may be from before it, and the second a write whose answer the leader never hears."""
 _POLL_S = 0.1
+_HEAD_START_S = 0.6
+"""How long before a takeover is due the next term is prepared. A healthy leader never lets it come to that."""
 
 
 class DeposedError(Exception):
@@ -41,18 +44,27 @@ class Beat(msgspec.Struct, frozen=True):
     count: int
 
 
+class Preparation(Protocol):
+    """Work for the next term that holds only for as long as the beat stands still."""
+
+    def begin(self) -> object: ...
+
+    def abandon(self) -> None: ...
+
+
 class Fence:
     """One term's right to write."""
 
-    def __init__(self, ledger: Ledger, beat: Beat) -> None:
+    def __init__(self, ledger: Ledger, beat: Beat, claimed_at: float) -> None:
         self._ledger, self._beat = ledger, beat
-        self._proven_at = time.monotonic()
+        self.proven_at = claimed_at
+        """When the last write that landed was sent. No other coordinator had taken over by then."""
         self.coordinator, self.term = beat.coordinator, beat.term
 
     @property
     def probably_leads(self) -> bool:
         """Good enough for steering workers, never for answering clients."""
-        return time.monotonic() - self._proven_at < SILENCE_S
+        return time.monotonic() - self.proven_at < SILENCE_S
 
     async def commit(self, write: Write) -> None:
         """Returns once the write has landed, however long that takes, or raises `DeposedError`."""
@@ -75,13 +87,13 @@ class Fence:
                 continue
             if outcome.values.get(LEADER_KEY) != new:
                 raise DeposedError("another coordinator has taken over")
-            self._beat, self._proven_at = following, began
+            self._beat, self.proven_at = following, began
             return
 
 
 class Standby:
-    def __init__(self, ledger: Ledger, name: str) -> None:
-        self._ledger, self._name = ledger, name
+    def __init__(self, ledger: Ledger, name: str, preparation: Preparation) -> None:
+        self._ledger, self._name, self._preparation = ledger, name, preparation
         self.leader: str | None = None
         """The other coordinator that was last seen leading."""
         self.leader_changed = Bell()
@@ -101,17 +113,20 @@ class Standby:
                 if stalled and not beats_owed and seen is not None:  # Only the first stall excuses the leader.
                     beats_owed, due = _BEATS_OF_PROOF, max(due, answered_at + _AFTER_STALL_S)
                 if value != seen:
+                    self._preparation.abandon()
                     seen, beats_owed = value, max(0, beats_owed - 1)
                     alive_at = answered_at if not beats_owed else previous_at if stalled else -math.inf
                     due = max(due, alive_at + SILENCE_S, answered_at + _AFTER_STALL_S)
                 holder = msgspec.msgpack.decode(value, type=Beat).coordinator if value else self._name
                 # Our own name means an earlier life of ours: we hold its port.
                 self._follow(None if holder == self._name else holder)
+                if answered_at > max(due, earliest) - _HEAD_START_S:
+                    self._preparation.begin()
                 if asked_at >= earliest and (holder == self._name or asked_at > due):
-                    put = {LEADER_KEY: claim}
+                    put, claimed_at = {LEADER_KEY: claim}, time.monotonic()
                     if (await self._ledger.transact(expect={LEADER_KEY: value}, put=put)).succeeded:
                         self._follow(None)
-                        return Fence(self._ledger, mine)
+                        return Fence(self._ledger, mine, claimed_at)
             await asyncio.sleep(_POLL_S)
 
     def _follow(self, leader: str | None) -> None:

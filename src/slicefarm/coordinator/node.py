@@ -20,24 +20,23 @@ from slicefarm.coordinator.api import internal, openapi, public
 from slicefarm.coordinator.api.metrics import ClusterFigures
 from slicefarm.coordinator.api.requests import wait_s
 from slicefarm.coordinator.auditor import Auditor
-from slicefarm.coordinator.core.catalog import Write
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.leadership import SILENCE_S, DeposedError, Fence, Standby
-from slicefarm.coordinator.term import IsolatedError, Term, load_catalog
+from slicefarm.coordinator.loading import Loader
+from slicefarm.coordinator.term import IsolatedError, Term
 from slicefarm.ledger.client import Ledger, open_ledger
 from slicefarm.ledger.formats import claim_folder
 from slicefarm.model.config import ClusterConfig, node_named
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.calls import exchange, node_session
 from slicefarm.net.lines import LINE_PATH, decode, serve_line
-from slicefarm.net.loops import Bell, run_together
+from slicefarm.net.loops import run_together, wait_until_set
 
 log = logging.getLogger(__name__)
 
 _MAX_BODY_BYTES = 4_000_000
 _FORWARDED = "Slicefarm-Forwarded"
 _FORWARD_S = 5.0
-_LOADING_BEAT_S = 0.3
 _LOADING_WAIT_S = 1.0
 
 
@@ -54,9 +53,11 @@ class _Coordinator:
     def __init__(self, config: ClusterConfig, name: str, session: aiohttp.ClientSession, ledger: Ledger) -> None:
         self._config, self._name, self._session, self._ledger = config, name, session, ledger
         self._engine = engine.fingerprint()
-        self._standby = Standby(ledger, name)
+        self._loader = Loader(ledger)
+        self._standby = Standby(ledger, name, self._loader)
         self._term: Term | None = None
-        self._loading, self._loaded = False, Bell()
+        self._not_loading = asyncio.Event()
+        self._not_loading.set()
         self.figures = ClusterFigures(name, lambda: self._term)
 
     def routes(self) -> list[web.RouteDef]:
@@ -79,16 +80,12 @@ class _Coordinator:
                 hold_back_s = 2 * SILENCE_S if isinstance(reason, IsolatedError) else 0.1
 
     async def _lead(self, fence: Fence) -> None:
-        loading, self._loading = asyncio.create_task(load_catalog(self._ledger)), True
+        self._not_loading.clear()
         try:
-            while not (await asyncio.wait([loading], timeout=_LOADING_BEAT_S))[0]:
-                await fence.commit(Write({}))
-            await fence.commit(Write({}))  # Had another leader written meanwhile, the pages would not add up.
+            catalog = await self._loader.finish(fence)
         finally:
-            loading.cancel()
-            self._loading = False
-            self._loaded.ring()
-        term = Term(Farm(self._config, loading.result(), self._engine, fence.term), fence, self._ledger)
+            self._not_loading.set()
+        term = Term(Farm(self._config, catalog, self._engine, fence.term), fence, self._ledger, self._loader.began_at)
         auditor = Auditor(term, Stores(self._session, self._config, "tier"))
         self._term = term
         try:
@@ -124,8 +121,7 @@ class _Coordinator:
         """A read that met this coordinator's takeover stays here. Sent away, it would try the dead leader next."""
         if request.method != "GET" or wait_s(request):
             return None
-        if self._loading:
-            await self._loaded.wait(_LOADING_WAIT_S)
+        await wait_until_set(self._not_loading, _LOADING_WAIT_S)
         return self._term
 
     async def _answer_node(self, path: str, message: msgspec.Raw) -> object:

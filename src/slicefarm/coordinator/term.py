@@ -3,13 +3,12 @@
 import asyncio
 import contextlib
 import logging
-import math
 import random
 import time
 from collections.abc import Callable
 from weakref import WeakKeyDictionary, WeakValueDictionary
 
-from slicefarm.coordinator.core.catalog import Catalog, take_batch
+from slicefarm.coordinator.core.catalog import take_batch
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.core.fleet import STORE_LOST_S
 from slicefarm.coordinator.core.notes import Topic
@@ -19,7 +18,7 @@ from slicefarm.coordinator.packing import Packer
 from slicefarm.coordinator.waiters import Waiters
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.model.records import DRAINING_KEY, HEADERS_PREFIX, ScanKeys
+from slicefarm.model.records import ScanKeys
 from slicefarm.net.loops import wait_until_set
 
 log = logging.getLogger(__name__)
@@ -41,19 +40,10 @@ class IsolatedError(DeposedError):
     """It reaches the ledger but hears no store, so another coordinator may do better."""
 
 
-async def load_catalog(ledger: Ledger) -> Catalog:
-    catalog = Catalog(await ledger.read_prefix(HEADERS_PREFIX), (await ledger.transact(read=[DRAINING_KEY])).values)
-
-    async def read(name: str) -> tuple[str, dict[str, bytes]]:
-        return name, await ledger.read_prefix(ScanKeys(catalog.headers[name].id).everything)
-
-    catalog.load_open(dict(await asyncio.gather(*map(read, catalog.needed_at_first()))))
-    return catalog
-
-
 class Term:
-    def __init__(self, farm: Farm, fence: Fence, ledger: Ledger) -> None:
-        self.farm, self.fence, self._ledger = farm, fence, ledger
+    def __init__(self, farm: Farm, fence: Fence, ledger: Ledger, loaded_at: float) -> None:
+        """`loaded_at` is when the reading of the catalog began, which was the first look for every scan's frames."""
+        self.farm, self.fence, self._ledger, self._loaded_at = farm, fence, ledger, loaded_at
         self.packer = Packer()
         self._over = False
         self._write_due = asyncio.Event()
@@ -109,7 +99,8 @@ class Term:
         async with self._loading.setdefault(scan_id, asyncio.Lock()), self._loaders:
             if scan := catalog.in_memory(scan_id):
                 return scan
-            await self.settle()
+            if scan_id in catalog.ever_in_memory:
+                await self.settle()
             values = await self._ledger.read_prefix(ScanKeys(scan_id).everything)
             await self.settle()  # Had another leader folded the scan meanwhile, the pages would not add up.
             return catalog.load(name, values)
@@ -130,7 +121,7 @@ class Term:
             return
         keys, oldest = ScanKeys(scan.id), time.monotonic() - since_s
         async with self._looking.setdefault(scan, asyncio.Lock()):
-            if self._looked_at.get(scan, -math.inf) > oldest:
+            if self._looked_at.get(scan, self._loaded_at) > oldest:
                 return
             began = time.monotonic()
             if len(scan.unsaved) <= _FEW_FRAMES:
@@ -144,6 +135,7 @@ class Term:
     async def keep_writing(self) -> None:
         writes = self.farm.catalog.writes
         while True:
+            await wait_until_set(self._write_due, _BEAT_S)
             self._write_due.clear()
             written, self._next_write = self._next_write, asyncio.Event()
             pending, reruns = writes.copy(), self.farm.catalog.unsettled_reruns.copy()
@@ -155,7 +147,6 @@ class Term:
             self.farm.reruns_settled(reruns)
             self.act()
             await asyncio.sleep(_LEAST_WRITE_GAP_S)
-            await wait_until_set(self._write_due, _BEAT_S)
 
     async def keep_time(self) -> None:
         """The farm's clock stands while this process is paused or cut off, so that it blames nobody for that."""

@@ -59,6 +59,8 @@ class Catalog:
         self.writes: deque[Write] = deque()
         self.unsettled_reruns: set[str] = set()
         """They get no work until they are in the ledger. Slices under an id that a crash lost would stay for ever."""
+        self.ever_in_memory: set[str] = set()
+        """The ids of the only scans for which a write can be waiting."""
         self._loaded: WeakValueDictionary[str, Scan] = WeakValueDictionary()
         self._ended: OrderedDict[str, Scan] = OrderedDict()
         """Keeps those that were used last in memory. So does a re-run its source."""
@@ -174,6 +176,7 @@ class Catalog:
         self.open.pop(scan.id, None)
         self._ended.pop(scan.id, None)
         self._loaded[scan.id] = scan
+        self.ever_in_memory.add(scan.id)
         if scan.header.phase == "deleted":
             del self._loaded[scan.id]
         elif not scan.header.ended:

@@ -1,0 +1,23 @@
+"""A ledger in a dictionary, which records its transactions."""
+
+from slicefarm.ledger.client import Outcome
+from slicefarm.model.errors import unavailable
+from tests.coordinator.stage import under
+
+
+class MemoryLedger:
+    def __init__(self, values=None):
+        self.values, self.lose_next_answer, self.history = {} if values is None else values, False, []
+
+    async def transact(self, *, expect=None, put=None, delete_prefixes=(), read=()):
+        self.history.append({"expect": expect, "put": put})
+        if succeeded := all(self.values.get(key) == value for key, value in (expect or {}).items()):
+            self.values |= put or {}
+        if self.lose_next_answer:
+            self.lose_next_answer = False
+            raise unavailable("timed out")
+        return Outcome(succeeded, {key: self.values[key] for key in read if key in self.values})
+
+    async def read_prefix(self, prefix):
+        await self.transact()
+        return under(self.values, prefix)

@@ -1,0 +1,101 @@
+"""What a takeover reads, and when."""
+
+import asyncio
+
+import pytest
+
+from slicefarm.coordinator.core.catalog import Write
+from slicefarm.coordinator.core.farm import Farm
+from slicefarm.coordinator.leadership import DeposedError, Standby
+from slicefarm.coordinator.loading import Loader
+from slicefarm.coordinator.term import Term
+from slicefarm.model.errors import unavailable
+from slicefarm.model.records import HEADERS_PREFIX, LEADER_KEY
+from tests.coordinator.memory_ledger import MemoryLedger
+from tests.coordinator.stage import ENGINE, Stage, settings
+
+
+class Takeover:
+    """Coordinator "old" has accepted a scan and gone silent."""
+
+    async def prepare(self):
+        self.stage = Stage()
+        self.scan = self.stage.accept("g/a", settings())
+        self.stage.settle()
+        self.ledger = MemoryLedger(self.stage.ledger)
+        self.old = await Standby(self.ledger, "old", Loader(self.ledger)).win()
+        self.loader = Loader(self.ledger)
+        return self
+
+    async def win(self):
+        return await Standby(self.ledger, "new", self.loader).win()
+
+    def after_first_headers(self, happen):
+        async def read_prefix(prefix):
+            values = await MemoryLedger.read_prefix(self.ledger, prefix)
+            if prefix == HEADERS_PREFIX:
+                del self.ledger.read_prefix
+                await happen()
+            return values
+
+        self.ledger.read_prefix = read_prefix
+
+
+@pytest.fixture
+async def takeover():
+    return await Takeover().prepare()
+
+
+async def test_a_standby_has_the_catalog_when_it_wins_without_another_call(takeover):
+    fence = await takeover.win()
+    calls = len(takeover.ledger.history)
+    assert list((await takeover.loader.finish(fence)).open) == [takeover.scan.id]
+    assert len(takeover.ledger.history) == calls
+
+
+async def test_a_leaders_write_during_the_head_start_is_not_missed(takeover):
+    async def accept_another():
+        takeover.stage.accept("g/b", settings())
+        takeover.stage.settle()
+        await takeover.old.commit(Write({}))
+
+    takeover.after_first_headers(accept_another)
+    catalog = await takeover.loader.finish(await takeover.win())
+    assert sorted(scan.name for scan in catalog.open.values()) == ["g/a", "g/b"]
+
+
+async def test_a_head_start_that_failed_is_begun_again(takeover):
+    async def fail():
+        raise unavailable("The ledger cannot be reached.")
+
+    takeover.after_first_headers(fail)
+    assert list((await takeover.loader.finish(await takeover.win())).headers) == ["g/a"]
+
+
+async def test_a_reading_that_outlasts_the_claim_must_be_proved_by_a_later_write(takeover):
+    won = asyncio.Event()
+    takeover.after_first_headers(won.wait)
+    fence = await takeover.win()
+    takeover.ledger.values[LEADER_KEY] = b"another"
+    won.set()
+    await takeover.loader.begin()
+    with pytest.raises(DeposedError):
+        await takeover.loader.finish(fence)
+
+
+async def test_an_ended_scan_is_read_at_once_unless_a_write_for_it_may_be_waiting(takeover, monkeypatch):
+    monkeypatch.setattr("slicefarm.coordinator.core.catalog._ENDED_RECORDS_IN_MEMORY", 0)
+    takeover.stage.finish(takeover.scan)
+    takeover.stage.settle()
+    fence = await takeover.win()
+    farm = Farm(takeover.stage.config, await takeover.loader.finish(fence), ENGINE, fence.term)
+    term = Term(farm, fence, takeover.ledger, takeover.loader.began_at)
+    writing, calls = asyncio.create_task(term.keep_writing()), len(takeover.ledger.history)
+
+    scan = await term.scan("g/a")
+    assert not takeover.ledger.history[calls]["put"]
+    farm.catalog.fold(scan)
+    del scan
+    assert not farm.catalog.in_memory(takeover.scan.id)
+    assert (await term.scan("g/a")).folded
+    writing.cancel()

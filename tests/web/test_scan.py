@@ -12,6 +12,7 @@ from tests.system.scans import random_scan
 from tests.waiting import eventually
 from tests.web.visitor import greys
 
+TAKING_OVER = {"status": 503, "code": "unavailable", "detail": "This coordinator has just taken over."}
 SLOW = {"fps": 0.01}
 """Such a scan is not stalled by the pauses of a test."""
 
@@ -149,6 +150,7 @@ def test_a_scan_that_stalls_is_cancelled_rerun_without_its_gaps_and_deleted(star
     expect(visitor.part("state")).to_have_text("stalled")
     expect(page.get_by_text("Missing: 4 projections (3–5, 9).")).to_be_visible()  # noqa: RUF001
     page.once("dialog", lambda dialog: dialog.accept())
+    page.route("**/cancel", lambda route: route.fulfill(status=503, json=TAKING_OVER), times=3)
     page.get_by_role("button", name="Cancel scan").click()
     expect(visitor.part("state")).to_have_text("cancelled")
     assert farm.status(scan)["state"] == "cancelled"
@@ -167,8 +169,7 @@ def test_a_scan_that_stalls_is_cancelled_rerun_without_its_gaps_and_deleted(star
 def test_a_rerun_is_asked_for_again_while_a_new_leader_admits_nothing(farm, visitor):
     farm.run(scan := random_scan())
     page = visitor.open(farm, scan.name)
-    refusal = {"status": 503, "code": "unavailable", "detail": "This coordinator has just taken over."}
-    page.route("**/reruns/*", lambda route: route.fulfill(status=503, json=refusal), times=3)
+    page.route("**/reruns/*", lambda route: route.fulfill(status=503, json=TAKING_OVER), times=3)
     page.get_by_role("button", name="Re-run").click()
     expect(page.get_by_role("heading", level=1)).to_have_text(f"{scan.name}-rerun")
 

@@ -5,6 +5,10 @@ import { parseNpy } from "./picture.js";
 const ANSWER_MS = 4000;
 const PICTURE_ANSWER_MS = 8000;
 const BODY_MS = 120_000;
+const TAKEOVER_MS = 5000;
+const RETRY_MS = 250;
+
+export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 /** A refusal, or status 503 for no answer at all. */
 export class Problem extends Error {
@@ -48,6 +52,17 @@ export class Api extends EventTarget {
     }
     this.dispatchEvent(new CustomEvent("silent", { detail: silence }));
     throw silence;
+  }
+
+  /** For what a user asked for, which no loop repeats. It outlasts a takeover. */
+  async change(method, path, signal, body) {
+    for (const untilMs = performance.now() + TAKEOVER_MS; ; await sleep(RETRY_MS)) {
+      try {
+        return await this.ask(path, signal, { method, body });
+      } catch (problem) {
+        if (problem.status !== 503 || performance.now() > untilMs) throw problem;
+      }
+    }
   }
 
   /** A slice or a preview. A failure may be the store's, so it says nothing about the coordinator. */

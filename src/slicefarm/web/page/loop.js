@@ -1,8 +1,6 @@
-import { Problem } from "./api.js";
+import { Problem, sleep } from "./api.js";
 
 const RETRY_MS = 1000;
-
-export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 /**
  * Repeats a step until the signal ends it, and never while the tab is hidden. Every request that the page makes by

@@ -2,13 +2,11 @@
 
 import { scanLink, scanPath } from "./api.js";
 import { setMessage, setText, syncList } from "./dom.js";
-import { Loop, sleep } from "./loop.js";
+import { Loop } from "./loop.js";
 import { column, counted, duration } from "./numbers.js";
 
 const MOST_CENTERS = 1000;
 const MOST_NAME_LENGTH = 100;
-const TAKEOVER_MS = 5000;
-const RETRY_MS = 250;
 
 const ownName = (scan) => scan.split("/")[1];
 const withSuffix = (name, suffix) => [...name].slice(0, MOST_NAME_LENGTH - suffix.length).join("") + suffix;
@@ -156,23 +154,12 @@ export class Reruns {
     for (let tries = 1; ; tries++) {
       const chosen = name.call ? name() : name;
       try {
-        return await this.#put(`${scanPath(this.#source)}/reruns/${encodeURIComponent(chosen)}`, body);
+        const path = `${scanPath(this.#source)}/reruns/${encodeURIComponent(chosen)}`;
+        return await this.#context.api.change("PUT", path, this.#context.signal, body);
       } catch (problem) {
         if (!name.call || !["conflict", "deleted"].includes(problem.code) || tries === 10) throw problem;
         this.#taken.add(chosen);
         this.scanChanged();
-      }
-    }
-  }
-
-  /** A new leader answers reads at once, but admits nothing for a moment. */
-  async #put(path, body) {
-    const { api, signal } = this.#context;
-    for (const untilMs = performance.now() + TAKEOVER_MS; ; await sleep(RETRY_MS)) {
-      try {
-        return await api.ask(path, signal, { method: "PUT", body });
-      } catch (problem) {
-        if (problem.status !== 503 || performance.now() > untilMs) throw problem;
       }
     }
   }

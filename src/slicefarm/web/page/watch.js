@@ -88,7 +88,7 @@ export class Watch extends EventTarget {
   }
 
   async cancel() {
-    await this.#ask("/cancel", { method: "POST" });
+    await this.#api.change("POST", `${scanPath(this.scan)}/cancel`, this.#signal);
     this.#loop.nudge();
   }
 
@@ -98,8 +98,8 @@ export class Watch extends EventTarget {
     return { ...picture, row, size };
   }
 
-  #ask(path, options) {
-    return this.#api.ask(scanPath(this.scan) + path, this.#signal, options);
+  #ask(path) {
+    return this.#api.ask(scanPath(this.scan) + path, this.#signal);
   }
 
   async #look() {

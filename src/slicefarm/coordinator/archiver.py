@@ -81,6 +81,9 @@ class Archiver:
         checked -= {slot for slot, blob in blobs.items() if not any(blob in listing for listing in listings)}
         written = {ARCHIVE_DESCRIPTION, *blobs.values()}
         if blind := [store for store, listing in zip(stores, listings, strict=True) if written - listing]:
-            raise unavailable(f"{', '.join(sorted(blind))} cannot see all that was written. Is archive_dir mounted?")
+            raise unavailable(
+                f"{', '.join(sorted(blind))} cannot see all that was written. "
+                "A mount that caches listings catches up by itself. If this lasts, is archive_dir mounted there?"
+            )
         self._farm.scan_archived(scan)
         self.forget(scan.id)

@@ -104,7 +104,7 @@ def _pva(load: Load, frames: list[np.ndarray]) -> Iterator[_Detector]:
     with contextlib.closing(live_detectors.AreaDetector()) as camera:
         camera.post(values[0], unique_id=0, time_s=1.0)  # The stale frame, which shows where the ids stand.
         yield _Detector(
-            ["pva", camera.CHANNEL, *plan],
+            ["pva", camera.CHANNEL, "--no-live-view", *plan],
             camera.environment,
             lambda index: camera.post(values[index % len(values)], index + 1),
         )

@@ -54,6 +54,10 @@ the abort, at 1 to 100 frames a second, and half of the time had exactly the len
 
 The first thresholds, three times the usual step and three steps for any change of rate, let 171 and 11 through.
 
+No threshold closes the rest: those streams are the same, byte for byte, as a whole scan's. That left a wrong result open to
+anyone who simply omitted `--tomoscan`. So the bridge now refuses to start unless it has tomoscan's word, or the user's that there
+is no live view. The guard stays, for a user who is mistaken. The cost is one more flag in existing commands.
+
 ## Options when memory is full
 
 Dropping at once keeps the socket moving, but loses a burst that the disk would have taken a moment later, and that a

@@ -44,6 +44,11 @@ def test_a_pva_bridge_needs_the_angles():
     )
 
 
+def test_a_pva_bridge_that_could_take_live_view_for_projections_is_refused():
+    plan = "--angles", 12, "--rotation-step", 15, "--flats", 2
+    assert "or --no-live-view" in refusal("bridge", "pva", "camera:Image", *plan, "--cluster", "none", "--group", "g")
+
+
 def test_a_wrong_token(farm, flags, dectris, tmp_path):
     (tmp_path / "wrong.json").write_text(json.dumps({"endpoints": farm.endpoints, "token": "wrong"}))
     assert "token" in refusal("bridge", "dectris", dectris.address, *flags, "--cluster", tmp_path / "wrong.json")

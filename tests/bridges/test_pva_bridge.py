@@ -12,7 +12,19 @@ from tests.bridges.rig import CENTER, START_DEG, new_scan
 from tests.system.farm import scan_path
 from tests.waiting import eventually
 
-PLAN = "--angles", 12, "--rotation-start", START_DEG, "--rotation-step", 15, "--flats", 2, "--darks", 2
+PLAN = (
+    "--no-live-view",
+    "--angles",
+    12,
+    "--rotation-start",
+    START_DEG,
+    "--rotation-step",
+    15,
+    "--flats",
+    2,
+    "--darks",
+    2,
+)
 
 
 class Shooter:

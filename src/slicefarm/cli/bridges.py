@@ -63,9 +63,9 @@ def _run(
 ) -> None:
     given = locals()
     import psutil
-    import uvloop
 
     from slicefarm.blobs.heap import keep_freed_memory
+    from slicefarm.net.event_loop import run_loop
 
     with _needing("dectris"):
         from slicefarm.bridges.bridge import Operation, run_bridge
@@ -77,7 +77,7 @@ def _run(
     logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%Y-%m-%d %H:%M:%S", force=True)
     logging.getLogger("slicefarm.bridges").setLevel(logging.INFO)
     keep_freed_memory()  # Or each thread's arena keeps its own peak.
-    sys.exit(uvloop.run(run_bridge(connect, choices, operation)))
+    sys.exit(run_loop(run_bridge(connect, choices, operation)))
 
 
 def dectris(
@@ -113,6 +113,9 @@ def pva(
     tomoscan: Annotated[
         str | None, typer.Option(metavar="PREFIX", help="Follow tomoscan's variables for whatever is not given here.")
     ] = None,
+    no_live_view: Annotated[
+        bool, typer.Option("--no-live-view", help="Without tomoscan: the camera publishes nothing but scans.")
+    ] = False,
     angles: Annotated[int | None, typer.Option(min=1, max=MAX_ANGLES, help="Projections in a scan.")] = None,
     rotation_start: RotationStart = None,
     rotation_step: RotationStep = None,
@@ -143,6 +146,11 @@ def pva(
     given = {name: value for name, value in variables.items() if value is not None}
     if not tomoscan and (angles is None or rotation_step is None or (flats is None and flat_mode != "none")):
         raise invalid("Frames carry no angles or counts. Give --tomoscan, or --angles, --rotation-step and --flats.")
+    if not tomoscan and not no_live_view:
+        raise invalid(
+            "Live view after an abort looks like the rest of the scan, and would give wrong slices. "
+            "Give --tomoscan, which tells them apart, or --no-live-view if the camera publishes nothing but scans."
+        )
     try:
         plan_from({"NumAngles": 1, "RotationStep": 1} | given)
     except UnusableError as error:

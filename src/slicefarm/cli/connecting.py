@@ -18,15 +18,14 @@ Json = Annotated[bool, typer.Option("--json", help="Print JSON, for programs.")]
 
 
 def with_client(cluster: Path, patience_s: float, work: Callable[["AsyncClient"], Awaitable[T]]) -> T:
-    import uvloop
-
     from slicefarm.client import AsyncClient
+    from slicefarm.net.event_loop import run_loop
 
     async def run() -> T:
         async with AsyncClient.from_file(cluster, patience_s) as client:
             return await work(client)
 
-    return uvloop.run(run())
+    return run_loop(run())
 
 
 def answer(as_json: bool, for_programs: object, for_people: str) -> None:

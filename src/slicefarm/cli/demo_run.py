@@ -10,7 +10,6 @@ from pathlib import Path
 
 import numpy as np
 import typer
-import uvloop
 from numpy.typing import NDArray
 
 from slicefarm import engine
@@ -22,6 +21,7 @@ from slicefarm.detector.schedule import Share, last_due_s, schedule
 from slicefarm.detector.stream import stream
 from slicefarm.local.cluster import LocalPlan, local_cluster
 from slicefarm.model.errors import Problem
+from slicefarm.net.event_loop import run_loop
 from slicefarm.sources.output import whole_file
 from slicefarm.sources.source import Source, read_frame
 from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
@@ -48,7 +48,7 @@ def run_demo(picture: Path) -> None:
             f"Streaming {settings.frames} frames of {settings.rows} x {settings.columns} pixels, "
             f"{settings.fps:g} a second."
         )
-        outcome = uvloop.run(_scan(cluster, source))
+        outcome = run_loop(_scan(cluster, source))
     typer.echo(f"{outcome.sent}.")
     typer.echo(f"All {settings.rows} slices were final {outcome.tail_s:.2f} s after the last frame.")
     _check(outcome.volume, source)

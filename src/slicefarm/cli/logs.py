@@ -35,13 +35,6 @@ class _Discreet(logging.Formatter):
         return self._hidden.sub("[hidden]", self._inner.format(record))
 
 
-def _is_worth_logging(record: logging.LogRecord) -> bool:
-    """uvloop reports a fatal error when TLS has a last word for a peer that has already hung up."""
-    error = record.exc_info[1] if record.exc_info else None
-    peer_left = isinstance(error, RuntimeError) and str(error).endswith("the handler is closed")
-    return not (peer_left and record.getMessage().startswith("Fatal error on SSL protocol"))
-
-
 def log_as_text() -> None:
     logging.basicConfig(level=logging.INFO, format=_TEXT)
 
@@ -49,6 +42,5 @@ def log_as_text() -> None:
 def log_as_node(name: str, role: str, secret: str) -> None:
     handler = logging.StreamHandler()
     handler.setFormatter(_Discreet(logging.Formatter(_TEXT) if sys.stderr.isatty() else _JsonLines(name, role), secret))
-    handler.addFilter(_is_worth_logging)
     logging.basicConfig(level=logging.INFO, handlers=[handler])
     logging.captureWarnings(True)

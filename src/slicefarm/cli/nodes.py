@@ -15,13 +15,13 @@ from typing import Annotated, Any
 import msgspec
 import psutil
 import typer
-import uvloop
 
 from slicefarm.cli.logs import log_as_node, log_as_text
 from slicefarm.local.limits import raise_open_file_limit
 from slicefarm.local.plan import LocalPlan, stores_for, workers_for
 from slicefarm.model.config import ClusterConfig, Placement, WorkerSettings, load_config
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.net.event_loop import run_loop
 
 log = logging.getLogger(__name__)
 
@@ -174,7 +174,7 @@ def _run(name: str, node: Coroutine[Any, Any, object]) -> None:
         log.info("%s has stopped.", name, extra={"event": "stopped"})
 
     try:
-        uvloop.run(until_signalled())
+        run_loop(until_signalled())
     except Exception as error:
         if problem := _explained(name, error):
             raise problem from error

@@ -145,12 +145,11 @@ def submit(
 
     Without --center, the cluster searches for the centre.
     """
-    import uvloop
-
     from slicefarm.cli.progress import follow, progress_bars
     from slicefarm.client import AsyncClient
     from slicefarm.client.reuse import Reuse
     from slicefarm.detector.submission import send_file
+    from slicefarm.net.event_loop import run_loop
     from slicefarm.sources.files import FileScan, open_scan
 
     if center is not None and center_from:
@@ -167,7 +166,7 @@ def submit(
             return await client.recipe(scan)
 
     with open_scan(file, _choices(locals() | {"reused": frozenset(reuse.lenders)})) as source:
-        recipe = uvloop.run(run(source))
+        recipe = run_loop(run(source))
     _tell_center(recipe.search)
     warn(warning for warning in recipe.warnings if warning not in source.settings.notes)
     typer.echo(f"All {source.settings.rows} slices of {scan} are final.")
@@ -282,11 +281,10 @@ def _write_synthetic(settings: ScanSettings, seed: int, hides_center: bool, out:
 
 
 def _report_tail(cluster: Path, scan: str, settings: ScanSettings, started_at: float, patience_s: float) -> None:
-    import uvloop
-
     from slicefarm.cli.progress import follow, progress_bars
     from slicefarm.client import AsyncClient
     from slicefarm.detector.schedule import last_due_s
+    from slicefarm.net.event_loop import run_loop
 
     async def tail_s() -> float:
         async with AsyncClient.from_file(cluster, patience_s) as client:
@@ -294,7 +292,7 @@ def _report_tail(cluster: Path, scan: str, settings: ScanSettings, started_at: f
                 await follow(client, scan, bars)
                 return time.time() - started_at - last_due_s(settings)
 
-    typer.echo(f"All {settings.rows} slices of {scan} were final {uvloop.run(tail_s()):.2f} s after the last frame.")
+    typer.echo(f"All {settings.rows} slices of {scan} were final {run_loop(tail_s()):.2f} s after the last frame.")
 
 
 def add_commands(app: typer.Typer) -> None:

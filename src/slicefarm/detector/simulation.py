@@ -10,7 +10,6 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import psutil
-import uvloop
 from msgspec.structs import replace
 
 from slicefarm.client import AsyncClient
@@ -23,6 +22,7 @@ from slicefarm.detector.schedule import Exposure, Share, schedule
 from slicefarm.detector.start import OPENING_LEAD_S, CommonStart
 from slicefarm.detector.stream import FrameReader, stream
 from slicefarm.model.scan import ScanSettings
+from slicefarm.net.event_loop import run_loop
 from slicefarm.sources.source import read_frame
 from slicefarm.sources.synthetic import SyntheticScan
 
@@ -92,4 +92,4 @@ def _send_share(
         async with AsyncClient.from_file(simulation.cluster, simulation.patience_s) as client:
             return await open_and_stream(client, simulation.scan, declared, exposures, read, start_at)
 
-    return start_at, uvloop.run(send())
+    return start_at, run_loop(send())

@@ -16,6 +16,7 @@ from slicefarm.ledger.protocol import MARK_FILE, PAGE_KEYS, ROLLED_BACK, Applied
 from slicefarm.model.config import ClusterConfig, Node, Placement
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.calls import exchange, node_session
+from slicefarm.net.hedging import Hedger
 
 log = logging.getLogger(__name__)
 
@@ -43,7 +44,9 @@ class Ledger:
     def __init__(self, session: aiohttp.ClientSession, urls: list[str], caller: str, mark: Mark) -> None:
         self._session, self._urls, self._caller, self._mark = session, urls, caller, mark
         self._slots = asyncio.Semaphore(_MOST_IN_FLIGHT)
-        self._member = 0
+        self._member = urls[0]
+        self._choosing = asyncio.Lock()
+        self._pings = Hedger(least_patience_s=_PAUSE_S)
         self._round = 0
         self._latency_s = 0.0
         self._alarm_logged = False
@@ -82,15 +85,16 @@ class Ledger:
         failure = "Too many calls are waiting for it."
         while True:
             async with self._slots:
+                async with self._choosing:
+                    member = self._member
                 if (waited_s := time.monotonic() - began) > _RETRY_FOR_S + 2 * work_s:
                     raise unavailable(f"The ledger cannot be reached. {failure}")
-                member = self._member
                 request = Request(caller=self._caller, floor=self._mark.stamp, round=self._round, txn=txn)
                 try:
                     reply = await self._attempt(member, request, self._patience_s(waited_s) + work_s)
                 except Problem as problem:
                     self._raise_if_final(problem)
-                    self._give_up(member, request)
+                    await self._give_up(member, request)
                     failure = problem.detail
                     await asyncio.sleep(_PAUSE_S)
                     continue
@@ -99,11 +103,22 @@ class Ledger:
                 return reply
             self._round = max(self._round, reply.round)
 
-    def _give_up(self, member: int, request: Request) -> None:
-        """Concurrent calls that fail together move on by one member and one round, not by many."""
+    async def _give_up(self, member: str, request: Request) -> None:
+        """Concurrent calls that fail together move on by one member and one round, not by many.
+
+        Attempts cannot overlap, but pings can. So no attempt is spent on a silent member while another answers.
+        """
         self._round = max(self._round, request.round + 1)
-        if self._member == member:
-            self._member = (member + 1) % len(self._urls)
+        async with self._choosing:
+            place = self._urls.index(member)
+            if self._member == member and (others := self._urls[place + 1 :] + self._urls[:place]):
+                self._member = others[0]
+                with contextlib.suppress(Problem):
+                    (self._member,) = await self._pings.ask(sorted(others, key=self._pings.suspects), self._ping, 0)
+
+    async def _ping(self, member: str) -> None:
+        async with exchange(self._session, "GET", f"{member}/ping", _SHORT_ATTEMPT_S):
+            pass
 
     def _patience_s(self, waited_s: float) -> float:
         """Short while another member, or a new leader, may do better. After that the ledger may just be slow."""
@@ -113,9 +128,9 @@ class Ledger:
             return _LONG_ATTEMPT_S
         return min(_SHORT_ATTEMPT_S + 2 * self._latency_s, _LONG_ATTEMPT_S)
 
-    async def _attempt(self, member: int, request: Request, timeout_s: float) -> Reply:
+    async def _attempt(self, member: str, request: Request, timeout_s: float) -> Reply:
         began = time.monotonic()
-        url, body = f"{self._urls[member]}/txn", msgspec.msgpack.encode(request)
+        url, body = f"{member}/txn", msgspec.msgpack.encode(request)
         async with exchange(self._session, "POST", url, timeout_s, data=body) as response:
             reply: Reply = msgspec.msgpack.decode(await response.read(), type=Reply)
         self._latency_s += (time.monotonic() - began - self._latency_s) / 4

@@ -26,7 +26,10 @@ async def run_ledger(config: ClusterConfig, name: str) -> None:
     async def status(_: web.Request) -> web.Response:
         return message_response(await back_end.status())
 
-    routes = [web.post("/txn", txn), web.post("/status", status), *back_end.routes()]
+    async def ping(_: web.Request) -> web.Response:
+        return web.Response(status=204)
+
+    routes = [web.post("/txn", txn), web.post("/status", status), web.get("/ping", ping), *back_end.routes()]
     # The port is taken first, so that a second copy of this node stops before it touches the disk.
     async with serving(node, Credentials(config.secret), routes, 2 * MAX_BYTES, config.aliases(node)):
         claim_folder(Path(node.data_dir))

@@ -1,0 +1,35 @@
+"""Which member a caller turns to, with stand-ins for the members."""
+
+import asyncio
+
+import aiohttp
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer
+
+from slicefarm.ledger.client import Ledger
+from slicefarm.ledger.mark import Mark
+from slicefarm.ledger.protocol import Applied
+from slicefarm.net.server import message_response
+
+
+@pytest.mark.parametrize("silent", ["a", "b", "c"])
+async def test_no_retry_is_spent_on_a_silent_member_while_the_others_elect_a_leader(silent, monkeypatch):
+    monkeypatch.setattr("slicefarm.ledger.client._RETRY_FOR_S", 60)
+    attempts = []
+
+    async def member(request):
+        name, is_attempt = request.match_info["name"], request.match_info["path"] == "txn"
+        attempts.extend([name] * is_attempt)
+        if name == silent:
+            await asyncio.Event().wait()
+        if is_attempt and len(attempts) < 8:
+            return web.Response(status=503)
+        return message_response(Applied(1, True, {"key": b"value"}))
+
+    app = web.Application()
+    app.router.add_route("*", "/{name}/{path}", member)
+    async with TestServer(app) as server, aiohttp.ClientSession() as session:
+        ledger = Ledger(session, [str(server.make_url(f"/{name}")) for name in "abc"], "caller", Mark())
+        assert (await ledger.transact(read=["key"])).values == {"key": b"value"}
+    assert set(attempts[1:]) == set("abc") - {silent}

@@ -109,7 +109,10 @@ def test_each_argv_starts_its_node_again_and_stores_may_be_empty(start_farm):
 
 
 def test_a_node_that_dies_at_start_up_is_named_with_its_log_and_no_stale_description_stays(tmp_path):
-    (tmp_path / "cluster.json").write_text("{}")
+    with up(tmp_path) as (farm, _):
+        stale = farm.file.read_bytes()
+    farm.file.write_bytes(stale)
+    shutil.rmtree(tmp_path / "ledger-0")
     (tmp_path / "ledger-0").mkdir()
     (tmp_path / "ledger-0/ledger.sqlite").mkdir()
     result = slicefarm("up", "--dir", tmp_path)

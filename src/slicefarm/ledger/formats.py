@@ -1,25 +1,59 @@
-"""The format stamp of a folder that slicefarm keeps data in. A folder without one has format 1."""
+"""Taking a folder that slicefarm keeps data in, and its format stamp. A folder without one has format 1."""
 
 import contextlib
+import logging
+import os
+import stat
 from pathlib import Path
 
 from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.files import read_file, write_file
-from slicefarm.model.errors import Problem
+from slicefarm.model.errors import Problem, invalid
+
+log = logging.getLogger(__name__)
 
 FOLDER_FORMAT = 1
 STAMP_FILE = "format"
 
 
 def claim_folder(folder: Path) -> None:
-    """Creates and stamps it, or refuses it untouched if a later slicefarm has used it. A damaged stamp is replaced."""
-    stamp, found = folder / STAMP_FILE, 0
+    """Takes a node's data_dir: stamps it, and closes it to other users, whoever created it."""
+    if reason := why_not_private(folder):
+        raise invalid(f"Cannot keep a node's data: {reason}")
+    stamp_folder(folder)
+    try:
+        if folder.is_dir() and (mode := stat.S_IMODE(folder.stat().st_mode)) & 0o077:
+            folder.chmod(mode & ~0o077)
+    except OSError as error:  # The disk is failing, or its file system has no modes.
+        log.warning("Cannot close %s to other users: %s", folder, error.strerror)
+
+
+def why_not_private(folder: Path) -> str | None:
+    """Why this folder is open to other users and is not ours to close, if so."""
+    with contextlib.suppress(OSError):
+        found = folder.stat()
+        shared = found.st_mode & stat.S_ISVTX or os.geteuid() not in (0, found.st_uid)
+        if stat.S_ISDIR(found.st_mode) and found.st_mode & 0o077 and shared:
+            return (
+                f"{folder} is shared or another user's, so it cannot be made private. Use a folder of this user's own."
+            )
+    return None
+
+
+def read_stamp(folder: Path) -> int:
+    """0 if it is missing or damaged."""
     with contextlib.suppress(OSError, DamagedError):
-        found = read_file(stamp, int)
+        return read_file(folder / STAMP_FILE, int)
+    return 0
+
+
+def stamp_folder(folder: Path) -> None:
+    """Creates and stamps it, or refuses it untouched if a later slicefarm has used it. A damaged stamp is replaced."""
+    found = read_stamp(folder)
     if found > FOLDER_FORMAT:
         detail = f"{folder} has format {found}, and this slicefarm knows only up to {FOLDER_FORMAT}. Upgrade slicefarm."
         raise Problem(500, "newer_format", detail)
     if found < FOLDER_FORMAT:
         with contextlib.suppress(OSError):  # A node must start on a full disk, and reports an unusable one itself.
             folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-            write_file(stamp, FOLDER_FORMAT)
+            write_file(folder / STAMP_FILE, FOLDER_FORMAT)

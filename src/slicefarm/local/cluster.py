@@ -9,6 +9,8 @@ from pathlib import Path
 import msgspec
 
 from slicefarm.client.access import operator_access
+from slicefarm.local.archive import create_archive, refuse_to_strand
+from slicefarm.local.catalog import archived_scans
 from slicefarm.local.folder import Folder, occupying, write_private
 from slicefarm.local.layout import lay_out, numbered
 from slicefarm.local.limits import raise_open_file_limit
@@ -36,7 +38,7 @@ def local_cluster(directory: Path, plan: LocalPlan) -> Iterator[Path]:
             | dict.fromkeys(workers, "worker")
         )
         for name in roles:
-            (folder.path / name).mkdir(exist_ok=True)
+            (folder.path / name).mkdir(mode=0o700, exist_ok=True)
         nodes = [_program(folder, name, "slicefarm", role, "--name", name) for name, role in roles.items()]
         link = _program(folder, "link", "slicefarm.local.relay", *(["--shared"] if plan.shared_link else []))
         with supervising([link, *nodes] if config.relays else nodes) as processes:
@@ -50,13 +52,29 @@ def _configure(folder: Folder, plan: LocalPlan, ports: Ports) -> ClusterConfig:
     config = lay_out(folder.path, plan, previous, ports)
     if config.uses_etcd and not shutil.which("etcd"):
         raise invalid("More than one coordinator needs etcd on PATH. On Debian or Ubuntu: apt-get install etcd-server")
+    if previous and previous.archive_dir and config.archive_dir and config.archive_dir != previous.archive_dir:
+        refuse_to_strand(_ask_for_archived(folder, config), Path(previous.archive_dir), Path(config.archive_dir))
+    if config.archive_dir and plan.archive_dir is not None:
+        create_archive(Path(config.archive_dir))
     write_private(folder.config_file, msgspec.toml.encode(config))
     return config
 
 
-def _program(folder: Folder, name: str, module: str, *arguments: str) -> Program:
+def _ask_for_archived(folder: Folder, config: ClusterConfig) -> dict[str, str]:
+    """Runs the ledgers alone, on a file of their own, so that a refusal leaves the configuration as it was."""
+    file = folder.trial_config_file
+    ledgers = [_program(folder, n.name, "slicefarm", "ledger", "--name", n.name, config=file) for n in config.ledgers]
+    write_private(file, msgspec.toml.encode(config))
+    try:
+        with supervising(ledgers) as processes:
+            return archived_scans(config, processes)
+    finally:
+        file.unlink()
+
+
+def _program(folder: Folder, name: str, module: str, *arguments: str, config: Path | None = None) -> Program:
     # -P keeps the working directory off the import path, so that the command means the same from anywhere.
-    argv = [sys.executable, "-P", "-m", module, *arguments, "--config", str(folder.config_file)]
+    argv = [sys.executable, "-P", "-m", module, *arguments, "--config", str(config or folder.config_file)]
     return Program(name, argv, folder.logs / f"{name}.log")
 
 

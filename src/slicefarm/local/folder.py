@@ -3,15 +3,21 @@
 import contextlib
 import fcntl
 import os
+import re
 import tempfile
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
 import psutil
 
-from slicefarm.ledger.formats import claim_folder
+from slicefarm.ledger.formats import STAMP_FILE, read_stamp, stamp_folder
+from slicefarm.model.config import load_config
+from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, invalid
+
+_LOG_NAME = re.compile(r"((ledger|coordinator|store|node-store|worker)-\d+|link)\.log")
 
 
 @dataclass(frozen=True)
@@ -23,6 +29,10 @@ class Folder:
         return self.path / "config.toml"
 
     @property
+    def trial_config_file(self) -> Path:
+        return self.path / ".config.trial.toml"
+
+    @property
     def cluster_file(self) -> Path:
         return self.path / "cluster.json"
 
@@ -31,13 +41,27 @@ class Folder:
         return self.path / "logs"
 
 
+class _Description(msgspec.Struct):
+    """Of the commands that write a cluster.json, only `up` lists the nodes."""
+
+    token: str
+    nodes: list[object]
+
+
 @contextlib.contextmanager
 def occupying(directory: Path) -> Iterator[Folder]:
-    """Takes the folder for one cluster. It has no cluster.json when it is taken, or when it is given back."""
+    """Takes the folder for one cluster. It has no cluster.json when it is taken, and none of ours when given back.
+
+    The folder may be the user's own, so its mode and the files that `up` did not write are left alone.
+    """
     folder = Folder(directory.resolve())
     try:
         folder.path.mkdir(mode=0o700, parents=True, exist_ok=True)
-        folder.logs.mkdir(exist_ok=True)
+        folder.logs.mkdir(mode=0o700, exist_ok=True)
+        for log in folder.logs.iterdir():
+            if _LOG_NAME.fullmatch(log.name) and log.is_file() and log.stat().st_mode & 0o077:
+                log.chmod(0o600)
+        (folder.path / "lock").touch(mode=0o600)
         lock = (folder.path / "lock").open("a")
     except OSError as error:
         raise invalid(f"Cannot keep a cluster in {directory}: {error.strerror}. Choose another folder.") from error
@@ -46,14 +70,18 @@ def occupying(directory: Path) -> Iterator[Folder]:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise _in_use(f"A cluster is already running in {folder.path}. Stop it, or use another folder.") from None
-        claim_folder(folder.path)
+        if not folder.config_file.exists() and (folder.path / STAMP_FILE).exists() and not read_stamp(folder.path):
+            raise _in_the_way(folder.path / STAMP_FILE)
+        stamp_folder(folder.path)
         if folder.config_file.exists() and (strays := _stray_nodes(folder)):
             raise _in_use(f"Nodes of {folder.path} are still running. Stop them first: kill {' '.join(strays)}")
-        folder.cluster_file.unlink(missing_ok=True)
+        _remove_own_cluster_file(folder)
+        if os.path.lexists(folder.cluster_file):
+            raise _in_the_way(folder.cluster_file)
         try:
             yield folder
         finally:
-            folder.cluster_file.unlink(missing_ok=True)
+            _remove_own_cluster_file(folder)
 
 
 def write_private(path: Path, content: bytes) -> None:
@@ -70,14 +98,25 @@ def write_private(path: Path, content: bytes) -> None:
         os.close(parent)
 
 
+def _remove_own_cluster_file(folder: Folder) -> None:
+    with contextlib.suppress(OSError, ValueError, RecursionError, msgspec.DecodeError, Problem):
+        described = msgspec.json.decode(folder.cluster_file.read_bytes(), type=_Description)
+        if described.token == Credentials(load_config(folder.config_file).secret).operator_token:
+            folder.cluster_file.unlink()
+
+
 def _stray_nodes(folder: Folder) -> list[str]:
     """Nodes hold no lock here, and can outlive `up`: after it was killed, or when they were restarted by hand."""
     strays = []
     for process in psutil.process_iter(["cmdline"]):
         argv = process.info["cmdline"] or []
-        if "--config" in argv and str(folder.config_file) in argv:
+        if "--config" in argv and (str(folder.config_file) in argv or str(folder.trial_config_file) in argv):
             strays.append(str(process.pid))
     return strays
+
+
+def _in_the_way(file: Path) -> Problem:
+    return invalid(f"`up` would replace {file}, which is not this cluster's own. Move it away, or use another folder.")
 
 
 def _in_use(detail: str) -> Problem:

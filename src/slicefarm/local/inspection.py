@@ -10,6 +10,7 @@ from pathlib import Path
 
 import psutil
 
+from slicefarm.ledger.formats import why_not_private
 from slicefarm.model.config import ClusterConfig, Node, is_loopback
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem
@@ -52,6 +53,8 @@ def obstacles(config: ClusterConfig, here: list[Node]) -> Iterator[str]:
         nearest = next(path for path in (folder, *folder.parents) if os.access(path, os.F_OK))
         if not _is_writable_folder(nearest):
             yield f"The data_dir of {node.name} cannot be used: {nearest} is not a folder that this user may write."
+        elif reason := why_not_private(folder):
+            yield f"The data_dir of {node.name} cannot be used: {reason}"
         if authority and node.uses_tls and (fault := _certificate_fault(config, node, authority)):
             yield fault
     if config.uses_etcd and any(node in config.ledgers for node in here) and not shutil.which("etcd"):

@@ -8,6 +8,7 @@ from typing import Any
 import msgspec
 import psutil
 
+from slicefarm.local.archive import choose_archive
 from slicefarm.local.plan import LocalPlan
 from slicefarm.local.ports import Ports
 from slicefarm.model.config import ClusterConfig, LedgerNode, Node, Placement, StoreNode, WorkerSettings
@@ -49,7 +50,7 @@ def lay_out(directory: Path, plan: LocalPlan, previous: ClusterConfig | None, po
         link_mb_s=plan.link_mb_s,
         link_shared=plan.shared_link,
         task_rows=plan.task_rows or _task_rows(plan),
-        archive_dir=_archive_dir(plan, previous),
+        archive_dir=choose_archive(directory, plan.archive_dir, previous),
         archive_after_s=plan.archive_after_s,
         group_share=plan.group_share,
         relays={node.url: msgspec.structs.replace(node, port=ports.claim_any()).url for node in relayed},
@@ -63,18 +64,6 @@ def numbered(prefix: str, count: int) -> list[str]:
 
 def _needs_etcd(plan: LocalPlan) -> bool:
     return plan.coordinators > 1
-
-
-def _archive_dir(plan: LocalPlan, previous: ClusterConfig | None) -> str | None:
-    """Unlike the other flags, this one is remembered: archived scans cannot be read without it."""
-    if plan.archive_dir is None:
-        return previous.archive_dir if previous else None
-    folder = Path(plan.archive_dir).resolve()
-    try:
-        folder.mkdir(parents=True, exist_ok=True)
-    except OSError as error:
-        raise invalid(f"Cannot keep an archive in {folder}: {error.strerror}. Choose another folder.") from error
-    return str(folder)
 
 
 def _store_homes(plan: LocalPlan) -> dict[str, tuple[str, Placement]]:

@@ -41,6 +41,7 @@ class Program:
         return self.process.pid
 
     def start(self) -> None:
+        self.log_file.touch(mode=0o600)
         with self.log_file.open("ab") as output:
             self.process = subprocess.Popen(
                 self.argv, stdin=subprocess.DEVNULL, stdout=output, stderr=output, start_new_session=True

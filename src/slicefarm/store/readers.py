@@ -102,9 +102,9 @@ class ReaderService:
             try:
                 with opening as read_at, contextlib.suppress(ConnectionError):
                     await self._stream(request, response, _Reading(link, read_at, run))
-            except NoCopyError:
+            except NoCopyError as error:
                 if not response.prepared:
-                    return self._send_elsewhere(link)
+                    return self._send_elsewhere(link, self._archive_fault(link, error))
                 response.force_close()  # The reader gets too few bytes, never wrong ones.
             return response
 
@@ -165,10 +165,20 @@ class ReaderService:
     async def _in_thread(self, work: Callable[[], T]) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._pool, work)
 
-    def _send_elsewhere(self, link: Link) -> web.Response:
+    def _archive_fault(self, link: Link, error: NoCopyError) -> str:
+        """A link does not say whether its scan is archived."""
+        if not self._archive or self._disk.has(link.scan_id, link.blob):
+            return ""
+        cause = error.__cause__
+        reason = (
+            "it does not answer" if isinstance(cause, TimeoutError) else getattr(cause, "strerror", "it is damaged")
+        )
+        return f" If the scan is archived, its file in the archive cannot be read ({reason}). Check archive_dir."
+
+    def _send_elsewhere(self, link: Link, cause: str = "") -> web.Response:
         onward = msgspec.structs.replace(link, holders=link.holders[1:])
         if not onward.holders:
-            raise unavailable("No store could serve this just now.")
+            raise unavailable(f"No store could serve this just now.{cause}")
         url = self._config.url(node_named(self._config.stores, onward.holders[0]), "tier")
         return web.Response(status=307, headers={"Location": url + onward.path(self._credentials)})
 

@@ -1,0 +1,101 @@
+"""Which archive a folder is reopened with. It holds the only copy of its scans, so it is not left behind or shared."""
+
+import contextlib
+import os
+from collections.abc import Mapping
+from pathlib import Path
+
+import msgspec
+
+from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION
+from slicefarm.local.folder import Folder
+from slicefarm.model.config import ClusterConfig, load_config
+from slicefarm.model.errors import Problem, invalid
+
+
+class _Description(msgspec.Struct):
+    blobs: dict[str, str]
+
+
+def choose_archive(directory: Path, asked: Path | str | None, previous: ClusterConfig | None) -> str | None:
+    """Unlike the other flags, this one is remembered: archived scans cannot be read without it."""
+    archive = Path(asked).resolve() if asked is not None else _remembered(directory, previous)
+    if archive and previous:
+        _refuse_to_share(directory, archive, previous)
+    return str(archive) if archive else None
+
+
+def create_archive(archive: Path) -> None:
+    try:
+        archive.mkdir(parents=True, exist_ok=True)
+    except OSError as error:
+        raise invalid(f"Cannot keep an archive in {archive}: {error.strerror}. Choose another folder.") from error
+
+
+def refuse_to_strand(archived: Mapping[str, str], old: Path, new: Path) -> None:
+    """`archived` has the name and id of each scan that the ledger records as archived."""
+    if lacking := sorted(name for name, scan_id in archived.items() if not _has_arrived(old / scan_id, new / scan_id)):
+        some = ", ".join(lacking[:3]) + (f" and {len(lacking) - 3} more" if len(lacking) > 3 else "")
+        raise invalid(
+            f"{new} lacks all or part of the archived {some}. Move or copy there what {old} held, "
+            f"or reopen with --archive-dir {old}. Scans that are lost for good can then be deleted."
+        )
+
+
+def _has_arrived(old: Path, new: Path) -> bool:
+    """With every file, and at its full size if the old one is still there to tell."""
+    try:
+        described = msgspec.json.decode((new / ARCHIVE_DESCRIPTION).read_bytes(), type=_Description)
+        return all((new / blob).stat().st_size >= _size_bytes(old / blob) for blob in described.blobs.values())
+    except (OSError, msgspec.DecodeError):
+        return False
+
+
+def _size_bytes(file: Path) -> int:
+    with contextlib.suppress(OSError):
+        return file.stat().st_size
+    return 0
+
+
+def _remembered(directory: Path, previous: ClusterConfig | None) -> Path | None:
+    """An archive inside the folder was moved or copied with it."""
+    if not previous or not previous.archive_dir:
+        return None
+    archive, home = Path(previous.archive_dir), _home(previous)
+    if archive.is_relative_to(home) and (brought := directory / archive.relative_to(home)).is_dir():
+        return brought.resolve()  # If it is a link now, the copy shares its target.
+    return archive
+
+
+def _refuse_to_share(directory: Path, archive: Path, previous: ClusterConfig) -> None:
+    """A copy has the ids of its original's scans, so deleting one there would erase it for both."""
+    home = Folder(_home(previous))
+    if _same_folder(home.path, directory):
+        return
+    try:
+        home.config_file.stat()
+        original = load_config(home.config_file)
+    except (FileNotFoundError, NotADirectoryError):
+        return  # It was moved.
+    except (OSError, Problem):
+        original = previous
+    if (
+        original.secret == previous.secret
+        and original.archive_dir
+        and _same_folder(Path(original.archive_dir), archive)
+    ):
+        raise invalid(
+            f"{directory} is a copy of {home.path}, and deleting a scan in one would erase it from the archive of "
+            f"both. Copy {archive} too and give that as --archive-dir, or remove {home.path} if this replaces it."
+        )
+
+
+def _home(config: ClusterConfig) -> Path:
+    """Where the folder was when `up` last started it."""
+    return Path(config.ledgers[0].data_dir).parent
+
+
+def _same_folder(one: Path, other: Path) -> bool:
+    with contextlib.suppress(OSError):
+        return one.samefile(other)
+    return os.path.realpath(one) == os.path.realpath(other)

@@ -1,0 +1,35 @@
+"""Asking the ledger about its scans, while no coordinator runs."""
+
+import asyncio
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import msgspec
+
+from slicefarm.ledger.client import open_ledger
+from slicefarm.local.processes import Supervised
+from slicefarm.model.config import ClusterConfig
+from slicefarm.model.errors import Problem
+from slicefarm.model.records import HEADERS_PREFIX, Header
+
+_PATIENCE_S = 60
+
+
+def archived_scans(config: ClusterConfig, ledgers: Supervised) -> dict[str, str]:
+    """Each one's id by its name. It waits for the ledgers to start."""
+    deadline = time.monotonic() + _PATIENCE_S
+    with ThreadPoolExecutor(1) as thread:  # The caller may be inside an event loop already.
+        while True:
+            try:
+                return thread.submit(asyncio.run, _read_archived(config)).result()
+            except Problem as problem:
+                ledgers.all_running()  # Raises with the log of one that has ended.
+                if problem.code != "unavailable" or time.monotonic() > deadline:
+                    raise
+
+
+async def _read_archived(config: ClusterConfig) -> dict[str, str]:
+    async with open_ledger(config, config.coordinators[0]) as ledger:
+        found = await ledger.read_prefix(HEADERS_PREFIX)
+    headers = {key.removeprefix(HEADERS_PREFIX): msgspec.msgpack.decode(found[key], type=Header) for key in found}
+    return {name: each.id for name, each in headers.items() if each.archive == "done" and each.phase != "deleted"}

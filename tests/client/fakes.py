@@ -68,7 +68,8 @@ class FakeNodes(contextlib.AsyncExitStack):
 
     async def coordinator(self, ingest_urls=()):
         async def answer(request):
-            return web.json_response({"ingest": list(ingest_urls)}) if request.method == "PUT" else status("complete")
+            accepted = web.json_response({"ingest": list(ingest_urls)}, status=201)
+            return accepted if request.method == "PUT" else status("complete")
 
         return await self.node(answer)
 

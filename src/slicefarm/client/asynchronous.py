@@ -79,10 +79,14 @@ class AsyncClient:
         await self._ingest.close()
         await self._session.close()
 
-    async def open(self, scan: str, settings: ScanSettings) -> None:
-        """Declares a scan, or joins one that has the same settings. A 429 carries `extra["retry_after_s"]`."""
-        accepted = await self._ask(Accepted, "PUT", scan_path(scan), data=_json(settings))
-        self._open_scans[scan] = _OpenScan(settings, accepted.ingest)
+    async def open(self, scan: str, settings: ScanSettings) -> bool:
+        """Declares a scan, or joins one that has the same settings. A 429 carries `extra["retry_after_s"]`.
+
+        True if the scan is new. Otherwise it may hold frames.
+        """
+        answer = await self._endpoints.ask("PUT", path := scan_path(scan), data=_json(settings))
+        self._open_scans[scan] = _OpenScan(settings, _decoded(answer.body, Accepted, f"PUT {path}").ingest)
+        return answer.status == 201
 
     async def rerun(self, scan: str, name: str, changes: Rerun) -> ScanStatus:
         """Reconstructs the frames of `scan` again, as the scan `name` of the same group. It can be refused with 429."""
@@ -195,11 +199,7 @@ class AsyncClient:
         return (await self._endpoints.ask("GET", path, allow_redirects=False)).headers["Location"]
 
     async def _ask(self, answer: type[T], method: str, path: str, **options: Any) -> T:
-        body = (await self._endpoints.ask(method, path, **options)).body
-        try:
-            return msgspec.json.decode(body, type=answer)
-        except msgspec.DecodeError as error:
-            raise invalid(f"The answer to {method} {path} is not slicefarm's: {error}. Check the endpoints.") from error
+        return _decoded((await self._endpoints.ask(method, path, **options)).body, answer, f"{method} {path}")
 
 
 def scan_path(scan: str) -> str:
@@ -215,6 +215,13 @@ def slice_digest(image: NDArray[np.float32]) -> str:
     file = io.BytesIO()
     np.save(file, image)
     return xxhash.xxh3_128_hexdigest(file.getbuffer())
+
+
+def _decoded(body: bytes, answer: type[T], request: str) -> T:
+    try:
+        return msgspec.json.decode(body, type=answer)
+    except msgspec.DecodeError as error:
+        raise invalid(f"The answer to {request} is not slicefarm's: {error}. Check the endpoints.") from error
 
 
 def _json(value: object) -> bytes:

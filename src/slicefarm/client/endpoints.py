@@ -20,6 +20,7 @@ _LONGEST_ANSWER_S = 3600.0
 
 @dataclass(frozen=True)
 class Answer:
+    status: int
     headers: Mapping[str, str]
     body: bytes
 
@@ -77,7 +78,7 @@ class Endpoints:
             async for piece in response.content.iter_any():
                 pieces.append(piece)
                 silence.reschedule(loop.time() + silence_s)
-            return Answer(response.headers, b"".join(pieces))
+            return Answer(response.status, response.headers, b"".join(pieces))
 
 
 def _fails_verification(url: str, problem: Problem) -> bool:

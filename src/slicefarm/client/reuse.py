@@ -4,6 +4,7 @@ The frames are copied, so the new scan does not depend on the earlier one, which
 """
 
 import asyncio
+from collections.abc import Container
 from dataclasses import dataclass
 from typing import Any
 
@@ -47,13 +48,20 @@ class Reuse:
             changes["flat_value"] = None
         return replace(own, notes=(*notes, *own.notes)[:MAX_NOTES], **changes)
 
-    async def send_frames(self, client: AsyncClient, scan: str, settings: ScanSettings) -> None:
+    async def send_frames(
+        self,
+        client: AsyncClient,
+        scan: str,
+        settings: ScanSettings,
+        only: Container[tuple[FrameKind, int]] | None = None,
+    ) -> None:
         """Copies the reused frames into `scan`, which is open with `settings`. It is safe to repeat."""
         frames = ((kind, lender, i) for kind, lender in self.lenders.items() for i in range(settings.count(kind)))
 
         async def copy() -> None:
             for kind, lender, index in frames:
-                await client.put_frame(scan, kind, index, await client.frame(lender, kind, index, settings))
+                if only is None or (kind, index) in only:
+                    await client.put_frame(scan, kind, index, await client.frame(lender, kind, index, settings))
 
         copiers = [asyncio.create_task(copy()) for _ in range(_AT_ONCE)]
         try:

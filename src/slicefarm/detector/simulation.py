@@ -16,14 +16,15 @@ from slicefarm.client import AsyncClient
 from slicefarm.client.access import load_access
 from slicefarm.client.asynchronous import PATIENCE_S, scan_path
 from slicefarm.detector.children import run_in_children
+from slicefarm.detector.joining import saved_frames
 from slicefarm.detector.prepared import PreparedFrames
 from slicefarm.detector.report import Delivery
 from slicefarm.detector.schedule import Exposure, Share, schedule
 from slicefarm.detector.start import OPENING_LEAD_S, CommonStart
 from slicefarm.detector.stream import FrameReader, stream
-from slicefarm.model.scan import ScanSettings
+from slicefarm.model.scan import FrameKind, ScanSettings
 from slicefarm.net.event_loop import run_loop
-from slicefarm.sources.source import read_frame
+from slicefarm.sources.source import Pixels, read_frame
 from slicefarm.sources.synthetic import SyntheticScan
 
 log = logging.getLogger(__name__)
@@ -67,10 +68,17 @@ async def open_and_stream(
     exposures: Sequence[Exposure],
     read: FrameReader,
     start_at: float,
+    read_any: FrameReader | None = None,
 ) -> list[Delivery]:
-    """A detector cannot wait out a refusal, so a 429 ends it."""
+    """A detector cannot wait out a refusal, so a 429 ends it.
+
+    `read_any` also gives other senders' frames. With it, a scan that holds another seed's is refused before any is
+    added. Seeds differ in every frame, so one is enough to tell.
+    """
     await asyncio.sleep(start_at - OPENING_LEAD_S - time.time())
-    await client.open(scan, settings)
+    if not await client.open(scan, settings) and read_any:
+        for kind, index in (await saved_frames(client, scan, settings))[-1:]:
+            await client.put_frame(scan, kind, index, read_any(kind, index))
     return await stream(client, scan, settings, exposures, read, start_at)
 
 
@@ -88,8 +96,11 @@ def _send_share(
     declared = replace(simulation.settings, center=None) if simulation.hides_center else simulation.settings
     start_at = agree_start()
 
+    def read_any(kind: FrameKind, index: int) -> Pixels:
+        return read_frame(SyntheticScan(simulation.settings, simulation.seed), kind, index)
+
     async def send() -> list[Delivery]:
         async with AsyncClient.from_file(simulation.cluster, simulation.patience_s) as client:
-            return await open_and_stream(client, simulation.scan, declared, exposures, read, start_at)
+            return await open_and_stream(client, simulation.scan, declared, exposures, read, start_at, read_any)
 
     return start_at, run_loop(send())

@@ -1,4 +1,13 @@
-"""Sending a file. It has no clock, so it can wait for room, and goes as fast as the cluster takes it."""
+"""Sending a file. It has no clock, so it can wait for room, and goes as fast as the cluster takes it.
+
+The first pixels in a slot stay for good, and only a store can say whether they are a file's own: it refuses others.
+So a file goes in *rounds*, each acknowledged whole before the next begins:
+
+1. The frames that are saved already. Another file is refused here, having added nothing.
+2. The first missing projection, flat and dark, one by one. Of two files that race, one loses here.
+3. All the rest but one.
+4. The last. Every other frame is known to be this file's by now, so a scan never completes as a mixture.
+"""
 
 import asyncio
 import functools
@@ -11,10 +20,11 @@ import msgspec
 
 from slicefarm.client import AsyncClient
 from slicefarm.client.reuse import Reuse
-from slicefarm.detector.schedule import Share, schedule
+from slicefarm.detector.joining import Frame, frames_of, saved_frames, until_quiet
+from slicefarm.detector.schedule import Exposure
 from slicefarm.detector.stream import stream
 from slicefarm.model.errors import Problem
-from slicefarm.model.scan import MAX_DEADLINE_S
+from slicefarm.model.scan import FRAME_KINDS, MAX_DEADLINE_S
 from slicefarm.sources.source import Source, read_frame
 
 log = logging.getLogger(__name__)
@@ -30,16 +40,27 @@ async def send_file(
     readers: int = 1,
     reuse: Reuse = _NOTHING,
 ) -> None:
-    """Returns once every frame is saved. Running it again carries on with the same scan.
-
-    Frames that are saved already are sent too: only the stores can tell whether they came from this very file.
-    """
+    """Returns once every frame is saved. Running it again carries on with the same scan."""
     settings = msgspec.structs.replace(await reuse.settings(client, source.settings), deadline_s=MAX_DEADLINE_S)
-    await when_there_is_room(lambda: client.open(scan, settings))
-    await reuse.send_frames(client, scan, settings)
-    at_once = [frame._replace(due_s=0.0) for frame in schedule(settings, Share()) if frame.kind not in reuse.lenders]
+    saved: list[Frame] = []
+    if not await when_there_is_room(lambda: client.open(scan, settings)):
+        await until_quiet(client, scan)
+        saved = await saved_frames(client, scan, settings)
     read = functools.partial(read_frame, source)
-    await stream(client, scan, settings, at_once, read, time.time(), on_acknowledged, readers)
+    for frames in _rounds(frames_of(settings), saved):
+        await reuse.send_frames(client, scan, settings, only=set(frames))
+        own = [Exposure(kind, index, due_s=0.0) for kind, index in frames if kind not in reuse.lenders]
+        await stream(client, scan, settings, own, read, time.time(), on_acknowledged, readers)
+
+
+def _rounds(frames: list[Frame], saved: list[Frame]) -> list[list[Frame]]:
+    known = set(saved)
+    missing = [frame for frame in frames if frame not in known]
+    early, last = missing[:-1], missing[-1:]
+    # The projection leads, since different files often share their flats and darks.
+    firsts = [[frame for frame in early if frame[0] == kind][:1] for kind in reversed(FRAME_KINDS)]
+    rest = [frame for frame in early if [frame] not in firsts]
+    return [some for some in (saved, *firsts, rest, last) if some]
 
 
 async def when_there_is_room(ask: Callable[[], Awaitable[T]]) -> T:

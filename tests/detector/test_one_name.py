@@ -1,0 +1,148 @@
+"""Different files under one name, on real nodes."""
+
+import asyncio
+import contextlib
+import uuid
+
+import pytest
+from msgspec.structs import replace
+
+from slicefarm import AsyncClient, Problem
+from slicefarm.client.reuse import Reuse
+from slicefarm.detector import submission
+from slicefarm.detector.joining import frames_of
+from slicefarm.detector.submission import send_file
+from slicefarm.model.scan import MAX_DEADLINE_S
+from slicefarm.sources.source import read_frame
+from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
+from tests.system.commands import refusal, succeeds
+
+SETTINGS = synthetic_settings(rows=2, columns=16, angles=150, flats=3, darks=2, fps=1e5, deadline_s=MAX_DEADLINE_S)
+FRAMES = frames_of(SETTINGS)
+REFERENCES, PROJECTIONS = FRAMES[:5], FRAMES[5:]
+
+
+class File(SyntheticScan):
+    """The same scan, but for the frames in `own`."""
+
+    def __init__(self, own=()):
+        super().__init__(SETTINGS)
+        self._own = set(own)
+
+    def read_band(self, kind, frames, rows):
+        return super().read_band(kind, frames, rows) + ((kind, frames[0]) in self._own)
+
+    def pixels(self, frames=FRAMES):
+        return {frame: read_frame(self, *frame).tobytes() for frame in frames}
+
+
+@pytest.fixture
+async def client(cluster_file):
+    async with AsyncClient.from_file(cluster_file) as client:
+        yield client
+
+
+@pytest.fixture
+def scan():
+    return f"names/{uuid.uuid4().hex}"
+
+
+async def interrupted(client, scan, frames, settings=SETTINGS):
+    await client.open(scan, settings)
+    await asyncio.gather(*(client.put_frame(scan, *frame, read_frame(File(), *frame)) for frame in frames))
+
+
+async def held(client, scan):
+    found = {}
+    for frame in FRAMES:
+        with contextlib.suppress(Problem):
+            found[frame] = (await client.frame(scan, *frame, SETTINGS)).tobytes()
+    return found
+
+
+async def race(client, scan, files):
+    """Gives the files that got through."""
+    outcomes = await asyncio.gather(*(send_file(client, scan, file) for file in files), return_exceptions=True)
+    assert {outcome.code for outcome in outcomes if outcome} == {"conflict"}
+    return [file for file, outcome in zip(files, outcomes, strict=True) if not outcome]
+
+
+@pytest.mark.parametrize(
+    ("saved", "differing"),
+    [
+        (REFERENCES + PROJECTIONS[20:30], PROJECTIONS),
+        (FRAMES[:100:2], [FRAMES[3], FRAMES[98]]),
+        ([FRAMES[0], FRAMES[-2]], PROJECTIONS),
+        (FRAMES[-1:], FRAMES),
+    ],
+)
+async def test_another_file_adds_nothing_and_the_first_carries_on(client, scan, saved, differing):
+    await interrupted(client, scan, saved)
+    with pytest.raises(Problem, match="Other pixels"):
+        await send_file(client, scan, File(differing))
+    assert await held(client, scan) == File().pixels(saved)
+    await send_file(client, scan, File())
+    assert await held(client, scan) == File().pixels()
+
+
+async def test_a_refused_file_adds_no_borrowed_flats(client, scan):
+    await send_file(client, lender := f"{scan}-lender", File())
+    reuse = Reuse(flats_from=lender)
+    await interrupted(client, scan, PROJECTIONS[:1], await reuse.settings(client, SETTINGS))
+    with pytest.raises(Problem, match="Other pixels"):
+        await send_file(client, scan, File(PROJECTIONS), reuse=reuse)
+    assert list(await held(client, scan)) == PROJECTIONS[:1]
+
+
+async def test_a_scan_with_only_shared_frames_goes_to_either_file(client, scan):
+    await interrupted(client, scan, REFERENCES)
+    await send_file(client, scan, other := File(PROJECTIONS))
+    assert await held(client, scan) == other.pixels()
+
+
+@pytest.mark.parametrize("differing", [PROJECTIONS, PROJECTIONS[40:], REFERENCES[3:]])
+async def test_of_two_files_that_start_together_one_gets_the_whole_scan(client, scan, differing):
+    [winner] = await race(client, scan, [File(), File(differing)])
+    assert await held(client, scan) == winner.pixels()
+
+
+@pytest.mark.parametrize("differing", [PROJECTIONS, REFERENCES[2:]])
+async def test_of_two_files_that_resume_together_one_gets_the_whole_scan(client, scan, differing):
+    await interrupted(client, scan, FRAMES[:1])
+    [winner] = await race(client, scan, [File(), File(differing)])
+    assert await held(client, scan) == winner.pixels()
+
+
+async def test_a_frame_that_slips_in_after_the_check_keeps_the_scan_from_completing(client, scan, monkeypatch):
+    saved_frames = submission.saved_frames
+
+    async def then_a_rival(*arguments):
+        saved = await saved_frames(*arguments)
+        await interrupted(client, scan, FRAMES[-2:-1])
+        return saved
+
+    monkeypatch.setattr(submission, "saved_frames", then_a_rival)
+    await interrupted(client, scan, REFERENCES)
+    with pytest.raises(Problem, match="Other pixels"):
+        await send_file(client, scan, File(PROJECTIONS))
+    assert FRAMES[-1] not in await held(client, scan)
+
+
+async def test_a_stalled_scan_is_checked_too(start_farm, scan):
+    farm = await asyncio.to_thread(start_farm, workers=1, stall_after_s=2)
+    async with AsyncClient.from_file(farm.file) as client:
+        await interrupted(client, scan, saved := FRAMES[30:40])
+        with pytest.raises(Problem, match="Other pixels"):
+            await send_file(client, scan, File(FRAMES[:31]))
+        assert (await client.status(scan)).state == "stalled"
+        assert await held(client, scan) == File().pixels(saved)
+
+
+async def test_a_simulation_of_another_seed_adds_nothing(client, cluster_file, scan):
+    await interrupted(client, scan, saved := FRAMES[100:101], replace(SETTINGS, deadline_s=60))
+    flags = "--rows 2 --columns 16 --angles 150 --flats 3 --darks 2 --fps 1e5 --senders 2"
+    command = "simulate", "--cluster", cluster_file, "--scan", scan, *flags.split()
+    assert "Other pixels" in await asyncio.to_thread(refusal, *command, "--seed", 1)
+    assert await held(client, scan) == File().pixels(saved)
+    await asyncio.to_thread(succeeds, *command)
+    assert await held(client, scan) == File().pixels()

@@ -55,6 +55,7 @@ def test_a_cancelled_scan_gives_the_frames_that_it_has(farm, client, tmp_path):
     for name, out in [(scan.name, tmp_path / "saved.h5"), (rescued, tmp_path / "rescued.h5")]:
         record = export_frames(client, name, out)
         assert record.incomplete and record.warnings[0].startswith("INCOMPLETE")
+        assert export_frames(client, name, out) == record
         assert_reconstructs_as(out, client, rescued)
         with open_scan(out, Choices()) as saved:
             assert saved.settings.lost_frames == 2

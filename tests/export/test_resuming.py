@@ -1,5 +1,6 @@
 """Interruptions, faults, and things that are in the way."""
 
+import os
 import resource
 import shutil
 import signal
@@ -14,9 +15,9 @@ import h5py
 import pytest
 
 from slicefarm import AsyncClient, Client, Problem
-from slicefarm.export import export_slices, feed, slices
+from slicefarm.export import export_frames, export_slices, feed, slices
 from tests.export.readers import OUTS, assert_holds, snapshot
-from tests.system.commands import slicefarm
+from tests.system.commands import refusal, slicefarm
 from tests.system.scans import random_scan
 from tests.waiting import eventually
 
@@ -179,6 +180,47 @@ def test_a_stack_that_lost_a_file_does_not_pass_for_whole(finished, client, tmp_
     (tmp_path / "recon_00004.tiff").unlink()
     with pytest.raises(Problem, match="other than a whole export"):
         export_slices(client, scan.name, tmp_path)
+
+
+def cut_short(path):
+    os.truncate(path, path.stat().st_size - 1)
+
+
+@pytest.mark.parametrize(
+    ("name", "part", "damage"),
+    [
+        ("volume.zarr", "0/0", shutil.rmtree),
+        ("volume.zarr", "1/1/0/0", os.remove),
+        ("volume.zarr", "0/1/0/0", cut_short),
+        ("volume.zarr", "0/.zarray", os.remove),
+        ("volume.zarr", ".zgroup", os.remove),
+        ("stack", "recon_00004.tiff", cut_short),
+        ("volume.h5", "", cut_short),
+    ],
+)
+def test_a_damaged_export_does_not_pass_for_whole(finished, client, tmp_path, name, part, damage):
+    export_slices(client, (scan := finished(rows=70)).name, out := tmp_path / name)
+    damage(out / part)
+    with pytest.raises(Problem, match="other than a whole export"):
+        export_slices(client, scan.name, out)
+
+
+@pytest.mark.parametrize(
+    ("export", "lost"),
+    [(export_slices, "data"), *((export_frames, name) for name in ("data", "data_white", "data_dark", "theta"))],
+)
+def test_a_file_that_lost_a_dataset_does_not_pass_for_whole(finished, client, tmp_path, export, lost):
+    scan, out = finished(), tmp_path / "out.h5"
+    assert export(client, scan.name, out) == export(client, scan.name, out)
+    with h5py.File(out, "r+") as file:
+        del file["exchange"][lost]
+    with pytest.raises(Problem, match="other than a whole export"):
+        export(client, scan.name, out)
+
+
+@pytest.mark.parametrize("suffix", ["", ".h5", ".zarr", ".npy"])
+def test_a_name_that_is_too_long_is_refused(finished, farm, tmp_path, suffix):
+    assert "too long" in refusal("export", finished().name, tmp_path / ("n" * 300 + suffix), "--cluster", farm.file)
 
 
 def test_altered_bytes_are_never_written(finished, client, tmp_path, monkeypatch):

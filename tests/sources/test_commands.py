@@ -15,6 +15,7 @@ from slicefarm import Client, engine
 from slicefarm.model.scan import FRAME_KINDS
 from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
 from tests.engine.test_samples import PASS_MARK, distance
+from tests.export.readers import snapshot
 from tests.sources.scan_files import dxchange, tiff_folder
 from tests.system.commands import refusal, slicefarm, succeeds
 from tests.waiting import eventually
@@ -173,6 +174,8 @@ def test_a_full_turn_about_an_axis_near_the_edge_is_refused_by_name(scan, tmp_pa
         ("--out out.npy --rows 3", "FIRST:STOP"),
         ("--out tiffs/dark_0.tif", "must end in .npy"),
         ("--out no/out.npy", "no folder no"),
+        pytest.param(f"--out {'n' * 300}.npy", "too long", id="long name"),
+        pytest.param(f"--out {'n' * 250}.npy", "too long", id="no room for the recipe's name"),
         ("--out tiffs/flat_0.tif --flats tiffs", "the scan itself"),
         ("--out tiffs/angles.txt --angles tiffs/angles.txt", "the scan itself"),
     ],
@@ -183,6 +186,33 @@ def test_a_mistake_changes_no_file(h5, tmp_path, flags, words):
     result = slicefarm("reconstruct", h5, *flags.split(), cwd=tmp_path)
     assert (result.returncode, words in result.stderr) == (1, True)
     assert {path: path.read_bytes() for path in tmp_path.rglob("*.*")} == before
+
+
+def test_reconstruct_replaces_only_its_own_results_and_no_volume_with_a_sweep(scan, tmp_path, local):
+    out, sweep = tmp_path / "out.npy", ("--sweep", 4, "--sweep-width", 1)
+
+    def assert_refused(words, *flags):
+        before = snapshot(tmp_path)
+        assert words in refusal("reconstruct", scan, "--out", out, *CENTER, *flags)
+        assert snapshot(tmp_path) == before
+
+    np.save(out, np.ones(3))
+    assert_refused("not a result of")
+    out.write_bytes(b"")
+    assert [len(local(scan, *CENTER, *flags)[0]) for flags in (sweep, sweep, (), ())] == [5, 5, 11, 11]
+    assert_refused("holds a volume", *sweep)
+    np.save(out, np.ones(3))
+    assert_refused("not a result of")
+    out.unlink()
+    (tmp_path / "out.recipe.json").write_text("{}")
+    assert_refused("not a recipe")
+
+
+def test_any_name_that_fits_is_written_and_a_longer_one_is_refused(tmp_path):
+    small, name = ("--rows", 2, "--columns", 16, "--angles", 4), "n" * (255 - len(".recipe.json"))
+    succeeds("simulate", *small, "--out", file := tmp_path / f"{name}.h5")
+    succeeds("reconstruct", file, "--out", tmp_path / f"{name}.npy")
+    assert "too long" in refusal("simulate", *small, "--out", tmp_path / ("n" * 300))
 
 
 def test_simulate_replaces_only_its_own_files(h5, tmp_path):

@@ -12,11 +12,56 @@ from slicefarm.cli.progress import progress_bars
 from slicefarm.cli.reports import printable
 from slicefarm.export.record import pretty_json
 from slicefarm.export.sweep import Pictures
+from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.recipe import SOFTWARE, CenterSearch, Flaws, Origin, Recipe, Rerun, Sweep, warnings_about
 from slicefarm.model.scan import ScanSettings
 from slicefarm.sources.files import FileScan
 from slicefarm.sources.files.unpacked import Unpacked, unpacked_once
-from slicefarm.sources.output import whole_file, write_volume
+from slicefarm.sources.output import refusing_unwritable, whole_file, write_volume
+
+
+def require_free(out: Path, scan: FileScan, for_sweep: bool) -> None:
+    """Only an earlier result of `reconstruct` may be replaced, and a sweep replaces only a sweep."""
+    with refusing_unwritable(out):
+        if out.is_file() and any(map(out.samefile, scan.files)):
+            raise invalid(f"--out is the scan itself, or a part of it: {out}. Give the name of a new .npy file.")
+        if out.suffix.lower() != ".npy":
+            raise invalid(f"--out must end in .npy, unlike {out}. Other formats come from `slicefarm export`.")
+        if not out.parent.is_dir():
+            raise invalid(f"Cannot write {out}: there is no folder {out.parent}.")
+        recipe = _own_recipe(beside := _recipe_path(out))
+        if beside.exists() and not recipe:
+            raise _left_alone(beside, "is not a recipe that `reconstruct` wrote")
+        if not out.is_file() or not out.stat().st_size:  # Scripts reserve a name with an empty file.
+            return
+    if not recipe or not _describes(recipe, out):
+        raise _left_alone(out, f"is not a result of `reconstruct` with its recipe in {beside.name}")
+    if for_sweep and recipe.origin and not recipe.origin.asked.sweep:
+        raise _left_alone(out, "holds a volume, which a sweep does not replace")
+
+
+def _recipe_path(out: Path) -> Path:
+    return out.with_suffix(".recipe.json")
+
+
+def _own_recipe(path: Path) -> Recipe | None:
+    """Unlike a cluster's, its origin is a file, which has no id."""
+    with contextlib.suppress(msgspec.DecodeError, UnicodeError, Problem):
+        recipe = msgspec.json.decode(path.read_bytes() if path.is_file() else b"", type=Recipe)
+        return recipe if recipe.origin and not recipe.origin.scan_id else None
+    return None
+
+
+def _describes(recipe: Recipe, out: Path) -> bool:
+    """A recipe may have outlived its slices."""
+    with contextlib.suppress(OSError, ValueError):
+        slices, side = np.lib.format.open_memmap(out, "r"), recipe.settings.columns
+        return bool(slices.shape == (recipe.settings.rows, side, side) and slices.dtype == "<f4")
+    return False
+
+
+def _left_alone(path: Path, why: str) -> Problem:
+    return invalid(f"{path} {why}, and was left as it is. Give --out another name, or remove the file.")
 
 
 def with_center(scan: FileScan, folder: Path) -> tuple[ScanSettings, CenterSearch | None]:
@@ -75,6 +120,6 @@ def write_recipe(
         flaws=flaws,
         warnings=warnings_about(settings, search, flaws, 1 if sweep else count) + engine.geometry_warnings(settings),
     )
-    with whole_file(out.with_suffix(".recipe.json")) as stream:
+    with whole_file(_recipe_path(out)) as stream:
         stream.write(pretty_json(recipe))
     return recipe

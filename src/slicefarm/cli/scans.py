@@ -84,7 +84,7 @@ def reconstruct(
     Without --center, the centre is searched for. The recipe goes beside the slices, as OUT.recipe.json.
     """
     from slicefarm import engine
-    from slicefarm.cli.reconstruct_run import save_pictures, with_center, write_recipe, write_slices
+    from slicefarm.cli.reconstruct_run import require_free, save_pictures, with_center, write_recipe, write_slices
     from slicefarm.cli.reports import printable
     from slicefarm.export.sweep import Pictures, plan_sweep
     from slicefarm.sources.files import open_scan
@@ -95,12 +95,7 @@ def reconstruct(
         open_scan(file, _choices(locals())) as source,
         engine.Threads(len(os.sched_getaffinity(0)) if threads is None else threads) as pool,
     ):
-        if out.is_file() and any(map(out.samefile, source.files)):
-            raise invalid(f"--out is the scan itself, or a part of it: {out}. Give the name of a new .npy file.")
-        if out.suffix.lower() != ".npy":
-            raise invalid(f"--out must end in .npy, unlike {out}. Other formats come from `slicefarm export`.")
-        if not out.parent.is_dir():
-            raise invalid(f"Cannot write {out}: there is no folder {out.parent}.")
+        require_free(out, source, for_sweep=sweep is not None)
         part: range | Sweep = range(*row_range(rows or ":", 0, source.settings.rows))
         warn(source.settings.notes)
         settings, search = with_center(source, out.parent)
@@ -268,10 +263,12 @@ def simulate(
 
 def _write_synthetic(settings: ScanSettings, seed: int, hides_center: bool, out: Path) -> None:
     from slicefarm.sources.dxchange import is_simulated, write_dxchange
+    from slicefarm.sources.output import refusing_unwritable
     from slicefarm.sources.synthetic import SyntheticScan
 
-    if out.is_file() and not is_simulated(out):
-        raise invalid(f"{out} is not a file that `simulate` wrote, and was left as it is. Give another name.")
+    with refusing_unwritable(out):
+        if out.is_file() and not is_simulated(out):
+            raise invalid(f"{out} is not a file that `simulate` wrote, and was left as it is. Give another name.")
     source = SyntheticScan(settings, seed)
     if hides_center:
         source.settings = replace(settings, center=None)

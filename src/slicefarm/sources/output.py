@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import os
+import secrets
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import BinaryIO
@@ -17,10 +18,10 @@ from slicefarm.model.errors import invalid
 @contextlib.contextmanager
 def whole_file(path: Path) -> Iterator[BinaryIO]:
     """Yields a new file that replaces `path` once the block has ended well."""
-    if path.exists() and not path.is_file():
-        raise invalid(f"Cannot write {path}, which is a folder or a device. Give the name of a file.")
-    partial = path.with_name(f".{path.name}.{os.getpid()}.partial")
-    try:
+    with refusing_unwritable(path):
+        if path.exists() and not path.is_file():
+            raise invalid(f"Cannot write {path}, which is a folder or a device. Give the name of a file.")
+        partial = path.with_name(f".{path.name[:50]}.{secrets.token_hex(4)}.partial")  # Fits wherever `path` does.
         with contextlib.ExitStack() as cleanup:
             stream = cleanup.enter_context(partial.open("w+b"))
             cleanup.callback(partial.unlink, missing_ok=True)
@@ -29,6 +30,13 @@ def whole_file(path: Path) -> Iterator[BinaryIO]:
             os.fsync(stream.fileno())
             partial.replace(path)
         sync_result(path.parent)
+
+
+@contextlib.contextmanager
+def refusing_unwritable(path: Path) -> Iterator[None]:
+    """Even asking whether a path exists fails if its name is too long, or its folder is closed."""
+    try:
+        yield
     except OSError as error:
         raise invalid(f"Cannot write {path}: {error.strerror or error}.") from error
 

@@ -7,12 +7,14 @@ from slicefarm.export.formats.ome_zarr import OmeZarr
 from slicefarm.export.formats.tiff import TiffStack
 from slicefarm.export.formats.volume import Volume
 from slicefarm.model.errors import invalid
+from slicefarm.sources.output import refusing_unwritable
 
 _BY_SUFFIX: dict[str, type[Volume]] = {".h5": Hdf5, ".hdf5": Hdf5, ".hdf": Hdf5, ".zarr": OmeZarr}
 _OTHER_FILES = {".tif", ".tiff", ".npy", ".npz", ".nx", ".nxs", ".n5", ".nii", ".mrc", ".raw", ".png", ".zip"}
 
 
 def format_of(out: Path) -> type[Volume]:
-    if out.suffix.lower() in _OTHER_FILES and not out.is_dir():
-        raise invalid(f"Cannot export as {out.suffix}. End OUT in .h5 or .zarr, or name a folder for a TIFF stack.")
+    with refusing_unwritable(out):
+        if out.suffix.lower() in _OTHER_FILES and not out.is_dir():
+            raise invalid(f"Cannot export as {out.suffix}. End OUT in .h5 or .zarr, or name a folder for a TIFF stack.")
     return _BY_SUFFIX.get(out.suffix.lower(), TiffStack)

@@ -16,7 +16,7 @@ from slicefarm.export.bands import Bands, raw
 from slicefarm.export.formats.volume import VALUE_UNIT, Volume
 from slicefarm.export.pieces import Piece
 from slicefarm.export.record import Record, pretty_json
-from slicefarm.sources.dxchange import EXPORTED
+from slicefarm.sources.dxchange import EXPORTED, FRAMES, RECORDED, THETA
 
 _DATA = "/exchange/data"
 _HEADER_BYTES = 1 << 14
@@ -48,7 +48,10 @@ class Hdf5(Volume):
     @staticmethod
     def read_record(root: Path) -> Record:
         with h5py.File(root, "r", locking=False) as file:
-            return msgspec.json.decode(file[f"{EXPORTED}/record"][()], type=Record)
+            record = msgspec.json.decode(file[f"{EXPORTED}/record"][()], type=Record)
+            if not (_has_frames if record.request.content == "frames" else _has_slices)(file, record):
+                raise LookupError("A dataset is missing, or has another shape.")
+        return record
 
     def _offset(self, row: int) -> int:
         return _HEADER_BYTES + row * self.slice_bytes
@@ -63,6 +66,22 @@ class Hdf5(Volume):
                 assert dataset.id.get_offset() == _HEADER_BYTES
             assert Path(sparse.name).stat().st_size == self._offset(self.settings.rows), "no metadata may follow"
             return sparse.read(_HEADER_BYTES)
+
+
+def _has_slices(file: h5py.File, record: Record) -> bool:
+    """HDF5 itself refuses a file that is cut short."""
+    return _shape(file, _DATA) == Hdf5(record.request, record.recipe, record.grey_range).shape
+
+
+def _has_frames(file: h5py.File, record: Record) -> bool:
+    settings, shapes = record.recipe.settings, [_shape(file, name) for name in FRAMES.values()]
+    never_came = record.request.missing_frames - settings.lost_frames
+    found = sum(shape[0] for shape in shapes if shape[1:] == (settings.rows, settings.columns))
+    return found == settings.frames - never_came and _shape(file, THETA) == _shape(file, _DATA)[:1] and RECORDED in file
+
+
+def _shape(file: h5py.File, name: str) -> tuple[int, ...]:
+    return getattr(file.get(name), "shape", None) or ()
 
 
 def write_record(file: h5py.File, record: Record) -> None:

@@ -5,10 +5,11 @@ nothing is read back. The price: z stops halving at the level where a slab has b
 """
 
 import functools
+import itertools
 import math
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
+from typing import Annotated, Any
 
 import msgspec
 import numpy as np
@@ -26,11 +27,18 @@ _SMALLEST_SIDE = 128
 _CHUNK_VOXELS = 1 << 21
 _MOST_SLAB_ROWS = 64
 _MOST_SLAB_BYTES = 1 << 28
+_BLOSC_SIZE = slice(12, 16)
+"""Where a chunk's header gives the size of the whole chunk."""
 _COMPRESSOR = {"id": "blosc", "cname": "lz4", "clevel": 5, "shuffle": blosc.SHUFFLE, "blocksize": 0}
 
 
 class _Attributes(msgspec.Struct):
     slicefarm: Record
+
+
+class _Grid(msgspec.Struct):
+    shape: list[int]
+    chunks: list[Annotated[int, msgspec.Meta(ge=1)]]
 
 
 class OmeZarr(Volume):
@@ -73,7 +81,11 @@ class OmeZarr(Volume):
 
     @staticmethod
     def read_record(root: Path) -> Record:
-        return msgspec.json.decode((root / ".zattrs").read_bytes(), type=_Attributes).slicefarm
+        record = msgspec.json.decode((root / ".zattrs").read_bytes(), type=_Attributes).slicefarm
+        msgspec.json.decode((root / ".zgroup").read_bytes())
+        for level in range(OmeZarr(record.request, record.recipe, record.grey_range)._levels):
+            _require_chunks(root / str(level))
+        return record
 
     @property
     def _levels(self) -> int:
@@ -135,6 +147,17 @@ class OmeZarr(Volume):
         window = {"min": low, "max": high, "start": low, "end": high}
         channel = {"label": self.request.title, "color": "FFFFFF", "active": True, "window": window}
         return {"version": "0.4", "name": self.request.title, "channels": [channel], "rdefs": {"model": "greyscale"}}
+
+
+def _require_chunks(array: Path) -> None:
+    """Readers take a missing chunk for zeros. An export writes them all, even those that are."""
+    grid = msgspec.json.decode((array / ".zarray").read_bytes(), type=_Grid)
+    counts = (math.ceil(size / chunk) for size, chunk in zip(grid.shape, grid.chunks, strict=False))
+    for place in itertools.product(*map(range, counts)):
+        with (path := array.joinpath(*map(str, place))).open("rb", buffering=0) as chunk:
+            size = int.from_bytes(chunk.read(_BLOSC_SIZE.stop)[_BLOSC_SIZE], "little")
+        if not size or size != path.stat().st_size:
+            raise LookupError(f"{path} is cut short.")
 
 
 def _packed(tile: Band, chunk: NDArray[Any]) -> bytes:

@@ -36,8 +36,9 @@ class TiffStack(Volume):
     def read_record(root: Path) -> Record:
         record = msgspec.json.decode((root / _RECORD).read_bytes(), type=Record)
         stack = TiffStack(record.request, record.recipe, record.grey_range)
-        for index in range(record.recipe.settings.rows):
-            (root / _file_name(stack, index)).stat()
+        sizes = {(root / _file_name(stack, index)).stat().st_size for index in range(stack.settings.rows)}
+        if len(sizes) > 1 or min(sizes) <= stack.slice_bytes:  # The header's size may depend on tifffile's version.
+            raise LookupError("A slice is cut short.")
         return record
 
     @functools.cached_property

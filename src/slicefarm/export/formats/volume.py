@@ -56,4 +56,7 @@ class Volume(abc.ABC):
     @staticmethod
     @abc.abstractmethod
     def read_record(root: Path) -> Record:
-        """Raises `OSError`, `LookupError` or `msgspec.DecodeError` unless `root` is a whole export."""
+        """Raises `OSError`, `LookupError` or `msgspec.DecodeError` unless `root` is a whole export.
+
+        Every part must be there, at its full size. Pixels are not read.
+        """

@@ -184,7 +184,7 @@ def test_a_mistake_changes_no_file(h5, tmp_path, flags, words):
     dxchange(h5), tiff_folder(tmp_path / "tiffs")
     before = {path: path.read_bytes() for path in tmp_path.rglob("*.*")}
     result = slicefarm("reconstruct", h5, *flags.split(), cwd=tmp_path)
-    assert (result.returncode, words in result.stderr) == (1, True)
+    assert (result.returncode, words in result.stderr, "Traceback" in result.stderr) == (1, True, False)
     assert {path: path.read_bytes() for path in tmp_path.rglob("*.*")} == before
 
 

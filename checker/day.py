@@ -5,6 +5,7 @@ The restart comes last because it empties every node's memory, which would hide 
 
 import asyncio
 import contextlib
+import gc
 import random
 from dataclasses import replace
 
@@ -65,7 +66,7 @@ async def run_day(cluster: Cluster, seed: int, history: History, periods: int = 
         makers = [maker for scientist in scientists for maker in scientist.reference_makers()]
         made = background.create_task(references(makers, at_once=6))
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(2 * FINISH_WITHIN_S):
+            async with asyncio.timeout(2 * FINISH_WITHIN_S * periods / PERIODS):
                 for group in groups:
                     await group.read_back()
                     await asyncio.gather(*(read_frames(group.client, scan) for scan in group.scans))
@@ -76,6 +77,7 @@ async def run_day(cluster: Cluster, seed: int, history: History, periods: int = 
 
 
 async def _period(work: asyncio.TaskGroup, scientists: list[Scientist], history: History) -> None:
+    gc.freeze()  # Or each full collection walks the whole history, and that pause counts in the tails.
     start_s, waiting = history.now_s(), enumerate(scientists)
     history.add(Period(start_s=start_s, end_s=start_s + PERIOD_S))
     for burst, size in enumerate(BURSTS):

@@ -4,9 +4,9 @@ import math
 
 import numpy as np
 
+from slicefarm.model.wedges import WEDGE_DEG, WEDGE_RATIO
+
 SAME_DIRECTION_DEG = 1e-4
-WEDGE_DEG = 10.0
-WEDGE_RATIO = 4.0
 
 
 def cos_sin(degrees: np.ndarray) -> tuple[np.ndarray, np.ndarray]:

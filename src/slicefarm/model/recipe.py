@@ -102,6 +102,12 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True):
 def warnings_about(settings: ScanSettings, search: CenterSearch | None, flaws: Flaws, rows: int) -> list[str]:
     """`flaws` are those of this many rows."""
     pixels, found = rows * settings.columns, list[str]()
+    if wedges := settings.wedges:
+        missing = " and ".join(f"{end - start:.4g} degrees from {start:g} to {end:g}" for start, end in wedges)
+        found.append(
+            f"The angles do not cover a half turn. Modulo 180, they miss a wedge of {missing}. "
+            "Expect streaks, smeared edges and wrong values."
+        )
     if search and search.doubt:
         found.append(search.doubt)
     if flaws.bad_pixels + flaws.mended_samples / settings.angles > _NO_BEAM_SHARE * pixels:

@@ -4,6 +4,7 @@ A *frame* is one detector image, (row, column): a projection, a flat or a dark. 
 detector row, (y, x). A *slot* is the place of one frame or slice in its scan, such as `projections/17`.
 """
 
+import functools
 import math
 from collections.abc import Iterator
 from typing import Literal, get_args
@@ -11,6 +12,7 @@ from typing import Literal, get_args
 import msgspec
 
 from slicefarm.model.errors import invalid
+from slicefarm.model.wedges import missing_wedges
 
 FrameKind = Literal["darks", "flats", "projections"]
 PixelType = Literal["uint8", "uint16", "uint32", "float32"]
@@ -32,7 +34,7 @@ BLOCK_ROWS = 8
 """Frames are packed, checked, fetched and leased in blocks of this many rows."""
 
 
-class ScanSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class ScanSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dict=True):
     """What a detector declares before it sends frames: the body of `PUT /v1/scans/{group}/{name}`."""
 
     rows: int
@@ -86,6 +88,11 @@ class ScanSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     @property
     def angles(self) -> int:
         return len(self.angles_deg)
+
+    @functools.cached_property
+    def wedges(self) -> list[tuple[float, float]]:
+        """Those that the angles miss. They are kept, since every status tells them."""
+        return missing_wedges(self.angles_deg)
 
     @property
     def frames(self) -> int:

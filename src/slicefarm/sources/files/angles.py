@@ -2,7 +2,8 @@
 
 A file *stores* some projections, and the stage *planned* as many or more. Frame ids give each stored projection its
 *place* in the plan. A list of angles may have one for each stored projection, one for each planned one, or one for
-every frame, flats and darks included. Whenever the numbers allow two readings, the user is asked.
+every frame, flats and darks included. Files that are named by their angles need no ids. Whenever the numbers allow
+two readings, the user is asked.
 """
 
 import math
@@ -12,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.sources.files import named_angles
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import AngleList, Contents, FrameIds, Rotation, listed, runs
 
@@ -20,8 +22,11 @@ Indexes = NDArray[np.intp]
 
 _ADVICE = "Give a list with --angles, or the first and last angle in degrees with --angle-range."
 _MISSING_LAST = "The file ends with fewer projections than planned. The missing ones are taken to be the last."
+_BY_NAME = "The files are named by their angles, so each has the angle in its name, whatever their order."
 _DEGREES, _RADIANS = ("deg", "degs", "degree", "degrees", "°"), ("rad", "rads", "radian", "radians")
 _TURN_IN_RADIANS = (2.7, 6.6)
+_NARROW_DEG, _SHORT_DEG = 45, 170
+_GOLDEN_STEPS_RAD = np.outer([math.pi, 2 * math.pi], ((math.sqrt(5) - 1) / 2) ** np.array([1, 2]))
 _LARGEST_DEG = 1e6
 _FEW = 8
 _STILL = 0.05
@@ -65,6 +70,9 @@ def _over_range(ends: tuple[float, float], contents: Contents, stored: int) -> _
         raise invalid(f"--angle-range is {ends[0]:g} {ends[1]:g}, but must be two angles in degrees.")
     places = _certain_places(contents, stored, None)
     count = int(places[-1]) + 1
+    if named_angles.run_backwards(contents.name_fields(), ends):
+        contents.notes.append(_BY_NAME)
+        return _Plan(ends[1] + (ends[0] - ends[1]) * places / max(1, count - 1), count - 1 - places, count)
     return _Plan(ends[0] + (ends[1] - ends[0]) * places / max(1, count - 1), places, count)
 
 
@@ -85,6 +93,9 @@ def _from_list(
     values, ids = angles.values, contents.frame_ids()
     if not len(values):
         raise invalid(f"{angles.name} has no angles. {_ADVICE}")
+    if (named := _named_places(angles, given, contents, stored)) is not None:
+        values, own = named
+        return _Plan(_in_degrees(angles, values[own], written, contents, choices), own, len(values))
     places = _places(ids, stored, len(values))
     gaps = places is None or places[-1] >= stored
     if written[-1] < len(values) <= stored:
@@ -126,6 +137,35 @@ def _from_list(
     return _Plan(_in_degrees(angles, values[places], written, contents, choices), places, len(values))
 
 
+def _named_places(angles: AngleList, given: bool, contents: Contents, stored: int) -> tuple[Degrees, Indexes] | None:
+    """If the files are named by the listed angles: the planned angles, and each file's place among them."""
+    fields, values = [field for field in contents.name_fields() if len(field.values) == stored], angles.values
+    if not fields or len(values) < stored or not (np.abs(values) <= _LARGEST_DEG).all():
+        return None
+    planned = values[_while_moving(values)] if len(values) > stored else values
+    planned = planned[np.sort(np.unique(planned, return_index=True)[1])]
+    for field in fields:
+        if named_angles.may_be_angles(field) and (places := named_angles.places(field, planned)) is not None:
+            if (np.diff(places) < 0).any():
+                contents.notes.append(_BY_NAME)
+            elif len(planned) == stored < len(values):  # A log of the stage, whose note says which lines are used.
+                return None
+            return planned, places
+    if (np.diff(planned) > 0).all():
+        return None
+    for field in (field for field in fields if field.leads):
+        if field.says_degrees and not given:
+            raise invalid(
+                f"The files are named by angles, but not by those in {angles.name}, so their order is unknown. List "
+                f"the angles from the lowest name to the highest, and confirm that with --angles {angles.name}."
+            )
+        if field.says_degrees or named_angles.places(field, planned) is not None:
+            contents.notes.append(
+                f"The numbers in the names are taken as a counter, so the lowest has the first angle in {angles.name}."
+            )
+    return None
+
+
 def _in_degrees(angles: AngleList, values: Degrees, used: Indexes, contents: Contents, choices: Choices) -> Degrees:
     if not (usable := np.abs(values[used]) <= _LARGEST_DEG).all():
         bad = used[usable.argmin()]
@@ -141,13 +181,29 @@ def _in_degrees(angles: AngleList, values: Degrees, used: Indexes, contents: Con
     if units and units not in _DEGREES:
         raise invalid(f"{angles.name} is in {units!r}, which is neither degrees nor radians. Give --angle-units.")
     if not units:
-        if len(used) >= _FEW and _TURN_IN_RADIANS[0] < span < _TURN_IN_RADIANS[1]:
+        if len(used) >= _FEW and _looks_like_radians(values[used]):
             raise invalid(
-                f"{angles.name} has no units and spans only {span:.4g}, which looks like radians. "
+                f"{angles.name} has no units and spans {span:.4g}, which looks like radians. "
                 "Give --angle-units radians, or --angle-units degrees."
             )
         contents.notes.append(f"{angles.name} has no units, so the angles are taken as degrees.")
     return values
+
+
+def _looks_like_radians(values: Degrees) -> bool:
+    """Beyond one turn, radians are told by steps that nobody would choose in degrees."""
+    span = float(np.ptp(values))
+    if span < _TURN_IN_RADIANS[1]:
+        return span > _TURN_IN_RADIANS[0]
+    if _has_round_steps(values):
+        return False
+    golden = np.abs(span / (len(values) - 1) - _GOLDEN_STEPS_RAD).min() < 1e-5 and _is_even(values)
+    return bool(span < _NARROW_DEG or (span < _SHORT_DEG and _has_round_steps(np.degrees(values))) or golden)
+
+
+def _has_round_steps(degrees: Degrees) -> bool:
+    twentieths = (degrees - degrees[0]) * 20
+    return bool(np.abs(twentieths - np.rint(twentieths)).max() < 0.02)
 
 
 def _is_even(values: Degrees) -> bool:
@@ -188,6 +244,13 @@ def _places(ids: FrameIds | None, stored: int, planned: int | None) -> Indexes |
     """None if ids are missing beside flats or darks, and the plan does not settle whether those were projections."""
     if ids is None or stored < 2 or len(ids.projections) != stored or (steps := np.diff(ids.projections)).min() < 1:
         return np.arange(stored)
+    if ids.may_wrap and (planned or 0) < (whole := steps.sum() // np.gcd.reduce(steps) + 1):
+        before, after = ids.projections[int(steps.argmax()) :][:2]
+        raise invalid(
+            f"The files' numbers jump from {before} to {after}. If the scan began at {after} and its counter wrapped "
+            f"to {ids.projections[0]}, rename the files in the order taken. If frames were lost, give all "
+            f"{whole} planned angles with --angles."
+        )
     others = np.unique(ids.others)
     if np.isin(others, ids.projections).any():  # Then each kind has a counter of its own.
         others = others[:0]

@@ -79,6 +79,19 @@ class FrameIds:
     others: Sequence[int]
     from_camera: bool = False
     """Then a list of angles in the same file is surely this scan's, however long it is."""
+    may_wrap: bool = False
+    """Their gap is lost frames, or else the counter began after it and went round through zero."""
+
+
+@dataclass(frozen=True)
+class NameField:
+    """A number that differs in the name of every projection's file."""
+
+    values: Sequence[float]
+    decimals: int
+    says_degrees: bool
+    leads: bool
+    """Whether the files are in its order."""
 
 
 class Contents:
@@ -107,6 +120,9 @@ class Contents:
 
     def frame_ids(self) -> FrameIds | None:
         return None
+
+    def name_fields(self) -> list[NameField]:
+        return []
 
     def level(self, kind: FrameKind) -> float | None:
         """The constant that stands in for absent flats or darks."""

@@ -11,7 +11,7 @@ from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.scan import MAX_ANGLES, FrameKind
 from slicefarm.sources.files import tiff_names
 from slicefarm.sources.files.angle_text import read_angles
-from slicefarm.sources.files.contents import AngleList, Contents, Frame, FrameIds, listed, reading
+from slicefarm.sources.files.contents import AngleList, Contents, Frame, FrameIds, NameField, listed, reading
 from slicefarm.sources.files.tiff_pages import frames_in, pixel_size_um
 
 _SIGNATURES = (b"II*\0", b"MM\0*", b"II+\0", b"MM\0+")
@@ -36,18 +36,28 @@ class TiffFiles(Contents):
         super().__init__(name)
         self._paths: dict[FrameKind, Sequence[Path]] = {"projections": projections, "flats": [], "darks": []}
         self._frames: dict[Path, list[Frame]] = {}
+        self._wrap: tiff_names.Wrap | None = None
 
     def frames(self, kind: FrameKind) -> list[Frame]:
         return [frame for path in self._paths[kind] for frame in self._frames_in(path)]
 
     def frame_ids(self) -> FrameIds | None:
-        if (numbers := tiff_names.counter([PurePath(path.name) for path in self._paths["projections"]])) is None:
+        if (numbers := self._counter()) is None:
             return None
-        others = map(tiff_names.last_number, (*self._paths["flats"], *self._paths["darks"]))
-        return FrameIds(numbers, [number for number in others if number is not None])
+        ends = map(tiff_names.last_number, (*self._paths["flats"], *self._paths["darks"]))
+        others = [number for number in ends if number is not None]
+        if (wrap := self._wrap) and wrap.certain:
+            return FrameIds(list(map(wrap.unwrapped, numbers)), list(map(wrap.unwrapped, others)))
+        return FrameIds(numbers, others, may_wrap=wrap is not None)
+
+    def name_fields(self) -> list[NameField]:
+        return tiff_names.fields(self._paths["projections"])
 
     def pixel_size_um(self) -> float | None:
         return pixel_size_um(self._paths["projections"][0])
+
+    def _counter(self) -> list[int] | None:
+        return tiff_names.counter([PurePath(path.name) for path in self._paths["projections"]])
 
     def _frames_in(self, path: Path) -> list[Frame]:
         if path not in self._frames:
@@ -82,6 +92,7 @@ class TiffFolder(TiffFiles):
         self._paths["projections"] = chosen or self._main_series(kinds["projections"])
         if (count := len(self._paths["projections"])) > MAX_ANGLES:
             raise invalid(f"{folder} has {count} files of projections, but a scan can have at most {MAX_ANGLES}.")
+        self._follow_wrap()
 
     def frames(self, kind: FrameKind) -> list[Frame]:
         if kind == "projections" and not self._paths[kind]:
@@ -101,6 +112,17 @@ class TiffFolder(TiffFiles):
             raise invalid(f"{self.name} has several lists of angles: {listed(lists)}. Choose one with --angles.")
         self.lists = [self._folder / name for name in lists]
         return read_angles(self.lists[0]) if lists else None
+
+    def _follow_wrap(self) -> None:
+        numbers, paths = self._counter() or [], self._paths["projections"]
+        self._wrap = tiff_names.wrap_of(numbers)
+        if self._wrap and self._wrap.certain:
+            start = numbers.index(self._wrap.first)
+            self._paths["projections"] = [*paths[start:], *paths[:start]]
+            self.notes.append(
+                f"The counter wraps from {paths[-1].name} to {paths[0].name}, so the scan is taken to begin with "
+                f"{paths[start].name}."
+            )
 
     def _main_series(self, names: list[PurePath]) -> list[Path]:
         """The one series with several frames. Lone images beside it are strays."""

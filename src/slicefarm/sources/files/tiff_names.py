@@ -1,11 +1,15 @@
 """What the names of TIFF files say: the kind of frame, the series and the order."""
 
+import itertools
 import re
+import statistics
 from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import PurePath
+from typing import NamedTuple
 
 from slicefarm.model.scan import FrameKind
+from slicefarm.sources.files.contents import NameField
 
 _NUMBER = re.compile(r"((?:(?<![^_ /])-)?[0-9]+(?:\.[0-9]+)?)")
 _DIGITS = re.compile(r"([0-9]+)")
@@ -16,6 +20,22 @@ _FLAT = re.compile(_AROUND.format("flat|white|bright|ref|reference|refhst|ff|ob|
 _RESULT = re.compile(r"rec|recon|reconstruct\w+|slices?|sino|sinograms?|previews?|thumb\w*|masks?")
 _LARGEST_COUNTER = 10**6
 """A larger number is a date or a time."""
+_MIDNIGHT = 235_960
+"""Of a clock that is written as HHMMSS."""
+_PERIODS = sorted([*(10**digits for digits in range(2, 7)), *(2**bits for bits in range(8, 20)), _MIDNIGHT])
+_DECIMAL_MARK = re.compile(r"(?<=[0-9])[p,](?=[0-9])|_(?<=[0-9]_)(?=[0-9]{1,2}deg)")
+_SAYS_DEGREES = re.compile(r"[ _]?(deg(ree)?s?(?![a-z])|°)", re.I)
+
+
+class Wrap(NamedTuple):
+    """A counter that began at `first`, and went back to zero in place of `period`."""
+
+    first: int
+    period: int
+    certain: bool
+
+    def unwrapped(self, number: int) -> int:
+        return number + self.period * (number < self.first)
 
 
 def in_natural_order(names: Sequence[PurePath]) -> list[PurePath]:
@@ -60,6 +80,40 @@ def counter(names: Sequence[PurePath]) -> list[int] | None:
         if len(set(field)) == len(field) and all(value.is_integer() and value < _LARGEST_COUNTER for value in field):
             return [int(value) for value in field]
     return None
+
+
+def wrap_of(numbers: Sequence[int]) -> Wrap | None:
+    """For ascending numbers that lie at both ends of a counter's range, with a wide gap between."""
+    steps = [after - before for before, after in itertools.pairwise(numbers)]
+    if len(steps) < 2 or min(steps) < 1 or numbers[0] < 0 or (gap := max(steps)) < 10 * statistics.median_low(steps):
+        return None
+    first, step = numbers[steps.index(gap) + 1], statistics.median_low(steps)
+    for period in (period for period in _PERIODS if period > numbers[-1]):
+        around = (numbers[0] + period - numbers[-1]) / step
+        if gap > period * 2 / 3 and around <= len(numbers):
+            return Wrap(first, period, certain=True)
+        if gap > period / 20 and around <= 2 and period % 1000 == 0:
+            return Wrap(first, period, certain=False)
+    # A counter may also go back to zero anywhere. Only a jump to a round number is plainly a jump forwards.
+    if numbers[0] <= 1 and gap > 10 * step * len(numbers) and first % 100 > 1:
+        return Wrap(first, numbers[-1] + step, certain=False)
+    return None
+
+
+def fields(names: Sequence[PurePath]) -> list[NameField]:
+    """Read as angles would be: with their signs, and with `12p5`, `12,5` or `12_5deg` for 12.5."""
+    plain = [_NUMBER.split(name.stem) for name in names]
+    marked = [_NUMBER.split(_DECIMAL_MARK.sub(".", name.stem)) for name in names]
+    found = []
+    for parts in [plain] if plain == marked else [plain, marked]:
+        columns, leads = list(zip(*parts, strict=False)), True
+        for texts, after in zip(columns[1::2], columns[2::2], strict=True):
+            values = list(map(float, texts))
+            if len(set(values)) == len(names) > 1:
+                decimals = max(len(text.partition(".")[2]) for text in texts)
+                found.append(NameField(values, decimals, bool(_SAYS_DEGREES.match(after[0])), leads))
+            leads = leads and len(set(values)) == 1
+    return found
 
 
 def last_number(name: PurePath) -> int | None:

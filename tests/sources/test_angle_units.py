@@ -1,0 +1,37 @@
+import numpy as np
+import pytest
+
+from slicefarm.model.errors import Problem
+from tests.sources.scan_files import Read, dxchange
+
+
+def unitless(path, angles):
+    return dxchange(path, data=np.ones((len(angles), 5, 7), "u2"), theta=angles)
+
+
+@pytest.mark.parametrize("dtype", ["f4", "f8"])
+@pytest.mark.parametrize(
+    "degrees",
+    [np.r_[0:720:1.1], np.linspace(-540, 540, 500), np.r_[0:5760:7.5], np.arange(400) * 111.246],
+    ids=["two turns", "three turns", "sixteen turns", "golden"],
+)
+def test_radians_over_several_turns_are_not_taken_as_degrees(h5, degrees, dtype):
+    path = unitless(h5, np.radians(degrees).astype(dtype))
+    with pytest.raises(Problem, match="looks like radians"):
+        Read(path)
+    np.testing.assert_allclose(Read(path, angle_units="radians").settings.angles_deg, degrees, atol=0.01)
+
+
+@pytest.mark.parametrize(
+    "degrees",
+    [
+        np.linspace(0, 180, 700),
+        np.linspace(-30, 30, 98),
+        np.r_[0:360:2.4],
+        np.r_[0:12.6:0.1],
+        np.arange(12.0),
+        np.arange(400) * 111.246,
+    ],
+)
+def test_degrees_need_no_units(h5, degrees):
+    assert Read(unitless(h5, degrees)).settings.angles_deg == tuple(degrees)

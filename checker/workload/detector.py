@@ -100,6 +100,9 @@ class Detector:
             call = await self.client.insist(self.client.put, name, frame, pixels, urls=self.client.ingest[name])
         if call.ok:
             self.winners.setdefault(frame, pixels)
+        elif call.code == "conflict" and pixels is self.scan.frames[frame]:
+            # The rival may never hear that it won: the scan can be deleted first, or the run's time be up.
+            self.winners.setdefault(frame, rival(pixels))
 
     async def _interrupt(self, fate: Fate) -> None:
         await asyncio.sleep(self.rng.uniform(0, 1.5) * len(self.scan.frames) / self.scan.fps)

@@ -324,3 +324,91 @@ Each was shown by its test before it was fixed. None was seen on a running clust
 - Cause, by that timing: a new leader admits nothing for 0.8 s, and the page took its 503 as final.
 - Fix: the page asks again for up to 5 s.
 - Test: `web/test_scan.py`
+
+### The checker blamed a right slice
+- Symptom: `right_bytes` broke in seed 27, once in 120 runs on starved processors, and again once in 28 more.
+- Cause: a rival frame had won, but each of its own requests timed out. The checker knew winners only from acknowledgements,
+  so it made its reference from the pixels that lost. The first record was not kept; the second shows this.
+- Fix: a conflict for the original pixels also shows that the rival won.
+- Test: `checker/test_detector.py`
+
+### A simulated re-run never ended
+- Symptom: the state machine test found an incomplete re-run of an archived scan that got nowhere.
+- Cause: the test's worker lacked the lanes for the archive, which the real one has. It now has them.
+
+## Found by using it as a newcomer
+
+Half an hour with only the manual and ordinary mistakes found these, after thousands of fault runs had found none of them.
+The fault runs send one right file to one right name.
+
+### Two files completed one scan
+- Symptom: after an interrupted `submit`, another file under that name was refused, yet the scan completed as a mixture or refused the first file for ever.
+- Cause: 64 streams filled empty slots before any saved frame had been compared.
+- Fix: a joining sender waits for quiet, resends the saved frames, sends the first missing frame of each kind alone, and the last only after all others. `simulate` compares one saved frame first.
+- Test: `detector/test_one_name.py`.
+
+### A damaged export passed for whole
+- Symptom: with Zarr chunks removed, the same `export` exited 0 while slices read as zeros. Likewise a short TIFF, or HDF5 without a dataset.
+- Cause: only the record, and the TIFFs' names, were looked at.
+- Fix: `read_record` checks that every chunk, file and dataset is there at its size.
+- Test: `test_a_damaged_export_does_not_pass_for_whole`, `test_a_file_that_lost_a_dataset_does_not_pass_for_whole`.
+
+### A sweep replaced a volume
+- Symptom: `reconstruct --out keep.npy --sweep 70` silently replaced a volume, or any other `.npy` file.
+- Cause: only the input was protected.
+- Fix: `require_free` wants a matching recipe of `reconstruct`'s own, and a sweep's for a sweep.
+- Test: `test_reconstruct_replaces_only_its_own_results_and_no_volume_with_a_sweep`.
+
+### A long output name gave a traceback
+- Symptom: a 300-character name crashed `reconstruct`, `simulate --out` and `export NAME.npy`.
+- Cause: `Path.is_file` and `is_dir` raise for such a name. Temporary names were also longer than the final ones.
+- Fix: `refusing_unwritable` around those checks, and temporary names of bounded length.
+- Test: `test_a_mistake_changes_no_file`, `test_any_name_that_fits_is_written_and_a_longer_one_is_refused`, `test_a_name_that_is_too_long_is_refused`.
+
+### TIFF files named by angle came out mirrored
+- Symptom: `s_179.00deg.tif` to `s_000.00deg.tif` with a list from 179 to 0 gave wrong slices, silently.
+- Cause: names were sorted ascending, and paired with the list by position.
+- Fix: numbers that are the listed angles pair by value. Bare whole numbers in steps of 1 remain a counter.
+- Test: `sources/test_tiff_order.py`.
+
+### A TIFF counter that wrapped was read from zero
+- Symptom: `s_9950` to `s_0129` gave wrong slices, silently.
+- Cause: the jump from 129 to 9950 was dismissed as not a counter's.
+- Fix: a plain wrap is followed, and a doubtful one is refused.
+- Test: `test_a_counter_that_wraps_is_followed`, `test_a_gap_that_may_be_a_wrap_is_refused_unless_the_list_covers_it`.
+
+### Limited-angle scans had no warning
+- Symptom: a scan with a gap of 60 degrees had an error of 0.43, and no warning if its centre was given or found.
+- Cause: only the centre search looked at the angles' coverage.
+- Fix: a scan's warnings name each missing wedge.
+- Test: `model/test_wedges.py`.
+
+### Radians over two turns were taken as degrees
+- Symptom: unitless angles from 0 to 12.56 gave an error of 0.91.
+- Cause: only spans of 2.7 to 6.6 were suspected.
+- Fix: longer spans are refused too if their steps are those of radians.
+- Test: `sources/test_angle_units.py`.
+
+### Nodes' data was readable by every user
+- Symptom: after `mkdir farm; slicefarm up --dir farm`, anyone could read frames, slices, logs and the ledger.
+- Cause: mode 0700 was set only on folders that slicefarm created, and `up` made the nodes' folders with the default mode.
+- Fix: `claim_folder` closes a `data_dir` at every start. `up` closes its logs, and leaves the mode of its own folder.
+- Test: `ledger/test_formats.py`, `test_data_and_logs_are_private_in_an_open_folder_and_in_one_that_was_left_open`.
+
+### `up` deleted a cluster.json that was not its own
+- Symptom: a group's token file in the folder was gone, even after a refused start.
+- Cause: any file of that name was taken for a stale description.
+- Fix: only one that lists nodes and has this cluster's operator token is removed. Any other refuses the start.
+- Test: `test_only_its_own_cluster_file_is_removed`, `test_a_file_of_the_user_is_not_replaced`.
+
+### Another --archive-dir stranded archived scans
+- Symptom: the scans stayed `complete` but could not be read, and the error did not name the archive.
+- Cause: the flag was never compared with the last one, and stores dropped the cause of a failed read.
+- Fix: on a change, `up` runs the ledger alone and looks for each archived scan's files in the new place. Stores give the cause.
+- Test: `test_another_archive_is_refused_until_the_scans_are_there`, `test_a_lost_archive_is_named_to_readers_and_can_be_replaced_once_its_scans_are_deleted`.
+
+### A copied folder erased its original's archived scans
+- Symptom: deleting an archived scan in a `cp -a` copy removed the original's only copy.
+- Cause: the copy had the same scan ids, and remembered the same archive.
+- Fix: `up` tells its last place from the configuration, and refuses while the original there uses that archive.
+- Test: `test_a_copy_cannot_erase_the_archived_scans_of_its_original_which_can_still_move`.

@@ -66,7 +66,7 @@ async def run_day(cluster: Cluster, seed: int, history: History, periods: int = 
         makers = [maker for scientist in scientists for maker in scientist.reference_makers()]
         made = background.create_task(references(makers, at_once=6))
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(2 * FINISH_WITHIN_S * periods / PERIODS):
+            async with asyncio.timeout(2 * FINISH_WITHIN_S * max(1, periods / PERIODS)):
                 for group in groups:
                     await group.read_back()
                     await asyncio.gather(*(read_frames(group.client, scan) for scan in group.scans))

@@ -14,9 +14,6 @@ RESTART_SLACK_S = 8.0
 """What the loss of a node may add to a tail."""
 LEVELS = {"memory_mb": (1.1, 10.0), "open_files": (1.25, 20.0), "disk_mb": (1.25, 10.0)}
 """A node's median in a period may be this many times its level, and this much more."""
-SHORT_DAY_PERIODS = 5
-FILLING_PERIODS = 31
-"""By then the leader's cache has its 1,000 ended scans, and etcd its five files of log."""
 
 
 def no_failed_scan(history: History) -> Iterator[str]:
@@ -50,11 +47,9 @@ def level_tails(history: History) -> Iterator[str]:
 
 
 def level_usage(history: History) -> Iterator[str]:
-    """The first few periods are held to the second. Caches then fill, and later ones are held to where that ended."""
     for measure, (growth, slack) in LEVELS.items():
         for node, medians in _medians(history, measure).items():
-            spans = medians[1:SHORT_DAY_PERIODS], medians[FILLING_PERIODS:]
-            if not all(median <= span[0] * growth + slack for span in spans for median in span[1:]):
+            if not all(median <= medians[1] * growth + slack for median in medians[2:]):
                 yield f"{measure} of {node} went {_row(medians)}"
 
 

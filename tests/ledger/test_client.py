@@ -10,6 +10,7 @@ from aiohttp.test_utils import TestServer
 from slicefarm.ledger.client import Ledger
 from slicefarm.ledger.mark import Mark
 from slicefarm.ledger.protocol import Applied
+from slicefarm.model.errors import Problem
 from slicefarm.net.server import message_response
 
 
@@ -33,3 +34,19 @@ async def test_no_retry_is_spent_on_a_silent_member_while_the_others_elect_a_lea
         ledger = Ledger(session, [str(server.make_url(f"/{name}")) for name in "abc"], "caller", Mark())
         assert (await ledger.transact(read=["key"])).values == {"key": b"value"}
     assert set(attempts[1:]) == set("abc") - {silent}
+
+
+async def test_a_call_fails_after_a_few_pings_when_every_member_is_silent():
+    pings = []
+
+    async def member(request):
+        pings.extend([request.path] * request.path.endswith("ping"))
+        await asyncio.Event().wait()
+
+    app = web.Application()
+    app.router.add_route("*", "/{name}/{path}", member)
+    async with TestServer(app) as server, aiohttp.ClientSession() as session:
+        ledger = Ledger(session, [str(server.make_url(f"/{name}")) for name in "abcde"], "caller", Mark())
+        with pytest.raises(Problem, match="cannot be reached"):
+            await ledger.transact(read=["key"])
+    assert len(pings) <= 12

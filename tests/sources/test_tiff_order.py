@@ -28,7 +28,6 @@ def read(folder, pattern, numbers, angles=None, **choices):
         ("s_{:06.2f}deg.tif", DOWN),
         ("s_{:03.0f}deg.tif", DOWN),
         ("s7_{:.1f}.tif", INTERLACED),
-        ("s_{:03.0f}.tif", DOWN * 5),
         ("s_{:g}.tif", DOWN - 18),
         ("s_{:.2f}.tif", UP - 40),
         ("s_{:.1f}.tif", DOWN / 3),
@@ -77,6 +76,14 @@ def test_a_plain_counter_is_not_taken_for_the_angles(tmp_path, angles):
     np.testing.assert_allclose(got, angles)
     assert "taken as a counter" in scan.notes
     np.testing.assert_allclose(read(tmp_path, "s_{:03}.tif", range(36), angle_range=(35, 0))[1], DOWN)
+
+
+@pytest.mark.parametrize("angles", [DOWN * 2, INTERLACED * 2])
+def test_bare_numbers_that_may_count_or_be_the_angles_are_asked_about(tmp_path, angles):
+    with pytest.raises(Problem, match="or a counter"):
+        read(tmp_path, "s_{:03}.tif", range(0, 72, 2), angles)
+    np.testing.assert_allclose(read(tmp_path, "s_{:03}.tif", range(0, 72, 2), angles, confirmed=True)[1], angles)
+    np.testing.assert_allclose(read(tmp_path, "s_{:03}.tif", range(0, 72, 2), angle_range=(70, 0))[1], DOWN * 2)
 
 
 def test_names_with_other_angles_than_a_descending_list_are_refused(tmp_path):

@@ -24,6 +24,7 @@ _RETRY_FOR_S = 2.0
 _SHORT_ATTEMPT_S = 0.25
 _ELECTION_OVER_S = 1.5
 _LONG_ATTEMPT_S = 1.5
+_CHOOSING_S = 0.35
 _PAUSE_S = 0.02
 _MOST_IN_FLIGHT = 128
 """A burst waits here, where waiting is not mistaken for a dead member and answered with retries."""
@@ -113,11 +114,13 @@ class Ledger:
             place = self._urls.index(member)
             if self._member == member and (others := self._urls[place + 1 :] + self._urls[:place]):
                 self._member = others[0]
-                with contextlib.suppress(Problem):
-                    (self._member,) = await self._pings.ask(sorted(others, key=self._pings.suspects), self._ping, 0)
+                candidates = [*sorted(others, key=self._pings.suspects), member]
+                with contextlib.suppress(Problem, TimeoutError):
+                    async with asyncio.timeout(_CHOOSING_S):
+                        (self._member,) = await self._pings.ask(candidates, self._ping, 0)
 
     async def _ping(self, member: str) -> None:
-        async with exchange(self._session, "GET", f"{member}/ping", _SHORT_ATTEMPT_S):
+        async with exchange(self._session, "GET", f"{member}/ping", 2 * _CHOOSING_S):
             pass
 
     def _patience_s(self, waited_s: float) -> float:

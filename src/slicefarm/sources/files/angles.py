@@ -144,9 +144,16 @@ def _named_places(angles: AngleList, given: bool, contents: Contents, stored: in
         return None
     planned = values[_while_moving(values)] if len(values) > stored else values
     planned = planned[np.sort(np.unique(planned, return_index=True)[1])]
-    for field in fields:
+    for field in sorted(fields, key=named_angles.is_marked, reverse=True):
         if named_angles.may_be_angles(field) and (places := named_angles.places(field, planned)) is not None:
             if (np.diff(places) < 0).any():
+                if not named_angles.is_marked(field):
+                    if given:
+                        continue
+                    raise invalid(
+                        f"The numbers in the names may be the angles in {angles.name}, or a counter. If they are the "
+                        f"angles, list them in ascending order. If they count, confirm with --angles {angles.name}."
+                    )
                 contents.notes.append(_BY_NAME)
             elif len(planned) == stored < len(values):  # A log of the stage, whose note says which lines are used.
                 return None

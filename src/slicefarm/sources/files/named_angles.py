@@ -10,13 +10,13 @@ from slicefarm.sources.files.contents import NameField
 
 def may_be_angles(field: NameField) -> bool:
     """Bare whole numbers in steps of 1 are a counter, whatever the angles are."""
-    return _is_marked(field) or bool(np.diff(np.sort(field.values)).min() > 1)
+    return is_marked(field) or bool(np.diff(np.sort(field.values)).min() > 1)
 
 
 def places(field: NameField, angles: NDArray[np.float64]) -> NDArray[np.intp] | None:
     """Where each name's number is among these distinct angles, if each has one of its own."""
     names = np.array(field.values)
-    if len(angles) < len(names) or (len(angles) >= 2 * len(names) and not _is_marked(field)):
+    if len(angles) < len(names) or (len(angles) >= 2 * len(names) and not is_marked(field)):
         return None
     order = np.argsort(angles)
     for ascending in (angles[order], np.degrees(angles[order])):  # The list may be in radians.
@@ -31,11 +31,12 @@ def run_backwards(fields: Sequence[NameField], ends: tuple[float, float]) -> boo
     """Whether the first file is named by the last of these angles, and the last file by the first."""
     return any(
         max(abs(field.values[0] - ends[1]), abs(field.values[-1] - ends[0])) <= _tolerance(field, np.sort(field.values))
-        for field in filter(may_be_angles, fields)
+        for field in filter(is_marked, fields)
     )
 
 
-def _is_marked(field: NameField) -> bool:
+def is_marked(field: NameField) -> bool:
+    """Whether it is written as no counter is."""
     return field.says_degrees or field.decimals > 0 or min(field.values) < 0
 
 

@@ -143,3 +143,22 @@ async def test_bits_that_flip_under_a_running_member_are_never_served(etcd):
 
     await assert_every_member_has(etcd, records)
     await etcd.until(1, lambda status: status.serving and status.seat_id != seat_id)
+
+
+@pytest.mark.parametrize("hidden", ["record", "deletion"])
+async def test_a_disk_on_which_a_flipped_bit_hides_something_from_etcd_founds_nothing(etcd, hidden):
+    async with etcd.caller() as ledger:
+        records = await write_records(ledger, "k", 10)
+        await write_records(ledger, "gone", 1)
+        await ledger.transact(delete_prefixes=["gone"])
+    await asyncio.sleep(0.5)  # etcd writes its database file every 0.1 s. With equal disks, the first member founds.
+    etcd.kill(*ALL)
+    database = etcd.data_dir(0) / "etcd/member/snap/db"
+    sound, flipped = {
+        "record": (b"\x0a\x07data/k3", b"\x4a\x07data/k3"),
+        "deletion": (b"t\x0a\x0adata/gone0", b"t\x0a\x0adata/gone1"),
+    }[hidden]
+    assert sound in database.read_bytes()
+    database.write_bytes(database.read_bytes().replace(sound, flipped))
+    etcd.start(*ALL)
+    await assert_every_member_has(etcd, records)

@@ -18,6 +18,7 @@ class Disk:
     def __init__(self, data_dir: Path) -> None:
         self._data_dir = data_dir.absolute()
         self.etcd_dir = self._data_dir / "etcd"
+        self.database = self.etcd_dir / "member" / "snap" / "db"
         self.accept_loss = self._data_dir / ACCEPT_LOSS_FILE
         self._votes = self.etcd_dir / "votes"
         self._salvaged = self._data_dir / "salvaged"

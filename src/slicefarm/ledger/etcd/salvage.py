@@ -8,6 +8,7 @@ from slicefarm.ledger.etcd.disk import Disk
 from slicefarm.ledger.etcd.keyspace import Keyspace
 from slicefarm.ledger.etcd.layout import Contents
 from slicefarm.ledger.etcd.process import Spawner
+from slicefarm.ledger.etcd.revisions import check_database
 from slicefarm.model.errors import Problem
 
 log = logging.getLogger(__name__)
@@ -35,6 +36,7 @@ async def salvage(disk: Disk, spawner: Spawner) -> Contents | None:
 
 
 async def _extract(disk: Disk, spawner: Spawner) -> None:
+    await asyncio.to_thread(check_database, disk.database)
     async with spawner.salvager() as child:
         async with asyncio.timeout(_UNSERVED_START_TIMEOUT_S if disk.has_salvaged() else _START_TIMEOUT_S):
             await child.answers()

@@ -268,7 +268,8 @@ Each was shown by its test before it was fixed. None was seen on a running clust
 
 - Cause, for the leader: its cache of ended scans fills, and holds 1,000 of this size. That takes 31 minutes. The pure
   core stays at 68 MB from 1,200 scans to 2,400, and then keeps about 200 bytes for each name.
-- Not explained: both coordinators go on gaining about 0.7 MB a minute, and stores a few MB now and then.
+- Cause, for the rest: free memory that the allocator keeps. From minute 10 to 24 of another run, the bytes in use and the count of
+  Python's blocks were level in the standby, a store and a ledger node. The standby's go up and down with its rare collections.
 - A ledger's disk grows in steps of 64 MB, the size of one of etcd's log files, which breaks `level_usage` from the seventh period.
 
 ### A slow archive made other scans miss their deadlines
@@ -306,18 +307,27 @@ Each was shown by its test before it was fixed. None was seen on a running clust
 - Fix: only the first stall excuses it, and it takes three beats to earn the whole wait again.
 - Test: `coordinator/test_leadership.py`
 
-### Open: a takeover on a starved machine
-- Symptom: seed 2 had no status for 3.97 s against 3, while a ledger member could send but not hear.
-- Seen: 18 clusters and a compiler were sharing 32 cores, and frames took about 1 s to be acknowledged before the fault began.
-  The ledger served again after 1.2 s. The standby then won, and needed several more ledger calls in a row before it could answer.
-- Not fixed. A standby that kept the catalog loaded would save most of those calls.
+### A takeover on a starved machine
+- Symptom: seed 2 had no status for 3.97 s against 3, with 18 clusters on 32 cores, while a ledger member could send but not hear.
+- Causes: a takeover made up to nine ledger calls in a row, and [a retry could go to the dead member](ledger.md#retries-and-rollbacks).
+- Fix: the standby reads the catalog while it waits, and the claim proves that nothing was written since.
+- Measured: ten seeds at once, three times in turn. The longest silence was 2.33, 2.21 and 1.85 s before, and 1.71, 1.80 and
+  1.97 s after. The means differ by less than they vary.
+- Wrong guess: that this would hold at any load. With 20 seeds at once and only the catalog's change, 8 of 60 runs passed 3 s,
+  against 7 before. There the checker itself starves: its 2 s timeouts fire after 3 s, and most of its probes are never sent.
+- Test: `coordinator/test_loading.py`, `ledger/test_client.py`
 
-### Open: tails that rose in a run of 36 periods
-- Symptom: the median tail went from 0.3 s to between 1 and 2 s. A run of 20 periods stayed at or under 0.72 s.
-- Seen: every kind of request slowed alike, even at the fifth percentile, frames included, which no coordinator handles. In
-  a later run of 22 periods at a load of 90, no node's CPU time a minute grew by more than a quarter, and tails did not trend.
-  A profile showed the checker's one event loop 84% busy, beside a thread that lists all the machine's processes.
-- So the checker on a shared machine is the suspect, but that is not proven. It needs a run on an idle machine.
+### Tails that rose in a run of 36 periods
+- Symptom: the worst tail of a period reached 4.5 s, and the median crept up.
+- Cause: the checker's full garbage collections walk its whole history. The longest pause between two of its requests grew
+  from 0.15 s in the first period to 2.5 s.
+- Fix: it freezes its heap at each period.
+
+### An acknowledged frame was lost after a power loss and a flipped bit
+- Found by: running seed 2 many times over, after one such run had failed in a comparison and left no record.
+- Cause and fix: [the ledger's journal](ledger.md#a-flipped-bit-that-hides-a-record). That first failure, in which the
+  cluster seems never to have answered again, may have had the same cause, but this is not known.
+- Test: `ledger/test_revisions.py`, `ledger/test_etcd_disks.py`, `ledger/test_sqlite.py`
 
 ### The page gave up on a re-run just after a takeover
 - Symptom: "Re-run" did nothing, once, in `web/test_cluster.py`. The scan had completed 0.2 s into the new leader's term.

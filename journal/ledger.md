@@ -44,8 +44,42 @@ A request given up on can sit in a paused member's socket and land after its ret
 raises the caller's round, and the ledger refuses lower rounds. For the same reason attempts run one after another and
 are not hedged.
 
+Pings can overlap, though. Attempts used to go round all members, and grew to 1.5 s once an election should be over, so a
+turn that came to the dead member then cost all of that. Now the next attempt goes to a member that answers a ping. With
+each member paused in turn, the longest of nine calls was 1.16, 1.17 and 1.46 s before, and 0.99, 0.99 and 1.00 s after.
+With 0.2 to 0.5 s added to each attempt, it was 1.8 s before and 1.25 s after. The first version had no limit on the
+pinging, and hung with two silent members; a review found that.
+
 One global revision cannot show a rollback, because new writes carry it past the old mark. Each caller has a witness
 key that only it writes. Revisions restart with each new cluster, so the last stamp of every caller is handed on.
 
 Five seeds of `tests.ledger.soak` ran 92 storms of kills, pauses and harmed disks. No write was lost, and all three
 members served again within 3.6 s of each storm's end.
+
+## A flipped bit that hides a record
+
+Each value has a checksum, and the limits said that damage which hides a whole record goes unnoticed. That was taken to be
+too rare to matter. Then one run of seed 2, which had passed many times, lost a frame that was acknowledged 2 s before a power loss.
+The member that founded the next cluster had had bits flipped in between. Its disk was not kept, so the cause was shown by
+flipping one random bit in a copy of a small ledger's file, and reading it back.
+
+| | Flips | Unharmed | Refused | Lacks a record | Has a deleted one again | Older |
+|---|---|---|---|---|---|---|
+| etcd, before | 700 | 368 | 304 | **10** | **16** | 2 |
+| etcd, after | 900 | 355 | 545 | 0 | 0 | 0 |
+| SQLite, before | 1,500 | 754 | 605 | **141** | | |
+| SQLite, after | 1,500 | 754 | 746 | 0 | | |
+
+etcd rebuilds its index at a start, and passes over an entry without a key. A deletion is only a key, with no value to hold a
+checksum. SQLite never finds a row whose key has changed, and `quick_check` does not look at that.
+
+| Option for etcd | Verdict |
+|---|---|
+| Prefer the copy with more keys | Deleted records come back more often than others vanish, so it would often pick the damaged one |
+| Compare the copies at a common revision | Shows that two differ, but not which is right. In seed 2 the third disk was 6 s behind |
+| Write each key twice, and compare the twins | Doubles etcd's work, and older members would not write the twins |
+| Keep a digest from the running audit | Misses the last seconds, where this frame was |
+| **Read the database file ourselves, and check every entry and the file's shape** | Chosen. A damaged disk is then simply unreadable, which was already handled. It takes 0.5 s for 78,000 entries |
+
+Only the last was built. It gives up using etcd's public interface alone, and a false alarm on all three disks would stop the
+ledger. So a test kills a real etcd during compactions, and wants every such file to pass.

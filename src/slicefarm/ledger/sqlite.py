@@ -78,10 +78,21 @@ def _open(data_dir: Path) -> sqlite3.Connection:
                 database.execute("DELETE FROM alarm")
                 (data_dir / ACCEPT_LOSS_FILE).unlink()
                 log.warning("The operator has accepted any loss of data.")
+            else:
+                _audit(database)
             on_failure.pop_all()
-    except (OSError, sqlite3.Error) as error:
-        raise invalid(f"Cannot use the ledger {path}: {error}. Make room on its disk, or restore it.") from error
+    except (OSError, sqlite3.Error, DamagedError) as error:
+        cause = str(error).rstrip(".")
+        raise invalid(f"Cannot use the ledger {path}: {cause}. Make room on its disk, or restore it.") from error
     return database
+
+
+def _audit(database: sqlite3.Connection) -> None:
+    """A record whose key is damaged is never found, so no later read would meet its checksum."""
+    for key, sealed in database.execute("SELECT * FROM records"):
+        if not (isinstance(key, bytes) and isinstance(sealed, bytes)):
+            raise DamagedError("A record is of the wrong type.")
+        unseal(key, sealed)
 
 
 def _commit(database: sqlite3.Connection, requests: list[Request]) -> list[Reply | Problem]:

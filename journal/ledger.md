@@ -48,7 +48,8 @@ Pings can overlap, though. Attempts used to go round all members, and grew to 1.
 turn that came to the dead member then cost all of that. Now the next attempt goes to a member that answers a ping. With
 each member paused in turn, the longest of nine calls was 1.16, 1.17 and 1.46 s before, and 0.99, 0.99 and 1.00 s after.
 With 0.2 to 0.5 s added to each attempt, it was 1.8 s before and 1.25 s after. The first version had no limit on the
-pinging, and hung with two silent members; a review found that.
+pinging, and hung with two silent members; a review found that. The second let pings use up the time in which a slow
+ledger would have had its long attempt, which failed a test on two busy cores. A call now never ends on a short attempt.
 
 One global revision cannot show a rollback, because new writes carry it past the old mark. Each caller has a witness
 key that only it writes. Revisions restart with each new cluster, so the last stamp of every caller is handed on.

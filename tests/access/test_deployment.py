@@ -1,3 +1,4 @@
+import re
 import shutil
 import subprocess
 import sys
@@ -5,6 +6,7 @@ import sys
 import pytest
 
 from checker.lab.system import PRIVATE, why_unprivileged
+from slicefarm.local.ports import Ports
 from tests.access.rehearsal import DEPLOY
 from tests.system.commands import refusal, slicefarm
 
@@ -36,3 +38,13 @@ def test_check_names_what_this_machine_lacks(farm, tmp_path):
     assert result.returncode == 1
     for words in ("can read the secret", "The data_dir of store-1 cannot be used", "Is it mounted?"):
         assert words in result.stderr
+
+
+def test_ready_names_a_silent_store_even_while_the_ledger_is_down(farm, tmp_path):
+    with Ports() as ports:
+        text = farm.file.with_name("config.toml").read_text()
+        text = re.sub(r"(?m)^port = \d+$", lambda _: f"port = {ports.claim_any()}", text)
+        (file := tmp_path / "c.toml").write_text(text)
+        line = refusal("ready", "--config", file, "--patience-s", "0")
+    assert "waits for ledger-0" in line
+    assert "no answer from store-0, store-1" in line

@@ -50,3 +50,19 @@ async def test_a_call_fails_after_a_few_pings_when_every_member_is_silent():
         with pytest.raises(Problem, match="cannot be reached"):
             await ledger.transact(read=["key"])
     assert len(pings) <= 12
+
+
+async def test_a_slow_ledger_gets_a_long_attempt_even_if_the_time_went_on_pings(monkeypatch):
+    monkeypatch.setattr("slicefarm.ledger.client._RETRY_FOR_S", 0.55)
+    monkeypatch.setattr("slicefarm.ledger.client._ELECTION_OVER_S", 0.5)
+    monkeypatch.setattr("slicefarm.ledger.client._LONG_ATTEMPT_S", 60)
+
+    async def member(_):
+        await asyncio.sleep(0.6)
+        return message_response(Applied(1, True, {}))
+
+    app = web.Application()
+    app.router.add_route("*", "/{name}/{path}", member)
+    async with TestServer(app) as server, aiohttp.ClientSession() as session:
+        ledger = Ledger(session, [str(server.make_url(f"/{name}")) for name in "abc"], "caller", Mark())
+        assert (await ledger.transact()).succeeded

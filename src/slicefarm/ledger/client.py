@@ -83,16 +83,18 @@ class Ledger:
     async def _apply(self, txn: Txn) -> Applied:
         work_s = txn.checked_size() / _BYTES_PER_S + txn.key_count() / _KEYS_PER_S
         began = time.monotonic()
-        failure = "Too many calls are waiting for it."
+        failure, was_hasty = "Too many calls are waiting for it.", False
         while True:
             async with self._slots:
                 async with self._choosing:
                     member = self._member
-                if (waited_s := time.monotonic() - began) > _RETRY_FOR_S + 2 * work_s:
+                if (waited_s := time.monotonic() - began) > _RETRY_FOR_S + 2 * work_s and not was_hasty:
                     raise unavailable(f"The ledger cannot be reached. {failure}")
+                # A slow ledger always gets a long attempt, however the time before it was spent.
+                was_hasty = (patience_s := self._patience_s(waited_s)) < _LONG_ATTEMPT_S
                 request = Request(caller=self._caller, floor=self._mark.stamp, round=self._round, txn=txn)
                 try:
-                    reply = await self._attempt(member, request, self._patience_s(waited_s) + work_s)
+                    reply = await self._attempt(member, request, patience_s + work_s)
                 except Problem as problem:
                     self._raise_if_final(problem)
                     await self._give_up(member, request)

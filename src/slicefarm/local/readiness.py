@@ -40,7 +40,10 @@ def wait_until_whole(config: ClusterConfig, patience_s: float) -> None:
         if lacking := _ledgers_lacking(config, access) or _lacking(config, access, [], repaired=True):
             steady_since = time.monotonic()
             if steady_since - began > patience_s:
-                raise unavailable(f"After {patience_s:g} s the cluster still waits for {lacking}.")
+                # Without a leader nobody would say which stores are down as well.
+                silent = ", ".join(store.name for store in config.stores if not _listens(store))
+                also = f" There is no answer from {silent}." if silent else ""
+                raise unavailable(f"After {patience_s:g} s the cluster still waits for {lacking}.{also}")
         time.sleep(0.1)
 
 

@@ -422,3 +422,12 @@ The fault runs send one right file to one right name.
 - Cause: the copy had the same scan ids, and remembered the same archive.
 - Fix: `up` tells its last place from the configuration, and refuses while the original there uses that archive.
 - Test: `test_a_copy_cannot_erase_the_archived_scans_of_its_original_which_can_still_move`.
+
+## Found on separate machines
+
+### Archiving took 129 s through six takeovers
+- Symptom: `slicefarm archive` passed the check's limit of 120 s, on a WebDAV mount. Earlier runs had taken 80 to 85 s.
+- Cause: every new leader had each blob read twice, by a writer and by a checker. That took longer than the gaps between the faults.
+- Fix: blobs that are there already go straight to the check. Progress is still not kept in the ledger, so takeovers that come
+  faster than one reading of the scan hold its archiving up.
+- Test: `coordinator/test_archiver.py`

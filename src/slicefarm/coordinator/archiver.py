@@ -1,7 +1,7 @@
 """Moves ended scans to the archive, a round at a time, in their turns to be audited.
 
 The order keeps it safe: write every blob, check it from another machine, see that all are still there, settle that in
-the ledger, and only then let the auditor free the stores. A new leader starts again, and finds most blobs in place.
+the ledger, and only then let the auditor free the stores. A new leader checks again what it finds in place.
 """
 
 import asyncio
@@ -26,6 +26,8 @@ class Archiver:
         self._term, self._farm, self._stores = term, term.farm, stores
         self._checked: dict[str, set[str]] = {}
         """The slots that are safe in the archive, for each scan that is on its way there."""
+        self._inherited: dict[str, set[str]] = {}
+        """The blobs that an earlier leader left there. They go straight to the check, or each would be read twice."""
 
     async def take_a_round(self, scan: Scan) -> bool:
         """For a scan whose records are all known. Returns whether it got any further."""
@@ -45,20 +47,27 @@ class Archiver:
 
     def forget(self, scan_id: str) -> None:
         self._checked.pop(scan_id, None)
+        self._inherited.pop(scan_id, None)
         self._farm.archive_troubles.pop(scan_id, None)
 
     async def _copy_some(self, scan: Scan, checked: set[str]) -> None:
         left = {slot: record for slot, record in scan.records.items() if slot not in checked}
         stores = {name: self._stores.nodes[name] for name in self._term.running_tier()}
         failure = unavailable("What is left has no copy in the tier just now, or no second machine can check it.")
+        if scan.id not in self._inherited:
+            self._inherited[scan.id] = set(await self._stores.list_archived_blobs(next(iter(stores)), scan.id))
+        inherited = self._inherited[scan.id]
 
         async def copy(batch: Batch) -> None:
             nonlocal failure
             slots = {blob_name(slot, left[slot].digest): slot for slot in batch.slots}
-            request = ArchiveRequest(scan.id, list(slots))
+            unwritten = [blob for blob in slots if blob not in inherited]
             try:
-                await self._stores.write_to_archive(batch.writer, request)
-                checked.update(slots[blob] for blob in await self._stores.check_archive(batch.checker, request))
+                await self._stores.write_to_archive(batch.writer, ArchiveRequest(scan.id, unwritten))
+                sound = await self._stores.check_archive(batch.checker, ArchiveRequest(scan.id, list(slots)))
+                checked.update(slots[blob] for blob in sound)
+                # A check may run out of time, so only the blobs up to its last answer are known to have been tried.
+                inherited.difference_update(list(slots)[: list(slots).index(sound[-1]) + 1] if sound else slots)
                 failure = unavailable(
                     f"{batch.checker} does not find what {batch.writer} was to write. Is archive_dir mounted on both?"
                 )

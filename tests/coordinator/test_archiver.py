@@ -1,0 +1,41 @@
+"""A new leader carries on with a scan that is partly in the archive."""
+
+from types import SimpleNamespace
+
+from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION
+from slicefarm.coordinator.archiver import Archiver
+from slicefarm.model.records import blob_name
+from tests.coordinator.stage import Stage, settings
+
+
+class SlowArchive:
+    """Has time to check two blobs a request."""
+
+    def __init__(self, config, sound, damaged):
+        self.nodes = {store.name: store for store in config.stores}
+        self.sound, self.damaged, self.asked_to_write = set(sound), set(damaged), set()
+
+    async def list_archived_blobs(self, *_):
+        return self.sound | self.damaged
+
+    async def write_to_archive(self, _, request):
+        self.asked_to_write.update(request.blobs)
+        self.sound.update(request.blobs, [ARCHIVE_DESCRIPTION] if request.description else [])
+
+    async def check_archive(self, _, request):
+        return [blob for blob in request.blobs if blob in self.sound][:2]
+
+
+async def test_only_what_is_missing_or_damaged_is_written_again():
+    stage = Stage(archive_dir="/archive")
+    stage.finish(scan := stage.accept("g/a", settings(rows=8, columns=64, angles=40)))
+    stage.farm.archiving_requested(scan)
+    blobs = [blob_name(slot, record.digest) for slot, record in scan.records.items()]
+    damaged, missing = {blobs[3], blobs[20]}, set(blobs[40:])
+    archive = SlowArchive(stage.config, set(blobs) - damaged - missing, damaged)
+    archiver = Archiver(SimpleNamespace(farm=stage.farm, running_tier=lambda: list(archive.nodes)), archive)
+    for _ in range(200):
+        if scan.header.archive != "done":
+            await archiver.take_a_round(scan)
+    assert scan.header.archive == "done"
+    assert archive.asked_to_write == damaged | missing

@@ -321,7 +321,8 @@ Each was shown by its test before it was fixed. None was seen on a running clust
 - Symptom: the worst tail of a period reached 4.5 s, and the median crept up.
 - Cause: the checker's full garbage collections walk its whole history. The longest pause between two of its requests grew
   from 0.15 s in the first period to 2.5 s.
-- Fix: it freezes its heap at each period.
+- Fix: it freezes its heap at each period. Tails then stayed level through 41 periods.
+- Tried and withdrawn: judging a long run's memory only once the caches are full. A review showed that this hid large leaks.
 
 ### An acknowledged frame was lost after a power loss and a flipped bit
 - Found by: running seed 2 many times over, after one such run had failed in a comparison and left no record.

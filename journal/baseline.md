@@ -7,7 +7,8 @@ already staged and computed during the scan, with the float back-projection. It 
 ## Full size, on separate machines
 
 `python -m benchmarks.machines` under `tier`, in turn with the current code: the figures are in `docs/performance.md`.
-The first version was already at the link's floor for this case, and later work could shorten it by only 0.4 s. The gains
+The first version was already at the link's floor for this case, and later work could shorten it by only 0.4 s on quick machines: 24.2, 24.2 and
+23.9 s against 23.5, 23.8 and 23.6. On slow ones it falls behind, and repeats up to 93% of its work. The gains
 since are in acknowledgements, the first look, CPU, the cold tail and faults. A single early run, on four-core workers, had
 given 23.7 s and a first look of 1.7 s, and so hid how much its first look varies.
 

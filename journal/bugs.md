@@ -432,3 +432,13 @@ The fault runs send one right file to one right name.
 - Fix: blobs that are there already go straight to the check. Progress is still not kept in the ledger, so takeovers that come
   faster than one reading of the scan hold its archiving up.
 - Test: `coordinator/test_archiver.py`
+
+### Open: a read of 5.27 s under `nodes`
+- Symptom: one read of a published slice, while the three workers' machines were cut off, 7 s after a store of the tier was emptied.
+- Seen: many requests to both coordinators were slow then. The run before it had 3.70 s at the same point.
+
+## Open: a slow read on two saturated cores
+- Symptom: `tests/checker/test_fault_runs.py`, seed 2, read a slice in 5.02 s against 5, with the suite held to two cores.
+- Seen: a campaign kept the machine's other cores at a load of 88. A status took 0.8 s even before the fault, so the reader's
+  attempts of 1 s had been failing for 2.7 s by then. The ledger answered again 2 s into the fault.
+- Not fixed, and not tried on two cores of an idle machine.

@@ -442,3 +442,4 @@ The fault runs send one right file to one right name.
 - Seen: a campaign kept the machine's other cores at a load of 88. A status took 0.8 s even before the fault, so the reader's
   attempts of 1 s had been failing for 2.7 s by then. The ledger answered again 2 s into the fault.
 - Not fixed, and not tried on two cores of an idle machine.
+- The other 2,264 tests passed in that run, which took 40 minutes and 16.4 GB at most under a limit of 24 GiB.

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from slicefarm import AsyncClient, Problem
 from slicefarm.client.reuse import Reuse
 from slicefarm.detector import submission
-from slicefarm.detector.joining import frames_of
+from slicefarm.detector.schedule import frames_of
 from slicefarm.detector.submission import send_file
 from slicefarm.model.scan import MAX_DEADLINE_S
 from slicefarm.sources.source import read_frame

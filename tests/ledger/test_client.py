@@ -1,6 +1,7 @@
 """Which member a caller turns to, with stand-ins for the members."""
 
 import asyncio
+import contextlib
 
 import aiohttp
 import pytest
@@ -12,6 +13,14 @@ from slicefarm.ledger.mark import Mark
 from slicefarm.ledger.protocol import Applied
 from slicefarm.model.errors import Problem
 from slicefarm.net.server import message_response
+
+
+@contextlib.asynccontextmanager
+async def caller_of(member, names):
+    app = web.Application()
+    app.router.add_route("*", "/{name}/{path}", member)
+    async with TestServer(app) as server, aiohttp.ClientSession() as session:
+        yield Ledger(session, [str(server.make_url(f"/{name}")) for name in names], "caller", Mark())
 
 
 @pytest.mark.parametrize("silent", ["a", "b", "c"])
@@ -28,10 +37,7 @@ async def test_no_retry_is_spent_on_a_silent_member_while_the_others_elect_a_lea
             return web.Response(status=503)
         return message_response(Applied(1, True, {"key": b"value"}))
 
-    app = web.Application()
-    app.router.add_route("*", "/{name}/{path}", member)
-    async with TestServer(app) as server, aiohttp.ClientSession() as session:
-        ledger = Ledger(session, [str(server.make_url(f"/{name}")) for name in "abc"], "caller", Mark())
+    async with caller_of(member, "abc") as ledger:
         assert (await ledger.transact(read=["key"])).values == {"key": b"value"}
     assert set(attempts[1:]) == set("abc") - {silent}
 
@@ -43,10 +49,7 @@ async def test_a_call_fails_after_a_few_pings_when_every_member_is_silent():
         pings.extend([request.path] * request.path.endswith("ping"))
         await asyncio.Event().wait()
 
-    app = web.Application()
-    app.router.add_route("*", "/{name}/{path}", member)
-    async with TestServer(app) as server, aiohttp.ClientSession() as session:
-        ledger = Ledger(session, [str(server.make_url(f"/{name}")) for name in "abcde"], "caller", Mark())
+    async with caller_of(member, "abcde") as ledger:
         with pytest.raises(Problem, match="cannot be reached"):
             await ledger.transact(read=["key"])
     assert len(pings) <= 12
@@ -61,8 +64,5 @@ async def test_a_slow_ledger_gets_a_long_attempt_even_if_the_time_went_on_pings(
         await asyncio.sleep(0.6)
         return message_response(Applied(1, True, {}))
 
-    app = web.Application()
-    app.router.add_route("*", "/{name}/{path}", member)
-    async with TestServer(app) as server, aiohttp.ClientSession() as session:
-        ledger = Ledger(session, [str(server.make_url(f"/{name}")) for name in "abc"], "caller", Mark())
+    async with caller_of(member, "abc") as ledger:
         assert (await ledger.transact()).succeeded

@@ -4,19 +4,14 @@ import asyncio
 import logging
 
 from slicefarm.client import AsyncClient
+from slicefarm.detector.schedule import Frame, frames_of
 from slicefarm.model.errors import Problem
-from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
+from slicefarm.model.scan import ScanSettings
 
 log = logging.getLogger(__name__)
 
-Frame = tuple[FrameKind, int]
-
 _QUIET_S = 2.5  # A status may trail acknowledgements by 2 s.
 _ASKED_AT_ONCE = 64
-
-
-def frames_of(settings: ScanSettings) -> list[Frame]:
-    return [(kind, index) for kind in FRAME_KINDS for index in range(settings.count(kind))]
 
 
 async def until_quiet(client: AsyncClient, scan: str) -> None:

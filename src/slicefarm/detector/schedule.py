@@ -6,6 +6,8 @@ from typing import NamedTuple
 from slicefarm.model.errors import invalid
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
 
+Frame = tuple[FrameKind, int]
+
 
 class Exposure(NamedTuple):
     kind: FrameKind
@@ -26,10 +28,14 @@ class Share:
             raise invalid(f"There is no number {self.number} among {self.count}. Numbers start at 0.")
 
 
+def frames_of(settings: ScanSettings, kinds: tuple[FrameKind, ...] = FRAME_KINDS) -> list[Frame]:
+    return [(kind, index) for kind in kinds for index in range(settings.count(kind))]
+
+
 def schedule(settings: ScanSettings, share: Share, flats_last: bool = False) -> list[Exposure]:
     """The scan's k-th frame is due at k / fps, and senders take frames in turn."""
     kinds: tuple[FrameKind, ...] = ("darks", "projections", "flats") if flats_last else FRAME_KINDS
-    frames = [(kind, index) for kind in kinds for index in range(settings.count(kind))]
+    frames = frames_of(settings, kinds)
     exposures = [Exposure(kind, index, k / settings.fps) for k, (kind, index) in enumerate(frames)]
     return exposures[share.number :: share.count]
 

@@ -20,8 +20,8 @@ import msgspec
 
 from slicefarm.client import AsyncClient
 from slicefarm.client.reuse import Reuse
-from slicefarm.detector.joining import Frame, frames_of, saved_frames, until_quiet
-from slicefarm.detector.schedule import Exposure
+from slicefarm.detector.joining import saved_frames, until_quiet
+from slicefarm.detector.schedule import Exposure, Frame, frames_of
 from slicefarm.detector.stream import stream
 from slicefarm.model.errors import Problem
 from slicefarm.model.scan import FRAME_KINDS, MAX_DEADLINE_S

@@ -31,6 +31,14 @@ dark, so the counts explain nothing. Taking the first 91 lines gives wrong angle
 the list has only one reading: with the repeats dropped, exactly 91 remain. That is the rule, and it holds only for an
 exact match. The angles then equal those of the same scan in NXtomo.
 
+## Refusals that stay
+
+| Input | Why it has two readings |
+|---|---|
+| Numbers 0 to 999 with a gap, and one angle a file in even steps | A wrapped counter gives exactly this, and so does one that skipped. Only angles that jump with the numbers rule a wrap out. Padding to four digits does not, since it need not be the counter's width |
+| `s_007_25deg` beside other angles that do not ascend | Three digits are how angles are padded too, so this may be 7.25 degrees from another zero |
+| 0 to 5 without units, even in steps of 0.1 | As radians it is a usable scan of 286 degrees, and scripts do step by 0.1 radians |
+
 ## Pixel types
 
 Widening everything to a common type turned the pin's TIFFs into float32, because its flat is stored so, although it holds

@@ -1,5 +1,7 @@
 """What the steps in a list of angles show, whatever their unit."""
 
+from collections.abc import Sequence
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -15,6 +17,15 @@ def is_even(values: Degrees) -> bool:
     with np.errstate(all="ignore"):
         steps = np.diff(values)
         return len(steps) > 1 and bool(np.ptp(steps) < np.abs(steps).min() / 2)
+
+
+def keep_pace(values: Degrees, numbers: Sequence[int]) -> bool:
+    """Whether there is one angle for each frame number, and the stage turned by one step for each count."""
+    if len(values) != len(numbers) or not (np.abs(values) <= LARGEST_DEG).all():
+        return False
+    line = np.polyfit(numbers, values, 1)
+    step = abs(line[0]) * np.diff(numbers).min()
+    return bool(np.abs(np.polyval(line, numbers) - values).max() < step / 2)
 
 
 def while_moving(values: Degrees) -> Indexes:

@@ -7,13 +7,13 @@ two readings, the user is asked.
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.sources.files import angle_units, named_angles
-from slicefarm.sources.files.angle_steps import LARGEST_DEG, Degrees, Indexes, is_even, while_moving
+from slicefarm.sources.files.angle_steps import LARGEST_DEG, Degrees, Indexes, is_even, keep_pace, while_moving
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import AngleList, Contents, FrameIds, Rotation, listed, runs
 
@@ -83,6 +83,8 @@ def _from_list(
     if (named := named_angles.match(angles, given, contents, stored)) is not None:
         values, own = named
         return _Plan(_in_degrees(angles, values[own], written, contents, choices), own, len(values))
+    if ids and ids.may_wrap and keep_pace(values, ids.projections):  # After a wrap, the angles would not jump too.
+        ids = replace(ids, may_wrap=False)
     places = _places(ids, stored, len(values))
     gaps = places is None or places[-1] >= stored
     if written[-1] < len(values) <= stored:
@@ -154,8 +156,8 @@ def _places(ids: FrameIds | None, stored: int, planned: int | None) -> Indexes |
         before, after = ids.projections[int(steps.argmax()) :][:2]
         raise invalid(
             f"The files' numbers jump from {before} to {after}. If the scan began at {after} and its counter wrapped "
-            f"to {ids.projections[0]}, rename the files in the order taken. If frames were lost, give all "
-            f"{whole} planned angles with --angles."
+            f"to {ids.projections[0]}, or only numbers were skipped, renumber the projections in the order taken, "
+            f"without a gap. If frames were lost, give all {whole} planned angles with --angles, and no --angle-range."
         )
     others = np.unique(ids.others)
     if np.isin(others, ids.projections).any():  # Then each kind has a counter of its own.

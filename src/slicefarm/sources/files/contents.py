@@ -92,6 +92,10 @@ class NameField:
     says_degrees: bool
     leads: bool
     """Whether the files are in its order."""
+    suffixes: Sequence[int] = ()
+    """If it may also be a counter and then whole degrees, as `0007_25deg` may: those degrees."""
+    counter_digits: int = 0
+    """The fewest digits that such a counter is written with."""
 
 
 class Contents:

@@ -6,9 +6,14 @@ import numpy as np
 
 from slicefarm.model.errors import invalid
 from slicefarm.sources.files.angle_steps import LARGEST_DEG, Degrees, Indexes, while_moving
+from slicefarm.sources.files.choices import AngleUnits
 from slicefarm.sources.files.contents import AngleList, Contents, NameField
 
 NOTE = "The files are named by their angles, so each has the angle in its name, whatever their order."
+_COUNTER_DIGITS = 4
+"""An angle needs only three before its point."""
+_TELLING_SPAN_DEG = 8
+"""Suffixes that span less may be a stage's jitter, and resemble a list in radians by chance."""
 
 
 def match(angles: AngleList, given: bool, contents: Contents, stored: int) -> tuple[Degrees, Indexes] | None:
@@ -21,6 +26,8 @@ def match(angles: AngleList, given: bool, contents: Contents, stored: int) -> tu
         return None
     moving = values[while_moving(values)] if len(values) > stored else values
     planned = moving[np.sort(np.unique(moving, return_index=True)[1])]
+    if any(_lists_suffixes(field, moving) for field in fields):
+        fields = [field for field in fields if not field.suffixes]
     places = _first_match(fields, planned, angles.name, given)
     if places is None:
         contents.notes += _taken_in_order(fields, planned, angles.name, given)
@@ -38,6 +45,19 @@ def run_backwards(fields: Sequence[NameField], ends: tuple[float, float]) -> boo
         max(abs(field.values[0] - ends[1]), abs(field.values[-1] - ends[0])) <= _tolerance(field, np.sort(field.values))
         for field in filter(_is_marked, fields)
     )
+
+
+def units(fields: Sequence[NameField], values: Degrees) -> AngleUnits | None:
+    """The unit in which these angles, one for each file, are those that the names give in degrees."""
+    readings: dict[AngleUnits, Degrees] = {"degrees": values, "radians": np.degrees(values)}
+    fitting = {
+        unit
+        for field in fields
+        if field.says_degrees and len(field.values) == len(values)
+        for unit, degrees in readings.items()
+        if np.abs(degrees - field.values).max() <= _tolerance(field, np.sort(degrees))
+    }
+    return fitting.pop() if len(fitting) == 1 else None
 
 
 def _first_match(fields: Sequence[NameField], planned: Degrees, name: str, given: bool) -> Indexes | None:
@@ -60,10 +80,10 @@ def _taken_in_order(fields: Sequence[NameField], planned: Degrees, name: str, gi
     if _ascends(planned):
         return []
     leading = [field for field in fields if field.leads]
-    if not given and any(field.says_degrees for field in leading):
+    if not given and any(field.says_degrees and not _is_labelled_counter(field) for field in leading):
         raise invalid(
-            f"The files are named by angles, but not by those in {name}, so their order is unknown. List "
-            f"the angles from the lowest name to the highest, and confirm that with --angles {name}."
+            f"The files seem to be named by angles, but not by those in {name}, so their order is unknown. List "
+            f"the angles from the lowest name to the highest, if they are not yet, and confirm with --angles {name}."
         )
     if any(field.says_degrees or _places(field, planned) is not None for field in leading):
         return [f"The numbers in the names are taken as a counter, so the lowest has the first angle in {name}."]
@@ -98,6 +118,24 @@ def _is_marked(field: NameField) -> bool:
     return field.says_degrees or field.decimals > 0 or min(field.values) < 0
 
 
+def _lists_suffixes(field: NameField, angles: Degrees) -> bool:
+    """Whether, line by line, the list has the 25 of `0007_25deg`, which may be rounded or cut off."""
+    if len(field.suffixes) != len(angles) or np.ptp(field.suffixes) < _TELLING_SPAN_DEG:
+        return False
+    return any(np.abs(degrees - field.suffixes).max() <= 1 for degrees in (angles, np.degrees(angles)))
+
+
+def _may_be_label(field: NameField) -> bool:
+    """Whether every name has the same `_25deg`, which may be a temperature or a tilt."""
+    return len(set(field.suffixes)) == 1 and field.suffixes[0] != 0
+
+
+def _is_labelled_counter(field: NameField) -> bool:
+    return _may_be_label(field) and field.counter_digits >= _COUNTER_DIGITS
+
+
 def _tolerance(field: NameField, ascending: Degrees) -> float:
     """A name is rounded, and a list may hold what the stage read back."""
+    if _may_be_label(field):  # A list of whole degrees must not match, or it would match the bare counter too.
+        return abs(field.values[0] - round(field.values[0])) / 2
     return max(0.501 * 10.0**-field.decimals, float(np.median(np.diff(ascending))) / 4)

@@ -5,6 +5,7 @@ import re
 import statistics
 from collections import defaultdict
 from collections.abc import Sequence
+from dataclasses import replace
 from pathlib import PurePath
 from typing import NamedTuple
 
@@ -24,6 +25,7 @@ _MIDNIGHT = 235_960
 """Of a clock that is written as HHMMSS."""
 _PERIODS = sorted([*(10**digits for digits in range(2, 7)), *(2**bits for bits in range(8, 20)), _MIDNIGHT])
 _DECIMAL_MARK = re.compile(r"(?<=[0-9])[p,](?=[0-9])|_(?<=[0-9]_)(?=[0-9]{1,2}deg)")
+_COUNTER_AND_DEGREES = re.compile(r"([0-9]+)_(-?[0-9]+)deg")
 _SAYS_DEGREES = re.compile(r"[ _]?(deg(ree)?s?(?![a-z])|°)", re.I)
 
 
@@ -113,12 +115,21 @@ def fields(names: Sequence[PurePath]) -> list[NameField]:
                 decimals = max(len(text.partition(".")[2]) for text in texts)
                 found.append(NameField(values, decimals, bool(_SAYS_DEGREES.match(after[0])), leads))
             leads = leads and len(set(values)) == 1
-    return found
+    return [_with_suffixes(field, names) if field.says_degrees else field for field in found]
 
 
 def last_number(name: PurePath) -> int | None:
     numbers = _DIGITS.findall(name.stem)
     return int(numbers[-1]) if numbers and int(numbers[-1]) < _LARGEST_COUNTER else None
+
+
+def _with_suffixes(field: NameField, names: Sequence[PurePath]) -> NameField:
+    """Adds the other reading of `0007_25deg`, if the field reads it as 7.25 and the 7 counts in steps of 1."""
+    pairs = [pair for name in names if (pair := _COUNTER_AND_DEGREES.search(name.stem))]
+    counts = [int(pair[1]) for pair in pairs]
+    if counts != list(map(int, field.values)) or min(b - a for a, b in itertools.pairwise(sorted(counts))) != 1:
+        return field
+    return replace(field, suffixes=[int(pair[2]) for pair in pairs], counter_digits=min(len(pair[1]) for pair in pairs))
 
 
 def _numbers(series: Sequence[PurePath]) -> list[list[float]]:

@@ -2,12 +2,17 @@
 
 import asyncio
 import contextlib
+import io
+import mmap
+import os
 import random
+import re
 
 import pytest
 
 from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.etcd import gateway as etcd
+from slicefarm.ledger.etcd import revisions
 from slicefarm.ledger.etcd.bolt import BoltFile
 from slicefarm.ledger.etcd.disk import Disk
 from slicefarm.ledger.etcd.layout import TICK, sealed_put
@@ -37,7 +42,7 @@ async def churn(gateway, rng, commits, most_keys, sizes):
 
 
 def history(content):
-    texts = ((name, _fields(message)[0]) for name, message in BoltFile(content).bucket(b"key"))
+    texts = ((name, _fields(message)[0]) for name, message in BoltFile(io.BytesIO(content)).bucket(b"key"))
     return [(name, found.get(_KEY), found.get(_VALUE)) for name, found in texts]
 
 
@@ -75,3 +80,38 @@ async def test_no_flipped_bit_changes_a_record_or_a_deletion_unnoticed(tmp_path)
             file.seek(at)
             file.write(sound[at : at + 1])
     assert refused > 100
+
+
+@pytest.fixture
+async def database(tmp_path):
+    """Sound, and with all that was written in the file itself."""
+    disk = Disk(tmp_path)
+    async with lone_etcd(disk) as gateway:
+        revision = await churn(gateway, random.Random(1), 70, 2, sizes=[100])
+        await gateway._post("kv/compaction", {"revision": revision - 60, "physical": True}, dict)
+    check_database(disk.database)
+    return disk.database
+
+
+async def test_a_flipped_bit_cannot_have_half_of_the_log_applied_again_so_that_the_copy_looks_newest(database):
+    content = bytearray(database.read_bytes())
+    for found in re.finditer(b"consistent_index", bytes(content)):
+        content[found.end() + 7] &= ~64
+    database.write_bytes(content)
+    with pytest.raises(DamagedError, match="place in the log"):
+        check_database(database)
+
+
+async def test_a_page_that_the_disk_cannot_give_is_damage_and_does_not_kill_the_node(database, monkeypatch):
+    """To a process that maps the file, a page beyond its end is like a bad sector: SIGBUS."""
+    monkeypatch.setattr(revisions, "unseal", lambda *_: os.truncate(database, 0))
+    with pytest.raises(DamagedError):
+        check_database(database)
+
+
+async def test_a_sound_file_passes_on_a_machine_with_larger_pages(database, monkeypatch):
+    expected = history(database.read_bytes())
+    monkeypatch.setattr(mmap, "PAGESIZE", 1 << 16)
+    os.truncate(database, len(database.read_bytes().rstrip(b"\0")) + 2 * 4096)  # Without the room to grow.
+    check_database(database)
+    assert history(database.read_bytes()) == expected

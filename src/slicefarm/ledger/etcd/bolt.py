@@ -2,8 +2,10 @@
 
 import functools
 import mmap
+import os
 import struct
 from collections.abc import Iterator
+from typing import BinaryIO
 
 from slicefarm.ledger.checksums import DamagedError
 
@@ -16,35 +18,45 @@ _LEAF_ELEMENT, _BRANCH_ELEMENT = struct.Struct("<4xIII"), struct.Struct("<IIQ")
 _BUCKET = struct.Struct("<Q8x")
 _BRANCH, _LEAF = 1, 2
 
-Content = bytes | mmap.mmap
 Entries = Iterator[tuple[bytes, bytes]]
 
 
 class BoltFile:
-    """Damage raises `DamagedError`, or `struct.error` or `RecursionError` if it leads nowhere."""
+    """Damage raises `DamagedError`, or `struct.error` or `RecursionError` if it leads nowhere.
 
-    def __init__(self, content: Content) -> None:
-        headers = [header for at in (0, mmap.PAGESIZE) if (header := _header(content, at + _PAGE.size))]
-        require(bool(headers), "Neither header passes its checksum")
-        self._content, (_, self._page_bytes, root) = content, max(headers)
+    The file is read, not mapped, so that a bad sector raises `OSError` and does not kill the process.
+    """
+
+    def __init__(self, file: BinaryIO) -> None:
+        self._file, self._file_bytes = file, file.seek(0, os.SEEK_END)
+        first = _header(self._read(0, _PAGE.size + _HEADER.size))
+        second = _header(self._read(first[1] if first else mmap.PAGESIZE, _PAGE.size + _HEADER.size))
+        require(bool(first or second), "Neither header passes its checksum")
+        _, self._page_bytes, root = max(filter(None, (first, second)))
         self._buckets = dict(self._below(root))
 
     def bucket(self, name: bytes) -> Entries:
         """In the order of the keys. A small bucket has its page within its own entry."""
         require(name in self._buckets, f"It has no bucket {name!r}")
         (root,) = _BUCKET.unpack_from(entry := self._buckets[name])
-        return self._below(root) if root else self._entries(entry, _BUCKET.size)
+        return self._below(root) if root else self._entries(entry[_BUCKET.size :])
+
+    def _read(self, at: int, size: int) -> bytes:
+        require(at + size <= self._file_bytes, "A page lies beyond its end")
+        self._file.seek(at)
+        return self._file.read(size)
 
     def _below(self, page: int) -> Entries:
         at = page * self._page_bytes
-        require(at < len(self._content) and _PAGE.unpack_from(self._content, at)[0] == page, f"Page {page} is lost")
-        return self._entries(self._content, at)
+        number, _, _, further = _PAGE.unpack(self._read(at, _PAGE.size))
+        require(number == page, f"Page {page} is lost")
+        return self._entries(self._read(at, (1 + further) * self._page_bytes))
 
-    def _entries(self, content: Content, at: int) -> Entries:
+    def _entries(self, content: bytes) -> Entries:
         """bbolt packs keys and values right behind the elements, so a wrong count, place or size shows as a gap."""
-        _, kind, count, _ = _PAGE.unpack_from(content, at)
+        _, kind, count, _ = _PAGE.unpack_from(content)
         require(kind == _LEAF or (kind == _BRANCH and count > 0), "A page is of no known kind")
-        element, first, last = _LEAF_ELEMENT if kind == _LEAF else _BRANCH_ELEMENT, at + _PAGE.size, b""
+        element, first, last = _LEAF_ELEMENT if kind == _LEAF else _BRANCH_ELEMENT, _PAGE.size, b""
         cursor = first + count * element.size
         for place in range(first, cursor, element.size):
             offset, key_bytes, rest = element.unpack_from(content, place)
@@ -65,8 +77,8 @@ def require(condition: bool, otherwise: str) -> None:
         raise DamagedError(f"etcd's database is damaged. {otherwise}.")
 
 
-def _header(content: Content, at: int) -> tuple[int, int, int] | None:
-    page_bytes, root, transaction, checksum = _HEADER.unpack_from(content, at)
-    covered = content[at : at + _HEADER.size - 8]
+def _header(page: bytes) -> tuple[int, int, int] | None:
+    page_bytes, root, transaction, checksum = _HEADER.unpack_from(page, _PAGE.size)
+    covered = page[_PAGE.size : -8]
     fnv_1a = functools.reduce(lambda sum_, byte: (sum_ ^ byte) * 0x100000001B3 % 2**64, covered, 0xCBF29CE484222325)
     return (transaction, page_bytes, root) if fnv_1a == checksum else None

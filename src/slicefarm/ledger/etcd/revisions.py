@@ -4,7 +4,6 @@ etcd rebuilds its index from these entries, and passes over any that it cannot p
 record, or a deletion, where no read through etcd would meet a wrong checksum.
 """
 
-import mmap
 import struct
 from pathlib import Path
 
@@ -19,18 +18,19 @@ _KEY, _CREATED, _MODIFIED, _VERSION, _VALUE = 0x0A, 0x10, 0x18, 0x20, 0x2A
 
 
 def check_database(path: Path) -> None:
-    """Raises `DamagedError`. Without a database, etcd makes one from its log, which has checksums."""
+    """Raises `DamagedError` or `OSError`. Without a database, etcd makes one from its log, which has checksums."""
     if path.exists() and path.stat().st_size:
-        with path.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as content:
+        with path.open("rb") as file:
             try:
-                _check_history(BoltFile(content))
+                _check_history(BoltFile(file))
             except (struct.error, IndexError, RecursionError) as error:
                 raise DamagedError(f"etcd's database is damaged: {error}.") from error
 
 
 def _check_history(database: BoltFile) -> None:
     """Up to the last compaction there are gaps. After it, every change is there."""
-    scheduled = dict(database.bucket(b"meta")).get(b"scheduledCompactRev")
+    meta = dict(database.bucket(b"meta"))
+    scheduled = meta.get(b"scheduledCompactRev")
     compacted = _REVISION.unpack(scheduled)[0] if scheduled else 1
     versions, last = dict[bytes, int](), (compacted, 0)
     for name, message in database.bucket(b"key"):
@@ -49,6 +49,9 @@ def _check_history(database: BoltFile) -> None:
             require(versions[key] == version_before + 1 or not is_recent, f"A change of {key[:200]!r} is lost")
             require(numbers.get(_MODIFIED) == revision, f"{key[:200]!r} is under another revision than its own")
             unseal(key, texts.get(_VALUE, b""))
+    # Each revision after the first took an entry of the log. etcd would apply again all that follow this one.
+    applied = int.from_bytes(meta.get(b"consistent_index", b""))
+    require(applied >= last[0] - 1, "Its place in the log is before its last change")
 
 
 def _fields(message: bytes) -> tuple[dict[int, bytes], dict[int, int]]:

@@ -81,8 +81,10 @@ def _open(data_dir: Path) -> sqlite3.Connection:
             else:
                 _audit(database)
             on_failure.pop_all()
-    except (OSError, sqlite3.Error, DamagedError) as error:
-        cause = str(error).rstrip(".")
+    except (OSError, sqlite3.Error, DamagedError, UnicodeDecodeError) as error:
+        # SQLite's message quotes a damaged schema, which need not be text any more.
+        message = error.object.decode(errors="replace") if isinstance(error, UnicodeDecodeError) else str(error)
+        cause = message.rstrip(".")
         raise invalid(f"Cannot use the ledger {path}: {cause}. Make room on its disk, or restore it.") from error
     return database
 
@@ -93,6 +95,10 @@ def _audit(database: sqlite3.Connection) -> None:
         if not (isinstance(key, bytes) and isinstance(sealed, bytes)):
             raise DamagedError("A record is of the wrong type.")
         unseal(key, sealed)
+    # Only a request meets a damaged name of a column, or a header that forbids writing.
+    database.execute("BEGIN IMMEDIATE")
+    _answer(database, Request(caller="", floor=0, round=0, txn=Txn(read=["any"])))
+    database.execute("ROLLBACK")
 
 
 def _commit(database: sqlite3.Connection, requests: list[Request]) -> list[Reply | Problem]:

@@ -50,6 +50,13 @@ def test_the_same_degrees_after_every_count_are_a_label(tmp_path, angles, label)
     assert "taken as a counter" in scan.notes
 
 
+@pytest.mark.parametrize("confirmed", [False, True])
+def test_a_label_of_zero_degrees_is_refused_if_the_order_depends_on_it(tmp_path, confirmed):
+    with pytest.raises(Problem, match="ascending order"):
+        read(tmp_path, "s_{:04}_0deg.tif", range(36), DOWN, confirmed=confirmed)
+    np.testing.assert_allclose(read(tmp_path, "s_{:04}_0deg.tif", range(36), UP, confirmed=confirmed)[1], UP)
+
+
 def test_a_label_does_not_turn_a_range_round(tmp_path):
     np.testing.assert_allclose(read(tmp_path, "s_{:04}_25deg.tif", range(36), angle_range=(35, 0))[1], DOWN)
 
@@ -61,7 +68,7 @@ def test_a_counter_may_be_followed_by_its_angle_in_whole_degrees(tmp_path, angle
     np.testing.assert_allclose(read(tmp_path, "s_{}deg.tif", names, angles)[1], angles)
 
 
-@pytest.mark.parametrize(("decimals", "angles"), [("25", DOWN + 0.25), ("25", DOWN + 0.27), ("00", DOWN + 0.02)])
+@pytest.mark.parametrize(("decimals", "angles"), [("25", DOWN + 0.25), ("25", DOWN + 0.27)])
 def test_padded_names_that_are_the_listed_angles_still_get_those(tmp_path, decimals, angles):
     np.testing.assert_allclose(read(tmp_path, f"s_{{:04}}_{decimals}deg.tif", range(35, -1, -1), angles)[1], angles)
 

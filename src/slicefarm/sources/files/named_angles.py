@@ -65,6 +65,11 @@ def _first_match(fields: Sequence[NameField], planned: Degrees, name: str, given
     for field in sorted(filter(_may_be_angles, fields), key=_is_marked, reverse=True):
         if (places := _places(field, planned)) is None:
             continue
+        if set(field.suffixes) == {0} and field.counter_digits >= _COUNTER_DIGITS and not _ascends(places):
+            raise invalid(
+                f"A name like 0007_00deg may mean 7 degrees, or file 7 with a label. If the names are the angles, "
+                f"list those in {name} in ascending order. If they count, rename the files without the label."
+            )
         if _is_marked(field) or _ascends(places):
             return places
         if not given:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 
 import aiohttp
 import pytest
@@ -11,16 +12,29 @@ from aiohttp.test_utils import TestServer
 from slicefarm.ledger.client import Ledger
 from slicefarm.ledger.mark import Mark
 from slicefarm.ledger.protocol import Applied
-from slicefarm.model.errors import Problem
-from slicefarm.net.server import message_response
+from slicefarm.model.errors import Problem, unavailable
+from slicefarm.net.trunks import TRUNK_PATH, serve_trunk
 
 
 @contextlib.asynccontextmanager
-async def caller_of(member, names):
+async def caller_of(member, names, connections=None):
+    """`member` gets its name, and whether the call is an attempt and not a ping."""
+
+    async def answer(name, path, _):
+        applied = await member(name, path == "/txn")
+        return applied if path == "/txn" else None
+
+    async def trunk(request):
+        if connections is not None:
+            connections.append(request.match_info["name"])
+        return await serve_trunk(request, functools.partial(answer, request.match_info["name"]))
+
     app = web.Application()
-    app.router.add_route("*", "/{name}/{path}", member)
+    app.router.add_get("/{name}" + TRUNK_PATH, trunk)
     async with TestServer(app) as server, aiohttp.ClientSession() as session:
-        yield Ledger(session, [str(server.make_url(f"/{name}")) for name in names], "caller", Mark())
+        urls = [str(server.make_url(f"/{name}")) for name in names]
+        async with contextlib.aclosing(Ledger(session, urls, "caller", Mark())) as ledger:
+            yield ledger
 
 
 @pytest.mark.parametrize("silent", ["a", "b", "c"])
@@ -28,14 +42,13 @@ async def test_no_retry_is_spent_on_a_silent_member_while_the_others_elect_a_lea
     monkeypatch.setattr("slicefarm.ledger.client._RETRY_FOR_S", 60)
     attempts = []
 
-    async def member(request):
-        name, is_attempt = request.match_info["name"], request.match_info["path"] == "txn"
+    async def member(name, is_attempt):
         attempts.extend([name] * is_attempt)
         if name == silent:
             await asyncio.Event().wait()
         if is_attempt and len(attempts) < 8:
-            return web.Response(status=503)
-        return message_response(Applied(1, True, {"key": b"value"}))
+            raise unavailable("No leader.")
+        return Applied(1, True, {"key": b"value"})
 
     async with caller_of(member, "abc") as ledger:
         assert (await ledger.transact(read=["key"])).values == {"key": b"value"}
@@ -45,8 +58,8 @@ async def test_no_retry_is_spent_on_a_silent_member_while_the_others_elect_a_lea
 async def test_a_call_fails_after_a_few_pings_when_every_member_is_silent():
     pings = []
 
-    async def member(request):
-        pings.extend([request.path] * request.path.endswith("ping"))
+    async def member(name, is_attempt):
+        pings.extend([name] * (not is_attempt))
         await asyncio.Event().wait()
 
     async with caller_of(member, "abcde") as ledger:
@@ -60,9 +73,24 @@ async def test_a_slow_ledger_gets_a_long_attempt_even_if_the_time_went_on_pings(
     monkeypatch.setattr("slicefarm.ledger.client._ELECTION_OVER_S", 0.5)
     monkeypatch.setattr("slicefarm.ledger.client._LONG_ATTEMPT_S", 60)
 
-    async def member(_):
+    async def member(*_):
         await asyncio.sleep(0.6)
-        return message_response(Applied(1, True, {}))
+        return Applied(1, True, {})
 
     async with caller_of(member, "abc") as ledger:
         assert (await ledger.transact()).succeeded
+
+
+async def test_a_crowd_that_retries_through_an_election_opens_one_connection_a_member(monkeypatch):
+    monkeypatch.setattr("slicefarm.ledger.client._RETRY_FOR_S", 60)
+    attempts, connections = [], []
+
+    async def member(name, is_attempt):
+        attempts.extend([name] * is_attempt)
+        if is_attempt and len(attempts) <= 120:
+            await asyncio.Event().wait()
+        return Applied(1, True, {})
+
+    async with caller_of(member, "abc", connections) as ledger:
+        assert all(outcome.succeeded for outcome in await asyncio.gather(*(ledger.transact() for _ in range(40))))
+    assert len(connections) == len(set(connections)) > 1

@@ -7,7 +7,8 @@ from aiohttp.test_utils import TestServer
 
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.net.calls import open_session
-from slicefarm.net.lines import LINE_PATH, Lines, decode, serve_line
+from slicefarm.net.lines import LINE_PATH, Lines, serve_line
+from slicefarm.net.websockets import decode
 
 
 @contextlib.asynccontextmanager
@@ -66,7 +67,7 @@ async def test_a_restarted_server_costs_one_failed_call():
 
 
 async def test_the_server_closes_a_silent_line(monkeypatch):
-    monkeypatch.setattr("slicefarm.net.lines._IDLE_S", 0.05)
+    monkeypatch.setattr("slicefarm.net.websockets._IDLE_S", 0.05)
     async with echo_server() as (port, _), open_session("token") as session:
         line = await session.ws_connect(f"http://127.0.0.1:{port}{LINE_PATH}")
         assert (await line.receive()).type == WSMsgType.CLOSE

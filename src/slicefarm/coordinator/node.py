@@ -29,8 +29,9 @@ from slicefarm.ledger.formats import claim_folder
 from slicefarm.model.config import ClusterConfig, node_named
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.calls import exchange, node_session
-from slicefarm.net.lines import LINE_PATH, decode, serve_line
+from slicefarm.net.lines import LINE_PATH, serve_line
 from slicefarm.net.loops import run_together, wait_until_set
+from slicefarm.net.websockets import decode
 
 log = logging.getLogger(__name__)
 

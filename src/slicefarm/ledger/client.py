@@ -9,14 +9,14 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import aiohttp
-import msgspec
 
 from slicefarm.ledger.mark import Mark, kept_mark
 from slicefarm.ledger.protocol import MARK_FILE, PAGE_KEYS, ROLLED_BACK, Applied, Page, Reply, Request, Txn
 from slicefarm.model.config import ClusterConfig, Node, Placement
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.net.calls import exchange, node_session
+from slicefarm.net.calls import node_session
 from slicefarm.net.hedging import Hedger
+from slicefarm.net.trunks import Trunk
 
 log = logging.getLogger(__name__)
 
@@ -43,7 +43,8 @@ class Ledger:
     """Calls may run concurrently and be cancelled. A 503 `Problem` means that the outcome is unknown."""
 
     def __init__(self, session: aiohttp.ClientSession, urls: list[str], caller: str, mark: Mark) -> None:
-        self._session, self._urls, self._caller, self._mark = session, urls, caller, mark
+        self._urls, self._caller, self._mark = urls, caller, mark
+        self._trunks = {url: Trunk(session, url) for url in urls}
         self._slots = asyncio.Semaphore(_MOST_IN_FLIGHT)
         self._member = urls[0]
         self._choosing = asyncio.Lock()
@@ -79,6 +80,10 @@ class Ledger:
             if len(page) < PAGE_KEYS:
                 return found
             start = max(page) + "\0"
+
+    async def aclose(self) -> None:
+        for trunk in self._trunks.values():
+            await trunk.aclose()
 
     async def _apply(self, txn: Txn) -> Applied:
         work_s = txn.checked_size() / _BYTES_PER_S + txn.key_count() / _KEYS_PER_S
@@ -122,8 +127,7 @@ class Ledger:
                         (self._member,) = await self._pings.ask(candidates, self._ping, 0)
 
     async def _ping(self, member: str) -> None:
-        async with exchange(self._session, "GET", f"{member}/ping", 2 * _CHOOSING_S):
-            pass
+        await self._trunks[member].call("/ping", None, type(None), 2 * _CHOOSING_S)
 
     def _patience_s(self, waited_s: float) -> float:
         """Short while another member, or a new leader, may do better. After that the ledger may just be slow."""
@@ -135,9 +139,8 @@ class Ledger:
 
     async def _attempt(self, member: str, request: Request, timeout_s: float) -> Reply:
         began = time.monotonic()
-        url, body = f"{member}/txn", msgspec.msgpack.encode(request)
-        async with exchange(self._session, "POST", url, timeout_s, data=body) as response:
-            reply: Reply = msgspec.msgpack.decode(await response.read(), type=Reply)
+        trunk = self._trunks[member]
+        reply: Reply = await trunk.call("/txn", request, Reply, timeout_s)  # type: ignore[arg-type]
         self._latency_s += (time.monotonic() - began - self._latency_s) / 4
         return reply
 
@@ -156,5 +159,6 @@ async def open_ledger(config: ClusterConfig, node: Node, seen_from: Placement = 
     async with (
         kept_mark(Path(node.data_dir) / MARK_FILE, node.name) as mark,
         node_session(config) as session,
+        contextlib.aclosing(Ledger(session, urls, node.name, mark)) as ledger,
     ):
-        yield Ledger(session, urls, node.name, mark)
+        yield ledger

@@ -1,16 +1,20 @@
 """A ledger node: the same HTTP shell around either back end."""
 
+import functools
 from pathlib import Path
 
+import msgspec
 from aiohttp import web
 
 from slicefarm.ledger.etcd.launcher import Launcher
 from slicefarm.ledger.formats import claim_folder
-from slicefarm.ledger.protocol import MAX_BYTES, Request
+from slicefarm.ledger.protocol import MAX_BYTES, Reply, Request
 from slicefarm.ledger.sqlite import SqliteLedger
 from slicefarm.model.config import ClusterConfig, node_named
 from slicefarm.model.credentials import Credentials
 from slicefarm.net.server import message_response, read_message, serving
+from slicefarm.net.trunks import TRUNK_PATH, serve_trunk
+from slicefarm.net.websockets import decode
 
 
 async def run_ledger(config: ClusterConfig, name: str) -> None:
@@ -18,10 +22,15 @@ async def run_ledger(config: ClusterConfig, name: str) -> None:
     node = node_named(config.ledgers, name)
     back_end = Launcher(config, node) if config.uses_etcd else SqliteLedger(Path(node.data_dir))
 
+    async def apply(request: Request) -> Reply:
+        request.txn.checked_size()
+        return await back_end.apply(request)
+
+    async def answer(path: str, message: msgspec.Raw) -> Reply | None:
+        return None if path == "/ping" else await apply(decode(message, Request))
+
     async def txn(request: web.Request) -> web.Response:
-        message = await read_message(request, Request)
-        message.txn.checked_size()
-        return message_response(await back_end.apply(message))
+        return message_response(await apply(await read_message(request, Request)))
 
     async def status(_: web.Request) -> web.Response:
         return message_response(await back_end.status())
@@ -29,7 +38,9 @@ async def run_ledger(config: ClusterConfig, name: str) -> None:
     async def ping(_: web.Request) -> web.Response:
         return web.Response(status=204)
 
-    routes = [web.post("/txn", txn), web.post("/status", status), web.get("/ping", ping), *back_end.routes()]
+    routes = [web.get(TRUNK_PATH, functools.partial(serve_trunk, answer=answer)), web.post("/status", status)]
+    routes += [web.post("/txn", txn), web.get("/ping", ping)]  # Nodes of 0.3 call these, during a rolling upgrade.
+    routes += back_end.routes()
     # The port is taken first, so that a second copy of this node stops before it touches the disk.
     async with serving(node, Credentials(config.secret), routes, 2 * MAX_BYTES, config.aliases(node)):
         claim_folder(Path(node.data_dir))

@@ -1,0 +1,102 @@
+import asyncio
+import contextlib
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer
+
+from slicefarm.model.errors import Problem, invalid
+from slicefarm.net.calls import open_session
+from slicefarm.net.trunks import TRUNK_PATH, Trunk, serve_trunk
+from slicefarm.net.websockets import decode
+
+
+class Echo:
+    """Answers `/now` at once, and `/held` once `release` is set."""
+
+    def __init__(self):
+        self.heard, self.transports = [], []
+        self.holding, self.release, self.admit = asyncio.Event(), asyncio.Event(), asyncio.Event()
+        self.admit.set()
+
+    async def answer(self, path, message):
+        self.heard.append(word := decode(message, str))
+        if path == "/refuse":
+            raise invalid("No.")
+        if path == "/held":
+            self.holding.set()
+            await self.release.wait()
+        return word
+
+    async def serve(self, request):
+        self.transports.append(request.transport)
+        await self.admit.wait()
+        return await serve_trunk(request, self.answer)
+
+
+@contextlib.asynccontextmanager
+async def trunk_to(handler):
+    app = web.Application()
+    app.add_routes([web.get(TRUNK_PATH, handler)])
+    async with (
+        TestServer(app) as server,
+        open_session("token") as session,
+        contextlib.aclosing(Trunk(session, f"http://127.0.0.1:{server.port}")) as trunk,
+    ):
+        yield trunk
+
+
+async def test_calls_overtake_each_other_on_one_connection_and_get_their_own_answers():
+    echo, words = Echo(), [str(number) * number for number in range(200)]
+    async with trunk_to(echo.serve) as trunk:
+        held = asyncio.gather(*(trunk.call("/held", word, str, 30) for word in words))
+        await echo.holding.wait()
+        assert await trunk.call("/now", "large" * 1_000_000, str, 30) == "large" * 1_000_000
+        with pytest.raises(Problem, match=r"No\.") as raised:
+            await trunk.call("/refuse", "", str, 30)
+        echo.release.set()
+        assert (await held, raised.value.status, len(echo.transports)) == (words, 422, 1)
+
+
+async def test_a_late_answer_is_dropped_and_costs_no_connection():
+    echo = Echo()
+    async with trunk_to(echo.serve) as trunk:
+        await trunk.call("/now", "first", str, 30)
+        with pytest.raises(Problem) as raised:
+            await trunk.call("/held", "late", str, 0.05)
+        echo.release.set()
+        assert await trunk.call("/held", "next", str, 30) == "next"
+        assert (raised.value.status, len(echo.transports)) == (503, 1)
+
+
+async def test_connecting_outlasts_the_call_that_began_it_and_that_call_is_never_sent(monkeypatch):
+    monkeypatch.setattr("slicefarm.net.trunks._OPEN_WITHIN_S", 30)
+    echo = Echo()
+    echo.admit.clear()
+    async with trunk_to(echo.serve) as trunk:
+        with pytest.raises(Problem):
+            await trunk.call("/now", "abandoned", str, 0.05)
+        echo.admit.set()
+        await trunk.call("/now", "wanted", str, 30)
+    assert (echo.heard, len(echo.transports)) == (["wanted"], 1)
+
+
+async def test_a_broken_connection_fails_its_calls_and_the_next_call_opens_another():
+    echo = Echo()
+    async with trunk_to(echo.serve) as trunk:
+        held = asyncio.create_task(trunk.call("/held", "lost", str, 3600))
+        await echo.holding.wait()
+        echo.transports[0].abort()
+        with pytest.raises(Problem, match="No answer"):
+            await held
+        await trunk.call("/now", "again", str, 30)
+    assert echo.heard == ["lost", "again"]
+
+
+async def test_a_wrong_secret_is_not_taken_for_an_outage():
+    async def refuse(_):
+        return web.Response(status=401)
+
+    async with trunk_to(refuse) as trunk:
+        with pytest.raises(Problem, match="another secret"):
+            await trunk.call("/now", "", str, 30)

@@ -53,6 +53,17 @@ async def test_it_gives_up_with_a_503_that_names_the_address(fakes):
         with pytest.raises(Problem, match=url) as caught:
             await client.status("g/s")
     assert caught.value.status == 503
+    assert "Is the cluster up?" in caught.value.detail
+
+
+async def test_a_cluster_that_answers_503_is_not_suspected_of_being_down(fakes):
+    async def busy(_):
+        return problem(503, "unavailable")
+
+    async with AsyncClient([(await fakes.node(busy)).url], "t", patience_s=0) as client:
+        with pytest.raises(Problem, match="Gave up") as caught:
+            await client.status("g/s")
+    assert "Is the cluster up?" not in caught.value.detail
 
 
 async def test_a_refusal_is_raised_and_not_repeated(fakes):

@@ -33,7 +33,8 @@ class Patience:
                     raise
                 now = time.monotonic()
                 if now - began >= self._seconds:
-                    raise unavailable(f"Gave up after {self._seconds:g} s. Is the cluster up? {problem}") from problem
+                    hint = " Is the cluster up?" if isinstance(problem.__cause__, OSError) else ""
+                    raise unavailable(f"Gave up after {self._seconds:g} s.{hint} {problem}") from problem
                 if now - began >= _QUIET_S and now >= self._next_warning:
                     self._next_warning = now + 2 * _QUIET_S
                     log.warning("Still trying, for %g s in all. %s", self._seconds, problem)

@@ -43,7 +43,7 @@ class Loader:
                 await asyncio.wait([reading], timeout=_BEAT_S)
                 ended = reading.done()
                 await fence.commit(Write({}))
-                if ended:
+                if ended:  # Also if it failed: that may be another leader's doing, which the commit has ruled out.
                     break
             return reading.result()
         finally:

@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from slicefarm.model.wedges import WEDGE_DEG, WEDGE_RATIO
+from slicefarm.model.wedges import stands_out
 
 SAME_DIRECTION_DEG = 1e-4
 
@@ -45,6 +45,6 @@ def _without_missing_wedge(gaps: np.ndarray) -> np.ndarray:
     """The two projections beside a wedge that was never scanned cannot stand in for it: they would draw streaks."""
     if len(gaps) > 1:
         second, widest = np.sort(gaps)[-2:]
-        if widest > max(WEDGE_DEG, WEDGE_RATIO * second):
+        if stands_out(widest, second):
             return np.where(gaps == widest, second, gaps)
     return gaps

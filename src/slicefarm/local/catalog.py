@@ -4,13 +4,11 @@ import asyncio
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import msgspec
-
 from slicefarm.ledger.client import open_ledger
 from slicefarm.local.processes import Supervised
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem
-from slicefarm.model.records import HEADERS_PREFIX, Header
+from slicefarm.model.records import HEADERS_PREFIX, headers_in
 
 _PATIENCE_S = 60
 
@@ -30,6 +28,5 @@ def archived_scans(config: ClusterConfig, ledgers: Supervised) -> dict[str, str]
 
 async def _read_archived(config: ClusterConfig) -> dict[str, str]:
     async with open_ledger(config, config.coordinators[0]) as ledger:
-        found = await ledger.read_prefix(HEADERS_PREFIX)
-    headers = {key.removeprefix(HEADERS_PREFIX): msgspec.msgpack.decode(found[key], type=Header) for key in found}
+        headers = headers_in(await ledger.read_prefix(HEADERS_PREFIX))
     return {name: each.id for name, each in headers.items() if each.archive == "done" and each.phase != "deleted"}

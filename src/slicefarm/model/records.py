@@ -95,6 +95,11 @@ class ScanKeys:
         return loose | msgspec.msgpack.decode(zlib.decompress(values[self.manifest]), type=dict[str, Record])
 
 
+def headers_in(values: Mapping[str, bytes]) -> dict[str, Header]:
+    """What was read under `HEADERS_PREFIX`, by the scan's name."""
+    return {key.removeprefix(HEADERS_PREFIX): msgspec.msgpack.decode(values[key], type=Header) for key in values}
+
+
 def encode_manifest(records: Mapping[str, Record]) -> bytes:
     return zlib.compress(msgspec.msgpack.encode(records), 1)
 

@@ -3,14 +3,18 @@
 import itertools
 from collections.abc import Sequence
 
-WEDGE_DEG, WEDGE_RATIO = 10.0, 4.0
-"""The widest gap is a wedge if it exceeds both this angle and this many times the next widest."""
+_WEDGE_DEG, _WEDGE_RATIO = 10.0, 4.0
 _BY_CHANCE = 1e-4
-"""So is any gap over that angle which random angles would leave less often than this."""
+"""Any gap over `_WEDGE_DEG` is also a wedge if random angles would leave it less often than this."""
 _FEWEST_ANGLES = 16
 _PER_DEG = 10
 """Directions are rounded, so that repeats count once and little is left to sort."""
 _HALF_TURN = 180 * _PER_DEG
+
+
+def stands_out(widest_deg: float, next_deg: float) -> bool:
+    """Whether the widest gap between directions is a wedge. Slices' bytes depend on this rule."""
+    return widest_deg > max(_WEDGE_DEG, _WEDGE_RATIO * next_deg)
 
 
 def missing_wedges(angles_deg: Sequence[float]) -> list[tuple[float, float]]:
@@ -22,9 +26,10 @@ def missing_wedges(angles_deg: Sequence[float]) -> list[tuple[float, float]]:
     widths = [end - start for start, end in gaps] + [0]
 
     def is_wedge(rank: int) -> bool:
+        if rank == 0 and stands_out(widths[0] / _PER_DEG, widths[1] / _PER_DEG):
+            return True
         chance = len(seen) * (1 - widths[rank] / _HALF_TURN) ** (len(seen) - 1)
-        stands_out = rank == 0 and widths[0] > WEDGE_RATIO * widths[1]
-        return widths[rank] > WEDGE_DEG * _PER_DEG and (stands_out or chance < _BY_CHANCE)
+        return widths[rank] > _WEDGE_DEG * _PER_DEG and chance < _BY_CHANCE
 
     wedges = itertools.takewhile(is_wedge, range(len(gaps)))
     return [(gaps[rank][0] / _PER_DEG, gaps[rank][1] / _PER_DEG) for rank in wedges]

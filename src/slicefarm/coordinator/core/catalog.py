@@ -26,6 +26,7 @@ from slicefarm.model.records import (
     Record,
     ScanKeys,
     encode_manifest,
+    headers_in,
 )
 from slicefarm.model.scan import ScanSettings, group_of, slot
 
@@ -48,10 +49,7 @@ class Write:
 class Catalog:
     def __init__(self, stored_headers: Mapping[str, bytes], others: Mapping[str, bytes] = {}) -> None:
         """The scans that have not ended must be loaded next."""
-        self.headers = {
-            key.removeprefix(HEADERS_PREFIX): msgspec.msgpack.decode(value, type=Header)
-            for key, value in stored_headers.items()
-        }
+        self.headers = headers_in(stored_headers)
         self.names = {header.id: name for name, header in self.headers.items()}
         self.draining = _decoded(others.get(DRAINING_KEY), set[str]) or set()
         self.open: dict[str, Scan] = {}

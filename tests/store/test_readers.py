@@ -1,4 +1,4 @@
-"""Reduced pictures, from a store's reader service on a real disk."""
+"""A store's reader service, on a real disk."""
 
 import io
 from concurrent.futures import ThreadPoolExecutor
@@ -13,6 +13,7 @@ from slicefarm.blobs.pictures import reduced
 from slicefarm.blobs.protocol import Link
 from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
 from slicefarm.model.credentials import Credentials
+from slicefarm.store.archive_shelf import ArchiveShelf
 from slicefarm.store.disk import Disk
 from slicefarm.store.readers import Previews, ReaderService
 
@@ -35,17 +36,18 @@ def disk(tmp_path):
 
 
 @pytest.fixture
-async def read(disk):
+async def read(disk, tmp_path):
     """The picture at this size, or None if the reader is sent to the other store."""
 
-    async def read(size):
-        path = Link(SCAN, BLOB, ["here", "there"], {}, size).path(Credentials(CONFIG.secret))
+    async def read(size, holders=("here", "there"), archived=False):
+        path = Link(SCAN, BLOB, list(holders), {}, size, archived).path(Credentials(CONFIG.secret))
         reply = await client.get(path, allow_redirects=False)
         return None if reply.status == 307 else np.load(io.BytesIO(await reply.read()))
 
     with ThreadPoolExecutor(2) as pool:
         app = web.Application()
-        app.add_routes(ReaderService(CONFIG, disk, Previews(), pool).routes())
+        archive = ArchiveShelf(tmp_path / "archive", lambda _: None)
+        app.add_routes(ReaderService(CONFIG, disk, Previews(), pool, archive).routes())
         async with TestClient(TestServer(app)) as client:
             yield read
 
@@ -65,6 +67,13 @@ async def test_a_damaged_slice_is_never_reduced(read, tmp_path):
     file = tmp_path / "blobs" / SCAN / BLOB
     file.write_bytes(file.read_bytes()[:-9] + bytes(9))
     assert await read(256) is None
+
+
+async def test_a_store_that_lost_its_copy_tries_the_other_store_before_the_archive(read, tmp_path):
+    (tmp_path / "blobs").rename(tmp_path / "archive")
+    assert await read(None) is None
+    np.testing.assert_array_equal(await read(None, holders=["here"]), IMAGE)
+    np.testing.assert_array_equal(await read(None, archived=True), IMAGE)
 
 
 def test_the_pictures_used_last_are_kept_within_the_limit():

@@ -66,6 +66,8 @@ class Link(msgspec.Struct, frozen=True, array_like=True):
     headers: dict[str, str]
     size: int | None = None
     """Asks for the picture reduced to at most this many pixels a side."""
+    archived: bool = False
+    """When the link was made. Otherwise only the last store looks in the archive, which may be slow."""
 
     def path(self, credentials: Credentials) -> str:
         text = base64.urlsafe_b64encode(msgspec.msgpack.encode(self)).decode()

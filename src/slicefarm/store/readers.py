@@ -111,7 +111,8 @@ class ReaderService:
     def _source(self, link: Link) -> tuple[contextlib.AbstractContextManager[ReadAt], _Run]:
         if preview := self._previews.get(link.scan_id, link.blob):
             return contextlib.nullcontext(blob_format.in_memory(preview)), self._in_thread
-        if self._archive and not self._disk.has(link.scan_id, link.blob):
+        looks_in_archive = link.archived or len(link.holders) == 1
+        if self._archive and looks_in_archive and not self._disk.has(link.scan_id, link.blob):
             return self._archive.reading(link.scan_id, link.blob), self._archive.run
         return self._disk.reading(link.scan_id, link.blob), self._in_thread
 
@@ -166,7 +167,7 @@ class ReaderService:
         return await asyncio.get_running_loop().run_in_executor(self._pool, work)
 
     def _archive_fault(self, link: Link, error: NoCopyError) -> str:
-        """A link does not say whether its scan is archived."""
+        """The scan may have been archived since the link was made."""
         if not self._archive or self._disk.has(link.scan_id, link.blob):
             return ""
         cause = error.__cause__

@@ -79,9 +79,9 @@ def _redirect(
     if not holders:
         raise unavailable("No store that holds this was heard from just now.")
     holders.sort(key=lambda store: (fleet.stores[store].node.zone != "tier", random.random()))
-    path = Link(scan.id, blob_name(place, record.digest), holders, headers, size).path(Credentials(config.secret))
+    link = Link(scan.id, blob_name(place, record.digest), holders, headers, size, archived=not record.holders)
     url = config.url(fleet.stores[holders[0]].node, "tier")
-    return web.Response(status=307, headers={"Location": url + path, **headers})
+    return web.Response(status=307, headers={"Location": url + link.path(Credentials(config.secret)), **headers})
 
 
 def _marks(partial: bool, projections: int) -> dict[str, str]:

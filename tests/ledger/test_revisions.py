@@ -17,7 +17,8 @@ from slicefarm.ledger.etcd.bolt import BoltFile
 from slicefarm.ledger.etcd.disk import Disk
 from slicefarm.ledger.etcd.layout import TICK, sealed_put
 from slicefarm.ledger.etcd.process import Spawner
-from slicefarm.ledger.etcd.revisions import _KEY, _VALUE, _fields, check_database
+from slicefarm.ledger.etcd.protobuf import fields
+from slicefarm.ledger.etcd.revisions import _KEY, _VALUE, check_database
 from slicefarm.ledger.protocol import key_range
 from slicefarm.model.config import LedgerNode
 from slicefarm.model.credentials import Credentials
@@ -42,21 +43,21 @@ async def churn(gateway, rng, commits, most_keys, sizes):
 
 
 def history(content):
-    texts = ((name, _fields(message)[0]) for name, message in BoltFile(io.BytesIO(content)).bucket(b"key"))
+    texts = ((name, fields(message)[0]) for name, message in BoltFile(io.BytesIO(content)).bucket(b"key"))
     return [(name, found.get(_KEY), found.get(_VALUE)) for name, found in texts]
 
 
 @pytest.mark.parametrize("seed", range(3))
 async def test_a_sound_file_passes_whenever_etcd_is_killed_even_while_it_compacts(tmp_path, seed):
     disk, rng = Disk(tmp_path), random.Random(seed)
-    check_database(disk.database)
+    check_database(disk.database, disk.log)
     for commits in (0, 1, 40, 40, 40, 40, 40):
         async with lone_etcd(disk) as gateway:
             if commits:
                 revision = await churn(gateway, rng, commits, 300, sizes=[0] * 50 + [100] * 49 + [20_000])
                 await gateway._post("kv/compaction", {"revision": revision - rng.randrange(commits)}, dict)
                 await asyncio.sleep(rng.uniform(0, 0.05))
-        check_database(disk.database)
+        check_database(disk.database, disk.log)
     assert len(history(disk.database.read_bytes())) > 300
 
 
@@ -72,7 +73,7 @@ async def test_no_flipped_bit_changes_a_record_or_a_deletion_unnoticed(tmp_path)
             file.seek(at)
             file.write(bytes([sound[at] ^ 1 << rng.randrange(8)]))
             try:
-                check_database(disk.database)
+                check_database(disk.database, tmp_path / "no log")
             except DamagedError:
                 refused += 1
             else:
@@ -83,35 +84,35 @@ async def test_no_flipped_bit_changes_a_record_or_a_deletion_unnoticed(tmp_path)
 
 
 @pytest.fixture
-async def database(tmp_path):
+async def disk(tmp_path):
     """Sound, and with all that was written in the file itself."""
     disk = Disk(tmp_path)
     async with lone_etcd(disk) as gateway:
         revision = await churn(gateway, random.Random(1), 70, 2, sizes=[100])
         await gateway._post("kv/compaction", {"revision": revision - 60, "physical": True}, dict)
-    check_database(disk.database)
-    return disk.database
+    check_database(disk.database, disk.log)
+    return disk
 
 
-async def test_a_flipped_bit_cannot_have_half_of_the_log_applied_again_so_that_the_copy_looks_newest(database):
-    content = bytearray(database.read_bytes())
+async def test_a_flipped_bit_cannot_have_half_of_the_log_applied_again_so_that_the_copy_looks_newest(disk):
+    content = bytearray(disk.database.read_bytes())
     for found in re.finditer(b"consistent_index", bytes(content)):
         content[found.end() + 7] &= ~64
-    database.write_bytes(content)
+    disk.database.write_bytes(content)
     with pytest.raises(DamagedError, match="place in the log"):
-        check_database(database)
+        check_database(disk.database, disk.log)
 
 
-async def test_a_page_that_the_disk_cannot_give_is_damage_and_does_not_kill_the_node(database, monkeypatch):
+async def test_a_page_that_the_disk_cannot_give_is_damage_and_does_not_kill_the_node(disk, monkeypatch):
     """To a process that maps the file, a page beyond its end is like a bad sector: SIGBUS."""
-    monkeypatch.setattr(revisions, "unseal", lambda *_: os.truncate(database, 0))
+    monkeypatch.setattr(revisions, "unseal", lambda *_: os.truncate(disk.database, 0))
     with pytest.raises(DamagedError):
-        check_database(database)
+        check_database(disk.database, disk.log)
 
 
-async def test_a_sound_file_passes_on_a_machine_with_larger_pages(database, monkeypatch):
-    expected = history(database.read_bytes())
+async def test_a_sound_file_passes_on_a_machine_with_larger_pages(disk, monkeypatch):
+    expected = history(disk.database.read_bytes())
     monkeypatch.setattr(mmap, "PAGESIZE", 1 << 16)
-    os.truncate(database, len(database.read_bytes().rstrip(b"\0")) + 2 * 4096)  # Without the room to grow.
-    check_database(database)
-    assert history(database.read_bytes()) == expected
+    os.truncate(disk.database, len(disk.database.read_bytes().rstrip(b"\0")) + 2 * 4096)  # Without the room to grow.
+    check_database(disk.database, disk.log)
+    assert history(disk.database.read_bytes()) == expected

@@ -19,6 +19,7 @@ class Disk:
         self._data_dir = data_dir.absolute()
         self.etcd_dir = self._data_dir / "etcd"
         self.database = self.etcd_dir / "member" / "snap" / "db"
+        self.log = self.etcd_dir / "member" / "wal"
         self.accept_loss = self._data_dir / ACCEPT_LOSS_FILE
         self._votes = self.etcd_dir / "votes"
         self._salvaged = self._data_dir / "salvaged"

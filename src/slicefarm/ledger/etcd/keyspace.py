@@ -1,6 +1,7 @@
 """The ledger's operations on one etcd member."""
 
 import asyncio
+import os
 from collections.abc import AsyncIterator, Sequence
 
 import msgspec
@@ -92,7 +93,7 @@ class Keyspace:
             start = page.kvs[-1].key + b"\0"
 
     async def _commit(self, steps: Sequence[Json]) -> Committed:
-        return await self._gateway.commit([sealed_put(TICK, b""), *steps])
+        return await self._gateway.commit([sealed_put(TICK, os.urandom(8)), *steps])
 
     async def _commit_durably(self, steps: Sequence[Json]) -> Committed:
         """Returns once two disks hold not only the transaction, but the fact that it is committed.

@@ -4,7 +4,7 @@ data/KEY               a caller's record
 witness/CALLER/ROUND   one a caller, rewritten by each of its transactions, so its revision gives the caller's stamp
 alarm/CALLER           this caller found that the ledger had gone backwards
 founding               the generation, and the stamps given out by earlier ones. Nothing is served without it
-tick                   rewritten by every transaction, which forces reads through the log
+tick                   put first by every transaction, which forces reads through the log. Random, to be found there
 """
 
 import msgspec

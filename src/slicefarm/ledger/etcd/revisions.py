@@ -9,33 +9,39 @@ from pathlib import Path
 
 from slicefarm.ledger.checksums import DamagedError, unseal
 from slicefarm.ledger.etcd.bolt import BoltFile, require
+from slicefarm.ledger.etcd.layout import TICK
+from slicefarm.ledger.etcd.protobuf import fields
+from slicefarm.ledger.etcd.replay import resumes_in_place
+from slicefarm.ledger.etcd.wal import entries_backwards
 
 _REVISION = struct.Struct(">QcQ")
 """The transaction's revision, a separator, and the place of the change in it. A deletion has a mark after it."""
 _DELETION = b"t"
 _KEY, _CREATED, _MODIFIED, _VERSION, _VALUE = 0x0A, 0x10, 0x18, 0x20, 0x2A
 """The tags of the protobuf message `KeyValue`."""
+_TAGS = {_KEY, _CREATED, _MODIFIED, _VERSION, _VALUE}
 
 
-def check_database(path: Path) -> None:
+def check_database(path: Path, log: Path) -> None:
     """Raises `DamagedError` or `OSError`. Without a database, etcd makes one from its log, which has checksums."""
     if path.exists() and path.stat().st_size:
         with path.open("rb") as file:
             try:
-                _check_history(BoltFile(file))
+                database = BoltFile(file)
+                _check_place(database, *_check_history(database), log)
             except (struct.error, IndexError, RecursionError) as error:
                 raise DamagedError(f"etcd's database is damaged: {error}.") from error
 
 
-def _check_history(database: BoltFile) -> None:
-    """Up to the last compaction there are gaps. After it, every change is there."""
-    meta = dict(database.bucket(b"meta"))
-    scheduled = meta.get(b"scheduledCompactRev")
+def _check_history(database: BoltFile) -> tuple[int, bytes | None]:
+    """Returns the last revision and tick. Up to the last compaction there are gaps. After it, every change is there."""
+    scheduled = dict(database.bucket(b"meta")).get(b"scheduledCompactRev")
     compacted = _REVISION.unpack(scheduled)[0] if scheduled else 1
-    versions, last = dict[bytes, int](), (compacted, 0)
+    versions, last, tick = dict[bytes, int](), (compacted, 0), None
     for name, message in database.bucket(b"key"):
         revision, separator, place = _REVISION.unpack_from(name)
-        mark, (texts, numbers) = name[_REVISION.size :], _fields(message)
+        mark, (texts, numbers) = name[_REVISION.size :], fields(message)
+        require(_TAGS.issuperset([*texts, *numbers]), "An entry has a field of no known kind")
         require(separator == b"_" and mark in (b"", _DELETION), f"{name!r} is no revision")
         if is_recent := revision > compacted:
             require((revision, place) in ((last[0], last[1] + 1), (last[0] + 1, 0)), f"A change after {last} is lost")
@@ -49,26 +55,17 @@ def _check_history(database: BoltFile) -> None:
             require(versions[key] == version_before + 1 or not is_recent, f"A change of {key[:200]!r} is lost")
             require(numbers.get(_MODIFIED) == revision, f"{key[:200]!r} is under another revision than its own")
             unseal(key, texts.get(_VALUE, b""))
-    # Each revision after the first took an entry of the log. etcd would apply again all that follow this one.
-    applied = int.from_bytes(meta.get(b"consistent_index", b""))
-    require(applied >= last[0] - 1, "Its place in the log is before its last change")
+            if key == TICK:
+                tick = texts[_VALUE]
+    return last[0], tick
 
 
-def _fields(message: bytes) -> tuple[dict[int, bytes], dict[int, int]]:
-    texts, numbers, at = dict[int, bytes](), dict[int, int](), 0
-    while at < len(message):
-        tag, (number, at) = message[at], _varint(message, at + 1)
-        if tag in (_KEY, _VALUE):
-            texts[tag] = message[at : (at := at + number)]
-        else:
-            require(tag in (_CREATED, _MODIFIED, _VERSION), "An entry has a field of no known kind")
-            numbers[tag] = number
-    require(at == len(message), "An entry is cut short")
-    return texts, numbers
-
-
-def _varint(message: bytes, at: int) -> tuple[int, int]:
-    number = shift = 0
-    while message[at] & 0x80:
-        number, shift, at = number | (message[at] & 0x7F) << shift, shift + 7, at + 1
-    return number | message[at] << shift, at + 1
+def _check_place(database: BoltFile, revision: int, tick: bytes | None, log: Path) -> None:
+    applied = int.from_bytes(dict(database.bucket(b"meta")).get(b"consistent_index", b""))
+    # Each revision after the first took an entry of the log. This is all that can be told of what 0.3.0 wrote.
+    require(applied >= revision - 1, "Its place in the log is before its last change")
+    # From an alarm on, such as for a full quota, etcd refuses the writes in its log, also when it starts again.
+    require(
+        resumes_in_place(applied, tick, entries_backwards(log)) or any(database.bucket(b"alarm")),
+        "Its place in the log is not that of its last change",
+    )

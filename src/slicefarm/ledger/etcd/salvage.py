@@ -36,7 +36,7 @@ async def salvage(disk: Disk, spawner: Spawner) -> Contents | None:
 
 
 async def _extract(disk: Disk, spawner: Spawner) -> None:
-    await asyncio.to_thread(check_database, disk.database)
+    await asyncio.to_thread(check_database, disk.database, disk.log)
     async with spawner.salvager() as child:
         async with asyncio.timeout(_UNSERVED_START_TIMEOUT_S if disk.has_salvaged() else _START_TIMEOUT_S):
             await child.answers()

@@ -433,13 +433,64 @@ The fault runs send one right file to one right name.
   faster than one reading of the scan hold its archiving up.
 - Test: `coordinator/test_archiver.py`
 
-### Open: a read of 5.27 s under `nodes`
-- Symptom: one read of a published slice, while the three workers' machines were cut off, 7 s after a store of the tier was emptied.
-- Seen: many requests to both coordinators were slow then. The run before it had 3.70 s at the same point.
+### A store that had lost a copy kept readers waiting for the archive
+- Symptom: one read of a published slice took 5.27 s, 7 s after a store of the tier was emptied. The archive was on a slow mount.
+- Wrong guess: that the coordinators were slow. In the record they gave statuses in 0.05 s, while five of the scan's 13 rows timed out about every other time.
+- Cause: a link did not say whether its scan was archived, so a store without the copy looked in the archive before it sent the reader on.
+- Fix: the link says so. Otherwise only the last store looks there.
+- Test: `test_a_store_that_lost_its_copy_tries_the_other_store_before_the_archive`.
+- Left alone: just before, one group opened 108 slow scans, and statuses took up to 1.1 s. Each admission forecasts all running scans,
+  which takes the leader 6 ms with 10 and 90 ms with 100.
 
-## Open: a slow read on two saturated cores
-- Symptom: `tests/checker/test_fault_runs.py`, seed 2, read a slice in 5.02 s against 5, with the suite held to two cores.
-- Seen: a campaign kept the machine's other cores at a load of 88. A status took 0.8 s even before the fault, so the reader's
-  attempts of 1 s had been failing for 2.7 s by then. The ledger answered again 2 s into the fault.
-- Not fixed, and not tried on two cores of an idle machine.
-- The other 2,264 tests passed in that run, which took 40 minutes and 16.4 GB at most under a limit of 24 GiB.
+## Found on two cores
+
+### Retries kept the ledger out of reach
+- Symptom: after etcd's leader was cut off, no coordinator answered for up to 6.1 s.
+- Cause: each retry of each call cost a TLS handshake.
+- Fix: [one connection to each member](ledger-connections.md).
+- Test: `test_a_crowd_that_retries_through_an_election_opens_one_connection_a_member`, `net/test_trunks.py`.
+
+## Found in a second reading
+
+### A label after a TIFF counter mirrored the scan
+- Symptom: `s_0000_25deg` to `s_0035_25deg` with angles from 35 to 0 got 0 to 35. Other descending lists were refused.
+- Cause: the underscore was read as a decimal mark, and 7.25 was near enough to 7.
+- Fix: a constant suffix is a fraction only if the list has it too. Suffixes that follow the list are whole degrees.
+  `0007_00deg` fits both readings, and is refused where they differ.
+- Test: `test_the_same_degrees_after_every_count_are_a_label`, `test_a_counter_may_be_followed_by_its_angle_in_whole_degrees`.
+
+### Lost TIFF files were refused although the angles showed the loss
+- Symptom: numbers 0 to 999 with a gap were refused with one right angle for each file.
+- Cause: only a list of every planned angle ruled out a wrap.
+- Fix: so do angles that jump with the numbers.
+- Test: `test_angles_that_jump_with_the_numbers_show_that_frames_were_lost`.
+
+### Narrow angles without units were judged by their span alone
+- Symptom: 105 degrees in radians were taken as 1.83 degrees, while 88 to 91.5 degrees were refused.
+- Cause: below 6.6, neither the steps nor the files' names were looked at.
+- Fix: both are, and the refusal says how far the scan turns in each reading.
+- Test: `test_a_few_degrees_that_may_be_radians_are_asked_about`, `test_names_in_degrees_give_a_list_its_unit`.
+
+### A page that the disk could not give killed a ledger node
+- Symptom: the check of etcd's database died of SIGBUS, shown by cutting the file short during it. A bad sector gives the same signal.
+- Cause: the file was mapped. A new cluster needs all three nodes running, so one such disk would stop the ledger.
+- Fix: pages are read, and a failure makes the disk unreadable.
+- Test: `ledger/test_revisions.py::test_a_page_that_the_disk_cannot_give_is_damage_and_does_not_kill_the_node`
+
+### A sound etcd database was called damaged on a machine with larger pages
+- Symptom: a 48 KiB file was refused with the page size set to 64 KiB.
+- Cause: the second header was sought at the machine's page size, not the file's.
+- Fix: the first header gives the size, as in bbolt.
+- Test: `ledger/test_revisions.py::test_a_sound_file_passes_on_a_machine_with_larger_pages`
+
+### A flipped bit made a damaged etcd copy rank as the newest
+- Symptom: a copy with 72 writes was read as having 135, or as lacking up to 12 records. Each of the 8 low bits of `consistent_index` gave a wrong copy.
+- Cause: that number tells etcd where to go on in its log, and has no checksum. A pointer to a stale last page skips writes too.
+- Fix: each write puts a random `tick`. If the log holds writes to apply, the last write up to that number must hold the database's tick. Ticks of 0.3.0 are empty, so its disks are only refused for a number below the last revision.
+- Test: `ledger/test_replay.py`, and `ledger/test_revisions.py::test_a_flipped_bit_cannot_have_half_of_the_log_applied_again_so_that_the_copy_looks_newest`
+
+### A SQLite ledger with a damaged schema started, and answered nothing
+- Symptom: of 9,944 flipped bits, 199 let it start and then fail a new caller's requests, and 127 ended in a traceback. Now 11 and none do.
+- Cause: `quick_check` knows no column's name and writes nothing. SQLite's message can quote bytes that are no text.
+- Fix: the start tries one request and rolls it back. The 11 are in the index of callers.
+- Test: `ledger/test_sqlite.py::test_a_file_that_can_answer_nothing_stops_the_start_with_advice`

@@ -84,3 +84,19 @@ checksum. SQLite never finds a row whose key has changed, and `quick_check` does
 
 Only the last was built. It gives up using etcd's public interface alone, and a false alarm on all three disks would stop the
 ledger. So a test kills a real etcd during compactions, and wants every such file to pass.
+
+## A flipped bit in etcd's place in its log
+
+Random flips almost never hit the eight bytes of `consistent_index`, so the 900 above missed it. A second reading of the check
+found it: a wrong number makes etcd skip or repeat writes, and that copy can rank as the newest.
+
+| Option | Verdict |
+|---|---|
+| Refuse a number below the last revision | Catches only a large fall. It is all that can be done for disks of 0.3.0, where 9 of 48 flips still give a wrong copy |
+| Have each commit name an earlier one and its revision | Not built. A skip that only unconfirmed writes follow goes unseen |
+| Salvage from both of bbolt's headers, and compare | Not built. A crash can overwrite the older one's pages |
+| **Give each write a random `tick`, and look for the database's last one in the log** | Chosen. Reading a full segment of 64 MB takes 0.15 s |
+
+Each of the 12 low bits was flipped on 19 disks that were killed under load. Of the 228, 104 were refused, 70 gave the true copy,
+54 an older one, and none a wrong one. There was no false alarm on 369 sound disks, among them some with several segments, a change of leader,
+a full quota, mixed versions, or a snapshot just received. Just after a snapshot the log lacks the last write, so a skip cannot be seen.

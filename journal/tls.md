@@ -35,8 +35,8 @@ it (plain: 3.4, 2.7 and 2.0 s). That is too little to replace every node's trans
 
 ## Wrong guesses
 
-- Handshakes were expected to cost 0.3 ms. With OpenSSL 3.0 they cost 1.5 ms at the server even in memory, with no
-  event loop. asyncio cannot resume sessions, so the remedy is to keep connections. A takeover with 1,000 workers should
+- Handshakes were expected to cost 0.3 ms. They cost 1.5 ms at the server even in memory, with no event loop. That was
+  blamed on OpenSSL 3.0, but [the machine's configuration prefers P-384](ledger-connections.md#options). asyncio cannot resume sessions, so the remedy is to keep connections. A takeover with 1,000 workers should
   cost the new leader about 2 s of CPU for handshakes; that was not measured.
 - TLS was expected to hold more memory than plain HTTP. The first run showed 2,094 kB a used connection *without* it:
   aiohttp keeps an idle connection's last answer. Sending in pieces frees that, so plain connections do it too.

@@ -29,7 +29,7 @@ The election was over in about a second, and the callers kept the ledger away fo
 | Resume TLS sessions | Measured in memory: no clear gain, since the key exchange remains |
 | Leave abandoned requests open, to reuse their connections | Not built. A commit sent to a dead leader is never answered, so each retry still needs a new one |
 | Send waiting calls as one HTTP request | Not built. Retries, deadlines and sizes would move from the call to the batch |
-| **One WebSocket to each member, with numbered calls** | Chosen. The retry rules are untouched, and giving up costs nothing |
+| **One WebSocket to each member, with numbered calls** | Chosen. The retry rules are untouched, and giving up keeps the connection |
 
 Workers' lines to the coordinator stay one call at a time. They cross the full link, where a second connection is the remedy for a silent one.
 
@@ -52,6 +52,12 @@ TCP doubles its wait after each loss. After a cut of 7.5 s, the kept connection 
 only the server had something to send. With `TCP_USER_TIMEOUT` of 1.5 s at both ends, calls worked again after 0.34 and 0.03 s.
 
 WebSocket pings were the first idea. They would also end a connection that is busy with one large message, or whose peer is only paused.
+
+## What a second reader found
+
+Closing a request's connection had also cancelled it at the server, and the first version did not. With SQLite's commit stalled for 20 s,
+500 writes landed after their 503, against 1, and the node grew by 300 MB. Also, a call that was never answered kept an idle connection
+open but unread. Giving up now sends the call's number, and the end of a connection cancels its calls.
 
 ## Left alone
 

@@ -17,6 +17,7 @@ class Echo:
     def __init__(self):
         self.heard, self.transports = [], []
         self.holding, self.release, self.admit = asyncio.Event(), asyncio.Event(), asyncio.Event()
+        self.cancelled = asyncio.Event()
         self.admit.set()
 
     async def answer(self, path, message):
@@ -25,7 +26,11 @@ class Echo:
             raise invalid("No.")
         if path == "/held":
             self.holding.set()
-            await self.release.wait()
+            try:
+                await self.release.wait()
+            except asyncio.CancelledError:
+                self.cancelled.set()
+                raise
         return word
 
     async def serve(self, request):
@@ -58,15 +63,22 @@ async def test_calls_overtake_each_other_on_one_connection_and_get_their_own_ans
         assert (await held, raised.value.status, len(echo.transports)) == (words, 422, 1)
 
 
-async def test_a_late_answer_is_dropped_and_costs_no_connection():
+async def test_a_call_that_is_given_up_on_is_cancelled_at_the_peer_and_costs_no_connection():
     echo = Echo()
     async with trunk_to(echo.serve) as trunk:
         await trunk.call("/now", "first", str, 30)
         with pytest.raises(Problem) as raised:
             await trunk.call("/held", "late", str, 0.05)
-        echo.release.set()
-        assert await trunk.call("/held", "next", str, 30) == "next"
+        await asyncio.wait_for(echo.cancelled.wait(), 30)
+        assert await trunk.call("/now", "next", str, 30) == "next"
         assert (raised.value.status, len(echo.transports)) == (503, 1)
+
+
+async def test_a_call_that_is_never_answered_does_not_keep_an_idle_trunk_open(monkeypatch):
+    monkeypatch.setattr("slicefarm.net.websockets._IDLE_S", 0.5)
+    async with trunk_to(Echo().serve) as trunk:
+        with pytest.raises(Problem, match="closed"):
+            await trunk.call("/held", "for ever", str, 30)
 
 
 async def test_connecting_outlasts_the_call_that_began_it_and_that_call_is_never_sent(monkeypatch):

@@ -64,7 +64,7 @@ class Ledger:
         """Writes all or nothing: all if every key in `expect` has exactly that value, None meaning absent.
 
         A retry may find the first attempt's own writes and report failure, so tell by the values read.
-        No attempt lands after the call has returned.
+        No attempt lands after the call has returned an outcome.
         """
         txn = Txn(expect=dict(expect), put=dict(put), delete_prefixes=list(delete_prefixes), read=list(read))
         applied = await self._apply(txn)

@@ -1,7 +1,7 @@
 """Any number of calls at once over one WebSocket, each with a number that its answer repeats.
 
 With a connection for each call, a slow peer would get a TLS handshake for every waiting call and every retry, just
-when it can least afford them. Here a call that is given up on costs nothing, though the peer may still carry it out.
+when it can least afford them. Here giving up on a call sends only its number again, which cancels it at the peer.
 """
 
 import asyncio
@@ -27,17 +27,27 @@ _UNACKNOWLEDGED_MS = 1500
 
 
 async def serve_trunk(request: web.Request, answer: websockets.Answerer) -> web.StreamResponse:
-    async def reply(trunk: web.WebSocketResponse, call: bytes) -> None:
-        answered = await websockets.reply_to(call[_NUMBER_BYTES:], answer)
-        with contextlib.suppress(ConnectionError):
-            await trunk.send_bytes(call[:_NUMBER_BYTES] + answered)
+    replying: dict[bytes, asyncio.Task[None]] = {}
 
-    async def begin_reply(trunk: web.WebSocketResponse, call: bytes) -> None:
-        replies.create_task(reply(trunk, call))
+    async def reply(trunk: web.WebSocketResponse, number: bytes, call: bytes) -> None:
+        answered = await websockets.reply_to(call, answer)
+        del replying[number]
+        with contextlib.suppress(ConnectionError):
+            await trunk.send_bytes(number + answered)
+
+    async def take(trunk: web.WebSocketResponse, message: bytes) -> None:
+        number, call = message[:_NUMBER_BYTES], message[_NUMBER_BYTES:]
+        if call:
+            replying[number] = tasks.create_task(reply(trunk, number, call))
+        elif unwanted := replying.pop(number, None):
+            unwanted.cancel()
 
     _end_when_cut_off(request.get_extra_info("socket"))
-    async with asyncio.TaskGroup() as replies:
-        return await websockets.serve(request, begin_reply)
+    async with asyncio.TaskGroup() as tasks:
+        response = await websockets.serve(request, take)
+        for unwanted in replying.values():
+            unwanted.cancel()
+    return response
 
 
 class Trunk:
@@ -65,6 +75,8 @@ class Trunk:
             raise websockets.no_reply(self._url, error) from error
         finally:
             del self._waiting[number]
+            if outcome.cancelled():
+                self._unsent.put_nowait(number)
         if isinstance(reply, Problem):
             raise reply
         return websockets.read_reply(reply, answer)
@@ -91,9 +103,9 @@ class Trunk:
 
     async def _keep_sending(self, trunk: aiohttp.ClientWebSocketResponse) -> None:
         while True:
-            call = await self._unsent.get()
-            if call[:_NUMBER_BYTES] in self._waiting:
-                await trunk.send_bytes(call)
+            message = await self._unsent.get()
+            if len(message) == _NUMBER_BYTES or message[:_NUMBER_BYTES] in self._waiting:
+                await trunk.send_bytes(message)
 
     async def _keep_receiving(self, trunk: aiohttp.ClientWebSocketResponse) -> None:
         while (frame := await trunk.receive()).type == aiohttp.WSMsgType.BINARY:

@@ -43,3 +43,8 @@ The next thing to try is one native call that gathers all the bands of a request
 A busy machine was taken for the harder case. On one, 32 rows gave a tail of 3.3 s and 16 rows 9.3 s, and the stores used
 110 core-seconds in both, so the width seemed not to matter to them. The quiet machine needed three times that CPU, for a
 reason that was not found. Neither run separates the gain from kept buffers, which an earlier trial did not see.
+
+## Before and after, at 839 MB/s
+
+[The one-machine benchmark](../docs/scale.md#839-mbs-on-one-machine) had tails of 19.3, 16.8 and 17.2 s at commit 59bf8d9, before this work, and
+6.9, 7.0 and 6.6 s after it, in turn. The stores' core-seconds fell from 330 or more to about 195.

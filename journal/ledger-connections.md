@@ -46,6 +46,10 @@ Each run had two cores to itself, with eight runs at once and old and new side b
 
 Stores opened 9 connections to the ledger in eight seconds, where they had opened 263.
 
+On separate machines with processors to spare, takeovers took as long as before: at most 1.60 s against 1.58 in the runs with faults.
+The slowest read with one machine down was higher in all four runs, 2.0 to 3.5 s against 1.3 to 2.6. A reader there loses 1.1 s with
+each attempt, and each figure is from one run on other machines, so whether the change is the cause is not known.
+
 ## A connection that outlives a partition
 
 TCP doubles its wait after each loss. After a cut of 7.5 s, the kept connection stayed silent for 6.2 s more, and for 5.9 s if

@@ -201,6 +201,8 @@ class Usage(Entry, frozen=True, kw_only=True):
     memory_mb: float
     open_files: int
     disk_mb: float
+    post: str = ""
+    """For a coordinator, "the leader" or "the standby", by its log."""
 
 
 class Restart(Entry, frozen=True, kw_only=True):

@@ -109,3 +109,10 @@ stuck, since it makes headway. Everything behind it waited, and admission had fo
 
 Seed 57 once broke `nodes_stay_up`: a ledger ended with -9, 31 ms into a `flip` fault, which kills that ledger first. The
 supervisor had taken hold of the child just before the fault's thread disowned and killed it. It now looks again after polling.
+
+## Open files go with the lead
+
+One `day` broke `level_usage`: a coordinator had 47 to 54 files open, and 83 in the last period. Nothing had leaked. The rolling
+restart had made it the leader, and the other went from 74 to 79 down to 53. The rule passed only when the lead came back, or the
+gap happened to be small. Coordinators' files are now compared by post, with the same limits. So a new leader may have more than
+before, and a former leader fewer.

@@ -70,10 +70,13 @@ def _tails_s(history: History) -> list[list[float]]:
 
 
 def _medians(history: History, measure: str) -> dict[str, list[float]]:
-    """For each node and period. A period without a sample has NaN, which passes no limit."""
+    """For each node and period. A period without a sample has NaN, which passes no limit.
+
+    Every node calls the leader, so a coordinator's open files go with its post, which a restart hands on.
+    """
     by_node = defaultdict(list)
     for usage in history.all(Usage):
-        by_node[usage.node].append(usage)
+        by_node[usage.post if usage.post and measure == "open_files" else usage.node].append(usage)
     return {
         node: [
             statistics.median([getattr(u, measure) for u in samples if p.start_s <= u.at_s < p.end_s] or [math.nan])

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import re
 import secrets
 import signal
 import subprocess
@@ -87,8 +88,13 @@ class Process:
                     memory_mb=sum(member.memory_info().rss for member in family) / 1e6,
                     open_files=sum(member.num_fds() for member in family),
                     disk_mb=self.disk.used_bytes() / 1e6,
+                    post=self._post() if self.node.role == "coordinator" else "",
                 )
         return None
+
+    def _post(self) -> str:
+        changes = re.findall(rb'"event": "(starting|leading|standing_by)"', self._log.read_bytes())
+        return "the leader" if changes[-1:] == [b"leading"] else "the standby"
 
     def stop(self) -> int | None:
         """As a service manager does. Returns the exit status, or None if it had to be killed."""

@@ -46,3 +46,11 @@ def test_a_broken_promise_is_named(promise, changes):
 
 def test_every_rule_has_a_day_that_breaks_it():
     assert {rule.__name__ for rule in DAY_RULES} == {promise for promise, _ in BAD}
+
+
+@pytest.mark.parametrize(("leader", "standby", "broken"), [(83, 53, False), (113, 53, True), (83, 79, True)])
+def test_coordinators_that_change_posts_are_held_to_the_open_files_of_the_new_post(leader, standby, broken):
+    samples = [(at_s, "b", "the leader", 74) for at_s in (1, 101, 201)] + [(301, "c", "the leader", leader)]
+    samples += [(at_s, "c", "the standby", 47) for at_s in (1, 101, 201)] + [(301, "b", "the standby", standby)]
+    more = [Usage(node=n, at_s=t, memory_mb=1, open_files=files, disk_mb=1, post=post) for t, n, post, files in samples]
+    assert ("level_usage" in verdict(more=[RESTART, *more])) == broken

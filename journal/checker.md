@@ -116,3 +116,6 @@ One `day` broke `level_usage`: a coordinator had 47 to 54 files open, and 83 in 
 restart had made it the leader, and the other went from 74 to 79 down to 53. The rule passed only when the lead came back, or the
 gap happened to be small. Coordinators' files are now compared by post, with the same limits. So a new leader may have more than
 before, and a former leader fewer.
+
+A second reader found that the same record passes the new rule, and that both coordinators' files had risen while the ledgers restarted.
+Those are idle connections of requests that had waited. Twelve restarts under load took them from 40 to 126, and 50 s later they were at 38.

@@ -8,7 +8,7 @@ from aiohttp.test_utils import TestServer
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.net.calls import open_session
 from slicefarm.net.lines import LINE_PATH, Lines, serve_line
-from slicefarm.net.websockets import decode
+from slicefarm.net.server import decode
 
 
 @contextlib.asynccontextmanager

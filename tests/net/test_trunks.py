@@ -7,8 +7,8 @@ from aiohttp.test_utils import TestServer
 
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.net.calls import open_session
+from slicefarm.net.server import decode
 from slicefarm.net.trunks import TRUNK_PATH, Trunk, serve_trunk
-from slicefarm.net.websockets import decode
 
 
 class Echo:

@@ -31,7 +31,7 @@ from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.calls import exchange, node_session
 from slicefarm.net.lines import LINE_PATH, serve_line
 from slicefarm.net.loops import run_together, wait_until_set
-from slicefarm.net.websockets import decode
+from slicefarm.net.server import decode
 
 log = logging.getLogger(__name__)
 

@@ -12,9 +12,8 @@ from slicefarm.ledger.protocol import MAX_BYTES, Reply, Request
 from slicefarm.ledger.sqlite import SqliteLedger
 from slicefarm.model.config import ClusterConfig, node_named
 from slicefarm.model.credentials import Credentials
-from slicefarm.net.server import message_response, read_message, serving
+from slicefarm.net.server import decode, message_response, read_message, serving
 from slicefarm.net.trunks import TRUNK_PATH, serve_trunk
-from slicefarm.net.websockets import decode
 
 
 async def run_ledger(config: ClusterConfig, name: str) -> None:

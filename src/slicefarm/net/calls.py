@@ -70,7 +70,11 @@ async def exchange(
                 raise await _problem(response)
             yield response
     except (aiohttp.ClientError, TimeoutError) as error:
-        raise unavailable(f"No answer from {url}: {str(error) or type(error).__name__}") from error
+        raise no_answer(url, error) from error
+
+
+def no_answer(peer: str | URL, cause: Exception) -> Problem:
+    return unavailable(f"No answer from {peer}: {str(cause) or type(cause).__name__}")
 
 
 async def call(session: aiohttp.ClientSession, url: str, message: object, answer: type[T], timeout_s: float) -> T:

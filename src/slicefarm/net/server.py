@@ -114,8 +114,12 @@ async def read_json(request: web.Request, kind: type[T]) -> T:
 
 
 async def read_message(request: web.Request, kind: type[T]) -> T:
+    return decode(await request.read(), kind)
+
+
+def decode(message: bytes | msgspec.Raw, kind: type[T]) -> T:
     try:
-        return msgspec.msgpack.decode(await request.read(), type=kind)
+        return msgspec.msgpack.decode(message, type=kind)
     except msgspec.DecodeError as error:
         raise invalid(f"The message is not valid: {error}.") from error
 

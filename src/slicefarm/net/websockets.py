@@ -9,7 +9,9 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
-from slicefarm.model.errors import Problem, invalid, unavailable
+from slicefarm.model.errors import Problem
+from slicefarm.net.calls import no_answer
+from slicefarm.net.server import decode
 
 T = TypeVar("T")
 Answerer = Callable[[str, msgspec.Raw], Awaitable[object]]
@@ -17,7 +19,7 @@ Answerer = Callable[[str, msgspec.Raw], Awaitable[object]]
 
 _IDLE_S = 600.0
 """Then the caller's machine is taken to have gone without a word."""
-_MAX_CALL_BYTES = 1 << 24
+_MAX_CALL_BYTES = 16_000_000
 
 
 class _Call(msgspec.Struct, array_like=True):
@@ -81,11 +83,4 @@ def read_reply(encoded_reply: bytes, answer: type[T]) -> T:
 def no_reply(url: str, cause: Exception) -> Problem:
     if isinstance(cause, aiohttp.WSServerHandshakeError) and cause.status == 401:
         return Problem(401, "unauthorized", f"{url} has another secret in its configuration.")
-    return unavailable(f"No answer from {url}: {str(cause) or type(cause).__name__}")
-
-
-def decode(message: bytes | msgspec.Raw, kind: type[T]) -> T:
-    try:
-        return msgspec.msgpack.decode(message, type=kind)
-    except msgspec.DecodeError as error:
-        raise invalid(f"The message is not valid: {error}.") from error
+    return no_answer(url, cause)

@@ -13,6 +13,7 @@ import msgspec
 
 from slicefarm.ledger.protocol import Seat
 from slicefarm.model.errors import unavailable
+from slicefarm.net.calls import no_answer
 
 T = TypeVar("T")
 Json = dict[str, Any]
@@ -157,7 +158,7 @@ class Gateway:
             async with self._session.request(method, url, data=content, timeout=timeout) as response:
                 body = await response.read()
         except (aiohttp.ClientError, TimeoutError) as error:
-            raise unavailable(f"No answer from etcd: {str(error) or type(error).__name__}") from error
+            raise no_answer("etcd", error) from error
         if response.status != 200:
             raise unavailable(f"etcd refused {path}: {body[:300].decode(errors='replace')}")
         return body

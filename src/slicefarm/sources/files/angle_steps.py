@@ -13,6 +13,11 @@ _STILL = 0.05
 """A stage that moves by less than this share of a step stands still."""
 
 
+def are_usable(values: Degrees) -> bool:
+    """Whether none is huge, infinite or NaN."""
+    return bool((np.abs(values) <= LARGEST_DEG).all())
+
+
 def is_even(values: Degrees) -> bool:
     with np.errstate(all="ignore"):
         steps = np.diff(values)
@@ -21,7 +26,7 @@ def is_even(values: Degrees) -> bool:
 
 def keep_pace(values: Degrees, numbers: Sequence[int]) -> bool:
     """Whether there is one angle for each frame number, and the stage turned by one step for each count."""
-    if len(values) != len(numbers) or not (np.abs(values) <= LARGEST_DEG).all():
+    if len(values) != len(numbers) or not are_usable(values):
         return False
     line = np.polyfit(numbers, values, 1)
     step = abs(line[0]) * np.diff(numbers).min()
@@ -30,7 +35,7 @@ def keep_pace(values: Degrees, numbers: Sequence[int]) -> bool:
 
 def while_moving(values: Degrees) -> Indexes:
     """Where a log of the stage has its projections: one wherever it stopped, except where it was only parked."""
-    if not (np.abs(values) <= LARGEST_DEG).all() or not np.ptp(values):
+    if not are_usable(values) or not np.ptp(values):
         return np.arange(len(values))
     steps = np.abs(np.diff(values))
     step = np.percentile(steps[steps > 0], 75, method="lower")

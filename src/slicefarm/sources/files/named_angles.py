@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from slicefarm.model.errors import invalid
-from slicefarm.sources.files.angle_steps import LARGEST_DEG, Degrees, Indexes, while_moving
+from slicefarm.sources.files.angle_steps import Degrees, Indexes, are_usable, while_moving
 from slicefarm.sources.files.choices import AngleUnits
 from slicefarm.sources.files.contents import AngleList, Contents, NameField
 
@@ -22,7 +22,7 @@ def match(angles: AngleList, given: bool, contents: Contents, stored: int) -> tu
     None leaves the files to take the angles in order. A list that the user has `given` confirms that order.
     """
     fields, values = [field for field in contents.name_fields() if len(field.values) == stored], angles.values
-    if not fields or len(values) < stored or not (np.abs(values) <= LARGEST_DEG).all():
+    if not fields or len(values) < stored or not are_usable(values):
         return None
     moving = values[while_moving(values)] if len(values) > stored else values
     planned = moving[np.sort(np.unique(moving, return_index=True)[1])]

@@ -48,6 +48,8 @@ def test_a_live_slice_is_marked_partial_until_it_is_final(farm, visitor):
     expect(visitor.part("frames")).to_have_text("150 of 204")
     expect(page.get_by_label("Vertical cuts").get_by_text("PARTIAL").first).to_be_visible()
     assert visitor.pixels(slice_view(visitor))[..., 0].std() > 10
+    slice_view(visitor).hover()
+    expect(visitor.part("probe")).to_have_text(re.compile(r"x \d+, y \d+: \S+ \(partial\)"))
 
     farm.send(scan, scan.slots[150:])
     expect(page.get_by_role("heading", name="Row 5, final")).to_be_visible()
@@ -95,6 +97,36 @@ def test_a_wide_slice_comes_reduced_until_one_zooms_in(farm, visitor):
     expect(page.get_by_label("Zoom level")).to_have_text(f"{side / 1501:.0%}")
 
 
+def test_a_reduced_value_is_named_as_the_mean_of_its_pixels(farm, visitor):
+    farm.run(scan := random_scan(rows=1, columns=1501, angles=8))
+    visitor.open(farm, scan.name)
+    expect(visitor.part("resolution")).to_have_text("reduced 2×")  # noqa: RUF001
+    slice_view(visitor).hover(position={"x": 301, "y": 207})
+    *ends, value = re.fullmatch(
+        r"x (\d+)\D(\d+), y (\d+)\D(\d+): mean (.+)", visitor.part("probe").inner_text()
+    ).groups()
+    left, right, top, bottom = map(int, ends)
+    assert (right - left, bottom - top) == (1, 1)
+    assert float(value) == pytest.approx(scan.reference[0][top : bottom + 1, left : right + 1].mean(), rel=1e-3)
+
+
+@pytest.mark.parametrize("rows", [49, 300])
+def test_each_line_of_a_cut_shows_the_row_that_a_click_on_it_leads_to(farm, visitor, rows):
+    """In floating point, 1 / 49 * 49 is less than 1. Of 300 rows, 256 have a line."""
+    farm.run(scan := random_scan(rows=rows, columns=32, angles=8))
+    page, lines = visitor.open(farm, scan.name), min(rows, 256)
+    expect(visitor.part("cutsDetail")).to_have_text(f"from {lines} of {rows} rows")
+    visitor.set_grey_range(-0.05, 0.05)
+    cut = page.get_by_label("The cut along x")
+    middles = ((np.arange(lines) + 0.5) * rows / lines).astype(int)
+    assert abs(visitor.pixels(cut)[..., 0] - greys(np.stack(scan.reference)[middles, 16], -0.05, 0.05)).max() <= 1
+    cut.scroll_into_view_if_needed()
+    box = cut.bounding_box()
+    for line in (0, 1, 2, 27, lines // 2, lines - 1):
+        page.mouse.click(box["x"] + box["width"] / 2, box["y"] + (line + 0.5) * box["height"] / lines)
+        expect(page.get_by_role("heading", name=f"Row {middles[line]}, final")).to_be_visible()
+
+
 def test_the_cuts_are_those_of_the_volume_and_move_without_requests(farm, visitor):
     farm.run(scan := random_scan(rows=21, columns=301))
     page = visitor.open(farm, scan.name)
@@ -103,6 +135,8 @@ def test_the_cuts_are_those_of_the_volume_and_move_without_requests(farm, visito
     visitor.set_grey_range(-0.05, 0.05)
     page.get_by_role("slider", name="Along x").fill("100")
     page.get_by_role("slider", name="Along y").fill("211")
+    expect(visitor.part("cutsDetail")).to_have_text("from 21 of 21 rows, reduced 2×")  # noqa: RUF001
+    expect(page.get_by_text("Along y, mean of x = 210–211")).to_be_visible()  # noqa: RUF001
     volume = greys(np.stack([reduced(image, 256) for image in scan.reference]), -0.05, 0.05)
     for name, cut in {"x": volume[:, 100 // 2], "y": volume[:, :, 211 // 2]}.items():
         assert abs(visitor.pixels(page.get_by_label(f"The cut along {name}"))[..., 0] - cut).max() <= 1

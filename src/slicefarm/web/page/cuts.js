@@ -4,7 +4,7 @@
 import { fromTemplate, setText } from "./dom.js";
 import { Loop } from "./loop.js";
 import { clamp, count } from "./numbers.js";
-import { paint, reductionOf } from "./picture.js";
+import { blockAt, paint, reductionOf } from "./picture.js";
 import { isRunning } from "./progress.js";
 import { COARSE_SIZE } from "./slice-panel.js";
 
@@ -16,13 +16,19 @@ const LEAST_REST_MS = 10;
 const RUNNING_REST_MS = 250;
 const REDRAW_MS = 150;
 
-/** Up to MOST_ROWS evenly spread rows, in an order in which every first few are evenly spread too. */
-function sampleRows(rows) {
+/** The row that each line of a cut stands for: the middle one of those that it covers. */
+function rowsOfLines(rows) {
+  const lines = Math.min(rows, MOST_ROWS);
+  return Array.from({ length: lines }, (_, line) => Math.floor(((2 * line + 1) * rows) / (2 * lines)));
+}
+
+/** The same rows, in an order in which every first few are evenly spread. */
+function coarseFirst(rows) {
   const order = new Set();
   for (let parts = 1; parts < MOST_ROWS; parts *= 2) {
-    for (let part = 0; part < parts; part++) order.add(Math.floor(((part + 0.5) / parts) * rows));
+    for (let part = 0; part < parts; part++) order.add(rows[Math.floor(((2 * part + 1) * rows.length) / (2 * parts))]);
   }
-  return [...order.add(0)];
+  return [...order.add(rows[0])];
 }
 
 export class Cuts {
@@ -32,6 +38,8 @@ export class Cuts {
   #slice;
   #loop;
   #rows;
+  #lineRows;
+  #shown = [];
   #cuts;
   #place;
   #volume = new Map();
@@ -44,7 +52,8 @@ export class Cuts {
     this.#watch = watch;
     this.#contrast = contrast;
     this.#slice = slice;
-    this.#rows = sampleRows(watch.status.rows);
+    this.#lineRows = rowsOfLines(watch.status.rows);
+    this.#rows = coarseFirst(this.#lineRows);
     ui.cuts.style.setProperty("--aspect", clamp(watch.status.columns / watch.status.rows, TALLEST, WIDEST));
     this.#cuts = [this.#addCut("x", "y"), this.#addCut("y", "x")];
     this.#loop = new Loop(signal, LEAST_REST_MS, () => this.#gather());
@@ -62,14 +71,18 @@ export class Cuts {
 
   /** A cut runs `along` one axis of the slices, at a `fixed` place on the other. */
   #addCut(along, fixed) {
-    const { rows, columns } = this.#watch.status;
+    const { columns } = this.#watch.status;
     const ui = fromTemplate("cut");
     ui.root.dataset.along = along;
     ui.canvas.ariaLabel = `The cut along ${along}`;
     ui.slider.max = columns - 1;
     ui.slider.addEventListener("input", () => this.#moveTo({ ...this.#place, [fixed]: ui.slider.valueAsNumber }));
-    ui.canvas.addEventListener("click", ({ offsetY }) => {
-      this.#slice.turnTo(Math.floor((offsetY / ui.canvas.clientHeight) * rows));
+    // A click's own place is rounded down to whole pixels, which can be a line too high. A pointer's is not.
+    ui.canvas.addEventListener("pointerup", ({ button, clientY }) => {
+      if (button) return;
+      const [{ top, height }, lines] = [ui.canvas.getBoundingClientRect(), this.#lineRows.length];
+      const line = clamp(Math.floor(((clientY - top) * lines) / height), 0, lines - 1);
+      this.#slice.turnTo(this.#shown[line]?.row ?? this.#lineRows[line]);
     });
     this.#ui.cuts.append(ui.root);
     return { ui, along, fixed };
@@ -78,10 +91,7 @@ export class Cuts {
   #moveTo({ x, y }) {
     const inside = (place) => clamp(Math.floor(place), 0, this.#watch.status.columns - 1);
     this.#place = { x: inside(x), y: inside(y) };
-    for (const { ui, along, fixed } of this.#cuts) {
-      ui.slider.value = this.#place[fixed];
-      setText(ui.place, `Along ${along}, at ${fixed} = ${this.#place[fixed]}`);
-    }
+    for (const { ui, fixed } of this.#cuts) ui.slider.value = this.#place[fixed];
     this.#slice.viewport.markCuts(this.#place);
     this.#draw();
   }
@@ -126,9 +136,8 @@ export class Cuts {
   /** For each line of a cut, the slice nearest to it, or nothing if none is near. */
   #slicesByLine(slices) {
     const { rows } = this.#watch.status;
-    const lines = Math.min(rows, MOST_ROWS);
-    return Array.from({ length: lines }, (_, line) => {
-      const distance = ({ row }) => Math.abs(row - Math.floor((line / lines) * rows));
+    return this.#lineRows.map((wanted) => {
+      const distance = ({ row }) => Math.abs(row - wanted);
       const nearest = slices.reduce((best, slice) => (distance(slice) < distance(best) ? slice : best));
       return distance(nearest) <= rows / PREVIEW_ROWS ? nearest : null;
     });
@@ -139,11 +148,9 @@ export class Cuts {
     const values = new Float32Array(width * slices.length).fill(NaN);
     slices.forEach((slice, line) => {
       if (!slice) return;
-      const at = Math.floor(this.#place[fixed] / reductionOf(slice, columns));
-      const [start, stride] = fixed === "y" ? [at * slice.width, 1] : [at, slice.width];
-      for (let x = 0; x < width; x++) {
-        values[line * width + x] = slice.values[start + stride * Math.floor((x * slice.width) / width)];
-      }
+      const at = blockAt(this.#place[fixed], slice, columns).index;
+      const [start, stride] = fixed === "y" ? [at * width, 1] : [at, width];
+      for (let x = 0; x < width; x++) values[line * width + x] = slice.values[start + stride * x];
     });
     return { width, height: slices.length, values };
   }
@@ -152,17 +159,22 @@ export class Cuts {
     const { status } = this.#watch;
     const slices = [...this.#volume.values()];
     const isPartial = status.state !== "complete" || slices.some((slice) => slice.partial);
-    for (const { ui } of this.#cuts) {
+    const reduction = slices.length ? reductionOf(slices[0], status.columns) : 1;
+    for (const { ui, along, fixed } of this.#cuts) {
+      const place = this.#place[fixed];
+      const where = reduction > 1 ? `mean of ${fixed} = ${blockAt(place, slices[0], status.columns).span}` : `at ${fixed} = ${place}`;
+      setText(ui.place, `Along ${along}, ${where}`);
       ui.absent.hidden = slices.length > 0;
       ui.rowLine.hidden = !slices.length;
       ui.partial.hidden = !(slices.length && isPartial);
       setText(ui.absent, isRunning(status) || !isPartial ? "No data yet." : "No slice is final.");
     }
     if (!slices.length) return;
-    const byLine = this.#slicesByLine(slices);
-    const pictures = this.#cuts.map(({ fixed }) => this.#cutThrough(byLine, slices.at(-1).width, fixed));
+    this.#shown = this.#slicesByLine(slices);
+    const pictures = this.#cuts.map(({ fixed }) => this.#cutThrough(this.#shown, slices[0].width, fixed));
     const range = this.#contrast.rangeFor(...pictures);
     this.#cuts.forEach(({ ui }, index) => paint(ui.canvas, pictures[index], range));
-    setText(this.#ui.cutsDetail, `from ${count(slices.length)} of ${count(status.rows)} rows`);
+    const detail = `from ${count(slices.length)} of ${count(status.rows)} rows`;
+    setText(this.#ui.cutsDetail, reduction > 1 ? `${detail}, reduced ${reduction}×` : detail);
   }
 }

@@ -47,3 +47,11 @@ export function paint(canvas, { width, height, values }, { black, white }) {
 
 /** How many of the slice's pixels lie along one side of each of this picture's. */
 export const reductionOf = (picture, columns) => Math.ceil(columns / picture.width);
+
+/** Where the slice's pixel at `place` lies along one side of the picture, and which pixels share that value. */
+export function blockAt(place, picture, columns) {
+  const reduction = reductionOf(picture, columns);
+  const index = Math.floor(place / reduction);
+  const [first, last] = [index * reduction, Math.min((index + 1) * reduction, columns) - 1];
+  return { index, span: first === last ? `${first}` : `${first}–${last}` };
+}

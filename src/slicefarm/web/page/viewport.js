@@ -2,7 +2,7 @@
 
 import { setText } from "./dom.js";
 import { clamp, percent, significant } from "./numbers.js";
-import { paint, reductionOf } from "./picture.js";
+import { blockAt, paint, reductionOf } from "./picture.js";
 
 const MOST_SCALE = 16;
 const BUTTON_ZOOM = 2;
@@ -136,9 +136,10 @@ export class Viewport extends EventTarget {
   #probe() {
     const place = this.#picture && this.#pointer && Object.values(this.#placeOf(this.#pointer)).map(Math.floor);
     if (!place?.every((at) => at >= 0 && at < this.#columns)) return setText(this.#ui.probe, "");
-    const [x, y] = place.map((at) => Math.floor(at / reductionOf(this.#picture, this.#columns)));
-    const value = this.#picture.values[y * this.#picture.width + x];
-    setText(this.#ui.probe, `x ${place[0]}, y ${place[1]}: ${significant(value, 4)}`);
+    const { values, width, partial } = this.#picture;
+    const [x, y] = place.map((at) => blockAt(at, this.#picture, this.#columns));
+    const value = `${width < this.#columns ? "mean " : ""}${significant(values[y.index * width + x.index], 4)}`;
+    setText(this.#ui.probe, `x ${x.span}, y ${y.span}: ${value}${partial ? " (partial)" : ""}`);
   }
 
   #draw() {

@@ -46,6 +46,8 @@ class ScanSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     darks: int = 0
     dtype: PixelType = "uint16"
     flat_value: float | None = None
+    saturation_value: float | None = None
+    """The count at which the detector clips, if that is below its type's maximum."""
     filter: FilterName = "shepp"
     remove_rings: bool = False
     fps: float = 100.0
@@ -78,6 +80,8 @@ class ScanSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
             raise invalid("Give either flats or, with flats: 0, flat_value (the counts of the open beam).")
         if self.flat_value is not None:
             _require_within("flat_value", self.flat_value, 1e-30, 1e30)
+        if self.saturation_value is not None:
+            _require_within("saturation_value", self.saturation_value, 1e-30, 1e30)
 
     @property
     def known_center(self) -> float:

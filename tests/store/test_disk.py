@@ -1,4 +1,5 @@
 import errno
+import itertools
 import os
 import random
 from unittest.mock import Mock
@@ -78,3 +79,47 @@ def test_one_failed_sync_refuses_the_whole_parcel_and_leaves_nothing(disk, tmp_p
     with pytest.raises(Problem, match="refused a write"):
         disk.write("5c", {f"slices.{row}.abc": BLOB for row in range(3)})
     assert (disk.names("5c"), list((tmp_path / "incoming").iterdir())) == ({NAME}, [])
+
+
+def pretend_space(monkeypatch, *free_mib, free_files=10**6):
+    """On a file system of 4 GiB, whose reserve is 256 MiB. Each look gets the next figure, and the last one stays."""
+    looks = itertools.chain(free_mib, itertools.repeat(free_mib[-1]))
+    space = {"f_frsize": 1 << 20, "f_blocks": 4096, "f_files": 10**6, "f_favail": free_files}
+    monkeypatch.setattr(os, "statvfs", lambda _: Mock(f_bavail=next(looks), **space))
+
+
+@pytest.mark.parametrize(
+    ("free_mib", "free_files"),
+    [([257], 10**6), ([300, 255], 10**6), ([4000], 10)],
+    ids=["too large", "another store wrote meanwhile", "out of inodes"],
+)
+def test_a_write_that_would_eat_the_reserve_is_refused_until_there_is_room(
+    disk, tmp_path, monkeypatch, free_mib, free_files
+):
+    pretend_space(monkeypatch, *free_mib, free_files=free_files)
+    with pytest.raises(Problem, match="reserve"):
+        disk.write("6d", {NAME: bytes(2 << 20)})
+    assert (disk.scans(), list((tmp_path / "incoming").iterdir())) == (["5c"], [])
+    assert disk.read_whole("5c", NAME) == BLOB
+    pretend_space(monkeypatch, 258)
+    assert disk.free_bytes() == 2 << 20
+    disk.write("6d", {NAME: bytes(2 << 20)})
+
+
+def test_damage_is_remembered_through_a_restart_until_the_file_reads_sound(disk, tmp_path):
+    file, sound = tmp_path / "blobs" / "5c" / NAME, disk.summary("5c")
+    file.write_bytes(BLOB[:-1])
+    with pytest.raises(NoCopyError):
+        disk.read_whole("5c", NAME)
+    disk = Disk(tmp_path, print, print)
+    assert disk.listing("5c").damaged == {NAME} and disk.summary("5c") != sound
+    file.write_bytes(BLOB)
+    disk.read_whole("5c", NAME)
+    assert Disk(tmp_path, print, print).summary("5c") == sound
+
+
+def test_an_erasure_that_fails_says_so(disk, monkeypatch):
+    disk.erase("77")
+    monkeypatch.setattr(os, "unlink", Mock(side_effect=OSError(errno.EROFS, "Read-only file system")))
+    with pytest.raises(Problem, match="Read-only"):
+        disk.erase("5c")

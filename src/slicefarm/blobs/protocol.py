@@ -1,11 +1,13 @@
 """The messages that a store takes from other nodes, and the links that it takes from readers."""
 
 import base64
+from collections.abc import Iterable
 from typing import Annotated
 
 import msgspec
 
 from slicefarm.model.credentials import Credentials
+from slicefarm.model.records import digest_of
 
 SCAN_ID_PATTERN = "[0-9a-f]+"
 BLOB_PATTERN = r"[a-z]+\.[0-9]+\.[0-9a-f]+"
@@ -32,6 +34,12 @@ class Listing(msgspec.Struct, frozen=True):
     damaged: set[str]
     ticket: str
     """Lets its bearer drop blobs of this scan until anyone else lists it, and so may be counting on them."""
+
+
+def summary_of(blobs: Iterable[str]) -> str:
+    """A short text that stands for these names. It is empty if there are none."""
+    names = " ".join(sorted(blobs))
+    return names and digest_of(names.encode())
 
 
 class DropRequest(msgspec.Struct, frozen=True):

@@ -31,9 +31,9 @@ class ArchiveShelf(Shelf):
             raise NoCopyError("The archive does not answer") from error
 
     @contextlib.contextmanager
-    def _opened(self, path: str) -> Iterator[ReadAt]:
+    def _opened(self, scan_id: str, name: str) -> Iterator[ReadAt]:
         def read_at(size: int, offset: int) -> bytes:
-            with Path(path).open("rb") as file:
+            with (self._blobs / scan_id / name).open("rb") as file:
                 file.seek(offset)
                 return file.read(size)
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -13,6 +14,7 @@ from slicefarm.ledger.client import open_ledger
 from slicefarm.ledger.formats import claim_folder
 from slicefarm.model.config import ClusterConfig, node_named
 from slicefarm.net.calls import node_session
+from slicefarm.net.complaints import Complaints
 from slicefarm.net.leader import LeaderLine
 from slicefarm.net.loops import run_together
 from slicefarm.store.archive import ArchiveService
@@ -25,6 +27,8 @@ from slicefarm.store.metrics import StoreFigures
 from slicefarm.store.peers import PeerService
 from slicefarm.store.readers import READER_THREADS, Previews, ReaderService
 from slicefarm.store.shelf import NoCopyError
+
+log = logging.getLogger(__name__)
 
 _WRITER_THREADS = 16
 _WAITING_BYTES = 750_000_000
@@ -71,11 +75,18 @@ async def run_store(config: ClusterConfig, name: str) -> None:
 
 async def _keep_scrubbing(disk: Disk) -> None:
     """Slowly reads every blob, so that damage is found while the other copy is still sound."""
+    complaints = Complaints(log)
     while True:
         began = time.monotonic()
-        for scan_id in await asyncio.to_thread(disk.scans):
-            for name in await asyncio.to_thread(disk.names, scan_id):
-                with contextlib.suppress(NoCopyError):
-                    size_bytes = len(await asyncio.to_thread(disk.read_whole, scan_id, name))
-                    await asyncio.sleep(max(size_bytes, _SCRUB_LEAST_BYTES) / _SCRUB_BYTES_PER_S)
+        with complaints.noting("Cannot list the scans to scrub", OSError):
+            for scan_id in await asyncio.to_thread(disk.scans):
+                with complaints.noting("Cannot scrub a scan", OSError):
+                    await _scrub(disk, scan_id)
         await asyncio.sleep(max(_SCRUB_REST_S, time.monotonic() - began))
+
+
+async def _scrub(disk: Disk, scan_id: str) -> None:
+    for name in await asyncio.to_thread(disk.names, scan_id):
+        with contextlib.suppress(NoCopyError):  # The disk has reported it.
+            size_bytes = len(await asyncio.to_thread(disk.read_whole, scan_id, name))
+            await asyncio.sleep(max(size_bytes, _SCRUB_LEAST_BYTES) / _SCRUB_BYTES_PER_S)

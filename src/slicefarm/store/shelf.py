@@ -11,8 +11,12 @@ from pathlib import Path
 from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.format import Bytes, DamagedError, ReadAt
 from slicefarm.blobs.protocol import Band
+from slicefarm.net.complaints import Complaints
 
 log = logging.getLogger(__name__)
+
+_FAULTS_OF_THE_FILE = {errno.EIO, errno.EACCES, errno.EISDIR, errno.EBADMSG, errno.EUCLEAN}
+"""Other errors, such as a lack of descriptors, say nothing about the copy."""
 
 
 class NoCopyError(Exception):
@@ -25,18 +29,22 @@ class Shelf:
     def __init__(self, folder: Path, on_bad_copy: Callable[[str], None]) -> None:
         self._blobs, self._on_bad_copy = folder, on_bad_copy
         self._damaged: set[tuple[str, str]] = set()
+        self._complaints = Complaints(log)
 
     @contextlib.contextmanager
     def reading(self, scan_id: str, name: str) -> Iterator[ReadAt]:
         """Turns a missing file, or damage found inside the block, into `NoCopyError`."""
         try:
-            with self._opened(f"{self._blobs}/{scan_id}/{name}") as read_at:
+            with self._opened(scan_id, name) as read_at:
                 yield read_at
         except (OSError, DamagedError) as error:
             # The file is kept: its other blocks may be the only sound ones left.
-            if isinstance(error, DamagedError) or error.errno == errno.EIO:
-                log.warning("Damaged copy in scan %s: %s", scan_id, error)
-                self._damaged.add((scan_id, name))
+            if isinstance(error, DamagedError) or error.errno in _FAULTS_OF_THE_FILE:
+                if (scan_id, name) not in self._damaged:
+                    log.warning("Damaged copy in scan %s: %s", scan_id, error, extra={"event": "damaged_copy"})
+                self._note_damaged(scan_id, name)
+            elif not isinstance(error, FileNotFoundError):
+                self._complaints.add("Cannot read a copy", error)
             self._on_bad_copy(scan_id)
             raise NoCopyError(name) from error
 
@@ -52,11 +60,18 @@ class Shelf:
         with self.reading(scan_id, name) as read_at:
             blob = read_at(blob_format.read_index(name, read_at).offsets[-1], 0)
             blob_format.verify(name, blob_format.in_memory(blob))
+            self._note_sound(scan_id, name)  # The error has passed, or the operator has put the file back.
             return blob
 
+    def _note_damaged(self, scan_id: str, name: str) -> None:
+        self._damaged.add((scan_id, name))
+
+    def _note_sound(self, scan_id: str, name: str) -> None:
+        self._damaged.discard((scan_id, name))
+
     @contextlib.contextmanager
-    def _opened(self, path: str) -> Iterator[ReadAt]:
-        descriptor = os.open(path, os.O_RDONLY)
+    def _opened(self, scan_id: str, name: str) -> Iterator[ReadAt]:
+        descriptor = os.open(f"{self._blobs}/{scan_id}/{name}", os.O_RDONLY)
         try:
             yield functools.partial(os.pread, descriptor)
         finally:

@@ -1,7 +1,7 @@
 """The first stage: gathering some rows of some frames from whichever stores hold them."""
 
 import asyncio
-import contextlib
+import logging
 import random
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Sequence
@@ -17,9 +17,12 @@ from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.messages import Usage
 from slicefarm.model.records import Record, blob_name
 from slicefarm.model.scan import BLOCK_ROWS, ScanSettings, blocks_of
+from slicefarm.net.complaints import Complaints
 from slicefarm.net.hedging import Hedger
 from slicefarm.worker.conveyor import KnownScan
 from slicefarm.worker.headway import Headway
+
+log = logging.getLogger(__name__)
 
 Pixels = NDArray[np.generic]
 """A job's rows of one frame: (row, column)."""
@@ -34,6 +37,7 @@ class Fetcher:
         self._hedger = Hedger(is_down=stores.is_down)
         self._tier = stores.in_zone("tier")
         random.shuffle(self._tier)  # Or every worker would begin with the same store.
+        self._complaints = Complaints(log)
         self.headway = Headway()
 
     async def fetch(self, scan: KnownScan, rows: range, positions: Sequence[int]) -> dict[int, Pixels]:
@@ -52,10 +56,10 @@ class Fetcher:
             missing = [position for position in positions if position not in bands]
             groups = {store: missing} if source == store else self._by_store(scan, missing, avoiding=store)
             await asyncio.gather(*(self._read(scan, rows, *group, bands) for group in groups.items()))
-            if any(position not in bands for position in positions):
-                raise unavailable("Some frames did not come.")
+            if lacking := [scan.slots[position] for position in positions if position not in bands]:
+                raise unavailable(f"No store gave {lacking[0]} of scan {scan.frames_id}.")
 
-        with contextlib.suppress(Problem):
+        with self._complaints.noting("Some frames did not come, and will be asked for again"):
             await self._hedger.ask([store, _OTHER_HOLDERS], attempt, _size_bytes(scan, rows, positions))
 
     async def _read(
@@ -66,12 +70,13 @@ class Fetcher:
         request = BandRequest(scan.frames_id, names, blocks.start, len(blocks))
         try:
             answer = await self._stores.read_bands(store, request, _size_bytes(scan, rows, positions))
-        except Problem:
+        except Problem as problem:
+            self._complaints.add(f"Cannot fetch from {store}", problem)
             return
         for position, name, band in zip(positions, names, answer, strict=True):
             if band and len(band) == len(blocks):
                 self._usage.fetched_bytes += sum(map(len, band))
-                with contextlib.suppress(DamagedError):
+                with self._complaints.noting(f"Frames from {store} are damaged on the way", DamagedError):
                     for place, block in zip(blocks, band, strict=True):
                         check_block(name, place, block)
                     bands[position] = band

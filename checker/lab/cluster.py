@@ -129,7 +129,12 @@ class Cluster:
         for node in nodes:
             command = [*self.network.enter(node.machine), *SLICEFARM, node.role]
             command += ["--config", str(self.config_file), "--name", node.name]
-            disk = (Volume if private and node.role != "worker" else Folder)(scratch / node.name)
+            hosts = [p.disk for p in self.role("ledger") if layout.one_disk and p.node.machine == node.machine]
+            if hosts and node.role == "store":
+                disk = Folder(hosts[0].root / node.name)
+                call("sync", "--file-system", disk.root)
+            else:
+                disk = (Volume if private and node.role != "worker" else Folder)(scratch / node.name)
             clock = Clock(scratch / f"{node.name}.clock")
             self.processes.append(Process(node, command, disk, clock, logs / f"{node.name}.log"))
         self.config_file.write_bytes(msgspec.toml.encode(self._config()))

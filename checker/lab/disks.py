@@ -97,7 +97,7 @@ class Volume(Folder):
         raise RuntimeError(f"Cannot mount {self.root} afresh: something still uses it")
 
     @contextlib.contextmanager
-    def full(self) -> Iterator[None]:
+    def full(self, but_bytes: int = 0) -> Iterator[None]:
         filler = self.root / "filler"
         with filler.open("wb") as file:
             size = SIZE_BYTES
@@ -106,6 +106,7 @@ class Volume(Folder):
                     os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, size)
                 except OSError:
                     size //= 2
+            file.truncate(max(0, os.fstat(file.fileno()).st_size - but_bytes))
         yield
         filler.unlink()
         self._sync()

@@ -15,6 +15,8 @@ from checker.lab.plan import DESTRUCTIVE, Plan, Step
 from checker.workload.client import Client
 
 WARM_UP_S = 2.0
+LAST_ROOM_BYTES = (256 << 20) + 100_000
+"""The reserve that stores must leave on a `Volume`, and a little that they soon use up."""
 CLOCK_JUMPS_S = [-10 * 365 * 86400, -86400, -20, 20, 3600, 10 * 365 * 86400]
 
 
@@ -87,11 +89,13 @@ class Saboteur:
     async def _targets(self, step: Step, rng: random.Random) -> list[Process]:
         if step.kind == "power":
             return self._cluster.processes
+        if step.kind == "full_shared":
+            return [process for process in self._cluster.processes if process.node.role in ("ledger", "store")]
         candidates = self._cluster.role(step.role)
         chosen = rng.choice(candidates)
         if step.role == "coordinator" and (step.lone or rng.random() < 0.5) and (now := await self._client.cluster()):
             chosen = next((process for process in candidates if process.node.name == now.leader), chosen)
-        if not step.whole_machine:
+        if not step.whole_machine and not (self._plan.layout.one_disk and step.kind in ("slow", "full")):
             return [chosen]
         on_machine = [process for process in self._cluster.processes if process.node.machine == chosen.node.machine]
         diskless = step.kind in (*DESTRUCTIVE, "slow", "full")
@@ -131,10 +135,13 @@ class Saboteur:
         if kind == "pause":
             process.signal(signal.SIGSTOP)
             return lambda: process.signal(signal.SIGCONT)
-        if kind in ("slow", "full"):
-            assert isinstance(disk, Volume)
+        if kind in ("slow", "full", "full_shared"):
+            if not isinstance(disk, Volume):  # It lives on its ledger's disk, which is among the targets.
+                assert self._plan.layout.one_disk
+                return lambda: None
             pids, lasting = [member.pid for member in process.family()], contextlib.ExitStack()
-            trouble = disk.full() if kind == "full" else disk.slow(pids, writes_per_s=rng.choice([2, 10, 50]))
+            room = LAST_ROOM_BYTES if kind == "full_shared" else 0
+            trouble = disk.slow(pids, writes_per_s=rng.choice([2, 10, 50])) if kind == "slow" else disk.full(room)
             await asyncio.to_thread(lasting.enter_context, trouble)
             return lasting.close
         if kind == "flip" and process.node.role == "store":

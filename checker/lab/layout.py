@@ -22,6 +22,8 @@ class Layout:
     placement: Placement = "tier"
     shared: bool = False
     """Each tier machine runs a ledger, a coordinator and a store, and the first has a second store."""
+    one_disk: bool = False
+    """On each of those machines, the stores keep their files on the ledger's file system."""
     workers: int = 3
     gups: float | None = None
     task_rows: int | None = None

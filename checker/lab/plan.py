@@ -18,6 +18,7 @@ TARGETS: dict[str, tuple[Role, ...]] = {
     "flip": WITH_DISK,
     "slow": WITH_DISK,
     "full": WITH_DISK,
+    "full_shared": ("store",),
     "power": EVERY_ROLE,
 }
 KINDS = [*TARGETS, "rollback"]
@@ -76,6 +77,7 @@ def draw_plan(seed: int, kinds: list[str], etcd: bool | None = None) -> Plan:
         if _is_survivable(step, steps, layout):
             steps.append(step)
         at_s += rng.uniform(0.2, 1.6)
+    layout = replace(layout, one_disk=layout.shared and any(step.kind == "full_shared" for step in steps))
     return Plan(layout, steps, rollback="rollback" in kinds and (kinds == ["rollback"] or rng.random() < 0.25))
 
 

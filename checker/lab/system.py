@@ -31,4 +31,4 @@ def why_impossible(kind: str) -> str | None:
     """Why this kind of fault cannot be injected here, or None if it can."""
     if kind == "slow" and not os.access(BLKIO, os.W_OK):
         return f"a slow disk needs root and the cgroup v1 controller at {BLKIO}"
-    return why_unprivileged() if kind in ("partition", "one_way", "slow", "full", "power") else None
+    return why_unprivileged() if kind in ("partition", "one_way", "slow", "full", "full_shared", "power") else None

@@ -11,6 +11,7 @@ RUNS = [
     (2, "partition,one_way,power", True),
     (10, "empty,old,flip", True),
     (4, "slow,full,power", False),
+    (3, "full_shared", True),
     (6, "rollback", True),
 ]
 

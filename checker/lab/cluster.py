@@ -22,6 +22,7 @@ from checker.lab.disks import Folder, Volume
 from checker.lab.layout import Layout, Node
 from checker.lab.network import Bridge, Loopback
 from checker.lab.system import call
+from checker.lab.task_errors import TaskErrors
 from checker.workload.client import Access, Client, Pool, connect
 from checker.workload.scans import SLICEFARM, digest
 from slicefarm.client.access import operator_access
@@ -40,11 +41,13 @@ class Process:
     def __init__(self, node: Node, command: list[str], disk: Folder, clock: Clock, log: Path) -> None:
         self.node, self.disk, self.clock = node, disk, clock
         self._command, self._log = command, log
+        self.task_errors = TaskErrors(log.with_suffix(".errors"))
         self._child: subprocess.Popen[bytes] | None = None
 
     def start(self) -> None:
         if self._child is None:
             environment = os.environ | self.clock.environment
+            environment |= self.task_errors.environment if self.node.role == "worker" else {}
             with self._log.open("ab") as log:
                 self._child = subprocess.Popen(
                     self._command, stdout=log, stderr=log, env=environment, start_new_session=True

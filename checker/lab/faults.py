@@ -12,6 +12,7 @@ from checker.lab.cluster import Cluster, Process
 from checker.lab.disks import Volume
 from checker.lab.network import Bridge
 from checker.lab.plan import DESTRUCTIVE, Plan, Step
+from checker.lab.task_errors import STEPS
 from checker.workload.client import Client
 
 WARM_UP_S = 2.0
@@ -135,6 +136,9 @@ class Saboteur:
         if kind == "pause":
             process.signal(signal.SIGSTOP)
             return lambda: process.signal(signal.SIGCONT)
+        if kind == "task_error":
+            process.task_errors.begin(rng.choice(STEPS))
+            return process.task_errors.end
         if kind in ("slow", "full", "full_shared"):
             if not isinstance(disk, Volume):  # It lives on its ledger's disk, which is among the targets.
                 assert self._plan.layout.one_disk

@@ -20,6 +20,7 @@ TARGETS: dict[str, tuple[Role, ...]] = {
     "full": WITH_DISK,
     "full_shared": ("store",),
     "power": EVERY_ROLE,
+    "task_error": ("worker",),
 }
 KINDS = [*TARGETS, "rollback"]
 OUTAGES = ("kill", "pause", "partition", "one_way")
@@ -82,8 +83,8 @@ def draw_plan(seed: int, kinds: list[str], etcd: bool | None = None) -> Plan:
 
 
 def _is_survivable(step: Step, earlier: list[Step], layout: Layout) -> bool:
-    if step.kind == "power":
-        return all(other.kind != "power" for other in earlier)
+    if step.kind in ("power", "task_error"):  # Errors on several workers may rightly fail a scan.
+        return all(other.kind != step.kind for other in earlier)
     if step.kind not in DESTRUCTIVE:
         return True
     losses = [other for other in earlier if other.kind in DESTRUCTIVE]

@@ -13,6 +13,7 @@ RUNS = [
     (4, "slow,full,power", False),
     (3, "full_shared", True),
     (6, "rollback", True),
+    (3, "task_error,pause", False),
 ]
 
 

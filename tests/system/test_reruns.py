@@ -116,7 +116,7 @@ def test_half_acquisition_is_refused_by_name_whether_the_centre_is_given_or_foun
     assert problem_code(farm.declare(as_if_sent(scan, center=12)), 422) == "offset_axis"
     farm.open(scan)
     farm.send(scan, scan.slots)
-    farm.wait(scan, "cancelled")
+    farm.wait(scan, "failed")
     status = farm.status(scan)
     assert status["final_slices"] == 0
     assert "half acquisition" in status["warnings"][0].lower()

@@ -205,7 +205,7 @@ class Courier:
     async def _is_over(self, scan: LiveScan) -> bool:
         """Whether it is this scan that someone cancelled or deleted, and not one that lends it frames."""
         try:
-            return (await self._persist(lambda: self._client.status(scan.name))).state == "cancelled"
+            return (await self._persist(lambda: self._client.status(scan.name))).state in ("cancelled", "failed")
         except Problem as problem:
             return problem.code == "deleted"
 

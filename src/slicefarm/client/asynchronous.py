@@ -120,11 +120,11 @@ class AsyncClient:
         return await self._ask(ScanStatus, "GET", scan_path(scan))
 
     async def wait(self, scan: str, wait_s: float = math.inf) -> ScanStatus:
-        """The status as soon as the scan is complete, or after `wait_s`. Raises 409 `cancelled` if it never will be."""
+        """The status as soon as the scan is complete, or after `wait_s`. Raises a 409 if it never will be."""
         for held_s in _short_waits(wait_s):
             status = await self._ask(ScanStatus, "GET", f"{scan_path(scan)}?wait={held_s}", held_s=held_s)
-            if status.state == "cancelled":
-                raise Problem(409, "cancelled", " ".join([f"Scan {scan!r} was cancelled.", *status.warnings[:1]]))
+            if what := {"cancelled": "was cancelled", "failed": "has failed"}.get(status.state):
+                raise Problem(409, status.state, " ".join([f"Scan {scan!r} {what}.", *status.warnings[:1]]))
             if status.state == "complete":
                 break
         return status
@@ -144,7 +144,7 @@ class AsyncClient:
                     raise
                 refusal = problem
             if time.monotonic() - asked_at < held_s / 2:
-                await self.wait(scan, 0)  # An early refusal means that the scan was cancelled, and this raises that.
+                await self.wait(scan, 0)  # An early refusal means that the scan has ended, and this raises that.
         raise refusal
 
     async def slice_link(self, scan: str, row: int) -> str:

@@ -139,16 +139,15 @@ def most_held(size_bytes: int) -> int:
 
 
 def require_slices_to_come(scan: str, status: ScanStatus) -> None:
-    if status.state not in ("stalled", "cancelled"):
+    if not (what := {"stalled": "has stalled", "cancelled": "was cancelled", "failed": "has failed"}.get(status.state)):
         return
     missing = status.frames - status.saved_frames
-    what = "was cancelled" if status.state == "cancelled" else "has stalled"
     flag = " --incomplete" if missing else ""
     detail = (
         f"Scan {scan} {what}, with {status.final_slices:,} of {status.rows:,} slices final and {missing:,} of "
         f"{status.frames:,} frames missing, so there is no whole volume to export. "
         f"`slicefarm rerun{flag}` reconstructs the frames that it has, and `slicefarm export --frames` saves them."
     )
-    if status.warnings:  # Where the cluster itself cancelled the scan, this is why.
+    if status.warnings:  # If the scan failed, this is why.
         detail += f" Its first warning is {status.warnings[0]!r}."
     raise Problem(409, status.state, detail)

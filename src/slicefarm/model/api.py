@@ -11,7 +11,7 @@ PREVIEW_WAIT_S = 1.5
 
 MAX_LISTED_SCANS = 1000
 
-ScanState = Literal["acquiring", "reconstructing", "complete", "stalled", "cancelled"]
+ScanState = Literal["acquiring", "reconstructing", "complete", "stalled", "cancelled", "failed"]
 ArchiveState = Literal["asked", "done"]
 
 
@@ -27,7 +27,7 @@ class ScanStatus(msgspec.Struct, frozen=True):
     frames: int
     saved_frames: int
     missing_frames: dict[FrameKind, list[int]]
-    """Listed while the scan is stalled or cancelled, and empty otherwise."""
+    """Listed while the scan is stalled, cancelled or failed, and empty otherwise."""
     name: str = ""
     accepted_at: float | None = None
     """Unix time, by the clock of the coordinator that accepted it."""

@@ -35,6 +35,15 @@ class Task(msgspec.Struct, frozen=True, array_like=True):
         return blocks_of(self.rows)
 
 
+class Failure(msgspec.Struct, frozen=True):
+    """A task raised an error on a worker that is otherwise well. A search for the centre counts as all the rows."""
+
+    task: Task
+    error: str
+    id: str
+    """Tells a second try from a repeated report."""
+
+
 class Usage(msgspec.Struct, array_like=True):
     """Totals since the worker started. `WorkerStatus` explains them."""
 
@@ -55,6 +64,8 @@ class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
     speed: Speed
     tasks: list[tuple[Task, int]] = []
     """Each with the number of projections added so far."""
+    failures: list[Failure] = []
+    """Repeated until a report with them is answered."""
     stuck: bool = False
     """A transfer has made no headway for much longer than usual."""
     returning: bool = False

@@ -30,7 +30,7 @@ DRAINING_KEY = "draining"
 HEADERS_PREFIX = "scans/"
 OPEN = b"open"
 
-Phase = Literal["active", "stalled", "complete", "cancelled", "deleted"]
+Phase = Literal["active", "stalled", "complete", "cancelled", "failed", "deleted"]
 
 
 class Header(msgspec.Struct, frozen=True):
@@ -45,7 +45,7 @@ class Header(msgspec.Struct, frozen=True):
     """Unix time. Only shown to people."""
     rerun_of: str | None = None
     reason: str | None = None
-    """Why the cluster itself cancelled it."""
+    """Why it failed. Earlier releases called such a scan cancelled."""
     size_bytes: float = 0
     """About how much one copy of it takes on the stores, or will take. It counts against its group's share."""
     archive: ArchiveState | None = None

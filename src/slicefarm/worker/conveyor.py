@@ -49,6 +49,10 @@ class KnownScan:
     def sweep(self) -> Sweep | None:
         return self.origin.asked.sweep if self.origin else None
 
+    @property
+    def all_rows(self) -> Task:
+        return Task(self.id, 0, self.settings.rows)
+
     @functools.cached_property
     def inputs(self) -> str:
         """Once every frame is known."""
@@ -139,13 +143,19 @@ class Conveyor(Generic[Pixels]):
         """The most urgent first."""
         self.scans: dict[str, KnownScan] = {}
         self.term = ""
+        self.given_up: set[Task] = set()
+        """They failed here, and are not begun again until the coordinator has heard of that."""
+
+    def task_failed(self, task: Task) -> None:
+        self.jobs.pop(task, None)
+        self.given_up.add(task)
 
     def orders_received(self, orders: WorkerOrders) -> None:
         for known in self.scans.values() if orders.term != self.term else ():
             known.awaited_earlier = known.awaited
         self.term = orders.term
         self.scans = {news.scan_id: scan for news in orders.scans if (scan := self._updated_scan(news))}
-        tasks = [task for task in orders.tasks if task.scan_id in self.scans]
+        tasks = [task for task in orders.tasks if task.scan_id in self.scans and task not in self.given_up]
         self.jobs = {task: self.jobs.get(task) or self._new_job(task) for task in tasks}
 
     def holds(self, job: Job[Pixels]) -> bool:
@@ -242,7 +252,7 @@ class Conveyor(Generic[Pixels]):
         return scan
 
     def searches(self, scan: KnownScan) -> bool:
-        return self.scans.get(scan.id) is scan and scan.to_search
+        return self.scans.get(scan.id) is scan and scan.to_search and scan.all_rows not in self.given_up
 
     def _awaited_and_nearly_summed(self, job: Job[Pixels]) -> bool:
         """Slices that set out now would be in the awaited one's way a moment later."""

@@ -9,12 +9,12 @@ import logging
 import os
 import secrets
 import time
-from collections.abc import Awaitable, Callable, Coroutine
+import traceback
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any
 
-import psutil
 from msgspec.structs import replace
 
 from slicefarm import engine
@@ -24,7 +24,17 @@ from slicefarm.blobs.parcels import SMALL_BYTES
 from slicefarm.blobs.pictures import reduced
 from slicefarm.model.config import ClusterConfig, WorkerSettings
 from slicefarm.model.errors import Problem
-from slicefarm.model.messages import Preview, Result, Searched, Usage, WorkerOrders, WorkerReport, results_gap_s
+from slicefarm.model.messages import (
+    Failure,
+    Preview,
+    Result,
+    Searched,
+    Task,
+    Usage,
+    WorkerOrders,
+    WorkerReport,
+    results_gap_s,
+)
 from slicefarm.model.scan import slot
 from slicefarm.net.calls import node_session
 from slicefarm.net.leader import LeaderLine
@@ -32,6 +42,7 @@ from slicefarm.net.loops import Bell, run_together
 from slicefarm.worker.computing import Computer
 from slicefarm.worker.conveyor import Conveyor, FetchChunk, Job
 from slicefarm.worker.fetching import Fetcher, Pixels
+from slicefarm.worker.memory import MemoryBudget, allowed_bytes
 from slicefarm.worker.returning import MOST_AT_ONCE, Returner, pack
 from slicefarm.worker.searching import search
 
@@ -45,6 +56,7 @@ _RETRY_S = 0.2
 _LEAVE_TAKING_S = 0.5
 _CALIBRATE_EVERY_S = 30.0
 _PREVIEW_REST_FACTOR = 3
+_MOST_ERROR_LENGTH = 300
 
 
 async def run_worker(config: ClusterConfig, name: str, settings: WorkerSettings) -> None:
@@ -73,7 +85,8 @@ class _Worker:
     ) -> None:
         self._name, self._boot, self._engine = name, secrets.token_hex(8), engine.fingerprint()
         self._cores = settings.cores or len(os.sched_getaffinity(0))
-        self._memory_bytes = settings.memory_mb * 1e6 if settings.memory_mb else psutil.virtual_memory().total / 2
+        self._memory = MemoryBudget.of(settings, allowed_bytes())
+        settings = replace(settings, staging_mb=self._memory.staging_bytes / 1e6)
         self._usage, self._conveyor, self._news = Usage(), Conveyor[Pixels](settings), Bell()
         self._leader, self._stores = leader, stores
         self._fetcher = Fetcher(self._stores, self._usage)
@@ -82,6 +95,7 @@ class _Worker:
         self._packers = stack.enter_context(ThreadPoolExecutor(self._cores))
         self._returning: list[tuple[Job[Pixels], list[int]]] = []
         self._results: list[Result] = []
+        self._failures: list[Failure] = []
 
     async def run(self) -> None:
         await self._computer.calibrate()
@@ -113,7 +127,11 @@ class _Worker:
 
     async def _keep_in_touch(self) -> None:
         while True:
-            orders = await self._leader.call("/workers", self._report(), WorkerOrders)
+            report = self._report()
+            orders = await self._leader.call("/workers", report, WorkerOrders)
+            for failure in report.failures:
+                self._failures.remove(failure)
+                self._conveyor.given_up.discard(failure.task)
             self._stores.down, self._leader.hold_s = set(orders.stores_down), orders.hold_s
             self._conveyor.orders_received(orders)
             self._news.ring()
@@ -131,8 +149,9 @@ class _Worker:
 
     async def _compute_a_chunk(self) -> None:
         chunk = await self._news.until(lambda: self._conveyor.next_compute(self._computer.speed))
-        await self._computer.add(chunk)
-        self._conveyor.chunk_computed(chunk)
+        async with self._containing_errors(chunk.job):
+            await self._computer.add(chunk)
+            self._conveyor.chunk_computed(chunk)
 
     async def _keep_timing_starvation(self) -> None:
         while True:
@@ -151,6 +170,8 @@ class _Worker:
 
     def _next_return(self) -> tuple[Job[Pixels], int] | None:
         """A slice that a reader waits for has this worker's share of the link to itself."""
+        if not self._memory.can_return_more(sum(job.scan.settings.slice_bytes for job, _ in self._returning)):
+            return None
         hurrying = any(job.scan.awaited.intersection(rows) for job, rows in self._returning)
         return self._conveyor.next_return(awaited_only=hurrying or len(self._returning) >= self._returner.at_once)
 
@@ -178,6 +199,10 @@ class _Worker:
 
     async def _send_a_preview(self) -> None:
         job, row, size = await self._news.until(self._conveyor.next_preview)
+        async with self._containing_errors(job):
+            await self._preview(job, row, size)
+
+    async def _preview(self, job: Job[Pixels], row: int, size: int) -> None:
         image, projections = await self._computer.preview(job, row)
         began, scan_id = time.monotonic(), job.task.scan_id
         packed = await asyncio.to_thread(lambda: pack(slot("previews", row), reduced(image, size)))
@@ -190,7 +215,12 @@ class _Worker:
 
     async def _search_a_center(self) -> None:
         scan = await self._news.until(self._conveyor.next_search)
-        if outcome := await search(scan, self._fetcher, lambda: self._conveyor.searches(scan)):
+        try:
+            outcome = await search(scan, self._fetcher, lambda: self._conveyor.searches(scan))
+        except Exception as error:
+            await self._give_up(scan.all_rows, error)
+            return
+        if outcome:
             await self._leader.call("/searches", Searched(scan.id, outcome), type(None))
             scan.to_search = False
 
@@ -203,7 +233,26 @@ class _Worker:
         async def dropped() -> None:
             await self._news.until(lambda: None if self._conveyor.holds(job) else job)
 
-        await run_together(transfer, dropped())
+        async with self._containing_errors(job):
+            await run_together(transfer, dropped())
+
+    @contextlib.asynccontextmanager
+    async def _containing_errors(self, job: Job[Pixels]) -> AsyncIterator[None]:
+        """An error ends its job and nothing else. Once a job is dropped, its other steps may fail in turn."""
+        try:
+            yield
+        except Exception as error:
+            if self._conveyor.holds(job):
+                await self._give_up(job.task, error)
+
+    async def _give_up(self, task: Task, error: Exception) -> None:
+        """A worker that cannot even compute made-up frames stops instead, and so blames no scan."""
+        log.error("%s failed.", task, exc_info=error)
+        self._conveyor.task_failed(task)
+        traceback.clear_frames(error.__traceback__)  # They hold the task's memory.
+        await self._computer.calibrate()
+        text = "".join(traceback.format_exception_only(error)).strip()
+        self._failures.append(Failure(task, text[:_MOST_ERROR_LENGTH], secrets.token_hex(8)))
 
     def _report(self) -> WorkerReport:
         conveyor = self._conveyor
@@ -213,9 +262,10 @@ class _Worker:
             boot=self._boot,
             engine=self._engine,
             cores=self._cores,
-            memory_bytes=self._memory_bytes,
+            memory_bytes=self._memory.sums_bytes,
             speed=self._computer.speed,
             tasks=[(task, job.projections) for task, job in conveyor.jobs.items()],
+            failures=self._failures.copy(),
             stuck=self._fetcher.headway.stuck() or self._returner.headway.stuck(),
             returning=len(large) >= self._returner.at_once,
             term=conveyor.term,

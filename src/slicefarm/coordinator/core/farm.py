@@ -63,6 +63,8 @@ class Farm:
             if scan.unsaved and now_s - scan.last_frame_s > silence_s:
                 self.catalog.change_phase(scan, "stalled")
                 self._release(scan)
+            elif scan.failures.verdict and not scan.unsaved:  # Until then it takes frames, for a re-run.
+                self._fail(scan, scan.failures.verdict)
             scan.awaited = {row: until_s for row, until_s in scan.awaited.items() if now_s < until_s}
             scan.previews.time_passed(now_s)
             self._adopt_new_engine(scan)
@@ -145,8 +147,7 @@ class Farm:
         if scan.header.ended or scan.search or scan.declared.center is not None:
             return
         if isinstance(outcome, str):
-            scan.header = replace(scan.header, reason=outcome)
-            self.scan_cancelled(scan)
+            self._fail(scan, outcome)
         else:
             self.catalog.record_search(scan, outcome)
             self.notes.add("center_found", f"The centre of {scan.name!r} is {outcome.center:g}.", scan=scan.name)
@@ -252,6 +253,11 @@ class Farm:
         self.notes.add("scan_accepted", f"Accepting scan {scan.name!r}, with the id {scan.id}.", scan=scan.name)
         self._leasing.deal()
 
+    def _fail(self, scan: Scan, reason: str) -> None:
+        scan.header = replace(scan.header, reason=reason)
+        self.catalog.change_phase(scan, "failed")
+        self._release(scan)
+
     def _let_pass(self, scan: Scan, quicker: Scan, begun_too: bool = False) -> None:
         """It goes to the back, and gives up its tasks' memory."""
         self.catalog.change_phase(scan, "active")
@@ -260,7 +266,7 @@ class Farm:
 
     def _moving_scans(self) -> list[Scan]:
         """Those that get nowhere hold up nobody, so forecasts leave them out."""
-        return [scan for scan in self.catalog.active() if not scan.blocked and not self._lacks_workers(scan)]
+        return [s for s in self.catalog.active() if not (s.blocked or s.failures.verdict or self._lacks_workers(s))]
 
     def _lacks_workers(self, scan: Scan) -> bool:
         """It is from before an upgrade, and every worker is from after it."""
@@ -270,7 +276,7 @@ class Farm:
 
     def _adopt_new_engine(self, scan: Scan) -> None:
         """One scan never mixes versions, so it can change only while it has no slice."""
-        if not scan.publications and self._lacks_workers(scan):
+        if not scan.publications and not scan.header.ended and self._lacks_workers(scan):
             self.catalog.change_header(scan, engine=self._engine)
 
     def _is_safe(self, record: Record) -> bool:

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from slicefarm.coordinator.core.leases.failures import Failures
 from slicefarm.coordinator.core.previews import Previews
 from slicefarm.engine import geometry_warnings
 from slicefarm.model.api import Publication, ScanState, ScanStatus
@@ -63,6 +64,7 @@ class Scan:
         self.awaited: dict[int, float] = {}
         """Rows that readers wait for, and until when."""
         self.previews = Previews()
+        self.failures = Failures()
         self._borrowed: dict[int, int] = {}
         """Positions here, by those in the source."""
         self._positions = self.unsaved.copy()
@@ -176,7 +178,7 @@ class Scan:
         return {kind: some for kind, some in missing.items() if some}
 
     def warnings(self) -> list[str]:
-        reasons = [self.header.reason] if self.header.reason else []
+        reasons = [reason] if (reason := self.header.reason or self.failures.verdict) else []
         found = warnings_about(self.settings, self.search, self.flaws, len(self.publications))
         return reasons + found + geometry_warnings(self.settings)
 
@@ -189,7 +191,7 @@ class Scan:
             final_slices=len(self.publications),
             frames=settings.frames,
             saved_frames=settings.frames - len(self.unsaved),
-            missing_frames=self.missing_frames() if listing_frames and self.state in ("stalled", "cancelled") else {},
+            missing_frames=self.missing_frames() if listing_frames and self.header.phase != "active" else {},
             name=self.name,
             accepted_at=self.header.accepted_at,
             center=settings.center,

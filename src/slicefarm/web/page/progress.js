@@ -3,7 +3,7 @@
 import { setMessage, setPill, setText } from "./dom.js";
 import { count, duration } from "./numbers.js";
 
-const TONES = { acquiring: "live", reconstructing: "live", complete: "good", stalled: "warn", cancelled: "plain" };
+const TONES = { acquiring: "live", reconstructing: "live", complete: "good", stalled: "warn", cancelled: "plain", failed: "bad" };
 
 export const isRunning = (status) => TONES[status.state] === "live";
 

@@ -61,7 +61,7 @@ function build(watch, context) {
   function redraw() {
     const { status, recipe } = watch;
     showProgress(ui, status);
-    ui.cancel.hidden = ["complete", "cancelled"].includes(status.state);
+    ui.cancel.hidden = ["complete", "cancelled", "failed"].includes(status.state);
     const notes = [!ui.cancel.hidden && failure, stateNote(status), ...status.warnings].filter(Boolean);
     syncList(ui.notes, "note", notes, (note) => note, ({ root }, note) => setText(root, note));
     showFacts(ui.facts, facts(status, recipe));
@@ -78,6 +78,7 @@ function stateNote(status) {
   const list = missing && ` Missing: ${missing}.`;
   return {
     stalled: `Frames have stopped coming. The next one resumes the scan, or you can re-run it without them.${list}`,
+    failed: "This scan cannot be finished. Its frames and final slices are kept, and it can be re-run.",
     cancelled: `This scan was cancelled. Slices that were final stay readable.${list}`,
   }[status.state];
 }

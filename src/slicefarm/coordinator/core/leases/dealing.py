@@ -93,7 +93,9 @@ def deal(scans: list[Scan], fleet: Fleet, task_rows: int | None) -> list[Grant]:
             leases_by_scan[task.scan_id].append((hand, lease))
     grants: list[Grant] = []
     for scan in scans:
-        takers = takers_by_engine[scan.header.engine]
+        takers = scan.failures.least_failed(
+            takers_by_engine[scan.header.engine], lambda hand: hand.worker.report.name, fleet.now_s
+        )
         task_blocks = math.ceil((task_rows or default_task_rows(scan.settings)) / BLOCK_ROWS)
         leases = leases_by_scan[scan.id]
         grants += _ScanDeal(scan, fleet, link, takers, leases).grants(task_blocks, fixed=bool(task_rows))

@@ -1,6 +1,7 @@
 """Granting, renewing and ending leases. They live only in memory, and only steer work."""
 
 import itertools
+import logging
 from collections import Counter
 from collections.abc import Iterable
 
@@ -10,7 +11,7 @@ from slicefarm.coordinator.core.leases.dealing import deal
 from slicefarm.coordinator.core.leases.searches import next_searcher
 from slicefarm.coordinator.core.notes import Notes, Topic
 from slicefarm.coordinator.core.scan import Scan
-from slicefarm.model.messages import WorkerReport
+from slicefarm.model.messages import Failure, WorkerReport
 
 
 class Leasing:
@@ -42,6 +43,8 @@ class Leasing:
     def renew(self, report: WorkerReport) -> Worker:
         """Renews the worker's leases, and adopts any running task that is worth keeping."""
         worker = self._fleet.worker_reported(report)
+        for failure in report.failures:
+            self._take_back(worker, failure)
         for task, projections in report.tasks:
             if task in worker.leases:
                 worker.leases[task].projections = projections
@@ -53,6 +56,7 @@ class Leasing:
 
     def deal(self) -> None:
         scans = [scan for scan in self._catalog.active() if scan.id not in self._catalog.unsettled_reruns]
+        scans = [scan for scan in scans if not scan.failures.verdict]
         for grant in deal(scans, self._fleet, self._task_rows):
             grant.worker.leases[grant.task] = Lease(grant.task)
             if grant.is_backup:
@@ -77,6 +81,21 @@ class Leasing:
         """Of this row, or of any."""
         self._wake(worker for worker, lease in self._leases(scan) if row is None or row in lease.task.rows)
 
+    def _take_back(self, worker: Worker, failure: Failure) -> None:
+        worker.leases.pop(failure.task, None)
+        worker.has_news = True
+        if not (scan := self._catalog.open.get(failure.task.scan_id)):
+            return
+        scan.searchers.pop(worker.report.boot, None)
+        reports = [other.report for other in self._fleet.workers.values() if not other.gone and not other.set_aside]
+        able = {report.name for report in reports if report.engine == scan.header.engine} - self._fleet.draining
+        if scan.failures.add(name := worker.report.name, failure, scan.unpublished, able, self._fleet.now_s):
+            self._counters["failed_tasks"] += 1
+            text = f"{failure.task} of {scan.name!r} failed on {name!r}: {failure.error}"
+            self._notes.add("task_failed", text, logging.WARNING, scan=scan.name, worker=name)
+        if scan.failures.verdict:
+            self.revoke(scan)
+
     def _adopt(self, worker: Worker, scan: Scan, lease: Lease) -> None:
         """The task is from before a takeover or a pause. If it was dealt again, the one further along keeps it."""
         blocks = set(lease.task.blocks)
@@ -92,7 +111,7 @@ class Leasing:
 
     def _may_work_on(self, worker: Worker, scan: Scan) -> bool:
         is_able = self._fleet.is_healthy(worker) and worker.report.engine == scan.header.engine
-        return scan.header.phase == "active" and is_able
+        return scan.header.phase == "active" and not scan.failures.verdict and is_able
 
     def _leases(self, scan: Scan) -> list[tuple[Worker, Lease]]:
         workers = self._fleet.workers.values()

@@ -1,0 +1,17 @@
+"""Errors inside a worker's tasks, which can be turned on and off while it runs."""
+
+from pathlib import Path
+
+STEPS = ("fetch", "add", "finish", "search")
+
+
+class TaskErrors:
+    def __init__(self, file: Path) -> None:
+        self._file = file
+        self.environment = {"PYTHONPATH": str(Path(__file__).with_name("errors")), "CHECKER_ERRORS": str(file)}
+
+    def begin(self, step: str, columns: int | None = None) -> None:
+        self._file.write_text(f"{step} {columns or ''}")
+
+    def end(self) -> None:
+        self._file.unlink()

@@ -1,0 +1,53 @@
+"""Telling a scan that no worker can reconstruct from a worker that had bad luck.
+
+Only errors count. A worker reports one after it has checked itself, and one that is lost, paused or slow reports none.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Iterable, Set
+from typing import TypeVar
+
+from slicefarm.model.messages import Failure
+
+T = TypeVar("T")
+
+_TRIES = 3
+_TRIES_ON_FEW_WORKERS = 6
+_REST_S = 2.0
+"""A worker's next try waits this long, so that a passing trouble cannot use up all the tries."""
+
+
+class Failures:
+    """The failed tasks of one scan."""
+
+    def __init__(self) -> None:
+        self._seen: dict[Failure, str] = {}
+        self._by_worker = Counter[str]()
+        self._rests_until_s: dict[str, float] = {}
+        self.verdict: str | None = None
+        """Why the scan cannot be finished."""
+
+    def add(self, worker: str, failure: Failure, unpublished: Set[int], all_workers: Set[str], now_s: float) -> bool:
+        """Returns whether it is news. `all_workers` includes those that are silent just now, since they may return."""
+        if failure in self._seen:
+            return False
+        self._seen[failure] = worker
+        self._by_worker[worker] += 1
+        self._rests_until_s[worker] = now_s + _REST_S
+        all_tried = all_workers <= self._by_worker.keys()
+        for row in unpublished & set(failure.task.rows):
+            tried = [name for earlier, name in self._seen.items() if row in earlier.task.rows]
+            if len(set(tried)) >= _TRIES or (all_tried and len(tried) >= _TRIES_ON_FEW_WORKERS):
+                names = ", ".join(sorted(set(tried)))
+                self.verdict = f"Slice {row} failed {len(tried)} times, on {names}. The last error was: {failure.error}"
+                break
+        return True
+
+    def least_failed(self, workers: Iterable[T], name: Callable[[T], str], now_s: float) -> list[T]:
+        """Only these get more of the scan's work, so that each try is on another worker."""
+        workers = list(workers)
+        if not self._seen:
+            return workers
+        fewest = min((self._by_worker[name(worker)] for worker in workers), default=0)
+        least = (worker for worker in workers if self._by_worker[name(worker)] == fewest)
+        return [worker for worker in least if self._rests_until_s.get(name(worker), 0) <= now_s]

@@ -1,0 +1,81 @@
+import itertools
+
+from slicefarm.model.messages import Failure
+from tests.coordinator.stage import Stage, settings, worker_report
+
+_ids = itertools.count()
+
+
+def fail_row(stage, scan, row, seconds, only=None):
+    """Whoever holds the row reports an error. Returns their names, in order."""
+    tried = []
+    for _ in range(seconds * 10):
+        for name in only or stage.workers:
+            for task in stage.tasks(name):
+                if task.scan_id == scan.id and row in task.rows:
+                    report = worker_report(name, failures=[Failure(task, "MemoryError: no room", str(next(_ids)))])
+                    stage.farm.worker_reported(report)
+                    stage.farm.worker_reported(report)  # The answer was lost.
+                    tried.append(name)
+        stage.wait(0.1)
+    return tried
+
+
+def test_a_scan_fails_after_three_tries_on_three_workers_and_keeps_what_it_has():
+    stage = Stage(workers=6)
+    scan, other = stage.accept("g/bad", settings(columns=64)), stage.accept("g/good", settings(columns=64))
+    stage.save(scan)
+    stage.result("w0", scan, 60)
+    tried = fail_row(stage, scan, 3, seconds=2)
+    assert len(tried) == len(set(tried)) == 3
+    stage.settle()
+    stage.fail_over()
+    status = stage.farm.status(stage.farm.catalog.in_memory(scan.id))
+    assert (status.state, status.final_slices) == ("failed", 1)
+    assert "MemoryError: no room" in status.warnings[0]
+    assert other.id in stage.farm.catalog.open
+
+
+def test_a_scan_that_cannot_be_finished_still_takes_the_rest_of_its_frames():
+    stage = Stage(workers=3)
+    scan = stage.accept("g/bad", settings(columns=64))
+    fail_row(stage, scan, 3, seconds=2)
+    status = stage.farm.status(scan)
+    assert status.state == "acquiring" and "MemoryError" in status.warnings[0]
+    assert not any(map(stage.tasks, stage.workers))
+    stage.save(scan)
+    stage.wait(0.1)
+    assert scan.state == "failed"
+    assert stage.rerun("g/again", scan).state == "reconstructing"
+
+
+def test_one_bad_worker_fails_no_scan_even_while_the_others_are_paused():
+    stage = Stage(workers=3)
+    scan = stage.accept("g/a", settings(columns=64))
+    stage.save(scan)
+    stage.workers = {"w0": {}}
+    assert len(fail_row(stage, scan, 3, seconds=60)) > 6
+    stage.workers |= {"w1": {}, "w2": {}}
+    fail_row(stage, scan, 3, seconds=3, only=["w0"])
+    assert scan.state == "reconstructing"
+    assert 3 in stage.rows("w1") + stage.rows("w2")
+
+
+def test_the_only_worker_gets_more_tries_and_rests_between_them():
+    stage = Stage(workers=1)
+    scan = stage.accept("g/a", settings(columns=64))
+    stage.save(scan)
+    tried = fail_row(stage, scan, 3, seconds=9)
+    assert scan.state == "reconstructing"
+    tried += fail_row(stage, scan, 3, seconds=3)
+    assert (scan.state, len(tried)) == ("failed", 6)
+
+
+def test_errors_in_different_rows_do_not_add_up():
+    stage = Stage(workers=8)
+    scan = stage.accept("g/a", settings(columns=64))
+    stage.save(scan)
+    for name in ("w0", "w1", "w2", "w3"):
+        stage.farm.worker_reported(worker_report(name, failures=[Failure(stage.tasks(name)[0], "OSError", name)]))
+    stage.wait(1)
+    assert scan.state == "reconstructing"

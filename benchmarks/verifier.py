@@ -114,13 +114,13 @@ def _reference_digests(settings: ScanSettings, center: float, rows: range, cores
     """In processes rather than the engine's threads, since making the frames is a good part of the work."""
     count = min(cores, math.ceil(len(rows) / _ROWS_WORTH_A_PROCESS))
     jobs = [
-        functools.partial(_digests, settings, center, _part(rows, Share(number, count)), seed, cores // count)
+        functools.partial(slice_digests, settings, center, _part(rows, Share(number, count)), seed, cores // count)
         for number in range(count)
     ]
     return [digest for digests in run_in_children(jobs, in_background=True) for digest in digests]
 
 
-def _digests(settings: ScanSettings, center: float, rows: range, seed: int, cores: int) -> list[str]:
+def slice_digests(settings: ScanSettings, center: float, rows: range, seed: int, cores: int) -> list[str]:
     with engine.Threads(cores) as threads:
         slices = engine.reconstruct(
             msgspec.structs.replace(settings, center=center), SyntheticScan(settings, seed).read_band, threads, rows

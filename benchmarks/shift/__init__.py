@@ -1,0 +1,1 @@
+"""A shift of mixed traffic, judged against an ideal schedule."""

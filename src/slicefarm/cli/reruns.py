@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
+from slicefarm.cli import selecting
 from slicefarm.cli.connecting import Cluster, Json, Scan, answer, with_client
 from slicefarm.cli.scans import Center, Filter, PatienceS, RemoveRings, Rows, row_range, warn
 from slicefarm.model.api import ScanStatus
@@ -33,15 +34,27 @@ def rerun(
     remove_rings: RemoveRings = None,
     rows: Rows = None,
     incomplete: _Incomplete = False,
+    skip_projections: selecting.SkipProjections = None,
+    skip_flats: selecting.SkipFlats = None,
+    skip_darks: selecting.SkipDarks = None,
+    pick_projections: selecting.PickProjections = None,
+    turn: selecting.Turn = None,
+    keep_bad_frames: selecting.KeepBadFrames = None,
     as_json: Json = False,
     patience_s: PatienceS = 60,
 ) -> None:
     """Reconstruct a saved scan again, and wait until every slice is final. What is not given stays as it was."""
+    selection = selecting.asked_by(locals())
 
     async def run(client: "AsyncClient") -> ScanStatus:
         chosen = None if rows is None else row_range(rows, 0, (await client.status(scan)).rows)
         changes = Rerun(
-            center=center, filter=window, remove_rings=remove_rings, row_range=chosen, incomplete=incomplete
+            center=center,
+            filter=window,
+            remove_rings=remove_rings,
+            row_range=chosen,
+            incomplete=incomplete,
+            **selection,
         )
         return await _run_again(client, scan, name, changes)
 

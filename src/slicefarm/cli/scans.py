@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Annotated, Any, Literal
 import typer
 from msgspec.structs import replace
 
+from slicefarm.cli import selecting
 from slicefarm.model.errors import invalid
 from slicefarm.model.recipe import CenterSearch, Recipe, Sweep
 from slicefarm.model.scan import FilterName, ScanSettings
@@ -78,6 +79,12 @@ def reconstruct(
     angle_range: _AngleRange = None,
     angle_units: _AngleUnits = None,
     stopped_early: _StoppedEarly = False,
+    skip_projections: selecting.SkipProjections = None,
+    skip_flats: selecting.SkipFlats = None,
+    skip_darks: selecting.SkipDarks = None,
+    pick_projections: selecting.PickProjections = None,
+    turn: selecting.Turn = None,
+    keep_bad_frames: selecting.KeepBadFrames = None,
 ) -> None:
     """Reconstruct a file on this machine, with the same bytes as a cluster gives.
 
@@ -135,6 +142,12 @@ def submit(
     angle_range: _AngleRange = None,
     angle_units: _AngleUnits = None,
     stopped_early: _StoppedEarly = False,
+    skip_projections: selecting.SkipProjections = None,
+    skip_flats: selecting.SkipFlats = None,
+    skip_darks: selecting.SkipDarks = None,
+    pick_projections: selecting.PickProjections = None,
+    turn: selecting.Turn = None,
+    keep_bad_frames: selecting.KeepBadFrames = None,
 ) -> None:
     """Send a file to a cluster, and wait until every slice is final. If it is interrupted, run it again.
 
@@ -197,6 +210,7 @@ def _choices(flags: dict[str, Any]) -> "Choices":
     from slicefarm.sources.files import Choices
 
     raise_open_file_limit()  # A virtual dataset may have a file for each frame.
+    flags = flags | {"selection": selecting.asked_by(flags)}
     return Choices(filter=flags["window"], **{name: flags[name] for name in flags.keys() & Choices.__annotations__})
 
 

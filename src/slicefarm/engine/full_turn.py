@@ -34,7 +34,7 @@ def check_axis(settings: ScanSettings, center: float) -> None:
 
 
 def refuse_if_full_turn(settings: ScanSettings, sign: str, center: float | None = None) -> None:
-    if arc_deg(settings.angles_deg) > HALF_ACQUISITION_ARC_DEG:
+    if arc_deg(settings.chosen.angles_deg) > HALF_ACQUISITION_ARC_DEG:
         raise Problem(
             422,
             "offset_axis",
@@ -46,6 +46,7 @@ def refuse_if_full_turn(settings: ScanSettings, sign: str, center: float | None 
 
 
 def geometry_warnings(settings: ScanSettings) -> list[str]:
+    settings = settings.chosen
     if settings.center is None or not _is_off_centre(settings, settings.center):
         return []
     gap_deg = 360 - arc_deg(settings.angles_deg)

@@ -32,6 +32,9 @@ class _Sums:
     """Sums of detector rows about centres. There is one row for all centres, or one centre for all rows."""
 
     def __init__(self, settings: ScanSettings, rows: int, centers: Sequence[float], threads: Threads) -> None:
+        self._declared, self._given = settings, dict.fromkeys(FRAME_KINDS, 0)
+        self._used = {kind: np.array(settings.used(kind), int) for kind in FRAME_KINDS}
+        settings = settings.chosen  # Frames that are not used are dropped as they come in.
         self._settings, self._rows, self._threads = settings, rows, threads
         self._centers = list(map(float, centers))  # A numpy float32 would round differently.
         self._plans = [
@@ -39,7 +42,7 @@ class _Sums:
         ]
         self._response = np.stack([response(settings.filter, settings.columns, center) for center in self._centers])
         self._shares = column_shares(settings, self._centers)
-        self._added = dict.fromkeys(FRAME_KINDS, 0)
+        self._summed = 0
         self._exposures = {kind: Exposures(rows, settings.columns) for kind in ("darks", "flats")}
         self._field: FlatField | None = None
         self._stripes = Stripes(settings, rows) if settings.remove_rings else None
@@ -50,17 +53,21 @@ class _Sums:
 
     @property
     def projections(self) -> int:
-        return self._added["projections"]
+        """How many it was given, with those that are not used."""
+        return self._given["projections"]
 
     def add(self, kind: FrameKind, frames: np.ndarray) -> None:
         """Takes the next frames of this kind, (frame, row, column). A refused call changes nothing."""
         with self._changing:
             self._check(kind, frames)
+            first, count, used = self._given[kind], len(frames), self._used[kind]
+            wanted = used[slice(*np.searchsorted(used, [first, first + count]))] - first
+            frames = frames if len(wanted) == count else frames[wanted]
             if kind == "projections":
                 self._add_projections(frames)
             elif len(frames):
                 self._exposures[kind].add(frames)
-                self._added[kind] += len(frames)
+            self._given[kind] += count
 
     def flaws(self, row: int) -> Flaws:
         """What was mended in the projections so far."""
@@ -71,17 +78,17 @@ class _Sums:
     def slice(self, row: int) -> np.ndarray:
         """The final slice once every projection is in. Until then a preview, which waits for a running `add`."""
         self._check_row(row)
-        if self.projections == self._settings.angles:
+        if self.projections == self._declared.angles:
             return self._invert(row)
         with self._changing:
             return self._invert(row)
 
     def _invert(self, row: int) -> np.ndarray:
         shape, plan = (self._settings.columns, self._settings.columns), self._plans[row % len(self._plans)]
-        if not self.projections:
+        if not self._summed:
             return np.zeros(shape, np.float32)
         image, workspace = np.empty(shape, np.float32), _aligned(np.empty, _native.workspace_floats(plan.native))
-        scale = plan.scale(self.projections)
+        scale = plan.scale(self._summed)
         _native.invert(self._threads.instruction_set, plan.native, self._sums[row], scale, image, workspace)
         return image
 
@@ -90,7 +97,7 @@ class _Sums:
             raise invalid(f"This sum holds rows 0 to {len(self._sums) - 1}, not {row}.")
 
     def _check(self, kind: FrameKind, frames: np.ndarray) -> None:
-        settings = self._settings
+        settings = self._declared
         if kind not in FRAME_KINDS:
             raise invalid(f"Frames are {', '.join(FRAME_KINDS)}, not {kind!r}.")
         if frames.shape[1:] != (self._rows, settings.columns) or frames.dtype != settings.dtype:
@@ -99,10 +106,10 @@ class _Sums:
                 f"but got {frames.dtype} shaped {frames.shape}."
             )
         for earlier in FRAME_KINDS[: FRAME_KINDS.index(kind)]:
-            if self._added[earlier] < settings.count(earlier):
+            if self._given[earlier] < settings.count(earlier):
                 raise invalid(f"Add all {settings.count(earlier)} {earlier} before any {kind}.")
-        if self._added[kind] + len(frames) > settings.count(kind):
-            raise invalid(f"The scan has {settings.count(kind)} {kind}, not {self._added[kind] + len(frames)}.")
+        if self._given[kind] + len(frames) > settings.count(kind):
+            raise invalid(f"The scan has {settings.count(kind)} {kind}, not {self._given[kind] + len(frames)}.")
 
     def _add_projections(self, frames: np.ndarray) -> None:
         if self._field is None:
@@ -110,18 +117,18 @@ class _Sums:
             self._field = FlatField(*(np.repeat(table, len(self._centers), axis=0) for table in field))
         if self._stripes:
             watched, frames = np.split(frames, [self._stripes.wanted])
-            self._spread(watched, self.projections, self._field, self._mended)
+            self._spread(watched, self._summed, self._field, self._mended)
             self._stripes.watch(watched, FlatField(self._field.dark[: self._rows], self._field.gain[: self._rows]))
-            self._added["projections"] += len(watched)
+            self._summed += len(watched)
             if not self._stripes.wanted:
                 self._field, self._stripes = self._cancel(self._stripes.factors(self._centers), self._field), None
-        self._spread(frames, self.projections, self._field, self._mended)
-        self._added["projections"] += len(frames)
+        self._spread(frames, self._summed, self._field, self._mended)
+        self._summed += len(frames)
 
     def _cancel(self, factors: np.ndarray, field: FlatField) -> FlatField:
         """Multiplies every projection by `factors`: those to come through the gain, and those that are already in the
         sum by adding, at each of their angles, a projection of the factors alone."""
-        ones = np.broadcast_to(np.ones(self._settings.columns, np.uint8), (self.projections, *factors.shape))
+        ones = np.broadcast_to(np.ones(self._settings.columns, np.uint8), (self._summed, *factors.shape))
         alone = FlatField(np.zeros_like(factors), np.where(np.isnan(field.gain), field.gain, factors))
         self._spread(ones, 0, alone, np.zeros_like(self._mended))
         with np.errstate(over="ignore"):

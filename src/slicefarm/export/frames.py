@@ -67,10 +67,7 @@ async def export_frames_async(
     marks = [f"{INCOMPLETE}: {never_came:,} of the scan's frames never came."] if never_came else []
     record = record_of(request, recipe, warnings=marks)
     settings = msgspec.structs.replace(
-        recipe.settings,
-        darks=len(saved["darks"]),
-        flats=len(saved["flats"]),
-        angles_deg=tuple(whole.angles_deg[index] for index in saved["projections"]),
+        recipe.settings if origin else recipe.settings.without(missing),
         lost_frames=lost,
         notes=(*marks, *recipe.settings.notes)[:MAX_NOTES],
     )

@@ -1,15 +1,26 @@
 """What a reconstruction was made from and how: everything that is recorded with its result."""
 
 import importlib.metadata
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Literal
 
 import msgspec
 
 from slicefarm.model.scan import FRAME_KINDS, FilterName, FrameKind, ScanSettings, slot
+from slicefarm.model.selection import Run, runs, runs_of
 
 SOFTWARE = f"slicefarm {importlib.metadata.version('beamline-slice-dispatcher')}"
 MAX_SWEEP_CENTERS = 1000
 _NO_BEAM_SHARE = 0.5
+
+Reason = Literal["fill", "no_beam", "no_sample", "lit", "sample"]
+_REASONS: dict[Reason, str] = {
+    "fill": "holding fill values instead of counts",
+    "no_beam": "having no or almost no beam",
+    "no_sample": "showing no sample, like a flat",
+    "lit": "being lit, unlike the other darks",
+    "sample": "differing from the other flats, as if the sample was in the beam",
+}
 
 
 class CenterSearch(msgspec.Struct, frozen=True, kw_only=True):
@@ -22,6 +33,32 @@ class CenterSearch(msgspec.Struct, frozen=True, kw_only=True):
     """Why this centre should be checked with a sweep, as a sentence."""
 
 
+class LeftOut(msgspec.Struct, frozen=True):
+    """Bad frames of one kind that the engine left out for one reason. It decides for each detector row by itself."""
+
+    kind: FrameKind
+    reason: Reason
+    runs: tuple[Run, ...]
+    """The first and the last number of each run."""
+    rows: int = 1
+    """How many rows did without one or more of them."""
+
+    @property
+    def frames(self) -> list[int]:
+        return [index for first, last in self.runs for index in range(first, last + 1)]
+
+    def join(self, other: "LeftOut") -> "LeftOut":
+        both = self.runs if self.runs == other.runs else runs_of(self.frames + other.frames)
+        return LeftOut(self.kind, self.reason, both, self.rows + other.rows)
+
+    def sentence(self, rows: int, origin: "Origin | None" = None) -> str:
+        """`rows` is the number of all rows so far. A re-run's frames are called by their numbers in the original."""
+        frames = origin.numbers(self.kind, self.frames) if origin else self.frames
+        named = f"{self.kind} {runs(frames)} were" if len(frames) > 1 else f"{self.kind[:-1]} {frames[0]} was"
+        where = f" of {self.rows:,} of {rows:,} slices" if self.rows < rows else ""
+        return f"Counting from 0, {named} left out{where} for {_REASONS[self.reason]}."
+
+
 class Flaws(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """What the engine had to mend, in one row or in many."""
 
@@ -29,10 +66,22 @@ class Flaws(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Detector pixels that measure nothing in any projection, and were filled from their neighbours."""
     mended_samples: int = 0
     """Other pixels of single projections that were clamped or filled: at or below the dark, saturated, not finite."""
+    saturated_pixels: int = 0
+    """Detector pixels whose flats are clipped."""
+    left_out: tuple[LeftOut, ...] = ()
 
     @classmethod
     def total(cls, rows: Iterable["Flaws"]) -> "Flaws":
-        return cls(*map(sum, zip(*map(msgspec.structs.astuple, rows), strict=True)))
+        rows, left_out = list(rows), dict[tuple[str, str], LeftOut]()
+        for some in (some for row in rows for some in row.left_out):
+            key = some.kind, some.reason
+            left_out[key] = left_out[key].join(some) if key in left_out else some
+        return cls(
+            sum(row.bad_pixels for row in rows),
+            sum(row.mended_samples for row in rows),
+            sum(row.saturated_pixels for row in rows),
+            tuple(left_out[key] for key in sorted(left_out)),
+        )
 
 
 class Sweep(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -48,6 +97,12 @@ class Rerun(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbi
     center: float | None = None
     filter: FilterName | None = None
     remove_rings: bool | None = None
+    skip_darks: tuple[int, ...] | None = None
+    skip_flats: tuple[int, ...] | None = None
+    skip_projections: tuple[int, ...] | None = None
+    pick_projections: tuple[int, ...] | None = None
+    turn: int | None = None
+    keep_bad_frames: bool | None = None
     row_range: tuple[int, int] | None = None
     """The first detector row, and the one after the last. The result's slices count from 0."""
     sweep: Sweep | None = None
@@ -76,11 +131,15 @@ class Origin(msgspec.Struct, frozen=True, kw_only=True):
         first = self.first_row
         return range(first, first + 1) if self.asked.sweep else range(first + rows.start, first + rows.stop)
 
+    def numbers(self, kind: FrameKind, indexes: Sequence[int]) -> list[int]:
+        """What these frames of the re-run are numbered in the original scan."""
+        missing = set(self.missing_frames.get(kind, ()))
+        present = [i for i in range(max(indexes, default=0) + 1 + len(missing)) if i not in missing]
+        return [present[index] for index in indexes]
+
     def frame_slots(self, settings: ScanSettings) -> Iterator[str]:
         """For each frame of the re-run with these settings, by position, its slot in the original scan."""
-        for kind in FRAME_KINDS:
-            missing = set(self.missing_frames.get(kind, ()))
-            yield from (slot(kind, i) for i in range(settings.count(kind) + len(missing)) if i not in missing)
+        return (slot(kind, i) for kind in FRAME_KINDS for i in self.numbers(kind, range(settings.count(kind))))
 
 
 class Recipe(msgspec.Struct, frozen=True, kw_only=True):
@@ -99,9 +158,11 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True):
     warnings: list[str] = []
 
 
-def warnings_about(settings: ScanSettings, search: CenterSearch | None, flaws: Flaws, rows: int) -> list[str]:
+def warnings_about(
+    settings: ScanSettings, search: CenterSearch | None, flaws: Flaws, rows: int, origin: Origin | None = None
+) -> list[str]:
     """`flaws` are those of this many rows."""
-    pixels, found = rows * settings.columns, list[str]()
+    pixels, angles, found = rows * settings.columns, settings.chosen.angles, list[str]()
     if wedges := settings.wedges:
         missing = " and ".join(f"{end - start:.4g} degrees from {start:g} to {end:g}" for start, end in wedges)
         found.append(
@@ -110,13 +171,19 @@ def warnings_about(settings: ScanSettings, search: CenterSearch | None, flaws: F
         )
     if search and search.doubt:
         found.append(search.doubt)
-    if flaws.bad_pixels + flaws.mended_samples / settings.angles > _NO_BEAM_SHARE * pixels:
+    if flaws.bad_pixels + flaws.mended_samples / angles > _NO_BEAM_SHARE * pixels:
         found.append("Most of the detector measured nothing. Was the beam on, and are flats and darks the right ones?")
+    found += (some.sentence(rows, origin) for some in flaws.left_out)
+    if flaws.saturated_pixels:
+        found.append(
+            f"The open beam saturates {flaws.saturated_pixels:,} of {pixels:,} detector pixels in the flats. "
+            "Values are too low wherever the sample was seen through them. Shorten the exposure."
+        )
     if flaws.bad_pixels:
         found.append(f"{flaws.bad_pixels:,} of {pixels:,} detector pixels are bad, and were filled from neighbours.")
     if flaws.mended_samples:
         found.append(
-            f"{flaws.mended_samples:,} of {pixels * settings.angles:,} counts were at or below the dark, saturated or "
+            f"{flaws.mended_samples:,} of {pixels * angles:,} counts were at or below the dark, saturated or "
             "not finite, and were clamped or filled."
         )
     return [*settings.notes, *found]

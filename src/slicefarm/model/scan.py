@@ -6,12 +6,14 @@ detector row, (y, x). A *slot* is the place of one frame or slice in its scan, s
 
 import functools
 import math
-from collections.abc import Iterator
-from typing import Literal, get_args
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from typing import Any, Literal, get_args
 
 import msgspec
+from msgspec.structs import replace
 
 from slicefarm.model.errors import invalid
+from slicefarm.model.selection import turns
 from slicefarm.model.wedges import missing_wedges
 
 FrameKind = Literal["darks", "flats", "projections"]
@@ -29,6 +31,9 @@ USUAL_DEADLINE_S = 60.0
 MAX_DEADLINE_S = 86_400
 MAX_NOTES = 50
 MAX_NOTE_LENGTH = 1000
+
+SELECTION = ("skip_darks", "skip_flats", "skip_projections", "pick_projections", "turn", "keep_bad_frames")
+"""The settings that say which frames are used. Re-runs and flags have the same names."""
 
 BLOCK_ROWS = 8
 """Frames are packed, checked, fetched and leased in blocks of this many rows."""
@@ -50,6 +55,16 @@ class ScanSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     """The count at which the detector clips, if that is below its type's maximum."""
     filter: FilterName = "shepp"
     remove_rings: bool = False
+    skip_darks: tuple[int, ...] = ()
+    skip_flats: tuple[int, ...] = ()
+    skip_projections: tuple[int, ...] = ()
+    """Frames that are sent and kept, but not used."""
+    pick_projections: tuple[int, ...] = ()
+    """If there are any, only these are used."""
+    turn: int | None = None
+    """Only this turn of a time series is used, counted from 0."""
+    keep_bad_frames: bool = False
+    """Use even the frames that the engine would leave out."""
     fps: float = 100.0
     deadline_s: float = USUAL_DEADLINE_S
     pixel_size_um: float | None = None
@@ -82,6 +97,64 @@ class ScanSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
             _require_within("flat_value", self.flat_value, 1e-30, 1e30)
         if self.saturation_value is not None:
             _require_within("saturation_value", self.saturation_value, 1e-30, 1e30)
+        self._check_selection()
+
+    def _check_selection(self) -> None:
+        lists = [(f"skip_{kind}", kind) for kind in FRAME_KINDS]
+        for field, kind in [*lists, ("pick_projections", FRAME_KINDS[-1])]:
+            for index in getattr(self, field):
+                if not 0 <= index < self.count(kind):
+                    raise invalid(f"{field} has {index}, but the scan has {self.count(kind)} {kind}, counted from 0.")
+        if self.turn is not None:
+            if self.pick_projections:
+                raise invalid("Give only one of turn and pick_projections.")
+            if not 0 <= self.turn < (count := len(turns(self.angles_deg))):
+                raise invalid(f"turn is {self.turn}, but the scan's turns are numbered from 0 to {count - 1}.")
+        for kind in ("flats", "projections"):
+            if self.count(kind) and not self.used(kind):
+                raise invalid(f"All the scan's {kind} are skipped, so nothing can be made of it.")
+        if len(self.used("projections")) < self.angles:
+            _ = self.chosen  # What is left must be a valid scan too.
+
+    def used(self, kind: FrameKind) -> Sequence[int]:
+        """The numbers of the frames that are picked and not skipped, ascending."""
+        picked: Sequence[int] = range(self.count(kind))
+        if kind == "projections" and self.turn is not None:
+            picked = turns(self.angles_deg)[self.turn]
+        elif kind == "projections" and self.pick_projections:
+            picked = sorted(set(self.pick_projections))
+        skipped = set(getattr(self, f"skip_{kind}"))
+        return [index for index in picked if index not in skipped] if skipped else picked
+
+    @functools.cached_property
+    def chosen(self) -> "ScanSettings":
+        """The scan of only the frames that are used. It has the same slices."""
+        unused = {kind: set(range(self.count(kind))).difference(self.used(kind)) for kind in FRAME_KINDS}
+        return self.without(unused) if any(unused.values()) else self
+
+    def without(self, frames: Mapping[FrameKind, Collection[int]]) -> "ScanSettings":
+        """As if these frames had never been taken. The others move up, and those that were unused stay so."""
+        left = {kind: sorted(set(range(self.count(kind))).difference(frames.get(kind, ()))) for kind in FRAME_KINDS}
+        used = {kind: set(self.used(kind)) for kind in FRAME_KINDS}
+        skips = {
+            f"skip_{kind}": tuple(new for new, old in enumerate(left[kind]) if old not in used[kind]) for kind in left
+        }
+        return replace(
+            self,
+            angles_deg=tuple(self.angles_deg[index] for index in left["projections"]),
+            flats=len(left["flats"]),
+            darks=len(left["darks"]),
+            pick_projections=(),
+            turn=None,
+            **skips,
+        )
+
+    def selecting(self, asked: Mapping[str, Any]) -> "ScanSettings":
+        """With those of `SELECTION` that are given. A turn and picked projections replace each other."""
+        given = {field: asked[field] for field in SELECTION if asked.get(field) is not None}
+        if given.keys() & {"turn", "pick_projections"}:
+            given = {"turn": None, "pick_projections": ()} | given
+        return replace(self, **given)
 
     @property
     def known_center(self) -> float:
@@ -96,7 +169,7 @@ class ScanSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     @functools.cached_property
     def wedges(self) -> list[tuple[float, float]]:
         """Those that the angles miss. They are kept, since every status tells them."""
-        return missing_wedges(self.angles_deg)
+        return missing_wedges(self.chosen.angles_deg)
 
     @property
     def frames(self) -> int:

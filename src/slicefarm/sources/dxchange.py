@@ -27,6 +27,13 @@ class Recorded(msgspec.Struct, frozen=True, kw_only=True):
     center: float | None = None
     filter: FilterName = "shepp"
     remove_rings: bool = False
+    saturation_value: float | None = None
+    skip_darks: tuple[int, ...] = ()
+    skip_flats: tuple[int, ...] = ()
+    skip_projections: tuple[int, ...] = ()
+    pick_projections: tuple[int, ...] = ()
+    turn: int | None = None
+    keep_bad_frames: bool = False
     pixel_size_um: float | None = None
     notes: tuple[str, ...] = ()
     lost_frames: int = 0

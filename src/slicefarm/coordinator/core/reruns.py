@@ -1,6 +1,6 @@
 """What a request to reconstruct a scan again amounts to: a scan of its own, whose frames are the original's."""
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.errors import Problem, invalid
@@ -11,7 +11,7 @@ from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings
 def plan_rerun(source: Scan, asked: Rerun) -> tuple[ScanSettings, Origin]:
     if source.origin:
         raise invalid(f"{source.name!r} is a re-run and has no frames. Re-run {source.origin.scan!r} instead.")
-    settings, missing = source.settings, source.missing_frames()
+    settings, missing = source.settings.selecting(asdict(asked)), source.missing_frames()
     if missing:
         _require_lost_for_good(source, asked)
         settings = _without(settings, missing)
@@ -42,15 +42,8 @@ def _without(settings: ScanSettings, missing: dict[FrameKind, list[int]]) -> Sca
     for kind, indexes in missing.items():
         if kind != "darks" and len(indexes) == settings.count(kind):
             raise Problem(409, "frames_missing", f"None of the scan's {kind} was saved, so nothing can be made of it.")
-    lost = set(missing.get("projections", ()))
     lack = ", ".join(f"{len(indexes)} of {settings.count(kind)} {kind}" for kind, indexes in missing.items())
-    fewer = replace(
-        settings,
-        angles_deg=tuple(angle for index, angle in enumerate(settings.angles_deg) if index not in lost),
-        flats=settings.flats - len(missing.get("flats", ())),
-        darks=settings.darks - len(missing.get("darks", ())),
-        lost_frames=settings.lost_frames + sum(map(len, missing.values())),
-    )
+    fewer = replace(settings.without(missing), lost_frames=settings.lost_frames + sum(map(len, missing.values())))
     return _noting(fewer, f"INCOMPLETE: this was made without {lack}.")
 
 

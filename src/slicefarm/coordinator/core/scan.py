@@ -179,7 +179,7 @@ class Scan:
 
     def warnings(self) -> list[str]:
         reasons = [reason] if (reason := self.header.reason or self.failures.verdict) else []
-        found = warnings_about(self.settings, self.search, self.flaws, len(self.publications))
+        found = warnings_about(self.settings, self.search, self.flaws, len(self.publications), self.origin)
         return reasons + found + geometry_warnings(self.settings)
 
     def status(self, listing_frames: bool = True) -> ScanStatus:

@@ -10,6 +10,7 @@ import numpy as np
 from slicefarm.engine.center.mirror import Match, mirror_match
 from slicefarm.engine.center.verdict import no_verdict, verdict
 from slicefarm.engine.center.views import Opposites, meeting_directions
+from slicefarm.engine.chosen import reading_chosen
 from slicefarm.engine.flat_field import Exposures, flat_field
 from slicefarm.engine.full_turn import check_axis, refuse_if_full_turn
 from slicefarm.engine.medians import middle, running_median, scatter
@@ -33,6 +34,7 @@ LOPSIDED = 0.05
 def find_center(settings: ScanSettings, read_band: ReadBand) -> CenterSearch:
     """`read_band(kind, frames, rows)` gives (frame, row, column). It is called from several threads at once, with
     ascending frames that need not be consecutive. Refuses a half acquisition, as `check_geometry` does."""
+    settings, read_band = settings.chosen, reading_chosen(settings, read_band)
     directions, gap_deg = meeting_directions(settings.angles_deg)
     if gap_deg > WIDEST_GAP_DEG:
         return no_verdict(settings.columns, f"the angles are {gap_deg:.0f} degrees short of half a turn")

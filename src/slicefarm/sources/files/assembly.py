@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+from msgspec.structs import asdict
 
 from slicefarm.model.errors import invalid
 from slicefarm.model.scan import (
@@ -109,13 +110,15 @@ def assemble(
         flat_value=flat_value,
         darks=len(frames["darks"]),
         dtype=pixel_type(frames, contents.notes),
+        saturation_value=own.saturation_value,
         filter=choices.filter or own.filter,
         remove_rings=own.remove_rings if choices.remove_rings is None else choices.remove_rings,
         pixel_size_um=_pixel_size_um(contents, choices, own),
         lost_frames=own.lost_frames + contents.lost_projections,
         notes=tuple(dict.fromkeys(_printable(note) for note in (*own.notes, *contents.notes)))[:MAX_NOTES],
     )
-    return FileScan(settings, frames)
+    replaced = {f"skip_{kind}": () for kind in ("flats", "darks") if getattr(choices, kind) or not frames[kind]}
+    return FileScan(settings.selecting(asdict(own) | replaced).selecting(choices.selection), frames)
 
 
 def _without_blanks(stored: Frames, present: list[int]) -> list[int]:

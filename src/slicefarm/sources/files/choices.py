@@ -1,7 +1,8 @@
 """What the user says about a file."""
 
-from dataclasses import dataclass
-from typing import Literal
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import Any, Literal
 
 from slicefarm.model.scan import FilterName, FrameKind
 
@@ -26,5 +27,7 @@ class Choices:
     angle_range: tuple[float, float] | None = None
     angle_units: AngleUnits | None = None
     stopped_early: bool = False
+    selection: Mapping[str, Any] = field(default_factory=dict)
+    """Which frames to use, as `ScanSettings.selecting` takes it."""
     reused: frozenset[FrameKind] = frozenset()
     """Flats or darks that the caller takes from an earlier scan. The file's own are not looked at."""

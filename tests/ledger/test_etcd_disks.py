@@ -102,7 +102,7 @@ async def test_two_lost_disks_are_not_taken_for_a_first_start(etcd):
     etcd.kill(*ALL)
     etcd.wipe(0, 1)
     etcd.start(*ALL)
-    await etcd.says(2, "The disks of ledger-0 and ledger-1 are blank or unreadable")
+    await etcd.says(2, "The disks of ledger-0 and ledger-1 are blank or damaged")
     await assert_not_served(etcd)
 
     (etcd.data_dir(2) / ACCEPT_LOSS_FILE).touch()
@@ -113,7 +113,7 @@ async def test_an_operator_can_carry_on_without_the_third_member(etcd):
     async with etcd.caller() as ledger:
         records = await write_records(ledger, "k", 3)
         etcd.kill(*ALL)
-        (etcd.data_dir(1) / ACCEPT_LOSS_FILE).touch()
+        (etcd.data_dir(1) / ACCEPT_LOSS_FILE).write_text("ledger-0\n")
         etcd.start(1, 2)
         records |= await write_records(ledger, "two", 3)
     etcd.start(0)
@@ -131,6 +131,27 @@ async def test_a_member_with_a_full_disk_holds_nobody_up_and_returns_when_there_
         etcd.start(1, 2)
         records |= await write_records(ledger, "still full", 3)
     etcd.limit_files(0)
+    await assert_every_member_has(etcd, records)
+
+
+async def test_a_stale_disk_founds_nothing_while_newer_ones_are_only_full(etcd):
+    async with etcd.caller() as ledger:
+        records = await write_records(ledger, "early", 3)
+        etcd.kill(2)
+        records |= await write_records(ledger, "late", 3)
+    for member in (0, 1):
+        etcd.limit_files(member, size=0)
+        etcd.children(member)[0].kill()
+        await etcd.until(member, lambda status: not status.serving)
+    etcd.start(2)
+    await etcd.says(2, "Waiting to read a disk that may be the newest")
+    assert ACCEPT_LOSS_FILE not in etcd.log(2)
+    (etcd.data_dir(2) / ACCEPT_LOSS_FILE).touch()
+    await etcd.until(2, lambda status: status.disk and status.disk.written_off == [])
+    await assert_not_served(etcd)
+
+    for member in (0, 1):
+        etcd.limit_files(member)
     await assert_every_member_has(etcd, records)
 
 

@@ -7,12 +7,13 @@ import pytest
 from slicefarm.ledger.etcd import rules
 from slicefarm.ledger.etcd.bundles import pack
 from slicefarm.ledger.etcd.rules import Found, Wait
-from slicefarm.ledger.protocol import MAX_BYTES, DiskReport, Rank, Request, Seat, Status, Txn
+from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, MAX_BYTES, DiskReport, Rank, Request, Seat, Status, Txn
 
 NAMES = ["a", "b", "c"]
 OWNERS = {f"url-{name}": name for name in NAMES}
 SEATS = [Seat(number, f"url-{name}", votes=True) for number, name in enumerate(NAMES)]
 BLANK, DAMAGED, VOUCHING = DiskReport(), DiskReport(damaged=True), DiskReport(rules.VOUCHING)
+FULL = DiskReport(obstacle="No space left on device")
 
 
 def holding(generation, writes):
@@ -44,11 +45,29 @@ def test_everyone_breaks_a_tie_the_same_way():
         [holding(1, 5), DAMAGED, BLANK],
         [DAMAGED, BLANK, BLANK],
         [VOUCHING, BLANK, BLANK],
-        [DiskReport(Rank(1, 5), keys=1, loss_accepted=True)],
+        [DiskReport(Rank(1, 5), keys=1, written_off=["b", "c"])],
     ],
 )
 def test_without_proof_nobody_founds(disks):
     assert isinstance(plan(*disks), Wait)
+
+
+@pytest.mark.parametrize("others", [[FULL, FULL], [FULL, BLANK], [DAMAGED, FULL], [FULL], [BLANK], [holding(1, 5)]])
+def test_a_loss_is_neither_advised_nor_accepted_while_a_disk_is_unread(others):
+    for written_off in (None, []):
+        verdict = plan(DiskReport(Rank(1, 5), keys=1, written_off=written_off), *others)
+        assert isinstance(verdict, Wait)
+        assert ACCEPT_LOSS_FILE not in verdict.reason
+
+
+def test_only_a_silent_disk_can_be_written_off_and_only_by_name():
+    stale = DiskReport(Rank(1, 5), keys=1, written_off=["b", "c"])
+    assert plan(stale, holding(1, 6)) == Found("b")
+    assert isinstance(plan(stale, FULL), Wait)
+
+
+def test_full_disks_are_not_taken_for_a_first_start():
+    assert isinstance(plan(FULL, FULL, BLANK), Wait)
 
 
 def test_a_disk_cleared_for_a_rejoin_does_not_count_as_lost():

@@ -41,19 +41,21 @@ def why_not_private(folder: Path) -> str | None:
 
 
 def read_stamp(folder: Path) -> int:
-    """0 if it is missing or damaged."""
-    with contextlib.suppress(OSError, DamagedError):
+    """0 if it is missing or damaged. One that the disk does not give may be a later slicefarm's, so that raises."""
+    with contextlib.suppress(FileNotFoundError, NotADirectoryError, DamagedError):
         return read_file(folder / STAMP_FILE, int)
     return 0
 
 
 def stamp_folder(folder: Path) -> None:
     """Creates and stamps it, or refuses it untouched if a later slicefarm has used it. A damaged stamp is replaced."""
-    found = read_stamp(folder)
+    try:
+        if (found := read_stamp(folder)) < FOLDER_FORMAT:
+            folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+            write_file(folder / STAMP_FILE, FOLDER_FORMAT)
+    except OSError as error:  # A node must start on a full disk, and reports an unusable one itself.
+        log.warning("Cannot stamp %s with its format: %s", folder, error.strerror)
+        return
     if found > FOLDER_FORMAT:
         detail = f"{folder} has format {found}, and this slicefarm knows only up to {FOLDER_FORMAT}. Upgrade slicefarm."
         raise Problem(500, "newer_format", detail)
-    if found < FOLDER_FORMAT:
-        with contextlib.suppress(OSError):  # A node must start on a full disk, and reports an unusable one itself.
-            folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-            write_file(folder / STAMP_FILE, FOLDER_FORMAT)

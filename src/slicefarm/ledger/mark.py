@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from slicefarm.ledger.checksums import DamagedError
-from slicefarm.ledger.files import read_file, write_file
+from slicefarm.ledger.files import exists, read_file, write_file
 from slicefarm.net.loops import wait_until_set
 
 log = logging.getLogger(__name__)
@@ -25,8 +25,11 @@ class Mark:
 async def kept_mark(path: Path, caller: str) -> AsyncIterator[Mark]:
     """A mark that is saved in the background. One that is missing, damaged or another caller's proves nothing."""
     mark = Mark()
-    with contextlib.suppress(OSError, DamagedError):
-        mark.stamp = read_file(path, dict[str, int]).get(caller, 0)
+    try:
+        if exists(path):
+            mark.stamp = read_file(path, dict[str, int]).get(caller, 0)
+    except (OSError, DamagedError) as error:
+        log.warning("Cannot read %s, so this node cannot tell if the ledger went backwards meanwhile: %s", path, error)
     saved, failing = mark.stamp, False
     closed = asyncio.Event()
 

@@ -88,10 +88,14 @@ class DiskReport(msgspec.Struct, frozen=True):
     """What a stopped etcd member found on its disk."""
 
     rank: Rank | None = None
-    """None if the disk is blank or damaged."""
+    """None unless a copy was read."""
     keys: int = 0
     damaged: bool = False
-    loss_accepted: bool = False
+    """Its copy fails a check, so reading it again is of no use."""
+    obstacle: str | None = None
+    """What keeps it from being read for now, such as a full disk. Its copy may be sound, and the newest."""
+    written_off: list[str] | None = None
+    """The words in its `ACCEPT_LOSS_FILE`, if it has one. They name members whose disks are gone for good."""
 
 
 class Seat(msgspec.Struct, frozen=True):
@@ -125,6 +129,6 @@ def rolled_back(finder: str) -> Problem:
         503,
         ROLLED_BACK,
         f"The ledger has lost writes that it acknowledged to {finder}, and serves nobody. Stop the cluster and put the "
-        f"newest ledger disks back. To accept the loss instead, delete {MARK_FILE!r} in the data_dir of every store "
-        f"and coordinator, and create {ACCEPT_LOSS_FILE!r} in that of a ledger node.",
+        f"newest ledger disks back. Only if they are gone for good, delete {MARK_FILE!r} in the data_dir of every "
+        f"store and coordinator, and create {ACCEPT_LOSS_FILE!r} in that of a ledger node.",
     )

@@ -12,7 +12,7 @@ from aiohttp import web
 
 from slicefarm.ledger.batching import Batcher
 from slicefarm.ledger.checksums import DamagedError, seal, unseal
-from slicefarm.ledger.files import sync_directory
+from slicefarm.ledger.files import exists, sync_directory
 from slicefarm.ledger.protocol import (
     ACCEPT_LOSS_FILE,
     PAGE_KEYS,
@@ -74,7 +74,7 @@ def _open(data_dir: Path) -> sqlite3.Connection:
             database.executescript(_SETUP)
             if (verdict := database.execute("PRAGMA quick_check(1)").fetchone()[0]) != "ok":
                 raise sqlite3.DatabaseError(verdict)
-            if (data_dir / ACCEPT_LOSS_FILE).exists():
+            if exists(data_dir / ACCEPT_LOSS_FILE):
                 database.execute("DELETE FROM alarm")
                 (data_dir / ACCEPT_LOSS_FILE).unlink()
                 log.warning("The operator has accepted any loss of data.")

@@ -10,7 +10,7 @@ import shutil
 from pathlib import Path
 
 from slicefarm.ledger.etcd.layout import Contents
-from slicefarm.ledger.files import read_file, sync_directory, write_file
+from slicefarm.ledger.files import exists, read_file, sync_directory, write_file
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE
 
 
@@ -24,14 +24,22 @@ class Disk:
         self._votes = self.etcd_dir / "votes"
         self._salvaged = self._data_dir / "salvaged"
 
+    def written_off(self) -> list[str] | None:
+        """The words in the operator's file, if there is one."""
+        return self.accept_loss.read_text(errors="replace").split() if exists(self.accept_loss) else None
+
+    def copy_bytes(self) -> int:
+        """The size of this member's copy, in whichever form it has it."""
+        return max((path.stat().st_size for path in (self.database, self._salvaged) if exists(path)), default=0)
+
     def has_voted(self) -> bool:
-        return self._votes.exists()
+        return exists(self._votes)
 
     async def note_voting(self) -> None:
         await asyncio.to_thread(write_file, self._votes, None)
 
     def has_salvaged(self) -> bool:
-        return self._salvaged.exists()
+        return exists(self._salvaged)
 
     async def salvaged(self) -> Contents:
         return await asyncio.to_thread(read_file, self._salvaged, Contents)
@@ -45,7 +53,7 @@ class Disk:
     async def clear_etcd_dir(self) -> None:
         def clear() -> None:
             _unlink(self._votes)  # First, so that half-removed files are never taken for a copy.
-            if self.etcd_dir.exists():
+            if exists(self.etcd_dir):
                 shutil.rmtree(self.etcd_dir)
             self.etcd_dir.mkdir(mode=0o700, parents=True)
             sync_directory(self._data_dir)
@@ -55,6 +63,6 @@ class Disk:
 
 
 def _unlink(path: Path) -> None:
-    if path.exists():
+    if exists(path):
         path.unlink()
         sync_directory(path.parent)

@@ -54,7 +54,7 @@ class Launcher:
         self._seat: Seat | None = None
         self._tenure: Tenure | None = None
         self._report: DiskReport | None = None
-        self._salvaged_at = 0.0
+        self._survey_again_at = 0.0
         self._back_off_until = 0.0
         self._reason = "Starting."
         self._log_at = math.inf
@@ -104,29 +104,29 @@ class Launcher:
         if sponsors := [name for name, status in statuses.items() if status.seats]:
             sponsor = random.choice(sponsors)
             await self._join(peers, sponsor, statuses[sponsor])
-        elif self._report is None or (self._report.damaged and time.monotonic() > self._salvaged_at + _SALVAGE_AGAIN_S):
+        elif self._report is None or (self._report.obstacle and time.monotonic() > self._survey_again_at):
             await self._survey_disk()
         else:
             await self._found_or_wait(peers, self._report, statuses)
 
     async def _found_or_wait(self, peers: Peers, report: DiskReport, statuses: dict[str, Status]) -> None:
-        self._report = msgspec.structs.replace(report, loss_accepted=self._disk.accept_loss.exists())
+        if not report.obstacle:
+            self._report = report = msgspec.structs.replace(report, written_off=self._disk.written_off())
         if busy := [name for name, status in statuses.items() if not status.disk]:
             self._explain(f"Waiting for {' and '.join(sorted(busy))} to read a disk or start etcd.")
             return
         disks = {name: status.disk for name, status in statuses.items() if status.disk}
-        match rules.plan_founding([member.name for member in self._members], disks | {self._node.name: self._report}):
+        match rules.plan_founding([member.name for member in self._members], disks | {self._node.name: report}):
             case rules.Wait(reason):
                 self._explain(reason)
             case rules.Found(self._node.name):
-                await self._found(peers, self._report, followers=set(disks))
+                await self._found(peers, report, followers=set(disks))
             case rules.Found(founder):
                 self._explain(f"Waiting for {founder}, which has the newest disk, to start etcd.")
 
     async def _survey_disk(self) -> None:
-        contents = await salvage(self._disk, self._spawner)
-        self._report = DiskReport(contents.rank, len(contents.records)) if contents else DiskReport(damaged=True)
-        self._salvaged_at = time.monotonic()
+        self._report = await salvage(self._disk, self._spawner)
+        self._survey_again_at = time.monotonic() + _SALVAGE_AGAIN_S
 
     async def _found(self, peers: Peers, report: DiskReport, followers: set[str]) -> None:
         self._cluster, self._report = secrets.token_hex(8), None

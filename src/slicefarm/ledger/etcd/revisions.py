@@ -13,6 +13,7 @@ from slicefarm.ledger.etcd.layout import TICK
 from slicefarm.ledger.etcd.protobuf import fields
 from slicefarm.ledger.etcd.replay import resumes_in_place
 from slicefarm.ledger.etcd.wal import entries_backwards
+from slicefarm.ledger.files import exists
 
 _REVISION = struct.Struct(">QcQ")
 """The transaction's revision, a separator, and the place of the change in it. A deletion has a mark after it."""
@@ -24,7 +25,7 @@ _TAGS = {_KEY, _CREATED, _MODIFIED, _VERSION, _VALUE}
 
 def check_database(path: Path, log: Path) -> None:
     """Raises `DamagedError` or `OSError`. Without a database, etcd makes one from its log, which has checksums."""
-    if path.exists() and path.stat().st_size:
+    if exists(path) and path.stat().st_size:
         with path.open("rb") as file:
             try:
                 database = BoltFile(file)

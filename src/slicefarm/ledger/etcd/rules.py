@@ -30,22 +30,29 @@ def plan_founding(names: list[str], disks: Mapping[str, DiskReport]) -> Found | 
     """Who starts the next generation, given the disks of the members that have stopped.
 
     An old disk looks intact, so all three must be heard. If at most one is old, blank or damaged, then the newest of
-    them holds every acknowledged write.
+    them holds every acknowledged write. An operator can accept a loss only once no disk is left to be read.
     """
-    remedy = f"To carry on with what is left, create {ACCEPT_LOSS_FILE!r} in the data_dir of a running ledger node."
-    loss_accepted = any(disk.loss_accepted for disk in disks.values())
-    if len(disks) < (2 if loss_accepted else len(names)):
-        missing = " and ".join(name for name in names if name not in disks)
-        return Wait(f"Waiting for {missing}, whose disk may be the newest." + (f" {remedy}" if len(disks) > 1 else ""))
-    lost = [name for name, disk in disks.items() if disk.rank is None]
-    if len(lost) > 1 and not loss_accepted and not all(map(_is_unused, disks.values())):
-        return Wait(f"The disks of {' and '.join(sorted(lost))} are blank or unreadable. Put one back. {remedy}")
+    accepted = [disk.written_off for disk in disks.values() if disk.written_off is not None]
+    silent = [name for name in names if name not in disks]
+    if 2 * len(disks) <= len(names) or any(all(name not in each for each in accepted) for name in silent):
+        return Wait(
+            f"Waiting for {' and '.join(silent)}, whose disk may be the newest. Start it, if need be on a new disk."
+        )
+    lost = sorted(name for name, disk in disks.items() if disk.rank is None)
+    if len(lost) + len(silent) > 1 and not all(map(_is_unused, disks.values())):
+        if obstacles := [f"{name}: {disks[name].obstacle}" for name in lost if disks[name].obstacle]:
+            return Wait(f"Waiting to read a disk that may be the newest. Make room, or mend it. {' '.join(obstacles)}")
+        if not accepted:
+            return Wait(
+                f"The disks of {' and '.join(lost)} are blank or damaged. Put one back. Only if they are gone for "
+                f"good, create {ACCEPT_LOSS_FILE!r} in the data_dir of a running ledger node."
+            )
     return Found(max(disks, key=lambda name: (disks[name].rank or (-1, 0), -names.index(name))))
 
 
 def _is_unused(disk: DiskReport) -> bool:
     """Blank, or left by a first start that was cut short."""
-    return not disk.damaged and (disk.rank is None or (disk.rank.generation == 1 and disk.keys == 0))
+    return disk.rank.generation == 1 and disk.keys == 0 if disk.rank else not (disk.damaged or disk.obstacle)
 
 
 def quorum_is_gone(seats: list[Seat], owners: Mapping[str, str], peers: Mapping[str, Status]) -> bool:

@@ -1,7 +1,10 @@
 """Reading what a dead member left on its disk, without letting it vote."""
 
 import asyncio
+import errno
 import logging
+import os
+import shutil
 
 from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.etcd.disk import Disk
@@ -9,6 +12,7 @@ from slicefarm.ledger.etcd.keyspace import Keyspace
 from slicefarm.ledger.etcd.layout import Contents
 from slicefarm.ledger.etcd.process import Spawner
 from slicefarm.ledger.etcd.revisions import check_database
+from slicefarm.ledger.protocol import DiskReport
 from slicefarm.model.errors import Problem
 
 log = logging.getLogger(__name__)
@@ -16,30 +20,50 @@ log = logging.getLogger(__name__)
 _START_TIMEOUT_S = 30.0
 _UNSERVED_START_TIMEOUT_S = 5.0
 """For a run that never served. If it died unaware of its promotion, its files never start."""
+_START_BYTES_PER_S = 5e6
+_ROOM_TO_START = 64 << 20
+"""One segment of etcd's log."""
 
 
-async def salvage(disk: Disk, spawner: Spawner) -> Contents | None:
-    """The disk's copy of the ledger, or None if it cannot be read. Nothing is removed before a copy is synced."""
+class _NoStartError(Exception):
+    """etcd does not start on these files, although their disk has room."""
+
+
+async def salvage(disk: Disk, spawner: Spawner) -> DiskReport:
+    """Reads the disk's copy of the ledger into `Disk.salvaged`. Nothing is removed before that is synced.
+
+    Only a failed check proves damage. Whatever else goes wrong, the copy may still be sound.
+    """
     try:
         if disk.has_voted():
             try:
                 await _extract(disk, spawner)
-            except (Problem, DamagedError, OSError) as error:
+            except (DamagedError, _NoStartError) as error:
                 # A run that never got as far as serving still has the copy that it started from.
                 if not disk.has_salvaged():
                     raise
-                log.warning("Falling back on the copy from before the last run: %r", error)
-        return await disk.salvaged() if disk.has_salvaged() else Contents()
-    except (Problem, DamagedError, OSError) as error:
-        log.error("Cannot read this member's copy of the ledger: %s", str(error) or "etcd did not start in time.")
-        return None
+                log.warning("Falling back on the copy from before the last run: %s", error)
+        contents = await disk.salvaged() if disk.has_salvaged() else Contents()
+    except DamagedError as error:
+        log.error("This member's copy of the ledger is damaged: %s", error)
+        return DiskReport(damaged=True)
+    except (Problem, OSError, _NoStartError) as error:
+        log.error("Cannot read this member's copy of the ledger for now: %s", error)
+        return DiskReport(obstacle=str(error))
+    return DiskReport(contents.rank, len(contents.records))
 
 
 async def _extract(disk: Disk, spawner: Spawner) -> None:
     await asyncio.to_thread(check_database, disk.database, disk.log)
+    patience_s = _UNSERVED_START_TIMEOUT_S if disk.has_salvaged() else _START_TIMEOUT_S
     async with spawner.salvager() as child:
-        async with asyncio.timeout(_UNSERVED_START_TIMEOUT_S if disk.has_salvaged() else _START_TIMEOUT_S):
-            await child.answers()
+        try:
+            async with asyncio.timeout(patience_s + disk.copy_bytes() / _START_BYTES_PER_S):
+                await child.answers()
+        except (Problem, TimeoutError) as error:
+            if shutil.disk_usage(disk.etcd_dir).free < _ROOM_TO_START:
+                raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC)) from error
+            raise _NoStartError(str(error) or "etcd did not start in time.") from error
         contents = await Keyspace(child.gateway).dump()
     if contents is None:
         raise DamagedError("etcd's files hold no ledger.")

@@ -133,13 +133,15 @@ class Tenure:
     async def _audit(self) -> NoReturn:
         while True:
             began = time.monotonic()
-            with contextlib.suppress(Problem):
+            try:
                 await self._heed_operator()
                 await self._keyspace.audit()
+            except Problem as problem:
+                log.warning("Could not finish checking this member's copy: %s", problem.detail)
             await asyncio.sleep(max(_AUDIT_EVERY_S, (time.monotonic() - began) / _AUDIT_DUTY))
 
     async def _heed_operator(self) -> None:
-        if self._disk.accept_loss.exists():
+        if self._disk.written_off() is not None:
             await self._keyspace.clear_alarm()
             self._disk.accept_loss.unlink()
             log.warning("The operator has accepted any loss of data.")

@@ -25,9 +25,9 @@ from slicefarm.detector.children import SPAWN, run_in_children
 from slicefarm.ledger.client import open_ledger
 from slicefarm.local.plan import LocalPlan
 from slicefarm.model.config import ClusterConfig
-from slicefarm.model.credentials import Credentials
 from slicefarm.model.scan import ScanSettings
-from slicefarm.net.calls import open_session
+from slicefarm.net.calls import node_session
+from slicefarm.net.keys import for_role
 from slicefarm.net.leader import LeaderLine
 from slicefarm.net.loops import run_together
 from slicefarm.sources.synthetic import synthetic_settings
@@ -89,7 +89,7 @@ class _Driver:
 
     async def run(self, cluster: BareCluster) -> None:
         async with (
-            open_session(Credentials(cluster.config.secret).node_token) as session,
+            node_session(for_role(cluster.config, "store")) as session,
             open_ledger(cluster.config, cluster.outsider()) as ledger,
             cluster.client() as self._client,
         ):
@@ -149,7 +149,7 @@ def _run_workers(config: ClusterConfig, numbers: range, settings: ScanSettings, 
 
     async def be(number: int) -> None:
         await asyncio.sleep(number % 1000 / 1000)  # Machines do not start in step.
-        async with open_session(Credentials(config.secret).node_token) as session:
+        async with node_session(for_role(config, "worker")) as session:
             leader = LeaderLine(session, config, "nodes")
             await StandInWorker(f"worker-{number}", leader, fingerprint, settings, timings).run(inputs)
 

@@ -12,7 +12,6 @@ from aiohttp import web
 from slicefarm.blobs.protocol import Listing
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.config import ClusterConfig, StoreNode
-from slicefarm.model.credentials import Credentials
 from slicefarm.model.messages import (
     HEARTBEAT_S,
     Result,
@@ -25,6 +24,7 @@ from slicefarm.model.messages import (
 from slicefarm.model.records import HEADERS_PREFIX, Header, Record, ScanKeys, digest_of, inputs_digest
 from slicefarm.model.scan import ScanSettings, slot
 from slicefarm.model.speed import Speed
+from slicefarm.net.keys import keys_of
 from slicefarm.net.leader import LeaderLine
 from slicefarm.net.loops import Bell, run_together
 from slicefarm.net.server import message_response, serving
@@ -159,7 +159,7 @@ class StandInStores:
             return message_response([] if request.path == "/scans" else Listing(set(), set(), ""))
 
         leader = LeaderLine(self._session, self._config, "tier")
-        async with serving(node, Credentials(self._config.secret), [web.post("/{what}", listing)], 1 << 20):
+        async with serving(node, keys_of(self._config, node), [web.post("/{what}", listing)], 1 << 20):
             while True:
                 saved, began = [self._saved.popleft() for _ in range(len(self._saved))], time.monotonic()
                 report = StoreReport(name=node.name, boot="boot", free_bytes=10**15, saved=saved)

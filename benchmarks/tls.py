@@ -20,6 +20,7 @@ from slicefarm.model.config import Node
 from slicefarm.model.credentials import Credentials
 from slicefarm.net.calls import exchange, open_session
 from slicefarm.net.certificates import authority_pem
+from slicefarm.net.keys import server_keys
 from slicefarm.net.server import read_body, serving
 
 NewLoop = Callable[[], asyncio.AbstractEventLoop]
@@ -72,7 +73,12 @@ async def _serve(node: Node, frame: bytes, listening: Event) -> None:
         size_bytes = int(request.match_info["bytes"])
         return web.Response(body=frame[:size_bytes])
 
-    async with serving(node, _CREDENTIALS, [web.put("/", put), web.get("/{bytes}", get)], 1 << 20):
+    async with serving(
+        node,
+        server_keys(_CREDENTIALS, node.role, node.host, [node.host]),
+        [web.put("/", put), web.get("/{bytes}", get)],
+        1 << 20,
+    ):
         listening.set()
         await asyncio.Future()
 
@@ -95,7 +101,8 @@ async def _call(node: Node, frame: bytes, server: psutil.Process) -> dict[str, f
             figures[f"{title}: {end}'s CPU, {unit}"] = (sum(process.cpu_times()[:2]) - before[end]) / amount
         return amount / (time.monotonic() - began)
 
-    async with open_session(_CREDENTIALS.node_token, authority=authority_pem(_CREDENTIALS).decode()) as session:
+    token = _CREDENTIALS.of("coordinator").token_for(node.role, node.host)
+    async with open_session(token, authority=authority_pem(_CREDENTIALS).decode()) as session:
         gigabytes = _FRAMES * len(frame) / 1e9
         for title, size_bytes in (("Sending frames", None), ("Fetching", len(frame))):
             figures[f"{title}: one stream, GB/s"] = await timed(title, "s a GB", gigabytes, 1, _FRAMES, size_bytes)

@@ -18,6 +18,7 @@ from slicefarm.model.config import Node
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.calls import call, open_session
+from slicefarm.net.keys import server_keys
 from slicefarm.net.server import message_response, read_message, serving
 
 _TIMEOUT_S = 900
@@ -27,7 +28,9 @@ _FAILURE_TIMEOUT_S = 10
 class Meeting:
     def __init__(self, layout: Layout, run: int = 0) -> None:
         """Where runs follow each other, a higher number marks a later one."""
-        self._layout, self._run, self._credentials = layout, run, Credentials(layout.secret)
+        self._layout, self._run, credentials = layout, run, Credentials(layout.secret)
+        self._keys = server_keys(credentials, "coordinator", "meeting")
+        self._token = credentials.of("coordinator").token_for("coordinator", "meeting")
         self._place = Node(name="meeting", host=layout.observer, port=layout.port + 4, data_dir="", tls=False)
         self._all_here: defaultdict[str, asyncio.Future[float]] = defaultdict(asyncio.Future)
         self._met = False
@@ -43,7 +46,7 @@ class Meeting:
                     web.post(f"/{self._run}/failure", self._hear_failure),
                     web.post("/{run}/{stage}/{host}", self._arrive),
                 ]
-                await stack.enter_async_context(serving(self._place, self._credentials, routes, 10**8))
+                await stack.enter_async_context(serving(self._place, self._keys, routes, 10**8))
                 stack.push_async_callback(asyncio.sleep, 1)  # The last answers are still on their way.
             yield
 
@@ -56,7 +59,7 @@ class Meeting:
             if self._layout.me == self._layout.observer or getattr(error, "code", None) != "gave_up":
                 for program in programs:
                     print(f"The end of {program.log_file}:\n{program.log_end()}", file=sys.stderr)
-            async with open_session(self._credentials.node_token) as session:
+            async with open_session(self._token) as session:
                 with contextlib.suppress(Problem):
                     reason = f"{self._layout.me} gave up: {error}"
                     await call(
@@ -69,7 +72,7 @@ class Meeting:
         url = f"{self._place.url}/{self._run}/{stage}/{self._layout.me}"
         # Once the observer has been met, its silence means that it has gone.
         patience_s, deadline = _FAILURE_TIMEOUT_S if self._met else _TIMEOUT_S, math.inf
-        async with open_session(self._credentials.node_token) as session:
+        async with open_session(self._token) as session:
             while True:
                 try:
                     met_at = await call(session, url, msgspec.to_builtins(figures), float, _TIMEOUT_S)

@@ -83,7 +83,7 @@ class Witness:
 
 def test_it_is_valid_and_has_exactly_the_public_routes(document):
     openapi_spec_validator.validate(document, cls=openapi_spec_validator.OpenAPIV31SpecValidator)
-    routes = [*token_routes(Mock(), Mock()), *Ingest.routes(Mock()), *ReaderService.routes(Mock())]
+    routes = [*token_routes(Mock(), Mock(), Mock()), *Ingest.routes(Mock()), *ReaderService.routes(Mock())]
     served = [(route.method, route.path) for route in routes] + [(method, path) for method, path, _ in public.ROUTES]
     served += [("GET", "/metrics"), ("GET", "/v1/openapi.json")]
     assert set(operations(document)) == {(method, re.sub(r":[^}]*", "", path)) for method, path in served}

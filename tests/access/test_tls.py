@@ -17,6 +17,7 @@ from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
 from slicefarm.model.credentials import Credentials
 from slicefarm.net.calls import call, node_session, open_session
 from slicefarm.net.certificates import authority_pem
+from slicefarm.net.keys import keys_of
 from slicefarm.net.server import message_response, serving
 from tests.system.commands import refusal, slicefarm, succeeds
 from tests.system.scans import random_scan
@@ -97,7 +98,7 @@ def test_a_client_that_cannot_verify_the_cluster_says_so_without_waiting(secure,
 async def test_the_browsers_authority_vouches_only_for_the_clusters_hosts(host, vouched, accepted):
     credentials = Credentials(SECRET)
     authority = authority_pem(credentials, vouched).decode()
-    async with _echoing(host) as config, open_session(credentials.node_token, authority=authority) as session:
+    async with _echoing(host) as config, open_session(_token(host), authority=authority) as session:
         session.connector._ssl.verify_flags |= ssl.VERIFY_X509_STRICT  # As Python 3.13 has it.
         with contextlib.nullcontext() if accepted else pytest.raises(Problem, match="subtree"):
             assert await call(session, config.coordinators[0].url, None, str, 20) == "here"
@@ -117,7 +118,7 @@ def facility(tmp_path):
 
 
 async def test_a_node_shows_the_facilitys_certificate(facility, tmp_path):
-    facility_only = open_session(Credentials(SECRET).node_token, authority=(tmp_path / "root.pem").read_text())
+    facility_only = open_session(_token("localhost"), authority=(tmp_path / "root.pem").read_text())
     async with _echoing("localhost", **facility) as config, facility_only, node_session(config) as other_node:
         for session in (facility_only, other_node):
             assert await call(session, config.coordinators[0].url, None, str, 20) == "here"
@@ -133,6 +134,10 @@ def test_check_finds_a_certificate_that_callers_would_refuse(facility, tmp_path)
     assert "belong together" in refusal(*checked("localhost", private_key=str(tmp_path / "root.key")))
     assert "authority must name" in refusal(*checked("localhost", authority=str(tmp_path / "root.key")))
     assert "authority must name" in refusal(*checked("localhost", authority=None))
+
+
+def _token(host):
+    return Credentials(SECRET).of("coordinator").token_for("coordinator", host)
 
 
 def _config(host, port, folder="", tls=True, authority=None, **files):
@@ -156,5 +161,5 @@ async def _echoing(host, **settings):
 
     with Ports() as ports:
         config = _config(host, ports.claim_any(), **settings)
-        async with serving(config.coordinators[0], Credentials(SECRET), [web.post("/", answer)], 100):
+        async with serving(node := config.coordinators[0], keys_of(config, node), [web.post("/", answer)], 100):
             yield config

@@ -5,8 +5,8 @@ from aiohttp import web
 
 from slicefarm.blobs.client import Stores
 from slicefarm.model.config import StoreNode
-from slicefarm.model.credentials import Credentials
 from slicefarm.net.calls import node_session
+from slicefarm.net.keys import keys_of
 from slicefarm.net.server import message_response, serving
 from tests.coordinator.stage import config
 
@@ -20,7 +20,10 @@ async def test_the_first_real_request_finds_a_connection_although_another_store_
         return message_response([] if request.path == "/scans" else None)
 
     routes = [web.post("/greetings", note), web.post("/scans", note)]
-    async with serving(cluster.stores[1], Credentials(cluster.secret), routes, 100), node_session(cluster) as session:
+    async with (
+        serving(cluster.stores[1], keys_of(cluster, cluster.stores[1]), routes, 100),
+        node_session(cluster) as session,
+    ):
         stores = Stores(session, cluster, "tier")
         greeting = asyncio.create_task(stores.keep_connected("tier"))
         greeted_on = await arrived.get()

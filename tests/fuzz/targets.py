@@ -85,8 +85,8 @@ def link(data):
     """A link is parsed only once its signature is checked, so what is signed must come back."""
     text = data[2:].decode(errors="replace")
     made = Link("ab", "slices.0.cd", [text], {text: text}, int.from_bytes(data[:2]) or None)
-    _, _, signed, signature = made.path(CREDENTIALS).split("/")
-    assert Link.from_text(signed) == made and signature == CREDENTIALS.sign(signed)
+    _, _, signed, signature = made.path(CREDENTIALS.links).split("/")
+    assert Link.from_text(signed) == made and signature == CREDENTIALS.links.sign(signed)
 
 
 TOKEN = tokens.seal(CREDENTIALS, tokens.Holder("größe", "t1"))

@@ -18,9 +18,8 @@ from slicefarm.ledger.client import open_ledger
 from slicefarm.ledger.protocol import Status
 from slicefarm.local.ports import Ports
 from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
-from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem
-from slicefarm.net.calls import call, open_session
+from slicefarm.net.calls import call, node_session
 
 PATIENCE_S = 90
 ALL = (0, 1, 2)
@@ -123,7 +122,7 @@ class Rig:
         return open_ledger(config, node, "tier" if through is None else "nodes")
 
     async def post(self, member, path, message, answer):
-        async with open_session(Credentials(self.config.secret).node_token) as session:
+        async with node_session(self.config) as session:
             return await call(session, self.config.ledgers[member].url + path, message, answer, 10)
 
     async def status(self, member):

@@ -107,19 +107,19 @@ async def test_etcd_listens_only_on_its_peer_port_and_wants_this_clusters_certif
     connections = etcd.children(0)[0].net_connections("tcp")
     assert [each.laddr.port for each in connections if each.status == psutil.CONN_LISTEN] == [node.peer_port]
 
-    async def ask(credentials):
+    async def ask(credentials, role="ledger"):
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.load_verify_locations(cadata=authority_pem(ours).decode())
         if credentials:
-            (etcd.folder / "client.pem").write_bytes(node_pem(credentials, [node.host]))
+            (etcd.folder / "client.pem").write_bytes(node_pem(credentials, role, [node.host]))
             context.load_cert_chain(etcd.folder / "client.pem")
         async with aiohttp.ClientSession() as session, session.get(f"{peer_url(node)}/members", ssl=context) as answer:
             return await answer.json()
 
     assert len(await ask(ours)) == 3
-    for stranger in (None, Credentials("the secret of another cluster")):
+    for stranger in ((None,), (Credentials("the secret of another cluster"),), (ours, "store")):
         with pytest.raises(aiohttp.ClientError):
-            await ask(stranger)
+            await ask(*stranger)
 
 
 async def test_without_etcd_on_path_the_node_says_what_to_install(etcd):

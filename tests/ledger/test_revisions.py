@@ -21,14 +21,14 @@ from slicefarm.ledger.etcd.protobuf import fields
 from slicefarm.ledger.etcd.revisions import _KEY, _VALUE, check_database
 from slicefarm.ledger.protocol import key_range
 from slicefarm.model.config import LedgerNode
-from slicefarm.model.credentials import Credentials
+from slicefarm.model.credentials import Keys
 
 
 @contextlib.asynccontextmanager
 async def lone_etcd(disk):
     """It is killed afterwards."""
     node = LedgerNode(name="alone", port=1, data_dir="")
-    async with Spawner(node, Credentials("x" * 32), disk.etcd_dir).salvager() as child:
+    async with Spawner(node, Keys(role="ledger", role_key="x"), disk.etcd_dir).salvager() as child:
         await child.answers()
         yield child.gateway
 

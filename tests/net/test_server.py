@@ -6,6 +6,7 @@ from slicefarm.model.config import Node
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem
 from slicefarm.net.calls import call, open_session
+from slicefarm.net.keys import server_keys
 from slicefarm.net.server import serving
 
 
@@ -19,7 +20,8 @@ async def test_a_reset_is_logged_as_an_error_unless_it_is_the_caller_who_left(ca
     credentials = Credentials("s" * 32)
     with Ports() as ports:
         node = Node(name="node", port=ports.claim_any(), data_dir="")
-        async with serving(node, credentials, [web.post("/", answer)], 100), open_session(credentials.node_token) as s:
+        keys, token = server_keys(credentials, node.role, ""), credentials.of("coordinator").token_for(node.role, "")
+        async with serving(node, keys, [web.post("/", answer)], 100), open_session(token) as s:
             with pytest.raises(Problem):
                 await call(s, node.url, None, str, 20)
     assert bool(caplog.records) != caller_left

@@ -40,7 +40,7 @@ async def read(disk, tmp_path):
     """The picture at this size, or None if the reader is sent to the other store."""
 
     async def read(size, holders=("here", "there"), archived=False):
-        path = Link(SCAN, BLOB, list(holders), {}, size, archived).path(Credentials(CONFIG.secret))
+        path = Link(SCAN, BLOB, list(holders), {}, size, archived).path(Credentials(CONFIG.secret).links)
         reply = await client.get(path, allow_redirects=False)
         return None if reply.status == 307 else np.load(io.BytesIO(await reply.read()))
 

@@ -1,5 +1,6 @@
 """How coordinators and stores listen: behind the guard, and measured."""
 
+import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Iterable
 
@@ -7,11 +8,14 @@ from aiohttp import web
 from prometheus_client.registry import Collector
 
 from slicefarm.access.guard import Guard
+from slicefarm.access.proofs import Proofs, publish_missing
 from slicefarm.access.register import Register
 from slicefarm.access.routes import token_routes
+from slicefarm.access.tokens import Holder, unseal
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.config import ClusterConfig, Node
-from slicefarm.model.credentials import Credentials
+from slicefarm.model.credentials import Credentials, LinkKey
+from slicefarm.net.keys import keys_of
 from slicefarm.net.metrics import Meter
 from slicefarm.net.server import serving
 
@@ -26,11 +30,19 @@ async def serving_clients(
     figures: Collector,
 ) -> AsyncIterator[None]:
     """Adds `/metrics`, with the role's own `figures`, and on a coordinator the routes for tokens."""
-    credentials, meter = Credentials(config.secret), Meter(figures)
-    async with contextlib.aclosing(Register(ledger)) as register:
-        routes = [*routes, web.get("/metrics", meter.report)]
-        if node in config.coordinators:
-            routes += token_routes(credentials, register)
-        guard = Guard(credentials, register)
-        async with serving(node, credentials, routes, max_body_bytes, config.aliases(node), guard, meter.measure):
+    keys, meter = keys_of(config, node), Meter(figures)
+    routes = [*routes, web.get("/metrics", meter.report)]
+
+    async def unsealed(token: str) -> Holder | None:
+        return unseal(Credentials(config.secret), token)
+
+    async with contextlib.AsyncExitStack() as stack:
+        register = await stack.enter_async_context(contextlib.aclosing(Register(ledger)))
+        if node.role == "coordinator":
+            credentials, guard = Credentials(config.secret), Guard(keys, register, unsealed)
+            routes += token_routes(credentials, register, ledger)
+            stack.callback(asyncio.create_task(publish_missing(ledger, credentials)).cancel)
+        else:
+            guard = Guard(keys, register, Proofs(ledger, LinkKey(keys.link_key)).holder_of)
+        async with serving(node, keys, routes, max_body_bytes, guard, meter.measure):
             yield

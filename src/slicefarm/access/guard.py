@@ -5,30 +5,32 @@
 /v1/scans/GROUP...     that group, and the operator
 /v1/scans, /v1/whoami  any group, and the operator. Their handlers go by `request[GROUP]`
 other /v1/, /metrics   the operator
-all else               nodes
+all else               nodes, by their roles
 """
 
 import re
+from collections.abc import Awaitable, Callable
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from slicefarm.access.register import Register
 from slicefarm.access.tokens import Holder, seal, unseal
-from slicefarm.model.credentials import Credentials
+from slicefarm.model.credentials import Keys, LinkKey
 from slicefarm.model.errors import Problem
-from slicefarm.net.server import GROUP, bearer_token, matches, unauthorized
+from slicefarm.net.server import GROUP, admit_node, bearer_token, matches, unauthorized
 
 _FOR_EVERY_GROUP = ("/v1/scans", "/v1/whoami", "/v1/openapi.json")
 _SIGNED_LINK = re.compile(r"(?P<start>/links/(?P<link>[^/]+)/)[^/?]+")
 
 
 class Guard:
-    def __init__(self, credentials: Credentials, register: Register) -> None:
-        self._credentials, self._register = credentials, register
+    def __init__(self, keys: Keys, register: Register, holder_of: Callable[[str], Awaitable[Holder | None]]) -> None:
+        """`holder_of` tells whose a token is, if the cluster made it."""
+        self._keys, self._links, self._register, self._holder_of = keys, LinkKey(keys.link_key), register, holder_of
 
     async def __call__(self, request: web.Request, handler: Handler) -> web.StreamResponse:
-        holder = self._identify(request)
+        holder = await self._identify(request)
         request[GROUP] = holder.group if holder else None
         if not holder:
             return await handler(request)
@@ -43,23 +45,25 @@ class Guard:
             response.headers["Location"] = self._bound(location, holder)
         return response
 
-    def _identify(self, request: web.Request) -> Holder | None:
+    async def _identify(self, request: web.Request) -> Holder | None:
         """None for those whom nothing limits where they are asking. Raises 401 for strangers."""
-        credentials, path = self._credentials, request.path
+        path = request.path
         if "signature" in request.match_info:
-            link = request.match_info["link"]
-            given, master, purpose = request.match_info["signature"], credentials.sign(link), f"link {link}"
+            link, signature = request.match_info["link"], request.match_info["signature"]
+            if matches(signature, self._links.sign(link)):
+                return None
+            holder = unseal(self._links, signature, f"link {link}")
         elif path.startswith("/v1/") or path == "/metrics":
-            given, master, purpose = bearer_token(request), credentials.operator_token, "token"
-        elif path == "/" or path.startswith("/page/") or matches(bearer_token(request), credentials.node_token):
-            return None
+            if self._keys.caller(token := bearer_token(request)) == "operator":
+                return None
+            holder = await self._holder_of(token)
         else:
-            raise unauthorized()
-        if matches(given, master):
+            if path != "/" and not path.startswith("/page/"):
+                admit_node(request, self._keys)
             return None
-        if holder := unseal(credentials, given, purpose):
-            return holder
-        raise unauthorized()
+        if not holder:
+            raise unauthorized()
+        return holder
 
     async def _require_in_force(self, holder: Holder) -> None:
         if not await self._register.in_force(holder):
@@ -70,7 +74,7 @@ class Guard:
     def _bound(self, location: str, holder: Holder) -> str:
         """Signs a link anew, so that it ends with the holder's token."""
         return _SIGNED_LINK.sub(
-            lambda found: found["start"] + seal(self._credentials, holder, f"link {found['link']}"), location
+            lambda found: found["start"] + seal(self._links, holder, f"link {found['link']}"), location
         )
 
 

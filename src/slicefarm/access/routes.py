@@ -5,8 +5,10 @@ import logging
 import msgspec
 from aiohttp import web
 
+from slicefarm.access.proofs import publish
 from slicefarm.access.register import Register
 from slicefarm.access.tokens import Holder, IssuedToken, TokenId, TokenList, TokenRequest, seal
+from slicefarm.ledger.client import Ledger
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem
 from slicefarm.model.scan import scan_name
@@ -17,7 +19,7 @@ log = logging.getLogger(__name__)
 _GROUP_PATH = "/v1/tokens/{group:[^/]+}"
 
 
-def token_routes(credentials: Credentials, register: Register) -> list[web.RouteDef]:
+def token_routes(credentials: Credentials, register: Register, ledger: Ledger) -> list[web.RouteDef]:
     async def put_token(request: web.Request) -> web.Response:
         holder = _requested_holder(request)
         asked = await read_json(request, TokenRequest) if await request.read() else TokenRequest()
@@ -26,6 +28,7 @@ def token_routes(credentials: Credentials, register: Register) -> list[web.Route
             raise Problem(410, "revoked", f"Token {holder.id!r} was revoked, and its id cannot be used again.")
         if record.label != asked.label:
             raise Problem(409, "conflict", f"Token {holder.id!r} exists with another label. Choose another id.")
+        await publish(ledger, credentials, holder)
         if new:
             _log_change("issued", holder)
         issued = IssuedToken(**msgspec.structs.asdict(record), token=seal(credentials, holder))

@@ -1,6 +1,6 @@
 """A group's token, as text and as a record.
 
-The text names its group and is signed, so any node can tell alone that the cluster made it. Only the ledger knows
+The text names its group and is signed, so a coordinator can tell alone that the cluster made it. Only the ledger knows
 whether it is still in force. The ledger never holds the text.
 """
 
@@ -10,7 +10,7 @@ from typing import Annotated, NamedTuple
 
 import msgspec
 
-from slicefarm.model.credentials import Credentials
+from slicefarm.model.credentials import Key
 
 TRUST_S = 2.0
 """For how long a node goes by what the ledger said about a token. A revocation is answered only after this long."""
@@ -52,18 +52,23 @@ class TokenList(msgspec.Struct, frozen=True):
     tokens: list[TokenRecord]
 
 
-def seal(credentials: Credentials, holder: Holder, purpose: str = "token") -> str:
+def seal(key: Key, holder: Holder, purpose: str = "token") -> str:
     """Text that proves `holder` for this purpose alone. It is safe in a header, a URL and a shell."""
     group = base64.urlsafe_b64encode(holder.group.encode()).decode().rstrip("=")
     named = f"sf.{group}.{holder.id}"
-    return f"{named}.{credentials.derive(f'holder {named} {purpose}').hex()}"
+    return f"{named}.{key.derive(f'holder {named} {purpose}').hex()}"
 
 
-def unseal(credentials: Credentials, text: str, purpose: str = "token") -> Holder | None:
-    """None unless this cluster sealed exactly this text for this purpose."""
+def unseal(key: Key, text: str, purpose: str = "token") -> Holder | None:
+    """None unless exactly this text was sealed with this key for this purpose."""
+    holder = named_in(text)
+    return holder if holder and hmac.compare_digest(text, seal(key, holder, purpose)) else None
+
+
+def named_in(text: str) -> Holder | None:
+    """Whose the text claims to be. That proves nothing."""
     try:
         _, group, token_id, _ = text.split(".")
-        holder = Holder(base64.urlsafe_b64decode(group + "==").decode(), token_id)
-        return holder if text.isascii() and hmac.compare_digest(text, seal(credentials, holder, purpose)) else None
+        return Holder(base64.urlsafe_b64decode(group + "==").decode(), token_id) if text.isascii() else None
     except ValueError:
         return None

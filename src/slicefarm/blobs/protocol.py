@@ -6,7 +6,7 @@ from typing import Annotated
 
 import msgspec
 
-from slicefarm.model.credentials import Credentials
+from slicefarm.model.credentials import LinkKey
 from slicefarm.model.records import digest_of
 
 SCAN_ID_PATTERN = "[0-9a-f]+"
@@ -77,9 +77,9 @@ class Link(msgspec.Struct, frozen=True, array_like=True):
     archived: bool = False
     """When the link was made. Otherwise only the last store looks in the archive, which may be slow."""
 
-    def path(self, credentials: Credentials) -> str:
+    def path(self, key: LinkKey) -> str:
         text = base64.urlsafe_b64encode(msgspec.msgpack.encode(self)).decode()
-        return f"/links/{text}/{credentials.sign(text)}"
+        return f"/links/{text}/{key.sign(text)}"
 
     @classmethod
     def from_text(cls, text: str) -> "Link":

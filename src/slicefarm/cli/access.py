@@ -1,4 +1,4 @@
-"""Commands for tokens and certificates."""
+"""Commands for tokens, certificates and the files of the roles."""
 
 import asyncio
 from collections.abc import Awaitable, Callable
@@ -11,7 +11,9 @@ import typer
 
 from slicefarm.cli.nodes import ConfigFile
 from slicefarm.model.config import load_config
+from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.net.keys import for_role
 
 if TYPE_CHECKING:
     from slicefarm.client.tokens import Tokens
@@ -88,7 +90,6 @@ def certificates(
     out: Annotated[Path, typer.Option(metavar="FILE", help="Gets the certificate.")] = Path("slicefarm-authority.pem"),
 ) -> None:
     """Write the certificate with which browsers and curl verify the cluster. Nodes make their own as they start."""
-    from slicefarm.model.credentials import Credentials
     from slicefarm.net.certificates import authority_pem
     from slicefarm.net.tls import facility_authority
 
@@ -102,6 +103,23 @@ def certificates(
     out.chmod(0o644)
     typer.echo(f"Wrote {out}, which holds no secret and vouches for {', '.join(hosts)}.")
     typer.echo(f"Import it into a browser as an authority, or use: curl --cacert {out} {cluster.coordinators[0].url}")
+
+
+def roles(config: ConfigFile, out: Annotated[Path, typer.Option(metavar="FOLDER", help="Gets the files.")]) -> None:
+    """Write worker.toml, and HOST/ROLE.toml for the other nodes. Each has only the keys for its role's job."""
+    cluster = load_config(config)
+    Credentials(cluster.secret)  # Refuses a role's file.
+    files = {out / node.host / f"{node.role}.toml": for_role(cluster, node.role, node.host) for node in cluster.nodes}
+    files[out / "worker.toml"] = for_role(cluster, "worker")
+    if any(file.exists() and file.samefile(config) for file in files):
+        raise invalid(f"That would replace {config} itself. Choose another folder for --out.")
+    for file, own in files.items():
+        try:
+            file.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        except OSError as error:
+            raise invalid(f"Cannot make the folder {file.parent}: {error.strerror}.") from error
+        _save(file, msgspec.toml.encode(own))
+        typer.echo(f"Wrote {file}{', which holds the secret' if own.secret else ''}.")
 
 
 def _as_operator(cluster: Path, work: Callable[["Tokens"], Awaitable[T]]) -> T:
@@ -130,5 +148,5 @@ def _save(path: Path, content: bytes) -> None:
 
 
 def add_commands(app: typer.Typer) -> None:
-    for command in (token, tokens, revoke, certificates):
+    for command in (token, tokens, revoke, certificates, roles):
         app.command(rich_help_panel="Access")(command)

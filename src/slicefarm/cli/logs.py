@@ -10,7 +10,7 @@ from pythonjsonlogger.json import JsonFormatter
 
 _TEXT = "%(asctime)s %(levelname)s %(name)s: %(message)s"
 _SIGNATURE = "[0-9a-f]{64}"
-"""Every token and signed link ends in one. Digests and ids are shorter."""
+"""Every key, token and signed link ends in one. Digests and ids are shorter."""
 
 
 class _JsonLines(JsonFormatter):
@@ -29,7 +29,7 @@ class _Discreet(logging.Formatter):
     """Libraries quote malformed requests, headers and all."""
 
     def __init__(self, inner: logging.Formatter, secret: str) -> None:
-        self._inner, self._hidden = inner, re.compile(f"{re.escape(secret)}|{_SIGNATURE}")
+        self._inner, self._hidden = inner, re.compile(f"{re.escape(secret)}|{_SIGNATURE}" if secret else _SIGNATURE)
 
     def format(self, record: logging.LogRecord) -> str:
         return self._hidden.sub("[hidden]", self._inner.format(record))

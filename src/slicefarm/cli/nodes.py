@@ -19,9 +19,11 @@ import typer
 from slicefarm.cli.logs import log_as_node, log_as_text
 from slicefarm.local.limits import raise_open_file_limit
 from slicefarm.local.plan import LocalPlan, stores_for, workers_for
-from slicefarm.model.config import ClusterConfig, Placement, WorkerSettings, load_config
+from slicefarm.model.config import ClusterConfig, Placement, WorkerSettings, load_config, node_named
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.roles import Role
 from slicefarm.net.event_loop import run_loop
+from slicefarm.net.keys import for_role
 
 log = logging.getLogger(__name__)
 
@@ -155,12 +157,18 @@ def _overridden(settings: WorkerSettings, **flags: float | None) -> WorkerSettin
         raise invalid(f"A flag is out of range: {error}.") from error
 
 
-def _prepare(config: Path, name: str, role: str) -> ClusterConfig:
-    """Sets this process up as a node."""
+def _prepare(config: Path, name: str, role: Role) -> ClusterConfig:
+    """Sets this process up as a node, with the keys of its role alone."""
     raise_open_file_limit()
     cluster = load_config(config)
+    host = "" if role == "worker" else node_named([node for node in cluster.nodes if node.role == role], name).host
+    own = for_role(cluster, role, host)
     log_as_node(name, role, cluster.secret)
-    return cluster
+    if cluster.secret and not own.secret:
+        log.warning(
+            "%s holds the secret, which a %s does not need. Give it its file from `slicefarm roles`.", config, role
+        )
+    return own
 
 
 def _run(name: str, node: Coroutine[Any, Any, object]) -> None:

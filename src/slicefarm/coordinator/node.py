@@ -28,10 +28,11 @@ from slicefarm.ledger.client import Ledger, open_ledger
 from slicefarm.ledger.formats import claim_folder
 from slicefarm.model.config import ClusterConfig, node_named
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.roles import Role, require_call
 from slicefarm.net.calls import exchange, node_session
 from slicefarm.net.lines import LINE_PATH, serve_line
 from slicefarm.net.loops import run_together, wait_until_set
-from slicefarm.net.server import decode
+from slicefarm.net.server import ROLE, decode
 
 log = logging.getLogger(__name__)
 
@@ -64,7 +65,7 @@ class _Coordinator:
     def routes(self) -> list[web.RouteDef]:
         return [
             *(web.route(method, path, self._public(handler)) for method, path, handler in public.ROUTES),
-            web.get(LINE_PATH, functools.partial(serve_line, answer=self._answer_node)),
+            web.get(LINE_PATH, self._serve_node),
             *web_page.routes(self._config),
             *openapi.routes(self._config),
         ]
@@ -125,7 +126,11 @@ class _Coordinator:
         await wait_until_set(self._not_loading, _LOADING_WAIT_S)
         return self._term
 
-    async def _answer_node(self, path: str, message: msgspec.Raw) -> object:
+    async def _serve_node(self, request: web.Request) -> web.StreamResponse:
+        return await serve_line(request, functools.partial(self._answer_node, request[ROLE]))
+
+    async def _answer_node(self, caller: Role, path: str, message: msgspec.Raw) -> object:
+        require_call(caller, path)
         if not self._term or not self._term.fence.probably_leads:
             raise unavailable("This coordinator does not lead.")
         kind, hear = internal.CALLS[path]

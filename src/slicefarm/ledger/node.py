@@ -8,11 +8,13 @@ from aiohttp import web
 
 from slicefarm.ledger.etcd.launcher import Launcher
 from slicefarm.ledger.formats import claim_folder
+from slicefarm.ledger.permissions import require_permitted
 from slicefarm.ledger.protocol import MAX_BYTES, Reply, Request
 from slicefarm.ledger.sqlite import SqliteLedger
 from slicefarm.model.config import ClusterConfig, node_named
-from slicefarm.model.credentials import Credentials
-from slicefarm.net.server import decode, message_response, read_message, serving
+from slicefarm.model.roles import Role
+from slicefarm.net.keys import keys_of
+from slicefarm.net.server import ROLE, decode, message_response, read_message, serving
 from slicefarm.net.trunks import TRUNK_PATH, serve_trunk
 
 
@@ -21,15 +23,19 @@ async def run_ledger(config: ClusterConfig, name: str) -> None:
     node = node_named(config.ledgers, name)
     back_end = Launcher(config, node) if config.uses_etcd else SqliteLedger(Path(node.data_dir))
 
-    async def apply(request: Request) -> Reply:
+    async def apply(caller: Role, request: Request) -> Reply:
+        require_permitted(caller, request.txn)
         request.txn.checked_size()
         return await back_end.apply(request)
 
-    async def answer(path: str, message: msgspec.Raw) -> Reply | None:
-        return None if path == "/ping" else await apply(decode(message, Request))
+    async def answer(caller: Role, path: str, message: msgspec.Raw) -> Reply | None:
+        return None if path == "/ping" else await apply(caller, decode(message, Request))
+
+    async def trunk(request: web.Request) -> web.StreamResponse:
+        return await serve_trunk(request, functools.partial(answer, request[ROLE]))
 
     async def txn(request: web.Request) -> web.Response:
-        return message_response(await apply(await read_message(request, Request)))
+        return message_response(await apply(request[ROLE], await read_message(request, Request)))
 
     async def status(_: web.Request) -> web.Response:
         return message_response(await back_end.status())
@@ -37,10 +43,10 @@ async def run_ledger(config: ClusterConfig, name: str) -> None:
     async def ping(_: web.Request) -> web.Response:
         return web.Response(status=204)
 
-    routes = [web.get(TRUNK_PATH, functools.partial(serve_trunk, answer=answer)), web.post("/status", status)]
+    routes = [web.get(TRUNK_PATH, trunk), web.post("/status", status)]
     routes += [web.post("/txn", txn), web.get("/ping", ping)]  # Nodes of 0.3 call these, during a rolling upgrade.
     routes += back_end.routes()
     # The port is taken first, so that a second copy of this node stops before it touches the disk.
-    async with serving(node, Credentials(config.secret), routes, 2 * MAX_BYTES, config.aliases(node)):
+    async with serving(node, keys_of(config, node), routes, 2 * MAX_BYTES):
         claim_folder(Path(node.data_dir))
         await back_end.run()

@@ -20,6 +20,8 @@ from slicefarm.local.processes import Program, supervising
 from slicefarm.local.readiness import wait_until_ready
 from slicefarm.model.config import ClusterConfig, load_config
 from slicefarm.model.errors import invalid
+from slicefarm.model.roles import Role
+from slicefarm.net.keys import for_role
 
 __all__ = ["LocalPlan", "local_cluster"]
 
@@ -31,15 +33,14 @@ def local_cluster(directory: Path, plan: LocalPlan) -> Iterator[Path]:
     with occupying(directory) as folder, Ports() as ports:
         config = _configure(folder, plan, ports)
         workers = numbered("worker", plan.workers)
-        roles = (
-            {node.name: "ledger" for node in config.ledgers}
-            | {node.name: "coordinator" for node in config.coordinators}
-            | {node.name: "store" for node in config.stores}
-            | dict.fromkeys(workers, "worker")
-        )
+        roles: dict[str, Role] = {node.name: node.role for node in config.nodes}
+        roles |= dict.fromkeys(workers, "worker")
         for name in roles:
             (folder.path / name).mkdir(mode=0o700, exist_ok=True)
-        nodes = [_program(folder, name, "slicefarm", role, "--name", name) for name, role in roles.items()]
+        nodes = [
+            _program(folder, name, "slicefarm", role, "--name", name, config=folder.role_file(role))
+            for name, role in roles.items()
+        ]
         link = _program(folder, "link", "slicefarm.local.relay", *(["--shared"] if plan.shared_link else []))
         with supervising([link, *nodes] if config.relays else nodes) as processes:
             wait_until_ready(config, workers, processes)
@@ -56,7 +57,10 @@ def _configure(folder: Folder, plan: LocalPlan, ports: Ports) -> ClusterConfig:
         refuse_to_strand(_ask_for_archived(folder, config), Path(previous.archive_dir), Path(config.archive_dir))
     if config.archive_dir and plan.archive_dir is not None:
         create_archive(Path(config.archive_dir))
-    write_private(folder.config_file, msgspec.toml.encode(config))
+    # The secret is saved first. All nodes are on one host, so each role has one file.
+    for node in (config.coordinators[0], config.ledgers[0], config.stores[0]):
+        write_private(folder.role_file(node.role), msgspec.toml.encode(for_role(config, node.role, node.host)))
+    write_private(folder.role_file("worker"), msgspec.toml.encode(for_role(config, "worker")))
     return config
 
 
@@ -64,7 +68,7 @@ def _ask_for_archived(folder: Folder, config: ClusterConfig) -> dict[str, str]:
     """Runs the ledgers alone, on a file of their own, so that a refusal leaves the configuration as it was."""
     file = folder.trial_config_file
     ledgers = [_program(folder, n.name, "slicefarm", "ledger", "--name", n.name, config=file) for n in config.ledgers]
-    write_private(file, msgspec.toml.encode(config))
+    write_private(file, msgspec.toml.encode(for_role(config, "ledger", config.ledgers[0].host)))
     try:
         with supervising(ledgers) as processes:
             return archived_scans(config, processes)
@@ -78,7 +82,7 @@ def _program(folder: Folder, name: str, module: str, *arguments: str, config: Pa
     return Program(name, argv, folder.logs / f"{name}.log")
 
 
-def _description(folder: Folder, config: ClusterConfig, nodes: list[Program], roles: dict[str, str]) -> bytes:
+def _description(folder: Folder, config: ClusterConfig, nodes: list[Program], roles: dict[str, Role]) -> bytes:
     description = {
         **msgspec.to_builtins(operator_access(config)),
         "nodes": [

@@ -8,6 +8,7 @@ import tempfile
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from typing import get_args
 
 import msgspec
 import psutil
@@ -16,6 +17,7 @@ from slicefarm.ledger.formats import STAMP_FILE, read_stamp, stamp_folder
 from slicefarm.model.config import load_config
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.roles import Role
 
 _LOG_NAME = re.compile(r"((ledger|coordinator|store|node-store|worker)-\d+|link)\.log")
 
@@ -27,6 +29,9 @@ class Folder:
     @property
     def config_file(self) -> Path:
         return self.path / "config.toml"
+
+    def role_file(self, role: Role) -> Path:
+        return self.config_file if role == "coordinator" else self.path / f"config.{role}.toml"
 
     @property
     def trial_config_file(self) -> Path:
@@ -72,6 +77,9 @@ def occupying(directory: Path) -> Iterator[Folder]:
             raise _in_use(f"A cluster is already running in {folder.path}. Stop it, or use another folder.") from None
         if not folder.config_file.exists() and (folder.path / STAMP_FILE).exists() and not read_stamp(folder.path):
             raise _in_the_way(folder.path / STAMP_FILE)
+        for file in (folder.role_file(role) for role in get_args(Role) if role != "coordinator"):
+            if os.path.lexists(file) and not folder.config_file.exists():
+                raise _in_the_way(file)
         stamp_folder(folder.path)
         if folder.config_file.exists() and (strays := _stray_nodes(folder)):
             raise _in_use(f"Nodes of {folder.path} are still running. Stop them first: kill {' '.join(strays)}")
@@ -107,10 +115,10 @@ def _remove_own_cluster_file(folder: Folder) -> None:
 
 def _stray_nodes(folder: Folder) -> list[str]:
     """Nodes hold no lock here, and can outlive `up`: after it was killed, or when they were restarted by hand."""
-    strays = []
+    strays, files = [], {str(folder.trial_config_file), *(str(folder.role_file(role)) for role in get_args(Role))}
     for process in psutil.process_iter(["cmdline"]):
         argv = process.info["cmdline"] or []
-        if "--config" in argv and (str(folder.config_file) in argv or str(folder.trial_config_file) in argv):
+        if "--config" in argv and files.intersection(argv):
             strays.append(str(process.pid))
     return strays
 

@@ -12,15 +12,15 @@ import psutil
 
 from slicefarm.ledger.formats import why_not_private
 from slicefarm.model.config import ClusterConfig, Node, is_loopback
-from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem
+from slicefarm.net.keys import keys_of
 from slicefarm.net.tls import authorities, showing, trusting
 
 
 def risks(config: ClusterConfig, file: Path) -> Iterator[str]:
     """The cluster runs in spite of these."""
     if file.stat().st_mode & 0o007:
-        yield f"Anyone on this machine can read the secret. Run: chmod o= {file}"
+        yield f"Anyone on this machine can read the {'keys' if config.keys else 'secret'}. Run: chmod o= {file}"
     if plain := [node.name for node in config.nodes if not node.uses_tls and not is_loopback(node.host)]:
         yield f"tls is false, so tokens and data cross the network in the clear, at {', '.join(plain)}."
     for host in dict.fromkeys(node.host for node in config.nodes):
@@ -40,7 +40,10 @@ def risks(config: ClusterConfig, file: Path) -> Iterator[str]:
 
 
 def nodes_here(config: ClusterConfig) -> list[Node]:
-    return [node for node in config.nodes if any(map(_is_ours, _addresses(node.host)))]
+    """A role's file can start only the nodes that it has keys for."""
+    keys = config.keys
+    nodes = [node for node in config.nodes if not keys or (node.role, node.host) == (keys.role, keys.host)]
+    return [node for node in nodes if any(map(_is_ours, _addresses(node.host)))]
 
 
 def obstacles(config: ClusterConfig, here: list[Node]) -> Iterator[str]:
@@ -67,7 +70,7 @@ def obstacles(config: ClusterConfig, here: list[Node]) -> Iterator[str]:
 def _certificate_fault(config: ClusterConfig, node: Node, authority: str) -> str | None:
     """Shakes hands in memory, as a caller would over the network."""
     try:
-        context = showing(node, Credentials(config.secret), config.aliases(node))
+        context = showing(node, keys_of(config, node))
         for host in (node.host, *config.aliases(node)):
             there, back = ssl.MemoryBIO(), ssl.MemoryBIO()
             caller = trusting(authority).wrap_bio(back, there, server_hostname=host)

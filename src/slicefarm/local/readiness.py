@@ -61,9 +61,10 @@ def _lacking(config: ClusterConfig, access: Access, workers: list[str], repaired
 
 
 def _ledgers_lacking(config: ClusterConfig, access: Access) -> str:
-    as_node = msgspec.structs.replace(access, token=Credentials(config.secret).node_token)
+    key = Credentials(config.secret).of("coordinator")
 
     def serves(member: Node) -> bool:
+        as_node = msgspec.structs.replace(access, token=key.token_for(member.role, member.host))
         body = _ask(member, as_node, "POST", "/status")
         status = msgspec.msgpack.decode(body, type=Status) if body else Status()
         return status.serving and (bool(status.seats) or not config.uses_etcd)  # Only a voter lists the seats.

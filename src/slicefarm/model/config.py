@@ -1,4 +1,4 @@
-"""The cluster's configuration: one TOML file that every node reads."""
+"""The cluster's configuration: one TOML file, which each role gets with its own keys in place of the secret."""
 
 import difflib
 import ipaddress
@@ -6,12 +6,14 @@ import re
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
-from typing import Annotated, Literal, TypeVar
+from typing import Annotated, ClassVar, Literal, TypeVar
 from urllib.parse import urlsplit
 
 import msgspec
 
+from slicefarm.model.credentials import Keys
 from slicefarm.model.errors import invalid
+from slicefarm.model.roles import Role
 
 Placement = Literal["tier", "nodes"]
 Positive = Annotated[float, msgspec.Meta(gt=0, le=1e15)]
@@ -25,6 +27,7 @@ GROUP_SHARE = 0.5
 class Node(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
     """A node that listens and keeps files."""
 
+    role: ClassVar[Role] = "coordinator"
     name: Text
     host: str = "127.0.0.1"
     """The name or address that others dial, and the node listens on."""
@@ -52,11 +55,13 @@ class Node(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid
 
 
 class LedgerNode(Node, frozen=True, kw_only=True):
+    role: ClassVar[Role] = "ledger"
     peer_port: Port | None = None
     """For traffic between etcd members."""
 
 
 class StoreNode(Node, frozen=True, kw_only=True):
+    role: ClassVar[Role] = "store"
     machine: str | None = None
     """Stores on one machine never hold both copies of anything. Defaults to the host."""
     zone: Placement = "tier"
@@ -86,8 +91,8 @@ class WorkerSettings(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
 
 
 class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
-    secret: Annotated[str, msgspec.Meta(min_length=32)]
-    """Every token and certificate is derived from it."""
+    secret: Annotated[str, msgspec.Meta(min_length=32)] = ""
+    """Every token and certificate is derived from it. Of the nodes, only coordinators need it."""
     ledgers: list[LedgerNode]
     """One is a SQLite ledger. Three are etcd members."""
     coordinators: list[Node]
@@ -113,8 +118,12 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     """The part of capacity and disk that one group may take while others use the cluster."""
     relays: dict[str, str] = {}
     """Maps a node's URL to the URL by which it is reached from the other side of the link."""
+    keys: Keys | None = None
+    """In a role's file, these stand in for the secret."""
 
     def __post_init__(self) -> None:
+        if bool(self.secret) == bool(self.keys):
+            raise ValueError("Give either `secret` or, in a file from `slicefarm roles`, its keys")
         if self.tls is not None:
             for role in ("ledgers", "coordinators", "stores"):
                 told = [msgspec.structs.replace(node, tls=self.tls) for node in getattr(self, role)]

@@ -10,7 +10,7 @@ import msgspec
 from yarl import URL
 
 from slicefarm.model.config import ClusterConfig
-from slicefarm.model.credentials import Credentials
+from slicefarm.model.credentials import Credentials, RoleKey
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.tls import TLS_PIECE_BYTES, authorities, trusting
 
@@ -31,11 +31,27 @@ class NewestFirst(aiohttp.TCPConnector):
 
 
 def node_session(config: ClusterConfig, behind_link: bool = False) -> aiohttp.ClientSession:
-    """For one node to call others."""
-    return open_session(Credentials(config.secret).node_token, behind_link, authorities(config))
+    """For one node to call others, each with the token for it. Whoever has the secret calls as a coordinator."""
+    key = RoleKey(config.keys.role_key) if config.keys else Credentials(config.secret).of("coordinator")
+    tokens = {
+        (url.host, url.port): key.token_for(node.role, node.host)
+        for node in config.nodes
+        for url in map(URL, (node.url, config.relays.get(node.url, node.url)))
+    }
+
+    async def identify(request: aiohttp.ClientRequest, send: aiohttp.ClientHandlerType) -> aiohttp.ClientResponse:
+        if token := tokens.get((request.url.host, request.url.port)):
+            request.headers.setdefault("Authorization", f"Bearer {token}")  # A standby passes on its client's own.
+        return await send(request)
+
+    return _session(behind_link, authorities(config), middlewares=[identify])
 
 
 def open_session(token: str, behind_link: bool = False, authority: str | None = None) -> aiohttp.ClientSession:
+    return _session(behind_link, authority, headers={"Authorization": f"Bearer {token}"})
+
+
+def _session(behind_link: bool, authority: str | None, **options: Any) -> aiohttp.ClientSession:
     """Behind the link, each connection may have little in flight: heartbeats wait in the link's queue behind it.
 
     `authority` is the PEM text of those that vouch for the servers. It defaults to the system's.
@@ -49,9 +65,9 @@ def open_session(token: str, behind_link: bool = False, authority: str | None = 
         return opened
 
     return aiohttp.ClientSession(
-        headers={"Authorization": f"Bearer {token}"},
         connector=NewestFirst(limit=0, keepalive_timeout=KEEP_IDLE_S, socket_factory=open_socket, ssl=verifying),
         read_bufsize=1 << 20,
+        **options,
     )
 
 

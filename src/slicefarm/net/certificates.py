@@ -1,4 +1,4 @@
-"""The cluster's own certificates. Any node derives them from the secret, so no key is handed out and none expires.
+"""The cluster's own certificates. They are derived from the secret, so none needs keeping and none expires.
 
 The keys are P-256, since browsers refuse Ed25519.
 """
@@ -14,6 +14,7 @@ from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption,
 from cryptography.x509.oid import ExtendedKeyUsageOID
 
 from slicefarm.model.credentials import Credentials
+from slicefarm.model.roles import Role
 
 _KEY_USES = ("digital_signature", "content_commitment", "key_encipherment", "data_encipherment", "key_agreement")
 _KEY_USES_OF_AUTHORITIES = ("key_cert_sign", "crl_sign", "encipher_only", "decipher_only")
@@ -24,17 +25,19 @@ def authority_pem(credentials: Credentials, only_for: Collection[str] = ()) -> b
     critical: list[x509.ExtensionType] = [x509.BasicConstraints(ca=True, path_length=0), _usage("key_cert_sign")]
     if only_for:
         critical.append(_limited_to(only_for))
-    return _certificate(credentials, "authority", critical, [])
+    return _certificate(credentials, "authority", _key(credentials, "authority"), critical, [])
 
 
-def node_pem(credentials: Credentials, hosts: Iterable[str]) -> bytes:
-    """A certificate for `hosts`, followed by its private key. etcd's members also show it when they dial."""
-    extensions = [
-        x509.SubjectAlternativeName(_names(hosts)),
-        x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]),
-    ]
-    key = _key(credentials, "node").private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
-    return _certificate(credentials, "node", [_usage("digital_signature")], extensions) + key
+def node_pem(credentials: Credentials, role: Role, hosts: Collection[str]) -> bytes:
+    """A certificate for `hosts`, followed by a private key that no other role or host has.
+
+    Only a ledger's may be shown when dialling, because that is what lets a member into etcd.
+    """
+    uses = [ExtendedKeyUsageOID.SERVER_AUTH, *([ExtendedKeyUsageOID.CLIENT_AUTH] if role == "ledger" else [])]
+    extensions = [x509.SubjectAlternativeName(_names(hosts)), x509.ExtendedKeyUsage(uses)]
+    key = _key(credentials, " ".join([role, *sorted(set(hosts))]))
+    certificate = _certificate(credentials, role, key, [_usage("digital_signature")], extensions)
+    return certificate + key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
 
 
 def _names(hosts: Iterable[str]) -> list[x509.GeneralName]:
@@ -70,9 +73,13 @@ def _subject(credentials: Credentials, holder: str) -> x509.Name:
 
 
 def _certificate(
-    credentials: Credentials, holder: str, critical: list[x509.ExtensionType], others: list[x509.ExtensionType]
+    credentials: Credentials,
+    holder: str,
+    private_key: ec.EllipticCurvePrivateKey,
+    critical: list[x509.ExtensionType],
+    others: list[x509.ExtensionType],
 ) -> bytes:
-    signer, key = _key(credentials, "authority"), _key(credentials, holder).public_key()
+    signer, key = _key(credentials, "authority"), private_key.public_key()
     builder = x509.CertificateBuilder(
         issuer_name=_subject(credentials, "authority"),
         subject_name=_subject(credentials, holder),

@@ -13,8 +13,9 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from slicefarm.model.config import Node
-from slicefarm.model.credentials import Credentials
+from slicefarm.model.credentials import Keys
 from slicefarm.model.errors import Problem, invalid, unavailable
+from slicefarm.model.roles import Role, require_route
 from slicefarm.model.scan import scan_name
 from slicefarm.net.browsers import admit_browsers
 from slicefarm.net.calls import pieces
@@ -27,6 +28,8 @@ SCAN_PATH = "/v1/scans/{group:[^/]+}/{name:[^/]+}"
 LINK_PATH = "/links/{link}/{signature}"
 GROUP = web.RequestKey[str | None]("group")
 """The one group that the request's token reaches. None for the operator, who reaches all."""
+ROLE = web.RequestKey[Role]("role")
+"""That of the node which is calling."""
 
 CALLER_LEFT = 499
 _BODY_SILENCE_S = 20
@@ -41,18 +44,16 @@ _NO_VALID_TOKEN = (
 @contextlib.asynccontextmanager
 async def serving(
     node: Node,
-    credentials: Credentials,
+    keys: Keys,
     routes: Iterable[web.AbstractRouteDef],
     max_body_bytes: int,
-    aliases: Iterable[str] = (),
     guard: Wrapper | None = None,
     meter: Wrapper | None = None,
 ) -> AsyncIterator[None]:
-    """Listens as `node`, with a certificate that also names its `aliases`. By default only other nodes get in."""
+    """Listens as `node`. By default only other nodes get in, each to the routes of its role."""
 
     async def nodes_only(request: web.Request, handler: Handler) -> web.StreamResponse:
-        if not matches(bearer_token(request), credentials.node_token):
-            raise unauthorized()
+        admit_node(request, keys)
         return await handler(request)
 
     wrappers = [meter, _sending_in_pieces, _answering_problems, guard or nodes_only]
@@ -63,11 +64,19 @@ async def serving(
     runner = web.AppRunner(app, access_log=None, handler_cancellation=True, shutdown_timeout=0.1, read_bufsize=1 << 20)
     await runner.setup()
     try:
-        context = showing(node, credentials, aliases) if node.uses_tls else None
+        context = showing(node, keys) if node.uses_tls else None
         await web.TCPSite(runner, node.host, node.port, ssl_context=context, backlog=4096).start()
         yield
     finally:
         await runner.cleanup()
+
+
+def admit_node(request: web.Request, keys: Keys) -> None:
+    caller = keys.caller(bearer_token(request))
+    if caller is None or caller == "operator":
+        raise unauthorized()
+    require_route(caller, keys.role, request.path)
+    request[ROLE] = caller
 
 
 def requested_scan(request: web.Request) -> str:

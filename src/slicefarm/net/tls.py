@@ -4,11 +4,11 @@ import contextlib
 import functools
 import os
 import ssl
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 
 from slicefarm.model.config import ClusterConfig, Node
-from slicefarm.model.credentials import Credentials
+from slicefarm.model.credentials import Credentials, Keys
 from slicefarm.model.errors import invalid
 
 TLS_PIECE_BYTES = 1 << 18
@@ -19,6 +19,8 @@ def authorities(config: ClusterConfig) -> str | None:
     """Those that vouch for the cluster's nodes, as PEM: its own, and the facility's. None if no node uses TLS."""
     if not config.uses_tls:
         return None
+    if config.keys:
+        return config.keys.authority + facility_authority(config)
     from slicefarm.net.certificates import authority_pem  # Clients and plain clusters start sooner without it.
 
     return authority_pem(Credentials(config.secret)).decode() + facility_authority(config)
@@ -46,7 +48,7 @@ def trusting(authority: str) -> ssl.SSLContext:
         raise invalid(f"The authority is not the text of a PEM certificate: {error}") from error
 
 
-def showing(node: Node, credentials: Credentials, aliases: Iterable[str] = ()) -> ssl.SSLContext:
+def showing(node: Node, keys: Keys) -> ssl.SSLContext:
     """With the facility's certificate if the node has one, or else with the cluster's own."""
     context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
     context.num_tickets = 0  # asyncio's clients never resume a session.
@@ -59,9 +61,9 @@ def showing(node: Node, credentials: Credentials, aliases: Iterable[str] = ()) -
                 f"They must be PEM files that belong together, with no passphrase: {error}"
             ) from error
         return context
-    from slicefarm.net.certificates import node_pem
-
-    with memory_file(node_pem(credentials, [node.host, *aliases])) as descriptor:
+    if not keys.identity:
+        raise invalid(f"{node.name} uses TLS, but its file has no certificate. Write it again with `slicefarm roles`.")
+    with memory_file(keys.identity.encode()) as descriptor:
         context.load_cert_chain(f"/proc/self/fd/{descriptor}")
     return context
 

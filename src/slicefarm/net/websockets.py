@@ -82,5 +82,5 @@ def read_reply(encoded_reply: bytes, answer: type[T]) -> T:
 
 def no_reply(url: str, cause: Exception) -> Problem:
     if isinstance(cause, aiohttp.WSServerHandshakeError) and cause.status == 401:
-        return Problem(401, "unauthorized", f"{url} has another secret in its configuration.")
+        return Problem(401, "unauthorized", f"{url} goes by another secret. Write every node's file from the same one.")
     return no_answer(url, cause)

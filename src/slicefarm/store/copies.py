@@ -15,6 +15,7 @@ from slicefarm.model.config import StoreNode, one_a_machine
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.hedging import Hedger
 from slicefarm.store.disk import Disk
+from slicefarm.store.shelf import NoCopyError
 
 _LARGE_BYTES = 1 << 20
 """Smaller writes measure the disk's latency and not its rate."""
@@ -50,7 +51,7 @@ class CopyWriter:
 
     async def write_here(self, scan_id: str, parcel: Parcel) -> None:
         with self._measuring(len(parcel.body)) if len(parcel.body) >= _LARGE_BYTES else contextlib.nullcontext():
-            await asyncio.get_running_loop().run_in_executor(self._pool, self._disk.write, scan_id, parcel.blobs)
+            await asyncio.get_running_loop().run_in_executor(self._pool, self._write_or_keep, scan_id, parcel)
 
     async def write_two(self, scan_id: str, parcel: Parcel) -> tuple[str, ...]:
         """Returns the two stores that synced all of it. This one is among them unless its disk is full or slow."""
@@ -77,6 +78,15 @@ class CopyWriter:
 
         outcomes = dict(zip(contents, await asyncio.gather(*map(write, contents)), strict=True))
         return [outcomes[key] for key in keys]
+
+    def _write_or_keep(self, scan_id: str, parcel: Parcel) -> None:
+        """A sound copy is never replaced by other bytes. It is written again, since it may not have been synced."""
+        blobs = dict(parcel.blobs)
+        for name in blobs:
+            if self._disk.has(scan_id, name):
+                with contextlib.suppress(NoCopyError):
+                    blobs[name] = self._disk.read_whole(scan_id, name)
+        self._disk.write(scan_id, blobs)
 
     def _candidates(self) -> list[str]:
         stores = self._hedger.best_first(self._stores.in_zone(self._node.zone))

@@ -12,7 +12,8 @@ from slicefarm.blobs.format import MAX_BLOB_BYTES, DamagedError
 from slicefarm.blobs.parcels import MOST_BLOBS, Parcel
 from slicefarm.blobs.protocol import BLOB_PATTERN, SCAN_ID_PATTERN, BandRequest, CopyRequest, DropRequest, ScanRequest
 from slicefarm.model.errors import unavailable
-from slicefarm.net.server import message_response, read_body, read_message
+from slicefarm.model.roles import forbidden
+from slicefarm.net.server import ROLE, message_response, read_body, read_message
 from slicefarm.store.archive_shelf import ArchiveShelf
 from slicefarm.store.copies import Allowance, CopyWriter
 from slicefarm.store.disk import Disk
@@ -56,10 +57,12 @@ class PeerService:
         return message_response(None)
 
     async def _put_two_copies(self, request: web.Request) -> web.Response:
+        _require_kind(request, "slices")
         async with self._receiving(request) as (scan_id, parcel):
             return message_response(await self._writer.write_two(scan_id, parcel))
 
     async def _put_preview(self, request: web.Request) -> web.Response:
+        _require_kind(request, "previews")  # Readers would get it in place of a slice or a frame of the same name.
         async with self._receiving(request) as (scan_id, parcel):
             for name, blob in parcel.blobs.items():
                 self._previews.keep(scan_id, name, blob)
@@ -114,6 +117,12 @@ class PeerService:
         self._previews.forget(asked.scan_id)
         await asyncio.to_thread(self._disk.erase, asked.scan_id)
         return message_response(None)
+
+
+def _require_kind(request: web.Request, kind: str) -> None:
+    names = request.match_info["label"].split(",")
+    if request[ROLE] == "worker" and not all(name.startswith(f"{kind}.") for name in names):
+        raise forbidden("worker", f"put anything but {kind} here")
 
 
 async def _greet(_: web.Request) -> web.Response:

@@ -21,7 +21,7 @@ from slicefarm.blobs.format import Bytes, Index, ReadAt
 from slicefarm.blobs.pictures import reduced
 from slicefarm.blobs.protocol import Link
 from slicefarm.model.config import ClusterConfig, node_named
-from slicefarm.model.credentials import Credentials
+from slicefarm.model.credentials import Credentials, LinkKey
 from slicefarm.model.errors import unavailable
 from slicefarm.net.server import LINK_PATH
 from slicefarm.store.archive_shelf import ArchiveShelf
@@ -85,7 +85,7 @@ class ReaderService:
     ) -> None:
         self._archive = archive
         self._config, self._disk, self._previews, self._pool = config, disk, previews, pool
-        self._credentials = Credentials(config.secret)
+        self._links = LinkKey(config.keys.link_key) if config.keys else Credentials(config.secret).links
         self._readers = asyncio.Semaphore(_MAX_READERS)
         self._reductions, self._reducing = Previews(_REDUCED_BYTES), asyncio.Lock()
 
@@ -181,7 +181,7 @@ class ReaderService:
         if not onward.holders:
             raise unavailable(f"No store could serve this just now.{cause}")
         url = self._config.url(node_named(self._config.stores, onward.holders[0]), "tier")
-        return web.Response(status=307, headers={"Location": url + onward.path(self._credentials)})
+        return web.Response(status=307, headers={"Location": url + onward.path(self._links)})
 
 
 def _next_piece(blocks: Iterator[Bytes]) -> Bytes:

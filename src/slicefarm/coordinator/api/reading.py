@@ -81,7 +81,7 @@ def _redirect(
     holders.sort(key=lambda store: (fleet.stores[store].node.zone != "tier", random.random()))
     link = Link(scan.id, blob_name(place, record.digest), holders, headers, size, archived=not record.holders)
     url = config.url(fleet.stores[holders[0]].node, "tier")
-    return web.Response(status=307, headers={"Location": url + link.path(Credentials(config.secret)), **headers})
+    return web.Response(status=307, headers={"Location": url + link.path(Credentials(config.secret).links), **headers})
 
 
 def _marks(partial: bool, projections: int) -> dict[str, str]:

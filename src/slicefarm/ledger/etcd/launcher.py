@@ -31,9 +31,9 @@ from slicefarm.ledger.etcd.salvage import salvage
 from slicefarm.ledger.etcd.tenure import Tenure
 from slicefarm.ledger.protocol import DiskReport, Reply, Request, Seat, Status
 from slicefarm.model.config import ClusterConfig, LedgerNode
-from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.calls import node_session
+from slicefarm.net.keys import keys_of
 
 log = logging.getLogger(__name__)
 
@@ -49,7 +49,7 @@ class Launcher:
         self._config, self._node, self._members = config, node, config.ledgers
         self._owners = {peer_url(member): member.name for member in config.ledgers}
         self._disk = Disk(Path(node.data_dir))
-        self._spawner = Spawner(node, Credentials(config.secret), self._disk.etcd_dir)
+        self._spawner = Spawner(node, keys_of(config, node), self._disk.etcd_dir)
         self._cluster: str | None = None
         self._seat: Seat | None = None
         self._tenure: Tenure | None = None

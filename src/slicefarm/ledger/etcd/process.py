@@ -18,9 +18,8 @@ import aiohttp
 from slicefarm.ledger.etcd.gateway import Gateway, only
 from slicefarm.ledger.protocol import MAX_BYTES, MAX_KEYS
 from slicefarm.model.config import LedgerNode
-from slicefarm.model.credentials import Credentials
+from slicefarm.model.credentials import Keys
 from slicefarm.model.errors import Problem, invalid, unavailable
-from slicefarm.net.certificates import authority_pem, node_pem
 from slicefarm.net.tls import memory_file
 
 # etcd wants a URL with a port, and takes `client:0` as the name of a socket in its working directory.
@@ -90,11 +89,11 @@ class Child:
 
 
 class Spawner:
-    def __init__(self, node: LedgerNode, credentials: Credentials, etcd_dir: Path) -> None:
+    def __init__(self, node: LedgerNode, keys: Keys, etcd_dir: Path) -> None:
         for program, package in (("etcd", "etcd-server"), ("setpriv", "util-linux")):
             if not shutil.which(program):
                 raise invalid(f"Three ledgers need `{program}` on PATH. On Debian: apt-get install {package}")
-        self._node, self._credentials, self._etcd_dir = node, credentials, etcd_dir
+        self._node, self._keys, self._etcd_dir = node, keys, etcd_dir
         self._environment = {"PATH": os.pathsep.join(os.get_exec_path())}  # Without stray ETCD_* or proxy settings.
         banner = subprocess.run(["etcd", "--version"], capture_output=True, text=True, env=self._environment).stdout
         self._member_flags = member_flags(banner)
@@ -105,8 +104,8 @@ class Spawner:
         node = self._node
         found = await asyncio.get_running_loop().getaddrinfo(node.host, node.peer_port, family=socket.AF_INET)
         with (
-            memory_file(authority_pem(self._credentials)) as authority,
-            memory_file(node_pem(self._credentials, [node.host])) as identity,
+            memory_file(self._keys.authority.encode()) as authority,
+            memory_file(self._keys.identity.encode()) as identity,
         ):
             flags = (
                 *self._member_flags,

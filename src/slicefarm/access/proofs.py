@@ -1,0 +1,81 @@
+"""How a store knows a group's token, though it has no key that could make one.
+
+Coordinators put a keyed hash of each token in the ledger, and a store compares what it is shown with that.
+"""
+
+import asyncio
+import hmac
+import itertools
+import logging
+
+from slicefarm.access.tokens import TOKENS_PREFIX, Holder, named_in, seal
+from slicefarm.ledger.client import Ledger
+from slicefarm.model.credentials import Credentials, LinkKey
+from slicefarm.model.errors import Problem, unavailable
+
+log = logging.getLogger(__name__)
+
+_PREFIX = "proofs/"
+_MOST_LOOK_UPS = 8
+"""Strangers can cause them, and must not crowd out the store's other calls to the ledger."""
+_PROOFS_A_WRITE = 1000
+_RETRY_S = 0.2
+_COMPLAIN_EVERY = 50
+
+
+class Proofs:
+    def __init__(self, ledger: Ledger, links: LinkKey) -> None:
+        self._ledger, self._links = ledger, links
+        self._proven: dict[Holder, bytes] = {}
+        self._look_ups = asyncio.Semaphore(_MOST_LOOK_UPS)
+
+    async def holder_of(self, token: str) -> Holder | None:
+        """None unless the cluster made this token. Raises a 503 if that cannot be known."""
+        if not (holder := named_in(token)):
+            return None
+        shown = _proof(self._links, token)
+        if holder not in self._proven:
+            async with self._look_ups:
+                if holder not in self._proven and hmac.compare_digest(shown, await self._read(holder)):
+                    self._proven[holder] = shown
+        return holder if hmac.compare_digest(shown, self._proven.get(holder, b"")) else None
+
+    async def _read(self, holder: Holder) -> bytes:
+        found = (await self._ledger.transact(read=[_key(holder), holder.key])).values
+        if holder.key in found and _key(holder) not in found:
+            raise unavailable("Stores can check this token once a coordinator of this version has started.")
+        return found.get(_key(holder), b"")
+
+
+async def publish(ledger: Ledger, credentials: Credentials, holder: Holder) -> None:
+    await ledger.transact(put={_key(holder): _proof_for(credentials, holder)})
+
+
+async def publish_missing(ledger: Ledger, credentials: Credentials) -> None:
+    """For the tokens that were issued by 0.4.0. It tries until the ledger answers."""
+    for attempt in itertools.count(1):
+        try:
+            tokens, published = await ledger.read_prefix(TOKENS_PREFIX), await ledger.read_prefix(_PREFIX)
+            holders = (Holder(*key.split("/")[1:]) for key in tokens)
+            missing = [(_key(each), _proof_for(credentials, each)) for each in holders if _key(each) not in published]
+            for start in range(0, len(missing), _PROOFS_A_WRITE):
+                await ledger.transact(put=dict(missing[start : start + _PROOFS_A_WRITE]))
+        except Problem as problem:
+            if attempt % _COMPLAIN_EVERY == 0:
+                log.warning("Still waiting to let stores check older tokens. %s", problem)
+            await asyncio.sleep(_RETRY_S)
+        else:
+            return
+
+
+def _key(holder: Holder) -> str:
+    return f"{_PREFIX}{holder.group}/{holder.id}"
+
+
+def _proof_for(credentials: Credentials, holder: Holder) -> bytes:
+    return _proof(credentials.links, seal(credentials, holder))
+
+
+def _proof(links: LinkKey, token: str) -> bytes:
+    """It is keyed, so that a new secret ends the old tokens although their proofs stay."""
+    return links.derive(f"proof {token}")

@@ -1,0 +1,33 @@
+"""What each role may ask of the others. A route that is not listed here is open to coordinators alone."""
+
+from typing import Literal
+
+from slicefarm.model.errors import Problem
+
+Role = Literal["coordinator", "ledger", "store", "worker"]
+
+_ROUTES: dict[tuple[Role, Role], set[str]] = {
+    ("worker", "store"): {"greetings", "bands", "pairs", "previews"},
+    ("worker", "coordinator"): {"line"},
+    ("store", "store"): {"greetings", "copies"},
+    ("store", "coordinator"): {"line"},
+    ("store", "ledger"): {"trunk"},
+    ("ledger", "ledger"): {"status", "seats", "copy"},
+}
+"""By caller and server, the first parts of the paths."""
+_CALLS_OF_STORES = {"/stores"}
+"""All other calls over a line to a coordinator are those of workers."""
+
+
+def require_route(caller: Role, server: Role, path: str) -> None:
+    if caller != "coordinator" and path.removeprefix("/").partition("/")[0] not in _ROUTES.get((caller, server), ()):
+        raise forbidden(caller, f"ask this of a {server}")
+
+
+def require_call(caller: Role, path: str) -> None:
+    if caller != ("store" if path in _CALLS_OF_STORES else "worker"):
+        raise forbidden(caller, "make this call to a coordinator")
+
+
+def forbidden(caller: Role, action: str) -> Problem:
+    return Problem(403, "forbidden", f"A {caller} may not {action}.")

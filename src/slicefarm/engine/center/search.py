@@ -38,9 +38,7 @@ def find_center(settings: ScanSettings, read_band: ReadBand) -> CenterSearch:
     directions, gap_deg = meeting_directions(settings.angles_deg)
     if gap_deg > WIDEST_GAP_DEG:
         return no_verdict(settings.columns, f"the angles are {gap_deg:.0f} degrees short of half a turn")
-    counts = [count for count in FRAMES_IN_A_VIEW if 2 * count * len(directions) <= MOST_FRAMES]
-    choices = [Opposites(settings.angles_deg, directions, count) for count in counts]
-    choices[1:] = [choice for choice in choices[1:] if _least_blur(choice, settings.columns) <= settings.columns / 16]
+    choices = view_choices(settings.angles_deg, directions, settings.columns)
     first = _spread_over(range(settings.blocks), FIRST_BLOCKS)
     more = _spread_over(sorted(set(range(settings.blocks)) - set(first)), MORE_BLOCKS)
     seen: list[Views] = []
@@ -51,12 +49,12 @@ def find_center(settings: ScanSettings, read_band: ReadBand) -> CenterSearch:
                 break
             for block in readers.map(functools.partial(_read_views, settings, read_band, choices), blocks):
                 seen += block.values()
-                rows |= {row: match for row, views in block.items() if (match := _best_match(views, ROW_EVIDENCE))}
+                rows |= {row: match for row, views in block.items() if (match := best_match(views, ROW_EVIDENCE))}
 
     together = {choice: np.concatenate([views[choice] for views in seen], axis=1) for choice in choices}
     if rows:
         search = verdict(list(rows.values()), rows, gap_deg, settings.columns)
-    elif joint := _best_match(together, JOINT_EVIDENCE):
+    elif joint := best_match(together, JOINT_EVIDENCE):
         search = verdict([joint], rows, gap_deg, settings.columns)
     else:
         search = no_verdict(settings.columns, "no row shows a sample that looks the same from opposite sides")
@@ -64,6 +62,13 @@ def find_center(settings: ScanSettings, read_band: ReadBand) -> CenterSearch:
     if not rows and _is_lopsided(together[choices[-1]]):
         refuse_if_full_turn(settings, "at every angle the sample runs off one side of the detector only")
     return search
+
+
+def view_choices(angles_deg: Sequence[float], directions: list[float], columns: int) -> list[Opposites]:
+    """Views fitted through few projections, and through more where the steps are fine enough."""
+    counts = [count for count in FRAMES_IN_A_VIEW if 2 * count * len(directions) <= MOST_FRAMES]
+    first, *others = (Opposites(angles_deg, directions, count) for count in counts)
+    return [first, *(choice for choice in others if _least_blur(choice, columns) <= columns / 16)]
 
 
 def _read_views(settings: ScanSettings, read_band: ReadBand, choices: list[Opposites], block: int) -> dict[int, Views]:
@@ -84,7 +89,7 @@ def _read_views(settings: ScanSettings, read_band: ReadBand, choices: list[Oppos
     return found
 
 
-def _best_match(views: Views, least_evidence: float) -> Match | None:
+def best_match(views: Views, least_evidence: float) -> Match | None:
     """Few frames and little blur suit a sharp sample, and more of both a noisy one. The most precise match wins."""
     matches = []
     for choice, lines in views.items():

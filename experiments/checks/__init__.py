@@ -1,0 +1,1 @@
+"""How often the consistency check raises a false alarm, and how often it misses a fault."""

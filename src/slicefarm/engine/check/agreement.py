@@ -1,0 +1,127 @@
+"""The tests that hold for a sample of any width: projections from nearly one direction look alike, and those from
+opposite directions are mirror images.
+
+Differences are mean squares. Each is held against the *variation*, the difference between two projections picked at
+random. Lines are binned so coarsely that nothing in view moves by a bin from one projection to the next.
+"""
+
+import functools
+import math
+from typing import NamedTuple
+
+import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
+
+from slicefarm.engine.check.sinogram import binned
+
+_LEAST_BINS, _MOST_BINS = 16, 64
+_WIDEST_STEP_DEG = 4.5
+_LEAST_PAIRS = 12
+_LEAST_VARIATION, _LEAST_OVER_NOISE = 0.015**2, 10
+_LEAST_CONTRAST = 0.01**2
+_LEAST_IN_A_TURN, _MOST_TURNS = 32, 64
+_JUMP_WINDOW = 7
+
+
+class Steps(NamedTuple):
+    """Between each projection and the next in the order of their angles."""
+
+    earlier: np.ndarray
+    later: np.ndarray
+    whole: np.ndarray
+    shift: np.ndarray
+    """In coarse bins."""
+    shape: np.ndarray
+    """The difference that is left once the shift is taken out."""
+
+
+class Views:
+    def __init__(self, angles_deg: np.ndarray, lines: np.ndarray, flat_lines: np.ndarray) -> None:
+        self.angles_deg = angles_deg
+        gaps = np.diff(np.unique(np.mod(angles_deg, 360).round(3)))
+        self.step_deg = float(np.quantile(gaps, 0.75)) if len(gaps) else 360.0
+        bins = np.clip(1 / math.radians(self.step_deg), _LEAST_BINS, _MOST_BINS)
+        self.bin = max(1, round(lines.shape[1] / bins))
+        """The sinogram's bins to a coarse one."""
+        coarse = binned(lines, self.bin)
+        self.lines = _smoothed(coarse)
+        self.variation = _variation(self.lines)
+        # Photon noise shows in the finest detail, and a flickering beam in the flats.
+        fine = np.diff(np.diff(lines[:: math.ceil(len(lines) / 64)], axis=0), 3)
+        self.noise = float(np.median(fine * fine)) / 0.455 / 20 / self.bin * 3 / 8
+        if len(flat_lines) > 1:
+            flicker = _levelled(np.diff(_smoothed(binned(flat_lines, self.bin)), axis=0)).var(axis=1)
+            self.noise = max(self.noise, float(np.median(flicker)))
+        self.varies = self.variation > max(_LEAST_VARIATION, _LEAST_OVER_NOISE * self.noise)
+        contrast = float(_levelled(self.lines.mean(axis=0)[None]).var())
+        self.has_sample = self.varies or contrast > max(_LEAST_CONTRAST, self.noise)
+        self.sharpness = float(np.gradient(self.lines, axis=1).var(axis=1).mean())
+        """The difference that a shift by one coarse bin makes."""
+
+    @functools.cached_property
+    def turns(self) -> list[np.ndarray]:
+        """Stretches of time in each of which the sample is seen from all sides, if there are several."""
+        steps = np.abs(np.mod(np.diff(self.angles_deg) + 180, 360) - 180)
+        low, high = np.quantile(steps, [0.25, 0.75])
+        count = min(round(steps.sum() / 360 + 0.01), len(self.lines) // _LEAST_IN_A_TURN, _MOST_TURNS)
+        count *= bool(high <= 1.5 * low)  # A stage turns steadily, and a shuffled list does not.
+        turns = np.array_split(np.arange(len(self.lines)), count) if count > 1 else []
+        turning = turns and np.median([_variation(self.lines[turn]) for turn in turns]) > self.variation / 5
+        return turns if turning else []
+
+    def difference(self, one: int, other: int) -> float:
+        return float(_levelled(self.lines[[one]] - self.lines[other]).var())
+
+    def steps(self, chosen: np.ndarray | None = None) -> Steps | None:
+        """None if too few of the chosen projections have a close neighbour."""
+        chosen = np.arange(len(self.lines)) if chosen is None else chosen
+        around = np.mod(self.angles_deg[chosen], 360).round(3)
+        order = np.argsort(around, kind="stable")
+        close = np.mod(np.roll(around[order], -1) - around[order], 360) <= min(_WIDEST_STEP_DEG, 2 * self.step_deg)
+        if close.sum() < _LEAST_PAIRS:
+            return None
+        earlier, later = chosen[order][close], chosen[np.roll(order, -1)][close]
+        change = _levelled(self.lines[later] - self.lines[earlier])
+        slope = _levelled(np.gradient(self.lines[later] + self.lines[earlier], axis=1) / 2)
+        whole, along, steep = (_mean_products(*pair) for pair in ((change, change), (change, slope), (slope, slope)))
+        shift = np.clip(-along / np.maximum(steep, 1e-12), -2, 2)
+        return Steps(earlier, later, whole, shift, whole + 2 * shift * along + shift * shift * steep)
+
+    def jumps(self, steps: Steps) -> np.ndarray:
+        """The projections that differ from their neighbour far more than those around them do."""
+        nearby = sliding_window_view(np.pad(steps.whole, _JUMP_WINDOW // 2, "reflect"), _JUMP_WINDOW)
+        rim = self.sharpness * (self.lines.shape[1] / 2 * math.radians(self.step_deg)) ** 2
+        usual = np.maximum(np.median(nearby, axis=1), max(self.noise, rim / 10))
+        return np.asarray(steps.later[steps.whole > np.maximum(25 * usual, 0.03 * self.variation)])
+
+    def mirror_misfits(self, index: int, others: np.ndarray, least_overlap: float) -> np.ndarray:
+        """How much each of the others differs from this projection's mirror image, about the axis that suits best."""
+        bins = self.lines.shape[1]
+        fine = np.linspace(0, bins - 1, 4 * bins - 3)
+        mirrored, best = self.lines[index, ::-1], np.full(len(others), np.inf)
+        lines = self.lines[others]
+        for shift in fine[: min(round(len(fine) * (1 - least_overlap)), len(fine) - 16)].tolist():
+            overlap = np.arange(bins - math.ceil(shift))
+            for one, other in ((overlap, overlap + shift), (bins - 1 - overlap, bins - 1 - overlap - shift)):
+                change = lines[:, one] - np.interp(other, np.arange(bins), mirrored)
+                best = np.minimum(best, _levelled(change).var(axis=1))
+        return best
+
+
+def _variation(lines: np.ndarray) -> float:
+    return 2 * float(_levelled(lines - lines.mean(axis=0)).var())
+
+
+def _smoothed(lines: np.ndarray) -> np.ndarray:
+    return np.asarray((lines[:, :-2] + 2 * lines[:, 1:-1] + lines[:, 2:]) / 4)
+
+
+def _levelled(lines: np.ndarray) -> np.ndarray:
+    """Without their mean and their slope, which a drifting beam changes."""
+    ramp = np.linspace(-1, 1, lines.shape[1], dtype=np.float32)
+    basis = np.stack([np.full_like(ramp, 1 / math.sqrt(len(ramp))), ramp / np.linalg.norm(ramp)])
+    return np.asarray(lines - (lines @ basis.T) @ basis)
+
+
+def _mean_products(one: np.ndarray, other: np.ndarray) -> np.ndarray:
+    return np.asarray(np.einsum("ij,ij->i", one, other) / one.shape[1])

@@ -1,0 +1,127 @@
+"""The test for a sample that stays in view.
+
+A row's line integrals have the same sum, the sample's *mass*, at every angle, and their centre of mass follows
+c + a cos(angle) + b sin(angle). Whatever disturbs the measurement (noise, a drifting beam, beam hardening) disturbs the
+mass as well as its centre, while wrong angles and shifts leave the mass alone. So its scatter sets the tolerance.
+"""
+
+import math
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+
+_FAINT_SHARE, _NOISE_SIGMAS = 0.03, 5
+"""A bin belongs to the sample if it exceeds the air by this share of the peak, and by so much of the noise."""
+_SMOOTHING = 3
+_NOISIEST = 0.3
+"""Of the peak. Above it, the sample's outline cannot be told."""
+_STEEPEST_AIR = 0.3
+_LEVER = 1.5
+"""In the sample's RMS widths: how far from its centre an error of mass is taken to act."""
+_MASS_CHANGE = 0.07
+_MOST_FITTED = 256
+
+
+@dataclass(frozen=True)
+class Moments:
+    """One value for each projection. Lengths are in bins."""
+
+    contained: np.ndarray
+    """There is air on both sides of the sample."""
+    edges: np.ndarray
+    """(side, projection): the line integrals at the detector's edges."""
+    level: np.ndarray
+    """The mean line integral, above the lower edge."""
+    mass: np.ndarray
+    position: np.ndarray
+    width: float
+    peak: float
+    unseen: float
+    """The share of the peak below which the sample is taken for air."""
+
+
+def moments_of(lines: np.ndarray, noise: float) -> Moments | None:
+    """None if no sample stands out from the air. `noise` is that of one bin."""
+    bins = lines.shape[1]
+    edge, u = max(1, bins // 64), np.arange(bins, dtype=np.float32)
+    edges = np.stack([lines[:, :edge].mean(axis=1), lines[:, -edge:].mean(axis=1)])
+    air = edges.min(axis=0)
+    peak = float(np.median(lines.max(axis=1) - air)) - 2 * noise
+    least = max(_FAINT_SHARE * peak, _NOISE_SIGMAS * noise * math.sqrt(1 / _SMOOTHING + 1 / edge))
+    if least >= _NOISIEST * peak or np.quantile(np.abs(air), 0.05) > peak:
+        return None
+    above = lines - edges.T @ np.stack([1 - u / (bins - 1), u / (bins - 1)])
+    shadow, margin = np.abs(above[:, :-2] + above[:, 1:-1] + above[:, 2:]) > least * _SMOOTHING, 1 + bins // 64
+    first, last = shadow.argmax(axis=1) + 1 - margin, bins - 2 - shadow[:, ::-1].argmax(axis=1) + margin
+    contained = (first >= edge) & (last < bins - edge) & (np.ptp(edges, axis=0) < _STEEPEST_AIR * peak)
+    inside = ((u >= first[:, None]) & (u <= last[:, None])).astype(np.float32)
+
+    # The air's level is the line through its means on the two sides, which takes out most of a beam's drift.
+    powers = np.stack([np.ones_like(u), u, u * u, u * u * u], axis=1)
+    left = (u < first[:, None]).astype(np.float32)
+    sides = []
+    for side in (left, 1 - inside - left):
+        count, place = (side @ powers[:, :2]).T
+        sides.append(np.stack([place, np.einsum("ij,ij->i", side, above)]) / np.maximum(count, 1))
+    slope = contained * (sides[1][1] - sides[0][1]) / np.maximum(sides[1][0] - sides[0][0], 1)
+    level = contained * (sides[0][1] - slope * sides[0][0])
+    spans = (inside @ powers).astype(np.float64)
+    mass, moment, second = ((above * inside) @ powers[:, :3]).T - level * spans[:, :3].T - slope * spans[:, 1:].T
+    contained &= mass > 0
+    weight = np.where(contained, mass, 1)
+    variances = (second / weight - (moment / weight) ** 2)[contained]
+    width = math.sqrt(max(float(np.median(variances)), 1)) if len(variances) else bins
+    return Moments(contained, edges, lines.mean(axis=1) - air, mass, moment / weight, width, peak, least / peak)
+
+
+def mass_change(angles_deg: np.ndarray, mass: np.ndarray) -> float:
+    """As a share, or 0 if noise explains it. Beam hardening repeats every half turn, and does not count."""
+    radians = np.radians(2 * angles_deg)
+    terms = np.stack([np.ones_like(radians), np.cos(radians), np.sin(radians)], axis=1)
+    left = mass - terms @ np.linalg.lstsq(terms, mass)[0]
+    whole, unexplained = ([part.mean() for part in np.array_split(values, 8)] for values in (mass, left))
+    noise = np.diff(left).std() / math.sqrt(len(mass) / 8)
+    return float(np.ptp(whole) / max(whole) * (np.ptp(unexplained) > _MASS_CHANGE * mass.mean() + 5 * noise))
+
+
+class Path(NamedTuple):
+    """The sinusoid that fits the centres of mass best."""
+
+    center: float
+    x: float
+    y: float
+    residual: float
+    """RMS."""
+    jitter: float
+    """The part of the residual that differs from one projection to the next."""
+    leverage: float
+    """How much an error of all positions can change the centre. It is 1 for a full turn, and huge for a short arc."""
+
+
+def fit_path(angles_deg: np.ndarray, position: np.ndarray) -> Path:
+    radians = np.radians(angles_deg)
+    terms = np.stack([np.ones_like(radians), np.cos(radians), np.sin(radians)])
+    inverse = np.linalg.inv(terms @ terms.T / len(radians) + 1e-12 * np.eye(3))
+    fitted = inverse @ (terms @ position) / len(radians)
+    left = position - fitted @ terms
+    residual = math.sqrt(left @ left / (len(left) - 3))
+    jitter = min(residual, float(np.diff(left).std()) / math.sqrt(2))
+    center, x, y = fitted.tolist()
+    return Path(center, x, y, residual, jitter, math.sqrt(abs(inverse[0, 0])))
+
+
+def tolerance(mass: np.ndarray, width: float) -> float:
+    """The residual that the measurement's own errors explain."""
+    return float(_LEVER * width * mass.std() / mass.mean())
+
+
+def best_scale(angles_deg: np.ndarray, position: np.ndarray) -> tuple[float, float]:
+    """The factor for the angles with which the positions fit best, and its residual."""
+    step = math.ceil(len(position) / _MOST_FITTED)
+    angles_deg, position, span = angles_deg[::step], position[::step], max(float(np.ptp(angles_deg)), 1e-9)
+    factors = [math.degrees(1), math.radians(1), *(np.geomspace(90, 1500, 60) / span).tolist()]
+    for _ in range(2):
+        residual, best = min((fit_path(angles_deg * factor, position).residual, factor) for factor in factors)
+        factors = (best * np.linspace(0.975, 1.025, 21)).tolist()
+    return best, residual

@@ -1,0 +1,178 @@
+"""One report from the rows' answers. It takes microseconds, so a coordinator can make it on its event loop."""
+
+import math
+import statistics
+from collections import defaultdict
+from collections.abc import Collection, Iterator
+
+from slicefarm.model.report import Code, Estimate, Finding, Report, RowCheck, Runs, Symptom
+
+_KNOWN_WITHIN = 1.0
+"""In columns. A centre that is less sure is not reported."""
+_HARMLESS = 1.0
+"""In columns: the error of a centre, or its change from the first row to the last."""
+_KNOWN_TILT_DEG = 0.5
+_SIGMAS = 3
+
+_CHECK_ANGLES = "Check the angles, their units and the order of the projections."
+_WORDS: dict[Symptom, tuple[Code, str]] = {
+    "inverted": (
+        "not_transmission",
+        "The frames do not look like transmissions: the sample is bright on an opaque background. If they hold line "
+        "integrals, phases or emission, convert them to counts first.",
+    ),
+    "bright": (
+        "not_transmission",
+        "The frames do not look like transmissions: projections are up to {:.3g} times as bright as the flats. Check "
+        "the flats, the flat value and the exposure times.",
+    ),
+    "turns": (
+        "blended_turns",
+        "The scan has about {:.0f} turns, and the sample moved or changed between them, so the slices blend several "
+        "time steps. Choose one turn. A helical scan cannot be reconstructed here.",
+    ),
+    "short_arc": (
+        "wrong_angles",
+        "The angles cannot be right: they cover {:.3g} degrees, but the sample turns much further. Are they radians?",
+    ),
+    "scale": (
+        "wrong_angles",
+        "The angles cannot be right: the frames fit angles that are {:.3g} times as large. " + _CHECK_ANGLES,
+    ),
+    "disorder": (
+        "wrong_angles",
+        "The angles cannot be right: projections with neighbouring angles do not look alike. " + _CHECK_ANGLES,
+    ),
+    "off_path": (
+        "wrong_angles",
+        "The angles cannot be right, unless the sample was shifted: it is {:.1f} pixels (RMS) from where they put it. "
+        + _CHECK_ANGLES,
+    ),
+    "mass": (
+        "changing_sample",
+        "The attenuation in a row changes by {:.0%} during the scan, so the sample moved along the axis, as in a "
+        "helical scan, or it changed. The slices blend different states of it.",
+    ),
+    "shifts": (
+        "motion",
+        "The sample is {:.1f} pixels (RMS) from where the angles put it. It was shifted or it moved, or the angles are "
+        "off. Expect blurred or doubled edges.",
+    ),
+    "jump": (
+        "motion",
+        "The picture jumps at projection {:.0f}. The sample moved there, or the angles or the order are wrong.",
+    ),
+    "unmirrored": (
+        "motion",
+        "Projections from opposite sides are not mirror images. The angles are off, or the sample moved, as in a "
+        "helical scan, or it changed.",
+    ),
+    "leaves": (
+        "leaves_view",
+        "The sample leaves the field of view in {:.0%} of the projections. Expect streaks and wrong values.",
+    ),
+}
+"""The gravest first. Each of those before `leaves` explains the ones after it, so only the first is told."""
+_NEEDS_VARIATION: set[Symptom] = {"short_arc", "scale", "disorder", "off_path", "jump", "unmirrored"}
+
+
+def report_of(checks: Collection[RowCheck], rows: int, given_center: float | None) -> Report:
+    """For a scan of this many rows. `given_center` is the one that the slices are made with."""
+    findings = list(_symptoms(checks))
+    sound = all(finding.code == "leaves_view" for finding in findings)
+    center, tilt_deg, of_axis = _axis(checks, rows, given_center) if sound else (None, None, [])
+    offsets = [check.offset for check in checks if check.offset and check.by_mass and _is_known(check.by_mass)]
+    offset = math.hypot(*map(statistics.fmean, zip(*offsets, strict=True))) if offsets and sound else None
+    if blocked := _common([check.blocked for check in checks]):
+        detail = f"Something blocked the beam in projections {in_words(blocked)}. Expect streaks, unless you skip them."
+        findings.append(Finding("blocked_views", detail, blocked))
+    return Report(
+        center=None if center is None else round(center, 2),
+        tilt_deg=None if tilt_deg is None else round(tilt_deg, 3),
+        sample_offset=None if offset is None else round(offset, 2),
+        findings=findings + of_axis,
+        rows=sorted(check.row for check in checks),
+        projections=min((check.projections for check in checks), default=0),
+    )
+
+
+def in_words(runs: Runs) -> str:
+    return ", ".join(f"{first} to {last}" if last > first else str(first) for first, last in runs)
+
+
+def _symptoms(checks: Collection[RowCheck]) -> Iterator[Finding]:
+    """A symptom counts if half of the rows that could show it have it, or a graver one."""
+    suspects: set[int] = set()
+    told = False
+    for symptom, (code, words) in _WORDS.items():
+        able = sum(c.has_sample and (c.varies or symptom not in _NEEDS_VARIATION) for c in checks)
+        sizes = {check.row: check.symptoms[symptom] for check in checks if symptom in check.symptoms}
+        suspects.update(sizes)
+        if sizes and (4 * len(sizes) >= able if symptom == "leaves" else not told and 2 * len(suspects) > able - 0.5):
+            told = True
+            yield Finding(code, words.format(statistics.median_low(sizes.values())))
+
+
+def _common(runs_by_row: list[Runs]) -> Runs:
+    """The projections that a third of the rows list."""
+    changes: defaultdict[int, int] = defaultdict(int)
+    for first, last in (run for runs in runs_by_row for run in runs):
+        changes[first] += 1
+        changes[last + 1] -= 1
+    votes, edges = 0, list[int]()
+    for index in sorted(changes):
+        votes += changes[index]
+        if (3 * votes >= len(runs_by_row)) != len(edges) % 2:
+            edges.append(index)
+    return [(first, stop - 1) for first, stop in zip(edges[::2], edges[1::2], strict=True)]
+
+
+def _is_known(estimate: Estimate) -> bool:
+    return math.hypot(estimate.noise, estimate.bias) <= _KNOWN_WITHIN
+
+
+def _axis(
+    checks: Collection[RowCheck], rows: int, given: float | None
+) -> tuple[float | None, float | None, list[Finding]]:
+    """Centres of mass are the more precise, and are known sooner. Mirror images are the less biased."""
+    by_mass = _line({c.row: c.by_mass for c in checks if c.by_mass and _is_known(c.by_mass)}, rows)
+    by_mirror = _line({c.row: c.by_mirror for c in checks if c.by_mirror and _is_known(c.by_mirror)}, rows)
+    lines = [line for line in (by_mass, by_mirror) if line]
+    if not lines:
+        return None, None, []
+    center, error, _, _ = min(lines, key=lambda line: line[1])
+    _, _, slope, slope_error = min(lines, key=lambda line: line[3])
+    tilt_deg, findings = math.degrees(math.atan(slope)), []
+    if given is not None and all(abs(line[0] - given) > _HARMLESS + _SIGMAS * line[1] for line in lines):
+        detail = f"The frames put the axis at column {center:.2f}, but the slices are made with {given:g}."
+        findings.append(Finding("wrong_center", f"{detail} Re-run with the centre {center:.2f}."))
+    if (abs(slope) - _SIGMAS * slope_error) * rows > _HARMLESS:
+        detail = f"The axis is tilted by {tilt_deg:.2f} degrees, so its column changes by {slope * rows:.1f}"
+        findings.append(Finding("tilt", f"{detail} over the rows. Slices far from the middle row are blurred."))
+    known = slope_error < math.radians(_KNOWN_TILT_DEG)
+    return center if error <= _KNOWN_WITHIN else None, tilt_deg if known else None, findings
+
+
+def _line(estimates: dict[int, Estimate], rows: int) -> tuple[float, float, float, float] | None:
+    """The centre halfway up and its change with each row, each with its error. Stray rows are left out."""
+    if not estimates:
+        return None
+    points = [(row - (rows - 1) / 2, e.center, math.hypot(e.noise, e.bias / 2, 0.01)) for row, e in estimates.items()]
+    if len(points) > 3:
+        slope = statistics.median((b[1] - a[1]) / (b[0] - a[0]) for a in points for b in points if a[0] < b[0])
+        middle = statistics.median(y - slope * x for x, y, _ in points)
+        usual = statistics.median(abs(y - slope * x - middle) for x, y, _ in points)
+        points = [(x, y, e) for x, y, e in points if abs(y - slope * x - middle) <= max(5 * usual, 3 * e)]
+    total = math.fsum(e**-2 for _, _, e in points)
+    at, mean = (math.fsum(point[k] / point[2] ** 2 for point in points) / total for k in (0, 1))
+    bias = statistics.median(estimate.bias for estimate in estimates.values())
+    spread = math.fsum(((x - at) / e) ** 2 for x, _, e in points)
+    if len(points) < 3 or not spread:
+        apart = max(abs(y - mean) for _, y, _ in points)
+        return mean, math.hypot(total**-0.5, bias, apart), 0, math.inf
+    slope = math.fsum((x - at) * (y - mean) / e**2 for x, y, e in points) / spread
+    misfit = math.fsum(((y - mean - slope * (x - at)) / e) ** 2 for x, y, e in points) / (len(points) - 2)
+    error, slope_error = (math.sqrt(max(1, misfit) / weight) for weight in (total, spread))
+    if abs(slope) < 2 * slope_error:
+        return mean, math.hypot(error, bias), slope, slope_error
+    return mean - slope * at, math.hypot(error, bias, slope_error * at), slope, slope_error

@@ -1,0 +1,194 @@
+"""Examines one row: which symptoms it has, and where it puts the axis. docs/report.md explains the limits."""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+
+from slicefarm.engine.center.search import ROW_EVIDENCE, best_match
+from slicefarm.engine.check.agreement import Views
+from slicefarm.engine.check.moments import Moments, best_scale, fit_path, mass_change, moments_of, tolerance
+from slicefarm.engine.check.sinogram import Sinogram
+from slicefarm.engine.full_turn import arc_deg, is_one_sided
+from slicefarm.engine.medians import running_median
+from slicefarm.model.report import Estimate, RowCheck, Runs, Symptom
+
+Symptoms = dict[Symptom, float]
+
+LEAST_PROJECTIONS, LEAST_COLUMNS = 16, 24
+_MOST_RUNS = 50
+_LEAST_RESIDUAL = 0.35
+"""In columns. Good stages stay below it."""
+_SHORT_ARC_DEG = 7
+"""A full turn in radians is less."""
+
+
+def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = None) -> RowCheck:
+    """Judges the projections so far. Other angles than the scan's own may be tried."""
+    settings, lines = sinogram.settings, sinogram.lines
+    if len(lines) < LEAST_PROJECTIONS or settings.columns < LEAST_COLUMNS:
+        return RowCheck(row=row, projections=len(lines))
+    if symptoms := _unlike_transmissions(lines):
+        return RowCheck(row=row, projections=len(lines), has_sample=True, symptoms=symptoms)
+    planned = np.array(settings.angles_deg if angles_deg is None else angles_deg, np.float64)
+    blocked, blank = _odd_projections(lines)
+    used = np.flatnonzero(~(blocked | blank))
+    if len(used) < LEAST_PROJECTIONS:
+        return RowCheck(row=row, projections=len(lines), blocked=runs_of(blocked))
+    angles, lines = planned[used], lines[used] if len(used) < len(lines) else lines
+    views = Views(angles, lines, sinogram.flat_lines)
+    if not views.has_sample:
+        return RowCheck(row=row, projections=sinogram.projections, blocked=runs_of(blocked))
+    fine = np.diff(lines[:: math.ceil(len(lines) / 64)], 3)
+    moments = moments_of(lines, math.sqrt(float(np.median(fine * fine)) / 0.455 / 20))
+    by_mass = offset = by_mirror = None
+    if angles_deg is None and set(used.tolist()).issuperset(f for c in sinogram.opposites for f in c.frames):
+        by_mirror = _mirror_center(sinogram)
+    if moments and moments.contained.mean() > 0.9 and moments.contained.sum() >= LEAST_PROJECTIONS:
+        symptoms, by_mass, offset = _judge_moments(sinogram, views, moments)
+    elif moments:
+        center = by_mirror.center if by_mirror and settings.center is None else settings.center
+        off_middle = center is not None and is_one_sided(settings, center)
+        symptoms = _judge_edges(moments, int(2 * (center or 0) < settings.columns) if off_middle else None)
+    if views.varies:
+        symptoms = _judge_views(sinogram, views, used, arc_deg(planned.tolist())) | symptoms
+    return RowCheck(
+        row=row,
+        projections=sinogram.projections,
+        has_sample=True,
+        varies=views.varies,
+        by_mass=by_mass,
+        by_mirror=by_mirror,
+        offset=offset,
+        symptoms={symptom: float(size) for symptom, size in symptoms.items()},
+        blocked=runs_of(blocked),
+    )
+
+
+def runs_of(marked: np.ndarray) -> Runs:
+    edges = np.flatnonzero(np.diff(marked, prepend=False, append=False)).reshape(-1, 2)
+    return [(first, stop - 1) for first, stop in edges[:_MOST_RUNS].tolist()]
+
+
+def _unlike_transmissions(lines: np.ndarray) -> Symptoms:
+    """A sample dims the beam. It is never much brighter than the flats, or than an opaque surround."""
+    usual = np.median(lines[:: math.ceil(len(lines) / 32)], axis=0)
+    edge = max(1, len(usual) // 32)
+    sides, brightest = min(usual[:edge].mean(), usual[-edge:].mean()), float(np.quantile(usual, 0.1))
+    if sides > 3 and sides - brightest > 2:
+        return {"inverted": 1}
+    return {"bright": math.exp(-brightest)} if np.quantile(usual, 0.25) < -math.log(2) else {}
+
+
+def _odd_projections(lines: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """Those that hold far more than the sample, and those that hold far less."""
+    level = lines.mean(axis=1)
+    usual = float(np.quantile(level, 0.4))
+    scatter = float(np.quantile(np.abs(level - usual), 0.4))
+    darkest, lightest = lines.max(axis=1), lines.min(axis=1)
+    contrast = usual - float(np.median(lightest))
+    least = max(0.02, 0.2 * contrast, 10 * scatter)
+    deeper = darkest > np.quantile(darkest, 0.4) + 0.3
+    # A narrow pillar may hide only air, and be no darker than the sample.
+    blocked = (level - usual > least) & (deeper | (level - usual > max(0.1, 2 * least)))
+    return blocked, usual - level > max(least, 0.6 * contrast)
+
+
+def _mirror_center(sinogram: Sinogram) -> Estimate | None:
+    frames, reach = list(sinogram.full_lines), min(2, sinogram.settings.columns // 32)
+    if not frames:
+        return None
+    lines = running_median(np.stack(list(sinogram.full_lines.values())), reach).astype(np.float64)
+    by_frame = dict(zip(frames, lines, strict=True))
+    match = best_match({choice: choice.views(by_frame) for choice in sinogram.opposites}, ROW_EVIDENCE)
+    return Estimate(match.center, match.error, 0.1) if match else None
+
+
+def _judge_moments(
+    sinogram: Sinogram, views: Views, moments: Moments
+) -> tuple[Symptoms, Estimate | None, tuple[float, float] | None]:
+    seen = moments.contained
+    angles, mass, position = views.angles_deg[seen], moments.mass[seen], moments.position[seen]
+    size, bins, symptoms = sinogram.bin, sinogram.lines.shape[1], Symptoms()
+    if change := mass_change(angles, mass):
+        symptoms["mass"] = change
+    path = fit_path(angles, position)
+    allowed = max(_LEAST_RESIDUAL / size, bins / 2000, 2 * tolerance(mass, moments.width))
+    if path.residual > allowed:
+        turns = [turn[seen[turn]] for turn in views.turns if seen[turn].sum() > 3]
+        within = [fit_path(views.angles_deg[turn], moments.position[turn]).residual for turn in turns]
+        if within and np.median(within) < path.residual / 3:
+            return symptoms | {"turns": len(turns)}, None, None
+        factor, residual = best_scale(angles, position)
+        glides = np.diff(position).std() < path.residual / 3 and np.median(np.abs(np.diff(angles))) > 15
+        if residual < min(path.residual / 3, 1.5 * allowed) and abs(factor - 1) > 0.03:
+            symptoms["scale"] = factor
+        elif path.residual > max(0.04 * bins * (not glides), 0.4 * position.std()):
+            symptoms["off_path"] = path.residual * size
+        else:
+            symptoms["shifts"] = path.residual * size
+    if symptoms.keys() - {"shifts"} or not 0 < path.center < bins:
+        return symptoms, None, None
+    slow = math.sqrt(path.residual**2 - path.jitter**2)
+    noise, bias = path.leverage * path.jitter / math.sqrt(len(mass)), path.leverage * (slow + 0.01)
+    bias += moments.unseen**2 * moments.width
+    estimate = Estimate(sinogram.column(path.center), noise * size, bias * size)
+    return symptoms, estimate, (path.x * size, path.y * size)
+
+
+def _judge_edges(moments: Moments, only_side: int | None) -> Symptoms:
+    """A sample that is always wider than the view is ordinary. One that swings out of it loses much of its mass."""
+    air, level = moments.edges.min(axis=0), moments.level
+    edges = moments.edges.max(axis=0) if only_side is None else moments.edges[only_side]
+    out = edges - air > max(0.05, 0.25 * moments.peak)
+    if out.mean() < 0.05 or np.median(air[out]) > 0.25 * moments.peak:
+        return {}
+    whole = level[moments.contained if only_side is None else ~out]
+    if len(whole) > 0.03 * len(level):
+        return {"leaves": out.mean()} if np.quantile(level[out], 0.2) < 0.97 * np.median(whole) else {}
+    low, high = np.quantile(level + air - np.quantile(air, 0.05), [0.03, 0.97])
+    return {"leaves": out.mean()} if low < 0.6 * high else {}
+
+
+def _judge_views(sinogram: Sinogram, views: Views, used: np.ndarray, arc: float) -> Symptoms:
+    bins = views.lines.shape[1]
+    if arc < _SHORT_ARC_DEG and views.variation > views.sharpness * (bins / 2 * math.radians(arc)) ** 2 / 6:
+        return {"short_arc": arc}
+    symptoms = Symptoms()
+    if steps := views.steps():
+        turns = views.turns
+        within = [float(own.whole.mean()) for turn in turns if (own := views.steps(turn))]
+        if within and steps.whole.mean() > 3 * np.median(within) + 0.01 * views.variation:
+            return {"turns": len(turns)}
+        jumps = views.jumps(steps)
+        if steps.shape.mean() > 0.35 * views.variation + views.noise or len(jumps) > 5:
+            return {"disorder": 1}
+        if len(jumps):
+            symptoms["jump"] = used[jumps[0]]
+        size = views.bin * sinogram.bin
+        jitter = float(np.diff(steps.shift).std()) / math.sqrt(6)
+        turning = bins / 2 * math.radians(views.step_deg)
+        if jitter > max(0.7 / size, turning / 4, 4 * math.sqrt(views.noise / views.sharpness / bins)):
+            symptoms["shifts"] = jitter * size
+    return symptoms | _judge_opposites(views, arc)
+
+
+def _judge_opposites(views: Views, arc: float) -> Symptoms:
+    """If the projection that should mirror the first does not, the one that does tells the angles' scale."""
+    apart = np.abs(views.angles_deg - views.angles_deg[0])
+    missed = np.abs(np.mod(apart, 360) - 180)
+    if missed.min() > min(4.5, 2 * views.step_deg):
+        return {}
+    overlap = 0.1 if arc > 270 else 0.5
+    misfit = views.mirror_misfits(0, missed.argmin()[None], overlap)[0]
+    rim = views.sharpness * (views.lines.shape[1] / 2 * math.radians(missed.min())) ** 2
+    if views.difference(0, int(missed.argmin())) < min(misfit / 3 - views.noise, 0.05 * views.variation + 2 * rim):
+        return {"scale": 2} if misfit > 0.03 * views.variation + 2 * rim else {}
+    if misfit < 0.15 * views.variation + 3 * views.noise + 2 * rim:
+        return {}
+    others = np.arange(len(apart))[:: math.ceil(len(apart) / 720)][::-1]
+    misfits = views.mirror_misfits(0, others, 0.5)
+    best = others[misfits.argmin()]
+    if misfits.min() < min(misfit / 5, 0.1 * views.variation) and missed[best] > 5 and apart[best] > 20:
+        return {"scale": 180 / apart[best]}
+    return {"unmirrored": 1}

@@ -1,0 +1,73 @@
+"""One detector row's line integrals, gathered as its frames arrive, and binned so that they stay small."""
+
+import functools
+import math
+
+import numpy as np
+
+from slicefarm.engine.center.search import WIDEST_GAP_DEG, view_choices
+from slicefarm.engine.center.views import Opposites, meeting_directions
+from slicefarm.engine.flat_field import Exposures, FlatField, flat_field
+from slicefarm.model.scan import FrameKind, ScanSettings
+
+MOST_BINS = 256
+_MOST_FLATS = 10
+
+
+class Sinogram:
+    """Feed it all darks, then all flats, then the projections in order."""
+
+    def __init__(self, settings: ScanSettings) -> None:
+        self.settings = settings
+        self.bin = math.ceil(settings.columns / MOST_BINS)
+        """Columns to a bin."""
+        self.projections = 0
+        self.opposites = _opposites(settings.angles_deg, settings.columns)
+        self.full_lines: dict[int, np.ndarray] = {}
+        """ln T of every column, for the projections that `opposites` need."""
+        self._wanted = {frame for choice in self.opposites for frame in choice.frames}
+        self._lines = np.empty((settings.angles, settings.columns // self.bin), np.float32)
+        self._exposures = {kind: Exposures(1, settings.columns) for kind in ("darks", "flats")}
+        self._flats: list[np.ndarray] = []
+
+    def add(self, kind: FrameKind, frames: np.ndarray) -> None:
+        """Takes the row of the next frames of this kind, as (frame, 1, column)."""
+        if kind != "projections":
+            self._exposures[kind].add(frames)
+            self._flats += list(frames[: _MOST_FLATS - len(self._flats)].copy()) if kind == "flats" else []
+            return
+        logarithms, first = self._field.logarithms(frames)[:, 0], self.projections
+        for index in self._wanted.intersection(range(first, first + len(frames))):
+            self.full_lines[index] = logarithms[index - first].copy()
+        self._lines[first : first + len(frames)] = -binned(logarithms, self.bin)
+        self.projections += len(frames)
+
+    @property
+    def lines(self) -> np.ndarray:
+        """(projection, bin), so far."""
+        return self._lines[: self.projections]
+
+    @property
+    def flat_lines(self) -> np.ndarray:
+        """Some flats, taken as projections. They show how much the beam itself flickers."""
+        return -binned(self._field.logarithms(np.stack(self._flats))[:, 0], self.bin) if self._flats else self.lines[:0]
+
+    def column(self, bins: float) -> float:
+        return bins * self.bin + (self.bin - 1) / 2
+
+    @functools.cached_property
+    def _field(self) -> FlatField:
+        return flat_field(self.settings, *self._exposures.values())
+
+
+def binned(lines: np.ndarray, size: int) -> np.ndarray:
+    """Means of `size` neighbours. A remainder at the end is dropped."""
+    bins = lines.shape[1] // size
+    means = lines[:, : bins * size].reshape(-1, size) @ np.full(size, 1 / size, np.float32)
+    return np.asarray(means.reshape(len(lines), bins))
+
+
+@functools.lru_cache(maxsize=16)
+def _opposites(angles_deg: tuple[float, ...], columns: int) -> list[Opposites]:
+    directions, gap_deg = meeting_directions(angles_deg)
+    return view_choices(angles_deg, directions, columns) if gap_deg <= WIDEST_GAP_DEG / 6 else []

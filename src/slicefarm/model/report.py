@@ -1,0 +1,86 @@
+"""What a scan's frames themselves show. See docs/report.md."""
+
+from typing import Literal
+
+import msgspec
+
+Code = Literal[
+    "not_transmission",
+    "wrong_angles",
+    "blended_turns",
+    "changing_sample",
+    "motion",
+    "blocked_views",
+    "left_out",
+    "leaves_view",
+    "wrong_center",
+    "tilt",
+]
+Symptom = Literal[
+    "inverted", "bright", "turns", "short_arc", "scale", "disorder", "off_path",
+    "mass", "shifts", "jump", "unmirrored", "leaves",
+]  # fmt: skip
+Runs = list[tuple[int, int]]
+"""Projections, as the first and the last of each run."""
+
+MOST_CHECKED_ROWS = 16
+_LEAST_CHECKED_ROWS = 4
+_ROWS_FOR_EACH_CHECKED = 32
+
+
+class Finding(msgspec.Struct, frozen=True, omit_defaults=True):
+    code: Code
+    detail: str
+    projections: Runs = []
+    """Those that it is about, as the first and the last of each run, if it is about some only."""
+
+
+class Report(msgspec.Struct, frozen=True, kw_only=True):
+    """The answer to `GET S/report`. A figure is None while it is unknown."""
+
+    center: float | None = None
+    """The axis's column, halfway up the scan's rows."""
+    tilt_deg: float | None = None
+    """Positive if the axis's column grows with the row."""
+    sample_offset: float | None = None
+    """In pixels, from the axis to the sample's centre of mass."""
+    findings: list[Finding] = []
+    rows: list[int] = []
+    """Those that were checked."""
+    projections: int = 0
+    """How many the check has seen of the row that is furthest behind."""
+
+
+class Estimate(msgspec.Struct, frozen=True, array_like=True):
+    """A row's centre, in columns."""
+
+    center: float
+    noise: float
+    """The standard error that differs from row to row."""
+    bias: float = 0
+    """The error that all rows may share."""
+
+
+class RowCheck(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """What one row shows. It is all that a worker tells the coordinator, and all that the ledger keeps."""
+
+    row: int
+    projections: int
+    """How many were examined, from the first on."""
+    has_sample: bool = False
+    varies: bool = False
+    """The sample looks different from different sides, so it can tell on the angles."""
+    by_mass: Estimate | None = None
+    by_mirror: Estimate | None = None
+    offset: tuple[float, float] | None = None
+    """The centre of mass, as x and y in the slice."""
+    symptoms: dict[Symptom, float] = {}
+    """Each with its size."""
+    blocked: Runs = []
+    left_out: Runs = []
+
+
+def checked_rows(rows: int) -> list[int]:
+    """An even sample of a scan's rows, which is small enough to cost next to nothing."""
+    count = min(rows, MOST_CHECKED_ROWS, max(_LEAST_CHECKED_ROWS, rows // _ROWS_FOR_EACH_CHECKED))
+    return [(2 * index + 1) * rows // (2 * count) for index in range(count)]

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 from checker.history import Audit, Call, Copy, Declared, Drained, History, Remains, Repair
 from checker.judge.story import Story, missing, stories
+from slicefarm.model.records import MANIFEST_SLOT
 from slicefarm.model.scan import FRAME_KINDS
 
 
@@ -18,7 +19,7 @@ def two_copies(history: History) -> Iterator[str]:
                 yield f"{folder}/{blob} is on one machine at {audit.at_s:.1f}: {copies}"
             elif len({(copy.file, copy.content) for copy in copies}) > 1:
                 yield f"the copies of {folder}/{blob} differ at {audit.at_s:.1f}: {copies}"
-        for blobs in _expected(history, audit) - _held(audit):
+        for blobs in filter(None, _expected(history, audit) - _held(audit)):
             yield f"no folder holds exactly one scan's {_summary(blobs)} at {audit.at_s:.1f}"
 
 
@@ -34,7 +35,7 @@ def no_orphans(history: History) -> Iterator[str]:
 def archive_matches(history: History) -> Iterator[str]:
     """The stores' side of archiving is judged by `no_orphans`."""
     for audit in history.all(Audit):
-        held = Counter((folder.scan, frozenset(map(_slot, folder.files))) for folder in audit.archive)
+        held = Counter((folder.scan, frozenset(map(_slot, folder.files)) - {MANIFEST_SLOT}) for folder in audit.archive)
         wanted = Counter((story.declared.scan, blobs) for story, blobs, archived in _kept(history, audit) if archived)
         for scan, blobs in wanted - held:
             yield f"the archive lacks {scan} with {_summary(blobs)} at {audit.at_s:.1f}"
@@ -83,11 +84,11 @@ def _held(audit: Audit) -> Counter[frozenset[str]]:
     folders = defaultdict(set)
     for folder, blob in _by_blob(audit):
         folders[folder].add(blob)
-    return Counter(frozenset(blobs) for blobs in folders.values())
+    return Counter(frozenset(blobs - {MANIFEST_SLOT}) for blobs in folders.values())
 
 
 def _expected(history: History, audit: Audit) -> Counter[frozenset[str]]:
-    return Counter(blobs for _, blobs, archived in _kept(history, audit) if blobs and not archived)
+    return Counter(blobs for _, blobs, archived in _kept(history, audit) if not archived)
 
 
 def _kept(history: History, audit: Audit) -> Iterator[tuple[Story, frozenset[str], bool]]:

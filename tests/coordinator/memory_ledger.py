@@ -1,8 +1,9 @@
 """A ledger in a dictionary, which records its transactions."""
 
+from slicefarm.coordinator.core.catalog import Write
 from slicefarm.ledger.client import Outcome
 from slicefarm.model.errors import unavailable
-from tests.coordinator.stage import under
+from tests.coordinator.stage import apply, under
 
 
 class MemoryLedger:
@@ -12,7 +13,7 @@ class MemoryLedger:
     async def transact(self, *, expect=None, put=None, delete_prefixes=(), read=()):
         self.history.append({"expect": expect, "put": put})
         if succeeded := all(self.values.get(key) == value for key, value in (expect or {}).items()):
-            self.values |= put or {}
+            apply(self.values, Write(put or {}, delete_prefixes))
         if self.lose_next_answer:
             self.lose_next_answer = False
             raise unavailable("timed out")

@@ -1,11 +1,12 @@
 """A farm with a dictionary for a ledger, on which tests play out stories with no sockets and no sleeps."""
 
-from slicefarm.coordinator.core.catalog import Catalog, take_batch
+from slicefarm.blobs.manifests import pack_manifest
+from slicefarm.coordinator.core.catalog import Catalog, folded_values, take_batch
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
 from slicefarm.model.messages import Result, StoreReport, WorkerReport
 from slicefarm.model.recipe import Rerun
-from slicefarm.model.records import DRAINING_KEY, HEADERS_PREFIX, Record, ScanKeys
+from slicefarm.model.records import ACTIVE_PREFIX, HEADERS_PREFIX, Record, ScanKeys, headers_in
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.speed import Speed
 
@@ -50,13 +51,29 @@ def under(ledger, prefix):
     return {key: value for key, value in ledger.items() if key.startswith(prefix)}
 
 
+def values_of(ledger, header):
+    """Manifests lie beside the ledger's keys here."""
+    return (
+        ledger[f"blobs/{header.manifest.digest}"] if header.manifest else under(ledger, ScanKeys(header.id).everything)
+    )
+
+
+def move_out(catalog, ledger, scan):
+    if catalog.may_move_out(scan):
+        digest, _ = pack_manifest(values := folded_values(scan))
+        ledger[f"blobs/{digest}"] = values
+        catalog.moved_out(scan, Record(digest, HOLDERS))
+
+
 def take_over(cluster, ledger, term):
-    catalog = Catalog(under(ledger, HEADERS_PREFIX), under(ledger, DRAINING_KEY))
-    values = {name: under(ledger, ScanKeys(header.id).everything) for name, header in catalog.headers.items()}
-    catalog.load_open({name: values[name] for name in catalog.needed_at_first()})
-    for name, header in catalog.headers.items():
+    """Loads the active scans as a leader does, and then the others as if they were asked for."""
+    catalog, headers = Catalog(ledger), headers_in(under(ledger, HEADERS_PREFIX))
+    active = headers_in(under(ledger, ACTIVE_PREFIX))
+    needed = active | {each.rerun_of: headers[each.rerun_of] for each in active.values() if each.rerun_of}
+    catalog.load_open(needed, {name: under(ledger, ScanKeys(each.id).everything) for name, each in needed.items()})
+    for name, header in headers.items():
         if header.phase != "deleted":
-            catalog.load(name, values[name])
+            catalog.load(catalog.enter(name, header), values_of(ledger, header))
     return Farm(cluster, catalog, ENGINE, term)
 
 

@@ -9,7 +9,7 @@ def refusal(stage, name, scan_settings):
     with pytest.raises(Problem) as raised:
         stage.accept(name, scan_settings)
     assert (raised.value.status, raised.value.code) == (429, "overloaded")
-    assert name not in stage.farm.catalog.headers
+    assert not stage.farm.catalog.entry(name)
     return raised.value.extra
 
 

@@ -3,14 +3,16 @@ import asyncio
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.protocol import Listing
 from slicefarm.coordinator.auditor import Auditor
+from slicefarm.coordinator.history import History
 from slicefarm.model.errors import unavailable
 from slicefarm.model.records import blob_name
+from tests.coordinator.memory_ledger import MemoryLedger
 from tests.coordinator.stage import Stage, settings
 
 
 class SettledTerm:
     def __init__(self, farm):
-        self.farm = farm
+        self.farm, self.history = farm, History(farm.catalog, MemoryLedger())
 
     async def scan(self, name):
         return self.farm.catalog.in_memory(self.farm.catalog.header(name).id)

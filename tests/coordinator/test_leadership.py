@@ -9,7 +9,7 @@ from slicefarm.coordinator.leadership import DeposedError, Standby
 from slicefarm.coordinator.node import _Coordinator
 from slicefarm.ledger.protocol import rolled_back
 from slicefarm.model.errors import Problem
-from slicefarm.model.records import HEADERS_PREFIX, LEADER_KEY
+from slicefarm.model.records import LEADER_KEY
 from tests.coordinator.memory_ledger import MemoryLedger
 from tests.coordinator.stage import Stage, settings, under
 
@@ -96,7 +96,7 @@ async def test_a_leader_that_is_deposed_while_it_loads_a_scan_stands_by():
     fence = await Standby(ledger, "coordinator", Mock()).win()
 
     async def read_prefix(prefix):
-        if prefix != HEADERS_PREFIX:  # Another coordinator has taken over by now, and deleted the scan.
+        if prefix.startswith("data/"):  # Another coordinator has taken over by now, and deleted the scan.
             ledger.values[LEADER_KEY] = b"another"
             stage.farm.scan_deleted(scan)
             stage.settle()

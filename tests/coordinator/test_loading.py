@@ -10,7 +10,7 @@ from slicefarm.coordinator.leadership import DeposedError, Standby
 from slicefarm.coordinator.loading import Loader
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import unavailable
-from slicefarm.model.records import HEADERS_PREFIX, LEADER_KEY
+from slicefarm.model.records import ACTIVE_PREFIX, LEADER_KEY
 from tests.coordinator.memory_ledger import MemoryLedger
 from tests.coordinator.stage import ENGINE, Stage, settings
 
@@ -33,7 +33,7 @@ class Takeover:
     def after_first_headers(self, happen):
         async def read_prefix(prefix):
             values = await MemoryLedger.read_prefix(self.ledger, prefix)
-            if prefix == HEADERS_PREFIX:
+            if prefix == ACTIVE_PREFIX:
                 del self.ledger.read_prefix
                 await happen()
             return values
@@ -69,7 +69,7 @@ async def test_a_head_start_that_failed_is_begun_again(takeover):
         raise unavailable("The ledger cannot be reached.")
 
     takeover.after_first_headers(fail)
-    assert list((await takeover.loader.finish(await takeover.win())).headers) == ["g/a"]
+    assert list((await takeover.loader.finish(await takeover.win())).open) == [takeover.scan.id]
 
 
 async def test_a_reading_that_outlasts_the_claim_must_be_proved_by_a_later_write(takeover):
@@ -83,19 +83,21 @@ async def test_a_reading_that_outlasts_the_claim_must_be_proved_by_a_later_write
         await takeover.loader.finish(fence)
 
 
-async def test_an_ended_scan_is_read_at_once_unless_a_write_for_it_may_be_waiting(takeover, monkeypatch):
-    monkeypatch.setattr("slicefarm.coordinator.core.catalog._ENDED_RECORDS_IN_MEMORY", 0)
+async def test_a_scan_leaves_memory_only_once_its_writes_have_landed(takeover, monkeypatch):
+    monkeypatch.setattr("slicefarm.coordinator.core.catalog._IDLE_SCANS_IN_MEMORY", 0)
     takeover.stage.finish(takeover.scan)
     takeover.stage.settle()
     fence = await takeover.win()
     farm = Farm(takeover.stage.config, await takeover.loader.finish(fence), ENGINE, fence.term)
-    term = Term(farm, fence, takeover.ledger, takeover.loader.began_at)
+    term = Term(farm, fence, takeover.ledger, None, takeover.loader.began_at)
     writing, calls = asyncio.create_task(term.keep_writing()), len(takeover.ledger.history)
 
     scan = await term.scan("g/a")
     assert not takeover.ledger.history[calls]["put"]
     farm.catalog.fold(scan)
     del scan
+    assert farm.catalog.in_memory(takeover.scan.id).folded
+    await term.settle()
     assert not farm.catalog.in_memory(takeover.scan.id)
     assert (await term.scan("g/a")).folded
     writing.cancel()

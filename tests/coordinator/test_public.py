@@ -26,7 +26,7 @@ async def test_a_status_counts_a_frame_that_no_store_reported(state, monkeypatch
         async def settle(self):
             stage.settle()
 
-    term = SettlingAtOnce(stage.farm, None, Ledger(), loaded_at=-math.inf)
+    term = SettlingAtOnce(stage.farm, None, Ledger(), None, loaded_at=-math.inf)
     for saved, index in enumerate([5, 9], start=1):
         stage.ledger[ScanKeys(scan.id).records + f"projections/{index}"] = msgspec.msgpack.encode(Record("d", HOLDERS))
         now_s += 2  # As in a pause, the farm's own clock stands.

@@ -2,7 +2,7 @@ import msgspec
 import pytest
 
 from slicefarm.model.errors import Problem
-from slicefarm.model.records import Record, ScanKeys
+from slicefarm.model.records import HEADERS_PREFIX, Record, ScanKeys, headers_in
 from tests.coordinator.stage import Stage, settings, under
 
 
@@ -65,8 +65,9 @@ def test_a_deleted_name_is_gone_for_ever(stage):
     stage.farm.catalog.fold(scan)
     stage.settle()
     stage.fail_over()
+    entry = stage.farm.catalog.enter("g/a", headers_in(under(stage.ledger, HEADERS_PREFIX))["g/a"])
     with pytest.raises(Problem) as refusal:
-        stage.farm.catalog.header("g/a")
+        stage.farm.catalog.header(entry.name)
     assert refusal.value.status == 410
     assert not under(stage.ledger, ScanKeys(scan.id).everything)
 

@@ -51,7 +51,7 @@ def saved_in_ledger(stage, name):
 
 
 def test_a_rerun_keeps_its_source_and_follows_its_repairs_across_a_takeover(monkeypatch):
-    monkeypatch.setattr("slicefarm.coordinator.core.catalog._ENDED_RECORDS_IN_MEMORY", 3000)
+    monkeypatch.setattr("slicefarm.coordinator.core.catalog._IDLE_SCANS_IN_MEMORY", 10)
     stage = Stage()
     source = saved_in_ledger(stage, "g/a")
     inputs = stage.rerun("g/b", source, center=5).inputs

@@ -13,13 +13,14 @@ from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, initialize, invariant, rule
 
 from slicefarm.coordinator.core.catalog import take_batch
+from slicefarm.coordinator.core.indexes import Indexes
 from slicefarm.model.config import WorkerSettings
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages import Result, StoreReport
 from slicefarm.model.recipe import CenterSearch, Origin, Rerun, Sweep
-from slicefarm.model.records import HEADERS_PREFIX, Header, Record, ScanKeys
+from slicefarm.model.records import HEADERS_PREFIX, NAMES_PREFIX, Header, Record, ScanKeys
 from slicefarm.model.scan import ScanSettings
-from tests.coordinator.stage import ENGINE, HOLDERS, apply, config, settings, take_over, under
+from tests.coordinator.stage import ENGINE, HOLDERS, apply, config, move_out, settings, take_over, under, values_of
 from tests.coordinator.test_simulation import SimulatedWorker, any_index, slice_digest
 
 ROWS = 12
@@ -66,7 +67,12 @@ class Cluster(RuleBasedStateMachine):
         return f"{self.serial:016x}"
 
     def stored(self, key, kind):
-        return msgspec.msgpack.decode(self.ledger[key], type=kind) if key in self.ledger else None
+        values = self.values(key.split("/")[1]) if key.startswith("data/") else self.ledger
+        return msgspec.msgpack.decode(values[key], type=kind) if key in values else None
+
+    def values(self, scan_id):
+        name = self.ledger.get(NAMES_PREFIX + scan_id)
+        return values_of(self.ledger, self.stored(HEADERS_PREFIX + name.decode(), Header)) if name else {}
 
     def headers(self):
         return {
@@ -74,11 +80,13 @@ class Cluster(RuleBasedStateMachine):
         }
 
     def records(self, scan_id):
-        return ScanKeys(scan_id).records_in(under(self.ledger, ScanKeys(scan_id).everything))
+        return ScanKeys(scan_id).records_in(self.values(scan_id))
+
+    def scans(self):
+        return list(filter(None, (self.farm.catalog.in_memory(f"{n:016x}") for n in range(self.serial + 1))))
 
     def pick(self, which):
-        catalog = self.farm.catalog
-        scans = [catalog.in_memory(header.id) for header in catalog.headers.values() if header.phase != "deleted"]
+        scans = self.scans()
         return scans[which % len(scans)] if scans else None
 
     def look_for_frames(self, scan):
@@ -204,6 +212,23 @@ class Cluster(RuleBasedStateMachine):
                 self.look_for_frames(scan)
                 self.farm.catalog.fold(scan)
 
+    @rule(which=any_index)
+    def move_values_to_a_blob(self, which):
+        if scan := self.pick(which):
+            move_out(self.farm.catalog, self.ledger, scan)
+
+    @invariant()
+    def the_indexes_follow_from_the_headers(self):
+        indexes, rebuilt = Indexes({}), {}
+        for name, header in self.headers().items():
+            rebuilt |= indexes.change(name, None, header)[0]
+        stored = {key for key in self.ledger if not key.startswith(("data/", "blobs/", "format"))}
+        assert stored == rebuilt.keys()
+        for key in stored:
+            if key.startswith(("active/", "stalled/", "ended/")):
+                assert self.stored(key, Header) == msgspec.msgpack.decode(rebuilt[key], type=Header)
+        assert Indexes(self.ledger).totals == indexes.totals
+
     @invariant()
     def the_ledger_is_right_and_never_goes_back(self):
         headers = self.headers()
@@ -255,7 +280,7 @@ class Cluster(RuleBasedStateMachine):
         """Once the faults stop, every scan ends."""
         if hasattr(self, "farm"):
             self.settle()
-            for which in range(len(self.farm.catalog.headers)):
+            for which in range(len(self.scans())):
                 self.save_frames(which, count=5, heard=True)
             for _ in range(60):
                 if self.farm.catalog.open:

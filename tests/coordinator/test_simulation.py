@@ -79,12 +79,12 @@ class Cluster(RuleBasedStateMachine):
 
     @rule(rows=st.integers(1, 40), angles=st.integers(2, 6), name=st.sampled_from("abc"), settled=st.booleans())
     def accept(self, rows, angles, name, settled):
-        if name not in self.farm.catalog.headers:
+        if not self.farm.catalog.entry(name) and HEADERS_PREFIX + name not in self.ledger:
             try:
                 self.farm.scan_requested(name, scan_settings := settings(rows, angles=angles, darks=1), self.fresh())
             except Problem:
                 return
-            self.accepted[self.farm.catalog.headers[name].id] = scan_settings
+            self.accepted[self.farm.catalog.header(name).id] = scan_settings
             if settled:
                 self.settle()
 
@@ -107,8 +107,9 @@ class Cluster(RuleBasedStateMachine):
 
     @rule()
     def look_for_frames(self):
-        for scan in list(self.farm.catalog.open.values()):
-            self.farm.frames_seen(scan, self.records(scan.id))
+        for scan in filter(None, map(self.farm.catalog.in_memory, self.accepted)):
+            if not scan.header.ended:
+                self.farm.frames_seen(scan, self.records(scan.id))
 
     @rule(seconds=st.sampled_from([0.1, 1, 3, 16]))
     def pass_time(self, seconds):
@@ -163,11 +164,11 @@ class Cluster(RuleBasedStateMachine):
 
     @rule(name=st.sampled_from("bc"), action=st.sampled_from(["cancel", "delete", "fold"]))
     def end_a_scan(self, name, action):
-        header = self.farm.catalog.headers.get(name)
-        if scan := header and self.farm.catalog.in_memory(header.id):
+        entry = self.farm.catalog.entry(name)
+        if scan := entry and self.farm.catalog.in_memory(entry.header.id):
             if action != "fold":
                 (self.farm.scan_cancelled if action == "cancel" else self.farm.scan_deleted)(scan)
-            elif header.ended:
+            elif scan.header.ended:
                 self.settle()
                 self.farm.frames_seen(scan, self.records(scan.id))
                 self.farm.catalog.fold(scan)

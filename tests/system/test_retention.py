@@ -44,7 +44,8 @@ def test_an_archived_scan_frees_the_stores_and_stays_readable_and_rerunnable(sta
     (folder,) = (tmp_path / "archive").iterdir()
     described = json.loads((folder / "scan.json").read_text())
     assert described["name"] == scan.name
-    assert {blob.name for blob in folder.iterdir()} == {"scan.json", *described["blobs"].values()}
+    (manifest,) = eventually(lambda: list(folder.glob("manifest.*")))
+    assert {blob.name for blob in folder.iterdir()} == {"scan.json", manifest.name, *described["blobs"].values()}
     assert rerun(farm, scan, center=7).status_code == 201
     farm.check(again := as_if_sent(scan, center=7))
 
@@ -60,7 +61,7 @@ def test_stores_are_not_freed_until_the_archive_works_and_a_bad_copy_is_not_arch
     folder.rmdir()
     archive(farm, scan)
     eventually(lambda: any("Archiving is held up" in warning for warning in farm.status(scan)["warnings"]))
-    assert len(blobs_on(farm)) == 2 * (len(scan.slots) + scan.rows)
+    assert len(blobs_on(farm)) == 2 * (len(scan.slots) + scan.rows + 1)  # With the manifest.
 
     for blob in blobs_on(farm, "store-1"):
         blob.write_bytes(blob.read_bytes()[:-1] + bytes([blob.read_bytes()[-1] ^ 1]))

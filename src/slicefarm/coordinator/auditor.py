@@ -15,14 +15,16 @@ from typing import Any, TypeVar
 from msgspec.structs import replace
 
 from slicefarm.blobs.client import Stores
+from slicefarm.blobs.manifests import MANIFEST_MISSING
 from slicefarm.blobs.protocol import CopyRequest, DropRequest
 from slicefarm.coordinator.archiver import Archiver
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.upkeep.audits import Outcome
 from slicefarm.coordinator.core.upkeep.repair import Copy, plan_repairs
+from slicefarm.coordinator.manifests import ManifestWriter
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import Problem
-from slicefarm.model.records import Header
+from slicefarm.model.records import ENDED_PREFIX, MANIFEST_SLOT, Header
 from slicefarm.net.loops import run_together
 
 T = TypeVar("T")
@@ -36,12 +38,13 @@ _LOOK_FOR_OLD_SCANS_S = 30.0
 _SCANS_AT_ONCE = 4
 _AVOID_TARGET_S = 5.0
 _COPIES_A_ROUND = 512
+_QUEUED_BY_A_SWEEP = 2000
 
 
 class Auditor:
     def __init__(self, term: Term, stores: Stores) -> None:
         self._term, self._farm, self._stores = term, term.farm, stores
-        self._archiver = Archiver(term, stores)
+        self._archiver, self._manifests = Archiver(term, stores), ManifestWriter(term, stores)
         self._archiving = asyncio.Semaphore(_SCANS_AT_ONCE // 2)
         """An archive that hangs must leave turns for repairs."""
         self._failed_targets: dict[str, float] = {}
@@ -53,25 +56,43 @@ class Auditor:
         await run_together(self._keep_sweeping(), self._keep_draining(), self._keep_archiving_old_scans(), *turns)
 
     async def _keep_sweeping(self) -> None:
-        """Queues every scan: open ones first, then the newest. Deleted and archived ones only if something is left."""
         audits, next_sweep = self._farm.audits, 0.0
         while True:
             if audits.sweep_due or time.monotonic() > next_sweep:
-                for header in sorted(self._farm.catalog.headers.values(), key=lambda h: (h.ended, -h.order)):
-                    if header.on_stores:
-                        audits.add(header.id, repair=audits.sweep_due, routine=header.ended)
-                audits.sweep_due, next_sweep = False, time.monotonic() + _SWEEP_EVERY_S
-                for scan_ids in (await self._ask_stores(self._stores.list_scans))[0].values():
-                    for header in self._headers(scan_ids):
-                        if not header.on_stores:
-                            audits.add(header.id)
+                repair, audits.sweep_due, next_sweep = audits.sweep_due, False, time.monotonic() + _SWEEP_EVERY_S
+                audits.sweeping = True
+                try:
+                    await self._sweep(repair)
+                except Problem:
+                    audits.sweep_due = True
+                audits.sweeping = False
                 with contextlib.suppress(Problem):
                     await self._sweep_archive()
             await asyncio.sleep(_IDLE_S)
 
+    async def _sweep(self, repair: bool) -> None:
+        """Queues every scan: open ones first, then the newest. Deleted and archived ones only if something is left."""
+        audits, history = self._farm.audits, self._term.history
+        await self._term.settle()
+        for scan_id in self._farm.catalog.open:
+            audits.add(scan_id, repair)
+        async for _, header in history.newest_first():
+            if header.on_stores:
+                audits.add(header.id, repair, routine=header.ended)
+            if audits.pending > _QUEUED_BY_A_SWEEP:
+                await asyncio.sleep(_IDLE_S)
+        for scan_ids in (await self._ask_stores(self._stores.list_scans))[0].values():
+            for header in (await history.named(scan_ids)).values():
+                if not header.on_stores:
+                    audits.add(header.id)
+        async for _, header in history.indexed(ENDED_PREFIX):
+            if not header.on_stores:
+                audits.add(header.id, routine=True)
+
     async def _sweep_archive(self) -> None:
         if self._farm.config.archive_dir:
-            for header in self._headers(await self._stores.list_archive(self._term.running_tier()[0])):
+            scan_ids = await self._stores.list_archive(self._term.running_tier()[0])
+            for header in (await self._term.history.named(scan_ids)).values():
                 if header.phase == "deleted":
                     self._farm.audits.add(header.id)
 
@@ -82,9 +103,9 @@ class Auditor:
                 held = None
                 if name in self._farm.fleet.draining and self._farm.fleet.is_up(name):
                     with contextlib.suppress(Problem):
-                        held = self._headers(await self._stores.list_scans(name))
-                store.scans_to_move = None if held is None else sorted(self._farm.catalog.names[h.id] for h in held)
-                for header in held or ():
+                        held = await self._term.history.named(await self._stores.list_scans(name))
+                store.scans_to_move = None if held is None else sorted(held)
+                for header in (held or {}).values():
                     self._farm.audits.add(header.id, routine=True)
             await asyncio.sleep(_RETRY_S)
 
@@ -93,11 +114,15 @@ class Auditor:
         after_s = self._farm.config.archive_after_s or math.inf
         while True:
             await asyncio.sleep(min(_LOOK_FOR_OLD_SCANS_S, after_s / 2))
-            for name, header in list(self._farm.catalog.headers.items()):
-                old = time.time() - (header.accepted_at or 0) > after_s
-                if old and header.ended and header.on_stores and not header.archive:
-                    with contextlib.suppress(Problem):
-                        self._farm.archiving_requested(await self._term.scan(name))
+            if after_s == math.inf:
+                continue
+            with contextlib.suppress(Problem):
+                held = (await self._ask_stores(self._stores.list_scans))[0].values()
+                for name, header in (await self._term.history.named(set().union(*held))).items():
+                    old = time.time() - (header.accepted_at or 0) > after_s
+                    if old and header.ended and header.on_stores and not header.archive:
+                        with contextlib.suppress(Problem):
+                            self._farm.archiving_requested(await self._term.scan(name))
 
     async def _keep_taking_turns(self) -> None:
         audits, fleet = self._farm.audits, self._farm.fleet
@@ -108,26 +133,43 @@ class Auditor:
             else:
                 await asyncio.sleep(_IDLE_S)
 
-    def _headers(self, scan_ids: list[str]) -> list[Header]:
-        """Whatever else a store has is not ours to touch."""
-        catalog = self._farm.catalog
-        return [catalog.headers[catalog.names[scan_id]] for scan_id in scan_ids if scan_id in catalog.names]
-
     async def _take_turn(self, scan_id: str) -> Outcome:
-        for header in self._headers([scan_id]):
-            try:
+        """Whatever else a store has is not ours to touch."""
+        try:
+            for name, header in (await self._term.history.named([scan_id])).items():
                 if not header.on_stores:
-                    return await self._erase(header)
-                scan = await self._term.scan(self._farm.catalog.names[scan_id])
-                return await (self._archive(scan) if header.archive else self._audit(scan))
-            except Problem:
+                    return await self._erase(name, header)
+                scan = await self._term.scan(name)
+                return await (self._archive(scan) if header.archive else self._audit_and_move_out(scan))
+        except Problem as problem:
+            if problem.code != MANIFEST_MISSING:
                 return Outcome(again_in_s=_RETRY_S, at_risk=None)
+            log.error("Scan %s cannot be audited, so all its copies stay. %s", scan_id, problem)
+            self._farm.counters["blobs_without_a_copy"] += 1
         return Outcome()
 
-    async def _erase(self, header: Header) -> Outcome:
+    async def _audit_and_move_out(self, scan: Scan) -> Outcome:
+        had_blob, outcome = scan.header.manifest, await self._audit(scan)
+        if outcome.again_in_s is None and self._farm.catalog.may_move_out(scan):
+            if had_blob:
+                return Outcome(0)  # That round drops the old one.
+            try:
+                await self._manifests.move_out(scan)
+            except Problem:
+                return Outcome(_RETRY_S)
+        return outcome
+
+    async def _erase(self, name: str, header: Header) -> Outcome:
         self._archiver.forget(header.id)
         await self._term.settle()
+        moved = header.phase == "deleted" or header.manifest or not self._farm.config.archive_dir
         _, all_erased = await self._ask_stores(lambda store: self._stores.erase(store, header.id))
+        if not moved:
+            if self._archiving.locked():
+                return Outcome(_RETRY_S)
+            async with self._archiving:
+                await self._manifests.move_out(await self._term.scan(name))
+            _, all_erased = await self._ask_stores(lambda store: self._stores.erase(store, header.id))
         if header.phase == "deleted" and header.archive and self._farm.config.archive_dir:
             await self._stores.erase_from_archive(self._term.running_tier()[0], header.id)
         return Outcome(again_in_s=None if all_erased else _RETRY_S)
@@ -151,7 +193,7 @@ class Auditor:
         ended = scan.header.ended
         await self._term.settle()
         await self._term.look_for_frames(scan)
-        records = scan.records.copy()
+        records = scan.blobs
         await self._term.settle()
         listings, all_listed = await self._ask_stores(lambda store: self._stores.list_blobs(store, scan.id))
         blob_bytes, draining = scan.blob_bytes, set(self._farm.fleet.draining)
@@ -160,10 +202,14 @@ class Auditor:
         if self._farm.catalog.in_memory(scan.id) is not scan:
             return Outcome(again_in_s=0, at_risk=None)  # Deleted meanwhile.
 
+        if repairs.holders.pop(MANIFEST_SLOT, None) or MANIFEST_SLOT in repairs.unreachable:
+            scan.folded = False  # It returns to the ledger, and is written anew once all else is repaired.
         for slot, holders in repairs.holders.items():
             scan.remember(slot, replace(records[slot], holders=holders))
         if ended:
             self._farm.catalog.fold(scan)
+        else:
+            self._farm.catalog.save_records(scan, repairs.holders)
         await self._term.settle()
 
         async def drop(store: str) -> None:

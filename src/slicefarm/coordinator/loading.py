@@ -1,17 +1,31 @@
 """Reading the catalog for a new term, mostly while the old leader's silence is still being waited out.
 
 Every write of a leader changes the beat. So pages that were read after a beat was seen, and before a claim or commit
-that found no other leader's beat since, add up to the whole catalog.
+that found no other leader's beat since, add up to the whole catalog. That is only the active scans
+and the totals, however long the history is.
 """
 
 import asyncio
 import math
 import time
 
+import msgspec
+
 from slicefarm.coordinator.core.catalog import Catalog, Write
+from slicefarm.coordinator.history import read_keys
 from slicefarm.coordinator.leadership import Fence
+from slicefarm.coordinator.migration import build_indexes
 from slicefarm.ledger.client import Ledger
-from slicefarm.model.records import DRAINING_KEY, HEADERS_PREFIX, ScanKeys
+from slicefarm.model.records import (
+    ACTIVE_PREFIX,
+    DRAINING_KEY,
+    FORMAT_KEY,
+    HEADERS_PREFIX,
+    TOTALS_PREFIX,
+    ScanKeys,
+    check_format,
+    headers_in,
+)
 
 _BEAT_S = 0.3
 
@@ -19,11 +33,11 @@ _BEAT_S = 0.3
 class Loader:
     def __init__(self, ledger: Ledger) -> None:
         self._ledger = ledger
-        self._reading: asyncio.Task[Catalog] | None = None
+        self._reading: asyncio.Task[Catalog | None] | None = None
         self.began_at = -math.inf
         self._ended_at = math.inf
 
-    def begin(self) -> asyncio.Task[Catalog]:
+    def begin(self) -> asyncio.Task[Catalog | None]:
         """Unless a reading is under way, or has succeeded."""
         if not self._reading or (self._reading.done() and self._reading.exception()):
             self.began_at, self._ended_at = time.monotonic(), math.inf
@@ -37,6 +51,13 @@ class Loader:
 
     async def finish(self, fence: Fence) -> Catalog:
         """Keeps the lead meanwhile, or raises `DeposedError`."""
+        if not (catalog := await self._proven(fence)):
+            await build_indexes(self._ledger, fence)
+            catalog = await self._proven(fence)
+        assert catalog
+        return catalog
+
+    async def _proven(self, fence: Fence) -> Catalog | None:
         reading = self.begin()
         try:
             while fence.proven_at <= self._ended_at:
@@ -49,14 +70,22 @@ class Loader:
         finally:
             self.abandon()
 
-    async def _read(self) -> Catalog:
+    async def _read(self) -> Catalog | None:
+        """None if the ledger has scans and no indexes."""
         ledger = self._ledger
-        headers, others = await asyncio.gather(ledger.read_prefix(HEADERS_PREFIX), ledger.transact(read=[DRAINING_KEY]))
-        catalog = Catalog(headers, others.values)
-
-        async def read_scan(name: str) -> tuple[str, dict[str, bytes]]:
-            return name, await ledger.read_prefix(ScanKeys(catalog.headers[name].id).everything)
-
-        catalog.load_open(dict(await asyncio.gather(*map(read_scan, catalog.needed_at_first()))))
+        active, totals, others = await asyncio.gather(
+            ledger.read_prefix(ACTIVE_PREFIX),
+            ledger.read_prefix(TOTALS_PREFIX),
+            read_keys(ledger, [DRAINING_KEY, FORMAT_KEY]),
+        )
+        if FORMAT_KEY in others:
+            check_format(msgspec.msgpack.decode(others[FORMAT_KEY], type=int))
+        elif await ledger.read_prefix(HEADERS_PREFIX):
+            return None
+        catalog, headers = Catalog(totals | others), headers_in(active)
+        sources = {HEADERS_PREFIX + header.rerun_of for header in headers.values() if header.rerun_of}
+        headers |= headers_in(await read_keys(ledger, list(sources)))
+        values = await asyncio.gather(*(ledger.read_prefix(ScanKeys(each.id).everything) for each in headers.values()))
+        catalog.load_open(headers, dict(zip(headers, values, strict=True)))
         self._ended_at = time.monotonic()
         return catalog

@@ -87,12 +87,21 @@ class _Coordinator:
             catalog = await self._loader.finish(fence)
         finally:
             self._not_loading.set()
-        term = Term(Farm(self._config, catalog, self._engine, fence.term), fence, self._ledger, self._loader.began_at)
-        auditor = Auditor(term, Stores(self._session, self._config, "tier"))
+        farm, stores = (
+            Farm(self._config, catalog, self._engine, fence.term),
+            Stores(self._session, self._config, "tier"),
+        )
+        term = Term(farm, fence, self._ledger, stores, self._loader.began_at)
+        auditor = Auditor(term, stores)
         self._term = term
         try:
             await run_together(
-                term.keep_writing(), term.keep_time(), term.keep_looking_for_frames(), auditor.keep_auditing()
+                term.keep_writing(),
+                term.keep_time(),
+                term.keep_looking_for_frames(),
+                term.keep_waking_stalled_scans(),
+                term.keep_looking_at_stalled_scans(),
+                auditor.keep_auditing(),
             )
         finally:
             self._term = None

@@ -8,17 +8,20 @@ import time
 from collections.abc import Callable
 from weakref import WeakKeyDictionary, WeakValueDictionary
 
-from slicefarm.coordinator.core.catalog import take_batch
+from slicefarm.blobs.client import Stores
+from slicefarm.blobs.manifests import ManifestReader
+from slicefarm.coordinator.core.catalog import Entry, take_batch
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.core.fleet import STORE_LOST_S
 from slicefarm.coordinator.core.notes import Topic
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.history import History, read_keys
 from slicefarm.coordinator.leadership import DeposedError, Fence
 from slicefarm.coordinator.packing import Packer
 from slicefarm.coordinator.waiters import Waiters
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.model.records import ScanKeys
+from slicefarm.model.records import STALLED_PREFIX, ScanKeys
 from slicefarm.net.loops import wait_until_set
 
 log = logging.getLogger(__name__)
@@ -32,6 +35,7 @@ _SETTLE_S = 2.0
 _LOADS_AT_ONCE = 8
 _LOOK_FOR_FEW_S = 0.3
 _FEW_FRAMES = 64
+_WAKE_S = 0.05
 STATUS_LAG_S = 1.5
 """Bounds how far a status can trail an acknowledgement."""
 
@@ -41,10 +45,11 @@ class IsolatedError(DeposedError):
 
 
 class Term:
-    def __init__(self, farm: Farm, fence: Fence, ledger: Ledger, loaded_at: float) -> None:
+    def __init__(self, farm: Farm, fence: Fence, ledger: Ledger, stores: Stores, loaded_at: float) -> None:
         """`loaded_at` is when the reading of the catalog began, which was the first look for every scan's frames."""
         self.farm, self.fence, self._ledger, self._loaded_at = farm, fence, ledger, loaded_at
-        self.packer = Packer()
+        self.packer, self.history = Packer(), History(farm.catalog, ledger)
+        self._manifests = ManifestReader(stores)
         self._over = False
         self._write_due = asyncio.Event()
         self._next_write = asyncio.Event()
@@ -90,20 +95,40 @@ class Term:
         self._over = True
         self._waiters.wake_all()
 
-    async def scan(self, name: str) -> Scan:
-        """Raises 404 or 410. A scan that ended long ago is read from the ledger."""
+    async def entry(self, name: str) -> Entry | None:
+        """None if the name is free. It stays so until the caller next waits."""
         catalog = self.farm.catalog
+        if entry := catalog.entry(name):
+            return entry
+        async with self._loading.setdefault(name, asyncio.Lock()):  # Or the header could change while it is read.
+            header = await self.history.header(name)
+            return catalog.enter(name, header) if header else None
+
+    async def scan(self, name: str) -> Scan:
+        """Raises 404 or 410. A scan that is not in memory is read, which raises a 503 if that fails."""
+        catalog, entry = self.farm.catalog, await self.entry(name)
         scan_id = catalog.header(name).id
         if scan := catalog.in_memory(scan_id):
             return scan
-        async with self._loading.setdefault(scan_id, asyncio.Lock()), self._loaders:
+        assert entry
+        async with self._loading.setdefault(name, asyncio.Lock()):
             if scan := catalog.in_memory(scan_id):
                 return scan
-            if scan_id in catalog.ever_in_memory:
-                await self.settle()
-            values = await self._ledger.read_prefix(ScanKeys(scan_id).everything)
-            await self.settle()  # Had another leader folded the scan meanwhile, the pages would not add up.
-            return catalog.load(name, values)
+            if manifest := catalog.header(name).manifest:
+                stores = self.farm.fleet.stores
+                running = [store for store in stores if stores[store].node.zone == "tier" and not stores[store].lost]
+                try:
+                    values = await self._manifests.read(scan_id, manifest, running)
+                finally:
+                    catalog.header(name)  # It may have been deleted meanwhile.
+            else:
+                async with self._loaders:
+                    values = await self._ledger.read_prefix(ScanKeys(scan_id).everything)
+                await self.settle()  # Had another leader folded the scan meanwhile, the pages would not add up.
+            scan = catalog.load(entry, values)
+            scan.last_frame_s = self.farm.fleet.now_s
+            self.act()
+            return scan
 
     def running_tier(self) -> list[str]:
         """The stores that can reach the archive, in random order. Raises a 503 if there is none."""
@@ -111,9 +136,6 @@ class Term:
         if not names:
             raise unavailable("No store of the tier was heard from just now.")
         return random.sample(names, len(names))
-
-    async def read(self, keys: list[str]) -> dict[str, bytes]:
-        return (await self._ledger.transact(read=keys)).values if keys else {}
 
     async def look_for_frames(self, scan: Scan, since_s: float = 0) -> None:
         """Finds saved frames whose store never told us, unless a look began in the last `since_s` by the real clock."""
@@ -125,7 +147,7 @@ class Term:
                 return
             began = time.monotonic()
             if len(scan.unsaved) <= _FEW_FRAMES:
-                values = await self.read([keys.records + slot for slot in scan.unsaved])
+                values = await read_keys(self._ledger, [keys.records + slot for slot in scan.unsaved])
             else:
                 values = await self._ledger.read_prefix(keys.records)
             self.farm.frames_seen(scan, keys.records_in(values, only=scan.unsaved))
@@ -164,7 +186,33 @@ class Term:
         """A scan that lacks few frames is looked at often, since a missed one would add to its tail."""
         while True:
             await asyncio.sleep(_LOOK_FOR_FEW_S)
-            stalled = [scan for scan in self.farm.catalog.open.values() if scan.header.phase == "stalled"]
-            for scan in self.farm.catalog.active() + random.sample(stalled, min(1, len(stalled))):
+            for scan in self.farm.catalog.active():
                 with contextlib.suppress(Problem):
                     await self.look_for_frames(scan, 0 if len(scan.unsaved) <= _FEW_FRAMES else STATUS_LAG_S)
+
+    async def keep_waking_stalled_scans(self) -> None:
+        """Those that a store has reported frames of. Loading one makes it active."""
+        to_load = self.farm.catalog.to_load
+        while True:
+            await asyncio.sleep(_WAKE_S)
+            scan_ids = [to_load.pop() for _ in range(len(to_load))]
+            try:
+                for name, header in (await self.history.named(scan_ids)).items():
+                    if header.phase == "stalled":
+                        await self.look_for_frames(await self.scan(name))
+            except Problem:
+                to_load.update(scan_ids)
+
+    async def keep_looking_at_stalled_scans(self) -> None:
+        """For frames that no store told us of. The first round is quick, since the last leader may have been told."""
+        pause_s = 0.0
+        while True:
+            with contextlib.suppress(Problem):
+                if self.farm.catalog.indexes.count("stalled"):
+                    async for _, header in self.history.indexed(STALLED_PREFIX):
+                        saved = await self._ledger.read_prefix(ScanKeys(header.id).records)
+                        if not header.summary or len(saved) > header.summary.saved_frames:
+                            self.farm.catalog.to_load.add(header.id)
+                        await asyncio.sleep(pause_s)
+                pause_s = _LOOK_FOR_FEW_S
+            await asyncio.sleep(_LOOK_FOR_FEW_S)

@@ -11,6 +11,7 @@ from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION
 from slicefarm.local.folder import Folder
 from slicefarm.model.config import ClusterConfig, load_config
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.records import MANIFEST_SLOT, Header, blob_name
 
 
 class _Description(msgspec.Struct):
@@ -32,9 +33,9 @@ def create_archive(archive: Path) -> None:
         raise invalid(f"Cannot keep an archive in {archive}: {error.strerror}. Choose another folder.") from error
 
 
-def refuse_to_strand(archived: Mapping[str, str], old: Path, new: Path) -> None:
-    """`archived` has the name and id of each scan that the ledger records as archived."""
-    if lacking := sorted(name for name, scan_id in archived.items() if not _has_arrived(old / scan_id, new / scan_id)):
+def refuse_to_strand(archived: Mapping[str, Header], old: Path, new: Path) -> None:
+    """`archived` has the name and header of each scan that the ledger records as archived."""
+    if lacking := sorted(name for name, header in archived.items() if not _has_arrived(header, old, new)):
         some = ", ".join(lacking[:3]) + (f" and {len(lacking) - 3} more" if len(lacking) > 3 else "")
         raise invalid(
             f"{new} lacks all or part of the archived {some}. Move or copy there what {old} held, "
@@ -42,11 +43,15 @@ def refuse_to_strand(archived: Mapping[str, str], old: Path, new: Path) -> None:
         )
 
 
-def _has_arrived(old: Path, new: Path) -> bool:
+def _has_arrived(header: Header, old: Path, new: Path) -> bool:
     """With every file, and at its full size if the old one is still there to tell."""
+    old, new = old / header.id, new / header.id
+    manifest = [blob_name(MANIFEST_SLOT, header.manifest.digest)] if header.manifest else []
     try:
         described = msgspec.json.decode((new / ARCHIVE_DESCRIPTION).read_bytes(), type=_Description)
-        return all((new / blob).stat().st_size >= _size_bytes(old / blob) for blob in described.blobs.values())
+        return all(
+            (new / blob).stat().st_size >= _size_bytes(old / blob) for blob in [*described.blobs.values(), *manifest]
+        )
     except (OSError, msgspec.DecodeError):
         return False
 

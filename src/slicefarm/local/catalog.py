@@ -8,13 +8,13 @@ from slicefarm.ledger.client import open_ledger
 from slicefarm.local.processes import Supervised
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem
-from slicefarm.model.records import HEADERS_PREFIX, headers_in
+from slicefarm.model.records import HEADERS_PREFIX, Header, headers_in
 
 _PATIENCE_S = 60
 
 
-def archived_scans(config: ClusterConfig, ledgers: Supervised) -> dict[str, str]:
-    """Each one's id by its name. It waits for the ledgers to start."""
+def archived_scans(config: ClusterConfig, ledgers: Supervised) -> dict[str, Header]:
+    """By name. It waits for the ledgers to start."""
     deadline = time.monotonic() + _PATIENCE_S
     with ThreadPoolExecutor(1) as thread:  # The caller may be inside an event loop already.
         while True:
@@ -26,7 +26,7 @@ def archived_scans(config: ClusterConfig, ledgers: Supervised) -> dict[str, str]
                     raise
 
 
-async def _read_archived(config: ClusterConfig) -> dict[str, str]:
+async def _read_archived(config: ClusterConfig) -> dict[str, Header]:
     async with open_ledger(config, config.coordinators[0]) as ledger:
         headers = headers_in(await ledger.read_prefix(HEADERS_PREFIX))
-    return {name: each.id for name, each in headers.items() if each.archive == "done" and each.phase != "deleted"}
+    return {name: each for name, each in headers.items() if each.archive == "done" and each.phase != "deleted"}

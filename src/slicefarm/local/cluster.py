@@ -20,6 +20,7 @@ from slicefarm.local.processes import Program, supervising
 from slicefarm.local.readiness import wait_until_ready
 from slicefarm.model.config import ClusterConfig, load_config
 from slicefarm.model.errors import invalid
+from slicefarm.model.records import Header
 from slicefarm.model.roles import Role
 from slicefarm.net.keys import for_role
 
@@ -64,7 +65,7 @@ def _configure(folder: Folder, plan: LocalPlan, ports: Ports) -> ClusterConfig:
     return config
 
 
-def _ask_for_archived(folder: Folder, config: ClusterConfig) -> dict[str, str]:
+def _ask_for_archived(folder: Folder, config: ClusterConfig) -> dict[str, Header]:
     """Runs the ledgers alone, on a file of their own, so that a refusal leaves the configuration as it was."""
     file = folder.trial_config_file
     ledgers = [_program(folder, n.name, "slicefarm", "ledger", "--name", n.name, config=file) for n in config.ledgers]

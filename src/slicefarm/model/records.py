@@ -1,5 +1,6 @@
 """What the ledger holds.
 
+format                        the record format, from 3 on
 leader                        the leading coordinator's latest beat
 draining                      the names of the workers and stores that are being emptied
 scans/GROUP/NAME              a scan's `Header`; it stays for ever, so that a deleted name is never used again
@@ -7,9 +8,19 @@ data/ID/settings              its `ScanSettings`
 data/ID/origin                for a re-run, the `Origin` of its frames
 data/ID/search                the `CenterSearch`, written once, if it was declared without a centre
 data/ID/open                  exists for as long as frames may be saved
-data/ID/records/KIND/INDEX    a `Record`, written once: this frame is saved, or this slice is published
+data/ID/records/KIND/INDEX    a `Record`, whose digest is written once: this frame is saved, or this slice is published
 data/ID/manifest              all records in one value, which replaces them once the scan has ended
-data/ID/summary               its `ScanStatus` for lists, written with the manifest
+
+Soon after a scan has ended, its values under data/ID/ move to one blob, which its header names.
+
+The indexes follow from the headers, and change in the same transactions:
+
+ids/ID                        the scan's name
+list/PAGE/GROUP/NUMBER        the name of a scan that is not deleted
+active/GROUP/NAME/            the header of an active scan
+stalled/GROUP/NAME/           the header of a stalled one
+ended/GROUP/NAME/             the header of an ended one, until its values have moved to a blob
+totals/GROUP                  the group's `Totals`
 """
 
 import zlib
@@ -19,16 +30,23 @@ from typing import Literal
 import msgspec
 import xxhash
 
-from slicefarm.model.api import ArchiveState
+from slicefarm.model.api import ArchiveState, ScanStatus
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import Flaws
 
-FORMAT = 2
-"""Format 1 lacks only fields that have defaults."""
+FORMAT = 3
+"""Format 1 lacks only fields that have defaults. Format 2 lacks the indexes, and keeps all values in the ledger."""
+FORMAT_KEY = "format"
 LEADER_KEY = "leader"
 DRAINING_KEY = "draining"
 HEADERS_PREFIX = "scans/"
+NAMES_PREFIX = "ids/"
+ACTIVE_PREFIX, STALLED_PREFIX, ENDED_PREFIX = "active/", "stalled/", "ended/"
+TOTALS_PREFIX = "totals/"
 OPEN = b"open"
+MANIFEST_SLOT = "manifest/0"
+NUMBERS_A_PAGE = 900
+"""The ledger gives that many keys in one answer."""
 
 Phase = Literal["active", "stalled", "complete", "cancelled", "failed", "deleted"]
 
@@ -49,10 +67,15 @@ class Header(msgspec.Struct, frozen=True):
     size_bytes: float = 0
     """About how much one copy of it takes on the stores, or will take. It counts against its group's share."""
     archive: ArchiveState | None = None
+    number: int = 0
+    """Its first `order`, which is its place in lists."""
+    manifest: "Record | None" = None
+    """The blob that its values have moved to."""
+    summary: ScanStatus | None = None
+    """Its status for lists, while it is stalled and once it is folded."""
 
     def __post_init__(self) -> None:
-        if self.format > FORMAT:
-            raise Problem(500, "newer_format", f"The ledger has format {self.format}. Upgrade slicefarm to open it.")
+        check_format(self.format)
 
     @property
     def ended(self) -> bool:
@@ -72,6 +95,16 @@ class Record(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defaul
     flaws: Flaws | None = None
 
 
+class Totals(msgspec.Struct):
+    """Sums over a group's headers. No count is kept at zero."""
+
+    size_bytes: int = 0
+    phases: dict[Phase, int] = {}
+    pages: dict[int, int] = {}
+    """How many scans it has on each page of the list."""
+    last_order: int = 0
+
+
 class ScanKeys:
     def __init__(self, scan_id: str) -> None:
         self.everything = f"data/{scan_id}/"
@@ -82,6 +115,7 @@ class ScanKeys:
         self.records = self.everything + "records/"
         self.manifest = self.everything + "manifest"
         self.summary = self.everything + "summary"
+        """Only in format 2."""
 
     def records_in(self, values: Mapping[str, bytes], only: Container[str] | None = None) -> dict[str, Record]:
         """The records among ledger values, by slot, whether or not they were folded. `only` saves decoding."""
@@ -95,13 +129,23 @@ class ScanKeys:
         return loose | msgspec.msgpack.decode(zlib.decompress(values[self.manifest]), type=dict[str, Record])
 
 
+def check_format(found: int) -> None:
+    if found > FORMAT:
+        raise Problem(500, "newer_format", f"The ledger has format {found}. Upgrade slicefarm to open it.")
+
+
 def headers_in(values: Mapping[str, bytes]) -> dict[str, Header]:
-    """What was read under `HEADERS_PREFIX`, by the scan's name."""
-    return {key.removeprefix(HEADERS_PREFIX): msgspec.msgpack.decode(values[key], type=Header) for key in values}
+    """What was read under `HEADERS_PREFIX` or from an index of headers, by the scan's name."""
+    return {key.partition("/")[2].rstrip("/"): msgspec.msgpack.decode(values[key], type=Header) for key in values}
+
+
+def list_prefix(page: int, group: str | None) -> str:
+    """etcd walks over every key of a range, however few are asked for. Pages keep the ranges short."""
+    return f"list/{page:08x}/" + ("" if group is None else f"{group}/")
 
 
 def encode_manifest(records: Mapping[str, Record]) -> bytes:
-    return zlib.compress(msgspec.msgpack.encode(records), 1)
+    return zlib.compress(msgspec.msgpack.encode(records, order="deterministic"), 1)
 
 
 def digest_of(payload: bytes | bytearray | memoryview) -> str:

@@ -6,7 +6,9 @@ from collections import OrderedDict
 import msgspec
 from aiohttp import web
 
+from slicefarm.blobs.client import Stores
 from slicefarm.blobs.format import Bytes, pack_frame
+from slicefarm.blobs.manifests import ManifestReader
 from slicefarm.blobs.parcels import Parcel
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem, deleted_scan, invalid, unknown_scan
@@ -22,7 +24,10 @@ _TINY_BYTES, _TINY_BLOCKS = 1 << 16, 16
 
 
 class Ingest:
-    def __init__(self, ledger: Ledger, writer: CopyWriter, allowance: Allowance, outbox: Outbox) -> None:
+    def __init__(
+        self, ledger: Ledger, writer: CopyWriter, allowance: Allowance, outbox: Outbox, stores: Stores
+    ) -> None:
+        self._manifests = ManifestReader(stores)
         self._ledger, self._writer, self._allowance, self._outbox = ledger, writer, allowance, outbox
         self._scans: OrderedDict[str, tuple[Header, ScanSettings]] = OrderedDict()
 
@@ -51,7 +56,8 @@ class Ingest:
                 holders = await self._write(header.id, blob_name(frame_slot, digest), pixels, settings)
         first, created = await self._commit(name, header.id, frame_slot, Record(digest, holders))
         if first is None:
-            await self._look_up(name)
+            first = ScanKeys(header.id).records_in((await self._read(name, frame_slot))[1]).get(frame_slot)
+        if first is None:
             raise Problem(409, "cancelled", f"Scan {name!r} was cancelled, and takes no more frames.")
         if first.digest != digest:
             raise Problem(409, "conflict", f"Other pixels are already saved as {frame_slot} of {name!r}.")
@@ -64,13 +70,13 @@ class Ingest:
         return await self._writer.write_two(scan_id, Parcel.of({blob: packed}))
 
     async def _commit(self, name: str, scan_id: str, frame_slot: str, record: Record) -> tuple[Record | None, bool]:
-        """Returns the slot's lasting record, if it has one, and whether this call wrote it."""
+        """Returns the slot's lasting record, unless it has none or was folded, and whether this call wrote it."""
         keys = ScanKeys(scan_id)
         key = keys.records + frame_slot
         outcome = await self._ledger.transact(
             expect={keys.open: OPEN, key: None},
             put={key: msgspec.msgpack.encode(record)},
-            read=[key, keys.open, keys.manifest],
+            read=[key, keys.open],
         )
         first = keys.records_in(outcome.values).get(frame_slot)
         if keys.open not in outcome.values:
@@ -80,19 +86,25 @@ class Ingest:
         return first, outcome.succeeded
 
     async def _look_up(self, name: str) -> tuple[Header, ScanSettings]:
-        found = (await self._ledger.transact(read=[HEADERS_PREFIX + name])).values
-        if not found:
-            raise unknown_scan(name)
-        header = msgspec.msgpack.decode(found[HEADERS_PREFIX + name], type=Header)
-        key = ScanKeys(header.id).settings
-        if not (found := (await self._ledger.transact(read=[key])).values):
-            raise deleted_scan(name)
-        scan = header, msgspec.msgpack.decode(found[key], type=ScanSettings)
+        header, values = await self._read(name)
+        scan = header, msgspec.msgpack.decode(values[ScanKeys(header.id).settings], type=ScanSettings)
         if not header.ended:
             self._scans[name] = scan
             if len(self._scans) > _REMEMBERED_SCANS:
                 self._scans.popitem(last=False)
         return scan
+
+    async def _read(self, name: str, frame_slot: str | None = None) -> tuple[Header, dict[str, bytes]]:
+        """The scan's header, and values that include its settings and any record of that slot."""
+        key = HEADERS_PREFIX + name
+        if not (found := (await self._ledger.transact(read=[key])).values):
+            raise unknown_scan(name)
+        keys = ScanKeys(msgspec.msgpack.decode(found[key], type=Header).id)
+        records = [keys.manifest, keys.records + frame_slot] if frame_slot else []
+        found = (await self._ledger.transact(read=[key, keys.settings, *records])).values
+        if (header := msgspec.msgpack.decode(found[key], type=Header)).phase == "deleted":
+            raise deleted_scan(name)
+        return header, await self._manifests.read(header.id, header.manifest) if header.manifest else found
 
 
 def _pack(blob: str, pixels: Bytes, settings: ScanSettings) -> bytes:

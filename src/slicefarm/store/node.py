@@ -56,7 +56,7 @@ async def run_store(config: ClusterConfig, name: str) -> None:
             writer = CopyWriter(node, disk, stores, write_pool)
             # Frames wait for their second copies, so with one allowance two busy stores could starve each other.
             routes = [
-                *Ingest(ledger, writer, Allowance(_WAITING_BYTES), outbox).routes(),
+                *Ingest(ledger, writer, Allowance(_WAITING_BYTES), outbox, stores).routes(),
                 *PeerService(disk, writer, Allowance(_WAITING_BYTES), previews, stores, archived).routes(),
                 *ReaderService(config, disk, previews, read_pool, archived).routes(),
                 *(ArchiveService(archive, disk).routes() if archive else ()),

@@ -1,13 +1,13 @@
-"""Listing scans. One that ended long ago costs a small value in the ledger, and is not brought into memory."""
+"""Listing scans. One that is stalled or ended long ago costs its header, and is not brought into memory."""
 
-import msgspec
+import contextlib
+
 from aiohttp import web
 
 from slicefarm.coordinator.api.requests import count
 from slicefarm.coordinator.term import Term
 from slicefarm.model.api import MAX_LISTED_SCANS, ScanList, ScanStatus
 from slicefarm.model.errors import Problem, invalid
-from slicefarm.model.records import ScanKeys
 from slicefarm.model.scan import group_of
 from slicefarm.net.server import GROUP, json_response
 
@@ -23,23 +23,25 @@ async def list_scans(term: Term, request: web.Request) -> web.Response:
     def wanted(name: str) -> bool:
         return group in (None, group_of(name)) and text in name.casefold()
 
-    headers = term.farm.catalog.headers
-    names = [name for name, header in headers.items() if header.phase != "deleted" and wanted(name)]
-    names.sort(key=lambda name: -headers[name].order)
-    statuses = await _statuses(term, names[skip : skip + limit])
+    await term.settle()
+    names, left_out = list[str](), skip if text else 0
+    async with contextlib.aclosing(term.history.names(group, skip - left_out)) as pages:
+        async for page in pages:
+            matching = list(filter(wanted, page))
+            names += matching[left_out:]
+            left_out = max(0, left_out - len(matching))
+            if len(names) > limit:
+                break
+    statuses = await _statuses(term, names[:limit])
     refusals = [refusal for refusal in term.farm.admission.refusals if wanted(refusal.name)]
-    return json_response(ScanList(statuses, len(names) > skip + limit, refusals[:_REFUSALS]))
+    return json_response(ScanList(statuses, len(names) > limit, refusals[:_REFUSALS]))
 
 
 async def _statuses(term: Term, names: list[str]) -> list[ScanStatus]:
-    catalog, statuses = term.farm.catalog, []
-    ids = {name: catalog.headers[name].id for name in names}
-    keys = {name: ScanKeys(scan_id).summary for name, scan_id in ids.items() if not catalog.in_memory(scan_id)}
-    summaries = await term.read(list(keys.values()))
-    for name in names:
-        if summary := summaries.get(keys.get(name, "")):
-            status = msgspec.msgpack.decode(summary, type=ScanStatus)
-            statuses.append(msgspec.structs.replace(status, archive=catalog.headers[name].archive))
+    statuses = []
+    for name, header in (await term.history.headers(names)).items():
+        if status := term.farm.stored_status(header):
+            statuses.append(status)
         else:
             try:
                 statuses.append(term.farm.status(await term.scan(name), listing_frames=False))

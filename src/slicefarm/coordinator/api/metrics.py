@@ -1,6 +1,5 @@
 """The leader's view of the cluster, for Prometheus. It is made anew for each scrape, so departed workers drop out."""
 
-from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from typing import get_args
 
@@ -49,8 +48,8 @@ class ClusterFigures(Collector):
         for label, nodes, figures in (("worker", status.workers, _OF_A_WORKER), ("store", status.stores, _OF_A_STORE)):
             for field, name, text in figures:
                 yield _metric(name, text, [label], (([node.name], getattr(node, field)) for node in nodes))
-        phases = Counter(header.phase for header in term.farm.catalog.headers.values())
-        yield _metric("scans", "Scans ever accepted", ["phase"], (([each], phases[each]) for each in get_args(Phase)))
+        phases = (([each], term.farm.catalog.indexes.count(each)) for each in get_args(Phase))
+        yield _metric("scans", "Scans ever accepted", ["phase"], phases)
         events = (([event], count) for event, count in status.counters.items())
         yield _metric("events_total", "Since this coordinator took over", ["event"], events)
 

@@ -23,7 +23,7 @@ _PUBLICATIONS_A_PAGE = 2048
 
 async def put_scan(term: Term, request: web.Request) -> web.Response:
     farm, name, settings = term.farm, requested_scan(request), await read_json(request, ScanSettings)
-    if new := name not in farm.catalog.headers:
+    if new := not await term.entry(name):
         farm.scan_requested(name, settings, secrets.token_hex(8), time.time())
     elif (scan := await term.scan(name)).origin or scan.declared != settings:
         raise _name_taken(name)
@@ -35,9 +35,10 @@ async def put_scan(term: Term, request: web.Request) -> web.Response:
 async def put_rerun(term: Term, request: web.Request) -> web.Response:
     farm, name = term.farm, scan_name(request.match_info["group"], request.match_info["rerun"])
     asked = await read_json(request, Rerun)
-    await term.look_for_frames(await scan_of(term, request))
-    source = await scan_of(term, request)
-    if new := name not in farm.catalog.headers:
+    await term.look_for_frames(source := await scan_of(term, request))
+    new = not await term.entry(name)
+    farm.catalog.header(source.name)  # It may have been deleted meanwhile.
+    if new:
         farm.rerun_requested(name, source, asked, secrets.token_hex(8), time.time())
     scan = await term.scan(name)
     if not scan.origin or (scan.origin.scan_id, scan.origin.asked) != (source.id, asked):
@@ -46,6 +47,10 @@ async def put_rerun(term: Term, request: web.Request) -> web.Response:
 
 
 async def get_scan(term: Term, request: web.Request) -> web.Response:
+    entry = await term.entry(requested_scan(request))
+    status = term.farm.stored_status(entry.header) if entry and entry.header.ended else None
+    if status and status.saved_frames == status.frames:
+        return json_response(status)  # That is the whole of it, so no store is needed.
     scan = await scan_of(term, request)
     await term.until(scan.id, lambda: scan.header.ended, wait_s(request))
     return await _status(term, request)
@@ -66,7 +71,11 @@ async def cancel_scan(term: Term, request: web.Request) -> web.Response:
 
 
 async def delete_scan(term: Term, request: web.Request) -> web.Response:
-    term.farm.scan_deleted(await scan_of(term, request))
+    name = requested_scan(request)
+    entry = await term.entry(name)
+    scan = term.farm.catalog.in_memory(term.farm.catalog.header(name).id)
+    assert entry
+    term.farm.scan_deleted(scan or entry)
     return json_response({"state": "deleted"})
 
 

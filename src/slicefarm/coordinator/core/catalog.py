@@ -1,41 +1,44 @@
-"""The scans, and every change to them that must last.
+"""The scans that are in memory, and every change to a scan that must last.
 
 A change takes effect in memory at once and queues a `Write`. Nothing that depends on it may be told to a client until
 the shell has put the queue in the ledger; if that fails, the whole catalog is thrown away.
+
+Only active scans, their sources and a few that were used last are kept. A write keeps its scan in memory until it has
+landed. So the ledger has the latest word on every scan that is not here.
 """
 
-from collections import OrderedDict, defaultdict, deque
-from collections.abc import Mapping
+from collections import OrderedDict, deque
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import TypeVar
-from weakref import WeakValueDictionary
+from weakref import WeakKeyDictionary, WeakValueDictionary
 
 import msgspec
 from msgspec.structs import replace
 
+from slicefarm.coordinator.core.indexes import Indexes
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.errors import deleted_scan, unknown_scan
 from slicefarm.model.recipe import CenterSearch, Origin
 from slicefarm.model.records import (
     DRAINING_KEY,
     FORMAT,
-    HEADERS_PREFIX,
+    FORMAT_KEY,
     OPEN,
     Header,
     Phase,
     Record,
     ScanKeys,
     encode_manifest,
-    headers_in,
 )
-from slicefarm.model.scan import ScanSettings, group_of, slot
+from slicefarm.model.scan import ScanSettings, slot
 
 T = TypeVar("T")
 
-_ENDED_RECORDS_IN_MEMORY = 300_000
-"""About 60 Kestrel scans, and 150 MB."""
-_LEAST_RECORDS = 300
-"""What even an empty scan counts as."""
+_IDLE_SCANS_IN_MEMORY = 48
+_IDLE_RECORDS_IN_MEMORY = 250_000
+"""As many Kestrel scans, and about 120 MB."""
+FORMAT_MARK = {FORMAT_KEY: msgspec.msgpack.encode(FORMAT)}
 
 
 @dataclass(frozen=True)
@@ -44,86 +47,111 @@ class Write:
 
     put: dict[str, bytes]
     delete_prefixes: list[str] = field(default_factory=list)
+    keeps: list[object] = field(default_factory=list, compare=False)
+    """What must stay in memory until then."""
+
+
+@dataclass(eq=False)
+class Entry:
+    """A scan's header as it was last written. It stays current for as long as anybody holds it."""
+
+    name: str
+    header: Header
 
 
 class Catalog:
-    def __init__(self, stored_headers: Mapping[str, bytes], others: Mapping[str, bytes] = {}) -> None:
-        """The scans that have not ended must be loaded next."""
-        self.headers = headers_in(stored_headers)
-        self.names = {header.id: name for name, header in self.headers.items()}
-        self.draining = _decoded(others.get(DRAINING_KEY), set[str]) or set()
+    def __init__(self, values: Mapping[str, bytes]) -> None:
+        """Takes the ledger's totals and its draining nodes. The active scans must be loaded next."""
+        self.indexes = Indexes(values)
+        self.draining = _decoded(values.get(DRAINING_KEY), set[str]) or set()
         self.open: dict[str, Scan] = {}
-        """Active and stalled scans, by id."""
+        """Active scans, by id."""
         self.writes: deque[Write] = deque()
         self.unsettled_reruns: set[str] = set()
         """They get no work until they are in the ledger. Slices under an id that a crash lost would stay for ever."""
-        self.ever_in_memory: set[str] = set()
-        """The ids of the only scans for which a write can be waiting."""
+        self.to_load: set[str] = set()
+        """The ids of scans that are not in memory and have got frames."""
+        self._entries: WeakValueDictionary[str, Entry] = WeakValueDictionary()
+        self._entry_of: WeakKeyDictionary[Scan, Entry] = WeakKeyDictionary()
         self._loaded: WeakValueDictionary[str, Scan] = WeakValueDictionary()
-        self._ended: OrderedDict[str, Scan] = OrderedDict()
-        """Keeps those that were used last in memory. So does a re-run its source."""
-        self._last_order = max((header.order for header in self.headers.values()), default=0)
+        self._idle: OrderedDict[str, Scan] = OrderedDict()
+        """Stalled and ended scans that were used last."""
+        self._last_order = max((totals.last_order for totals in self.indexes.totals.values()), default=0)
+
+    def entry(self, name: str) -> Entry | None:
+        """None says only that it is not in memory."""
+        return self._entries.get(name)
+
+    def enter(self, name: str, stored: Header) -> Entry:
+        """Takes in a header that was read from the ledger while the scan was not in memory."""
+        return self._entries.setdefault(name, Entry(name, stored))
 
     def header(self, name: str) -> Header:
-        if name not in self.headers:
+        """For a scan that was looked up, if it exists."""
+        if not (entry := self.entry(name)):
             raise unknown_scan(name)
-        if self.headers[name].phase == "deleted":
+        if entry.header.phase == "deleted":
             raise deleted_scan(name)
-        return self.headers[name]
+        return entry.header
 
     def in_memory(self, scan_id: str) -> Scan | None:
-        if scan_id in self._ended:
-            self._ended.move_to_end(scan_id)
+        if scan_id in self._idle:
+            self._idle.move_to_end(scan_id)
         return self._loaded.get(scan_id)
 
     def active(self) -> list[Scan]:
         """Earliest accepted first."""
         return sorted((s for s in self.open.values() if s.header.phase == "active"), key=lambda s: s.header.order)
 
+    def users_of(self, scan: Scan) -> list[Scan]:
+        """The active re-runs of its frames."""
+        return [other for other in self.open.values() if other.source is scan]
+
     def stored_bytes(self) -> dict[str, float]:
         """What each group that has any scan keeps on the stores."""
-        by_group: defaultdict[str, float] = defaultdict(float)
-        for name, header in self.headers.items():
-            if header.phase != "deleted":
-                by_group[group_of(name)] += header.size_bytes
-        return by_group
+        return {group: totals.size_bytes for group, totals in self.indexes.totals.items() if totals.pages}
 
-    def needed_at_first(self) -> set[str]:
-        """The scans that have not ended, and the sources of those that are re-runs."""
-        return {needed for name, h in self.headers.items() if not h.ended for needed in (name, h.rerun_of or name)}
+    def load_open(self, headers: Mapping[str, Header], values_by_name: Mapping[str, Mapping[str, bytes]]) -> None:
+        """Takes the active scans and the sources of those that are re-runs."""
+        scans = {name: self.load(self.enter(name, headers[name]), values_by_name[name]) for name in headers}
+        for scan in scans.values():
+            if scan.header.rerun_of:
+                scan.borrow_frames(scans[scan.header.rerun_of])
 
-    def load_open(self, values_by_name: Mapping[str, Mapping[str, bytes]]) -> None:
-        for name, values in values_by_name.items():
-            if not (header := self.headers[name]).ended:
-                scan = self.load(name, values)
-                if header.rerun_of:
-                    scan.borrow_frames(self.load(header.rerun_of, values_by_name[header.rerun_of]))
-
-    def load(self, name: str, values: Mapping[str, bytes]) -> Scan:
-        """Brings a scan into memory from its ledger values, read after all of its writes had landed."""
-        header = self.header(name)
+    def load(self, entry: Entry, values: Mapping[str, bytes]) -> Scan:
+        """Brings a scan into memory from its values, which were read while it was not."""
+        name, header = entry.name, self.header(entry.name)
         if not (scan := self.in_memory(header.id)):
             keys = ScanKeys(header.id)
             settings = msgspec.msgpack.decode(values[keys.settings], type=ScanSettings)
             scan = Scan(name, header, settings, keys.records_in(values), _decoded(values.get(keys.origin), Origin))
-            scan.folded, scan.search = keys.summary in values, _decoded(values.get(keys.search), CenterSearch)
+            scan.folded = header.ended and header.summary is not None
+            scan.search = _decoded(values.get(keys.search), CenterSearch)
             scan.use_found_center()
+            self._entry_of[scan] = entry
             self._file(scan)
-            if header.phase == "stalled" and not scan.unsaved:  # Its last frames came while nobody led.
-                self.change_phase(scan, "active")
+            if header.phase == "stalled":
+                if not scan.unsaved or (header.summary and len(scan.records) > header.summary.saved_frames):
+                    self.change_phase(scan, "active")
+                elif not header.summary:
+                    self.change_header(scan)
         return scan
 
     def accept(self, scan: Scan) -> None:
-        keys, scan.header = ScanKeys(scan.id), replace(scan.header, order=self._next_order())
-        self.names[scan.id] = scan.name
-        if scan.origin:
+        """For a name that is not taken."""
+        order = self._next_order()
+        scan.header = replace(scan.header, order=order, number=order)
+        if scan.source:
             self.unsettled_reruns.add(scan.id)
-        frames = {keys.origin: msgspec.msgpack.encode(scan.origin)} if scan.origin else {keys.open: OPEN}
-        self._save_header(scan, put={keys.settings: msgspec.msgpack.encode(scan.settings), **frames})
+            if scan.source.header.manifest:  # A takeover finds all that it needs in the ledger.
+                scan.source.folded = False
+                self.fold(scan.source)
+        frames = {} if scan.origin else {ScanKeys(scan.id).open: OPEN}
+        self._save_header(scan, put=_description(scan) | frames | FORMAT_MARK)
 
     def record_search(self, scan: Scan, search: CenterSearch) -> None:
         scan.search = search
-        self.writes.append(Write({ScanKeys(scan.id).search: msgspec.msgpack.encode(search)}))
+        self.writes.append(Write({ScanKeys(scan.id).search: msgspec.msgpack.encode(search)}, keeps=[scan]))
 
     def change_header(self, scan: Scan, **fields: object) -> None:
         scan.header = replace(scan.header, **fields)
@@ -132,27 +160,51 @@ class Catalog:
     def publish(self, scan: Scan, row: int, record: Record) -> None:
         place, record = slot("slices", row), replace(record, seq=len(scan.publications) + 1)
         scan.remember(place, record)
-        put = {ScanKeys(scan.id).records + place: msgspec.msgpack.encode(record)}
         if scan.unpublished:
-            self.writes.append(Write(put))
+            self.save_records(scan, [place])
         else:
-            self.change_phase(scan, "complete", put)
+            self.change_phase(scan, "complete", {ScanKeys(scan.id).records + place: msgspec.msgpack.encode(record)})
+
+    def save_records(self, scan: Scan, slots: Iterable[str]) -> None:
+        """For a scan that is not folded yet."""
+        if self._loaded.get(scan.id) is scan:
+            prefix = ScanKeys(scan.id).records
+            for place in slots:
+                self.writes.append(Write({prefix + place: msgspec.msgpack.encode(scan.records[place])}, keeps=[scan]))
 
     def change_phase(self, scan: Scan, phase: Phase, put: Mapping[str, bytes] = {}) -> None:
         """A scan that turns active again queues behind all others."""
+        if phase == "deleted":
+            return self.delete(self._entry_of[scan])
         order = self._next_order() if phase == "active" else scan.header.order
-        scan.header, keys = replace(scan.header, phase=phase, order=order), ScanKeys(scan.id)
-        gone = [keys.everything] if phase == "deleted" else [keys.open] if scan.header.ended else []
-        self._save_header(scan, put, gone)
+        scan.header = replace(scan.header, phase=phase, order=order)
+        return self._save_header(scan, put, [ScanKeys(scan.id).open] if scan.header.ended else [])
+
+    def delete(self, entry: Entry) -> None:
+        """The scan need not be in memory, nor its manifest in reach."""
+        before, scan_id = entry.header, entry.header.id
+        entry.header = replace(before, phase="deleted", manifest=None, summary=None)
+        put, gone = self.indexes.change(entry.name, before, entry.header)
+        self.writes.append(Write(put, [*gone, ScanKeys(scan_id).everything], [entry]))
+        self.open.pop(scan_id, None)
+        self._idle.pop(scan_id, None)
+        if scan := self._loaded.pop(scan_id, None):
+            scan.header = entry.header
 
     def fold(self, scan: Scan) -> None:
-        """For a scan that has ended, and whose records are all known."""
-        if not scan.folded and self.headers[scan.name].phase != "deleted":
-            keys, scan.folded = ScanKeys(scan.id), True
-            summary = msgspec.msgpack.encode(scan.status(listing_frames=False))
-            self._save_header(
-                scan, {keys.manifest: encode_manifest(scan.records), keys.summary: summary}, [keys.records]
-            )
+        """For a scan that has ended, and whose records are all known. Its values are in the ledger afterwards."""
+        if not scan.folded and scan.header.phase != "deleted":
+            scan.header, scan.folded = replace(scan.header, manifest=None), True
+            self._save_header(scan, folded_values(scan), [ScanKeys(scan.id).records])
+
+    def may_move_out(self, scan: Scan) -> bool:
+        """Whether its values are in the ledger, and need not stay there."""
+        return scan.folded and scan.header.phase != "deleted" and not scan.header.manifest and not self.users_of(scan)
+
+    def moved_out(self, scan: Scan, manifest: Record) -> None:
+        """That blob is safe, and holds the scan's present `folded_values`."""
+        scan.header = replace(scan.header, manifest=manifest)
+        self._save_header(scan, {}, [ScanKeys(scan.id).everything])
 
     def mark_archived(self, scan: Scan) -> None:
         for place, record in list(scan.records.items()):
@@ -164,34 +216,43 @@ class Catalog:
         (self.draining.add if draining else self.draining.discard)(node)
         self.writes.append(Write({DRAINING_KEY: msgspec.msgpack.encode(self.draining)}))
 
-    def _save_header(self, scan: Scan, put: Mapping[str, bytes], delete_prefixes: list[str] | None = None) -> None:
-        self.headers[scan.name] = scan.header = replace(scan.header, size_bytes=scan.size_bytes, format=FORMAT)
-        header = {HEADERS_PREFIX + scan.name: msgspec.msgpack.encode(scan.header)}
-        self.writes.append(Write({**header, **put}, delete_prefixes or []))
+    def _save_header(self, scan: Scan, put: Mapping[str, bytes], delete_prefixes: Sequence[str] = ()) -> None:
+        summary = scan.status(listing_frames=False) if scan.folded or scan.header.phase == "stalled" else None
+        scan.header = replace(scan.header, size_bytes=scan.size_bytes, format=FORMAT, summary=summary)
+        before = self._entry_of[scan].header if scan in self._entry_of else None
+        entry = self._entry_of[scan] = self.enter(scan.name, scan.header)
+        entry.header = scan.header
+        indexed, gone = self.indexes.change(scan.name, before, scan.header)
+        self.writes.append(Write({**indexed, **put}, [*gone, *delete_prefixes], [scan]))
         self._file(scan)
 
     def _file(self, scan: Scan) -> None:
         self.open.pop(scan.id, None)
-        self._ended.pop(scan.id, None)
+        self._idle.pop(scan.id, None)
         self._loaded[scan.id] = scan
-        self.ever_in_memory.add(scan.id)
-        if scan.header.phase == "deleted":
-            del self._loaded[scan.id]
-        elif not scan.header.ended:
-            self.open[scan.id] = scan
-        else:
-            self._ended[scan.id] = scan
-            records = sum(map(_records, self._ended.values()))
-            while records > _ENDED_RECORDS_IN_MEMORY:
-                records -= _records(self._ended.popitem(last=False)[1])
+        (self.open if scan.header.phase == "active" else self._idle)[scan.id] = scan
+        records = sum(map(_records, self._idle.values()))
+        while records > _IDLE_RECORDS_IN_MEMORY or len(self._idle) > _IDLE_SCANS_IN_MEMORY:
+            records -= _records(self._idle.popitem(last=False)[1])
 
     def _next_order(self) -> int:
         self._last_order += 1
         return self._last_order
 
 
+def folded_values(scan: Scan) -> dict[str, bytes]:
+    """All that `Catalog.load` needs of a folded scan."""
+    return _description(scan) | {ScanKeys(scan.id).manifest: encode_manifest(scan.records)}
+
+
+def _description(scan: Scan) -> dict[str, bytes]:
+    keys = ScanKeys(scan.id)
+    parts = {keys.settings: scan.declared, keys.origin: scan.origin, keys.search: scan.search}
+    return {key: msgspec.msgpack.encode(part) for key, part in parts.items() if part}
+
+
 def _records(scan: Scan) -> int:
-    return max(_LEAST_RECORDS, scan.settings.frames + scan.settings.rows)
+    return scan.settings.frames + scan.settings.rows
 
 
 def _decoded(value: bytes | None, kind: type[T]) -> T | None:
@@ -202,11 +263,14 @@ def take_batch(writes: deque[Write], max_puts: int = 500, max_bytes: int = 1_000
     """Merges the oldest writes into one with the same effect."""
     batch, size_bytes = Write({}), 0
     while writes and len(batch.put) + len(batch.delete_prefixes) < max_puts and size_bytes < max_bytes:
+        if any(key.startswith(tuple(batch.delete_prefixes)) for key in writes[0].put):
+            break  # One transaction cannot put a key that it deletes.
         write = writes.popleft()
         if write.delete_prefixes:
             for key in [key for key in batch.put if key.startswith(tuple(write.delete_prefixes))]:
                 del batch.put[key]
         batch.put.update(write.put)
         batch.delete_prefixes.extend(write.delete_prefixes)
+        batch.keeps.extend(write.keeps)
         size_bytes += sum(map(len, write.put.values()))
     return batch

@@ -12,7 +12,7 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from slicefarm.coordinator.core.admitting.admission import Admission
-from slicefarm.coordinator.core.catalog import Catalog
+from slicefarm.coordinator.core.catalog import Catalog, Entry
 from slicefarm.coordinator.core.fleet import Fleet, Worker
 from slicefarm.coordinator.core.leases import blockage
 from slicefarm.coordinator.core.leases.dealing import note_publication
@@ -99,8 +99,14 @@ class Farm:
             self.catalog.change_phase(scan, "cancelled")
             self._release(scan)
 
-    def scan_deleted(self, scan: Scan) -> None:
-        if users := [other.name for other in self.catalog.open.values() if other.source is scan]:
+    def scan_deleted(self, scan: Scan | Entry) -> None:
+        """An entry stands for a scan that is not in memory."""
+        if isinstance(scan, Entry):
+            self.catalog.delete(scan)
+            self.audits.add(scan.header.id)
+            self.notes.add("scan_deleted", f"Scan {scan.name!r} is deleted.", scan=scan.name)
+            return
+        if users := [other.name for other in self.catalog.users_of(scan)]:
             detail = f"The frames of {scan.name!r} are in use by {', '.join(users)}. Cancel those first, or wait."
             raise Problem(409, "in_use", detail)
         self.catalog.change_phase(scan, "deleted")
@@ -164,11 +170,13 @@ class Farm:
         for scan_id in report.to_repair:
             self.audits.add(scan_id, repair=True)
         for scan_id in report.to_tidy:
-            if not ((scan := self.catalog.open.get(scan_id)) and scan.header.phase == "active"):
+            if scan_id not in self.catalog.open:
                 self.audits.add(scan_id)  # An active scan gets its audit when it ends or stalls.
         for scan_id, slot, record in report.saved:
             if scan := self.catalog.in_memory(scan_id):
                 self.frames_seen(scan, {slot: record})
+            else:
+                self.catalog.to_load.add(scan_id)
 
     def worker_reported(self, report: WorkerReport) -> Worker:
         return self._leasing.renew(report)
@@ -213,6 +221,10 @@ class Farm:
             return replace(status, warnings=[warning, *status.warnings])
         return replace(status, time_left_s=self.admission.time_left_s(scan, self._moving_scans()))
 
+    def stored_status(self, header: Header) -> ScanStatus | None:
+        """Without its missing frames. None if the scan itself must be asked."""
+        return None if self.catalog.in_memory(header.id) else header.summary
+
     def cluster_status(self, leader: str) -> ClusterStatus:
         names = {scan_id: scan.name for scan_id, scan in self.catalog.open.items()}
         nodes = self.fleet.worker_statuses(names), self.fleet.store_statuses()
@@ -241,7 +253,8 @@ class Farm:
             raise unavailable("This coordinator has just taken over.")
         try:
             stored_bytes, unix_s = self.catalog.stored_bytes(), scan.header.accepted_at or 0
-            overtaken = self.admission.admit(scan, self._moving_scans(), stored_bytes, unix_s)
+            stalled = self.catalog.indexes.count("stalled", scan.group)
+            overtaken = self.admission.admit(scan, self._moving_scans(), stored_bytes, unix_s, stalled)
         except Problem as refusal:
             self.notes.add("scan_refused", f"Scan {scan.name!r} is refused. {refusal}", scan=scan.name, **refusal.extra)
             self.counters["refused_scans"] += 1
@@ -294,6 +307,8 @@ class Farm:
     def _release(self, scan: Scan) -> None:
         """The scan is no longer active."""
         self._leasing.revoke(scan)
+        if scan.source:
+            self.audits.add(scan.source.id)  # Its values may leave the ledger again.
         scan.previews, scan.source = Previews(), None
         self.changed.update([scan.id, *((scan.id, row) for row in scan.unpublished)])
         self.audits.add(scan.id)

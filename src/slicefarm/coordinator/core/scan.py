@@ -11,7 +11,7 @@ from slicefarm.engine import geometry_warnings
 from slicefarm.model.api import Publication, ScanState, ScanStatus
 from slicefarm.model.messages import Task
 from slicefarm.model.recipe import SOFTWARE, CenterSearch, Flaws, Origin, Recipe, warnings_about
-from slicefarm.model.records import Header, Record, inputs_digest
+from slicefarm.model.records import MANIFEST_SLOT, Header, Record, inputs_digest
 from slicefarm.model.scan import BLOCK_ROWS, FRAME_KINDS, FrameKind, ScanSettings, group_of, slot
 
 
@@ -48,7 +48,7 @@ class Scan:
         self.flaws = Flaws()
         self.records: dict[str, Record] = {}
         self.folded = False
-        """The ledger holds these very records as a manifest."""
+        """These very records are in its manifest."""
         self.unsaved = {} if origin else {frame: position for position, frame in enumerate(settings.frame_slots())}
         self.feed: list[tuple[int, Record]] = []
         """Frames by position, in the order heard of. Workers follow it with a cursor."""
@@ -88,6 +88,11 @@ class Scan:
         frames = 0 if self.origin else settings.frames - ended * len(self.unsaved)
         slices = len(self.publications) if ended else settings.rows
         return frames * settings.frame_bytes + slices * settings.packed_slice_bytes
+
+    @property
+    def blobs(self) -> dict[str, Record]:
+        """A copy of its records, with that of its manifest if that is a blob."""
+        return self.records | ({MANIFEST_SLOT: self.header.manifest} if self.header.manifest else {})
 
     @property
     def blob_bytes(self) -> int:

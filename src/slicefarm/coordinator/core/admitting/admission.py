@@ -26,6 +26,8 @@ from slicefarm.model.errors import Problem
 from slicefarm.model.scan import BLOCK_ROWS, MAX_DEADLINE_S, USUAL_DEADLINE_S, group_of
 
 MAX_ACTIVE_SCANS = 200
+MAX_STALLED_SCANS = 1000
+"""Of one group. Their settings and records stay in the ledger."""
 _REFUSALS_KEPT = 200
 _WAITING_S = 120.0
 """A group counts as waiting for this long after it was refused for lack of room."""
@@ -50,14 +52,21 @@ class Admission:
     def refusals(self) -> list[Refusal]:
         return [refused.refusal for refused in reversed(self._refused.values())]
 
-    def admit(self, scan: Scan, earlier: list[Scan], stored_bytes: Mapping[str, float], unix_s: float) -> list[Scan]:
+    def admit(
+        self, scan: Scan, earlier: list[Scan], stored_bytes: Mapping[str, float], unix_s: float, stalled: int
+    ) -> list[Scan]:
         """Returns the earlier scans that must go behind this one, or raises a 429 that names what is short.
 
-        `stored_bytes` is by group, reservations included.
+        `stored_bytes` is by group, reservations included. `stalled` counts the stalled scans of its group.
         """
         self._refused.pop(scan.name, None)
         try:
             check_geometry(scan.settings)
+            if stalled >= MAX_STALLED_SCANS and not scan.origin:
+                detail = (
+                    f"Group {scan.group!r} has {stalled} stalled scans. Cancel or delete those that were abandoned."
+                )
+                raise _refusal("scans", detail, idle=False)
             overtaken = self._check(scan, earlier, stored_bytes)
         except Problem as problem:
             waiting = problem.extra.get("waiting_may_help", False) and problem.extra["resource"] != "share"

@@ -26,16 +26,19 @@ class Audits:
     def __init__(self) -> None:
         self.sweep_due = True
         """Stores came or went, so every scan needs a turn."""
+        self.sweeping = False
+        """Some scans are still to be queued."""
         self._waiting: dict[str, _Turn] = {}
         self._running: dict[str, _Turn] = {}
 
     @property
     def pending(self) -> int:
-        return len(self._waiting) + len(self._running) + self.sweep_due
+        return len(self._waiting) + len(self._running) + (self.sweep_due or self.sweeping)
 
     @property
     def repairs_pending(self) -> int:
-        return sum(turn.repair for turn in [*self._waiting.values(), *self._running.values()]) + self.sweep_due
+        turns = [*self._waiting.values(), *self._running.values()]
+        return sum(turn.repair for turn in turns) + (self.sweep_due or self.sweeping)
 
     def add(self, scan_id: str, repair: bool = False, not_before_s: float = 0, routine: bool = False) -> None:
         """A scan that is waiting keeps its place. One that is being audited gets another turn."""

@@ -1,0 +1,63 @@
+"""An ended scan's ledger values as one blob: its settings, its recipe and the digest and holders of every record."""
+
+import random
+import zlib
+from collections.abc import Mapping
+
+import msgspec
+
+from slicefarm.blobs.client import Stores
+from slicefarm.blobs.format import DamagedError, check_block, pack_frame, unpack_block
+from slicefarm.blobs.parcels import Parcel
+from slicefarm.blobs.protocol import BandRequest
+from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.records import MANIFEST_SLOT, Record, blob_name, digest_of
+from slicefarm.net.hedging import Hedger
+
+MANIFEST_MISSING = "manifest_missing"
+_USUAL_BYTES = 100_000
+
+
+def pack_manifest(values: Mapping[str, bytes]) -> tuple[str, Parcel]:
+    """Its digest, and the blob."""
+    payload = zlib.compress(msgspec.msgpack.encode(values), 1)
+    name = blob_name(MANIFEST_SLOT, digest := digest_of(payload))
+    return digest, Parcel.of({name: pack_frame(name, payload, len(payload), 1)})
+
+
+class ManifestReader:
+    def __init__(self, stores: Stores) -> None:
+        self._stores = stores
+        self._from_disks, self._from_archive = Hedger(), Hedger()
+
+    async def read(self, scan_id: str, manifest: Record, running: list[str] | None = None) -> dict[str, bytes]:
+        """Raises a 503, whose code is `MANIFEST_MISSING` if every store that is `running` says that it has no copy."""
+        stores, lacking = self._stores.in_zone("tier") if running is None else running, set[str]()
+        name = blob_name(MANIFEST_SLOT, manifest.digest)
+        hedger = self._from_disks if manifest.holders else self._from_archive
+
+        async def read_from(store: str) -> dict[str, bytes]:
+            (band,) = await self._stores.read_bands(store, BandRequest(scan_id, [name], 0, 1), _USUAL_BYTES)
+            if band:
+                return _unpacked(name, memoryview(band[0]))
+            lacking.add(store)
+            raise unavailable(f"{store} has no sound copy.")
+
+        # Repair may have made a copy that the header does not know of yet, so the others are asked last.
+        order = sorted(stores, key=lambda s: (s not in manifest.holders, hedger.suspects(s), random.random()))
+        try:
+            return next(iter((await hedger.ask(order, read_from, _USUAL_BYTES)).values()))
+        except Problem as problem:
+            place = f"on {' or '.join(manifest.holders)}" if manifest.holders else "in the archive. Check archive_dir"
+            detail = f"This scan's manifest, which lists its frames and slices, cannot be read {place}. {problem}"
+            raise Problem(
+                503, MANIFEST_MISSING if stores and lacking == set(stores) else problem.code, detail
+            ) from None
+
+
+def _unpacked(name: str, block: memoryview) -> dict[str, bytes]:
+    try:
+        check_block(name, 0, block)
+    except DamagedError as error:
+        raise unavailable(f"Damaged on the way: {error}.") from error
+    return msgspec.msgpack.decode(zlib.decompress(unpack_block(block)), type=dict[str, bytes])

@@ -1,0 +1,85 @@
+"""The ledger's indexes and totals, which spare a leader from reading every header. See `model.records`."""
+
+from collections import defaultdict
+from collections.abc import Mapping
+from typing import TypeVar
+
+import msgspec
+
+from slicefarm.model.records import (
+    ACTIVE_PREFIX,
+    ENDED_PREFIX,
+    HEADERS_PREFIX,
+    NAMES_PREFIX,
+    NUMBERS_A_PAGE,
+    STALLED_PREFIX,
+    TOTALS_PREFIX,
+    Header,
+    Phase,
+    Totals,
+    list_prefix,
+)
+from slicefarm.model.scan import group_of
+
+T = TypeVar("T")
+
+
+class Indexes:
+    def __init__(self, values: Mapping[str, bytes]) -> None:
+        self.totals = {
+            key.removeprefix(TOTALS_PREFIX): msgspec.msgpack.decode(value, type=Totals)
+            for key, value in values.items()
+            if key.startswith(TOTALS_PREFIX)
+        }
+        """By group."""
+
+    def change(self, name: str, before: Header | None, after: Header) -> tuple[dict[str, bytes], list[str]]:
+        """What to put and which prefixes to delete, so that `after` is the scan's header."""
+        group = group_of(name)
+        totals = self.totals.setdefault(group, Totals())
+        old, new = _keys(name, before) if before else {}, _keys(name, after)
+        if before:
+            _count(totals, before, -1)
+        _count(totals, after, 1)
+        totals.last_order = max(totals.last_order, after.order)
+        put = {key: value for key, value in new.items() if old.get(key) != value}
+        return put | {TOTALS_PREFIX + group: msgspec.msgpack.encode(totals)}, sorted(old.keys() - new.keys())
+
+    def count(self, phase: Phase, group: str | None = None) -> int:
+        return sum(totals.phases.get(phase, 0) for totals in self._of(group))
+
+    def pages(self, group: str | None) -> list[tuple[int, int]]:
+        """Each page of the list with how many scans it has, the newest first."""
+        counts: defaultdict[int, int] = defaultdict(int)
+        for totals in self._of(group):
+            for page, count in totals.pages.items():
+                counts[page] += count
+        return sorted(counts.items(), reverse=True)
+
+    def _of(self, group: str | None) -> list[Totals]:
+        return [totals for each, totals in self.totals.items() if group in (None, each)]
+
+
+def _keys(name: str, header: Header) -> dict[str, bytes]:
+    """No key that is ever deleted is the beginning of another."""
+    encoded = msgspec.msgpack.encode(header)
+    keys = {HEADERS_PREFIX + name: encoded, NAMES_PREFIX + header.id: name.encode()}
+    if header.phase != "deleted":
+        keys[f"{list_prefix(header.number // NUMBERS_A_PAGE, group_of(name))}{header.number:012x}"] = name.encode()
+        if not header.manifest:
+            index = ENDED_PREFIX if header.ended else ACTIVE_PREFIX if header.phase == "active" else STALLED_PREFIX
+            keys[f"{index}{name}/"] = encoded
+    return keys
+
+
+def _count(totals: Totals, header: Header, sign: int) -> None:
+    _add(totals.phases, header.phase, sign)
+    if header.phase != "deleted":
+        totals.size_bytes += sign * round(header.size_bytes)
+        _add(totals.pages, header.number // NUMBERS_A_PAGE, sign)
+
+
+def _add(counts: dict[T, int], key: T, change: int) -> None:
+    counts[key] = counts.get(key, 0) + change
+    if not counts[key]:
+        del counts[key]

@@ -1,0 +1,57 @@
+"""Bringing a ledger of format 1 or 2 to format 3, before its first leader serves.
+
+This builds the indexes. Audits move the scans' values to blobs afterwards. The format is marked last, and until then a
+new leader starts over. Earlier releases refuse the ledger from the first write on, since that has a header of format 3.
+"""
+
+import asyncio
+import logging
+from collections import deque
+from collections.abc import Awaitable
+from typing import TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from slicefarm.coordinator.core.catalog import FORMAT_MARK, Write, take_batch
+from slicefarm.coordinator.core.indexes import Indexes
+from slicefarm.coordinator.history import read_keys
+from slicefarm.coordinator.leadership import Fence
+from slicefarm.ledger.client import Ledger
+from slicefarm.model.api import ScanStatus
+from slicefarm.model.records import FORMAT, HEADERS_PREFIX, ScanKeys, headers_in
+
+T = TypeVar("T")
+log = logging.getLogger(__name__)
+
+_BEAT_S = 0.3
+_SCANS_A_STEP = 500
+
+
+async def build_indexes(ledger: Ledger, fence: Fence) -> None:
+    headers = list(headers_in(await _keeping_the_lead(fence, ledger.read_prefix(HEADERS_PREFIX))).items())
+    log.info("Indexing %d scans for format %d.", len(headers), FORMAT, extra={"event": "migrating"})
+    indexes, writes = Indexes({}), deque[Write]()
+    for first in range(0, len(headers), _SCANS_A_STEP):
+        some = headers[first : first + _SCANS_A_STEP]
+        summaries = await _keeping_the_lead(fence, read_keys(ledger, [ScanKeys(h.id).summary for _, h in some]))
+        for name, header in some:
+            stored = summaries.get(ScanKeys(header.id).summary)
+            summary = (
+                replace(msgspec.msgpack.decode(stored, type=ScanStatus), archive=header.archive) if stored else None
+            )
+            indexed = replace(header, format=FORMAT, number=header.order, summary=summary)
+            writes.append(Write(*indexes.change(name, None, indexed)))
+        while writes:
+            await fence.commit(take_batch(writes))
+    await fence.commit(Write(FORMAT_MARK))
+
+
+async def _keeping_the_lead(fence: Fence, reading: Awaitable[T]) -> T:
+    task = asyncio.ensure_future(reading)
+    try:
+        while not (await asyncio.wait([task], timeout=_BEAT_S))[0]:
+            await fence.commit(Write({}))
+        return task.result()
+    finally:
+        task.cancel()

@@ -103,7 +103,7 @@ def test_a_lost_archive_is_named_to_readers_and_can_be_replaced_once_its_scans_a
     with up(folder, *SMALL) as (farm, _):
         reply = farm.http.get(f"{farm.endpoints[0]}{scan_path(scan.name)}/slices/0")
         assert reply.status_code == 503
-        assert "archive cannot be read (No such file or directory)" in reply.text
+        assert "archive cannot be read (it is missing or damaged). Check archive_dir." in reply.text
         assert farm.ask("DELETE", scan_path(scan.name)).ok
     leave_archived(folder, tmp_path / "new")
 

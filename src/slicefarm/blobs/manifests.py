@@ -48,11 +48,12 @@ class ManifestReader:
         try:
             return next(iter((await hedger.ask(order, read_from, _USUAL_BYTES)).values()))
         except Problem as problem:
-            place = f"on {' or '.join(manifest.holders)}" if manifest.holders else "in the archive. Check archive_dir"
-            detail = f"This scan's manifest, which lists its frames and slices, cannot be read {place}. {problem}"
-            raise Problem(
-                503, MANIFEST_MISSING if stores and lacking == set(stores) else problem.code, detail
-            ) from None
+            missing = bool(stores) and lacking == set(stores)
+            place = f"on {' and '.join(manifest.holders)}" if manifest.holders else "in the archive"
+            cause = "it is missing or damaged" if missing else problem.detail.rstrip(".")
+            remedy = "Bring back one of those stores" if manifest.holders else "Check archive_dir"
+            detail = f"The scan's manifest {place} cannot be read ({cause}). {remedy}."
+            raise Problem(503, MANIFEST_MISSING if missing else problem.code, detail) from None
 
 
 def _unpacked(name: str, block: memoryview) -> dict[str, bytes]:

@@ -9,6 +9,7 @@ from slicefarm.model.errors import Problem
 from slicefarm.sources.files.angle_text import MAX_BYTES, parse_angles, read_angles
 
 ANGLES = [-1.5, 0, 1.5, 3]
+LOG = list(enumerate(ANGLES))
 
 
 @pytest.mark.parametrize(
@@ -40,6 +41,14 @@ ANGLES = [-1.5, 0, 1.5, 3]
         ('file,angle_deg,note\na,"-1,5",\nb,0,"so, so"\nc,"1,5",\nd,3,\n', "deg"),
         ("frame,angle,time\n,deg,s\n1,-1.5,7\n2,0,9\n3,1.5,12\n4,3,13\n", "deg"),
         ("\uff0d\uff11\uff0e\uff15\n0\n1.5\n3\n", ""),
+        ("n,angle,note\n0,-1.5,start of the scan\n1,0,ok\n2,1.5,ok\n3,3,ok\n", ""),
+        ("0 -1.5 the first of 4\n1 0\n2 1.5\n3 3\n", ""),
+        ("-1.5\n0\nthe beam was refilled here\n1.5\n3\n", ""),
+        (",0\n0,-1.5\n1,0\n2,1.5\n3,3\n", ""),
+        ("start angle: 7\n" + "".join(f"[10:15:0{k}] image {k} theta = {a} deg I0=9{k}\n" for k, a in LOG), "deg"),
+        ("".join(f"10:15,Projection,{k},angle: {a},monitor: 5{k}\n" for k, a in LOG), ""),
+        ("".join(f"Nr: {k}; Rotation (rad): {a}; I: 7\n".replace(".", ",") for k, a in LOG), "rad"),
+        ("".join(f'{{"frame": {k}, "angle": {a}}}\n' for k, a in LOG), ""),
         ("sep=;\nframe;rotation\n1;-1.5\n2;0\n3;1.5\n4;3\n", ""),
     ],
 )
@@ -71,15 +80,17 @@ def test_whole_numbers_beside_commas_and_counters(text, angles):
         ("0\n1\n2\n3\n4\n5\nTotal\n", "Line 7"),
         ("[0. 1. ... 179.]", "'...'"),
         ("n,angle\n0,0.5\n1,\n2,1.5\n3,2\n", "Line 3"),
-        ("0,0.5\n1,x\n2,1.5\n3,2.5\n", "which column"),
+        ("0,0.5\n1,x\n2,1.5\n3,2.5\n", "Line 2 of a.txt has 'x'"),
+        ("0,a.tif\n1,b.tif\n2,c.tif\n", "a counter and no angles"),
+        ("frame,file,angle,note\n0,a_0.tif,,rock\n1,a_1.tif,2,rock\n2,a_2.tif,4,rock\n", "Line 2"),
+        ("time,angle\n7.1,\n7.3,\n7.9,\n", "Line 2"),
+        ("n=0 angle=0\nn=1 angle=\nn=2 angle=4\nn=3 angle=6\n", "Line 2"),
         ("0\n1\n#N/A\n3\n", "Line 3"),
         ("0,0\n1,2\n2,4\n", "either one angle with a decimal comma or a number and an angle"),
-        ("0.0 7.1\n1.5 7.3\n3.0 7.9\n", "which column"),
-        ("angle_set,angle_read\n0,0.1\n5,5.1\n", "several columns of angles"),
         ("angle\nn/a\n1\n2\n3\n", "Line 2"),
         ("(1.5)\n0\n1.5\n3\n", "Line 1"),
         ("n,file,angle\n0,a,about 0\n1,b,2\n2,c,4\n3,d,6\n", "Line 2"),
-        ("index\ttheta\n0\t\n1\t\n2\t\n", "no angles"),
+        ("index\ttheta\n0\t\n1\t\n2\t\n", "Line 2"),
         ("n;angle\n1;0\n2;5\n3;10\nTotal;15\n", "Line 5"),
         ("0 deg\n1 rad\n", "both deg and rad"),
         ("0\x00\n\x001\x00", "UTF-8"),
@@ -88,6 +99,13 @@ def test_whole_numbers_beside_commas_and_counters(text, angles):
 def test_an_ambiguous_or_broken_list_is_refused_with_the_place(text, words):
     with pytest.raises(Problem, match=words):
         parse_angles(text, "a.txt")
+
+
+@pytest.mark.parametrize("text", ["0.0 7.1\n1.5 7.3\n3.0 7.9\n", "angle_set,angle_read\n0,7.1\n1.5,7.3\n3,7.9\n"])
+def test_columns_that_are_equally_likely_are_all_given_with_a_doubt(text):
+    angles = parse_angles(text, "a.txt")
+    assert [one.values.tolist() for one in (angles, *angles.rivals)] == [[0, 1.5, 3], [7.1, 7.3, 7.9]]
+    assert "which column" in angles.doubt
 
 
 def test_a_byte_order_mark_is_no_part_of_the_first_angle_and_a_huge_file_is_refused(tmp_path):

@@ -9,9 +9,11 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from slicefarm.model.errors import Problem
-from slicefarm.sources.files import Choices, tiff_names
-from slicefarm.sources.files.angles import angles_of
+from slicefarm.sources.files import Choices
+from slicefarm.sources.files import names as tiff_names
+from slicefarm.sources.files.angles import Angles
 from slicefarm.sources.files.contents import AngleList, Contents, FrameIds, Rotation
+from slicefarm.sources.files.readings import choose
 from tests.sources.scan_files import PROJECTIONS, Read, dxchange, nxtomo, tiff_folder
 
 
@@ -21,6 +23,11 @@ class Told(Contents):
         self.angles = lambda: None if values is None else AngleList(np.array(values, float), "deg", "theta")
         self.frame_ids = lambda: ids
         self.rotation = lambda: rotation
+
+
+def angles_of(contents, count, choices):
+    readings = Angles(contents, None, np.arange(count), np.ones(count, bool), choices).readings()
+    return choose(readings, lambda candidates: []).degrees
 
 
 @given(
@@ -42,7 +49,7 @@ def test_lost_frames_never_move_the_angle_of_another(planned, lost, flats_after,
     values = {"planned": true, "stored": true[kept], "rotation": None}[told]
     contents = Told(values, FrameIds(ids, others, True), Rotation(0, 4.5, planned))
     try:
-        assert angles_of(contents, None, np.arange(len(kept)), len(kept), Choices()).tolist() == true[kept].tolist()
+        assert angles_of(contents, len(kept), Choices()).tolist() == true[kept].tolist()
     except Problem:
         assert any(place in lost or place + 1 in lost for place in flats_after)
 
@@ -58,7 +65,7 @@ def test_any_angles_and_ids_give_an_angle_for_each_projection_or_a_refusal(value
     contents = Told(values, FrameIds(sorted(ids), others))
     with contextlib.suppress(Problem):
         choices = Choices(angle_range=ends, stopped_early=stopped_early)
-        assert np.isfinite(angles_of(contents, None, np.arange(len(ids)), len(ids), choices)).sum() == len(ids)
+        assert np.isfinite(angles_of(contents, len(ids), choices)).sum() == len(ids)
 
 
 @given(

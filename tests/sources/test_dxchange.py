@@ -78,7 +78,8 @@ def test_the_centre_that_an_earlier_simulate_recorded_is_used(h5):
         ({"theta": np.arange(13) * 15}, "13 angles for 12 projections.*--stopped-early"),
         ({"theta": (ANGLES, "mm")}, "neither degrees nor radians"),
         ({"theta": np.radians(ANGLES)}, "looks like radians.*--angle-units"),
-        ({"theta": (ANGLES, "rad")}, "says radians, but spans 165"),
+        ({"theta": (ANGLES, "rad")}, "says rad, but spans 165"),
+        ({"theta": (np.radians(ANGLES), "deg")}, "says deg, but spans 2.88.*--angle-units"),
     ],
 )
 def test_an_unusable_file_is_refused_with_the_reason(h5, changes, words):
@@ -106,7 +107,6 @@ def test_radians_become_degrees(h5, units):
 def test_angles_without_units_are_degrees_with_a_note_unless_the_user_knows(h5):
     assert "taken as degrees" in Read(dxchange(h5, theta=ANGLES)).notes
     assert Read(dxchange(h5, theta=np.radians(ANGLES)), angle_units="radians").is_the_scan()
-    assert "span only 2.88 degrees" in Read(dxchange(h5, theta=(np.radians(ANGLES), "deg"))).notes
 
 
 def test_unusable_angles_come_from_the_user_or_from_the_rotation_settings(h5, tmp_path):

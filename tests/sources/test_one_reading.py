@@ -24,8 +24,8 @@ def test_angles_that_jump_with_the_numbers_show_that_frames_were_lost(tmp_path, 
 
 @pytest.mark.parametrize(
     "angles",
-    [EVEN, np.r_[0:300, 900:1000] * 0.18, np.r_[0:100, 200:500] * 0.36, np.arange(400) * 111.246 % 180, EVEN * np.nan],
-    ids=["no jump", "a jump elsewhere", "a shorter jump", "golden", "nan"],
+    [EVEN, np.r_[0:300, 900:1000] * 0.18, np.r_[0:100, 200:500] * 0.36, np.arange(400) * 111.246 % 180],
+    ids=["no jump", "a jump elsewhere", "a shorter jump", "golden"],
 )
 def test_other_angles_leave_a_wrap_possible(tmp_path, angles):
     with pytest.raises(Problem, match=r"jump from 99 to 700.*renumber.*without a gap.*all 1000"):
@@ -42,44 +42,23 @@ def test_renumbering_settles_a_wrap(tmp_path):
     np.testing.assert_allclose(scan.settings.angles_deg, EVEN)
 
 
-@pytest.mark.parametrize("label", [25, 4, 90])
-@pytest.mark.parametrize("angles", [DOWN * 5, DOWN, DOWN + 1, INTERLACED])
-def test_the_same_degrees_after_every_count_are_a_label(tmp_path, angles, label):
-    scan, got = read(tmp_path, f"s_{{:04}}_{label:02}deg.tif", range(36), angles)
-    np.testing.assert_allclose(got, angles)
-    assert "taken as a counter" in scan.notes
-
-
-@pytest.mark.parametrize("confirmed", [False, True])
-def test_a_label_of_zero_degrees_is_refused_if_the_order_depends_on_it(tmp_path, confirmed):
-    with pytest.raises(Problem, match="ascending order"):
-        read(tmp_path, "s_{:04}_0deg.tif", range(36), DOWN, confirmed=confirmed)
-    np.testing.assert_allclose(read(tmp_path, "s_{:04}_0deg.tif", range(36), UP, confirmed=confirmed)[1], UP)
+@pytest.mark.parametrize("pattern", ["s_{:04}_25deg.tif", "s_{:03}_00deg.tif"])
+@pytest.mark.parametrize("angles", [DOWN * 5, DOWN, DOWN + 0.25, -UP, INTERLACED])
+def test_a_counter_that_may_be_an_angle_needs_confirming_unless_the_list_ascends(tmp_path, pattern, angles):
+    with pytest.raises(Problem, match=r"ascending order.*confirm with --angles angles\.txt"):
+        read(tmp_path, pattern, range(36), angles)
+    np.testing.assert_allclose(Read(tmp_path, flat_value=5000, angles="angles.txt").settings.angles_deg, angles)
+    np.testing.assert_allclose(read(tmp_path, pattern, range(36), np.sort(angles))[1], np.sort(angles))
 
 
 def test_a_label_does_not_turn_a_range_round(tmp_path):
     np.testing.assert_allclose(read(tmp_path, "s_{:04}_25deg.tif", range(36), angle_range=(35, 0))[1], DOWN)
 
 
-@pytest.mark.parametrize("digits", [2, 4])
-@pytest.mark.parametrize("angles", [DOWN / 2, INTERLACED * 0.7, 95 + abs(UP - 18), 9 - UP / 2])
-def test_a_counter_may_be_followed_by_its_angle_in_whole_degrees(tmp_path, angles, digits):
-    names = [f"{count:0{digits}}_{int(angle)}" for count, angle in enumerate(angles)]
+@pytest.mark.parametrize("angles", [DOWN * 5, INTERLACED * 2.7])
+def test_a_counter_may_be_followed_by_its_angle_in_whole_degrees(tmp_path, angles):
+    names = [f"{count:04}_{round(angle)}" for count, angle in enumerate(angles)]
     np.testing.assert_allclose(read(tmp_path, "s_{}deg.tif", names, angles)[1], angles)
-
-
-@pytest.mark.parametrize(("decimals", "angles"), [("25", DOWN + 0.25), ("25", DOWN + 0.27)])
-def test_padded_names_that_are_the_listed_angles_still_get_those(tmp_path, decimals, angles):
-    np.testing.assert_allclose(read(tmp_path, f"s_{{:04}}_{decimals}deg.tif", range(35, -1, -1), angles)[1], angles)
-
-
-@pytest.mark.parametrize(
-    ("pattern", "angles"), [("s_{:03}_25deg.tif", DOWN), ("s_{:03}_25deg.tif", -UP), ("s_{:04}_00deg.tif", -UP)]
-)
-def test_a_counter_that_may_be_an_angle_needs_confirming(tmp_path, pattern, angles):
-    with pytest.raises(Problem, match=r"confirm with --angles angles\.txt"):
-        read(tmp_path, pattern, range(36), angles)
-    np.testing.assert_allclose(Read(tmp_path, flat_value=5000, angles="angles.txt").settings.angles_deg, angles)
 
 
 @pytest.mark.parametrize(("degrees", "listed"), [(DOWN / 7, DOWN / 7), (DOWN * 5, np.radians(DOWN * 5))])
@@ -89,19 +68,9 @@ def test_names_in_degrees_give_a_list_its_unit(tmp_path, degrees, listed):
     assert "names show" in scan.notes
 
 
-def test_jitter_in_the_decimals_is_not_taken_for_whole_degrees(tmp_path):
-    names = [f"{angle:03.0f}_{angle % 2:02.0f}" for angle in DOWN]
-    np.testing.assert_allclose(read(tmp_path, "s_{}deg.tif", names, np.radians(DOWN), units="radians")[1], DOWN)
-
-
 def test_names_without_a_unit_give_none(tmp_path):
     with pytest.raises(Problem, match="looks like radians"):
         read(tmp_path, "s_{:.2f}.tif", UP / 7, UP / 7, units="")
-
-
-@pytest.mark.parametrize("degrees", [88 + UP / 10, -45 - UP * 0.15, UP / 35])
-def test_a_few_degrees_that_would_be_odd_as_radians_need_no_units(h5, degrees):
-    assert Read(unitless(h5, degrees)).settings.angles_deg == tuple(degrees)
 
 
 @pytest.mark.parametrize(

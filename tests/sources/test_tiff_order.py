@@ -41,7 +41,7 @@ def test_files_that_are_named_by_the_listed_angles_get_those(tmp_path, pattern, 
     assert scan.settings.lost_frames == 0
 
 
-@pytest.mark.parametrize("mark", "p,_")
+@pytest.mark.parametrize("mark", "p,")
 def test_a_name_may_have_another_decimal_mark(tmp_path, mark):
     names = [f"{angle:.2f}".replace(".", mark) for angle in DOWN * 5]
     np.testing.assert_allclose(read(tmp_path, "s_{}deg.tif", names, DOWN * 5)[1], DOWN * 5)

@@ -20,7 +20,7 @@ if TYPE_CHECKING:
 
 _SHAPE, _STREAMING, _PARTS, _ANGLES = "The scan", "Streaming", "Where the frames are", "Angles"
 _SWEEP, _REUSE = "Choosing a centre by eye", "From an earlier scan on the cluster"
-_LOCATOR = "a file, a folder, a 'pattern*.tif', a /dataset of FILE, or OTHER.h5::/dataset"
+_LOCATOR = "a file, a folder, a 'pattern*.tif', a /dataset of FILE, OTHER.h5::/dataset, or frames as 0:4,184:188"
 
 
 def _option(panel: str, metavar: str | None, text: str) -> Any:
@@ -39,7 +39,7 @@ Rows = Annotated[
 PatienceS = Annotated[float, typer.Option(min=0, help="Give up when the cluster is unavailable for this long.")]
 _PixelSize = Annotated[float | None, typer.Option(help="A pixel's size at the sample, to record with the result.")]
 _Entry = Annotated[str | None, _option(_PARTS, "NAME", "Which scan of a NeXus file that holds several.")]
-_Projections = Annotated[str | None, _option(_PARTS, "WHERE", "A /dataset of FILE, or a 'pattern*.tif' in it.")]
+_Projections = Annotated[str | None, _option(_PARTS, "WHERE", "A /dataset or /group of FILE, or a 'pattern*' in it.")]
 _ImageKey = Annotated[str | None, _option(_PARTS, "/DATASET", "Labels its frames: 0 projection, 1 flat, 2 dark.")]
 _Flats = Annotated[str | None, _option(_PARTS, "WHERE", f"Use these flats: {_LOCATOR}.")]
 _Darks = Annotated[str | None, _option(_PARTS, "WHERE", "Use these darks, named as for --flats.")]
@@ -52,6 +52,12 @@ _AngleRange = Annotated[
 _AngleUnits = Annotated[Literal["degrees", "radians"] | None, _option(_ANGLES, None, "Whatever the file says.")]
 _StoppedEarly = Annotated[
     bool, typer.Option("--stopped-early", help="The frames that are missing are the last.", rich_help_panel=_ANGLES)
+]
+_Sinograms = Annotated[
+    bool, typer.Option("--sinograms", help="Each image is one detector row, at every angle.", rich_help_panel=_PARTS)
+]
+_AsStored = Annotated[
+    bool, typer.Option("--as-stored", help="Ignore the flips and the motion that FILE records.", rich_help_panel=_PARTS)
 ]
 
 
@@ -79,6 +85,8 @@ def reconstruct(
     angle_range: _AngleRange = None,
     angle_units: _AngleUnits = None,
     stopped_early: _StoppedEarly = False,
+    sinograms: _Sinograms = False,
+    as_stored: _AsStored = False,
     skip_projections: selecting.SkipProjections = None,
     skip_flats: selecting.SkipFlats = None,
     skip_darks: selecting.SkipDarks = None,
@@ -142,6 +150,8 @@ def submit(
     angle_range: _AngleRange = None,
     angle_units: _AngleUnits = None,
     stopped_early: _StoppedEarly = False,
+    sinograms: _Sinograms = False,
+    as_stored: _AsStored = False,
     skip_projections: selecting.SkipProjections = None,
     skip_flats: selecting.SkipFlats = None,
     skip_darks: selecting.SkipDarks = None,

@@ -1,16 +1,20 @@
-"""What the steps in a list of angles show, whatever their unit."""
+"""What the steps in a list of angles show."""
 
-from collections.abc import Sequence
+import math
 
 import numpy as np
 from numpy.typing import NDArray
 
 Degrees = NDArray[np.float64]
 Indexes = NDArray[np.intp]
+Mask = NDArray[np.bool_]
 
 LARGEST_DEG = 1e6
+TURN_RAD = 6.6
+"""A turn and a little more."""
 _STILL = 0.05
 """A stage that moves by less than this share of a step stands still."""
+_GOLDEN_STEPS_RAD = np.outer([math.pi, 2 * math.pi], ((math.sqrt(5) - 1) / 2) ** np.array([1, 2]))
 
 
 def are_usable(values: Degrees) -> bool:
@@ -24,13 +28,13 @@ def is_even(values: Degrees) -> bool:
         return len(steps) > 1 and bool(np.ptp(steps) < np.abs(steps).min() / 2)
 
 
-def keep_pace(values: Degrees, numbers: Sequence[int]) -> bool:
-    """Whether there is one angle for each frame number, and the stage turned by one step for each count."""
-    if len(values) != len(numbers) or not are_usable(values):
-        return False
-    line = np.polyfit(numbers, values, 1)
-    step = abs(line[0]) * np.diff(numbers).min()
-    return bool(np.abs(np.polyval(line, numbers) - values).max() < step / 2)
+def may_be_radians(values: Degrees) -> bool:
+    """They span at most a turn in radians, or their steps are odd in degrees and would be usual in radians."""
+    span = np.ptp(values)
+    if len(values) < 8 or span < TURN_RAD or _has_round_steps(values):
+        return bool(len(values) >= 8 and span < TURN_RAD)
+    is_golden = np.abs(np.abs(np.diff(values)).mean() - _GOLDEN_STEPS_RAD).min() < 1e-5
+    return bool(span < 45 or is_golden or _has_round_steps(np.degrees(values)))
 
 
 def while_moving(values: Degrees) -> Indexes:
@@ -46,3 +50,8 @@ def while_moving(values: Degrees) -> Indexes:
         if len(stops[-1]) > 1 and steps[stops[-1][0] - 1] > 1.5 * step:
             del stops[-1]
     return np.array([stop[-1] if stop[0] == 0 else stop[0] for stop in stops])
+
+
+def _has_round_steps(degrees: Degrees) -> bool:
+    twentieths = (degrees - degrees[0]) * 20
+    return bool(np.abs(twentieths - np.rint(twentieths)).max() < 0.02)

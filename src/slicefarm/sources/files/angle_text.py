@@ -1,39 +1,31 @@
-"""Lists of angles as people type and save them: a column, a row, or a table with one column of angles."""
+"""Lists of angles as people type and save them: a column, a row, a table, or a log with `angle: 0.75` on each line."""
 
+import csv
 import itertools
 import re
 import unicodedata
-from dataclasses import dataclass
+from collections import Counter
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
 
 from slicefarm.model.errors import invalid
-from slicefarm.sources.files.contents import AngleList, listed, reading
+from slicefarm.sources.files.contents import AngleList, reading
 
 MAX_BYTES = 8 << 20
 
-_SPELLINGS = str.maketrans(
-    dict.fromkeys("\u2212\u2013\u2010\u2011", "-") | dict.fromkeys("º˚", "°") | dict.fromkeys("\ufeff\u200b\x1a")
-)
-_UNIT = r"°|deg(?:rees?|s)?|rad(?:ians?|s)?"
-_NUMBER = re.compile(rf"([-+]?(?:(?:\d+(?:\.\d*)?|\.\d+)(?:e[-+]?\d+)?|nan|inf))\s*({_UNIT})?", re.I)
-_DECIMAL_COMMA = re.compile(rf"([-+]?\d+),(\d+)(?:e[-+]?\d+)?(?:{_UNIT})?", re.I)
-_UNIT_IN_HEADER = re.compile(rf"°|(?<![a-z])(?:{_UNIT}|mrad|grad|gon)(?![a-z])", re.I)
-_ANGLE_WORD = re.compile(r"angle|theta|θ|omega|tilt|(?<![a-z])(?:rot|phi|ang)", re.I)
-_ANGLE_HEADER = re.compile(f"{_ANGLE_WORD.pattern}|{_UNIT_IN_HEADER.pattern}", re.I)
-_COUNTER_HEADER = re.compile(
-    r"(?:(?:index|idx|frame|image|img|proj\w*|number|num|no|nr|id|step|[ink])[ _.]?){0,3}", re.I
-)
-_SPOILT_NUMBER = re.compile(r"\W*\d+(?:[.,]\d+)?\W*|n/?a|#\S+", re.I)
-_SPACE_BEFORE_UNIT = re.compile(rf"(?<=[\d.]) (?=(?:{_UNIT})(?![a-z]))| (?=[(\[]\S*[)\]])", re.I)
+_SPELLINGS = str.maketrans("\u2212\u2013\u2010\u2011º˚", "----°°", "\ufeff\u200b\x1a")
+_UNIT = re.compile(r"°|(?<![a-z])(?:deg(?=s?\b|_|ree)|m?rad(?=s?\b|_|ian)|grad\b|gon\b)", re.I)
+_ANGLE = re.compile(r"angle|theta|θ|omega|tilt|(?<![a-z])(?:rot|phi|ang)", re.I)
+_NUMBER = re.compile(r"([-+]?(?:(?:\d+(?:[.,]\d*)?|\.\d+)(?:e[-+]?\d+)?|nan|inf))\s*(?:°|deg\w*|rad\w*)?", re.I)
+_LABELLED = re.compile(r'\b(\w+(?:[(\[][\w°]+[)\]])?)"?\s*[:=] *"?((?:[^\s,;|"}]|(?<=\d),(?=\d+(?![\w.,:])))*)')
+_COUNTER = re.compile(r"(?:(?:index|idx|frame|image|img|proj\w*|counter|number|num|no|nr|id|[ink])[ _.]?){1,3}", re.I)
+_SLIP = re.compile(r"\W*\d+(?:[.,]\d+)?\W*|n/?a|#\S+", re.I)
 
-
-@dataclass(frozen=True)
-class _Line:
-    number: int
-    text: str
-    is_comment: bool
+_Lines = dict[int, str]
+_Column = tuple[str, str, list[tuple[int, str]]]
+"""Its title, the words that may give its unit, and each cell with the number of its line."""
 
 
 def read_angles(path: Path) -> AngleList:
@@ -48,205 +40,154 @@ def read_angles(path: Path) -> AngleList:
 
 
 def parse_angles(text: str, name: str) -> AngleList:
+    """Each column that may be the angles and is not constant is a candidate. One is clear alone or after a counter."""
     if "\0" in text:
         raise invalid(f"{name} is not UTF-8 text. Save it as plain text or CSV, in UTF-8.")
-    above, body = _header_and_body(_lines(text))
-    if not body:
-        raise invalid(f"{name} has no numbers. It should have one angle on each line.")
-    decimal_comma = _has_decimal_commas(above, body, name)
-    separator = _separator(body, decimal_comma)
-    rows = [_cells(line.text, separator) for line in body]
-    if decimal_comma:
-        rows = [[cell.replace(",", ".") for cell in row] for row in rows]
-    header = _header(above, separator, len(rows[0]))
-    _refuse_totals(rows, body, name)
-    column = _named_column(header, rows, name)
-    if column is None and not _is_one_list(rows):
-        column = _only_candidate(rows, body, name)
-    cells = [
-        (line, cell)
-        for line, row in zip(body, rows, strict=True)
-        for cell in (row if column is None else row[column : column + 1] or [""])
-    ]
-    values, units = [], set[str]()
-    for line, cell in cells:
-        if not (match := _NUMBER.fullmatch(cell)):
-            raise invalid(f"Line {line.number} of {name} has {cell[:40]!r} where an angle should be.")
-        values.append(float(match[1]))
-        units.add((match[2] or "").lower())
-    described = header[column] if column is not None and column < len(header) else ""
-    if not _UNIT_IN_HEADER.search(described) and (column is None or not described):
-        described = " ".join(line.text for line in above)
-    units = {
-        "rad" if unit.startswith("rad") else unit for unit in units | {*_UNIT_IN_HEADER.findall(described.lower())}
-    }
-    units = {"deg" if unit.startswith(("deg", "°")) else unit for unit in units if unit}
-    if len(units) > 1:
-        raise invalid(f"{name} speaks of both {' and '.join(sorted(units))}. Keep only the angles' own unit.")
-    return AngleList(np.array(values), units.pop() if units else "", name)
+    lines, comments = _lines(text)
+    with reading(name, csv.Error):
+        found = [_parsed(column, name) for column in _labelled(lines) or _table(lines, comments, name)]
+    first, *others = [angles for angles in found if len(set(angles.values)) > 1] or found[:1]
+    doubt = f"Cannot tell which column of {name} has the angles. Add a header line that calls just one 'angle'."
+    if others and (first.values == first.values[0] + np.arange(len(first.values))).all():
+        return replace(others[0], rivals=(*others[1:], first), doubt=doubt if others[1:] else "")
+    return replace(first, rivals=tuple(others), doubt=doubt if others else "")
 
 
-def _lines(text: str) -> list[_Line]:
-    """Without empty lines, comments at the end of a line, and the brackets of a printed array."""
-    lines = []
+def _lines(text: str) -> tuple[_Lines, _Lines]:
+    """Those with content, and the comments. A unit is joined to what it follows, and an array loses its brackets."""
+    lines, comments = _Lines(), _Lines()
     for number, whole in enumerate(unicodedata.normalize("NFKC", text.translate(_SPELLINGS)).splitlines(), 1):
-        content, *comment = re.split(r"#(?!N/A|[A-Z/0]+[!?])|//|^\s*%", whole, maxsplit=1)
-        is_comment = not content.strip(' \t,;"')
-        kept = _SPACE_BEFORE_UNIT.sub("", "".join(comment) if is_comment else content)
-        kept = re.sub(r"^ *\[+|(?<=[\d.]) *\]+,? *$", "", kept).strip(" ")
-        if kept.strip(' \t,;"[]'):
-            lines.append(_Line(number, kept, is_comment))
-    return lines
+        joined = re.sub(rf"(?i)(?<=[\d.]) (?={_UNIT.pattern})|(?<=[^\W\d]) (?=[(\[][\w°]+[)\]])", "", whole)
+        content, *comment = re.split(r"#(?!N/A|[A-Z/0]+[!?])|//|^\s*%", joined, maxsplit=1)
+        if content.strip(' \t,;"[]'):
+            lines[number] = re.sub(r"^ *\[+|(?<=[\d.]) *\]+,? *$", "", content).strip(" ")
+        elif re.search(r"[\w°]", "".join(comment)):
+            comments[number] = comment[0].strip()
+    return lines, comments
 
 
-def _header_and_body(lines: list[_Line]) -> tuple[list[_Line], list[_Line]]:
-    """Titles and headers are the first lines that have words, unless they look like a typical line.
-
-    A first angle with a slip in it must not pass for a title, since every other angle would move up by one.
-    """
-    content = [line for line in lines if not line.is_comment]
-    typical = content[len(content) * 2 // 3].text if content else ""
-    for index, line in enumerate(content):
-        if _starts_body(line.text, content[index - 1].text if index else "", typical):
-            return [above for above in lines if above.number < line.number], content[index:]
-    return lines, []
+def _labelled(lines: _Lines) -> list[_Column]:
+    """A label counts if over a quarter of the lines have it, unlike a title's `first angle: 0`."""
+    found: dict[str, list[tuple[int, str]]] = {}
+    for number, line in lines.items():
+        for label, cell in _LABELLED.findall(line):
+            found.setdefault(label, []).append((number, cell))
+    common = [(label, label, cells) for label, cells in found.items() if len(cells) > max(2, len(lines) / 4)]
+    return [column for column in common if _ANGLE.search(column[0])]
 
 
-def _starts_body(text: str, before: str, typical: str) -> bool:
-    look, usual = _look(text), _look(typical)
-    if any(look) and (all(look) or look == usual or _look(_with_points(text)) == _look(_with_points(typical))):
-        return True
-    under_header = _ANGLE_HEADER.search(before) and _look(before) == [False] * len(usual)
-    has_number = re.search(r"(?<![\w:/.-])-?\d(?!\d*[-/:]\d)", text)  # But not a date or a time.
-    return bool((under_header and has_number and len(look) <= len(usual) + 1) or _SPOILT_NUMBER.fullmatch(text))
+def _table(lines: _Lines, comments: _Lines, name: str) -> list[_Column]:
+    """The later half of the numbers shows what a usual line looks like. Titles end at the first line that looks so."""
+    numbers = [k for k, line in lines.items() for word in re.split(r"[\s,;|\"']", line) if _NUMBER.fullmatch(word)]
+    if not (later := list(dict.fromkeys(numbers[len(numbers) // 2 :]))):
+        raise invalid(f"{name} has no numbers. It should have one angle on each line.")
+    every = dict(sorted((lines | comments).items()))
+    separator = _separator(every, later, name)
+    rows = {k: _cells(line, separator) for k, line in every.items()}
+    usual = Counter(_look(rows[k]) for k in later).most_common(1)[0][0]
+    start = next(k for k in lines if _is_like(_look(rows[k]), usual))
+    above = [k for k in rows if k < start]
+    # A first angle with a slip in it must not pass for a title.
+    under_header = separator != " " and len(above) > 1 and any(map(_ANGLE.search, rows[above[-2]][1:]))
+    last = lines.get(above[-1], "") if above else ""
+    if last and (any(_look(rows[above[-1]])) if under_header else len(usual) == 1 and _SLIP.fullmatch(last)):
+        start = above.pop()
+    body = {k: rows[k] for k in lines if k >= start and (re.search(r"\d", lines[k]) or " " not in lines[k])}
+    header = _header([rows[k] for k in above], len(usual), separator)
+    about, cells = " ".join(every[k] for k in above), [(k, cell) for k, row in body.items() for cell in row]
+    if len(body) == 1 or (len(usual) > 1 and _reads_on(list(body.values()))) or len(header) == 1:
+        if len(usual) == 1 and _COUNTER.fullmatch(header[0]):
+            raise invalid(f"{name} has numbers only under {header[0]!r}, and no angles.")
+        return [("", about, cells)]
+    for k, row in body.items():
+        if usual[0] and row and row[0] and not _look(row)[0]:
+            raise invalid(f"Line {k} of {name}, {lines[k][:40]!r}, is not a projection's. Remove it.")
+    numeric = [c for c, is_number in enumerate(usual) if is_number and not _COUNTER.fullmatch(header[c])]
+    named = [c for c, title in enumerate(header) if _ANGLE.search(title)]
+    named = named or [c for c, title in enumerate(header) if _UNIT.search(title)]
+    chosen = [c for c in named if c in numeric] or named or numeric
+    if not chosen or (
+        chosen == [0] and not named and all(re.fullmatch(r"\d+", row[0]) for row in body.values() if row)
+    ):
+        raise invalid(f"{name} seems to have a counter and no angles. Add a header line that calls them 'angle'.")
+    return [
+        (header[c] or f"column {c + 1}", header[c] or about, [(k, "".join(row[c : c + 1])) for k, row in body.items()])
+        for c in chosen
+    ]
 
 
-def _header(above: list[_Line], separator: str, width: int) -> list[str]:
-    """The columns' names, with their units if those have a line of their own."""
-    rows = [_cells(line.text, separator) for line in above if re.search(r"[\w°]", line.text)]
-    header = rows[-1] if rows else []
-    is_units = any(map(_UNIT_IN_HEADER.search, header)) and not any(map(_ANGLE_WORD.search, header))
-    if is_units and len(rows) > 1 and len(header) <= len(rows[-2]) == width:
-        header = [" ".join(pair).strip() for pair in itertools.zip_longest(rows[-2], header, fillvalue="")]
-    return [] if separator == " " and len(header) != width else header  # Otherwise the words are a title's.
-
-
-def _refuse_totals(rows: list[list[str]], body: list[_Line], name: str) -> None:
-    if len(rows) > 2 and _numbers(rows[0][:1] + rows[1][:1]) and any(rows[-1][:1]) and not _numbers(rows[-1][:1]):
-        raise invalid(f"Line {body[-1].number} of {name}, {body[-1].text[:40]!r}, is not a projection's. Remove it.")
-
-
-def _with_points(text: str) -> str:
-    return re.sub(r"(?<=\d),(?=\d)", ".", text)
-
-
-def _look(text: str) -> list[bool]:
-    return [bool(_NUMBER.fullmatch(word)) for word in re.findall(r"[^\s,;|\"']+", text)]
-
-
-def _has_decimal_commas(above: list[_Line], body: list[_Line], name: str) -> bool:
-    if any(re.search(r'"[-+]?\d+,\d[^",]*"', line.text) for line in body):
-        return True
-    words = [word for line in body for word in re.findall(r"[^\s;|]+", line.text)]
-    pairs = [_DECIMAL_COMMA.fullmatch(word) for word in words if "," in word]
-    if not pairs or not all(pairs):
-        return False
-    if len(words) > len(body):
-        return True
-    wholes, fractions = zip(*(pair.group(1, 2) for pair in pairs if pair), strict=True)
-    if len(pairs) < len(body) or len(set(fractions)) < 2 or any(re.match("0.", part) for part in fractions):
-        return True
-    counts_up, has_header = _is_counter(list(map(float, wholes))), bool(above) and _is_pair_header(above[-1].text)
-    if counts_up and has_header and _COUNTER_HEADER.fullmatch(_cells(above[-1].text, ",")[0]):
-        return False
-    if has_header or counts_up:
+def _separator(lines: _Lines, later: list[int], name: str) -> str:
+    """A comma separates cells, unless another mark does or it only ever stands as a decimal comma would."""
+    unquoted = " ".join(re.sub(r'"[^"]*"', '""', lines[k]) for k in later)
+    if mark := next((mark for mark in ";\t|" if mark in unquoted), None):
+        return mark
+    words = unquoted.split()
+    pairs = [word.split(",") for word in words if "," in word]
+    if not all(
+        re.fullmatch(r"[-+]?\d+", pair[0]) and "." not in pair[1] and _look(pair) == (True, True) for pair in pairs
+    ):
+        return ","
+    if not len(pairs) == len(words) == len(later) > 1 or any(re.match(r"0\d", second) for _, second in pairs):
+        return " "
+    titles = [line.split(",") for k, line in lines.items() if k < later[0] and re.search("[A-Za-z]{2}", line)]
+    header = titles[-1] if titles and sorted(bool(_ANGLE.search(one)) for one in titles[-1]) == [False, True] else None
+    if header and _COUNTER.fullmatch(header[0].strip('" ')):
+        return ","
+    counts = all(float(after[0]) == float(before[0]) + 1 for before, after in itertools.pairwise(pairs))
+    if len({second for _, second in pairs}) > 1 and (header or counts):
         raise invalid(
-            f"Line {body[1].number} of {name}, {body[1].text[:40]!r}, is either one angle with a decimal comma or a "
+            f"Line {later[0]} of {name}, {lines[later[0]][:40]!r}, is either one angle with a decimal comma or a "
             "number and an angle. Use decimal points, or add a header line such as: number,angle"
         )
-    return True
+    return " "
 
 
-def _is_pair_header(text: str) -> bool:
-    """As in `frame,angle`, but not `Angle, degrees`."""
-    titles = _cells(text, ",")
-    return len(titles) == 2 and sum(bool(_ANGLE_HEADER.search(title)) for title in titles) == 1
+def _cells(line: str, separator: str) -> list[str]:
+    cells = [cell.strip().strip("'") for cell in next(csv.reader([line], delimiter=separator, skipinitialspace=True))]
+    return list(itertools.dropwhile(lambda cell: not cell, reversed(cells)))[::-1]
 
 
-def _separator(body: list[_Line], decimal_comma: bool) -> str:
-    unquoted = "".join(re.sub(r'"[^"]*"', "", line.text) for line in body)
-    quoted_commas = decimal_comma and any('"' in line.text for line in body) and not re.search(r"\d,\d+$", unquoted)
-    candidates = ";\t|" if decimal_comma and not quoted_commas else ";\t|,"
-    return next((mark for mark in candidates if mark in unquoted), " ")
+def _look(cells: list[str]) -> tuple[bool, ...]:
+    return tuple(bool(_NUMBER.fullmatch(cell)) for cell in cells)
 
 
-def _cells(text: str, separator: str) -> list[str]:
-    pieces, cells = text.split('"'), [""]
-    for index, piece in enumerate(pieces):  # Odd pieces are inside quotes.
-        first, *others = [piece] if index % 2 else piece.split(separator)
-        cells[-1] += first
-        cells += others
-    cells = [cell.strip().strip("'") for cell in cells]
-    if separator == " ":
-        return [cell for cell in cells if cell]
-    while cells and not cells[-1]:
-        cells.pop()
-    return cells
+def _is_like(look: tuple[bool, ...], usual: tuple[bool, ...]) -> bool:
+    """A table's row may end in a remark."""
+    return look == usual or (any(look) and all(look)) or (usual[:2] == (True, True) and look[:2] == usual[:2])
 
 
-def _named_column(header: list[str], rows: list[list[str]], name: str) -> int | None:
-    width = max(map(len, rows))
-    if width > len(header) or (width > 1 and _is_ascending_list(rows)):  # What looked like a header is a title.
-        return None
-    named = [column for column, title in enumerate(header) if _ANGLE_WORD.search(title)]
-    named = named or [column for column, title in enumerate(header) if _UNIT_IN_HEADER.search(title)]
-    if width == 1:
-        if header[0] and _COUNTER_HEADER.fullmatch(header[0]):
-            raise invalid(f"{name} has numbers only under {header[0]!r}, and no angles.")
-        return None
-    filled = [column for column in named if any(_numbers(row[column : column + 1]) for row in rows)]
-    if len(filled) > 1:
-        raise invalid(f"{name} has several columns of angles: {listed(header[k] for k in filled)}. Keep only one.")
-    return next(iter(filled or named), None)
+def _header(above: list[list[str]], width: int, separator: str) -> list[str]:
+    """A title for each column, with its unit if those have a line of their own. Titles may be empty."""
+    header = above[-1] if above else []
+    if (
+        len(above) > 1
+        and len(above[-2]) >= width
+        and _UNIT.search(text := " ".join(header))
+        and not _ANGLE.search(text)
+    ):
+        header = [" ".join(pair) for pair in itertools.zip_longest(above[-2], header, fillvalue="")]
+    names_later_column = separator != " " and len(header) > width and any(map(_ANGLE.search, header))
+    return header if len(header) == width or names_later_column else [""] * width
 
 
-def _is_one_list(rows: list[list[str]]) -> bool:
-    return len(rows) == 1 or all(len(row) <= 1 for row in rows) or _is_ascending_list(rows)
-
-
-def _is_ascending_list(rows: list[list[str]]) -> bool:
-    """Several numbers on each line, which read on from line to line in like steps, up or down."""
-    if (values := _numbers([cell for row in rows for cell in row])) is None or len(values) < 3:
-        return False
-    if all(len(row) == 2 for row in rows) and len(rows) > 2 and _is_counter(values[::2]):
-        return False
+def _reads_on(rows: list[list[str]]) -> bool:
+    """Whether the numbers go on from line to line in like steps, up or down, as those of one long list do."""
+    matches = [_NUMBER.fullmatch(cell) for row in rows for cell in row]
+    values = np.array([float(match[1].replace(",", ".")) if match else np.nan for match in matches])
     with np.errstate(all="ignore"):
         steps = np.diff(values) * np.sign(values[-1] - values[0])
-        return bool(steps.min() > 0 and steps.max() < 10 * steps.min())
+        is_counted = len(rows) > 2 and len(rows[0]) == 2 and (np.diff(values[::2]) == 1).all()
+        return bool(len(steps) > 1 and not is_counted and 0 < steps.max() < 10 * steps.min())
 
 
-def _only_candidate(rows: list[list[str]], body: list[_Line], name: str) -> int:
-    """The one column of numbers that is neither constant nor the lines' own numbering."""
-    for line, row in zip(body, rows, strict=True):
-        if len(row) != len(rows[0]):
-            raise invalid(
-                f"Line {line.number} of {name}, {line.text[:40]!r}, has other columns than the first angle's."
-            )
-    columns = {k: values for k, cells in enumerate(zip(*rows, strict=True)) if (values := _numbers(list(cells)))}
-    varying = [column for column, values in columns.items() if len(set(values)) > 1]
-    if len(varying) > 1 and _is_counter(columns[varying[0]]):
-        del varying[0]
-    elif len(varying) == 1 and len(columns) < len(rows[0]) and _is_counter(columns[varying[0]]) and varying == [0]:
-        varying.clear()  # The angles are more likely in a column that has a slip in it.
-    if len(varying) != 1:
-        raise invalid(f"Cannot tell which column of {name} has the angles. Add a header line that calls it 'angle'.")
-    return varying[0]
-
-
-def _numbers(cells: list[str]) -> list[float] | None:
-    matches = [_NUMBER.fullmatch(cell) for cell in cells]
-    return [float(match[1]) for match in matches if match] if all(matches) else None
-
-
-def _is_counter(values: list[float]) -> bool:
-    return values[0].is_integer() and all(value == values[0] + index for index, value in enumerate(values))
+def _parsed(column: _Column, name: str) -> AngleList:
+    title, about, cells = column
+    values = []
+    for number, cell in cells:
+        if not (match := _NUMBER.fullmatch(cell)):
+            raise invalid(f"Line {number} of {name} has {cell[:40]!r} where an angle should be.")
+        values.append(float(match[1].replace(",", ".")))
+    words = " ".join([about, *(cell for _, cell in cells)])
+    if len(units := sorted({unit.lower().replace("°", "deg") for unit in _UNIT.findall(words)})) > 1:
+        raise invalid(f"{name} speaks of both {' and '.join(units)}. Keep only the angles' own unit.")
+    return AngleList(np.array(values), "".join(units), name, title)

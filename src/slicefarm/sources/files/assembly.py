@@ -1,14 +1,16 @@
 """Makes a scan of what a file holds and what the user chose. Every format goes through here."""
 
 import itertools
+import re
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
 import numpy as np
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
+from slicefarm.engine.check import supported_angles
 from slicefarm.model.errors import invalid
 from slicefarm.model.scan import (
     FRAME_KINDS,
@@ -21,11 +23,19 @@ from slicefarm.model.scan import (
     ScanSettings,
 )
 from slicefarm.sources.dxchange import Recorded
-from slicefarm.sources.files.angles import angles_of
+from slicefarm.sources.files.angle_steps import Degrees
+from slicefarm.sources.files.angles import Angles
 from slicefarm.sources.files.choices import Choices
-from slicefarm.sources.files.contents import READERS, AngleList, Contents, Frame, Frames, Stack
-from slicefarm.sources.files.pixels import convert, pixel_type
+from slicefarm.sources.files.contents import READERS, AngleList, Contents, Flips, Frame, Frames, Stack, listed, runs
+from slicefarm.sources.files.pixels import are_unsigned, convert, pixel_type
+from slicefarm.sources.files.readings import choose
+from slicefarm.sources.files.views import viewed
 from slicefarm.sources.source import Pixels
+
+FRAME_RANGES = re.compile(r"[0-9]{0,9}:[0-9]{0,9}(?:, *[0-9]{0,9}:[0-9]{0,9})*")
+"""As in `--flats 0:4,184:188`, which names some of the file's own projections."""
+_JUDGED = 600
+"""This many projections are enough to choose among readings of the angles."""
 
 
 class FileScan:
@@ -62,12 +72,15 @@ class _Level:
 
 
 def assemble(
-    contents: Contents, choices: Choices, angles: AngleList | None, borrowed: Mapping[FrameKind, Frames]
+    contents: Contents, stored: Frames, choices: Choices, angles: AngleList | None, borrowed: Mapping[FrameKind, Frames]
 ) -> FileScan:
-    """`angles` and the `borrowed` flats or darks replace the file's own."""
+    """`stored` are the projections. `angles` and the `borrowed` flats or darks replace the file's own."""
     recorded = contents.recorded()
     own = recorded or Recorded()
-    stored = contents.frames("projections")
+    picked = _picked(choices, len(stored), contents.notes)
+    borrowed = {**borrowed, **{kind: [stored[index] for index in indexes] for kind, indexes in picked.items()}}
+    is_projection = ~np.isin(np.arange(len(stored)), list(itertools.chain(*picked.values())))
+    stored = list(itertools.compress(stored, is_projection))
     if not (present := [index for index, frame in enumerate(stored) if frame]):
         raise invalid(f"{contents.name} has no projections" + (": none was ever written." if stored else "."))
     if len(present) > MAX_ANGLES:
@@ -76,7 +89,10 @@ def assemble(
     if max(first.frame_shape) > MAX_SIDE:
         raise invalid(f"{first.name} has frames of {_size(first)}, but each side can be at most {MAX_SIDE}.")
     written = present if recorded else _without_blanks(stored, present)
-    degrees = angles_of(contents, angles, np.array(written), len(stored), choices)
+    readings = Angles(contents, angles, np.array(written), is_projection, choices).readings()
+    pixel_size_um = _pixel_size_um(contents, choices, own)
+    if not choices.as_stored:
+        contents.refuse_motion(pixel_size_um)
 
     frames: dict[FrameKind, list[Frame]] = {kind: [] for kind in FRAME_KINDS}
     frames["projections"] = [frame for index in written if (frame := stored[index])]
@@ -97,6 +113,8 @@ def assemble(
             raise invalid(
                 f"{frame.stack.name} has {frame.stack.dtype.name} pixels, but {first.name} {first.dtype.name}."
             )
+    flips, unsigned = _flips(contents, choices), are_unsigned(frames, contents.notes)
+    frames = {kind: viewed(some, flips, unsigned) for kind, some in frames.items()}
     flat_value = None if frames["flats"] else _flat_value(contents, choices)
     if not frames["darks"] and "darks" not in choices.reused:
         frames["darks"] = _dark_level(contents, first.frame_shape)
@@ -104,7 +122,7 @@ def assemble(
     settings = ScanSettings(
         rows=first.frame_shape[0],
         columns=first.frame_shape[1],
-        angles_deg=tuple(degrees.tolist()),
+        angles_deg=tuple(np.linspace(0, 90, len(written)).tolist()),  # Until a reading is chosen.
         center=_center(contents, choices),
         flats=len(frames["flats"]),
         flat_value=flat_value,
@@ -113,12 +131,57 @@ def assemble(
         saturation_value=own.saturation_value,
         filter=choices.filter or own.filter,
         remove_rings=own.remove_rings if choices.remove_rings is None else choices.remove_rings,
-        pixel_size_um=_pixel_size_um(contents, choices, own),
-        lost_frames=own.lost_frames + contents.lost_projections,
-        notes=tuple(dict.fromkeys(_printable(note) for note in (*own.notes, *contents.notes)))[:MAX_NOTES],
+        pixel_size_um=pixel_size_um,
+    )
+    reading = choose(readings, lambda candidates: _supported(candidates, settings, frames))
+    lost = np.setdiff1d(np.arange(reading.planned), reading.places)
+    notes = [*own.notes, *contents.notes, *reading.notes]
+    if lost.size:
+        notes.append(
+            f"Incomplete: {len(lost)} of {reading.planned} projections were lost or never taken "
+            f"(counting from 0: {listed(runs(lost))}). The others keep their own angles."
+        )
+    settings = replace(
+        settings,
+        angles_deg=tuple(reading.degrees.tolist()),
+        lost_frames=own.lost_frames + len(lost),
+        notes=tuple(dict.fromkeys(map(_printable, notes)))[:MAX_NOTES],
     )
     replaced = {f"skip_{kind}": () for kind in ("flats", "darks") if getattr(choices, kind) or not frames[kind]}
     return FileScan(settings.selecting(asdict(own) | replaced).selecting(choices.selection), frames)
+
+
+def _picked(choices: Choices, count: int, notes: list[str]) -> dict[FrameKind, list[int]]:
+    """The file's projections that the user calls flats or darks."""
+    picked: dict[FrameKind, list[int]] = {}
+    for kind in ("flats", "darks"):
+        if FRAME_RANGES.fullmatch(text := getattr(choices, kind) or ""):
+            ends = [part.strip().split(":") for part in text.split(",")]
+            ranges = [range(int(first or 0), int(stop or count)) for first, stop in ends]
+            if not all(some and some.stop <= count for some in ranges):
+                raise invalid(f"--{kind} is {text}, but each FIRST:STOP must hold a frame, and be within 0:{count}.")
+            picked[kind] = sorted(set(itertools.chain(*ranges)))
+            notes.append(f"The {kind} are these of the stack's frames, from 0: {listed(runs(picked[kind]))}.")
+    if both := sorted(set(picked.get("flats", ())) & set(picked.get("darks", ()))):
+        raise invalid(f"--flats and --darks both name the frames {listed(runs(both))}.")
+    return picked
+
+
+def _flips(contents: Contents, choices: Choices) -> Flips:
+    flips = Flips() if choices.as_stored else contents.flips()
+    if sides := list(itertools.compress(("upside down", "left to right"), flips)):
+        contents.notes.append(
+            f"The detector is flipped {' and '.join(sides)}, so the frames are flipped back. Rows and the centre are "
+            "counted after that."
+        )
+    return flips
+
+
+def _supported(candidates: list[Degrees], settings: ScanSettings, frames: Mapping[FrameKind, list[Frame]]) -> list[int]:
+    some = slice(None, None, settings.angles // _JUDGED + 1)
+    settings = replace(settings, angles_deg=settings.angles_deg[some], center=None)
+    scan = FileScan(settings, {**frames, "projections": frames["projections"][some]})
+    return supported_angles(settings, scan.read_band, [degrees[some].tolist() for degrees in candidates], scan.packed)
 
 
 def _without_blanks(stored: Frames, present: list[int]) -> list[int]:
@@ -156,7 +219,8 @@ def _flat_value(contents: Contents, choices: Choices) -> float:
     if not (level := contents.level("flats")):
         raise invalid(
             f"{contents.name} has no flats. Say where they are with --flats, or give the counts of the open beam "
-            "with --flat-value (1 if the projections are already normalised)."
+            "with --flat-value (1 if the projections are already normalised). Flats that are among the projections are "
+            "named by ranges of frames, FIRST:STOP, as in --flats 0:4,184:188."
         )
     if not contents.recorded():
         contents.notes.append(f"There are no flats, so the file's flat_field_value of {level:g} stands in for them.")

@@ -29,5 +29,7 @@ class Choices:
     stopped_early: bool = False
     selection: Mapping[str, Any] = field(default_factory=dict)
     """Which frames to use, as `ScanSettings.selecting` takes it."""
+    sinograms: bool = False
+    as_stored: bool = False
     reused: frozenset[FrameKind] = frozenset()
     """Flats or darks that the caller takes from an earlier scan. The file's own are not looked at."""

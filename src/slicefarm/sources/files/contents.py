@@ -18,6 +18,8 @@ from slicefarm.sources.source import Pixels
 READERS = min(8, len(os.sched_getaffinity(0)))
 """How many threads unpack frames."""
 
+AS_STORED = "To use the frames as they are stored all the same, give --as-stored."
+
 _LISTED = 12
 _UNITS_PER_UM = {"nm": 1e3, "um": 1.0, "mm": 1e-3, "cm": 1e-4, "m": 1e-6}
 _PREFIXES = {"nano": "n", "micron": "um", "micro": "u", "μ": "u", "µ": "u", "milli": "m", "centi": "c"}
@@ -54,12 +56,24 @@ Frames = Sequence[Frame | None]
 """None stands for a frame that has a place in the file, but was never written."""
 
 
+class Flips(NamedTuple):
+    """Which sides of a frame are stored in reverse."""
+
+    rows: bool = False
+    columns: bool = False
+
+
 @dataclass(frozen=True)
 class AngleList:
     values: NDArray[np.float64]
     units: str
     """As the file spells them, or empty."""
     name: str
+    column: str = ""
+    rivals: tuple["AngleList", ...] = ()
+    """The other columns of a table that may be the angles."""
+    doubt: str = ""
+    """Why this column is no likelier than they are."""
 
 
 @dataclass(frozen=True)
@@ -79,8 +93,8 @@ class FrameIds:
     others: Sequence[int]
     from_camera: bool = False
     """Then a list of angles in the same file is surely this scan's, however long it is."""
-    may_wrap: bool = False
-    """Their gap is lost frames, or else the counter began after it and went round through zero."""
+    may_wrap_at: int | None = None
+    """The gap before this projection is lost frames, or else the counter began there and went round through zero."""
 
 
 @dataclass(frozen=True)
@@ -89,13 +103,10 @@ class NameField:
 
     values: Sequence[float]
     decimals: int
-    says_degrees: bool
-    leads: bool
-    """Whether the files are in its order."""
-    suffixes: Sequence[int] = ()
-    """If it may also be a counter and then whole degrees, as `0007_25deg` may: those degrees."""
-    counter_digits: int = 0
-    """The fewest digits that such a counter is written with."""
+    is_marked: bool
+    """Whether it is written as no counter is: with decimals, a minus sign or `deg`."""
+    before_degrees: bool
+    """Whether `deg` follows anywhere, as it does the 7 of `0007_25deg`, which may mean 7.25 degrees."""
 
 
 class Contents:
@@ -107,7 +118,6 @@ class Contents:
         """Text files that have been read."""
         self.notes: list[str] = []
         """What has been assumed so far. No note holds a path, so that a copy of the file gives the same settings."""
-        self.lost_projections = 0
 
     def frames(self, kind: FrameKind) -> Frames:
         raise NotImplementedError
@@ -127,6 +137,12 @@ class Contents:
 
     def name_fields(self) -> list[NameField]:
         return []
+
+    def flips(self) -> Flips:
+        return Flips()
+
+    def refuse_motion(self, pixel_um: float | None) -> None:
+        """If the file says that the sample moved, and did not only turn."""
 
     def level(self, kind: FrameKind) -> float | None:
         """The constant that stands in for absent flats or darks."""

@@ -4,15 +4,17 @@ import h5py
 import msgspec
 import numpy as np
 
+from slicefarm.model.errors import invalid
 from slicefarm.model.scan import MAX_ANGLES, FrameKind
 from slicefarm.sources.dxchange import FLAT_VALUE, FRAMES, RECORDED, THETA, Recorded
 from slicefarm.sources.files import hdf5
-from slicefarm.sources.files.contents import AngleList, Contents, FrameIds, Frames, Rotation
+from slicefarm.sources.files.contents import AS_STORED, AngleList, Contents, FrameIds, Frames, Rotation
 from slicefarm.sources.files.hdf5_frames import frames_of
 
 _ROTATION = "/process/acquisition/rotation"
 _LEVELS = {"flats": FLAT_VALUE, "darks": "/process/acquisition/dark_fields/dark_field_value"}
 _SIMULATED_CENTER = "/process/simulate/center"
+_SCAN_TYPE = "/process/acquisition/scan_type"
 _IDS = "/defaults/NDArrayUniqueId"
 _DESTINATIONS = ("/defaults/HDF5FrameLocation", "/defaults/SaveDest")
 _PIXEL_SIZES = (  # The detector's plain pixel_size is the camera's, before the optics.
@@ -68,6 +70,10 @@ class Dxchange(Contents):
             return ids
         self.notes.append(f"{_IDS} does not match the projections, so lost frames cannot be told from it.")
         return None
+
+    def refuse_motion(self, pixel_um: float | None) -> None:
+        if hdf5.text(hdf5.get(self._file, _SCAN_TYPE)).lower() == "helical":
+            raise invalid(f"{_SCAN_TYPE} says that the scan is helical, which cannot be reconstructed. {AS_STORED}")
 
     def level(self, kind: FrameKind) -> float | None:
         return hdf5.number(self._file, _LEVELS[kind])

@@ -4,9 +4,10 @@ import contextlib
 import functools
 import os
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path, PurePosixPath
+from typing import TypeGuard
 
 import h5py
 import hdf5plugin  # noqa: F401  (Importing it registers its filters.)
@@ -30,7 +31,7 @@ class Hdf5Files(contextlib.ExitStack):
         self.unpackers = self.enter_context(ThreadPoolExecutor(READERS))
         # Two, since threads straddle the end of a slab.
         self._slabs = functools.lru_cache(2)(lambda read, frames, rows: read(frames, rows))
-        self._reading_slab = threading.Lock()
+        self._reading_slab = threading.RLock()  # Sinograms may be read from slabs in their turn.
 
     def slab(self, read: Callable[[range, range], np.ndarray], frames: range, rows: range) -> np.ndarray:
         """`read(frames, rows)`. The last results are kept, for all datasets together, so that memory is bounded."""
@@ -57,7 +58,7 @@ def find(group: h5py.Group, name: str) -> h5py.Dataset | None:
                 f"opened. Put that file beside {group.file.filename}."
             )
         return None
-    if not _is_numbers(dataset):
+    if not is_numbers(dataset):
         raise invalid(f"{dataset.name} in {group.file.filename} is not an array of numbers.")
     layout = dataset.id.get_create_plist()
     for code, _, _, label in map(layout.get_filter, range(layout.get_nfilters())):
@@ -80,6 +81,19 @@ def get(group: h5py.Group, name: str) -> h5py.HLObject | None:
     with contextlib.suppress(OSError, *FAILURES):
         return group[name]
     return None
+
+
+def walk(group: h5py.Group, path: str = "") -> Iterator[tuple[str, h5py.Dataset | None]]:
+    """Each dataset under a group by its path, also behind links. None stands for a broken link to another file."""
+    seen, waiting = {group}, [(path.rstrip("/"), group)]
+    for prefix, parent in waiting:
+        for name in parent:
+            child = get(parent, name)
+            if isinstance(child, h5py.Dataset) or (child is None and broken_link(parent, name)):
+                yield f"{prefix}/{name}", child
+            elif isinstance(child, h5py.Group) and child not in seen and prefix.count("/") < _MAX_LINKS:
+                seen.add(child)
+                waiting.append((f"{prefix}/{name}", child))
 
 
 def broken_link(group: h5py.Group, name: str, hops: int = 0) -> h5py.ExternalLink | None:
@@ -126,13 +140,13 @@ def values(dataset: h5py.Dataset) -> np.ndarray:
 
 
 def angle_list(dataset: h5py.Dataset) -> AngleList:
-    return AngleList(values(dataset).astype(np.float64), _units(dataset), dataset.name)
+    return AngleList(values(dataset).astype(np.float64), units(dataset), dataset.name)
 
 
 def number(group: h5py.Group, name: str) -> float | None:
     """Optional fields hold all sorts of things. Anything but one finite number, perhaps repeated, counts as absent."""
     dataset = get(group, name)
-    if dataset is None or not _is_numbers(dataset) or not 0 < dataset.size <= _MAX_LIST:
+    if not is_numbers(dataset) or not 0 < dataset.size <= _MAX_LIST:
         return None
     distinct = np.unique(dataset[()])
     return float(distinct[0]) if len(distinct) == 1 and np.isfinite(distinct[0]) else None
@@ -142,15 +156,15 @@ def pixel_size_um(group: h5py.Group, names: tuple[str, ...], notes: list[str]) -
     """From the first of these fields that has a size."""
     for name in names:
         if size := number(group, name):
-            if (size_um := in_micrometres(size, _units(group[name]))) is None:
+            if (size_um := in_micrometres(size, units(group[name]))) is None:
                 notes.append(f"{name} has no usable size and units. Give --pixel-size-um to record one.")
             return size_um
     return None
 
 
-def _units(dataset: h5py.Dataset) -> str:
+def units(dataset: h5py.Dataset) -> str:
     return text(dataset.attrs.get("units", dataset.attrs.get("unit")))
 
 
-def _is_numbers(node: h5py.HLObject) -> bool:
+def is_numbers(node: h5py.HLObject | None) -> TypeGuard[h5py.Dataset]:
     return isinstance(node, h5py.Dataset) and node.dtype.kind in "buif" and node.shape is not None

@@ -5,6 +5,8 @@ is gone. So both are looked for here before any frame is read.
 """
 
 import math
+import posixpath
+import re
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -20,6 +22,11 @@ from slicefarm.sources.source import Pixels
 SLAB_BYTES = 1 << 28
 MAX_STORED_FRAMES = 200_000
 _MAX_NESTING = 8
+_AXIS_LABELS = [
+    re.compile(r"theta\w*|\w*angles?|rot(ation)?|omega|phi|(frame|projection)s?"),
+    re.compile(r"y|(detector|pixel)_?y|y_\w+|vertical|rows?|slices?"),
+    re.compile(r"x|(detector|pixel)_?x|x_\w+|horizontal|col(umn)?s?"),
+]
 
 
 class DatasetStack:
@@ -159,8 +166,20 @@ def _has_whole_frames(space: h5py.h5s.SpaceID, shape: tuple[int, int]) -> bool:
 
 
 def _axes(dataset: h5py.Dataset) -> tuple[int, ...]:
-    """Where the frame, the row and the column are. DXchange names them, as in `theta:y:x`."""
-    names = [name.partition("_")[0] for name in hdf5.text(dataset.attrs.get("axes")).lower().split(":")]
-    if dataset.ndim == 3 and sorted(names) == ["theta", "x", "y"]:
-        return tuple(map(names.index, ("theta", "y", "x")))
-    return tuple(range(dataset.ndim))
+    """Where the frame, the row and the column are, by the labels of DXchange, of HDF5 itself, of CIL or of NXdata."""
+    if dataset.ndim != 3:
+        return tuple(range(dataset.ndim))
+    attributes = dataset.attrs
+    own = attributes.get("axes"), attributes.get("DIMENSION_LABELS"), [attributes.get(f"dim{k}") for k in range(3)]
+    group = hdf5.get(dataset.file, posixpath.dirname(dataset.name))
+    for labels in (*own, None if group is None else group.attrs.get("axes")):
+        names = re.split("[:,]", ":".join(map(hdf5.text, np.ravel(np.asarray(labels, object)))).lower())
+        frame, row, column = (
+            [k for k, name in enumerate(names) if axis.fullmatch(name.strip())] for axis in _AXIS_LABELS
+        )
+        if len(names) == 3 and len(frame) == 1:
+            # NeXus calls the last two axes x and y, although its files store rows first.
+            if len(row) == len(column) == 1 and any(labels is some for some in own):
+                return frame[0], row[0], column[0]
+            return frame[0], *(axis for axis in range(3) if axis != frame[0])
+    return 0, 1, 2

@@ -10,9 +10,9 @@ from numpy.typing import NDArray
 
 from slicefarm.model.errors import invalid
 from slicefarm.model.scan import FrameKind
-from slicefarm.sources.files import hdf5
+from slicefarm.sources.files import hdf5, nexus_geometry
 from slicefarm.sources.files.choices import Choices
-from slicefarm.sources.files.contents import AngleList, Contents, Frames, listed, runs
+from slicefarm.sources.files.contents import AngleList, Contents, Flips, Frames, listed, runs
 from slicefarm.sources.files.hdf5_frames import DatasetStack, frames_of
 
 _KEYS: dict[FrameKind, int] = {"projections": 0, "flats": 1, "darks": 2}
@@ -77,6 +77,12 @@ class KeyedFrames(Contents):
             self.notes.append(f"Pixels are {across:g} um wide and {down:g} um high. Only the width is recorded.")
         return across
 
+    def flips(self) -> Flips:
+        return nexus_geometry.flips(self._entry, self.notes)
+
+    def refuse_motion(self, pixel_um: float | None) -> None:
+        nexus_geometry.refuse_motion(self._entry, self._keys == _KEYS["projections"], pixel_um, self.notes)
+
     def foreign_center(self) -> float | None:
         return hdf5.number(self._entry, f"{_DETECTOR}/x_rotation_axis_pixel_position")
 
@@ -87,9 +93,6 @@ class KeyedFrames(Contents):
     @functools.cached_property
     def _keys(self) -> NDArray[np.float64]:
         """One for each frame that was planned."""
-        for name in ("x_flipped", "y_flipped"):
-            if hdf5.number(self._entry, f"{_DETECTOR}/{name}"):
-                self.notes.append(f"The detector is {name}. Frames are used as stored, so the volume is mirrored.")
         key = self._dataset(self._choices.image_key, f"{_DETECTOR}/image_key", "data/image_key")
         if key is None:
             self.notes.append("There is no image key, so every frame is taken as a projection.")

@@ -1,12 +1,13 @@
 """Tells a file's format, and follows the flags that name parts of a scan in it or elsewhere.
 
-Such a flag's value is a *locator*: a file or folder, `FILE::/dataset`, a `/dataset` of the scan's own file, or a
-pattern of TIFF names.
+Such a flag's value is a *locator*: a file or folder, `FILE::/dataset`, a `/dataset` of the scan's own file, a
+pattern of the names of TIFF files or datasets, or ranges of the scan's own frames.
 """
 
 import contextlib
+import fnmatch
 from collections.abc import Iterator, Sequence
-from pathlib import Path
+from pathlib import Path, PurePath
 
 import h5py
 import numpy as np
@@ -15,12 +16,19 @@ from slicefarm.model.errors import invalid
 from slicefarm.model.scan import FrameKind
 from slicefarm.sources.files import hdf5, tiff
 from slicefarm.sources.files.angle_text import read_angles
-from slicefarm.sources.files.assembly import FileScan, assemble
+from slicefarm.sources.files.assembly import FRAME_RANGES, FileScan, assemble
 from slicefarm.sources.files.choices import Choices
-from slicefarm.sources.files.contents import AngleList, Contents, Frames, listed, reading
+from slicefarm.sources.files.contents import AngleList, Contents, Flips, Frames, listed, reading
 from slicefarm.sources.files.dxchange import Dxchange, is_dxchange
 from slicefarm.sources.files.hdf5_frames import frames_of
+from slicefarm.sources.files.named_frames import NamedFrames
+from slicefarm.sources.files.names import by_series, in_natural_order
 from slicefarm.sources.files.nexus import KeyedFrames, find_entries
+from slicefarm.sources.files.tiff_pages import frames_in
+from slicefarm.sources.files.views import across_sinograms, viewed
+
+_SERIES = 8
+"""With fewer datasets of one frame each, a file is not taken for a scan unless the user says so."""
 
 
 @contextlib.contextmanager
@@ -43,36 +51,44 @@ class _Opening:
         _at_most_one(darks=choices.darks, darks_from="darks" in choices.reused or None)
         _at_most_one(angles=choices.angles, angle_range=choices.angle_range)
         _at_most_one(angle_units=choices.angle_units, angle_range=choices.angle_range)
-        taken = [path for locator in locators.values() if locator for path in self._tiffs(locator)]
-        contents = self._contents(self._path, choices, taken)
-        if type(contents) is tiff.TiffFiles and len(contents.frames("projections")) == 1:
-            raise invalid(f"{self._path} is a single image. For a scan with a file for each frame, give their folder.")
-        borrowed = {
-            kind: self._references(kind, locator, contents.notes)
-            for kind, locator in locators.items()
-            if locator is not None
+        elsewhere = {
+            kind: text for kind, text in locators.items() if text is not None and not FRAME_RANGES.fullmatch(text)
         }
+        contents = self._contents(self._path, choices, list(elsewhere.values()))
+        stored = contents.frames("projections")
+        if choices.sinograms:
+            if (ids := contents.frame_ids()) and len(set(np.diff(ids.projections))) > 1:
+                raise invalid(f"The sinograms in {self._path} are numbered with gaps. Choose a run with --projections.")
+            stored = across_sinograms(stored, self._files)
+        elif isinstance(contents, tiff.TiffFile) and len(stored) == 1:
+            raise invalid(
+                f"{self._path} is a single image. For a scan with a file for each frame, give their folder. If it is "
+                "a sinogram, with a row for each angle, give --sinograms."
+            )
+        flips = Flips() if choices.as_stored else contents.flips()
+        borrowed = {kind: self._references(kind, text, flips, contents.notes) for kind, text in elsewhere.items()}
         angles = None if choices.angles is None else self._angles(choices.angles)
-        scan = assemble(contents, choices, angles, borrowed)
+        scan = assemble(contents, stored, choices, angles, borrowed)
         scan.files |= {*self._files.opened, *self._lists, *contents.lists}
         return scan
 
-    def _contents(self, path: Path, choices: Choices, taken: Sequence[Path] = ()) -> Contents:
+    def _contents(self, path: Path, choices: Choices, taken: Sequence[str] = ()) -> Contents:
+        """`taken` are the locators of the flats and darks."""
         if not path.is_dir() and not path.is_file():
             raise invalid(f"There is no file {path}.")
         if path.is_file() and h5py.is_hdf5(path):
-            return self._hdf5_contents(self._files.open(path), choices)
+            return self._hdf5_contents(self._files.open(path), choices, taken)
         if choices.entry or choices.image_key:
             raise invalid(f"--entry and --image-key are for HDF5 files, and {path} is not one.")
         if path.is_dir():
-            return tiff.TiffFolder(path, choices.projections, taken)
+            return tiff.TiffFolder(path, choices, [one for locator in taken for one in self._tiffs(locator)])
         if not tiff.is_tiff(path):
             raise invalid(f"{path} is not an HDF5 file, a TIFF file or a folder of TIFF files.")
         if choices.projections:
             raise invalid(f"--projections chooses among the files of a folder, and {path} is one file.")
-        return tiff.TiffFiles(str(path), [path])
+        return tiff.TiffFile(path)
 
-    def _hdf5_contents(self, file: h5py.File, choices: Choices) -> Contents:
+    def _hdf5_contents(self, file: h5py.File, choices: Choices, taken: Sequence[str]) -> Contents:
         if choices.entry is not None:
             if not isinstance(entry := hdf5.get(file, choices.entry), h5py.Group):
                 hdf5.find(file, f"{choices.entry}/definition")  # Names the file, if this is a broken link.
@@ -81,6 +97,14 @@ class _Opening:
         if is_dxchange(file) and not (choices.projections or choices.image_key):
             return Dxchange(file, self._files)
         entries = find_entries(file)
+        if choices.projections and not isinstance(node := hdf5.get(file, choices.projections), h5py.Dataset):
+            chosen = _images(file, choices.projections)
+            if chosen:  # Those in a group are still told apart by their names.
+                return (
+                    self._named(file, _images(file), chosen, taken)
+                    if node is None
+                    else self._named(file, chosen, [], taken)
+                )
         if choices.projections:  # An entry's keys and angles are for its own frames only.
             frames = hdf5.require(file, choices.projections)
             own = [
@@ -95,22 +119,36 @@ class _Opening:
             return KeyedFrames(next(iter(entries.values())), self._files, choices)
         for name in file:
             hdf5.find(file, f"{name}/definition")  # Names the file, if the entry is behind a broken link.
+        images = _images(file)
+        if any(len(series) >= _SERIES for series in by_series(images).values()):
+            return self._named(file, images, [], taken)
         raise invalid(
             f"{file.filename} is neither DXchange nor NXtomo. Name its datasets with --projections, --angles, and "
-            f"either --image-key or --flats and --darks. Its stacks of frames: {listed(_stacks(file)) or 'none'}."
+            "either --image-key or --flats and --darks. Its stacks of frames: "
+            f"{listed(_stacks(file).values()) or 'none'}."
         )
 
-    def _references(self, kind: FrameKind, locator: str, notes: list[str]) -> Frames:
+    def _named(self, file: h5py.File, names: list[PurePath], chosen: list[PurePath], taken: Sequence[str]) -> Contents:
+        others = [name for locator in taken for name in _images(file, locator)]
+        return NamedFrames(file.filename, names, lambda name: self._frames(file, [name]), chosen, others)
+
+    def _frames(self, file: h5py.File, names: Sequence[PurePath | str]) -> Frames:
+        return [frame for name in names for frame in frames_of(hdf5.require(file, str(name)), self._files)]
+
+    def _references(self, kind: FrameKind, locator: str, flips: Flips, notes: list[str]) -> Frames:
+        """As the detector stored them."""
         path, inside = self._split(locator)
-        if inside is not None and not isinstance(hdf5.get(self._files.open(path), inside), h5py.Group):
-            notes.append(f"The {kind} are {inside}" + ("." if path == self._path else f" of {path.name}."))
-            return frames_of(hdf5.require(self._files.open(path), inside), self._files)
+        if path.is_file() and h5py.is_hdf5(path) and (names := _plain(file := self._files.open(path), inside, kind)):
+            notes.append(
+                f"The {kind} are {inside or listed(names)}" + ("." if path == self._path else f" of {path.name}.")
+            )
+            return self._frames(file, names)
         notes.append(f"The {kind} are from {path.name}.")
         if not path.exists() and (paths := self._tiffs(locator)):
-            return tiff.TiffFiles(locator, paths).frames("projections")
+            return [frame for one in paths for frame in frames_in(one)]
         other = self._contents(path, Choices(entry=inside))
         if any(frames := other.frames(kind)) and not (len(frames) == 1 and frames[0] and frames[0].is_blank()):
-            return frames
+            return viewed(list(filter(None, frames)), flips) if other.recorded() else frames  # An export is upright.
         # Flats and darks are often recorded as a scan of their own, in which the stage stands still.
         unlabelled = other.frames("projections")
         angles = other.angles() if unlabelled else None
@@ -125,10 +163,12 @@ class _Opening:
         if path.exists() and not path.is_dir() and not h5py.is_hdf5(path):
             self._lists.append(path)
             return read_angles(path)
+        if path.is_file() and _is_plain(self._files.open(path)):
+            raise invalid(f"{path} is not a scan. Name its list of angles as {path}::/DATASET.")
         other = self._contents(path, Choices())
         if (angles := other.angles()) is None:
             raise invalid(f"{path} has no angles.")
-        return other.for_projections(angles)
+        return angles if angles.rivals else other.for_projections(angles)
 
     def _split(self, locator: str) -> tuple[Path, str | None]:
         """The file, and the path inside it."""
@@ -140,7 +180,7 @@ class _Opening:
             return path, inside
         if not path.exists() and self._path.is_file() and h5py.is_hdf5(self._path):
             file = self._files.open(self._path)
-            if hdf5.get(file, locator) is not None or hdf5.broken_link(file, locator):
+            if hdf5.get(file, locator) is not None or hdf5.broken_link(file, locator) or _images(file, locator):
                 return self._path, locator
             if not self._tiffs(locator):
                 raise invalid(f"{locator} is neither a file nor a dataset of {self._path}.")
@@ -156,10 +196,49 @@ class _Opening:
         return next(filter(None, found), [])
 
 
-def _stacks(file: h5py.File) -> list[str]:
-    names: list[str] = []
-    file.visititems(lambda name, node: names.append(f"/{name} {node.shape}") if getattr(node, "ndim", 0) == 3 else None)
-    return names
+def _is_plain(file: h5py.File) -> bool:
+    return not is_dxchange(file) and not find_entries(file)
+
+
+def _plain(file: h5py.File, inside: str | None, kind: FrameKind) -> Sequence[PurePath | str]:
+    """The datasets that `inside` names, or else the only stack or series of a plain file. There are none for a scan."""
+    if inside is not None:
+        if not isinstance(node := hdf5.get(file, inside), h5py.Group):
+            return [inside] if node is not None else _images(file, inside) or [inside]
+        return [] if find_entries(node) or hdf5.get(node, "instrument") is not None else _images(file, inside)
+    if not _is_plain(file):
+        return []
+    stacks, images = _stacks(file), _images(file)
+    if len(stacks) == 1 or (len(by_series(images)) == 1 and len(stacks) in (0, len(images))):
+        return list(stacks) if len(stacks) == 1 else images
+    if len(images) >= _SERIES:
+        return []
+    found = listed(stacks.values() or images) or "none"
+    raise invalid(f"Say which dataset has the {kind}, as {file.filename}::/DATASET. Its stacks of frames: {found}.")
+
+
+def _stacks(file: h5py.File) -> dict[str, str]:
+    """Each by its first path, with words for the user. A broken link may be one too."""
+    found: dict[object, tuple[str, str]] = {}
+    for name, dataset in hdf5.walk(file):
+        if dataset is None or dataset.ndim == 3:
+            found.setdefault(
+                name if dataset is None else dataset, (name, f"{name} {getattr(dataset, 'shape', '(a broken link)')}")
+            )
+    return dict(found.values())
+
+
+def _images(file: h5py.File, where: str = "") -> list[PurePath]:
+    """The datasets of one frame each that are in a group, or match a pattern."""
+    pattern = f"/{where.strip('/')}".rstrip("/")
+    found = [
+        PurePath(name)
+        for name, dataset in hdf5.walk(file)
+        if (fnmatch.fnmatchcase(name, pattern) or name.startswith(f"{pattern}/"))
+        and hdf5.is_numbers(dataset)
+        and (dataset.ndim == 2 or (dataset.ndim == 3 and len(dataset) == 1))
+    ]
+    return in_natural_order(found)
 
 
 def _at_most_one(**flags: object) -> None:

@@ -22,6 +22,35 @@ def pixel_type(frames: Mapping[FrameKind, Sequence[Frame]], notes: list[str]) ->
     return "float32"
 
 
+def are_unsigned(frames: Mapping[FrameKind, Sequence[Frame]], notes: list[str]) -> bool:
+    """Whether counts in a signed type have wrapped, as those above 32,767 do in int16.
+
+    Noise leaves a true count a little below the dark level. A wrapped one lies far below, and is about a flat's.
+    """
+    some = {kind: all_[:: len(all_) // 3 + 1] for kind, all_ in frames.items()}
+    signed = [frame.read() for frame in (*some["flats"], *some["projections"]) if frame.stack.dtype.kind == "i"]
+    if not signed:
+        return False
+    pixels = np.concatenate(signed, axis=None)
+    limits = np.iinfo(pixels.dtype)
+    dark = min(0.0, float(np.median(some["darks"][0].read()))) if some["darks"] else 0.0
+    below = pixels[(pixels < dark - 1) & (pixels > limits.min)].astype(np.float64)  # -1 and the minimum mark gaps.
+    deep, period = below[below < dark + limits.min / 32], -2.0 * limits.min
+    if not deep.size:
+        return False
+    brightest = max(
+        (float((frame.read().astype(np.float64) % period).max()) for frame in some["flats"]), default=period
+    )
+    wrapped = 2 * deep.size > below.size and bool(np.median(deep) + period < 1.5 * brightest)
+    if wrapped:
+        notes.append(
+            f"The counts are stored as {pixels.dtype.name}, but wrap below zero, so they are read as unsigned."
+        )
+    elif deep.size > pixels.size / 1000:
+        notes.append(f"Many counts are negative, down to {deep.min():g}. They are read as signed, as they are stored.")
+    return wrapped
+
+
 def convert(pixels: Pixels, out: Pixels) -> None:
     """An integer type's maximum marks a pixel that measured nothing. It must not turn into a count."""
     with np.errstate(over="ignore", invalid="ignore"):

@@ -1,0 +1,98 @@
+"""Scans whose frames each have a name: the TIFF files of a folder, or the datasets of an HDF5 file."""
+
+import contextlib
+import functools
+import re
+from collections.abc import Callable, Collection, Sequence
+from pathlib import PurePath
+
+from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.scan import MAX_ANGLES, FrameKind
+from slicefarm.sources.files import names
+from slicefarm.sources.files.contents import Contents, Frame, FrameIds, Frames, NameField, listed
+
+_SINOGRAM = re.compile(r"(?<![a-z])sino(gram)?s?(?![a-z])", re.I)
+
+
+class NamedFrames(Contents):
+    """The names tell the kinds apart, except those that the user has `chosen` as projections or `taken` as others."""
+
+    def __init__(
+        self,
+        name: str,
+        found: Sequence[PurePath],
+        frames_in: Callable[[PurePath], Frames],
+        chosen: Sequence[PurePath] = (),
+        taken: Collection[PurePath] = (),
+        sinograms: bool = False,
+    ) -> None:
+        super().__init__(name)
+        self._frames_in, self._taken, named = functools.cache(frames_in), taken, {*chosen, *taken}
+        ordered = names.by_kind(names.in_natural_order(found))
+        self.names = {kind: [name for name in some if name not in named] for kind, some in ordered.items()}
+        if sinograms and (called := [one for one in self.names[None] if _SINOGRAM.search(str(one))]):
+            self.names["projections"] = called
+        self.names["projections"] = projections = list(chosen) or self._main_series(self.names["projections"])
+        if len(projections) > MAX_ANGLES:
+            raise invalid(f"{name} has {len(projections)} projections, but a scan can have at most {MAX_ANGLES}.")
+        if projections and not chosen and not sinograms and _SINOGRAM.search(str(projections[0])):
+            raise invalid(f"{name} seems to hold sinograms. Give --sinograms, or else --projections 'PATTERN'.")
+        self._wrap = names.wrap_of(numbers := self._counter() or [])
+        if self._wrap and self._wrap.certain:
+            start = numbers.index(self._wrap.first)
+            self.notes.append(
+                f"The counter wraps from {projections[-1].name} to {projections[0].name}, so the scan is taken to "
+                f"begin with {projections[start].name}."
+            )
+            self.names["projections"] = [*projections[start:], *projections[:start]]
+
+    def frames(self, kind: FrameKind) -> list[Frame | None]:
+        if kind == "projections" and not self.names[kind]:
+            raise invalid(
+                f"The images in {self.name} are all named like flats, darks or results. Give the scan's own folder, "
+                "or name the projections with --projections 'PATTERN'. For sinograms, give --sinograms."
+            )
+        if kind != "projections" and len(series := names.by_series(self.names[kind])) > 1:
+            self.notes.append(f"The {kind} are in {len(series)} series, and all are averaged: {listed(series)}.")
+        return [frame for name in self.names[kind] for frame in self._frames_in(name)]
+
+    def frame_ids(self) -> FrameIds | None:
+        if (numbers := self._counter()) is None:
+            return None
+        ends = map(names.last_number, (*self.names["flats"], *self.names["darks"], *self._taken))
+        others = [number for number in ends if number is not None]
+        if (wrap := self._wrap) and wrap.certain:
+            numbers, others = ([k + wrap.period * (k < wrap.first) for k in some] for some in (numbers, others))
+        return FrameIds(numbers, others, may_wrap_at=numbers.index(wrap.first) if wrap and not wrap.certain else None)
+
+    def name_fields(self) -> list[NameField]:
+        projections = self.names["projections"]
+        return names.fields(projections) if len(projections) == len(self.frames("projections")) else []
+
+    def _counter(self) -> list[int] | None:
+        return names.counter([PurePath(name.name) for name in self.names["projections"]])
+
+    def _main_series(self, candidates: list[PurePath]) -> list[PurePath]:
+        """The one series with several frames. Lone images beside it are strays."""
+        series = names.by_series(candidates)
+        long = [pattern for pattern, some in series.items() if len(some) > 1 or self._is_stack(some[0])]
+        if len(patterns := long or list(series)) > 1:
+            found = listed(f"{pattern} ({len(series[pattern])})" for pattern in patterns)
+            raise invalid(
+                f"{self.name} has several series of images: {found}. Choose one with --projections 'PATTERN'. "
+                "If the others are flats or darks, name them with --flats and --darks."
+            )
+        main = series.pop(patterns[0]) if patterns else []
+        if len(main) > 1 and all(len(set(field)) < len(main) for field in names.changing_numbers(main)):
+            raise invalid(
+                f"No one number counts through {patterns[0]} in {self.name}, so these may be several scans. "
+                "Choose the images with --projections 'PATTERN'."
+            )
+        if series:
+            self.notes.append(f"Left out, as not of the series: {listed(some[0] for some in series.values())}.")
+        return main
+
+    def _is_stack(self, name: PurePath) -> bool:
+        with contextlib.suppress(Problem):  # A stray may be anything.
+            return len(self._frames_in(name)) > 1
+        return False

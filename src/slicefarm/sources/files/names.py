@@ -1,0 +1,123 @@
+"""What the names of TIFF files, or of datasets with a frame each, say: the kind of frame, the series and the order."""
+
+import itertools
+import re
+import statistics
+from collections import defaultdict
+from collections.abc import Sequence
+from pathlib import PurePath
+from typing import NamedTuple
+
+from slicefarm.model.scan import FrameKind
+from slicefarm.sources.files.contents import NameField
+
+_NUMBER = re.compile(r"((?:(?<![^_ /])-)?[0-9]+(?:\.[0-9]+)?)")
+_DIGITS = re.compile(r"([0-9]+)")
+_WORD = re.compile(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])")
+_AROUND = r"(?:pre|post)?(?:{})(?:s|fields?|images?|frames?|before|after|start|end)?"
+_KINDS: dict[FrameKind | None, str] = {
+    None: r"rec|recon|reconstruct\w+|slices?|sino|sinograms?|previews?|thumb\w*|masks?",
+    "darks": _AROUND.format("dark|drk|df|dc"),
+    "flats": _AROUND.format("flat|white|bright|ref|reference|refhst|ff|ob|openbeam|bak|bkg|empty"),
+}
+_LARGEST_COUNTER = 10**6
+"""A larger number is a date or a time."""
+_PERIODS = sorted([*(10**digits for digits in range(2, 7)), *(2**bits for bits in range(8, 20)), 235_960])
+"""Where counters go back to zero, and a clock that is written as HHMMSS."""
+_SAYS_DEGREES = re.compile(r"[ _]?(deg(ree)?s?(?![a-z])|°)", re.I)
+
+
+class Wrap(NamedTuple):
+    """A counter that began at `first`, and went back to zero in place of `period`."""
+
+    first: int
+    period: int
+    certain: bool
+
+
+def in_natural_order(names: Sequence[PurePath]) -> list[PurePath]:
+    """Series by series, and `p_2` before `p_10`."""
+    series = by_series(sorted(names)).values()
+    return [name for some in series for _, name in sorted(zip(_numbers(some), some, strict=True))]
+
+
+def by_kind(names: Sequence[PurePath]) -> dict[FrameKind | None, list[PurePath]]:
+    """None is for earlier results. A word that every name has, as in `white_oak`, is the sample's and says nothing.
+
+    A word may be joined to one of the other names', as in `rodbak` beside `rod`.
+    """
+    words = [frozenset(word.lower() for word in _WORD.findall(_stem(name))) for name in names]
+    known, common = frozenset().union(*words), frozenset.intersection(*words or [frozenset()])
+    kinds: dict[FrameKind | None, list[PurePath]] = {"projections": [], "flats": [], "darks": [], None: []}
+    for name, own in zip(names, words, strict=True):
+        cuts = [(word[:k], word[k:]) for word in own - common for k in range(len(word))]
+        telling = [b for a, b in cuts if not a or a in known] + [a for a, b in cuts if b in known]
+        matching = (kind for kind, pattern in _KINDS.items() if any(re.fullmatch(pattern, word) for word in telling))
+        kinds[next(matching, "projections")].append(name)
+    return kinds
+
+
+def by_series(names: Sequence[PurePath]) -> dict[str, list[PurePath]]:
+    """Names that differ only in their numbers, under a pattern such as `raw_*.tiff`."""
+    series = defaultdict(list)
+    for name in names:
+        series["*".join(_NUMBER.split(_stem(name))[::2]).lower()].append(name)
+    return {_NUMBER.sub("*", str(some[0])): some for some in series.values()}
+
+
+def changing_numbers(names: Sequence[PurePath]) -> list[tuple[float, ...]]:
+    """Each of the numbers in a series' names that is not the same in all."""
+    return [field for field in zip(*_numbers(names), strict=False) if len(set(field)) > 1]
+
+
+def counter(names: Sequence[PurePath]) -> list[int] | None:
+    """The frame numbers of a series, if its names have them."""
+    for field in changing_numbers(names):
+        if len(set(field)) == len(field) and all(value.is_integer() and value < _LARGEST_COUNTER for value in field):
+            return [int(value) for value in field]
+    return None
+
+
+def last_number(name: PurePath) -> int | None:
+    numbers = _DIGITS.findall(name.name)
+    return int(numbers[-1]) if numbers and int(numbers[-1]) < _LARGEST_COUNTER else None
+
+
+def wrap_of(numbers: Sequence[int]) -> Wrap | None:
+    """For ascending numbers that lie at both ends of a counter's range, with a wide gap between."""
+    steps = [after - before for before, after in itertools.pairwise(numbers)]
+    if len(steps) < 2 or min(steps) < 1 or numbers[0] < 0 or (gap := max(steps)) < 10 * statistics.median_low(steps):
+        return None
+    first, step = numbers[steps.index(gap) + 1], statistics.median_low(steps)
+    period = next(period for period in _PERIODS if period > numbers[-1])
+    around = (numbers[0] + period - numbers[-1]) / step
+    if gap > period * 2 / 3 and around <= len(numbers):
+        return Wrap(first, period, certain=True)
+    # A counter may also go back to zero anywhere. Only a jump to a round number is plainly a jump forwards.
+    far = numbers[0] <= 1 and gap > 10 * step * len(numbers) and first % 100 > 1
+    return Wrap(first, period, certain=False) if far or (around <= 2 and gap > period / 20) else None
+
+
+def fields(names: Sequence[PurePath]) -> list[NameField]:
+    """The numbers that differ in every name, read as angles would be."""
+    parts = [_NUMBER.split(_stem(PurePath(name.name))) for name in names]
+    columns, found = list(zip(*parts, strict=False)), []
+    for k in range(1, len(columns), 2):
+        if len(set(values := list(map(float, columns[k])))) == len(names) > 1:
+            decimals = max(len(text.partition(".")[2]) for text in columns[k])
+            is_marked = bool(decimals or min(values) < 0 or _SAYS_DEGREES.match(columns[k + 1][0]))
+            found.append(NameField(values, decimals, is_marked, bool(_SAYS_DEGREES.search("".join(parts[0][k:])))))
+    return found
+
+
+def _numbers(series: Sequence[PurePath]) -> list[list[float]]:
+    """Points and minus signs are part of a number, as in angles, unless the names just count, as `scan_2.17` does."""
+    plain = [_DIGITS.split(_stem(name)) for name in series]
+    changing = sum(len(set(field)) > 1 for field in zip(*plain, strict=False))
+    counts = changing == 1 and len({tuple(parts[::2]) for parts in plain}) == 1
+    return [list(map(float, parts[1::2])) for parts in (plain if counts else map(_NUMBER.split, map(_stem, series)))]
+
+
+def _stem(name: PurePath) -> str:
+    """With `12p5` and `12,5` as 12.5."""
+    return re.sub(r"(?<=[0-9])[p,](?=[0-9])", ".", re.sub(r"(?i)\.tiff?$", "", str(name)))

@@ -20,6 +20,12 @@ LOCATIONS = {"darks": "/exchange/data_dark", "flats": "/exchange/data_white", "p
 LOOPBACK_ONLY = {"EPICS_PVA_ADDR_LIST": "127.0.0.1", "EPICS_PVA_AUTO_ADDR_LIST": "NO", "EPICS_PVA_NAME_SERVERS": ""}
 MODES = ["Start", "End", "Both", "None"]
 
+_CHOICES = {
+    "StartScan": ["Done", "Acquire"],
+    "AbortScan": ["No", "Yes"],
+    "InterlacedScan": ["No", "Yes"],
+    "ScanType": ["Single", "Mosaic", "Helical"],
+}
 _TYPED_ARRAY_TAGS = {"uint8": 64, "uint16": 69, "uint32": 70, "float32": 85}
 _SCALAR_TYPES = {"uint8": 5, "uint16": 6, "uint32": 7, "float32": 9}
 _MEMBERS = {"uint8": "ubyte", "uint16": "ushort", "uint32": "uint", "float32": "float", "int16": "short"}
@@ -114,6 +120,6 @@ class AreaDetector:
 
 def _variable(name: str, value: float | str) -> Value:
     if isinstance(value, str):
-        choices = {"StartScan": ["Done", "Acquire"], "AbortScan": ["No", "Yes"]}.get(name, MODES)
+        choices = _CHOICES.get(name, MODES)
         return NTEnum().wrap({"index": choices.index(value), "choices": choices})
     return NTScalar("i" if isinstance(value, int) else "d").wrap(value)

@@ -22,14 +22,14 @@ from tests.waiting import eventually
 RECORDED_SHA256 = "cf12323dbcdb88976a6e32f27a352d8a55b8561fc43409d87dab725dc98c0387"
 
 
-def series(series_id, frames, marker=None, codec="", step=0.0):
+def series(series_id, frames, marker=None, codec="", step=0.0, **more):
     goniometer = {"chi": {"start": 30.0, "increment": 0.0}, "omega": {"start": START_DEG, "increment": step}}
     start = {"number_of_images": len(frames), "goniometer": goniometer, "user_data": marker, "frame_time": 0.01}
     images = (
         stream2_message("image", series_id, image_id=index, data={"threshold_1": stream2_array(frame, codec)})
         for index, frame in enumerate(frames)
     )
-    return [stream2_message("start", series_id, **start), *images, stream2_message("end", series_id)]
+    return [stream2_message("start", series_id, **start, **more), *images, stream2_message("end", series_id)]
 
 
 def projections(scan, series_id, codec=""):
@@ -49,6 +49,17 @@ def send(dectris, some_messages):
 
 def saved_frames(farm, scan):
     return farm.status(scan)["saved_frames"]
+
+
+def test_the_detectors_saturation_value_is_declared(farm, bridges, dectris):
+    scan = new_scan(saturation_value=20000)
+    bridge = bridges.connect(farm, "dectris", dectris.address, "--center", CENTER, "--scans", 1)
+    send(dectris, series(1, scan.frames["darks"], "dark") + series(2, scan.frames["flats"], "flat"))
+    send(dectris, series(3, scan.frames["projections"], step=15.0, saturation_value=20000))
+    bridge.exits(0)
+    bridge.name(scan)
+    farm.check(scan)
+    assert farm.get(f"{scan_path(scan.name)}/recipe").json()["settings"]["saturation_value"] == 20000
 
 
 async def test_the_recorded_image_is_sent_intact(shared, fakes, bridges, dectris, tmp_path):

@@ -2,9 +2,11 @@
 
 import itertools
 import time
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
+import tifffile
 
 from benchmarks.live_detectors import LOCATIONS, LOOPBACK_ONLY, nt_array
 from slicefarm.bridges.pva.monitor import open_context
@@ -134,42 +136,94 @@ def test_without_tomoscan_live_view_after_an_abort_does_not_complete_the_scan(fa
 
 
 @pytest.mark.parametrize("pause_s", [0.3, 30])
-def test_a_scan_whose_rest_may_be_live_view_is_finished_only_under_a_warning(farm, bridges, start_camera, pause_s):
+def test_a_scan_whose_rest_may_be_live_view_is_not_finished(farm, bridges, start_camera, pause_s):
     bridge = begin_and_break_off(farm, bridges, shooter := Shooter(start_camera()), scan := new_scan())
     shooter.time_s += pause_s
     shooter.shoot("projections", scan.frames["projections"][9:])
-    bridge.exits(0)
-    assert [farm.status(scan)[field] for field in ("state", "saved_frames", "final_slices")] == ["cancelled", 13, 0]
-    scan.name += ".2"
-    farm.check(scan)
-    (warning,) = [text for text in farm.get(f"{scan_path(scan.name)}/recipe").json()["warnings"] if "live" in text]
-    assert "projection 9" in warning and warning in farm.status(scan)["warnings"] and warning in bridge.log
-
-
-def test_a_scan_that_someone_cancelled_is_not_carried_on_under_a_warning(farm, bridges, start_camera):
-    bridge = begin_and_break_off(farm, bridges, shooter := Shooter(start_camera()), scan := new_scan())
-    assert farm.ask("POST", f"{scan_path(scan.name)}/cancel").status_code == 200
-    shooter.time_s += 1
-    shooter.shoot("projections", scan.frames["projections"][9:])
     bridge.exits(3)
-    assert "remaining frames were dropped" in bridge.log
-    assert farm.ask("GET", scan_path(f"{scan.name}.2")).status_code == 404
+    assert "break 3 projections before the end" in bridge.log and "--incomplete" in bridge.log
+    assert [farm.status(scan)[field] for field in ("saved_frames", "final_slices")] == [15, 0]
+    assert np.array_equal(frames_aside(bridges), scan.frames["projections"][11:])
 
 
-def test_a_warning_that_comes_during_an_outage_survives_a_stop(start_farm, bridges, start_camera):
-    farm = start_farm(workers=1)
-    bridge = begin_and_break_off(farm, bridges, shooter := Shooter(start_camera()), scan := new_scan())
-    farm.kill("ledger-0")
-    shooter.time_s += 1
-    shooter.shoot("projections", scan.frames["projections"][9:])
-    bridge.says("may be live view")
-    bridge.stops(4)
-    farm.restart("ledger-0")
-    bridges.start(farm, "deliver").exits(0)
-    assert farm.status(scan)["state"] == "cancelled"
-    scan.name += ".2"
+def frames_aside(bridges):
+    return [tifffile.imread(file) for file in sorted(bridges.spool.glob("aside/**/*.tiff"), key=lambda f: f.name)]
+
+
+def follow_tomoscan(farm, bridges, start_camera, *flags, **more):
+    counts = {"NumAngles": 12, "NumFlatFields": 2, "NumDarkFields": 2, "RotationStart": START_DEG, "RotationStep": 15.0}
+    states = {"FlatFieldMode": "Start", "DarkFieldMode": "Start", "StartScan": "Done", "AbortScan": "No"}
+    camera = start_camera(**counts | states | more)
+    bridge = connect(bridges, farm, camera, "--tomoscan", "tomo:", *flags)
+    camera.set(StartScan="Acquire")
+    return camera, Shooter(camera), bridge
+
+
+@pytest.mark.parametrize(("before_done", "after_done"), [(2, 10), (0, 3)], ids=["runs on", "just fits"])
+def test_a_scan_that_ends_without_abort_scan_is_not_completed_by_live_view(
+    farm, bridges, start_camera, before_done, after_done
+):
+    camera, shooter, bridge = follow_tomoscan(farm, bridges, start_camera, "--scans", 1)
+    scan, live = new_scan(), new_scan().frames["projections"]
+    for kind, frames in scan.frames.items():
+        shooter.shoot(kind, frames[:9])
+    bridge.name(scan)
+    eventually(lambda: farm.status(scan)["saved_frames"] == 13)
+    shooter.time_s += 0.2
+    shooter.shoot("projections", live[:before_done])
+    camera.set(StartScan="Done")
+    shooter.shoot("projections", live[:after_done])
+    bridge.exits(3)
+    assert "never came: projections 9-11." in bridge.log and farm.status(scan)["saved_frames"] == 13
+
+
+def test_dummy_frames_are_left_out(farm, bridges, start_camera):
+    _, shooter, bridge = follow_tomoscan(farm, bridges, start_camera, "--scans", 1)
+    scan = new_scan()
+    for kind in ("darks", "flats"):
+        shooter.shoot(kind, scan.frames[kind])
+    for dummy in new_scan().frames["projections"][:3]:
+        shooter.time_s += 0.3
+        shooter.shoot("projections", [dummy])
+    shooter.time_s += 0.7
+    shooter.shoot("projections", scan.frames["projections"])
+    bridge.exits(0)
+    bridge.name(scan)
     farm.check(scan)
-    assert any("may be live view" in warning for warning in farm.status(scan)["warnings"])
+
+
+@pytest.mark.parametrize(
+    ("variable", "mode", "usual"), [("ScanType", "Helical", "Mosaic"), ("InterlacedScan", "Yes", "No")]
+)
+def test_a_mode_is_refused_by_name_and_the_next_scan_is_taken(farm, bridges, start_camera, variable, mode, usual):
+    camera, shooter, bridge = follow_tomoscan(farm, bridges, start_camera, "--scans", 1, **{variable: mode})
+    shooter.scan(refused := new_scan())
+    bridge.says(f"refused, since {variable} is {mode}")
+    eventually(lambda: len(list(bridges.spool.glob("aside/**/*.tiff"))) == 16)
+    camera.set(StartScan="Done", **{variable: usual})
+    camera.set(StartScan="Acquire")
+    shooter.scan(scan := new_scan())
+    bridge.exits(3)
+    assert np.array_equal(frames_aside(bridges), np.concatenate(list(refused.frames.values())))
+    bridge.name(scan)
+    farm.check(scan)
+
+
+def test_tomoscans_constants_stand_in_for_darks_and_flats_that_are_not_taken(farm, bridges, start_camera):
+    constants = {"DarkFieldValue": 90.0, "FlatFieldValue": 41000.0, "DarkFieldMode": "None"}
+    camera, shooter, bridge = follow_tomoscan(farm, bridges, start_camera, "--scans", 2, **constants)
+    first, second = new_scan(darks=1), new_scan(darks=1, flats=0, flat_value=41000.0)
+    for scan in first, second:
+        scan.frames["darks"][:] = 90
+        shooter.scan(SimpleNamespace(frames={kind: scan.frames[kind] for kind in ("flats", "projections")}))
+        bridge.says("frames are saved", 1 + (scan is second))
+        camera.set(StartScan="Done", FlatFieldMode="None")
+        camera.set(StartScan="Acquire")
+    bridge.exits(0)
+    bridge.name(first, second)
+    for scan in first, second:
+        farm.check(scan)
+        assert any("DarkFieldValue, 90" in warning for warning in farm.status(scan)["warnings"])
 
 
 def test_lost_frames_shift_no_angle_and_a_lost_leading_flat_costs_no_scan(start_farm, bridges, start_camera):

@@ -7,7 +7,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from slicefarm.bridges.assembly import Assembly, Frame
+from slicefarm.bridges.assembly import NEVER_CAME, Assembly, Frame
 from slicefarm.bridges.pixels import Shape
 from slicefarm.bridges.pva.plan import plan_from
 from slicefarm.bridges.pva.sequence import Sequencer
@@ -26,7 +26,6 @@ class Beamline:
         self.sequencer = Sequencer(self.assembly, "camera", pause_s=2)
         self.next_id, self.restart_at, self.after, self.time_s = first_id, restart_at, after, 0.0
         self.truth, self.scans, self.warned = {}, itertools.count(), {}
-        self.doubted = []
 
     def frames(self, kind, indexes, scan="live", lost=(), reconnected=False, steps_s=(0.1,)):
         for index, step_s in zip(indexes, itertools.cycle(steps_s)):
@@ -63,11 +62,12 @@ class Beamline:
         self.pause()
         self.frames("projections", range(projections), 0, steps_s=steps_s)
 
-    def is_marked(self):
-        """Whether the only scan has a warning in place of a proof."""
+    def is_held_back(self):
+        """Whether the only scan is left incomplete, with word of live view, and its last projection is kept aside."""
         self.sequencer.stop()
         (scan,) = self.assembly.scans
-        return bool(scan.doubt)
+        is_told = any(remark.is_loss and "live view" in remark.text for remark in self.assembly.remarks)
+        return is_told and bool(self.assembly.aside) and ("projections", self.plan.angles - 1) in scan.lost[NEVER_CAME]
 
     def stop(self):
         """Checks what must always hold, and returns the frames that each scan lacks, by its number."""
@@ -76,8 +76,6 @@ class Beamline:
         for scan in self.assembly.scans:
             (source,) = {self.truth[serial][0] for kind, _, serial in scan.unsaved() if kind == "projections"}
             assert source not in lacking
-            if scan.doubt:
-                self.doubted.append(source)
             if warned := [kind for kind in FRAME_KINDS if f"leading {kind} follow a scan" in " ".join(scan.notes)]:
                 self.warned[source] = warned
             for kind, index, serial in scan.unsaved():
@@ -109,7 +107,7 @@ def test_every_mode_gives_whole_scans_with_live_view_between_them(flats, darks, 
         if beamline.plan.before:
             beamline.frames(beamline.phases()[-1][0], range(live_frames))
     beamline.scan()
-    assert beamline.stop() == {0: [], 1: [], 2: [], 3: []} and not beamline.doubted
+    assert beamline.stop() == {0: [], 1: [], 2: [], 3: []}
     # Where ids restart, brief live view reads exactly like a scan that lost both its ends.
     is_in_doubt = restart_at is not None and bool(beamline.plan.before) and not beamline.plan.after
     assert [beamline.truth[aside.serial] for aside in beamline.assembly.aside] == [
@@ -170,7 +168,7 @@ def test_projections_whose_origin_nothing_proves_get_no_angle():
 def test_an_id_that_wraps_in_mid_scan_shifts_no_angle(first_id, after):
     beamline = Beamline(first_id=first_id, after=after)
     beamline.scan(projections(7))
-    assert beamline.stop() == {0: projections(7)} and bool(beamline.doubted) == (first_id == 100)
+    assert beamline.stop() == {0: projections(7, 9) if first_id == 100 else projections(7)}
 
 
 @pytest.mark.parametrize("restart_at", [None, 1])
@@ -188,12 +186,14 @@ def test_an_aborted_scan_takes_nothing_from_live_view_or_the_next_scan(flats, da
     assert [slot for slot in lacking[1] if slot[0] == "projections"] == projections(*range(4, 10))
 
 
-def test_a_scan_that_pauses_and_resumes_is_whole_with_a_warning():
+def test_without_tomoscan_a_scan_that_pauses_and_resumes_is_left_without_its_last_projection():
     beamline = Beamline()
     beamline.scan(abort_at=4)
     beamline.pause()
     beamline.frames("projections", range(4, 10), 0)
-    assert beamline.stop() == {0: []} and "projection 4" in beamline.assembly.scans[0].doubt
+    assert (
+        beamline.stop() == {0: projections(9)} and "6 projections before the end" in beamline.assembly.remarks[0].text
+    )
 
 
 @pytest.mark.parametrize("live_frames", [2, 7, 40])
@@ -203,7 +203,7 @@ def test_live_view_soon_after_an_abort_gets_no_place_in_the_scan(scan_s, gap_s, 
     beamline.begin(4, [scan_s])
     beamline.time_s += gap_s
     beamline.frames("projections", range(live_frames), steps_s=[live_s])
-    assert beamline.stop() == {0: projections(*range(4, 10))} and not beamline.doubted
+    assert beamline.stop() == {0: projections(*range(4, 10))}
     assert len(beamline.assembly.aside) <= ANGLES, "live view must not fill the disk"
 
 
@@ -212,12 +212,12 @@ def test_live_view_soon_after_an_abort_gets_no_place_in_the_scan(scan_s, gap_s, 
     [(0.01, 0.2, 0.01, 6), (0.01, 40, 0.01, 6), (1, 1, 0.1, 6), (0.01, 0, 0.03, 6), (0.1, 0, 0.1, 7), (1, 1, 0.1, 30)],
     ids=["short gap", "long gap", "quicker", "slower", "in step but too many", "quicker and too many"],
 )
-def test_frames_that_may_be_live_view_complete_no_scan_without_a_warning(scan_s, gap_s, live_s, live_frames):
+def test_frames_that_may_be_live_view_complete_no_scan(scan_s, gap_s, live_s, live_frames):
     beamline = Beamline()
     beamline.begin(4, [scan_s])
     beamline.time_s += gap_s
     beamline.frames("projections", range(live_frames), steps_s=[live_s])
-    assert beamline.is_marked()
+    assert beamline.is_held_back()
 
 
 @pytest.mark.parametrize(
@@ -228,15 +228,15 @@ def test_live_view_at_a_very_different_rate_shows_even_at_either_end_of_the_scan
     beamline.begin(taken, [scan_s])
     beamline.time_s += 0.9
     beamline.frames("projections", range(live_frames), steps_s=[live_s])
-    assert beamline.is_marked()
+    assert beamline.is_held_back()
 
 
-def test_live_view_whose_ids_restart_in_step_completes_no_scan_without_a_warning():
+def test_live_view_whose_ids_restart_in_step_completes_no_scan():
     beamline = Beamline()
     beamline.begin(4, [0.1])
     beamline.next_id = 1
     beamline.frames("projections", range(6))
-    assert beamline.is_marked()
+    assert beamline.is_held_back()
 
 
 _SOUND_STEPS_S = {
@@ -251,13 +251,13 @@ _SOUND_STEPS_S = {
 
 @pytest.mark.parametrize("angles", [10, 200])
 @pytest.mark.parametrize("steps_s", _SOUND_STEPS_S.values(), ids=_SOUND_STEPS_S)
-def test_sound_scans_have_no_warning_and_end_with_a_brief_silence(steps_s, angles):
+def test_sound_scans_end_with_a_brief_silence(steps_s, angles):
     beamline = Beamline(NumAngles=angles)
     beamline.begin(angles, steps_s)
     beamline.sequencer.paused()
     beamline.sequencer.heard_nothing_for(1.25 * max(steps_s[:16]) + 0.3)
     assert beamline.assembly.scans[0].ended
-    assert beamline.stop() == {0: []} and not beamline.doubted
+    assert beamline.stop() == {0: []}
 
 
 @pytest.mark.parametrize("name", ["fly", "jitter", "stamped late, then catching up", "steps"])
@@ -272,17 +272,154 @@ def test_live_view_soon_after_a_whole_scan_is_left_out_and_raises_no_doubt():
     beamline.begin(ANGLES, [0.01])
     beamline.time_s += 0.3
     beamline.frames("projections", range(40), steps_s=[0.01])
-    assert beamline.stop() == {0: []} and not beamline.doubted and not beamline.reports_loss
+    assert beamline.stop() == {0: []} and not beamline.reports_loss
 
 
-def test_with_tomoscans_word_nothing_waits_and_a_pause_raises_no_doubt():
-    beamline = Beamline()
+def with_tomoscan(*modes, **more):
+    beamline = Beamline(*modes, StartScan="Done", **more)
+    beamline.sequencer.counter.tick(Frame(None, 0, SHAPE), "projections", -100)  # The channel's first update.
     beamline.tomoscan_says(running=True)
+    return beamline
+
+
+@pytest.mark.parametrize("pause_s", [1, 40])
+def test_with_tomoscans_word_a_scan_that_pauses_is_whole(pause_s):
+    beamline = with_tomoscan()
     beamline.begin(4, [0.01])
-    beamline.time_s += 1
+    beamline.time_s += pause_s
     beamline.frames("projections", range(4, 10), 0)
+    beamline.sequencer.paused()
+    beamline.sequencer.heard_nothing_for(60)
     assert beamline.assembly.scans[0].ended
-    assert beamline.stop() == {0: []} and not beamline.doubted
+    assert beamline.stop() == {0: []} and not beamline.reports_loss
+
+
+def test_frames_after_a_late_one_are_sent_once_tomoscan_is_seen_to_go_on():
+    beamline = with_tomoscan(NumAngles=400)
+    beamline.begin(20, [0.01])
+    beamline.time_s += 0.5
+    beamline.frames("projections", range(20, 120), 0, steps_s=[0.01])
+    assert len(beamline.assembly.open.placed["projections"]) == 20
+    beamline.frames("projections", range(120, 300), 0, steps_s=[0.01])
+    assert len(beamline.assembly.open.placed["projections"]) == 300
+
+
+@pytest.mark.parametrize("taken", [4, 8, 9])
+@pytest.mark.parametrize(
+    ("scan_s", "gap_s", "live_s", "before_done"),
+    [
+        (0.01, 0.08, 0.01, 30),
+        (0.01, 0.3, 0.01, 3),
+        (0.01, 35, 0.01, 30),
+        (1, 0.2, 1, 0),
+        (1.5, 3.5, 0.1, 5),
+        (0.1, 0, 0.1, 0),
+    ],
+    ids=["brief gap", "write error", "camera timeout", "slow", "step scan", "no gap"],
+)
+def test_a_scan_that_ends_without_abort_scan_takes_nothing_from_live_view(scan_s, gap_s, live_s, before_done, taken):
+    beamline = with_tomoscan()
+    beamline.begin(taken, [scan_s])
+    beamline.time_s += gap_s
+    beamline.frames("projections", range(before_done), steps_s=[live_s])
+    beamline.tomoscan_says(running=False)
+    beamline.frames("projections", range(50), steps_s=[live_s])
+    beamline.tomoscan_says(running=True)
+    beamline.scans = itertools.count(1)
+    beamline.scan()
+    assert beamline.stop() == {0: projections(*range(taken, 10)), 1: []}
+
+
+@pytest.mark.parametrize("shown_by", ["stamps", "silence"])
+def test_live_view_after_done_that_is_just_as_long_as_the_rest_completes_no_scan(shown_by):
+    beamline = with_tomoscan()
+    beamline.begin(7, [0.01])
+    beamline.tomoscan_says(running=False)
+    if shown_by == "stamps":
+        beamline.time_s += 0.2
+    else:
+        beamline.sequencer.heard_nothing_for(0.3, is_done=True)
+    beamline.frames("projections", range(3), steps_s=[0.01])
+    assert beamline.stop() == {0: projections(7, 8, 9)}
+
+
+@pytest.mark.parametrize(("step_s", "gap_s", "overtaken"), [(0.01, 0.1, 0), (0.01, 0.1, 6), (0.01, 0, 0), (1, 0.2, 0)])
+def test_a_whole_scan_stays_whole_if_done_overtakes_it_or_live_view_follows_in_step(step_s, gap_s, overtaken):
+    beamline = with_tomoscan()
+    beamline.begin(ANGLES - overtaken, [step_s])
+    beamline.tomoscan_says(running=False)
+    beamline.frames("projections", range(ANGLES - overtaken, ANGLES), 0, steps_s=[step_s])
+    beamline.time_s += gap_s
+    beamline.frames("projections", range(30), steps_s=[step_s])
+    assert beamline.assembly.scans[0].ended
+    assert beamline.stop() == {0: []} and not beamline.reports_loss and not beamline.assembly.aside
+
+
+@pytest.mark.parametrize("restart_at", [None, 0, 1])
+@pytest.mark.parametrize("modes", [("Start", "Start"), ("Both", "Both"), ("None", "None")], ids="-".join)
+@pytest.mark.parametrize(("step_s", "taxi_s"), [(0.01, 0.6), (0.01, 4), (2, 0.6)])
+def test_13bms_dummy_frames_shift_no_angle(step_s, taxi_s, modes, restart_at):
+    beamline = with_tomoscan(*modes, restart_at=restart_at)
+    for scan in range(2):
+        for kind, indexes in beamline.phases():
+            beamline.pause()
+            for extra_s in (0.3, 0.3, 0.3, taxi_s) if kind == "projections" else ():
+                beamline.next_id = beamline.next_id if restart_at is None else restart_at
+                beamline.time_s += extra_s
+                beamline.frames(kind, range(extra_s != taxi_s), "dummy", steps_s=[step_s])
+            beamline.frames(kind, indexes, scan, steps_s=[step_s])
+        beamline.time_s += 0.3
+        beamline.next_id = beamline.next_id if restart_at is None else restart_at
+        beamline.frames(kind, range(5), steps_s=[step_s])
+        beamline.tomoscan_says(running=False)
+        beamline.frames(kind, range(20), steps_s=[step_s])
+        beamline.tomoscan_says(running=True)
+    assert beamline.stop() == {0: [], 1: []} and not beamline.reports_loss
+
+
+@pytest.mark.parametrize(
+    "modes", [("Start", "Start"), ("Both", "Both"), ("Both", "None"), ("None", "None")], ids="-".join
+)
+def test_dummy_frames_under_the_last_scans_label_are_left_out(modes):
+    """As 13-BM takes them with an MCS."""
+    beamline = with_tomoscan(*modes)
+    for scan in range(2):
+        beamline.pause()
+        beamline.frames(beamline.phases()[-1][0], range(3), "dummy")
+        for kind, indexes in beamline.phases():
+            beamline.time_s += 0.8
+            beamline.frames(kind, indexes, scan)
+        beamline.sequencer.heard_nothing_for(1)
+        beamline.tomoscan_says(running=False)
+        beamline.frames(kind, range(20))
+        beamline.tomoscan_says(running=True)
+    assert beamline.stop() == {0: [], 1: []}
+
+
+def test_dummy_frames_that_their_stamps_do_not_show_leave_the_scan_incomplete():
+    beamline = with_tomoscan()
+    beamline.begin(ANGLES + 3, [0.01])
+    assert beamline.is_held_back() and "dummy frames" in beamline.assembly.remarks[0].text
+
+
+@pytest.mark.parametrize("mode", [{"ScanType": "Helical"}, {"InterlacedScan": "Yes"}, {"StreamScanType": "backforth"}])
+def test_a_mode_that_cannot_be_reconstructed_is_refused_by_name_and_its_frames_are_kept(mode):
+    beamline = Beamline(StartScan="Done", **mode)
+    beamline.frames("projections", range(30))
+    assert not beamline.reports_loss
+    beamline.tomoscan_says(running=True)
+    beamline.begin(8, [0.1])
+    beamline.tomoscan_says(running=False)
+    beamline.frames("projections", [8, 9], 0)
+    beamline.frames("projections", range(30))
+    beamline.plan = dataclasses.replace(beamline.plan, refusal=None)
+    beamline.tomoscan_says(running=True)
+    beamline.scans = itertools.count(1)
+    beamline.scan()
+    assert beamline.stop() == {1: []}
+    assert [beamline.truth[aside.serial][0] for aside in beamline.assembly.aside] == [0] * 15
+    (refusal,) = [remark.text for remark in beamline.assembly.remarks if remark.is_loss]
+    assert next(iter(mode)) in refusal
 
 
 def test_flats_in_mid_scan_do_not_make_its_rest_a_new_scan():
@@ -402,7 +539,6 @@ def test_no_loss_gives_a_frame_the_wrong_scan_kind_or_angle_or_goes_unreported(f
     for lost in [(), *losses, ()]:
         beamline.scan(lost)
     lacking = beamline.stop()
-    assert not beamline.doubted
     for scan in beamline.warned:  # Since the last scan that came to anything, one has lost its last projection.
         since = max(earlier for earlier in lacking if earlier < scan)
         assert any(("projections", ANGLES - 1) in lost for lost in [(), *losses][since:scan])

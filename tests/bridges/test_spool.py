@@ -7,8 +7,9 @@ import numpy as np
 import tifffile
 
 from slicefarm.bridges import holding, spool
-from slicefarm.bridges.assembly import Aside
+from slicefarm.bridges.assembly import Aside, Frame, Geometry
 from slicefarm.bridges.pixels import Packed, Shape
+from slicefarm.model.scan import ScanSettings
 from slicefarm.net.loops import run_together
 
 PIXELS = np.arange(100 * 100, dtype=np.uint16).reshape(100, 100)
@@ -58,3 +59,17 @@ async def test_a_frame_that_cannot_be_set_aside_stays_in_the_spool(tmp_path, mon
     with spool.open_spool(tmp_path, 10**6) as opened:
         opened.sort_out_strays()
         assert opened.state.assembly.aside == [Aside("crash", serial, serial)]
+
+
+async def test_frames_that_waited_for_a_warning_in_a_spool_of_0_4_0_are_set_aside(tmp_path):
+    with spool.open_spool(tmp_path, 10 * len(FRAME.data)) as opened:
+        assembly, serial = opened.state.assembly, await on_disk(opened)
+        assembly.begin("scan", "", FRAME.shape, Geometry(angles_deg=(0, 90)), {})
+        assembly.place("projections", 1, Frame(serial, 7, FRAME.shape))
+        assembly.scans[0].settings = ScanSettings(rows=100, columns=100, angles_deg=(0, 90), flats=1)
+        assembly.scans[0].doubt = "They may be live view."
+        await opened.save()
+    with spool.open_spool(tmp_path, 1) as reopened:
+        reopened.sort_out_strays()
+        assert reopened.state.assembly.scans[0].unsaved() == []
+        assert [aside.serial for aside in reopened.state.assembly.aside] == [serial]

@@ -36,6 +36,10 @@ class Geometry(msgspec.Struct, frozen=True, kw_only=True):
     angles_deg: tuple[float, ...]
     fps: float | None = None
     pixel_size_um: float | None = None
+    saturation_value: float | None = None
+    dark_value: float | None = None
+    flat_value: float | None = None
+    """What the detector's control system gives in place of darks or flats."""
 
 
 class LiveScan(msgspec.Struct, kw_only=True):
@@ -54,13 +58,11 @@ class LiveScan(msgspec.Struct, kw_only=True):
     """By cause. Frames that never came are added at the end."""
     ended: bool = False
     doubt: str | None = None
-    """A warning that may come after it was declared. No frame placed since then may go to a scan without it."""
+    """Only in a spool of 0.4.0, which gave this warning if some projections could be live view."""
 
     settings: ScanSettings | None = None
     """Once the cluster has accepted it."""
     lenders: dict[FrameKind, str] = {}
-    replaces: str | None = None
-    """The name that it had without its `doubt`, until the frames that were saved there are copied."""
 
     @property
     def lacks_its_warning(self) -> bool:
@@ -154,12 +156,6 @@ class Assembly(msgspec.Struct):
             scan.placed[kind][index] = frame.serial
             scan.queue.append((kind, index))
         scan.ended = not scan.uncounted and all(len(scan.placed[kind]) == n for kind, n in scan.counts.items())
-
-    def doubt(self, text: str) -> None:
-        """About frames that are yet to be placed in the open scan."""
-        if scan := self.open:
-            scan.doubt = text
-            self.remark(f"{scan.name}: {text}")
 
     def end(self) -> None:
         """No more frames will come for the open scan, if there is one."""

@@ -3,6 +3,7 @@
 import logging
 from dataclasses import dataclass
 
+import numpy as np
 from msgspec.structs import replace
 
 from slicefarm.bridges.assembly import LiveScan
@@ -64,19 +65,25 @@ class Choices:
 
     async def settings(self, client: AsyncClient, scan: LiveScan, previous: dict[str, str]) -> ScanSettings:
         reuse, geometry, notes = self.reuse(scan, previous), scan.geometry, [*filter(None, [scan.doubt]), *scan.notes]
-        if not (scan.counts["flats"] or reuse.flats_from or self.flat_value):
+        flat_value, darks = self.flat_value or geometry.flat_value, scan.counts["darks"]
+        if not (scan.counts["flats"] or reuse.flats_from or flat_value):
             raise invalid("It has no flats. Give --flats-from or --flat-value.")
-        if not (scan.counts["darks"] or reuse.darks_from):
-            notes.append("There are no darks, so the dark level is taken as zero.")
+        if not (scan.counts["flats"] or reuse.flats_from or self.flat_value):
+            notes.append(f"There are no flats, so the open beam is taken as FlatFieldValue, {flat_value:g}.")
+        if not (darks or reuse.darks_from):
+            darks = int(geometry.dark_value is not None)
+            level = f"DarkFieldValue, {dark_level(scan):g}" if darks else "zero"
+            notes.append(f"There are no darks, so the dark level is taken as {level}.")
         flats = scan.counts["flats"] or int(bool(reuse.flats_from))
         own = ScanSettings(
             rows=scan.shape.rows,
             columns=scan.shape.columns,
             dtype=scan.shape.dtype,
             angles_deg=geometry.angles_deg,
-            darks=scan.counts["darks"],
+            darks=darks,
             flats=flats,
-            flat_value=None if flats else self.flat_value,
+            flat_value=None if flats else flat_value,
+            saturation_value=geometry.saturation_value,
             filter=self.filter,
             remove_rings=self.remove_rings,
             fps=self.fps or min(max(geometry.fps or 100.0, 0.001), 1e6),
@@ -94,6 +101,15 @@ class Choices:
             note = f"The centre is searched for instead. {problem}"[:MAX_NOTE_LENGTH]
             log.warning("%s: %s", scan.name, note)
             return replace(own, notes=(*own.notes, note))
+
+
+def dark_level(scan: LiveScan) -> float:
+    """For every pixel of the one dark that stands for tomoscan's `DarkFieldValue`."""
+    value, dtype = scan.geometry.dark_value or 0.0, scan.shape.dtype
+    limits = np.finfo(np.float32) if dtype == "float32" else np.iinfo(dtype)
+    if not float(limits.min) <= value <= float(limits.max):
+        raise invalid(f"DarkFieldValue is {value:g}, which a pixel of {dtype} cannot be. Give --darks-from.")
+    return value if dtype == "float32" else round(value)
 
 
 def _plausible(pixel_size_um: float | None) -> float | None:

@@ -1,7 +1,6 @@
 """Getting scans to the cluster, however long it is away or full. It reads the assembly, and never holds it up."""
 
 import asyncio
-import contextlib
 import functools
 import itertools
 import logging
@@ -9,16 +8,17 @@ import time
 from collections.abc import Awaitable, Callable
 from typing import Any, TypeVar
 
+import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from slicefarm.bridges.assembly import DAMAGED, NOT_HELD, LiveScan
-from slicefarm.bridges.choices import Choices
+from slicefarm.bridges.choices import Choices, dark_level
 from slicefarm.bridges.pixels import Packed, UnusableError
 from slicefarm.bridges.report import Report
 from slicefarm.bridges.spool import Spool
 from slicefarm.client import AsyncClient, Problem, Reuse, ScanSettings
-from slicefarm.model.scan import FRAME_KINDS, MAX_DEADLINE_S, MAX_NOTES, FrameKind
+from slicefarm.model.scan import FRAME_KINDS, MAX_DEADLINE_S, FrameKind
 from slicefarm.net.loops import Bell
 
 T = TypeVar("T")
@@ -26,7 +26,6 @@ log = logging.getLogger(__name__)
 
 _COMPLAIN_EVERY_S = 15.0
 _LONGEST_WAIT_S = 5.0
-_COPIES_AT_ONCE = 4
 _UNPACKED_IN_PLACE_BYTES = 1 << 17
 """Smaller frames cost less to unpack than to hand to a thread."""
 
@@ -56,8 +55,6 @@ class Courier:
             await self._changed.until(lambda: not scan.uncounted or None)
             settings = await self._open(scan)
             await self._send(scan, settings)
-            if scan.lacks_its_warning:
-                await self._send(scan, settings := await self._open_with_warning(scan, settings))
             if self._spool.after_crash and any(scan is other for other in self._restored):
                 await self._strike_saved_from_lost(scan, settings)
         except Problem as problem:
@@ -87,18 +84,6 @@ class Courier:
         log.info("%s: Began, with %d projections of %s.", scan.name, settings.angles, scan.shape)
         return settings
 
-    async def _open_with_warning(self, scan: LiveScan, settings: ScanSettings) -> ScanSettings:
-        """A scan's warnings are fixed when it is declared, so it is given up for another, which takes its frames."""
-        assert scan.doubt
-        first, settings = scan.name, replace(settings, notes=(scan.doubt, *settings.notes)[:MAX_NOTES])
-        if await self._is_over(scan):
-            raise Problem(409, "cancelled", f"Scan {first!r} was cancelled or deleted.")
-        scan.name, scan.settings = await self._declare(first, settings)
-        scan.replaces = first
-        await self._spool.save()  # Before the first is cancelled, which a restart would take for someone's wish.
-        log.warning("%s: It is cancelled, and carries on as %s with this warning: %s", first, scan.name, scan.doubt)
-        return scan.settings
-
     async def _declare(self, wanted_name: str, settings: ScanSettings) -> tuple[str, ScanSettings]:
         """A scan's notes name its source, so its settings never equal another's, and it never joins one."""
         names = itertools.chain([wanted_name], (f"{wanted_name}.{number}" for number in itertools.count(2)))
@@ -124,10 +109,8 @@ class Courier:
         try:
             async with asyncio.TaskGroup() as senders:
                 senders.create_task(self._persist(lambda: reuse.send_frames(self._client, scan.name, settings)))
-                senders.create_task(self._take_over_frames(scan, settings))
+                senders.create_task(self._send_dark_value(scan, settings))
                 while await self._changed.until(lambda: scan.queue or scan.ended or None) and scan.queue:
-                    if scan.lacks_its_warning:
-                        break
                     batch, scan.queue = scan.queue, []
                     for kind, index in batch:
                         await room.acquire()
@@ -144,31 +127,10 @@ class Courier:
         for slots in scan.lost.values():
             slots[:] = [(kind, index) for kind, index in slots if kind not in scan.lenders]
 
-    async def _take_over_frames(self, scan: LiveScan, settings: ScanSettings) -> None:
-        if not (first := scan.replaces):
-            return
-        with contextlib.suppress(Problem):  # Someone may have deleted it.
-            await self._persist(lambda: self._client.cancel(first))
-        lost = {slot for slots in scan.lost.values() for slot in slots}
-        kinds = [kind for kind in FRAME_KINDS if kind not in scan.lenders]
-        slots = iter([(kind, index) for kind in kinds for index, serial in scan.placed[kind].items() if serial is None])
-
-        async def copy() -> None:
-            for kind, index in slots:
-                try:
-                    pixels = await self._persist(functools.partial(self._client.frame, first, kind, index, settings))
-                except Problem as problem:
-                    if problem.code not in ("not_saved", "deleted"):
-                        raise
-                    if (kind, index) not in lost and not await self._is_saved(scan, kind, index, settings):
-                        scan.lose(f"could not be copied from {first}", kind, index)
-                else:
-                    await self._persist(functools.partial(self._client.put_frame, scan.name, kind, index, pixels))
-
-        async with asyncio.TaskGroup() as copiers:
-            for _ in range(_COPIES_AT_ONCE):
-                copiers.create_task(copy())
-        scan.replaces = None
+    async def _send_dark_value(self, scan: LiveScan, settings: ScanSettings) -> None:
+        if settings.darks and not scan.counts["darks"] and "darks" not in scan.lenders:
+            dark = np.full((settings.rows, settings.columns), dark_level(scan), settings.dtype)
+            await self._persist(lambda: self._client.put_frame(scan.name, "darks", 0, dark))
 
     async def _send_frame(self, scan: LiveScan, kind: FrameKind, index: int) -> None:
         serial, holding = scan.placed[kind][index], self._spool.holding
@@ -197,10 +159,13 @@ class Courier:
                     slots.remove((kind, index))
 
     async def _is_saved(self, scan: LiveScan, kind: FrameKind, index: int, settings: ScanSettings) -> bool:
-        with contextlib.suppress(Problem):
+        try:
             await self._persist(lambda: self._client.frame(scan.name, kind, index, settings))
-            return True
-        return False
+        except Problem as problem:
+            if problem.code != "not_saved":
+                log.warning("%s: Cannot tell whether %s %d is saved. %s", scan.name, kind, index, problem)
+            return False
+        return True
 
     async def _is_over(self, scan: LiveScan) -> bool:
         """Whether it is this scan that someone cancelled or deleted, and not one that lends it frames."""
@@ -234,10 +199,12 @@ class Courier:
 
 
 def _lends(scan: LiveScan, settings: ScanSettings) -> list[str]:
-    """What later scans can reuse. No centre is searched for in a scan that has lost frames, or trusted if in doubt."""
+    """What later scans can reuse. No centre is searched for in a scan that has lost frames."""
     lost = {kind for slots in scan.lost.values() for kind, _ in slots}
-    whole: list[str] = [kind for kind in FRAME_KINDS[:2] if settings.count(kind) and kind not in lost]
-    return whole if (lost or scan.doubt) and settings.center is None else [*whole, "center"]
+    whole: list[str] = [
+        kind for kind in FRAME_KINDS[:2] if (scan.counts[kind] or kind in scan.lenders) and kind not in lost
+    ]
+    return whole if lost and settings.center is None else [*whole, "center"]
 
 
 async def _unpack(packed: Packed) -> NDArray[Any]:

@@ -49,6 +49,10 @@ class Spool:
     def sort_out_strays(self) -> None:
         """Sets aside the files that a crash left behind, and of which the state knows nothing."""
         assembly = self.state.assembly
+        for scan in assembly.scans:
+            if scan.lacks_its_warning:  # Its remaining frames must not complete it.
+                for kind, index, _ in scan.unsaved():
+                    scan.lose("may be live view", kind, index)
         unsaved = (serial for scan in assembly.scans for *_, serial in scan.unsaved())
         known = {*self.state.undecided, *unsaved, *(aside.serial for aside in assembly.aside)}
         if strays := sorted(self.holding.on_disk - known):

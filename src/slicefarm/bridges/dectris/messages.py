@@ -1,7 +1,6 @@
 """Decoding one Stream V2 message. Descriptive fields are optional, and one that makes no sense counts as absent."""
 
 import contextlib
-import math
 from collections.abc import Mapping
 from typing import Annotated, Any
 
@@ -45,6 +44,7 @@ class Start(Message, frozen=True, kw_only=True):
     goniometer: dict[str, Axis] = {}
     frame_time: float | None = None
     pixel_size_x: float | None = None
+    saturation_value: float | None = None
     marker: FrameKind | None = None
 
 
@@ -67,6 +67,7 @@ def decode(message: bytes | memoryview, channel: str | None) -> tuple[Message, P
                     "goniometer": _optional(fields.get("goniometer"), dict[str, Axis]) or {},
                     "frame_time": _positive(fields.get("frame_time")),
                     "pixel_size_x": _positive(fields.get("pixel_size_x")),
+                    "saturation_value": _positive(fields.get("saturation_value")),
                     "marker": marker(fields.get("user_data")),
                 }
                 return msgspec.convert({**fields, **described}, Start), None
@@ -133,4 +134,4 @@ def _optional(value: object, kind: Any) -> Any:
 
 def _positive(value: object) -> float | None:
     number = _optional(value, float)
-    return number if number and 0 < number < math.inf else None
+    return number if number and 1e-30 < number < 1e30 else None

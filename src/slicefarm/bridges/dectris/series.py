@@ -288,7 +288,9 @@ class Sorter:
         if not step or not all(map(math.isfinite, angles)):
             return "their series has no usable angles. Give --rotation-start and --rotation-step"
         fps, pixel_size_um = start.frame_time and 1 / start.frame_time, start.pixel_size_x and start.pixel_size_x * 1e6
-        return Geometry(angles_deg=angles, fps=fps, pixel_size_um=pixel_size_um)
+        return Geometry(
+            angles_deg=angles, fps=fps, pixel_size_um=pixel_size_um, saturation_value=start.saturation_value
+        )
 
     def _end_scan(self) -> None:
         self._assembly.end()

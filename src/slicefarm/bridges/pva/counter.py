@@ -1,6 +1,6 @@
 """Turning `uniqueId`, which wraps and restarts, and time stamps into a count that only rises. Pure."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from slicefarm.bridges.assembly import Frame
 from slicefarm.model.scan import FrameKind
@@ -8,6 +8,8 @@ from slicefarm.model.scan import FrameKind
 _LONGEST_FRAME_S = 30.0
 """Assumed until two frames of one acquisition have shown the rate."""
 JITTER = 1.25
+_RESTART_S = 0.4
+"""tomoscan waits for half a second after it starts the camera."""
 
 
 @dataclass(frozen=True)
@@ -43,6 +45,16 @@ class Counter:
     def repeats(self, number: int, time_s: float | None) -> bool:
         """A server sends its latest frame again after a reconnection."""
         return self.last is not None and number == self.last.frame.number and time_s in (None, self.last.time_s)
+
+    def is_late(self, time_s: float) -> bool:
+        """Whether a frame of this time may begin another acquisition."""
+        return self.last is None or abs(time_s - self.last.time_s) > JITTER * (self.interval_s or 0) + _RESTART_S
+
+    def skip(self, frames: list[Frame]) -> None:
+        """These came after the last one, and take up no positions."""
+        if last := self.last:
+            lost = max(_step(last.frame.number, frames[0].number) - 1, 0)
+            self.last = replace(last, frame=Frame(None, frames[-1].number - lost, last.frame.shape))
 
     def tick(self, frame: Frame, kind: FrameKind | None, time_s: float, within_scan: bool = False) -> Tick:
         """`within_scan` says that no scan begins with this kind, so a restart here is not one between scans."""

@@ -7,13 +7,14 @@ import logging
 import time
 from typing import Any
 
+from p4p import Value
 from p4p.client.raw import Context, Disconnected
 
 from slicefarm.bridges.assembly import Frame
 from slicefarm.bridges.bridge import Intake
 from slicefarm.bridges.pixels import UnusableError
 from slicefarm.bridges.pva import updates
-from slicefarm.bridges.pva.plan import OPTIONAL_VARIABLES, VARIABLES, Plan, plan_from
+from slicefarm.bridges.pva.plan import OPTIONAL_VARIABLES, SIGNALS, VARIABLES, Plan, plan_from
 from slicefarm.bridges.pva.sequence import Sequencer
 
 log = logging.getLogger(__name__)
@@ -52,7 +53,7 @@ class Monitor:
         wake = functools.partial(asyncio.get_running_loop().call_soon_threadsafe, self._arrived.set)
         with open_context() as context, contextlib.ExitStack() as stack:
             variables = {name: stack.enter_context(context.monitor(pv, wake)) for name, pv in self._watched.items()}
-            log.info("Waiting for %s.", ", ".join([*self._watched.values(), self._channel]))
+            log.info("Waiting for %s.", ", ".join([*self._unheard(), self._channel]))
             await self._hear_variables(variables)
             request = f"record[queueSize={_QUEUED_UPDATES}]field()"
             while not self._intake.stopping.is_set():
@@ -94,13 +95,13 @@ class Monitor:
         self._arrived.clear()
 
     def _note_silence(self, silent_s: float) -> None:
+        state = self._variables.get("StartScan")
         if silent_s >= min(self._pause_s + 2 * (self._sequencer.counter.interval_s or 0), self._intake.silence_s):
-            state = self._variables.get("StartScan")
             if state == "Done" or (state is None and silent_s > self._intake.silence_s):
                 self._sequencer.fell_silent()
             else:
                 self._sequencer.paused()
-        self._sequencer.heard_nothing_for(silent_s)
+        self._sequencer.heard_nothing_for(silent_s, state == "Done")
         self._intake.settle()
 
     async def _take(self, value: Any) -> None:
@@ -145,7 +146,7 @@ class Monitor:
                 self._plan = None
                 if not isinstance(update, Exception):
                     self._hear(name, _plain(update.get("value")))
-                elif name in OPTIONAL_VARIABLES:  # The others keep their last value, which the scan under way has too.
+                elif name in SIGNALS:  # The others keep their last value, which the scan under way has too.
                     self._variables.pop(name, None)
 
     def _hear(self, name: str, value: object) -> None:
@@ -165,6 +166,6 @@ def open_context() -> Any:
 
 def _plain(value: Any) -> object:
     """An enumeration gives its text."""
-    with contextlib.suppress(TypeError, LookupError):
-        return value["choices"][value["index"]]
-    return value
+    if not isinstance(value, Value) or "choices" not in value:
+        return value
+    return dict(enumerate(value["choices"] or ())).get(value["index"], value["index"])

@@ -22,12 +22,32 @@ class _Variables(msgspec.Struct, rename="pascal"):
     num_flat_fields: _Count = 0
     dark_field_mode: _Mode = "Start"
     flat_field_mode: _Mode = "Start"
+    dark_field_value: float = 0.0
+    flat_field_value: float = 0.0
     start_scan: str | None = None
+    scan_type: str | None = None
+    interlaced_scan: str | None = None
+    stream_scan_type: str | None = None
+
+    @property
+    def refusal(self) -> str | None:
+        if self.scan_type == "Helical":
+            return "ScanType is Helical: the sample moves along the axis, so no row of the detector is one slice."
+        if self.interlaced_scan == "Yes":
+            return (
+                "InterlacedScan is Yes: its angles are in a file on tomoscan's machine. "
+                "Submit the HDF5 file that tomoscan writes."
+            )
+        if self.stream_scan_type is not None:
+            return "StreamScanType shows tomoscan's streaming mode, which turns without end and has no scans."
+        return None
 
 
 VARIABLES: tuple[str, ...] = (*_Variables.__struct_encode_fields__, "AbortScan")
 """The names of tomoscan's process variables."""
-OPTIONAL_VARIABLES = ("StartScan", "AbortScan")
+SIGNALS = ("StartScan", "AbortScan")
+OPTIONAL_VARIABLES = (*SIGNALS, "DarkFieldValue", "FlatFieldValue", "ScanType", "InterlacedScan", "StreamScanType")
+"""Not every beamline has them."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -42,6 +62,15 @@ class Plan:
     """Whether tomoscan says that it is scanning, if that is known."""
     run: int = 0
     """How many scans tomoscan has been seen to start."""
+    dark_value: float | None = None
+    flat_value: float | None = None
+    """The counts that stand in for darks or flats that the scan does not take."""
+    refusal: str | None = None
+    """Why no scan in this mode can be reconstructed."""
+
+    @property
+    def frames(self) -> int:
+        return sum(self.before.values()) + self.angles + sum(self.after.values())
 
     @property
     def first_kind(self) -> FrameKind:
@@ -63,12 +92,13 @@ def plan_from(variables: Mapping[str, object], run: int = 0) -> Plan:
         scan = msgspec.convert(variables, _Variables)
     except msgspec.ValidationError as error:
         raise UnusableError(f"The scan's description is unusable: {error}.") from error
-    if not (scan.rotation_step and math.isfinite(scan.rotation_step + scan.rotation_start)):
+    if not (scan.refusal or (scan.rotation_step and math.isfinite(scan.rotation_step + scan.rotation_start))):
         raise UnusableError(f"The angles cannot start at {scan.rotation_start} in steps of {scan.rotation_step}.")
     phases: list[tuple[FrameKind, int, _Mode]] = [
         ("darks", scan.num_dark_fields, scan.dark_field_mode),
         ("flats", scan.num_flat_fields, scan.flat_field_mode),
     ]
+    taken = {kind for kind, count, mode in phases if count and mode != "None"}
     return Plan(
         start_deg=scan.rotation_start,
         step_deg=scan.rotation_step,
@@ -77,4 +107,7 @@ def plan_from(variables: Mapping[str, object], run: int = 0) -> Plan:
         after={kind: count for kind, count, mode in reversed(phases) if count and mode in ("End", "Both")},
         running=None if scan.start_scan is None else scan.start_scan != "Done",
         run=run,
+        dark_value=None if "darks" in taken else scan.dark_field_value or None,
+        flat_value=None if "flats" in taken else scan.flat_field_value or None,
+        refusal=scan.refusal,
     )

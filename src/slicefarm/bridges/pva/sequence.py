@@ -5,19 +5,28 @@ Frames are placed as they come only while the origin is certain: the ids run on 
 nothing has broken the acquisition since. Otherwise they are held as *undecided* until the count proves an origin: they
 end exactly one scan's length from it. What is never proved is set aside, and gets no angle.
 
-Where a scan ends is tomoscan's word, or else judged by its `Cadence`.
+A scan's `Ending` keeps live view out of its last slots.
 """
 
 from dataclasses import dataclass, field, replace
+from typing import NamedTuple
 
 from slicefarm.bridges.assembly import Assembly, Frame, Geometry, References
-from slicefarm.bridges.pva.cadence import Cadence
 from slicefarm.bridges.pva.counter import Counter, Tick
+from slicefarm.bridges.pva.dummies import DUMMY_FRAMES, begins_with_dummies
+from slicefarm.bridges.pva.ending import Ending
 from slicefarm.bridges.pva.lead import Lead
 from slicefarm.bridges.pva.plan import Plan
 from slicefarm.model.scan import FrameKind
 
-_SLACK_OF_A_PAUSE = 0.05
+
+class _Arrival(NamedTuple):
+    frame: Frame
+    kind: FrameKind | None
+    time_s: float
+    plan: Plan
+    when: str
+    reconnected: bool
 
 
 @dataclass
@@ -25,8 +34,8 @@ class _Open:
     plan: Plan
     origin: int
     ids_restart: bool
-    cadence: Cadence | None
-    """Until its projections are over, if tomoscan does not say so."""
+    ending: Ending | None
+    """Until its projections are over."""
     reached: int = -1
     """The position of the latest frame placed."""
     trailing: dict[FrameKind, tuple[int, int]] = field(default_factory=dict)
@@ -61,7 +70,12 @@ class _Undecided:
 class Sequencer:
     def __init__(self, assembly: Assembly, source: str, pause_s: float) -> None:
         self._assembly, self._source = assembly, source
-        self.counter, self._lead, self._slack_s = Counter(pause_s), Lead(assembly), pause_s * _SLACK_OF_A_PAUSE
+        self.counter, self._lead, self._pause_s = Counter(pause_s), Lead(assembly), pause_s
+        self._opening: list[_Arrival] = []
+        """The first frames under the projections' label, until it is clear whether they are dummy frames."""
+        self._refused_run: int | None = None
+        self._refused_when, self._refused_left = "", 0
+        """Since `Done` can overtake the last frames, a refused scan's are counted."""
         self._plan: Plan | None = None
         self._when = ""
         self._open: _Open | None = None
@@ -77,9 +91,37 @@ class Sequencer:
     def take(
         self, frame: Frame, kind: FrameKind | None, time_s: float, plan: Plan, when: str, reconnected: bool = False
     ) -> None:
+        self._opening.append(_Arrival(frame, kind, time_s, plan, when, reconnected))
+        while opening := self._opening:
+            if self._may_open(opening[0]) and all(later.kind == "projections" for later in opening):
+                # The class for an MCS takes them before the leading frames, in one acquisition, under the last label.
+                has_dummies = begins_with_dummies([later.time_s for later in opening], bool(plan.before))
+                if has_dummies is None:
+                    return
+                if has_dummies:
+                    self._skip([opening.pop(0) for _ in range(DUMMY_FRAMES)])
+            self._sort(*opening.pop(0))
+
+    def _may_open(self, first: _Arrival) -> bool:
+        plan, last = first.plan, self.counter.last
+        is_next_run = self._open is not None and plan.run != self._open.plan.run
+        if plan.running is False or plan.refusal or plan.angles <= 2 * DUMMY_FRAMES or (self._open and not is_next_run):
+            return False
+        return last is None or last.kind != first.kind or (not plan.before and self.counter.is_late(first.time_s))
+
+    def _skip(self, dummies: list[_Arrival]) -> None:
+        frames = [dummy.frame for dummy in dummies]
+        self.counter.skip(frames)
+        self._assembly.drop(frames)
+        self._assembly.remark(f"Ignored frames {frames[0].number} to {frames[-1].number} as tomoscan's dummy frames.")
+
+    def _sort(
+        self, frame: Frame, kind: FrameKind | None, time_s: float, plan: Plan, when: str, reconnected: bool
+    ) -> None:
         before, tick = self.counter.last, self.counter.tick(frame, kind, time_s, kind not in (None, plan.first_kind))
-        if plan.running and plan.run == self._spent_run and not self._open:
-            plan = replace(plan, running=False)
+        if (scan := self._open) and scan.ending and scan.ending.awaits(tick):
+            scan.ending.add(tick, is_done=False)
+            return
         self._plan, self._when = plan, when
         if before and tick.gap >= plan.angles:  # Ids also jump while the channel's plugin is switched off.
             text = f"The frames between {before.frame.number} and {frame.number} never came: enough for a whole scan."
@@ -94,7 +136,11 @@ class Sequencer:
             self._judge_ending(tick)
         if tick.breaks:
             self._end_if_broken(tick, reconnected)
-        if kind == "projections":
+        if plan.running and plan.run == self._spent_run and not self._open:
+            plan = replace(plan, running=False)
+        if plan.refusal and (not self._open or self._open.plan.run != plan.run):
+            self._refuse(tick, plan)
+        elif kind == "projections":
             self._projection(tick, plan, reconnected)
         elif kind is None:
             self._assembly.drop([frame])
@@ -109,13 +155,17 @@ class Sequencer:
         """No frame has come for longer than an acquisition would leave."""
         self._decide(None)
 
-    def heard_nothing_for(self, silent_s: float) -> None:
-        scan = self._open
-        if scan and scan.cadence and scan.reached == scan.end - 1 and silent_s > scan.cadence.patience_s:
-            self._judge_ending(None)
+    def heard_nothing_for(self, silent_s: float, is_done: bool = False) -> None:
+        if (scan := self._open) and scan.ending and silent_s > scan.ending.patience_s:
+            if scan.reached == scan.end - 1:
+                self._judge_ending(None)
+            elif is_done and scan.plan.running:
+                scan.ending.is_cut_off = True
 
     def fell_silent(self) -> None:
         """No more frames of this scan are to be expected."""
+        while self._opening:
+            self._sort(*self._opening.pop(0))
         self._settle_trailing(None)
         self._decide(None)
         self._give_up()
@@ -128,33 +178,38 @@ class Sequencer:
             self._lead.close_run(None, self._plan)
         self._set_lead_aside(self._when, "the bridge stopped before any projections followed")
 
+    def _refuse(self, tick: Tick, plan: Plan) -> None:
+        """Sets aside the frames of a scan in a mode that cannot be reconstructed, and says so once."""
+        self._give_up()
+        self._end_scan()
+        is_new = self._refused_run != plan.run
+        if plan.running is False and (is_new or self._refused_left <= 0):
+            return self._assembly.drop([tick.frame])
+        if is_new:
+            self._refused_run, self._refused_when, self._refused_left = plan.run, self._when, plan.frames
+            text = f"This scan is refused, since {plan.refusal} Its frames go to aside/{self._when} in the spool."
+            self._assembly.remark(text, is_loss=True)
+        self._refused_left -= 1
+        return self._assembly.set_aside(f"{self._refused_when}/{tick.kind or 'other'}", [tick.frame], None)
+
     def _judge_ending(self, following: Tick | None) -> None:
         """Places the projections that have waited, or sets them aside, now that no more of them can come."""
-        if (scan := self._open) is None or (cadence := scan.cadence) is None:
+        if (scan := self._open) is None or (ending := scan.ending) is None:
             return
-        scan.cadence, ticks, seam = None, cadence.ticks, cadence.seam()
-        overruns = following is not None and cadence.goes_on_with(following)
-        next_kind_at = following.position if following and following.relabelled and not following.restarted else None
-        count_fits = scan.end in (scan.reached + 1, next_kind_at) and not overruns
-        kept = len(ticks) if seam is None or count_fits else max(seam, cadence.released)
-        if seam is not None and seam < kept:
-            index = ticks[seam].position - scan.origin
-            self._assembly.doubt(
-                f"The rhythm or the ids of the frames break at projection {index}. If the scan was aborted there, "
-                "the later ones may be live view, and then the slices are wrong."
-            )
-        elif seam is None and overruns:
-            self._assembly.doubt(
-                "Frames went on in step after the last projection. If the scan was aborted, "
-                "its later projections may be live view, and then the slices are wrong."
-            )
-        self._send(scan, ticks[cadence.released : kept])
-        why = "they follow a break in the rhythm, and do not end where the scan should"
-        self._assembly.set_aside(f"{self._when}/projections", [tick.frame for tick in ticks[kept:]], why)
-        scan.reached = ticks[kept - 1].position
-        if following and following.position >= scan.end and (kept < len(ticks) or not overruns):
-            self._last_placed = None  # What follows is another acquisition, and no sign of too few --angles.
-        self._complete_if_whole(scan, ticks[kept - 1])
+        scan.ending, (limit, why) = None, ending.judge(following)
+        self._send(scan, [tick for tick in ending.waiting if tick.position < limit])
+        others = [tick for tick in ending.waiting if tick.position >= limit]
+        if why and others:
+            self._assembly.set_aside(f"{self._when}/projections", [tick.frame for tick in others], why)
+            scan.reached = others[0].position - others[0].gap - 1
+        else:
+            self._assembly.drop(tick.frame for tick in others)
+        if not (why and limit == scan.end - 1):  # Or else what follows may be the rest of its projections.
+            self._last_placed = None
+        if ending.waiting and scan.reached == scan.end - 1 and not scan.trailing:
+            self._complete(ending.waiting[-1])
+        elif why and others and not scan.trailing:
+            self._end_scan()
 
     def _end_if_broken(self, tick: Tick, reconnected: bool) -> None:
         # Where ids restart, lost frames may hide that they did.
@@ -213,7 +268,7 @@ class Sequencer:
             if self._open and tick.position >= self._open.end:
                 self._end_scan()
             if self._open and not tick.breaks:
-                return self._place(self._open, [tick])
+                return self._place(self._open, [tick], self._open.is_over(plan))
             expected = None if self._open else self._lead.expected(tick, plan)
             if not self._open and self._is_origin(tick, expected, plan):
                 return self._place(self._begin(tick.position, tick, plan, self._when), [tick])
@@ -315,32 +370,28 @@ class Sequencer:
             self._lead.learn(first)
             self.counter.restarts_with_kind &= first.frame.number in (0, 1)
         angles = tuple(plan.start_deg + index * plan.step_deg for index in range(plan.angles))
-        geometry = Geometry(angles_deg=angles, fps=1 / self.counter.interval_s if self.counter.interval_s else None)
+        fps = 1 / self.counter.interval_s if self.counter.interval_s else None
+        geometry = Geometry(angles_deg=angles, fps=fps, dark_value=plan.dark_value, flat_value=plan.flat_value)
         origin_id = first.frame.number - (first.position - origin)
         source = f"From {self._source}, with the first projection at uniqueId {origin_id} near time {first.time_s:.3f}."
         lead = {kind: References(count) for kind, count in plan.before.items()} | self._lead.take()
         self._assembly.begin(f"{when}-{origin_id}", source, first.frame.shape, geometry, lead)
-        cadence = None if plan.running else Cadence(origin + plan.angles - 1, self._slack_s)
-        self._open = scan = _Open(plan, origin, first.restarted, cadence)
+        ending = Ending(origin + plan.angles, self._pause_s, has_tomoscan=plan.running is not None)
+        self._open = scan = _Open(plan, origin, first.restarted, ending)
         self._wary, self._spent_run, start = False, plan.run, scan.end
         for kind, count in plan.after.items():
             scan.trailing[kind] = start, self._assembly.expect(kind, count)
             start += count
         return scan
 
-    def _place(self, scan: _Open, ticks: list[Tick]) -> None:
+    def _place(self, scan: _Open, ticks: list[Tick], is_done: bool = False) -> None:
         for tick in ticks:
-            self._send(scan, scan.cadence.add(tick) if scan.cadence else [tick])
+            self._send(scan, scan.ending.add(tick, is_done) if scan.ending else [tick])
         self._last_placed = scan.reached = ticks[-1].position
-        self._complete_if_whole(scan, ticks[-1])
 
     def _send(self, scan: _Open, ticks: list[Tick]) -> None:
         for tick in ticks:
             self._assembly.place("projections", tick.position - scan.origin, tick.frame)
-
-    def _complete_if_whole(self, scan: _Open, last: Tick) -> None:
-        if scan.reached == scan.end - 1 and not scan.trailing and not scan.cadence:
-            self._complete(last)
 
     def _complete(self, last: Tick) -> None:
         self._end_scan()

@@ -1,6 +1,7 @@
-"""Times a takeover and a store's start with thousands of finished scans in etcd, and what the sweep after it delays.
+"""Times a takeover, lists and a store's start with years of finished scans in etcd, and what the sweep delays.
 
-The scans are written straight to the ledger and the disks, as a coordinator leaves them. Their blobs are tiny.
+The scans are written straight to the ledger and the disks, as a coordinator leaves them. Their blobs are tiny. The
+oldest ones are recorded as archived, and have no files.
 """
 
 import argparse
@@ -11,31 +12,40 @@ from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
+import aiohttp
 import msgspec
 import numpy as np
 import psutil
 import uvloop
+from msgspec.structs import replace
 
 from benchmarks.bare_cluster import BareCluster, bare_cluster
 from benchmarks.flags import chosen, flag, parser_for, run
 from slicefarm import engine
 from slicefarm.blobs.format import pack_slice
+from slicefarm.blobs.manifests import pack_manifest
 from slicefarm.client import AsyncClient
+from slicefarm.client.access import operator_access
+from slicefarm.coordinator.core.catalog import FORMAT_MARK, folded_values
+from slicefarm.coordinator.core.indexes import Indexes
+from slicefarm.coordinator.core.scan import Scan
 from slicefarm.ledger.client import Ledger, open_ledger
 from slicefarm.local.plan import LocalPlan
 from slicefarm.model.api import ClusterStatus
 from slicefarm.model.errors import Problem
-from slicefarm.model.records import HEADERS_PREFIX, Header, Record, ScanKeys, blob_name, digest_of, encode_manifest
+from slicefarm.model.records import Header, Record, blob_name, digest_of
 from slicefarm.model.scan import FRAME_KINDS, slot
 from slicefarm.sources.synthetic import synthetic_settings
 
 _HOLDERS = ("store-0", "store-1")
+_GROUPS = 14
 _TINY = synthetic_settings(8, 64, 30, 2, 1, fps=1000, deadline_s=60)
 
 
 @dataclass(frozen=True, kw_only=True)
 class History:
-    scans: int = flag(5000, "finished scans")
+    scans: int = flag(5000, "finished scans on the stores")
+    archived: int = flag(0, "older ones; ten years at Kestrel are 550000")
     angles: int = flag(30, "projections of each; the Kestrel scan has 3000")
     rows: int = flag(8, "slices of each; the Kestrel scan has 2048")
 
@@ -57,22 +67,34 @@ async def _fill(cluster: BareCluster, ledger: Ledger, history: History) -> None:
     settings = synthetic_settings(history.rows, 64, history.angles, 2, 1, fps=100, deadline_s=60)
     sequence = dict.fromkeys(settings.frame_slots(), 0) | {slot("slices", row): row + 1 for row in range(settings.rows)}
     records = {place: Record(digest_of(place.encode()), _HOLDERS, seq) for place, seq in sequence.items()}
-    manifest, fingerprint, originals = encode_manifest(records), engine.fingerprint(), list[Path]()
+    originals = list[Path]()
     for place, record in records.items():
         originals.append(original := cluster.folder / blob_name(place, record.digest))
         original.write_bytes(pack_slice(original.name, place.encode().ljust(64)))
-    puts: dict[str, bytes] = {}
-    for number in range(history.scans):
-        header, keys = Header(f"{number:016x}", "complete", number + 1, fingerprint), ScanKeys(f"{number:016x}")
-        puts[f"{HEADERS_PREFIX}old/{number}"] = msgspec.msgpack.encode(header)
-        puts |= {keys.settings: msgspec.msgpack.encode(settings), keys.manifest: manifest}
-        if len(puts) >= 300 or sum(map(len, puts.values())) > 500_000 or number == history.scans - 1:
+    scan = Scan("", Header("", "complete", 0, engine.fingerprint(), accepted_at=time.time()), settings, records)
+    indexes, puts, status, template = Indexes({}), dict(FORMAT_MARK), scan.status(), scan.header
+    for number in range(total := history.archived + history.scans):
+        name = _name(number)
+        scan.header = replace(template, id=f"{number:016x}", order=number + 1, number=number + 1)
+        if number < history.archived:
+            header = replace(scan.header, archive="done", manifest=Record(digest_of(name.encode()), ()))
+        else:
+            digest, parcel = pack_manifest(folded_values(scan))
+            header = replace(scan.header, size_bytes=scan.size_bytes, manifest=Record(digest, _HOLDERS))
+            for store in _HOLDERS:
+                (folder := cluster.folder / store / "blobs" / header.id).mkdir(parents=True)
+                (folder / parcel.label).write_bytes(parcel.body)
+                for original in originals:
+                    (folder / original.name).hardlink_to(original)
+        header = replace(header, summary=replace(status, name=name, archive=header.archive))
+        puts |= indexes.change(name, None, header)[0]
+        if len(puts) >= 3000 or number == total - 1:
             await ledger.transact(put=puts)
             puts = {}
-        for store in _HOLDERS:
-            (folder := cluster.folder / store / "blobs" / header.id).mkdir(parents=True)
-            for original in originals:
-                (folder / original.name).hardlink_to(original)
+
+
+def _name(number: int) -> str:
+    return f"g{number % _GROUPS:02}/sample-{number:07}"
 
 
 async def _until(condition: Callable[[], Awaitable[object]]) -> None:
@@ -102,7 +124,8 @@ async def _run(cluster: BareCluster, history: History) -> Figures:
             await _until(holds)
 
         await _until(lambda: ledger.transact(read=["leader"]))
-        await _fill(cluster, ledger, history)
+        with figures.timing("Writing the history"):
+            await _fill(cluster, ledger, history)
         first = cluster.start("coordinator", "coordinator-0")
         await until(lambda status: status.admitting)
         second, _ = cluster.start("coordinator", "coordinator-1"), cluster.start("worker", "worker-0")
@@ -120,25 +143,43 @@ async def _run(cluster: BareCluster, history: History) -> Figures:
             with figures.timing("A tiny scan during the sweep, from opening to complete"):
                 await _tiny_scan(client, "new/during")
             with figures.timing("The oldest scan's status during the sweep"):
-                await client.status("old/0")
+                await client.status(_name(0))
             with figures.timing("Repairing a copy that a reader found missing during the sweep"):
-                await _lose_a_copy(cluster, client)
+                await _lose_a_copy(cluster, client, history.archived)
             await until(lambda status: not status.audits_pending)
         figures.values["Coordinator's core-seconds until then"] = _cpu_s([second]) - cpu_s[0]
         figures.values["Stores' core-seconds until then"] = _cpu_s(stores) - cpu_s[1]
         with figures.timing("A tiny scan after the sweep"):
             await _tiny_scan(client, "new/after")
+        for what, query in (
+            ("the newest 50 scans", ""),
+            ("a group's newest 50", "/g01"),
+            ("the oldest 50", f"?skip={history.archived + history.scans - 48}"),
+            ("a group's scans that match an old name", "/g01?match=sample-0000001"),
+            ("all scans that match an old name", "?match=sample-0000001"),
+        ):
+            with figures.timing(f"Listing {what}"):
+                await _list(cluster, query)
+        figures.values["The leader's memory, MB"] = second.memory_info().rss / 1e6
+        database = next(cluster.folder.glob("ledger-0/**/snap/db"))
+        figures.values["A member's database, MB"] = database.stat().st_size / 1e6
     return figures
 
 
-async def _lose_a_copy(cluster: BareCluster, client: AsyncClient) -> None:
-    """It is of the oldest scan, which the sweep comes to last. Returns once there are two copies again."""
-    pattern = f"store-*/blobs/{0:016x}/slices.0.*"
+async def _lose_a_copy(cluster: BareCluster, client: AsyncClient, number: int) -> None:
+    """It is of the scan that the sweep comes to last. Returns once there are two copies again."""
+    pattern = f"store-*/blobs/{number:016x}/slices.0.*"
     next(cluster.folder.glob(pattern)).unlink()
     for _ in range(16):  # Each goes to either holder first.
-        await client.slice_file("old/0", 0)
+        await client.slice_file(_name(number), 0)
     while len(list(cluster.folder.glob(pattern))) < len(_HOLDERS):
         await asyncio.sleep(0.02)
+
+
+async def _list(cluster: BareCluster, query: str) -> None:
+    url, token = cluster.config.coordinators[1].url, operator_access(cluster.config).token
+    async with aiohttp.request("GET", f"{url}/v1/scans{query}", headers={"Authorization": f"Bearer {token}"}) as reply:
+        assert (await reply.json())["scans"]
 
 
 def _cpu_s(processes: list[psutil.Process]) -> float:

@@ -1,9 +1,10 @@
-"""A cluster's folder as the first release left it opens whole. `write_released.py` made the fixture."""
+"""A cluster's folder as a release left it opens whole. `write_released.py` made the fixtures."""
 
 import contextlib
 import hashlib
 import json
 import shutil
+import sqlite3
 from pathlib import Path
 
 import numpy as np
@@ -17,12 +18,24 @@ from tests.system.test_retention import archive
 from tests.waiting import eventually
 
 
-@pytest.fixture
-def reopened(tmp_path):
-    shutil.unpack_archive(Path(__file__).with_name("format-1.zip"), folder := tmp_path / "cluster")
-    plan = LocalPlan(workers=1, worker_cores=1, stores=2, archive_dir=tmp_path / "archive")
+@pytest.fixture(params=[1, 2], ids="format {}".format)
+def folder(request, tmp_path):
+    shutil.unpack_archive(Path(__file__).with_name(f"format-{request.param}.zip"), tmp_path / "cluster")
+    return tmp_path / "cluster"
+
+
+@contextlib.contextmanager
+def reopened(folder):
+    plan = LocalPlan(workers=1, worker_cores=1, stores=2, archive_dir=folder / "archive")
     with local_cluster(folder, plan) as file, contextlib.closing(Farm(file)) as farm:
-        yield farm, json.loads((folder / "answers.json").read_text())
+        yield farm
+
+
+def scans_with_values_in_the_ledger(folder):
+    with contextlib.closing(sqlite3.connect(folder / "ledger-0" / "ledger.sqlite")) as database:
+        return {
+            key.split(b"/")[1] for (key,) in database.execute("SELECT key FROM records") if key.startswith(b"data/")
+        }
 
 
 def assert_kept(farm, name, answers):
@@ -42,26 +55,57 @@ def filled_in(farm, name, settings):
     return Scan(name, settings, {kind: np.stack([frame(kind, i) for i in range(n)]) for kind, n in counts.items()})
 
 
-def test_released_scans_keep_their_answers_and_can_be_finished_rerun_and_archived(reopened):
-    farm, answers = reopened
-    scans = {name: filled_in(farm, name, told["settings"]) for name, told in answers.items()}
-    assert {status["name"] for status in farm.get("/v1/scans").json()["scans"]} == answers.keys()
+def assert_same_answers(farm, answers):
+    listed = {status["name"]: status for status in farm.get("/v1/scans").json()["scans"]}
+    assert listed.keys() - {"g/archived-unfinished"} == answers.keys()
     assert problem_code(farm.ask("GET", scan_path("g/deleted")), 410) == "deleted"
     for name, told in answers.items():
-        assert farm.status(scans[name]).items() >= told["status"].items()
-        assert farm.publications(scans[name]) == told["publications"]
+        status, scan = farm.get(scan_path(name)).json(), Scan(name, {}, {})
+        lasting = {field: value for field, value in told["status"].items() if field != "time_left_s"}
+        assert status.items() >= lasting.items()
+        assert listed[name].items() >= (lasting | {"missing_frames": {}}).items()
+        assert farm.publications(scan) == told["publications"]
         assert_kept(farm, name, told)
+        if "recipe" in told and told["publications"]:
+            recipe = farm.get(f"{scan_path(name)}/recipe").json()
+            assert_holds(recipe, told["recipe"] | {"software": recipe["software"]})
 
-    for scan in (scans["g/stalled"], scans["g/acquiring"]):
-        farm.ingest = farm.declare(scan).json()["ingest"]
-        farm.send(scan, scan.slots)
-        farm.check(scan)
-    assert rerun(farm, scans["g/complete"], center=3).status_code == 201
-    farm.check(as_if_sent(scans["g/complete"], center=3))
 
-    for scan in scans.values():
-        assert archive(farm, scan).status_code == 200
-    eventually(lambda: all(farm.status(scan)["archive"] == "done" for scan in scans.values()))
-    eventually(lambda: farm.cluster()["audits_pending"] == 0)
-    for name, told in answers.items():
-        assert_kept(farm, name, told)
+def assert_holds(new, old):
+    """Later releases may add fields."""
+    if isinstance(old, dict):
+        for key in old:
+            assert_holds(new[key], old[key])
+    else:
+        assert (new[: len(old)] if isinstance(old, list) else new) == old
+
+
+def test_released_scans_keep_their_answers_leave_the_ledger_and_can_be_finished_rerun_and_archived(folder):
+    answers = json.loads((folder / "answers.json").read_text())
+    assert len(scans_with_values_in_the_ledger(folder)) >= len(answers)
+    with reopened(folder) as farm:
+        assert_same_answers(farm, answers)
+        sent = {name: told for name, told in answers.items() if not told["status"].get("rerun_of")}
+        scans = {name: filled_in(farm, name, told["settings"]) for name, told in sent.items()}
+        if "g/archived" in scans:
+            farm.check(as_if_sent(scans["g/archived"], "unfinished", center=5))
+        eventually(lambda: farm.cluster()["audits_pending"] == 0)
+    assert len(scans_with_values_in_the_ledger(folder)) == len(["g/stalled", "g/acquiring"])
+
+    with reopened(folder) as farm:
+        assert_same_answers(farm, answers)
+        for scan in (scans["g/stalled"], scans["g/acquiring"]):
+            farm.ingest = farm.declare(scan).json()["ingest"]
+            farm.send(scan, scan.slots)
+            farm.check(scan)
+        for name in scans.keys() & {"g/complete", "g/archived"}:
+            assert rerun(farm, scans[name], center=3).status_code == 201
+            farm.check(as_if_sent(scans[name], center=3))
+
+        for scan in scans.values():
+            assert archive(farm, scan).status_code == 200
+        eventually(lambda: all(farm.status(scan)["archive"] == "done" for scan in scans.values()))
+        eventually(lambda: farm.cluster()["audits_pending"] == 0)
+        for name, told in answers.items():
+            assert_kept(farm, name, told)
+    assert not scans_with_values_in_the_ledger(folder)

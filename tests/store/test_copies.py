@@ -1,14 +1,20 @@
 import asyncio
 import errno
+import gc
 import os
-from concurrent.futures import ThreadPoolExecutor
+import threading
+import weakref
 from pathlib import Path
+
+import pytest
 
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.parcels import MOST_BLOBS, Parcel
-from slicefarm.model.errors import unavailable
+from slicefarm.model.errors import Problem, unavailable
+from slicefarm.store import copies
 from slicefarm.store.copies import CopyWriter
 from slicefarm.store.disk import Disk
+from slicefarm.store.threads import Threads
 from tests.coordinator.stage import config
 
 
@@ -22,7 +28,7 @@ async def test_a_store_whose_disk_turned_read_only_puts_both_copies_elsewhere(tm
         raise OSError(errno.EROFS, "Read-only file system")
 
     cluster, disk = config(), Disk(tmp_path, on_write=print, on_bad_copy=print)
-    with monkeypatch.context() as patch, ThreadPoolExecutor(1) as pool:
+    with monkeypatch.context() as patch, Threads(1) as pool:
         patch.setattr(os, "open", refuse)
         patch.setattr(Path, "unlink", refuse)  # As Linux does, even for a file that is not there.
         writer = CopyWriter(cluster.stores[0], disk, WillingPeers(None, cluster, "tier"), pool)
@@ -53,7 +59,7 @@ async def test_tiny_blobs_share_parcels_by_scan_and_each_is_on_both_of_its_holde
             and any((store, scan) == (there, scan_id) and name in names for store, scan, names in peers.parcels)
         )
 
-    with ThreadPoolExecutor(2) as pool:
+    with Threads(2) as pool:
         writer = CopyWriter(cluster.stores[0], disk, peers, pool)
         sharing = asyncio.create_task(writer.shared_writes.run())
         outcomes = await asyncio.gather(*(save(*blob) for blob in blobs), return_exceptions=True)
@@ -61,3 +67,46 @@ async def test_tiny_blobs_share_parcels_by_scan_and_each_is_on_both_of_its_holde
     assert outcomes[0::3] == outcomes[1::3] == [True] * 50
     assert {refusal.status for refusal in outcomes[2::3]} == {503}
     assert 1 < min(len(names) for _, _, names in peers.parcels) <= MOST_BLOBS
+
+
+class HungDisk(Disk):
+    def __init__(self, folder):
+        super().__init__(folder, on_write=print, on_bad_copy=print)
+        self.woken = threading.Event()
+
+    def write(self, scan_id, blobs):
+        self.woken.wait()
+        super().write(scan_id, blobs)
+
+
+async def test_a_hung_disk_keeps_only_the_parcels_in_its_threads_and_takes_more_once_it_wakes(tmp_path):
+    cluster, disk, alive = config(), HungDisk(tmp_path), []
+
+    def parcel(index):
+        alive.append(weakref.ref(made := Parcel.of({f"flats.{index}.abc": b"blob"})))
+        return made
+
+    with Threads(2) as pool:
+        writer = CopyWriter(cluster.stores[0], disk, WillingPeers(None, cluster, "tier"), pool)
+        try:
+            holders = await asyncio.gather(*(writer.write_two("5c", parcel(index)) for index in range(40)))
+            assert {tuple(sorted(pair)) for pair in holders} == {("s1", "s2")}
+            await asyncio.sleep(0)  # Lets the loop drop the finished tasks.
+            gc.collect()
+            assert sum(each() is not None for each in alive) == 2
+        finally:
+            disk.woken.set()
+        await asyncio.gather(*(writer.write_here("6d", parcel(index)) for index in range(5)))
+    assert (len(disk.names("5c")), len(disk.names("6d"))) == (2, 5)
+
+
+async def test_a_write_that_nobody_cancels_gives_up_on_a_hung_disk(tmp_path, monkeypatch):
+    monkeypatch.setattr(copies, "_DISK_SILENCE_S", 0.01)
+    cluster, disk = config(), HungDisk(tmp_path)
+    with Threads(1) as pool:
+        writer = CopyWriter(cluster.stores[0], disk, WillingPeers(None, cluster, "tier"), pool)
+        try:
+            with pytest.raises(Problem, match="does not answer"):
+                await writer.write_here("5c", Parcel.of({"flats.0.a": b"x"}))
+        finally:
+            disk.woken.set()

@@ -5,7 +5,6 @@ import contextlib
 import time
 from collections import defaultdict
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.format import Bytes
@@ -16,32 +15,18 @@ from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.hedging import Hedger
 from slicefarm.store.disk import Disk
 from slicefarm.store.shelf import NoCopyError
+from slicefarm.store.threads import Threads
 
 _LARGE_BYTES = 1 << 20
 """Smaller writes measure the disk's latency and not its rate."""
 _OVERTAKE_AFTER_S = 0.02
 """The most that sharing a parcel can add to a frame's wait."""
-
-
-class Allowance:
-    """Bounds the memory that requests hold, so that a slow disk or peer turns into 503s."""
-
-    def __init__(self, limit_bytes: int) -> None:
-        self._left_bytes = limit_bytes
-
-    @contextlib.contextmanager
-    def holding(self, size_bytes: int) -> Iterator[None]:
-        if self._left_bytes <= 0:
-            raise unavailable("This store has too many writes waiting.")
-        self._left_bytes -= size_bytes
-        try:
-            yield
-        finally:
-            self._left_bytes += size_bytes
+_DISK_SILENCE_S = 60.0
+"""A shared parcel outlives its senders' requests, so it must end by itself."""
 
 
 class CopyWriter:
-    def __init__(self, node: StoreNode, disk: Disk, stores: Stores, pool: ThreadPoolExecutor) -> None:
+    def __init__(self, node: StoreNode, disk: Disk, stores: Stores, pool: Threads) -> None:
         self._node, self._disk, self._stores, self._pool = node, disk, stores, pool
         self._hedger = Hedger(is_down=stores.is_down)
         self._large_writes, self._counted_until = 0, 0.0
@@ -51,7 +36,11 @@ class CopyWriter:
 
     async def write_here(self, scan_id: str, parcel: Parcel) -> None:
         with self._measuring(len(parcel.body)) if len(parcel.body) >= _LARGE_BYTES else contextlib.nullcontext():
-            await asyncio.get_running_loop().run_in_executor(self._pool, self._write_or_keep, scan_id, parcel)
+            try:
+                async with asyncio.timeout(_DISK_SILENCE_S):
+                    await self._pool.run(lambda: self._write_or_keep(scan_id, parcel))
+            except TimeoutError as error:
+                raise unavailable("The disk does not answer.") from error
 
     async def write_two(self, scan_id: str, parcel: Parcel) -> tuple[str, ...]:
         """Returns the two stores that synced all of it. This one is among them unless its disk is full or slow."""

@@ -1,6 +1,5 @@
 """Saving a frame: sync two copies, then write its record if there is none. The coordinator plays no part."""
 
-import asyncio
 from collections import OrderedDict
 
 import msgspec
@@ -15,8 +14,10 @@ from slicefarm.model.errors import Problem, deleted_scan, invalid, unknown_scan
 from slicefarm.model.records import HEADERS_PREFIX, OPEN, Header, Record, ScanKeys, blob_name, digest_of
 from slicefarm.model.scan import BLOCK_ROWS, PIXEL_BYTES, ScanSettings
 from slicefarm.net.server import SCAN_PATH, json_response, parse, read_body, requested_scan
-from slicefarm.store.copies import Allowance, CopyWriter
+from slicefarm.store.allowance import Allowance
+from slicefarm.store.copies import CopyWriter
 from slicefarm.store.heartbeat import Outbox
+from slicefarm.store.threads import Threads
 
 _REMEMBERED_SCANS = 256
 _TINY_BYTES, _TINY_BLOCKS = 1 << 16, 16
@@ -24,11 +25,10 @@ _TINY_BYTES, _TINY_BLOCKS = 1 << 16, 16
 
 
 class Ingest:
-    def __init__(
-        self, ledger: Ledger, writer: CopyWriter, allowance: Allowance, outbox: Outbox, stores: Stores
-    ) -> None:
+    def __init__(self, ledger: Ledger, writer: CopyWriter, packers: Threads, outbox: Outbox, stores: Stores) -> None:
         self._manifests = ManifestReader(stores)
-        self._ledger, self._writer, self._allowance, self._outbox = ledger, writer, allowance, outbox
+        self._ledger, self._writer, self._packers, self._outbox = ledger, writer, packers, outbox
+        self._allowance = Allowance()
         self._scans: OrderedDict[str, tuple[Header, ScanSettings]] = OrderedDict()
 
     def routes(self) -> list[web.RouteDef]:
@@ -49,11 +49,12 @@ class Ingest:
             raise invalid(f"{name!r} is a re-run, and takes no frames.")
         index = parse(request.match_info["index"], int, "The frame's index")
         frame_slot = settings.frame_slot(request.match_info["kind"], index)
-        with self._allowance.holding(settings.frame_bytes):
+        with self._allowance.holding(f"group {request.match_info['group']!r}", settings.frame_bytes):
             pixels = await read_body(request, settings.frame_bytes, exactly=True)
             digest, holders = digest_of(pixels), tuple[str, ...]()
             if not header.ended:
                 holders = await self._write(header.id, blob_name(frame_slot, digest), pixels, settings)
+            del pixels  # The ledger may be slow too.
         first, created = await self._commit(name, header.id, frame_slot, Record(digest, holders))
         if first is None:
             first = ScanKeys(header.id).records_in((await self._read(name, frame_slot))[1]).get(frame_slot)
@@ -66,7 +67,7 @@ class Ingest:
     async def _write(self, scan_id: str, blob: str, pixels: Bytes, settings: ScanSettings) -> tuple[str, ...]:
         if len(pixels) <= _TINY_BYTES and settings.blocks <= _TINY_BLOCKS:
             return await self._writer.shared_writes.submit((scan_id, blob, _pack(blob, pixels, settings)))
-        packed = await asyncio.to_thread(_pack, blob, pixels, settings)
+        packed = await self._packers.run(lambda: _pack(blob, pixels, settings))
         return await self._writer.write_two(scan_id, Parcel.of({blob: packed}))
 
     async def _commit(self, name: str, scan_id: str, frame_slot: str, record: Record) -> tuple[Record | None, bool]:

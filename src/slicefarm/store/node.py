@@ -19,7 +19,7 @@ from slicefarm.net.leader import LeaderLine
 from slicefarm.net.loops import run_together
 from slicefarm.store.archive import ArchiveService
 from slicefarm.store.archive_shelf import ArchiveShelf
-from slicefarm.store.copies import Allowance, CopyWriter
+from slicefarm.store.copies import CopyWriter
 from slicefarm.store.disk import Disk
 from slicefarm.store.heartbeat import Outbox, keep_reporting
 from slicefarm.store.ingest import Ingest
@@ -27,11 +27,13 @@ from slicefarm.store.metrics import StoreFigures
 from slicefarm.store.peers import PeerService
 from slicefarm.store.readers import READER_THREADS, Previews, ReaderService
 from slicefarm.store.shelf import NoCopyError
+from slicefarm.store.threads import Threads
 
 log = logging.getLogger(__name__)
 
 _WRITER_THREADS = 16
-_WAITING_BYTES = 750_000_000
+_PACKER_THREADS = 16
+"""They never touch the disk, so a store whose disk hangs still passes frames on."""
 _MAX_MESSAGE_BYTES = 16_000_000
 _SCRUB_BYTES_PER_S = 50e6
 _SCRUB_LEAST_BYTES = 100_000
@@ -47,17 +49,20 @@ async def run_store(config: ClusterConfig, name: str) -> None:
     archive = Path(config.archive_dir) if config.archive_dir and node.zone == "tier" else None
     disk = Disk(Path(node.data_dir), outbox.copy_written, outbox.to_repair.add)
     archived = ArchiveShelf(archive, outbox.to_repair.add) if archive else None
-    with ThreadPoolExecutor(_WRITER_THREADS) as write_pool, ThreadPoolExecutor(READER_THREADS) as read_pool:
+    with (
+        Threads(_WRITER_THREADS) as write_pool,
+        Threads(_PACKER_THREADS) as packers,
+        ThreadPoolExecutor(READER_THREADS) as read_pool,
+    ):
         async with (
             node_session(config, behind_link=node.zone == "nodes") as session,
             open_ledger(config, node, node.zone) as ledger,
         ):
             stores = Stores(session, config, node.zone)
             writer = CopyWriter(node, disk, stores, write_pool)
-            # Frames wait for their second copies, so with one allowance two busy stores could starve each other.
             routes = [
-                *Ingest(ledger, writer, Allowance(_WAITING_BYTES), outbox, stores).routes(),
-                *PeerService(disk, writer, Allowance(_WAITING_BYTES), previews, stores, archived).routes(),
+                *Ingest(ledger, writer, packers, outbox, stores).routes(),
+                *PeerService(disk, writer, previews, stores, archived).routes(),
                 *ReaderService(config, disk, previews, read_pool, archived).routes(),
                 *(ArchiveService(archive, disk).routes() if archive else ()),
             ]

@@ -14,14 +14,17 @@ from slicefarm.blobs.protocol import BLOB_PATTERN, SCAN_ID_PATTERN, BandRequest,
 from slicefarm.model.errors import unavailable
 from slicefarm.model.roles import forbidden
 from slicefarm.net.server import ROLE, message_response, read_body, read_message
+from slicefarm.store.allowance import Allowance
 from slicefarm.store.archive_shelf import ArchiveShelf
-from slicefarm.store.copies import Allowance, CopyWriter
+from slicefarm.store.copies import CopyWriter
 from slicefarm.store.disk import Disk
 from slicefarm.store.readers import Previews
 from slicefarm.store.shelf import NoCopyError, Shelf
 
 _LABEL_PATTERN = f"{BLOB_PATTERN}(?:,{BLOB_PATTERN}){{0,{MOST_BLOBS - 1}}}"
 _PARCEL_PATH = f"/{{scan_id:{SCAN_ID_PATTERN}}}/{{label:{_LABEL_PATTERN}}}"
+_RATIO_OF_ROLES = 8.0
+"""Roles are few, so each may take more of the allowance than a group may."""
 
 
 class PeerService:
@@ -29,12 +32,12 @@ class PeerService:
         self,
         disk: Disk,
         writer: CopyWriter,
-        allowance: Allowance,
         previews: Previews,
         stores: Stores,
         archive: ArchiveShelf | None = None,
     ) -> None:
-        self._disk, self._writer, self._allowance = disk, writer, allowance
+        # Frames wait for their second copies, so with one allowance two busy stores could starve each other.
+        self._disk, self._writer, self._allowance = disk, writer, Allowance()
         self._previews, self._stores, self._archive = previews, stores, archive
 
     def routes(self) -> list[web.RouteDef]:
@@ -70,7 +73,7 @@ class PeerService:
 
     @contextlib.asynccontextmanager
     async def _receiving(self, request: web.Request) -> AsyncIterator[tuple[str, Parcel]]:
-        with self._allowance.holding(request.content_length or MAX_BLOB_BYTES):
+        with self._allowance.holding(f"{request[ROLE]}s", request.content_length or MAX_BLOB_BYTES, _RATIO_OF_ROLES):
             try:
                 parcel = Parcel.checked(request.match_info["label"], await read_body(request, MAX_BLOB_BYTES))
             except DamagedError as error:

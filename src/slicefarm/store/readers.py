@@ -23,7 +23,8 @@ from slicefarm.blobs.protocol import Link
 from slicefarm.model.config import ClusterConfig, node_named
 from slicefarm.model.credentials import Credentials, LinkKey
 from slicefarm.model.errors import unavailable
-from slicefarm.net.server import LINK_PATH
+from slicefarm.net.server import GROUP, LINK_PATH
+from slicefarm.store.allowance import Allowance
 from slicefarm.store.archive_shelf import ArchiveShelf
 from slicefarm.store.disk import Disk
 from slicefarm.store.shelf import NoCopyError
@@ -31,7 +32,6 @@ from slicefarm.store.shelf import NoCopyError
 T = TypeVar("T")
 
 READER_THREADS = 2
-_MAX_READERS = 256
 _READER_SILENCE_S = 30
 _PREVIEW_BYTES = 256_000_000
 _REDUCED_BYTES = 128_000_000
@@ -86,7 +86,7 @@ class ReaderService:
         self._archive = archive
         self._config, self._disk, self._previews, self._pool = config, disk, previews, pool
         self._links = LinkKey(config.keys.link_key) if config.keys else Credentials(config.secret).links
-        self._readers = asyncio.Semaphore(_MAX_READERS)
+        self._allowance = Allowance()
         self._reductions, self._reducing = Previews(_REDUCED_BYTES), asyncio.Lock()
 
     def routes(self) -> list[web.RouteDef]:
@@ -94,9 +94,11 @@ class ReaderService:
 
     async def _get(self, request: web.Request) -> web.StreamResponse:
         link = Link.from_text(request.match_info["link"])
-        if self._readers.locked():
+        owner = request.get(GROUP) or link.scan_id  # The operator reads for every group.
+        size_bytes = max(2 * _PIECE_BYTES, 4 * (link.size or 0) ** 2)  # A reduced picture is held whole.
+        if not self._allowance.admits(owner, size_bytes):
             return self._send_elsewhere(link)
-        async with self._readers:
+        with self._allowance.holding(owner, size_bytes):
             response = web.StreamResponse(headers={"Content-Type": "application/octet-stream", **link.headers})
             opening, run = self._source(link)
             try:

@@ -1,0 +1,43 @@
+"""Shares a store's memory among those whose requests hold it, however slow their connections or the disk may be.
+
+The rule is the dynamic threshold of a network switch's buffer: an owner may hold at most `ratio` times what is still
+free. So each owner leaves room for the next, and nobody has to be judged slow or be thrown out. A quarter of the memory
+is kept for owners who hold nothing, so that even many slow ones cannot shut another out.
+"""
+
+import contextlib
+from collections import Counter
+from collections.abc import Iterator
+
+from slicefarm.model.errors import unavailable
+
+LIMIT_BYTES = 1 << 30
+USUAL_RATIO = 2.0
+"""An owner who is alone then gets half of the limit."""
+_SHARED_PART = 0.75
+
+
+class Allowance:
+    """The requests that it admits hold less than `limit_bytes` together, not counting the last one."""
+
+    def __init__(self, limit_bytes: int = LIMIT_BYTES) -> None:
+        self._limit_bytes = limit_bytes
+        self._held: Counter[str] = Counter()
+
+    def admits(self, owner: str, size_bytes: int, ratio: float = USUAL_RATIO) -> bool:
+        """As memory fills, requests with a lower `ratio` are refused first."""
+        held_bytes = self._held.total()
+        if owner not in self._held:
+            return held_bytes < self._limit_bytes
+        return self._held[owner] + size_bytes <= ratio * (_SHARED_PART * self._limit_bytes - held_bytes - size_bytes)
+
+    @contextlib.contextmanager
+    def holding(self, owner: str, size_bytes: int, ratio: float = USUAL_RATIO) -> Iterator[None]:
+        """Raises a 503 unless the request is admitted. Its bytes must be let go of by the end of the block."""
+        if not self.admits(owner, size_bytes, ratio):
+            raise unavailable(f"This store has too many requests of {owner} under way.")
+        self._held += Counter({owner: size_bytes})
+        try:
+            yield
+        finally:
+            self._held -= Counter({owner: size_bytes})

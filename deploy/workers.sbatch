@@ -1,5 +1,5 @@
 #!/bin/bash
-# Lends workers to a running cluster:  sbatch --array=1-16 deploy/workers.sbatch /path/to/cluster.toml
+# Lends workers to a running cluster:  sbatch --array=1-16 deploy/workers.sbatch /path/to/worker.toml
 # Each is a job of its own, so it joins when Slurm has room for it. When one ends, its rows go to the others.
 #SBATCH --job-name=slicefarm-worker
 #SBATCH --nodes=1
@@ -10,7 +10,7 @@
 #SBATCH --requeue
 set -euo pipefail
 
-config=${1:?Give the path of cluster.toml}
+config=${1:?Give the path of the worker.toml that slicefarm roles wrote}
 
 # By default a worker would plan with half of the whole machine's memory, rather than of the job's.
 exec "${SLICEFARM:-/opt/slicefarm/bin/slicefarm}" worker --config "$config" \

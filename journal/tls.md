@@ -2,11 +2,11 @@
 
 ## Certificates
 
-Every node has the secret, so it can derive an authority and its own certificate. Key files for each host would protect
-nothing more, and would have to be made, copied and renewed. etcd's certificates were already derived, but with
-Ed25519, which browsers refuse. One P-256 authority now serves both.
+The authority and the nodes' certificates are derived from the secret, so none has to be kept or renewed. Each role's
+file carries its own (`roles.md`). etcd's certificates were first derived with Ed25519, which browsers refuse. One P-256
+authority now serves both.
 
-An authority whose key every worker can derive is too much for a browser to trust for all sites. The file for browsers
+An authority whose key is on every coordinator is too much for a browser to trust for all sites. The file for browsers
 has the same key with name constraints. `cluster.json` has it without, so that adding a store outdates no client's file.
 
 ## Cost

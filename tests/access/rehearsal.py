@@ -36,12 +36,17 @@ class Site:
         call("mount", "--bind", "hosts", "/etc/hosts")
 
     def distribute(self, config):
+        Path("cluster.toml").write_text(config)
+        call("slicefarm", "roles", "--config", "cluster.toml", "--out", "roles")
         for machine in self.machines:
-            Path(f"{machine}.toml").write_text(config.replace("/srv/slicefarm", str(Path(machine).absolute())))
-            Path(f"{machine}.toml").chmod(0o640)
+            Path(machine).mkdir(exist_ok=True)
+            for file in Path("roles", machine).iterdir() if Path("roles", machine).exists() else ():
+                own = Path(machine, file.name)
+                own.write_text(file.read_text().replace("/srv/slicefarm", str(Path(machine).absolute())))
+                own.chmod(0o640)
 
-    def run(self, machine, command, *flags):
-        argv = [*self.network.enter(machine), "slicefarm", command, "--config", f"{machine}.toml", *flags]
+    def run(self, machine, command, *flags, config="cluster.toml"):
+        argv = [*self.network.enter(machine), "slicefarm", command, "--config", config, *flags]
         done = subprocess.run(argv, capture_output=True, text=True)
         assert (done.returncode, done.stderr) == (0, ""), done.stderr
         return done.stdout
@@ -53,10 +58,10 @@ class Site:
             old.terminate()
             assert old.wait(15) == 0
         command = re.search("^ExecStart=(.*)", (DEPLOY / "slicefarm-ROLE@.service").read_text(), re.MULTILINE)[1]
-        command = command.replace("/opt/slicefarm/bin/", "").replace("/etc/slicefarm/cluster", machine)
+        command = command.replace("/opt/slicefarm/bin/", "").replace("/etc/slicefarm", machine)
         argv = command.replace("%j", role).replace("%i", name).split()
         if role == "worker":
-            argv = ["bash", DEPLOY / "workers.sbatch", f"{machine}.toml"]
+            argv = ["bash", DEPLOY / "workers.sbatch", "roles/worker.toml"]
         job = {"SLURMD_NODENAME": machine, "SLURM_JOB_ID": "7", "SLURM_CPUS_PER_TASK": "1", "SLURM_MEM_PER_NODE": "900"}
         with Path(f"{name}.log").open("ab") as log:
             environment = os.environ | job | {"SLICEFARM": shutil.which("slicefarm")}
@@ -81,7 +86,8 @@ def run_scans(stop):
 def rehearse():
     site, config = Site(), (DEPLOY / "cluster.toml").read_text().replace("REPLACE", secrets.token_hex(32))
     site.distribute(config)
-    assert "store-a at https://tier-a:7420, on this machine" in site.run("tier-a", "check")
+    assert "store-a at https://tier-a:7420, on this machine" in site.run("tier-a", "check", config="tier-a/store.toml")
+    site.run("compute-1", "check", config="roles/worker.toml")
     listed = [(role, f"tier-{letter}") for role, letters in TIER.items() for letter in letters]
     workers = [("worker", "compute-1"), ("worker", "compute-2")]
     for node in listed + workers:
@@ -105,7 +111,7 @@ def rehearse():
                 site.restart(*node)
                 if node in listed:
                     call("slicefarm", "ready", "--config", "before.toml")
-            assert "store-d" in refusal("ready", "--config", "tier-a.toml", "--patience-s", "0")
+            assert "store-d" in refusal("ready", "--config", "cluster.toml", "--patience-s", "0")
             site.restart("store", "tier-d")
             site.run("tier-a", "ready")
             call("slicefarm", "simulate", "--cluster", "g01.json", "--scan", "g01/wider", "--angles", "50")
@@ -113,7 +119,7 @@ def rehearse():
             stop.set()
     assert scans.result() > 0
     assert any(Path("tier-d/store/blobs").iterdir())
-    assert not [path for path in Path().glob("*.log") if "Traceback" in path.read_text()]
+    assert not [path for path in Path().glob("*.log") if re.search("Traceback|holds the secret", path.read_text())]
     print(f"{scans.result()} scans ran through a restart of every node and the adding of a store.")
 
 

@@ -33,6 +33,8 @@ def test_groups_that_never_finish_their_frames_do_not_stop_another(small_farm):
     farm, rows, columns = small_farm, 4096, 256
     settings = {"rows": rows, "columns": columns, "dtype": "uint32", "angles_deg": [0, 90], "flats": 1, "center": 100}
     with contextlib.ExitStack() as stack:
+        other = stack.enter_context(member(farm))
+        other.open(scan := random_scan(f"{other.group}/scan"))
         for _ in range(SLOW_GROUPS):
             slow = stack.enter_context(member(farm))
             path = scan_path(f"{slow.group}/big")
@@ -45,11 +47,9 @@ def test_groups_that_never_finish_their_frames_do_not_stop_another(small_farm):
                     for _ in range(200):
                         answers.register(dial(stack, url, head), selectors.EVENT_READ)
                     assert answers.select(60)[0][0].fileobj.recv(12) == b"HTTP/1.1 503"
-        with member(farm) as other:
-            other.open(scan := random_scan(f"{other.group}/scan"))
-            for kind, index in scan.slots:
-                url = f"{other.ingest[index % 2]}{scan_path(scan.name)}/{kind}/{index}"
-                assert other.http.put(url, data=scan.frames[kind][index].tobytes(), timeout=20).status_code == 201
+        for kind, index in scan.slots:
+            url = f"{other.ingest[index % 2]}{scan_path(scan.name)}/{kind}/{index}"
+            assert other.http.put(url, data=scan.frames[kind][index].tobytes(), timeout=20).status_code == 201
 
 
 def test_groups_that_stop_reading_do_not_stop_another(small_farm):

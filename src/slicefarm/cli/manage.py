@@ -8,7 +8,7 @@ import typer
 
 from slicefarm.cli import reruns, upkeep
 from slicefarm.cli.connecting import Cluster, Json, Scan, answer, with_client
-from slicefarm.cli.reports import refusal_line, scan_report, scan_table
+from slicefarm.cli.reports import check_report, refusal_line, scan_report, scan_table
 from slicefarm.cli.scans import PatienceS
 from slicefarm.model.api import MAX_LISTED_SCANS, ScanStatus
 from slicefarm.model.errors import Problem
@@ -53,6 +53,12 @@ def status(scan: Scan, cluster: Cluster, as_json: Json = False, patience_s: Pati
     answer(as_json, whole, scan_report(scan, found, recipe))
 
 
+def report(scan: Scan, cluster: Cluster, as_json: Json = False, patience_s: PatienceS = 60) -> None:
+    """Show what a scan's frames themselves say: where the axis is, and what looks wrong."""
+    found = with_client(cluster, patience_s, lambda client: client.report(scan))
+    answer(as_json, found, check_report(found))
+
+
 def cancel(scan: Scan, cluster: Cluster, as_json: Json = False, patience_s: PatienceS = 60) -> None:
     """Stop the work on a scan, and keep its data."""
 
@@ -86,6 +92,7 @@ def add_commands(app: typer.Typer) -> None:
     for command in (
         scans,
         status,
+        report,
         cancel,
         delete,
         reruns.rerun,

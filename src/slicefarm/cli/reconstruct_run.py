@@ -2,6 +2,7 @@
 
 import contextlib
 import uuid
+from collections.abc import Iterable
 from pathlib import Path
 
 import msgspec
@@ -10,10 +11,12 @@ import numpy as np
 from slicefarm import engine
 from slicefarm.cli.progress import progress_bars
 from slicefarm.cli.reports import printable
+from slicefarm.engine.check import check_scan, listing_frames, refuse_wrong_angles, report_of
 from slicefarm.export.record import pretty_json
 from slicefarm.export.sweep import Pictures
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.recipe import SOFTWARE, CenterSearch, Flaws, Origin, Recipe, Rerun, Sweep, warnings_about
+from slicefarm.model.report import Report
 from slicefarm.model.scan import ScanSettings
 from slicefarm.sources.files import FileScan
 from slicefarm.sources.files.unpacked import Unpacked, unpacked_once
@@ -64,28 +67,42 @@ def _left_alone(path: Path, why: str) -> Problem:
     return invalid(f"{path} {why}, and was left as it is. Give --out another name, or remove the file.")
 
 
-def with_center(scan: FileScan, folder: Path) -> tuple[ScanSettings, CenterSearch | None]:
-    """Searches for the centre, unless it is known."""
+def with_center(
+    scan: FileScan, folder: Path, opened: FileScan | Unpacked | None = None
+) -> tuple[ScanSettings, CenterSearch | None]:
+    """Searches for the centre, unless it is known. `opened` is a source of all the rows, if there is one already."""
     if scan.settings.center is not None:
         return scan.settings, None
-    with _by_bands(scan, range(scan.settings.rows), folder) as source:
+    with contextlib.nullcontext(opened) if opened else _by_bands(scan, range(scan.settings.rows), folder) as source:
         search = engine.find_center(scan.settings, source.read_band)
     return msgspec.structs.replace(scan.settings, center=search.center), search
 
 
-def write_slices(
-    scan: FileScan, settings: ScanSettings, part: range | Sweep, threads: engine.Threads, out: Path
-) -> Flaws:
-    """Of some rows, or of one row at many centres."""
-    rows = range(part.row, part.row + 1) if isinstance(part, Sweep) else part
-    count, flaws = len(part.centers if isinstance(part, Sweep) else part), list[Flaws]()
-    with _by_bands(scan, rows, out.parent, count * settings.slice_bytes) as source, progress_bars() as bars:
-        if isinstance(part, Sweep):
-            slices = engine.reconstruct_sweep(settings, source.read_band, threads, part, flaws.append)
-        else:
-            slices = engine.reconstruct(settings, source.read_band, threads, part, flaws.append)
+def write_rows(
+    scan: FileScan, rows: range, threads: engine.Threads, out: Path, trust_angles: bool
+) -> tuple[ScanSettings, CenterSearch | None, Flaws, Report]:
+    """The frames are checked first, so that wrong angles are refused before any time is spent on them."""
+    flaws = list[Flaws]()
+    with _by_bands(scan, rows, out.parent, len(rows) * scan.settings.slice_bytes) as source:
+        checks = check_scan(scan.settings, source.read_band, rows, scan.packed)
+        if not trust_angles:
+            refuse_wrong_angles(report_of(checks, len(rows), None))
+        settings, search = with_center(scan, out.parent, source if len(rows) == scan.settings.rows else None)
+        _write(engine.reconstruct(settings, source.read_band, threads, rows, flaws.append), len(rows), settings, out)
+    total = Flaws.total(flaws)
+    return settings, search, total, listing_frames(report_of(checks, len(rows), settings.center), total, len(rows))
+
+
+def write_sweep(scan: FileScan, settings: ScanSettings, sweep: Sweep, threads: engine.Threads, out: Path) -> Flaws:
+    count, flaws = len(sweep.centers), list[Flaws]()
+    with _by_bands(scan, range(sweep.row, sweep.row + 1), out.parent, count * settings.slice_bytes) as source:
+        _write(engine.reconstruct_sweep(settings, source.read_band, threads, sweep, flaws.append), count, settings, out)
+    return flaws[0]
+
+
+def _write(slices: Iterable[np.ndarray], count: int, settings: ScanSettings, out: Path) -> None:
+    with progress_bars() as bars:
         write_volume(bars.track(slices, count, description="Slices"), count, settings.columns, out)
-    return Flaws.total(flaws[: len(rows)])
 
 
 def save_pictures(sweep: Path, pictures: Pictures) -> None:
@@ -104,7 +121,13 @@ def _by_bands(
 
 
 def write_recipe(
-    file: Path, settings: ScanSettings, part: range | Sweep, search: CenterSearch | None, flaws: Flaws, out: Path
+    file: Path,
+    settings: ScanSettings,
+    part: range | Sweep,
+    search: CenterSearch | None,
+    flaws: Flaws,
+    report: Report,
+    out: Path,
 ) -> Recipe:
     """Beside the slices, and in the form that a cluster gives for a re-run of that part."""
     sweep = isinstance(part, Sweep)
@@ -118,7 +141,10 @@ def write_recipe(
         search=search,
         origin=Origin(scan=printable(str(file.absolute())), scan_id="", rows=settings.rows, asked=asked),
         flaws=flaws,
-        warnings=warnings_about(settings, search, flaws, 1 if sweep else count) + engine.geometry_warnings(settings),
+        report=report,
+        warnings=report.warnings
+        + warnings_about(settings, search, flaws, 1 if sweep else count)
+        + engine.geometry_warnings(settings),
     )
     with whole_file(_recipe_path(out)) as stream:
         stream.write(pretty_json(recipe))

@@ -5,6 +5,7 @@ import time
 
 from slicefarm.model.api import ClusterStatus, Refusal, ScanList, ScanStatus
 from slicefarm.model.recipe import Recipe
+from slicefarm.model.report import Report
 
 _MOST_RUNS = 20
 
@@ -49,6 +50,20 @@ def scan_report(scan: str, status: ScanStatus, recipe: Recipe) -> str:
         resend = "Send the missing frames, or use" if status.state == "stalled" else "Use"
         facts.append(["Next", f"{resend} the saved ones with `slicefarm rerun --incomplete`."])
     return "\n".join(_aligned([fact for fact in facts if fact[1]]))
+
+
+def check_report(report: Report) -> str:
+    if not report.rows:
+        return "No row has been checked."
+    figures = [
+        ("Centre", report.center, ""),
+        ("Tilt", report.tilt_deg, " degrees"),
+        ("Sample", report.sample_offset, " pixels off the axis"),
+    ]
+    facts = [["Checked", f"{report.projections:,} projections of {len(report.rows)} rows"]]
+    facts += ([name, "unknown" if value is None else f"{value:g}{unit}"] for name, value, unit in figures)
+    facts += [[finding.code, printable(finding.detail)] for finding in report.findings] or [["Findings", "none"]]
+    return "\n".join(_aligned(facts))
 
 
 def node_tables(cluster: ClusterStatus) -> str:

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from slicefarm.cli import selecting
 from slicefarm.model.errors import invalid
 from slicefarm.model.recipe import CenterSearch, Recipe, Sweep
+from slicefarm.model.report import Report
 from slicefarm.model.scan import FilterName, ScanSettings
 
 if TYPE_CHECKING:
@@ -50,6 +51,9 @@ _AngleRange = Annotated[
     _option(_ANGLES, "FIRST LAST", "Use even angles, in degrees, from the file's first projection to its last."),
 ]
 _AngleUnits = Annotated[Literal["degrees", "radians"] | None, _option(_ANGLES, None, "Whatever the file says.")]
+_TrustAngles = Annotated[
+    bool, typer.Option("--trust-angles", help="Go on even if the frames contradict them.", rich_help_panel=_ANGLES)
+]
 _StoppedEarly = Annotated[
     bool, typer.Option("--stopped-early", help="The frames that are missing are the last.", rich_help_panel=_ANGLES)
 ]
@@ -87,6 +91,7 @@ def reconstruct(
     stopped_early: _StoppedEarly = False,
     sinograms: _Sinograms = False,
     as_stored: _AsStored = False,
+    trust_angles: _TrustAngles = False,
     skip_projections: selecting.SkipProjections = None,
     skip_flats: selecting.SkipFlats = None,
     skip_darks: selecting.SkipDarks = None,
@@ -99,7 +104,14 @@ def reconstruct(
     Without --center, the centre is searched for. The recipe goes beside the slices, as OUT.recipe.json.
     """
     from slicefarm import engine
-    from slicefarm.cli.reconstruct_run import require_free, save_pictures, with_center, write_recipe, write_slices
+    from slicefarm.cli.reconstruct_run import (
+        require_free,
+        save_pictures,
+        with_center,
+        write_recipe,
+        write_rows,
+        write_sweep,
+    )
     from slicefarm.cli.reports import printable
     from slicefarm.export.sweep import Pictures, plan_sweep
     from slicefarm.sources.files import open_scan
@@ -111,16 +123,19 @@ def reconstruct(
         engine.Threads(len(os.sched_getaffinity(0)) if threads is None else threads) as pool,
     ):
         require_free(out, source, for_sweep=sweep is not None)
-        part: range | Sweep = range(*row_range(rows or ":", 0, source.settings.rows))
+        part: range | Sweep
+        part = chosen = range(*row_range(rows or ":", 0, source.settings.rows))
         warn(source.settings.notes)
-        settings, search = with_center(source, out.parent)
-        _tell_center(search)
         folder, pictures = out.parent / f"{out.stem}-row-{sweep}", None
-        if sweep is not None:
+        if sweep is None:
+            settings, search, flaws, report = write_rows(source, chosen, pool, out, trust_angles)
+        else:
+            settings, search = with_center(source, out.parent)
             part = plan_sweep(settings, sweep, center, sweep_width, sweep_step)
             pictures = Pictures(folder, printable(str(file.resolve())), part)
-        flaws = write_slices(source, settings, part, pool, out)
-    recipe = write_recipe(file, settings, part, search, flaws, out)
+            flaws, report = write_sweep(source, settings, part, pool, out), Report()
+    _tell_center(search)
+    recipe = write_recipe(file, settings, part, search, flaws, report, out)
     warn(warning for warning in recipe.warnings if warning not in settings.notes)
     typer.echo(f"Wrote {recipe.settings.rows} slices of {settings.columns} x {settings.columns} to {out}.")
     if pictures:
@@ -152,6 +167,7 @@ def submit(
     stopped_early: _StoppedEarly = False,
     sinograms: _Sinograms = False,
     as_stored: _AsStored = False,
+    trust_angles: _TrustAngles = False,
     skip_projections: selecting.SkipProjections = None,
     skip_flats: selecting.SkipFlats = None,
     skip_darks: selecting.SkipDarks = None,
@@ -166,7 +182,7 @@ def submit(
     from slicefarm.cli.progress import follow, progress_bars
     from slicefarm.client import AsyncClient
     from slicefarm.client.reuse import Reuse
-    from slicefarm.detector.submission import send_file
+    from slicefarm.detector.submission import send_file, vet_angles
     from slicefarm.net.event_loop import run_loop
     from slicefarm.sources.files import FileScan, open_scan
 
@@ -177,6 +193,8 @@ def submit(
     async def run(source: FileScan) -> Recipe:
         async with AsyncClient.from_file(cluster, patience_s) as client:
             warn(source.settings.notes)
+            if not trust_angles:
+                await vet_angles(client, source, source.packed, reuse)
             with progress_bars() as bars:
                 frames = bars.add_task("Frames saved", total=source.settings.frames)
                 await send_file(client, scan, source, lambda: bars.advance(frames), source.readers, reuse)

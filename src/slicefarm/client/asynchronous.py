@@ -21,6 +21,7 @@ from slicefarm.client.patience import Patience
 from slicefarm.model.api import PREVIEW_WAIT_S, Accepted, ClusterStatus, Publication, Publications, ScanList, ScanStatus
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.recipe import Recipe, Rerun
+from slicefarm.model.report import Report
 from slicefarm.model.scan import FrameKind, ScanSettings, scan_name, slot
 from slicefarm.net.calls import open_session
 
@@ -115,6 +116,10 @@ class AsyncClient:
 
     async def recipe(self, scan: str) -> Recipe:
         return await self._ask(Recipe, "GET", f"{scan_path(scan)}/recipe")
+
+    async def report(self, scan: str) -> Report:
+        """What the frames themselves show. It grows during the scan, and is whole once the scan is complete."""
+        return await self._ask(Report, "GET", f"{scan_path(scan)}/report")
 
     async def status(self, scan: str) -> ScanStatus:
         return await self._ask(ScanStatus, "GET", scan_path(scan))

@@ -68,6 +68,7 @@ class Client:
     frame = _blocking(AsyncClient.frame)
     scans = _blocking(AsyncClient.scans)
     recipe = _blocking(AsyncClient.recipe)
+    report = _blocking(AsyncClient.report)
     status = _blocking(AsyncClient.status)
     wait = _blocking(AsyncClient.wait)
     slice = _blocking(AsyncClient.slice)

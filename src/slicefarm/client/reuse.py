@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from slicefarm.client.asynchronous import AsyncClient
 from slicefarm.model.errors import invalid
-from slicefarm.model.recipe import Recipe
+from slicefarm.model.recipe import Recipe, without_center_doubts
 from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings
 
 _AT_ONCE = 8
@@ -40,7 +40,8 @@ class Reuse:
             earlier = await client.recipe(self.center_from)
             changes["center"] = _center(self.center_from, earlier, own)
             notes.append(f"The centre is that of {self.center_from}.")
-            notes += [earlier.search.doubt] if earlier.search and earlier.search.doubt else []
+            notes += earlier.center_doubts
+            own = replace(own, notes=without_center_doubts(own.notes))
         for kind, lender in self.lenders.items():
             changes[kind] = _lender_settings(lender, await client.recipe(lender), own, kind).count(kind)
             notes.append(f"The {kind} are those of {lender}.")

@@ -23,9 +23,10 @@ from slicefarm.client.reuse import Reuse
 from slicefarm.detector.joining import saved_frames, until_quiet
 from slicefarm.detector.schedule import Exposure, Frame, frames_of
 from slicefarm.detector.stream import stream
+from slicefarm.engine.check import check_scan, refuse_wrong_angles, report_of
 from slicefarm.model.errors import Problem
-from slicefarm.model.scan import FRAME_KINDS, MAX_DEADLINE_S
-from slicefarm.sources.source import Source, read_frame
+from slicefarm.model.scan import FRAME_KINDS, MAX_DEADLINE_S, FrameKind
+from slicefarm.sources.source import Pixels, Source, read_frame
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -51,6 +52,19 @@ async def send_file(
         await reuse.send_frames(client, scan, settings, only=set(frames))
         own = [Exposure(kind, index, due_s=0.0) for kind, index in frames if kind not in reuse.lenders]
         await stream(client, scan, settings, own, read, time.time(), on_acknowledged, readers)
+
+
+async def vet_angles(client: AsyncClient, source: Source, packed: bool = False, reuse: Reuse = _NOTHING) -> None:
+    """Refuses a file whose frames contradict its angles, before it takes a name. One lent flat or dark is enough."""
+    settings = await reuse.settings(client, source.settings)
+    lent = {kind: await client.frame(lender, kind, 0, settings) for kind, lender in reuse.lenders.items()}
+    settings = settings.without({kind: range(1, settings.count(kind)) for kind in lent})
+
+    def read_band(kind: FrameKind, frames: range, rows: range) -> Pixels:
+        return lent[kind][None, rows.start : rows.stop] if kind in lent else source.read_band(kind, frames, rows)
+
+    checks = await asyncio.to_thread(check_scan, settings, read_band, None, packed)
+    refuse_wrong_angles(report_of(checks, settings.rows, None))
 
 
 def _rounds(frames: list[Frame], saved: list[Frame]) -> list[list[Frame]]:

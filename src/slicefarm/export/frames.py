@@ -69,7 +69,7 @@ async def export_frames_async(
     settings = msgspec.structs.replace(
         recipe.settings if origin else recipe.settings.without(missing),
         lost_frames=lost,
-        notes=(*marks, *recipe.settings.notes)[:MAX_NOTES],
+        notes=tuple(dict.fromkeys([*marks, *recipe.center_doubts, *recipe.settings.notes]))[:MAX_NOTES],
     )
     with drafting(Path(out), request, Hdf5) as draft, contextlib.closing(Downloads(client.authority)) as downloads:
         if isinstance(draft, Record):

@@ -4,6 +4,7 @@ from typing import Literal
 
 import msgspec
 
+from slicefarm.model.report import Finding
 from slicefarm.model.scan import FrameKind
 
 PREVIEW_WAIT_S = 1.5
@@ -40,6 +41,8 @@ class ScanStatus(msgspec.Struct, frozen=True):
     time_left_s: float | None = None
     """A forecast of the time until it is complete, while it runs."""
     warnings: list[str] = []
+    findings: list[Finding] = []
+    """Those of its report. Each is among the warnings too."""
     archive: ArchiveState | None = None
 
 

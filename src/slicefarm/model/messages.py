@@ -8,6 +8,7 @@ import msgspec
 
 from slicefarm.model.recipe import CenterSearch, Origin
 from slicefarm.model.records import Record
+from slicefarm.model.report import RowCheck
 from slicefarm.model.scan import ScanSettings, blocks_of
 from slicefarm.model.speed import Speed
 
@@ -119,6 +120,8 @@ class Result(msgspec.Struct, frozen=True):
     inputs: str
     engine: str
     record: Record
+    check: RowCheck | None = None
+    """If the row is one of those that are checked."""
 
 
 class Preview(msgspec.Struct, frozen=True):

@@ -6,11 +6,14 @@ from typing import Literal
 
 import msgspec
 
+from slicefarm.model.report import Report
 from slicefarm.model.scan import FRAME_KINDS, FilterName, FrameKind, ScanSettings, slot
 from slicefarm.model.selection import Run, runs, runs_of
 
 SOFTWARE = f"slicefarm {importlib.metadata.version('beamline-slice-dispatcher')}"
 MAX_SWEEP_CENTERS = 1000
+CHECK_THE_CENTER = "Check it with a sweep."
+"""Every doubt about a centre ends so, and is known by it among the notes that carry it on."""
 _NO_BEAM_SHARE = 0.5
 
 Reason = Literal["fill", "no_beam", "no_sample", "lit", "sample"]
@@ -155,7 +158,19 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True):
     origin: Origin | None = None
     flaws: Flaws = Flaws()
     """Of the slices that are final so far."""
+    report: Report = msgspec.field(default_factory=Report)
     warnings: list[str] = []
+
+    @property
+    def center_doubts(self) -> list[str]:
+        """About a centre that was only guessed, for this scan or for the one that it was taken from."""
+        own = [self.search.doubt] if self.search and self.search.doubt else []
+        return own + [note for note in self.settings.notes if note.endswith(CHECK_THE_CENTER)]
+
+
+def without_center_doubts(notes: Iterable[str]) -> tuple[str, ...]:
+    """For when another centre is given."""
+    return tuple(note for note in notes if not note.endswith(CHECK_THE_CENTER))
 
 
 def warnings_about(

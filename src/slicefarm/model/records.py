@@ -7,6 +7,7 @@ scans/GROUP/NAME              a scan's `Header`; it stays for ever, so that a de
 data/ID/settings              its `ScanSettings`
 data/ID/origin                for a re-run, the `Origin` of its frames
 data/ID/search                the `CenterSearch`, written once, if it was declared without a centre
+data/ID/checks                the latest `RowCheck` of each row that is checked
 data/ID/open                  exists for as long as frames may be saved
 data/ID/records/KIND/INDEX    a `Record`, whose digest is written once: this frame is saved, or this slice is published
 data/ID/manifest              all records in one value, which replaces them once the scan has ended
@@ -111,6 +112,7 @@ class ScanKeys:
         self.settings = self.everything + "settings"
         self.origin = self.everything + "origin"
         self.search = self.everything + "search"
+        self.checks = self.everything + "checks"
         self.open = self.everything + "open"
         self.records = self.everything + "records/"
         self.manifest = self.everything + "manifest"

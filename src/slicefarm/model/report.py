@@ -4,6 +4,8 @@ from typing import Literal
 
 import msgspec
 
+from slicefarm.model.selection import Run
+
 Code = Literal[
     "not_transmission",
     "wrong_angles",
@@ -20,8 +22,7 @@ Symptom = Literal[
     "inverted", "bright", "turns", "short_arc", "scale", "disorder", "off_path",
     "mass", "shifts", "jump", "unmirrored", "leaves",
 ]  # fmt: skip
-Runs = list[tuple[int, int]]
-"""Projections, as the first and the last of each run."""
+Runs = tuple[Run, ...]
 
 MOST_CHECKED_ROWS = 16
 _LEAST_CHECKED_ROWS = 4
@@ -31,7 +32,7 @@ _ROWS_FOR_EACH_CHECKED = 32
 class Finding(msgspec.Struct, frozen=True, omit_defaults=True):
     code: Code
     detail: str
-    projections: Runs = []
+    projections: Runs = ()
     """Those that it is about, as the first and the last of each run, if it is about some only."""
 
 
@@ -49,6 +50,11 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """Those that were checked."""
     projections: int = 0
     """How many the check has seen of the row that is furthest behind."""
+
+    @property
+    def warnings(self) -> list[str]:
+        """Frames that were left out are among a recipe's warnings already."""
+        return [finding.detail for finding in self.findings if finding.code != "left_out"]
 
 
 class Estimate(msgspec.Struct, frozen=True, array_like=True):
@@ -76,8 +82,7 @@ class RowCheck(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The centre of mass, as x and y in the slice."""
     symptoms: dict[Symptom, float] = {}
     """Each with its size."""
-    blocked: Runs = []
-    left_out: Runs = []
+    blocked: Runs = ()
 
 
 def checked_rows(rows: int) -> list[int]:

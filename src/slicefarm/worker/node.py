@@ -39,6 +39,7 @@ from slicefarm.model.scan import slot
 from slicefarm.net.calls import node_session
 from slicefarm.net.leader import LeaderLine
 from slicefarm.net.loops import Bell, run_together
+from slicefarm.worker.checking import Checker
 from slicefarm.worker.computing import Computer
 from slicefarm.worker.conveyor import Conveyor, FetchChunk, Job
 from slicefarm.worker.fetching import Fetcher, Pixels
@@ -93,6 +94,7 @@ class _Worker:
         self._computer = Computer(self._cores, settings.gups, self._usage, stack)
         self._returner = Returner(name, config.placement, self._stores, self._usage)
         self._packers = stack.enter_context(ThreadPoolExecutor(self._cores))
+        self._checker = Checker(stack.enter_context(ThreadPoolExecutor(1)))
         self._returning: list[tuple[Job[Pixels], list[int]]] = []
         self._results: list[Result] = []
         self._failures: list[Failure] = []
@@ -109,6 +111,7 @@ class _Worker:
             self._keep_stepping(self._report_results),
             self._keep_stepping(self._send_a_preview),
             self._keep_stepping(self._search_a_center),
+            self._keep_sending_checks(),
             self._keep_stepping(self._calibrate_if_idle),
         )
 
@@ -143,6 +146,7 @@ class _Worker:
 
     async def _fetch(self, chunk: FetchChunk[Pixels]) -> None:
         frames = await self._fetcher.fetch(chunk.job.scan, chunk.job.detector_rows, chunk.positions)
+        self._checker.staged(chunk.job, frames, time.monotonic())
         self._conveyor.chunk_fetched(chunk, frames, retry_at_s=time.monotonic() + _RETRY_S)
         if len(frames) < len(chunk.positions):
             asyncio.get_running_loop().call_later(_RETRY_S + 0.01, self._news.ring)
@@ -190,7 +194,8 @@ class _Worker:
                 break
         for row, record in zip(rows, records, strict=True):
             noted = replace(record, flaws=self._computer.flaws(job, row))
-            self._results.append(Result(self._boot, scan.id, row, scan.inputs, self._engine, noted))
+            check = await self._checker.last_answer(job, row)
+            self._results.append(Result(self._boot, scan.id, row, scan.inputs, self._engine, noted, check))
 
     async def _report_results(self) -> None:
         results, self._results = await self._news.until(lambda: self._results or None), []
@@ -223,6 +228,12 @@ class _Worker:
         if outcome:
             await self._leader.call("/searches", Searched(scan.id, outcome), type(None))
             scan.to_search = False
+
+    async def _keep_sending_checks(self) -> None:
+        while True:
+            await asyncio.sleep(self._checker.rest_s)
+            if checks := await self._checker.early_answers(self._conveyor.jobs.values(), time.monotonic()):
+                await self._leader.call("/checks", checks, type(None))
 
     async def _calibrate_if_idle(self) -> None:
         await asyncio.sleep(_CALIBRATE_EVERY_S)

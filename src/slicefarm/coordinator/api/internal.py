@@ -5,6 +5,7 @@ from typing import Any
 
 from slicefarm.coordinator.term import Term
 from slicefarm.model.messages import Preview, Result, Searched, StoreOrders, StoreReport, WorkerReport
+from slicefarm.model.report import RowCheck
 
 
 async def hear_store(term: Term, report: StoreReport) -> StoreOrders:
@@ -40,6 +41,13 @@ async def hear_search(term: Term, searched: Searched) -> None:
         term.act()
 
 
+async def hear_checks(term: Term, checks: list[tuple[str, RowCheck]]) -> None:
+    for scan_id, check in checks:
+        if scan := term.farm.catalog.open.get(scan_id):
+            term.farm.catalog.record_check(scan, check)
+    await term.settle()
+
+
 async def hear_preview(term: Term, preview: Preview) -> None:
     term.farm.preview_stored(preview)
     term.act()
@@ -50,5 +58,6 @@ CALLS: dict[str, tuple[type, Callable[[Term, Any], Awaitable[object]]]] = {
     "/workers": (WorkerReport, hear_worker),
     "/results": (list[Result], hear_results),
     "/searches": (Searched, hear_search),
+    "/checks": (list[tuple[str, RowCheck]], hear_checks),
     "/previews": (Preview, hear_preview),
 }

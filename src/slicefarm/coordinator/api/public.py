@@ -60,6 +60,10 @@ async def get_recipe(term: Term, request: web.Request) -> web.Response:
     return json_response((await scan_of(term, request)).recipe())
 
 
+async def get_report(term: Term, request: web.Request) -> web.Response:
+    return json_response((await scan_of(term, request)).report())
+
+
 async def get_publications(term: Term, request: web.Request) -> web.Response:
     scan, after = await scan_of(term, request), count(request, "after", 0)
     return json_response(Publications(scan.publications[after : after + _PUBLICATIONS_A_PAGE]))
@@ -112,6 +116,7 @@ ROUTES = [
     ("POST", SCAN_PATH + "/archive", archive_scan),
     ("PUT", SCAN_PATH + "/reruns/{rerun:[^/]+}", put_rerun),
     ("GET", SCAN_PATH + "/recipe", get_recipe),
+    ("GET", SCAN_PATH + "/report", get_report),
     ("GET", SCAN_PATH + "/slices/{row}", get_slice),
     ("GET", SCAN_PATH + "/previews/{row}", get_preview),
     ("GET", SCAN_PATH + "/{kind:projections|flats|darks}/{index}", get_frame),

@@ -16,6 +16,7 @@ from weakref import WeakKeyDictionary, WeakValueDictionary
 import msgspec
 from msgspec.structs import replace
 
+from slicefarm.coordinator.core.checks import Checks
 from slicefarm.coordinator.core.indexes import Indexes
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.errors import deleted_scan, unknown_scan
@@ -31,6 +32,7 @@ from slicefarm.model.records import (
     ScanKeys,
     encode_manifest,
 )
+from slicefarm.model.report import RowCheck
 from slicefarm.model.scan import ScanSettings, slot
 
 T = TypeVar("T")
@@ -129,6 +131,7 @@ class Catalog:
             scan.search = _decoded(values.get(keys.search), CenterSearch)
             scan.use_found_center()
             self._entry_of[scan] = entry
+            scan.checks = Checks(_decoded(values.get(keys.checks), list[RowCheck]) or ())
             self._file(scan)
             if header.phase == "stalled":
                 if not scan.unsaved or (header.summary and len(scan.records) > header.summary.saved_frames):
@@ -152,6 +155,11 @@ class Catalog:
     def record_search(self, scan: Scan, search: CenterSearch) -> None:
         scan.search = search
         self.writes.append(Write({ScanKeys(scan.id).search: msgspec.msgpack.encode(search)}, keeps=[scan]))
+
+    def record_check(self, scan: Scan, check: RowCheck) -> None:
+        if not scan.header.ended and scan.checks.take(check, scan.settings):
+            checks = msgspec.msgpack.encode(scan.checks.stored)
+            self.writes.append(Write({ScanKeys(scan.id).checks: checks}, keeps=[scan]))
 
     def change_header(self, scan: Scan, **fields: object) -> None:
         scan.header = replace(scan.header, **fields)
@@ -247,7 +255,12 @@ def folded_values(scan: Scan) -> dict[str, bytes]:
 
 def _description(scan: Scan) -> dict[str, bytes]:
     keys = ScanKeys(scan.id)
-    parts = {keys.settings: scan.declared, keys.origin: scan.origin, keys.search: scan.search}
+    parts = {
+        keys.settings: scan.declared,
+        keys.origin: scan.origin,
+        keys.search: scan.search,
+        keys.checks: scan.checks.stored,
+    }
     return {key: msgspec.msgpack.encode(part) for key, part in parts.items() if part}
 
 

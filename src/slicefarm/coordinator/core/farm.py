@@ -195,6 +195,8 @@ class Farm:
         elif result.inputs != scan.inputs or result.engine != scan.header.engine or not self._is_safe(result.record):
             self._set_aside(result)
         else:
+            if result.check:  # First, so that a complete scan never lacks its report.
+                self.catalog.record_check(scan, result.check)
             self.catalog.publish(scan, result.row, result.record)
             self.changed.add((scan.id, result.row))
             if scan.header.ended:

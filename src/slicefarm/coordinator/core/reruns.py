@@ -4,7 +4,7 @@ from msgspec.structs import asdict, replace
 
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.errors import Problem, invalid
-from slicefarm.model.recipe import MAX_SWEEP_CENTERS, Origin, Rerun
+from slicefarm.model.recipe import MAX_SWEEP_CENTERS, Origin, Rerun, without_center_doubts
 from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings
 
 
@@ -24,7 +24,9 @@ def plan_rerun(source: Scan, asked: Rerun) -> tuple[ScanSettings, Origin]:
         if not 0 <= first < stop <= settings.rows:
             raise invalid(f"row_range is {first} to {stop}, but must hold some of the rows 0 to {settings.rows}.")
         settings = replace(settings, rows=stop - first)
-    if asked.center is None and not asked.sweep and source.search and source.search.doubt:
+    if asked.center is not None or asked.sweep:
+        settings = replace(settings, notes=without_center_doubts(settings.notes))
+    elif source.search and source.search.doubt:
         settings = _noting(settings, source.search.doubt)
     origin = Origin(scan=source.name, scan_id=source.id, rows=source.settings.rows, asked=asked, missing_frames=missing)
     return settings, origin

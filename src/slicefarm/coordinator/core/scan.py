@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from slicefarm.coordinator.core.checks import Checks
 from slicefarm.coordinator.core.leases.failures import Failures
 from slicefarm.coordinator.core.previews import Previews
 from slicefarm.engine import geometry_warnings
@@ -12,6 +13,7 @@ from slicefarm.model.api import Publication, ScanState, ScanStatus
 from slicefarm.model.messages import Task
 from slicefarm.model.recipe import SOFTWARE, CenterSearch, Flaws, Origin, Recipe, warnings_about
 from slicefarm.model.records import MANIFEST_SLOT, Header, Record, inputs_digest
+from slicefarm.model.report import Report
 from slicefarm.model.scan import BLOCK_ROWS, FRAME_KINDS, FrameKind, ScanSettings, group_of, slot
 
 
@@ -46,6 +48,7 @@ class Scan:
         self.source: Scan | None = None
         """The scan whose frames a re-run uses, for as long as it needs them."""
         self.flaws = Flaws()
+        self.checks = Checks()
         self.records: dict[str, Record] = {}
         self.folded = False
         """These very records are in its manifest."""
@@ -182,10 +185,13 @@ class Scan:
         missing = {kind: [i for i in indexes[kind] if slot(kind, i) in self.unsaved] for kind in indexes}
         return {kind: some for kind, some in missing.items() if some}
 
+    def report(self) -> Report:
+        return self.checks.report(self.settings, self.flaws, len(self.publications), self.origin)
+
     def warnings(self) -> list[str]:
         reasons = [reason] if (reason := self.header.reason or self.failures.verdict) else []
         found = warnings_about(self.settings, self.search, self.flaws, len(self.publications), self.origin)
-        return reasons + found + geometry_warnings(self.settings)
+        return reasons + self.report().warnings + found + geometry_warnings(self.settings)
 
     def status(self, listing_frames: bool = True) -> ScanStatus:
         settings, origin = self.settings, self.origin
@@ -204,6 +210,7 @@ class Scan:
             is_sweep=bool(origin and origin.asked.sweep),
             incomplete=settings.lost_frames > 0,
             warnings=self.warnings(),
+            findings=self.report().findings,
             archive=self.header.archive,
         )
 
@@ -216,5 +223,6 @@ class Scan:
             search=self.search,
             origin=self.origin,
             flaws=self.flaws,
+            report=self.report(),
             warnings=self.warnings(),
         )

@@ -6,15 +6,13 @@ from bisect import bisect_left
 from itertools import accumulate
 
 from slicefarm.engine.center.mirror import Match
-from slicefarm.model.recipe import CenterSearch
+from slicefarm.model.recipe import CHECK_THE_CENTER, CenterSearch
 
 SURE_EVIDENCE = 20
 SURE_GAP_DEG, SURE_GAP_COLUMNS = 5, 5
 """Between the most nearly opposite projections, as an angle and as the rim's movement. Within either is enough."""
 SURE_WITHIN = 1.0
 """In columns."""
-
-_ADVICE = "Check it with a sweep."
 
 
 def verdict(matches: list[Match], rows: dict[int, Match], gap_deg: float, columns: int) -> CenterSearch:
@@ -38,14 +36,14 @@ def verdict(matches: list[Match], rows: dict[int, Match], gap_deg: float, column
         center=round(center, 2),
         spread=round(spread, 2),
         by_row={row: round(match.center, 2) for row, match in sorted(rows.items())},
-        doubt=reason and f"The centre that was found, {center:.2f}, is doubtful: {reason}. {_ADVICE}",
+        doubt=reason and f"The centre that was found, {center:.2f}, is doubtful: {reason}. {CHECK_THE_CENTER}",
     )
 
 
 def no_verdict(columns: int, reason: str) -> CenterSearch:
     center = (columns - 1) / 2
-    doubt = f"No centre was found, because {reason}. The detector's middle, {center:g}, is used. {_ADVICE}"
-    return CenterSearch(center=center, spread=0, doubt=doubt)
+    doubt = f"No centre was found, because {reason}. The detector's middle, {center:g}, is used."
+    return CenterSearch(center=center, spread=0, doubt=f"{doubt} {CHECK_THE_CENTER}")
 
 
 def _weight(match: Match) -> float:

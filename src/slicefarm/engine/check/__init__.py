@@ -3,9 +3,17 @@
 Each row is examined alone (`rows.examine`), wherever its frames are, and `report.report_of` weighs the rows' answers.
 """
 
-from slicefarm.engine.check.report import report_of
+from slicefarm.engine.check.report import listing_frames, refuse_wrong_angles, report_of
 from slicefarm.engine.check.rows import examine
 from slicefarm.engine.check.sinogram import Sinogram
 from slicefarm.engine.check.whole import check_scan, supported_angles
 
-__all__ = ["Sinogram", "check_scan", "examine", "report_of", "supported_angles"]
+__all__ = [
+    "Sinogram",
+    "check_scan",
+    "examine",
+    "listing_frames",
+    "refuse_wrong_angles",
+    "report_of",
+    "supported_angles",
+]

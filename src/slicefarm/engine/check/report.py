@@ -1,11 +1,16 @@
-"""One report from the rows' answers. It takes microseconds, so a coordinator can make it on its event loop."""
+"""One report from the rows' answers. It takes under a millisecond, so a coordinator can make it on its event loop."""
 
 import math
 import statistics
 from collections import defaultdict
 from collections.abc import Collection, Iterator
 
+from msgspec.structs import replace
+
+from slicefarm.model.errors import Problem
+from slicefarm.model.recipe import Flaws, Origin
 from slicefarm.model.report import Code, Estimate, Finding, Report, RowCheck, Runs, Symptom
+from slicefarm.model.selection import runs, runs_of
 
 _KNOWN_WITHIN = 1.0
 """In columns. A centre that is less sure is not reported."""
@@ -29,7 +34,7 @@ _WORDS: dict[Symptom, tuple[Code, str]] = {
     "turns": (
         "blended_turns",
         "The scan has about {:.0f} turns, and the sample moved or changed between them, so the slices blend several "
-        "time steps. Choose one turn. A helical scan cannot be reconstructed here.",
+        "time steps. Choose one turn with --turn. A helical scan cannot be reconstructed here.",
     ),
     "short_arc": (
         "wrong_angles",
@@ -84,8 +89,7 @@ def report_of(checks: Collection[RowCheck], rows: int, given_center: float | Non
     offsets = [check.offset for check in checks if check.offset and check.by_mass and _is_known(check.by_mass)]
     offset = math.hypot(*map(statistics.fmean, zip(*offsets, strict=True))) if offsets and sound else None
     if blocked := _common([check.blocked for check in checks]):
-        detail = f"Something blocked the beam in projections {in_words(blocked)}. Expect streaks, unless you skip them."
-        findings.append(Finding("blocked_views", detail, blocked))
+        findings.append(_blocked(blocked))
     return Report(
         center=None if center is None else round(center, 2),
         tilt_deg=None if tilt_deg is None else round(tilt_deg, 3),
@@ -96,8 +100,42 @@ def report_of(checks: Collection[RowCheck], rows: int, given_center: float | Non
     )
 
 
-def in_words(runs: Runs) -> str:
-    return ", ".join(f"{first} to {last}" if last > first else str(first) for first, last in runs)
+def listing_frames(report: Report, flaws: Flaws, slices: int, origin: Origin | None = None) -> Report:
+    """With the frames that the engine left out of this many slices. Those do no harm, and so are not called blocked.
+
+    A re-run's frames are called by their numbers in the original.
+    """
+
+    def numbered(frames: list[int]) -> Runs:
+        return runs_of(origin.numbers("projections", frames) if origin else frames)
+
+    findings = [finding for finding in report.findings if finding.code != "blocked_views"]
+    for finding in (finding for finding in report.findings if finding.code == "blocked_views"):
+        gone = {index for some in flaws.left_out if some.kind == "projections" for index in some.frames}
+        if kept := [index for index in _indexes(finding.projections) if index not in gone]:
+            findings.append(_blocked(numbered(kept)))
+    for some in flaws.left_out:
+        projections = numbered(some.frames) if some.kind == "projections" else ()
+        findings.append(Finding("left_out", some.sentence(slices, origin), projections))
+    return replace(report, findings=findings)
+
+
+def refuse_wrong_angles(report: Report) -> None:
+    for finding in report.findings:
+        if finding.code == "wrong_angles":
+            raise Problem(422, finding.code, f"{finding.detail} To use them all the same, add --trust-angles.")
+
+
+def _blocked(projections: Runs) -> Finding:
+    detail = (
+        f"The view is blocked, or the beam is weak, in projections {runs(_indexes(projections))}, counting from 0. "
+        "Expect streaks, unless you leave them out with --skip-projections."
+    )
+    return Finding("blocked_views", detail, projections)
+
+
+def _indexes(projections: Runs) -> list[int]:
+    return [index for first, last in projections for index in range(first, last + 1)]
 
 
 def _symptoms(checks: Collection[RowCheck]) -> Iterator[Finding]:
@@ -116,7 +154,7 @@ def _symptoms(checks: Collection[RowCheck]) -> Iterator[Finding]:
 def _common(runs_by_row: list[Runs]) -> Runs:
     """The projections that a third of the rows list."""
     changes: defaultdict[int, int] = defaultdict(int)
-    for first, last in (run for runs in runs_by_row for run in runs):
+    for first, last in (run for own in runs_by_row for run in own):
         changes[first] += 1
         changes[last + 1] -= 1
     votes, edges = 0, list[int]()
@@ -124,7 +162,7 @@ def _common(runs_by_row: list[Runs]) -> Runs:
         votes += changes[index]
         if (3 * votes >= len(runs_by_row)) != len(edges) % 2:
             edges.append(index)
-    return [(first, stop - 1) for first, stop in zip(edges[::2], edges[1::2], strict=True)]
+    return tuple((first, stop - 1) for first, stop in zip(edges[::2], edges[1::2], strict=True))
 
 
 def _is_known(estimate: Estimate) -> bool:

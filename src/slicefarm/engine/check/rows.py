@@ -11,18 +11,20 @@ from slicefarm.engine.check.moments import Moments, best_scale, fit_path, mass_c
 from slicefarm.engine.check.sinogram import Sinogram
 from slicefarm.engine.full_turn import arc_deg, is_one_sided
 from slicefarm.engine.medians import running_median
-from slicefarm.model.report import Estimate, RowCheck, Runs, Symptom
+from slicefarm.model.report import Estimate, RowCheck, Symptom
+from slicefarm.model.selection import runs_of
 
 Symptoms = dict[Symptom, float]
 
 LEAST_PROJECTIONS, LEAST_COLUMNS = 16, 24
-_MOST_RUNS = 50
+_MOST_RUNS = 100
 _LEAST_RESIDUAL = 0.35
 """In columns. Good stages stay below it."""
 _SHORT_ARC_DEG = 7
 """A full turn in radians is less."""
 
 
+@np.errstate(all="ignore")
 def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = None) -> RowCheck:
     """Judges the projections so far. Other angles than the scan's own may be tried."""
     settings, lines = sinogram.settings, sinogram.lines
@@ -32,13 +34,14 @@ def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = N
         return RowCheck(row=row, projections=len(lines), has_sample=True, symptoms=symptoms)
     planned = np.array(settings.angles_deg if angles_deg is None else angles_deg, np.float64)
     blocked, blank = _odd_projections(lines)
+    runs = runs_of(sinogram.numbers[index] for index in np.flatnonzero(blocked).tolist())[:_MOST_RUNS]
     used = np.flatnonzero(~(blocked | blank))
     if len(used) < LEAST_PROJECTIONS:
-        return RowCheck(row=row, projections=len(lines), blocked=runs_of(blocked))
+        return RowCheck(row=row, projections=len(lines), blocked=runs)
     angles, lines = planned[used], lines[used] if len(used) < len(lines) else lines
     views = Views(angles, lines, sinogram.flat_lines)
     if not views.has_sample:
-        return RowCheck(row=row, projections=sinogram.projections, blocked=runs_of(blocked))
+        return RowCheck(row=row, projections=sinogram.projections, blocked=runs)
     fine = np.diff(lines[:: math.ceil(len(lines) / 64)], 3)
     moments = moments_of(lines, math.sqrt(float(np.median(fine * fine)) / 0.455 / 20))
     by_mass = offset = by_mirror = None
@@ -61,13 +64,8 @@ def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = N
         by_mirror=by_mirror,
         offset=offset,
         symptoms={symptom: float(size) for symptom, size in symptoms.items()},
-        blocked=runs_of(blocked),
+        blocked=runs,
     )
-
-
-def runs_of(marked: np.ndarray) -> Runs:
-    edges = np.flatnonzero(np.diff(marked, prepend=False, append=False)).reshape(-1, 2)
-    return [(first, stop - 1) for first, stop in edges[:_MOST_RUNS].tolist()]
 
 
 def _unlike_transmissions(lines: np.ndarray) -> Symptoms:
@@ -164,7 +162,7 @@ def _judge_views(sinogram: Sinogram, views: Views, used: np.ndarray, arc: float)
         if steps.shape.mean() > 0.35 * views.variation + views.noise or len(jumps) > 5:
             return {"disorder": 1}
         if len(jumps):
-            symptoms["jump"] = used[jumps[0]]
+            symptoms["jump"] = sinogram.numbers[used[jumps[0]]]
         size = views.bin * sinogram.bin
         jitter = float(np.diff(steps.shift).std()) / math.sqrt(6)
         turning = bins / 2 * math.radians(views.step_deg)

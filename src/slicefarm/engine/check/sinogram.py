@@ -1,5 +1,6 @@
 """One detector row's line integrals, gathered as its frames arrive, and binned so that they stay small."""
 
+import copy
 import functools
 import math
 
@@ -15,10 +16,12 @@ _MOST_FLATS = 10
 
 
 class Sinogram:
-    """Feed it all darks, then all flats, then the projections in order."""
+    """Feed it all darks, then all flats, then the projections in order, but only those that the settings use."""
 
     def __init__(self, settings: ScanSettings) -> None:
-        self.settings = settings
+        self.numbers = settings.used("projections")
+        """What the scan calls each projection here."""
+        self.settings = settings = settings.chosen
         self.bin = math.ceil(settings.columns / MOST_BINS)
         """Columns to a bin."""
         self.projections = 0
@@ -41,6 +44,12 @@ class Sinogram:
             self.full_lines[index] = logarithms[index - first].copy()
         self._lines[first : first + len(frames)] = -binned(logarithms, self.bin)
         self.projections += len(frames)
+
+    def so_far(self) -> "Sinogram":
+        """A copy that another thread may read while this one grows."""
+        frozen = copy.copy(self)
+        frozen.full_lines = self.full_lines.copy()
+        return frozen
 
     @property
     def lines(self) -> np.ndarray:

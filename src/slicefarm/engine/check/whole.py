@@ -1,18 +1,22 @@
 """The check of a scan whose frames can all be read here."""
 
+import functools
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
 from slicefarm.engine.check.report import report_of
 from slicefarm.engine.check.rows import examine
 from slicefarm.engine.check.sinogram import Sinogram
+from slicefarm.engine.chosen import reading_chosen
 from slicefarm.model.report import RowCheck, checked_rows
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
 
 ReadBand = Callable[[FrameKind, range, range], np.ndarray]
 
-_READ_BYTES = 1 << 26
+_READ_BYTES = 1 << 25
+_UNPACKERS = 8
 _CONTRADICTED, _DOUBTED = 2, 1
 
 
@@ -36,7 +40,8 @@ def supported_angles(
     sinograms = _read(settings, read_band, None, packed)
 
     def doubt(angles_deg: Sequence[float]) -> int:
-        checks = [examine(sinogram, row, angles_deg) for row, sinogram in sinograms.items()]
+        used = [angles_deg[index] for index in settings.used("projections")]
+        checks = [examine(sinogram, row, used) for row, sinogram in sinograms.items()]
         codes = {finding.code for finding in report_of(checks, settings.rows, None).findings}
         return _CONTRADICTED if "wrong_angles" in codes else _DOUBTED * bool(codes & {"motion", "blended_turns"})
 
@@ -47,13 +52,19 @@ def supported_angles(
 def _read(settings: ScanSettings, read_band: ReadBand, rows: range | None, packed: bool) -> dict[int, Sinogram]:
     rows = range(settings.rows) if rows is None else rows
     sinograms = {row: Sinogram(settings) for row in checked_rows(len(rows))}
-    bands = [rows[min(sinograms) : max(sinograms) + 1]] if packed else [rows[row : row + 1] for row in sinograms]
-    for band in bands:
-        step = max(1, _READ_BYTES // (len(band) * settings.row_bytes))
+    chosen, read_chosen, wanted = settings.chosen, reading_chosen(settings, read_band), [rows[row] for row in sinograms]
+    span = range(wanted[0], wanted[-1] + 1)
+
+    def read(kind: FrameKind, frames: range) -> np.ndarray:
+        if packed:
+            return np.asarray(read_chosen(kind, frames, span)[:, [row - span.start for row in wanted]])
+        return np.concatenate([read_chosen(kind, frames, range(row, row + 1)) for row in wanted], axis=1)
+
+    step = max(1, _READ_BYTES // (len(span if packed else wanted) * settings.row_bytes))
+    with ThreadPoolExecutor(_UNPACKERS if packed else 1) as readers:
         for kind in FRAME_KINDS:
-            for start in range(0, settings.count(kind), step):
-                frames = read_band(kind, range(settings.count(kind))[start : start + step], band)
-                for row, sinogram in sinograms.items():
-                    if rows[row] in band:
-                        sinogram.add(kind, frames[:, rows[row] - band.start][:, None])
+            pieces = [range(chosen.count(kind))[start : start + step] for start in range(0, chosen.count(kind), step)]
+            for frames in readers.map(functools.partial(read, kind), pieces):
+                for place, sinogram in enumerate(sinograms.values()):
+                    sinogram.add(kind, frames[:, place : place + 1])
     return sinograms

@@ -12,6 +12,7 @@ from msgspec.structs import asdict, replace
 
 from slicefarm.engine.check import supported_angles
 from slicefarm.model.errors import invalid
+from slicefarm.model.recipe import without_center_doubts
 from slicefarm.model.scan import (
     FRAME_KINDS,
     MAX_ANGLES,
@@ -119,6 +120,7 @@ def assemble(
     if not frames["darks"] and "darks" not in choices.reused:
         frames["darks"] = _dark_level(contents, first.frame_shape)
 
+    own_notes = own.notes if choices.center is None else without_center_doubts(own.notes)
     settings = ScanSettings(
         rows=first.frame_shape[0],
         columns=first.frame_shape[1],
@@ -135,7 +137,7 @@ def assemble(
     )
     reading = choose(readings, lambda candidates: _supported(candidates, settings, frames))
     lost = np.setdiff1d(np.arange(reading.planned), reading.places)
-    notes = [*own.notes, *contents.notes, *reading.notes]
+    notes = [*own_notes, *contents.notes, *reading.notes]
     if lost.size:
         notes.append(
             f"Incomplete: {len(lost)} of {reading.planned} projections were lost or never taken "

@@ -10,6 +10,7 @@ from slicefarm.access.tokens import IssuedToken, TokenId, TokenList, TokenRecord
 from slicefarm.coordinator.api.requests import MAX_WAIT_S
 from slicefarm.model.api import MAX_LISTED_SCANS, Accepted, ClusterStatus, Publications, ScanList, ScanStatus
 from slicefarm.model.recipe import Recipe, Rerun
+from slicefarm.model.report import Report
 from slicefarm.model.scan import MAX_NAME_LENGTH, FrameKind, ScanSettings
 
 
@@ -152,6 +153,7 @@ OPERATIONS = [
         "get_publications", f"GET {_S}/publications", "Final slices, each once", Publications, _GONE, query="after"
     ),
     Operation("get_recipe", f"GET {_S}/recipe", "What the slices were made from", Recipe, _GONE),
+    Operation("get_report", f"GET {_S}/report", "What the frames themselves show, so far", Report, _GONE),
     Operation(
         "rerun",
         f"PUT {_S}/reruns/{{rerun}}",

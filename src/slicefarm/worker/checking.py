@@ -1,0 +1,111 @@
+"""The consistency check of those of a job's rows that are in the scan's sample. It fetches nothing of its own.
+
+Frames are copied as they are staged, so the check needs no centre and does not wait for the sums. A row's last answer
+goes with its slice, so the report is whole when the scan is. Earlier answers are sent while frames are still to come.
+"""
+
+import asyncio
+import logging
+import math
+import time
+from collections.abc import Iterable, Mapping
+from concurrent.futures import Executor
+from weakref import WeakKeyDictionary
+
+import numpy as np
+
+from slicefarm.engine.check import Sinogram, examine
+from slicefarm.model.report import RowCheck, checked_rows
+from slicefarm.model.scan import FRAME_KINDS
+from slicefarm.worker.conveyor import Job
+from slicefarm.worker.fetching import Pixels
+
+log = logging.getLogger(__name__)
+
+_LEAST_REST_S = 0.5
+_REST_FACTOR = 100
+"""Early answers take a hundredth of one core at most."""
+_LEAST_GROWTH = 0.1
+"""Of the scan's projections, from one early answer to the next while frames keep coming."""
+_QUIET_S = 3.0
+
+
+class _Watch:
+    """The checked rows of one job."""
+
+    def __init__(self, job: Job[Pixels]) -> None:
+        settings = job.scan.settings
+        rows = [] if job.scan.sweep else [row for row in checked_rows(settings.rows) if row in job.task.rows]
+        self.sinograms = {row: Sinogram(settings) for row in rows}
+        self.last: dict[int, asyncio.Future[RowCheck | None]] = {}
+        self.projections = self.told = 0
+        self.fed_at_s = 0.0
+        self._places = [row - job.task.start for row in rows]
+        used = ((kind, index) for kind in FRAME_KINDS if rows for index in settings.used(kind))
+        self._kinds = {settings.position(kind, index): kind for kind, index in used}
+        self._to_come = sorted(self._kinds, reverse=True)
+        self._early: dict[int, Pixels] = {}
+
+    @property
+    def whole(self) -> bool:
+        return not self._to_come
+
+    def feed(self, frames: Mapping[int, Pixels]) -> None:
+        """Frames come in any order, and are passed on by position."""
+        self._early |= {position: frames[position][self._places] for position in frames if position in self._kinds}
+        ready: dict[str, list[Pixels]] = {kind: [] for kind in FRAME_KINDS}
+        while self._to_come and self._to_come[-1] in self._early:
+            ready[self._kinds[self._to_come[-1]]].append(self._early.pop(self._to_come.pop()))
+        for kind in (kind for kind in FRAME_KINDS if ready[kind]):
+            stack = np.stack(ready[kind])
+            for place, sinogram in enumerate(self.sinograms.values()):
+                sinogram.add(kind, stack[:, place : place + 1])
+        self.projections += len(ready["projections"])
+
+
+class Checker:
+    def __init__(self, thread: Executor) -> None:
+        self._thread = thread
+        self._watches: WeakKeyDictionary[Job[Pixels], _Watch] = WeakKeyDictionary()
+        self.rest_s = _LEAST_REST_S
+
+    def staged(self, job: Job[Pixels], frames: Mapping[int, Pixels], now_s: float) -> None:
+        if job not in self._watches:
+            self._watches[job] = _Watch(job)
+        if (watch := self._watches[job]).whole:
+            return
+        watch.feed(frames)
+        watch.fed_at_s = now_s
+        if watch.whole:  # The fits run beside the last sums and the inversions.
+            watch.last = {row: self._examine(watch.sinograms.pop(row), row) for row in list(watch.sinograms)}
+
+    async def last_answer(self, job: Job[Pixels], row: int) -> RowCheck | None:
+        """Once the job is summed. None for a row that is not checked."""
+        answer = self._watches[job].last.get(row)
+        return await asyncio.shield(answer) if answer else None
+
+    async def early_answers(self, jobs: Iterable[Job[Pixels]], now_s: float) -> list[tuple[str, RowCheck]]:
+        """By the scan's id, for the rows that have grown enough, in scans that still lack frames."""
+        due = []
+        for job in jobs:
+            if (watch := self._watches.get(job)) and len(job.scan.frames) < job.scan.settings.frames:
+                enough = 1 if now_s - watch.fed_at_s > _QUIET_S else math.ceil(_LEAST_GROWTH * job.scan.settings.angles)
+                if watch.projections >= watch.told + enough:
+                    watch.told = watch.projections
+                    due += [(job.scan.id, sinogram.so_far(), row) for row, sinogram in watch.sinograms.items()]
+        began = time.monotonic()
+        answers = [(scan_id, await self._examine(sinogram, row)) for scan_id, sinogram, row in due]
+        self.rest_s = min(_QUIET_S * 2, max(_LEAST_REST_S, _REST_FACTOR * (time.monotonic() - began)))
+        return [(scan_id, check) for scan_id, check in answers if check]
+
+    def _examine(self, sinogram: Sinogram, row: int) -> asyncio.Future[RowCheck | None]:
+        return asyncio.get_running_loop().run_in_executor(self._thread, _examined, sinogram, row)
+
+
+def _examined(sinogram: Sinogram, row: int) -> RowCheck | None:
+    """A fault in the check must not cost a slice. The report then lacks this row, and shows that it does."""
+    try:
+        return examine(sinogram, row)
+    except (ArithmeticError, LookupError, ValueError):
+        log.exception("Row %d could not be checked.", row)
+        return None

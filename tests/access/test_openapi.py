@@ -129,7 +129,15 @@ def _use_scans(farm):
     farm.ask("PUT", f"{done}/darks/0", data=b"To a coordinator")
     farm.open(unfinished)
     farm.send(unfinished, unfinished.slots[:-1])
-    for path in ("?wait=0.5", "/slices/0?wait=1&size=8", "/previews/0?size=8", "/flats/1", "/recipe", "/slices/99"):
+    for path in (
+        "?wait=0.5",
+        "/slices/0?wait=1&size=8",
+        "/previews/0?size=8",
+        "/flats/1",
+        "/recipe",
+        "/report",
+        "/slices/99",
+    ):
         farm.ask("GET", done + path)
     for path in ("/v1/scans?match=o&limit=5&skip=0", "/v1/scans/g", "/v1/scans/g/none", f"{done}/other/0"):
         farm.ask("GET", path)

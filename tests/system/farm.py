@@ -129,6 +129,8 @@ class Farm:
 
     def kill(self, name):
         self.signal(name, signal.SIGKILL)
+        for process in (process for process in self._restarted if process.pid == self.nodes[name]["pid"]):
+            process.wait()
         eventually(lambda: not psutil.pid_exists(self.nodes[name]["pid"]))
 
     def restart(self, name):

@@ -1,0 +1,123 @@
+"""What the frames show, as users of a cluster and of `reconstruct` are told it."""
+
+import json
+
+import msgspec
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from experiments.checks.scans import FAULTY, Made
+from slicefarm import Client
+from slicefarm.engine.check import check_scan, report_of
+from slicefarm.model.scan import FRAME_KINDS
+from slicefarm.sources.dxchange import write_dxchange
+from tests.system.commands import refusal, slicefarm, succeeds
+from tests.system.farm import scan_path
+from tests.system.scans import Scan, random_scan
+from tests.waiting import eventually
+
+SMALL = Made(rows=12, columns=96, angles=np.arange(120) * 1.5)
+
+
+class Held:
+    """A made scan whose frames are in memory."""
+
+    def __init__(self, made):
+        self.settings = made.settings
+        rows = range(made.rows)
+        self.frames = {kind: made.read_band(kind, range(self.settings.count(kind)), rows) for kind in FRAME_KINDS}
+        self.scan = Scan(random_scan().name, msgspec.to_builtins(self.settings), self.frames)
+
+    def read_band(self, kind, frames, rows):
+        return self.frames[kind][list(frames), rows.start : rows.stop]
+
+
+def report(farm, name):
+    return farm.get(f"{scan_path(name)}/report").json()
+
+
+def codes(found):
+    return [finding["code"] for finding in found["findings"]]
+
+
+def test_a_stale_centre_is_obeyed_and_told_everywhere(farm, tmp_path):
+    held = Held(SMALL.but(given_px=4))
+    farm.open(scan := held.scan)
+    assert report(farm, scan.name)["center"] is None
+    farm.send(scan, scan.slots[::-1])
+    farm.wait(scan)
+    found = report(farm, scan.name)
+    assert codes(found) == ["wrong_center"]
+    assert found["center"] == pytest.approx(SMALL.center, abs=0.3)
+    alone = report_of(check_scan(held.settings, held.read_band), scan.rows, held.settings.center)
+    assert found == json.loads(msgspec.json.encode(alone))
+    farm.check(scan)
+
+    detail = found["findings"][0]["detail"]
+    assert farm.status(scan)["warnings"] == [detail]
+    assert farm.get(f"{scan_path(scan.name)}/recipe").json()["report"] == found
+    with Client.from_file(farm.file) as client:
+        assert client.report(scan.name) == alone
+    assert detail in slicefarm("report", scan.name, "--cluster", farm.file).stdout
+    succeeds("export", scan.name, tmp_path / "tiffs", "--cluster", farm.file)
+    assert any(detail in file.read_text() for file in (tmp_path / "tiffs").rglob("*.json"))
+
+
+def test_the_report_comes_during_a_scan_without_a_centre_and_outlives_its_nodes(start_farm):
+    farm, scan = start_farm(workers=2), Held(FAULTY["blocked views"][0](SMALL).but(given_px=None)).scan
+    farm.open(scan)
+    farm.send(scan, scan.slots[:-10])
+    eventually(lambda: (found := report(farm, scan.name))["projections"] == 110 and len(found["rows"]) == 4)
+    early = report(farm, scan.name)
+    assert early["center"] == pytest.approx(SMALL.center, abs=0.3)
+    assert [finding["projections"] for finding in early["findings"]] == [[[40, 59]]]
+
+    def restart(*roles):
+        names = [name for name, node in farm.nodes.items() if node["role"] in roles]
+        for step in (farm.kill, farm.restart):
+            for name in names:
+                step(name)
+
+    restart("coordinator", "worker")
+    assert report(farm, scan.name) == early
+    farm.send(scan, scan.slots[-10:])
+    farm.wait(scan)
+    last = report(farm, scan.name)
+    assert (last["projections"], codes(last)) == (120, ["blocked_views"])
+    eventually(lambda: not farm.cluster()["audits_pending"])
+    restart("coordinator")
+    assert report(farm, scan.name) == last
+
+
+def test_a_file_whose_frames_contradict_its_angles_is_refused_unless_trusted(farm, tmp_path):
+    write_dxchange(Held(SMALL.but(declared=SMALL.angles * 2)), file := tmp_path / "scan.h5")
+    name, out = random_scan().name, tmp_path / "out.npy"
+    commands = ["reconstruct", file, "--out", out], ["submit", file, "--cluster", farm.file, "--scan", name]
+    for command in commands:
+        assert "--trust-angles" in refusal(*command)
+    assert not out.exists()
+    assert farm.ask("GET", scan_path(name)).status_code == 404
+    for command in commands:
+        done = slicefarm(*command, "--trust-angles")
+        assert (done.returncode, "Warning: The angles cannot be right" in done.stderr) == (0, True)
+    assert json.loads(out.with_suffix(".recipe.json").read_text())["report"] == report(farm, name)
+
+
+def test_a_guessed_centre_keeps_its_warning_until_another_is_given(farm, tmp_path):
+    held = Held(SMALL.but(rows=2, attenuation=0, given_px=None))
+    farm.open(first := held.scan)
+    farm.send(first, first.slots)
+    farm.wait(first)
+    [doubt] = [warning for warning in farm.status(first)["warnings"] if "No centre was found" in warning]
+    held.settings = replace(held.settings, center=10)
+    write_dxchange(held, file := tmp_path / "scan.h5")
+    second, third, cluster = f"{first.name}-2", f"{first.name}-3", ("--cluster", farm.file)
+    assert doubt in slicefarm("submit", file, *cluster, "--scan", second, "--center-from", first.name).stderr
+    assert doubt in slicefarm("submit", file, *cluster, "--scan", third, "--center-from", second).stderr
+    again = farm.ask("PUT", f"{scan_path(third)}/reruns/{third.partition('/')[2]}-again", json={"center": 40})
+    assert doubt not in again.json()["warnings"]
+
+    succeeds("export", first.name, frames := tmp_path / "frames.h5", "--frames", *cluster)
+    assert doubt in slicefarm("reconstruct", frames, "--out", tmp_path / "a.npy").stderr
+    assert doubt not in slicefarm("reconstruct", frames, "--out", tmp_path / "b.npy", "--center", 40).stderr

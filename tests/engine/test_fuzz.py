@@ -8,6 +8,7 @@ from hypothesis import strategies as st
 from hypothesis.extra import numpy as arrays
 
 from slicefarm.engine import _native, grid, instruction_sets
+from slicefarm.engine.bad_projections import HISTORY, READING
 from slicefarm.engine.plan import Plan
 from slicefarm.engine.running_sum import _aligned
 from slicefarm.model.scan import PIXEL_BYTES
@@ -53,6 +54,7 @@ def test_any_counts_dark_and_gain_give_the_same_bounded_lines_everywhere(data, a
         data.draw(frames(angles, rows, columns)),
         data.draw(floats(rows, columns)),
         data.draw(floats(rows, columns)),
+        data.draw(floats(rows)),
     )
     results = set()
     for name in instruction_sets():
@@ -69,12 +71,15 @@ def test_any_counts_dark_and_gain_give_the_same_bounded_lines_everywhere(data, a
 def test_any_frames_and_tables_can_be_added_and_inverted(data, name, angles, rows, columns, sweep):
     degrees = data.draw(st.lists(st.floats(-1e6, 1e6), min_size=angles, max_size=angles + 2))
     plan, centers = Plan(columns, tuple(degrees)).native, rows if sweep else 1
-    mended, sums = np.zeros(rows, np.int64), np.zeros((rows, grid.floats_per_sum(columns)), np.float32)
-    tables = floats(rows, columns), floats(rows, columns), floats(centers, grid.points_for(columns), 4)
-    buffers = map(data.draw, (frames(angles, rows, columns), *tables, floats(centers, columns)))
-    adding = [TEAM, name, plan, len(degrees) - angles, *buffers, mended, sums]
+    readings, sums = np.zeros((angles, rows), READING), np.zeros((rows, grid.floats_per_sum(columns)), np.float32)
+    tables = floats(rows, columns), floats(rows, columns), floats(rows), floats(centers, grid.points_for(columns), 4)
+    buffers = map(data.draw, (frames(angles, rows, columns), *tables, floats(centers, columns), floats(angles, rows)))
+    histories = data.draw(arrays.arrays(HISTORY, rows))
+    adding = [TEAM, name, plan, len(degrees) - angles, *buffers, histories, readings, sums]
     _native.add(*adding)
-    assert 0 <= mended.min() <= mended.max() <= angles * columns
+    assert 0 <= readings["mended"].min() <= readings["mended"].max() <= columns
+    _native.judge_opening(readings, histories)
+    survives(_native.judge_opening, with_one_spoilt(data, [readings, histories]))
     survives(_native.add, with_one_spoilt(data, adding))
     adding[3] = data.draw(st.integers(-(2**31), 2**31 - 1))
     survives(_native.add, adding)
@@ -90,7 +95,7 @@ def test_any_frames_and_tables_can_be_added_and_inverted(data, name, angles, row
 @given(
     kernels,
     st.floats(-8, 0),
-    st.lists(st.tuples(st.integers(-ONE, ONE), st.integers(-ONE, ONE), st.just(1), st.just(1)), min_size=1, max_size=4),
+    st.lists(st.tuples(st.integers(-ONE, ONE), st.integers(-ONE, ONE), *[st.just(1)] * 3), min_size=1, max_size=4),
     st.lists(st.tuples(st.integers(-9, 41), st.integers(-41, 41)), min_size=1, max_size=3),
     st.sampled_from([32, 36, 45, 49, 50, 64]),
     st.sampled_from([40, 45, 48, 56, 64, 75]),
@@ -109,7 +114,8 @@ def test_any_plan_that_is_accepted_is_safe_to_use(name, origin, rays, tiles, poi
         return
     ones, sums = np.ones(16, np.float32), np.zeros(len(tiles) * SUM_FLOATS, np.float32)
     counts, response = np.ones((len(rays), 1, 16), np.uint8), np.ones((points, 4), np.float32)
-    _native.add(TEAM, name, plan, 0, counts, 0 * ones, ones, response, ones, np.zeros(1, np.int64), sums)
+    tables = 0 * ones, ones, 2 * ones[:1], response, ones, ones[:0], np.zeros(1, HISTORY)
+    _native.add(TEAM, name, plan, 0, counts, *tables, np.zeros(len(rays), READING), sums)
     image = np.ones((16, 16), np.float32)
     _native.invert(name, plan, sums, 1.0, image, _aligned(np.empty, _native.workspace_floats(plan)))
     assert not image.any()

@@ -8,14 +8,15 @@ import numpy as np
 import pytest
 
 from slicefarm.engine import _native
+from slicefarm.engine.bad_projections import HISTORY, READING
 from slicefarm.engine.running_sum import _aligned
 
 ONE = 1 << 32
-RAY = np.dtype("i8, i8, f4, f4")
+RAY = np.dtype("i8, i8, f4, f4, f8")
 PLAN = {
     "columns": 16,
     "ray_origin": -2.5,
-    "rays": np.array([(ONE // 2, 0, 1, 1), (0, -ONE // 2, 1, 1)], RAY).tobytes(),
+    "rays": np.array([(ONE // 2, 0, 1, 1, 0), (0, -ONE // 2, 1, 1, 1)], RAY).tobytes(),
     "tiles": np.array([-8, -32], np.int32).tobytes(),
     "line_twiddles": bytes(32 * 8),
     "grid_twiddles": bytes(40 * 8),
@@ -55,9 +56,12 @@ def add_arguments(**changes):
         "frames": floats(2, 3, 16),
         "dark": floats(3, 16),
         "gain": floats(3, 16),
+        "ceiling": floats(3),
         "response": floats(32, 4),
         "shares": floats(16),
-        "mended": np.zeros(3, np.int64),
+        "weights": floats(2, 3),
+        "histories": np.zeros(3, HISTORY),
+        "readings": np.zeros((2, 3), READING),
         "sums": floats(3, SUM_FLOATS),
     }
     return (arguments | changes).values()
@@ -75,8 +79,8 @@ def add_arguments(**changes):
         {"ray_origin": np.nan},
         {"rays": b""},
         {"rays": bytes(25)},
-        {"rays": np.array([(ONE + 1, 0, 1, 1)], RAY).tobytes()},
-        {"rays": np.array([(0, -(2**63), 1, 1)], RAY).tobytes()},
+        {"rays": np.array([(ONE + 1, 0, 1, 1, 0)], RAY).tobytes()},
+        {"rays": np.array([(0, -(2**63), 1, 1, 0)], RAY).tobytes()},
         {"tiles": b""},
         {"tiles": np.array([-9, 0], np.int32).tobytes()},
         {"tiles": np.array([0, 2**31 - 1], np.int32).tobytes()},
@@ -118,8 +122,11 @@ def test_tables_that_do_not_fit_are_refused(changes):
         {"shares": floats(3, 16)},
         {"shares": floats(2, 16), "response": floats(2, 32, 4)},
         {"shares": floats(0), "response": floats(0)},
-        {"mended": np.zeros(2, np.int64)},
-        {"mended": np.zeros(7, np.int32)[1:]},
+        {"ceiling": floats(2)},
+        {"weights": floats(3)},
+        {"histories": np.zeros(2, HISTORY)},
+        {"readings": np.zeros(5, READING)},
+        {"readings": np.zeros(6 * READING.itemsize + 1, np.uint8)[1:]},
         {"sums": floats(3, SUM_FLOATS - 1)},
         {"sums": floats(3, 2 * SUM_FLOATS)[:, ::2]},
         {"sums": bytes(3 * SUM_FLOATS * 4)},

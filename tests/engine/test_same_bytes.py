@@ -13,7 +13,7 @@ from slicefarm.engine import RunningSum, Threads, fingerprint, instruction_sets,
 from slicefarm.model.scan import FRAME_KINDS, PIXEL_BYTES
 from tests.engine.scans import noisy_scan, slices_of
 
-FINGERPRINT = "fourier-3:4b04701c8a654d55"
+FINGERPRINT = "fourier-4:b31ffea5a4684374"
 """If a change alters this, it alters slices: give the engine a new version too."""
 
 

@@ -20,7 +20,13 @@ def new_plan(
 ) -> Plan: ...
 def workspace_floats(plan: Plan, /) -> int: ...
 def correct(
-    instruction_set: str, frames: np.ndarray, dark: np.ndarray, gain: np.ndarray, lines: np.ndarray, /
+    instruction_set: str,
+    frames: np.ndarray,
+    dark: np.ndarray,
+    gain: np.ndarray,
+    ceiling: np.ndarray,
+    lines: np.ndarray,
+    /,
 ) -> None: ...
 def add(
     team: Team,
@@ -30,12 +36,16 @@ def add(
     frames: np.ndarray,
     dark: np.ndarray,
     gain: np.ndarray,
+    ceiling: np.ndarray,
     response: np.ndarray,
     shares: np.ndarray,
-    mended: np.ndarray,
+    weights: np.ndarray,
+    histories: np.ndarray,
+    readings: np.ndarray,
     sums: np.ndarray,
     /,
 ) -> None: ...
+def judge_opening(readings: np.ndarray, histories: np.ndarray, /) -> None: ...
 def invert(
     instruction_set: str, plan: Plan, grid: np.ndarray, scale: float, image: np.ndarray, workspace: np.ndarray, /
 ) -> None: ...

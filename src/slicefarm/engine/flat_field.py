@@ -5,9 +5,12 @@ from typing import NamedTuple
 import numpy as np
 
 from slicefarm.engine import _native
+from slicefarm.engine.bad_exposures import judge_exposures
 from slicefarm.engine.medians import middle, running_median, scatter
+from slicefarm.engine.saturation import ceilings
 from slicefarm.engine.threads import instruction_sets
-from slicefarm.model.scan import ScanSettings
+from slicefarm.engine.verdicts import GOOD
+from slicefarm.model.scan import FrameKind, ScanSettings
 
 ZINGER_EXCESSES = 5
 """A pixel's brightest exposure is left out if it stands out this many times as far as is usual in the row."""
@@ -28,11 +31,13 @@ class FlatField(NamedTuple):
 
     dark: np.ndarray
     gain: np.ndarray
+    ceiling: np.ndarray
+    """(row, 1): the count at which pixels clip."""
 
     def logarithms(self, frames: np.ndarray) -> np.ndarray:
         """ln T, mended and clamped exactly as a sum does it."""
         lines = np.empty(frames.shape, np.float32)
-        _native.correct(instruction_sets()[0], readable(frames), self.dark, self.gain, lines)
+        _native.correct(instruction_sets()[0], readable(frames), *self, lines)
         return lines
 
 
@@ -44,49 +49,66 @@ def readable(frames: np.ndarray) -> np.ndarray:
 
 
 class Exposures:
-    """Darks or flats, reduced as they arrive."""
+    """Darks or flats. They are kept until all are there, since each is judged by the others."""
 
     def __init__(self, rows: int, columns: int) -> None:
-        self.count = 0
-        self._others, self._brightest = np.zeros((rows, columns)), np.full((rows, columns), -np.inf)
+        self._stacks = [np.empty((0, rows, columns), np.uint8)]
 
-    @np.errstate(invalid="ignore")
     def add(self, frames: np.ndarray) -> None:
-        for frame in frames:  # One by one, because numpy chooses its own order for a sum.
-            exposure = frame.astype(np.float64)
-            if self.count:
-                self._others += np.minimum(self._brightest, exposure)
-            np.maximum(self._brightest, exposure, out=self._brightest)
-            self.count += 1
+        self._stacks.append(frames.copy())
 
-    def mean_and_excess(self) -> tuple[np.ndarray, np.ndarray]:
-        """The mean without zingers, and how far the brightest exposure is above the mean of the others."""
-        if self.count < 2:
-            return self._brightest if self.count else self._others, np.zeros_like(self._others)
-        others = self._others / (self.count - 1)
-        excess = self._brightest - others
-        zinger = (excess > ZINGER_EXCESSES * middle(excess)) & (excess > ZINGER_EXCESSES * np.sqrt(np.abs(others)))
-        return np.where(zinger, others, (self._others + self._brightest) / self.count), excess
+    @property
+    def frames(self) -> np.ndarray:
+        return np.concatenate(self._stacks)
+
+
+def flat_field(settings: ScanSettings, darks: Exposures, flats: Exposures) -> FlatField:
+    return screened_flat_field(settings, darks, flats)[0]
 
 
 @np.errstate(all="ignore")
-def flat_field(settings: ScanSettings, darks: Exposures, flats: Exposures) -> FlatField:
-    (dark, dark_excess), (flat, flat_excess) = darks.mean_and_excess(), flats.mean_and_excess()
+def screened_flat_field(
+    settings: ScanSettings, darks: Exposures, flats: Exposures
+) -> tuple[FlatField, dict[FrameKind, np.ndarray], np.ndarray]:
+    """Also gives the verdicts on the darks and flats, (frame, row), and each row's number of saturated pixels."""
+    dark_frames, flat_frames = darks.frames, flats.frames
+    dark_verdicts, flat_verdicts = judge_exposures(settings, dark_frames, flat_frames)
+    dark, dark_excess = _mean_and_excess(dark_frames, dark_verdicts == GOOD)
+    flat, flat_excess = _mean_and_excess(flat_frames, flat_verdicts == GOOD)
+    ceiling = ceilings(
+        settings, flat_frames, flat_verdicts == GOOD, noisy=middle(dark_excess) + middle(flat_excess) > 0
+    )
     if settings.flat_value is not None:
         flat = np.full_like(dark, settings.flat_value)
     beam = flat - dark
     dark, gain = dark.astype(np.float32), (1 / beam).astype(np.float32)
     bad = ~((gain > 0) & np.isfinite(gain) & np.isfinite(dark))
     bad |= beam <= middle(dark_excess)  # Lost in the darks' noise.
-    full = np.zeros_like(bad)
-    if settings.dtype != "float32" and flats.count:
-        ceiling = np.iinfo(settings.dtype).max
-        full = flat >= ceiling
-        bad |= _gaps(full, flat >= NEARLY_FULL * ceiling)
-    if flats.count >= STUCK_FLATS:
-        bad |= (flat_excess == 0) & (middle(flat_excess) >= STUCK_COUNTS) & ~full
+    full = (flat.astype(np.float32) >= ceiling) & (len(flat_frames) > 0)
+    bad |= _gaps(full, flat >= NEARLY_FULL * ceiling)
+    enough = (flat_verdicts == GOOD).sum(axis=0)[:, None] >= STUCK_FLATS
+    bad |= enough & (flat_excess == 0) & (middle(flat_excess) >= STUCK_COUNTS) & ~full
     bad |= _unlike_neighbours(np.where(bad, 0, beam).astype(np.float32), np.where(np.isfinite(dark), dark, 0))
-    return FlatField(dark, np.where(bad, np.float32(np.nan), gain))
+    field = FlatField(dark, np.where(bad, np.float32(np.nan), gain), ceiling)
+    return field, {"darks": dark_verdicts, "flats": flat_verdicts}, (full & ~bad).sum(axis=1)
+
+
+def _mean_and_excess(frames: np.ndarray, good: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """The good frames' mean without zingers, and how far the brightest is above the mean of the others."""
+    total, brightest, count = np.zeros(frames.shape[1:]), np.zeros(frames.shape[1:]), np.zeros(frames.shape[1], int)
+    for frame, used in zip(frames, good, strict=True):  # One by one, because numpy chooses its own order for a sum.
+        first, later = used & (count == 0), used & (count > 0)
+        brightest[first] = frame[first]
+        rows = slice(None) if later.all() else later
+        exposure = frame[rows].astype(np.float64)
+        total[rows] += np.minimum(brightest[rows], exposure)
+        brightest[rows] = np.maximum(brightest[rows], exposure)
+        count += used
+    counts = count[:, None]
+    others = np.where(counts > 1, total / (counts - 1), brightest)
+    excess = np.where(counts > 1, brightest - others, 0)
+    zinger = (excess > ZINGER_EXCESSES * middle(excess)) & (excess > ZINGER_EXCESSES * np.sqrt(np.abs(others)))
+    return np.where(zinger, others, (total + brightest) / np.maximum(counts, 1)), excess
 
 
 def _unlike_neighbours(beam: np.ndarray, dark: np.ndarray) -> np.ndarray:
@@ -100,7 +122,7 @@ def _unlike_neighbours(beam: np.ndarray, dark: np.ndarray) -> np.ndarray:
 
 
 def _gaps(full: np.ndarray, nearly_full: np.ndarray) -> np.ndarray:
-    """Flats at the type's maximum mark a gap between sensors if they are a narrow run with a cliff on both sides.
+    """Flats at the ceiling mark a gap between sensors if they are a narrow run with a cliff on both sides.
 
     Otherwise the open beam overflows there, and those pixels still measure whatever the sample dims.
     """

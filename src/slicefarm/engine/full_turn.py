@@ -1,9 +1,11 @@
 """Scans of 360 degrees whose axis is off the middle, so that some rays are seen twice and others once."""
 
+import math
 from collections.abc import Sequence
 
 import numpy as np
 
+from slicefarm.engine.angles import angle_weights
 from slicefarm.model.errors import Problem
 from slicefarm.model.scan import ScanSettings
 
@@ -12,7 +14,7 @@ HALF_ACQUISITION_WITHIN = 0.25
 HALF_ACQUISITION_ARC_DEG = 270
 CENTRED_WITHIN = 0.02
 """Of the width, from the middle. What is seen only once is then the slice's outermost rim."""
-FULL_TURN_ARC_DEG = 345
+OVERLAP_FROM_ARC_DEG = 190
 HARMLESS_GAP_DEG, HARMLESS_GAP_STEPS = 5, 4
 
 
@@ -60,11 +62,34 @@ def geometry_warnings(settings: ScanSettings) -> list[str]:
 
 def is_one_sided(settings: ScanSettings, center: float) -> bool:
     """Whether opposite projections have different shares, so that neither can stand in for the other."""
-    return _is_off_centre(settings, center) and arc_deg(settings.angles_deg) >= FULL_TURN_ARC_DEG
+    return _is_off_centre(settings, center) and arc_deg(settings.angles_deg) >= OVERLAP_FROM_ARC_DEG
 
 
 def _is_off_centre(settings: ScanSettings, center: float) -> bool:
     return abs((settings.columns - 1) / 2 - center) > CENTRED_WITHIN * settings.columns
+
+
+def redundancy_weights(degrees: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """Each projection's weight, and from 0 to 1 how far its columns count equally instead of by `column_shares`.
+
+    A projection stands for the arc of the circle that is nearest to it. Where the opposite arc is in a gap of the turn,
+    its rays are seen only once, so each of them counts in full.
+    """
+    around = degrees - 360 * np.floor(degrees / 360)
+    starts, first, direction, repeats = np.unique(np.round(around, 4), True, True, True)
+    starts = around[first]
+    gaps = np.diff(starts, append=starts[0] + 360)
+    usual = np.sort(gaps)[len(gaps) * 3 // 4]
+    open_ = gaps > max(HARMLESS_GAP_DEG, HARMLESS_GAP_STEPS * usual)
+    if not open_.any():
+        return angle_weights(degrees / 2), np.zeros(len(degrees))  # Halved, opposite angles no longer coincide.
+    after = np.where(open_, usual, gaps) / 2
+    before, alone = np.roll(after, 1), np.zeros(len(starts))
+    for start, width in zip(starts[open_] + usual / 2 + 180, gaps[open_] - usual, strict=True):
+        offsets = np.mod(starts - start - width / 2 + 180, 360) - 180
+        alone += np.maximum(np.minimum(offsets + after, width / 2) - np.maximum(offsets - before, -width / 2), 0)
+    arcs = before + after + alone
+    return (arcs / repeats)[direction] * (math.pi / math.fsum(arcs)), (2 * alone / arcs)[direction]
 
 
 def column_shares(settings: ScanSettings, centers: Sequence[float]) -> np.ndarray:

@@ -8,9 +8,11 @@ import numpy as np
 from slicefarm.engine import _native, grid
 from slicefarm.engine.angles import angle_weights, cos_sin
 from slicefarm.engine.fourier import twiddles
+from slicefarm.engine.full_turn import redundancy_weights
 
-_RAY = np.dtype([("across", np.int64), ("down", np.int64), ("re_weight", np.float32), ("im_weight", np.float32)])
+_RAY = np.dtype([("across", "i8"), ("down", "i8"), ("re_weight", "f4"), ("im_weight", "f4"), ("unpaired", "f8")])
 _FIXED_ONE = 1 << 32
+_NO_WEIGHT = 1e-12
 
 
 class Plan:
@@ -18,24 +20,30 @@ class Plan:
 
     def __init__(self, columns: int, angles_deg: tuple[float, ...], one_sided: bool = False) -> None:
         degrees = np.array(angles_deg, np.float64)
-        weights = angle_weights(degrees / 2 if one_sided else degrees)  # Halved, opposite angles no longer coincide.
+        weights, unpaired = redundancy_weights(degrees) if one_sided else (angle_weights(degrees), 0 * degrees)
+        self.weights = weights
+        self.period_deg = 360 if one_sided else 180
+        """Projections this far apart can stand in for each other."""
+        self.directions_deg = degrees - self.period_deg * np.floor(degrees / self.period_deg)
+        self.by_direction = np.argsort(self.directions_deg, kind="stable")
         cells, points = grid.cells_for(columns), grid.points_for(columns)
         floats = twiddles(points), twiddles(cells), grid.kernel(), grid.unblur(columns)
         self.native = _native.new_plan(
             columns,
             grid.RAY_ORIGIN,
-            _rays(degrees, weights, cells / (2 * points)).tobytes(),
+            _rays(degrees, weights, unpaired, cells / (2 * points)).tobytes(),
             np.array(grid.tiles(columns), np.int32).tobytes(),
             *(table.astype(np.float32).tobytes() for table in floats),
         )
         self._weight_so_far: list[float] = list(accumulate(weights.tolist()))
 
-    def scale(self, projections: int) -> float:
-        """Makes up for the weight of the projections still to come. Exactly 1 when there are none."""
-        return self._weight_so_far[-1] / self._weight_so_far[projections - 1]
+    def scale(self, projections: int, lost_weight: float) -> float:
+        """Makes up for the weight that was lost, or is still to come. Exactly 1 when there is none."""
+        weight = self._weight_so_far[projections - 1] - lost_weight
+        return self._weight_so_far[-1] / weight if weight > _NO_WEIGHT else 0
 
 
-def _rays(degrees: np.ndarray, weights: np.ndarray, step_cells: float) -> np.ndarray:
+def _rays(degrees: np.ndarray, weights: np.ndarray, unpaired: np.ndarray, step_cells: float) -> np.ndarray:
     """A ray that points out of the half that is kept is mirrored through the origin, and its samples conjugated."""
     cos, sin = cos_sin(degrees)
     side = np.where(sin < 0, -1, 1)
@@ -43,6 +51,7 @@ def _rays(degrees: np.ndarray, weights: np.ndarray, step_cells: float) -> np.nda
     rays["across"] = np.rint(side * sin * step_cells * _FIXED_ONE)
     rays["down"] = np.rint(-side * cos * step_cells * _FIXED_ONE)
     rays["re_weight"], rays["im_weight"] = weights, side * weights
+    rays["unpaired"] = unpaired
     return rays
 
 

@@ -9,7 +9,7 @@ from slicefarm.engine.running_sum import RunningSum
 from slicefarm.engine.threads import Threads
 from slicefarm.model.scan import FRAME_KINDS, FilterName, ScanSettings
 
-VERSION = "fourier-3"
+VERSION = "fourier-4"
 """Change it with anything that changes a slice's bytes."""
 
 ROWS, COLUMNS, ANGLES = 5, 101, 21
@@ -23,6 +23,7 @@ def fingerprint(instruction_set: str | None = None) -> str:
     noise = (np.arange(ANGLES * ROWS * COLUMNS, dtype=np.int64) ** 2 * 7919 % 4001).reshape(ANGLES, ROWS, COLUMNS)
     frames = {"darks": noise[:2] // 16, "flats": noise[2:5] + 2000, "projections": noise.copy()}
     frames["projections"][::3, :, 40] = 65535
+    frames["projections"][[0, 9, 19], 3:], frames["darks"][1, 4] = 0, noise[2, 4] + 2000  # Some bad frames.
     digest = xxhash.xxh3_64()
     with Threads(1, instruction_set) as threads:
         for name in get_args(FilterName):

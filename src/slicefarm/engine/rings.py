@@ -23,6 +23,7 @@ class Stripes:
     def __init__(self, settings: ScanSettings, rows: int) -> None:
         self._seen, self._needed = 0, settings.angles - settings.angles // (PARTS + 1)
         self._totals = np.zeros((min(PARTS, self._needed), rows, settings.columns))
+        self._counts = np.zeros((*self._totals.shape[:2], 1), int)
         rank = np.argsort(np.argsort(settings.angles_deg[: self._needed], kind="stable"))
         self._part_of = rank * len(self._totals) // self._needed
 
@@ -31,16 +32,21 @@ class Stripes:
         """The projections that are still to be watched."""
         return self._needed - self._seen
 
-    def watch(self, frames: np.ndarray, field: FlatField) -> None:
+    def watch(self, frames: np.ndarray, field: FlatField, good: np.ndarray) -> None:
+        """`good` is (projection, row), for every projection so far. A row starts afresh if its earlier ones are not."""
+        afresh = ~good[: self._seen].any(axis=0)
+        self._totals[:, afresh], self._counts[:, afresh] = 0, 0
         step = max(1, PASS_PIXELS // field.gain.size)
         for start in range(0, len(frames), step):
             for lines in field.logarithms(frames[start : start + step]):  # One by one, for a fixed order.
+                lines[~good[self._seen]] = 0
                 self._totals[self._part_of[self._seen]] += lines
+                self._counts[self._part_of[self._seen], :, 0] += good[self._seen]
                 self._seen += 1
 
     def factors(self, centers: Sequence[float]) -> np.ndarray:
         """What to multiply the transmission by, as (row or centre, column)."""
-        means = (self._totals / np.bincount(self._part_of)[:, None, None]).astype(np.float32)
+        means = (self._totals / np.maximum(self._counts, 1)).astype(np.float32)
         by_part = np.moveaxis(_standing_out(means), 0, -1)
         stripes, trust = middle(by_part)[..., 0], _agreement(by_part)
         return _exp(np.concatenate([np.where(_is_real(stripes, center), 0, -stripes * trust) for center in centers]))

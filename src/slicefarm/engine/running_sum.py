@@ -7,13 +7,15 @@ from collections.abc import Callable, Sequence
 import numpy as np
 
 from slicefarm.engine import _native
-from slicefarm.engine.flat_field import Exposures, FlatField, flat_field, readable
+from slicefarm.engine.bad_projections import READING, Screen
+from slicefarm.engine.flat_field import Exposures, FlatField, readable, screened_flat_field
 from slicefarm.engine.full_turn import column_shares, is_one_sided
 from slicefarm.engine.grid import floats_per_sum
 from slicefarm.engine.plan import plan_for
 from slicefarm.engine.ramp import response
 from slicefarm.engine.rings import Stripes
 from slicefarm.engine.threads import Threads
+from slicefarm.engine.verdicts import listed
 from slicefarm.model.errors import invalid
 from slicefarm.model.recipe import Flaws
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
@@ -21,6 +23,7 @@ from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
 PASS_PIXELS = 1 << 22
 """Projections are filtered and summed in passes of about this many pixels, which bounds the scratch memory."""
 CACHE_LINE_FLOATS = 16
+_NONE = np.empty((0, 0))
 
 
 def sum_bytes(settings: ScanSettings, rows: int) -> int:
@@ -40,14 +43,19 @@ class _Sums:
         self._plans = [
             plan_for(settings.columns, settings.angles_deg, is_one_sided(settings, c)) for c in self._centers
         ]
+        firsts = [k for k, plan in enumerate(self._plans) if k == 0 or plan is not self._plans[k - 1]]
+        self._alike = [slice(first, stop) for first, stop in itertools.zip_longest(firsts, firsts[1:])]
+        """Sums of one plan."""
         self._response = np.stack([response(settings.filter, settings.columns, center) for center in self._centers])
         self._shares = column_shares(settings, self._centers)
         self._summed = 0
         self._exposures = {kind: Exposures(rows, settings.columns) for kind in ("darks", "flats")}
         self._field: FlatField | None = None
+        self._verdicts: dict[FrameKind, np.ndarray] = {}
+        self._saturated = np.zeros(rows, int)
         self._stripes = Stripes(settings, rows) if settings.remove_rings else None
         count = rows * len(centers)
-        self._mended = np.zeros(count, np.int64)
+        self._screen = Screen(settings, self._plans * rows)
         self._sums = _aligned(np.zeros, count * floats_per_sum(settings.columns)).reshape(count, -1)
         self._changing = threading.Lock()
 
@@ -70,10 +78,14 @@ class _Sums:
             self._given[kind] += count
 
     def flaws(self, row: int) -> Flaws:
-        """What was mended in the projections so far."""
+        """What was mended and left out so far."""
         self._check_row(row)
         bad_pixels = np.isnan(self._field.gain[row]).sum() if self._field else 0
-        return Flaws(int(bad_pixels), int(self._mended[row]))
+        own = row % self._rows
+        verdicts = {kind: some[:, own] for kind, some in self._verdicts.items()}
+        verdicts["projections"] = self._screen.verdicts[:, row]
+        left_out = (some for kind in verdicts for some in listed(kind, verdicts[kind], self._used[kind]))
+        return Flaws(int(bad_pixels), self._screen.mended(row), int(self._saturated[own]), tuple(left_out))
 
     def slice(self, row: int) -> np.ndarray:
         """The final slice once every projection is in. Until then a preview, which waits for a running `add`."""
@@ -88,7 +100,7 @@ class _Sums:
         if not self._summed:
             return np.zeros(shape, np.float32)
         image, workspace = np.empty(shape, np.float32), _aligned(np.empty, _native.workspace_floats(plan.native))
-        scale = plan.scale(self._summed)
+        scale = plan.scale(self._summed, self._screen.lost_weight(row))
         _native.invert(self._threads.instruction_set, plan.native, self._sums[row], scale, image, workspace)
         return image
 
@@ -113,41 +125,72 @@ class _Sums:
 
     def _add_projections(self, frames: np.ndarray) -> None:
         if self._field is None:
-            field = flat_field(self._settings, self._exposures.pop("darks"), self._exposures.pop("flats"))
+            field, verdicts, saturated = screened_flat_field(self._settings, *self._exposures.values())
             self._field = FlatField(*(np.repeat(table, len(self._centers), axis=0) for table in field))
-        if self._stripes:
-            watched, frames = np.split(frames, [self._stripes.wanted])
-            self._spread(watched, self._summed, self._field, self._mended)
-            self._stripes.watch(watched, FlatField(self._field.dark[: self._rows], self._field.gain[: self._rows]))
-            self._summed += len(watched)
-            if not self._stripes.wanted:
-                self._field, self._stripes = self._cancel(self._stripes.factors(self._centers), self._field), None
-        self._spread(frames, self._summed, self._field, self._mended)
+            self._verdicts, self._saturated, self._exposures = verdicts, saturated, {}
+        while len(frames):
+            # Whatever changes the sums besides a projection happens at a fixed one, wherever chunks end.
+            count = self._screen.opening_lacks or (self._stripes.wanted if self._stripes else len(frames))
+            self._field, frames = self._add_stretch(frames[:count], self._field), frames[count:]
+
+    def _add_stretch(self, frames: np.ndarray, field: FlatField) -> FlatField:
+        """Returns the field for the projections to come."""
+        screen, opening = self._screen, self._screen.opening_lacks
+        screen.note(frames, self._spread(frames, self._summed, field, histories=screen.histories))
         self._summed += len(frames)
+        if screen.opening_lacks:
+            return field
+        if opening:
+            frames = screen.judge_opening()
+            if not (good := screen.good).all():
+                self._sums[:] = 0
+                self._spread(frames, 0, field, good)
+        if self._stripes:
+            rows = slice(self._rows)
+            self._stripes.watch(frames, FlatField(*(table[rows] for table in field)), screen.good[:, rows])
+            if not self._stripes.wanted:
+                field, self._stripes = self._cancel(self._stripes.factors(self._centers), field), None
+        if self._summed == self._settings.angles:
+            for angle, frame, weights in screen.stand_ins():
+                self._spread(frame[None], angle, field, weights[None])
+        return field
 
     def _cancel(self, factors: np.ndarray, field: FlatField) -> FlatField:
         """Multiplies every projection by `factors`: those to come through the gain, and those that are already in the
         sum by adding, at each of their angles, a projection of the factors alone."""
         ones = np.broadcast_to(np.ones(self._settings.columns, np.uint8), (self._summed, *factors.shape))
-        alone = FlatField(np.zeros_like(factors), np.where(np.isnan(field.gain), field.gain, factors))
-        self._spread(ones, 0, alone, np.zeros_like(self._mended))
+        gain, no_ceiling = np.where(np.isnan(field.gain), field.gain, factors), np.full_like(field.ceiling, np.inf)
+        self._spread(ones, 0, FlatField(np.zeros_like(factors), gain, no_ceiling), self._screen.good)
         with np.errstate(over="ignore"):
-            return FlatField(field.dark, field.gain * factors)
+            return field._replace(gain=field.gain * factors)
 
-    def _spread(self, frames: np.ndarray, first_angle: int, field: FlatField, mended: np.ndarray) -> None:
+    def _spread(
+        self,
+        frames: np.ndarray,
+        first_angle: int,
+        field: FlatField,
+        weights: np.ndarray = _NONE,
+        histories: np.ndarray = _NONE,
+    ) -> np.ndarray:
+        """Returns each line's reading. With `histories`, bad lines are left out. `weights` are (frame, sum)."""
         step = max(16, PASS_PIXELS // field.gain.size)
-        firsts = [k for k, plan in enumerate(self._plans) if k == 0 or plan is not self._plans[k - 1]]
-        alike = [slice(first, stop) for first, stop in itertools.zip_longest(firsts, firsts[1:])]  # Sums of one plan.
-        for start, sums in itertools.product(range(0, len(frames), step), alike):
-            part = readable(frames[start : start + step])
+        readings = np.empty((len(frames), len(self._sums)), READING)
+        for start, sums in itertools.product(range(0, len(frames), step), self._alike):
+            angles = slice(start, start + step)
+            part, read = readable(frames[angles]), np.empty_like(readings[angles, sums])
+            factors = np.ascontiguousarray(weights[angles, sums], np.float32)
+            tables = [table[sums] for table in (*field, self._response, self._shares)]
+            tables += factors, histories[sums], read, self._sums[sums]
             _native.add(
                 self._threads.team,
                 self._threads.instruction_set,
                 self._plans[sums.start].native,
                 first_angle + start,
                 np.broadcast_to(part, (len(part), *field.gain.shape))[:, sums],
-                *(table[sums] for table in (field.dark, field.gain, self._response, self._shares, mended, self._sums)),
+                *tables,
             )
+            readings[angles, sums] = read
+        return readings
 
 
 class RunningSum(_Sums):

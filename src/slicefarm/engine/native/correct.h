@@ -4,9 +4,8 @@
 
 static const float MIN_TRANSMISSION = 1e-6f, MAX_TRANSMISSION = 1e6f;
 
-/* A count at the type's maximum is the open beam overflowing if it means no more than this. Otherwise it is a marker. */
+/* A count at the ceiling is the open beam overflowing if it means no more than this. Otherwise it is a marker. */
 static const float MAX_OVERFLOW = 1.25f;
-static const float CEILINGS[] = {[UINT8] = 255, [UINT16] = 65535, [UINT32] = 0x1p32f, [FLOAT32] = INFINITY};
 
 /* Up to this many pixels side by side that see nothing are dead. More are the shadow of something opaque. */
 enum { MAX_DEAD_RUN = 3 };
@@ -44,24 +43,32 @@ static inline bool next_run(const char *marked, int columns, int *start, int *en
     return true;
 }
 
-/* Takes the mark off the suspects whose clamped value is the best guess. Counts all but the known bad pixels. */
-TARGET static int acquit(char *suspect, const float *counts, const float *dark, const float *gain, const Frames *frames) {
-    const float least = least_signal(frames->pixel_type), ceiling = CEILINGS[frames->pixel_type];
-    int mended = 0;
+/* Of a line's pixels: those known to be bad, and among the others those that were mended in any way, or filled. */
+typedef struct {
+    int bad, mended, filled;
+} Tally;
+
+/* Takes the mark off the suspects whose clamped value is the best guess. */
+TARGET static Tally acquit(char *suspect, const float *counts, const Frames *frames, ptrdiff_t row) {
+    const float *dark = frames->dark + row * frames->columns, *gain = frames->gain + row * frames->columns;
+    const float least = least_signal(frames->pixel_type), ceiling = frames->ceiling[row];
+    Tally tally = {0};
     for (int start, end = 0; next_run(suspect, frames->columns, &start, &end);) {
         int starved = 0;
         for (int column = start; column < end; column++) starved += counts[column] - dark[column] < least;
         bool opaque = starved > MAX_DEAD_RUN || starved == frames->columns;
         for (int column = start; column < end; column++) {
+            tally.bad += isnan(gain[column]) != 0;
             if (isnan(gain[column])) continue;
-            mended++;
+            tally.mended++;
             float signal = counts[column] - dark[column];
             if (isfinite(signal))
                 suspect[column] =
                     signal < least ? !opaque : !(counts[column] >= ceiling && signal * gain[column] <= MAX_OVERFLOW);
+            tally.filled += suspect[column];
         }
     }
-    return mended;
+    return tally;
 }
 
 /* Draws a straight line across each gap, or a level one at a row's end. Any constant would draw a streak or a ring. */
@@ -73,11 +80,44 @@ TARGET static void fill_gaps(float *line, const char *gap, int columns) {
     }
 }
 
-/* Writes the logarithm of one line's transmission, and returns the number of counts that it had to mend. */
-TARGET static int correct(const Frames *frames, ptrdiff_t angle, ptrdiff_t row, float *restrict line) {
+INLINE float deviation(const float *values, int count) {
+    float sum = 0, squares = 0;
+    UNROLLED for (int k = 0; k < count; k++) {
+        sum += values[k] - values[0];
+        squares += (values[k] - values[0]) * (values[k] - values[0]);
+    }
+    return sqrtf(fabsf(squares * (float)count - sum * sum)) / (float)count;
+}
+
+/* The parts are summed as integers, which may be done in any order, and so in vectors. */
+TARGET static Reading measure(const float *line, int columns) {
+    const int width = columns / PARTS;
+    const float unit = 0x1p16f, to_mean = -1 / (unit * (float)width);
+    float means[PARTS], total = 0, clearest = INFINITY;
+    line += columns % PARTS / 2;
+    for (int part = 0; part < PARTS; part++, line += width) {
+        int32_t sum = 0;
+        for (int column = 0; column < width; column++) sum += (int32_t)(line[column] * unit);
+        total += means[part] = (float)sum * to_mean;
+        clearest = means[part] < clearest ? means[part] : clearest;
+    }
+    return (Reading){total / PARTS, clearest, deviation(means, PARTS), deviation(means + 1, PARTS - 2), 0, GOOD, GOOD};
+}
+
+/* Air without noise is as constant as a fill value is, and so is an open beam that is clipped as it is in the flats. */
+INLINE Verdict blankness(const Reading *reading, Tally tally, const float *counts, int columns, float ceiling) {
+    const int good = columns - tally.bad;
+    const bool air = reading->contrast < .01f && fabsf(reading->level) < (counts[0] < ceiling ? .5f : .02f);
+    if (good && 10 * tally.filled >= 9 * good) return FILL;
+    if (!air && !memcmp(counts, counts + 1, (columns - 1) * sizeof *counts)) return FILL;
+    return reading->clearest > DARKER && 3 * tally.mended >= good ? NO_BEAM : GOOD;
+}
+
+/* Writes the logarithm of one line's transmission. */
+TARGET static Reading correct(const Frames *frames, ptrdiff_t angle, ptrdiff_t row, float *restrict line) {
     const int columns = frames->columns;
     const float *dark = frames->dark + row * columns, *gain = frames->gain + row * columns;
-    const float least = least_signal(frames->pixel_type), ceiling = CEILINGS[frames->pixel_type];
+    const float least = least_signal(frames->pixel_type), ceiling = frames->ceiling[row];
     float counts[MAX_COLUMNS];
     read_counts(frames->pixels + angle * frames->frame_stride + row * frames->row_stride, frames->pixel_type, columns,
                 counts);
@@ -93,7 +133,11 @@ TARGET static int correct(const Frames *frames, ptrdiff_t angle, ptrdiff_t row, 
         line[column] = floored < MAX_TRANSMISSION ? floored : MAX_TRANSMISSION;
     }
     for (int column = 0; column < columns; column++) line[column] = logarithm(line[column]);
-    int mended = acquit(suspect, counts, dark, gain, frames);
+    const Tally tally = acquit(suspect, counts, frames, row);
     fill_gaps(line, suspect, columns);
-    return mended;
+    if (columns < PARTS) return (Reading){.mended = tally.mended};
+    Reading reading = measure(line, columns);
+    reading.mended = tally.mended;
+    reading.blank = blankness(&reading, tally, counts, columns, ceiling);
+    return reading;
 }

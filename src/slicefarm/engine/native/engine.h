@@ -30,6 +30,7 @@ enum {
     TILE_FLOATS = 2 * SIDE * SIDE,
     FRACTION_BITS = 32, /* Positions on the grid are fixed-point numbers. */
     GROUP_ROWS = 8, /* Rows that share one calculation of the weights. */
+    PARTS = 16,     /* Narrower lines are not judged. */
     MAX_LANES = 16,
     MAX_COLUMNS = 8192,
     CACHE_LINE = 64,
@@ -54,6 +55,7 @@ typedef struct {
 typedef struct {
     int64_t across, down;       /* From one sample to the next. */
     float re_weight, im_weight; /* Opposite if the ray was mirrored into the half that is kept. */
+    double unpaired;            /* From 0 to 1: how far the columns' shares give way to equal ones. */
 } Ray;
 
 /* Everything that follows from a scan's width and angles. plan.py makes the tables, and they never change. */
@@ -77,7 +79,31 @@ typedef struct {
     ptrdiff_t frame_stride, row_stride; /* In bytes. */
     PixelType pixel_type;
     const float *dark, *gain; /* (row, column). A bad pixel's gain is NaN. */
+    const float *ceiling;     /* For each row, the count at which its pixels clip. */
 } Frames;
+
+/* FIRST_LIGHT is good, and makes every earlier line of its row bad. bad_projections.py has these three types too. */
+typedef enum { GOOD, FILL, NO_BEAM, NO_SAMPLE, FIRST_LIGHT } Verdict;
+
+/* In p = -ln T. It leaves 13.5% of the light. */
+static const float DARKER = 2;
+
+/* What one line shows, from the means of p = -ln T over `PARTS` parts of its width. */
+typedef struct {
+    float level, clearest;          /* Their mean, and the least. */
+    float contrast, inner_contrast; /* Their standard deviation, and that without the two at the ends. */
+    int32_t mended;                 /* Counts that were clamped or filled. */
+    int32_t blank;                  /* FILL or NO_BEAM if it measures nothing. Only its row's history tells why. */
+    int32_t verdict;
+} Reading;
+
+/* What the good lines of one row have shown. */
+typedef struct {
+    float level, clearest, step; /* Running means. A step is a level's distance from that mean. */
+    float best_clearest, least_contrast;
+    int32_t lit;    /* Whether any was not blank. */
+    int32_t anchor; /* The opening's most typical line, from which the others are judged. */
+} History;
 
 /* Consecutive projections on their way into the sums of consecutive rows. */
 typedef struct {
@@ -87,7 +113,9 @@ typedef struct {
     bool sweep;              /* Each row has a centre, and so the next two tables, of its own. */
     const Complex *response; /* Two factors a sample: for its frequency in the line's FFT, and for the mirrored one. */
     const float *shares;     /* A factor for each column. */
-    _Atomic int64_t *mended; /* A count for each row. */
+    const float *weights;    /* A further factor for each line, or NULL. */
+    History *histories;      /* One for each row, or NULL to take every line as good. */
+    Reading *readings;       /* One for each line. */
     Complex *spectra;        /* (line / lanes, sample, line % lanes), with line = angle * rows + row */
     float *sums;             /* (row, tile, down, across, 2) */
 } Chunk;
@@ -95,7 +123,7 @@ typedef struct {
 /* The same arithmetic, compiled for one instruction set. Workspaces are aligned to cache lines. */
 typedef struct {
     int lanes;
-    int (*correct)(const Frames *frames, ptrdiff_t angle, ptrdiff_t row, float *line);
+    Reading (*correct)(const Frames *frames, ptrdiff_t angle, ptrdiff_t row, float *line);
     void (*transform_lines)(const Chunk *chunk, size_t first_line, int lines, void *workspace);
     void (*spread)(const Chunk *chunk, int tile, int first_row, int rows);
     void (*invert)(const Plan *plan, const float *sum, float scale, float *slice, void *workspace);
@@ -130,6 +158,10 @@ static inline size_t invert_workspace_bytes(const Plan *plan) {
     return sizeof(Complex) *
            (MAX_LANES * plan->grid_fft.size + cells_across(plan) * round_up(plan->columns, 2 * MAX_LANES));
 }
+
+/* judge.c */
+void judge(Reading *line, History *past);
+void judge_opening(Reading *lines, int angles, int rows, History *histories);
 
 /* team.c */
 typedef struct Team Team;

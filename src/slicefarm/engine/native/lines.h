@@ -3,10 +3,10 @@
 /* Writes ln T, with the edge values repeated on both sides. */
 TARGET static void read_line(const Chunk *chunk, ptrdiff_t angle, ptrdiff_t row, float *line) {
     const int columns = chunk->plan->columns;
-    int mended = correct(&chunk->frames, angle, row, line);
-    if (mended) chunk->mended[row] += mended;
+    chunk->readings[angle * chunk->frames.rows + row] = correct(&chunk->frames, angle, row, line);
     const float *shares = chunk->shares + chunk->sweep * row * columns;
-    for (int column = 0; column < columns; column++) line[column] *= shares[column];
+    const float unpaired = (float)chunk->plan->rays[chunk->first_angle + angle].unpaired;
+    for (int column = 0; column < columns; column++) line[column] *= shares[column] + unpaired * (1 - shares[column]);
     line[-1] = line[0];
     for (int column = columns; column < columns + LANES; column++) line[column] = line[columns - 1];
 }
@@ -36,8 +36,9 @@ TARGET static void transform_lines(const Chunk *chunk, size_t first_line, int li
     for (int lane = 0; lane < lines; lane++) {
         ptrdiff_t angle = (first_line + lane) / chunk->frames.rows, row = (first_line + lane) % chunk->frames.rows;
         read_line(chunk, angle, row, logarithms + lane * stride);
-        re_weights[lane] = plan->rays[chunk->first_angle + angle].re_weight;
-        im_weights[lane] = plan->rays[chunk->first_angle + angle].im_weight;
+        const float weight = chunk->weights ? chunk->weights[first_line + lane] : 1;
+        re_weights[lane] = weight * plan->rays[chunk->first_angle + angle].re_weight;
+        im_weights[lane] = weight * plan->rays[chunk->first_angle + angle].im_weight;
     }
 
     /* The differences of -ln T. Zeros after them stand for edge values that repeat for ever. */

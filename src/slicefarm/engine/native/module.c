@@ -25,9 +25,12 @@ static bool require(bool condition, const char *complaint) {
     return condition;
 }
 
-static bool holds_floats(const Py_buffer *buffer, size_t count) {
-    return (size_t)buffer->len == count * sizeof(float) && (uintptr_t)buffer->buf % sizeof(float) == 0;
+/* Every item consists of four-byte numbers. */
+static bool holds(const Py_buffer *buffer, size_t count, size_t item_bytes) {
+    return (size_t)buffer->len == count * item_bytes && (uintptr_t)buffer->buf % sizeof(float) == 0;
 }
+
+static bool holds_floats(const Py_buffer *buffer, size_t count) { return holds(buffer, count, sizeof(float)); }
 
 static int to_kernels(PyObject *name, void *kernels) {
     const char *text = PyUnicode_AsUTF8AndSize(name, NULL);
@@ -154,7 +157,8 @@ static PyObject *workspace_floats(PyObject *module, PyObject *capsule) {
     return to_plan(capsule, &plan) ? PyLong_FromSize_t(invert_workspace_bytes(plan) / sizeof(float)) : NULL;
 }
 
-static bool describe_frames(const Py_buffer *pixels, const Py_buffer *dark, const Py_buffer *gain, Frames *frames) {
+static bool describe_frames(const Py_buffer *pixels, const Py_buffer *dark, const Py_buffer *gain,
+                            const Py_buffer *ceiling, Frames *frames) {
     static const char formats[] = {[UINT8] = 'B', [UINT16] = 'H', [UINT32] = 'I', [FLOAT32] = 'f', 0};
     const char *format = strlen(pixels->format) == 1 ? strchr(formats, pixels->format[0]) : NULL;
     const Py_ssize_t *shape = pixels->shape, *strides = pixels->strides;
@@ -162,8 +166,9 @@ static bool describe_frames(const Py_buffer *pixels, const Py_buffer *dark, cons
         !require(pixels->ndim == 3 && strides && shape[0] >= 1 && shape[0] <= 1 << 20 && shape[1] >= 1 &&
                      shape[1] <= 1 << 20 && shape[2] >= 2 && shape[2] <= MAX_COLUMNS && strides[2] == pixels->itemsize,
                  "Frames must be (frame, row, column) with contiguous rows") ||
-        !require(holds_floats(dark, shape[1] * shape[2]) && holds_floats(gain, shape[1] * shape[2]),
-                 "The dark and the gain must fit the frames"))
+        !require(holds_floats(dark, shape[1] * shape[2]) && holds_floats(gain, shape[1] * shape[2]) &&
+                     holds_floats(ceiling, shape[1]),
+                 "The dark, the gain and the ceiling must fit the frames"))
         return false;
     *frames = (Frames){
         .angles = (int)shape[0],
@@ -175,6 +180,7 @@ static bool describe_frames(const Py_buffer *pixels, const Py_buffer *dark, cons
         .pixel_type = (PixelType)(format - formats),
         .dark = dark->buf,
         .gain = gain->buf,
+        .ceiling = ceiling->buf,
     };
     return true;
 }
@@ -187,10 +193,11 @@ static PyObject *correct(PyObject *module, PyObject *arguments) {
     const Kernels *kernels;
     Frames frames;
     PyObject *array;
-    Py_buffer pixels = {0}, dark, gain, lines;
-    if (!PyArg_ParseTuple(arguments, "O&Oy*y*w*", to_kernels, &kernels, &array, &dark, &gain, &lines)) return NULL;
+    Py_buffer pixels = {0}, dark, gain, ceiling, lines;
+    if (!PyArg_ParseTuple(arguments, "O&Oy*y*y*w*", to_kernels, &kernels, &array, &dark, &gain, &ceiling, &lines))
+        return NULL;
     bool fits = !PyObject_GetBuffer(array, &pixels, PyBUF_RECORDS_RO) &&
-                describe_frames(&pixels, &dark, &gain, &frames) &&
+                describe_frames(&pixels, &dark, &gain, &ceiling, &frames) &&
                 require(holds_floats(&lines, (size_t)frames.angles * frames.rows * frames.columns),
                         "The lines must fit the frames");
     if (fits) {
@@ -201,7 +208,7 @@ static PyObject *correct(PyObject *module, PyObject *arguments) {
                 kernels->correct(&frames, angle, row, line);
         PyEval_RestoreThread(state);
     }
-    release((Py_buffer *[]){&pixels, &dark, &gain, &lines, NULL});
+    release((Py_buffer *[]){&pixels, &dark, &gain, &ceiling, &lines, NULL});
     return fits ? Py_NewRef(Py_None) : NULL;
 }
 
@@ -212,30 +219,49 @@ static PyObject *add(PyObject *module, PyObject *arguments) {
     int first_angle;
     Frames frames;
     PyObject *array;
-    Py_buffer pixels = {0}, dark, gain, response, shares, mended, sums;
-    if (!PyArg_ParseTuple(arguments, "O&O&O&iOy*y*y*y*w*w*", to_team, &team, to_kernels, &kernels, to_plan, &plan,
-                          &first_angle, &array, &dark, &gain, &response, &shares, &mended, &sums))
+    Py_buffer pixels = {0}, dark, gain, ceiling, response, shares, weights, histories, readings, sums;
+    if (!PyArg_ParseTuple(arguments, "O&O&O&iOy*y*y*y*y*y*w*w*w*", to_team, &team, to_kernels, &kernels, to_plan, &plan,
+                          &first_angle, &array, &dark, &gain, &ceiling, &response, &shares, &weights, &histories,
+                          &readings, &sums))
         return NULL;
     const size_t centers = shares.len / sizeof(float) / plan->columns;
     bool done =
-        !PyObject_GetBuffer(array, &pixels, PyBUF_RECORDS_RO) && describe_frames(&pixels, &dark, &gain, &frames) &&
+        !PyObject_GetBuffer(array, &pixels, PyBUF_RECORDS_RO) &&
+        describe_frames(&pixels, &dark, &gain, &ceiling, &frames) &&
         require(frames.columns == plan->columns && first_angle >= 0 && frames.angles <= plan->angles - first_angle,
                 "The frames must have the plan's width, and be among its angles") &&
         require((centers == 1 || centers == (size_t)frames.rows) && holds_floats(&shares, centers * plan->columns) &&
                     holds_floats(&response, centers * plan->line_fft.size * 4),
                 "There must be a response and shares for all rows, or for each") &&
         require(holds_floats(&sums, frames.rows * sum_floats(plan)) &&
-                    (size_t)mended.len == frames.rows * sizeof(int64_t) && (uintptr_t)mended.buf % sizeof(int64_t) == 0,
-                "The counts and the sums must fit the frames");
+                    (!weights.len || holds_floats(&weights, (size_t)frames.angles * frames.rows)) &&
+                    (!histories.len || holds(&histories, frames.rows, sizeof(History))) &&
+                    holds(&readings, (size_t)frames.angles * frames.rows, sizeof(Reading)),
+                "The weights, histories, readings and sums must fit the frames");
     if (done) {
-        Chunk chunk = {plan, first_angle, frames, centers > 1, response.buf, shares.buf, mended.buf, NULL, sums.buf};
+        Chunk chunk = {plan, first_angle, frames, centers > 1, response.buf, shares.buf,
+                       weights.len ? weights.buf : NULL, histories.len ? histories.buf : NULL, readings.buf, NULL,
+                       sums.buf};
         PyThreadState *state = PyEval_SaveThread();
         done = team_add(team, kernels, chunk);
         PyEval_RestoreThread(state);
         if (!done) PyErr_NoMemory();
     }
-    release((Py_buffer *[]){&pixels, &dark, &gain, &response, &shares, &mended, &sums, NULL});
+    release((Py_buffer *[]){&pixels, &dark, &gain, &ceiling, &response, &shares, &weights, &histories, &readings,
+                            &sums, NULL});
     return done ? Py_NewRef(Py_None) : NULL;
+}
+
+static PyObject *judge_first_lines(PyObject *module, PyObject *arguments) {
+    Py_buffer readings, histories;
+    if (!PyArg_ParseTuple(arguments, "w*w*", &readings, &histories)) return NULL;
+    const size_t rows = histories.len / sizeof(History), angles = rows ? readings.len / sizeof(Reading) / rows : 0;
+    bool fits = require(angles >= 1 && angles <= 1 << 20 && rows <= 1 << 20 && holds(&histories, rows, sizeof(History)) &&
+                            holds(&readings, angles * rows, sizeof(Reading)),
+                        "The readings must fit the histories");
+    if (fits) judge_opening(readings.buf, (int)angles, (int)rows, histories.buf);
+    release((Py_buffer *[]){&readings, &histories, NULL});
+    return fits ? Py_NewRef(Py_None) : NULL;
 }
 
 static PyObject *invert(PyObject *module, PyObject *arguments) {
@@ -266,6 +292,7 @@ static PyMethodDef functions[] = {
     {"workspace_floats", workspace_floats, METH_O, NULL},
     {"correct", correct, METH_VARARGS, NULL},
     {"add", add, METH_VARARGS, NULL},
+    {"judge_opening", judge_first_lines, METH_VARARGS, NULL},
     {"invert", invert, METH_VARARGS, NULL},
     {0},
 };

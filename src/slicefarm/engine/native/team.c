@@ -1,13 +1,14 @@
 /* The threads that share a chunk, and their scratch memory.
  *
- * A chunk is cut into small pieces, which threads take from a counter: first lines to transform, then tiles. No
- * two pieces write the same memory, so it does not matter who takes which. The caller works too, and never waits for
+ * A chunk is cut into small pieces, which threads take from a counter: first lines to transform, then tiles.
+ * No two pieces write the same memory, so it does not matter who takes which. The caller works too, and never waits for
  * a thread that has yet to wake up.
  */
 #include <pthread.h>
 #include <sched.h>
 #include <stdatomic.h>
 #include <stdlib.h>
+#include <string.h>
 
 #include "engine.h"
 
@@ -18,6 +19,7 @@ typedef struct {
     Chunk chunk;
     char *workspaces;
     atomic_size_t next_workspace, next_page, next_line, prepared, next_piece;
+    atomic_bool judged;
 } Job;
 
 typedef struct {
@@ -42,23 +44,51 @@ struct Team {
 
 static int at_most(size_t value, int limit) { return value < (size_t)limit ? (int)value : limit; }
 
+static void clear_spectrum(const Job *job, size_t line) {
+    const size_t lanes = job->kernels->lanes, samples = job->chunk.plan->samples;
+    Complex *spectrum = job->chunk.spectra + line / lanes * lanes * samples + line % lanes;
+    for (size_t sample = 0; sample < samples; sample++) spectrum[sample * lanes] = (Complex){0, 0};
+}
+
+static void leave_out_bad_lines(const Job *job) {
+    const Chunk *chunk = &job->chunk;
+    const size_t rows = chunk->frames.rows, floats = sum_floats(chunk->plan);
+    for (size_t line = 0, angle = 0; angle < (size_t)chunk->frames.angles; angle++)
+        for (size_t row = 0; row < rows; row++, line++) {
+            judge(chunk->readings + line, chunk->histories + row);
+            if (chunk->readings[line].verdict == FIRST_LIGHT) {
+                memset(chunk->sums + row * floats, 0, floats * sizeof(float));
+                for (size_t earlier = row; earlier < line; earlier += rows) clear_spectrum(job, earlier);
+            } else if (chunk->readings[line].verdict != GOOD) {
+                clear_spectrum(job, line);
+            }
+        }
+}
+
+/* Whoever prepares the last piece judges the lines. */
+static void count_prepared(Job *job, size_t count, size_t all) {
+    if (atomic_fetch_add(&job->prepared, count) + count < all) return;
+    if (job->chunk.histories) leave_out_bad_lines(job);
+    job->judged = true;
+}
+
 static void work_on(Job *job) {
     const Chunk *chunk = &job->chunk;
     const int lanes = job->kernels->lanes;
     char *workspace = job->workspaces + job->next_workspace++ * lines_workspace_bytes(chunk->plan);
 
     /* Threads that meet on an untouched huge page each clear one, and all but one throw theirs away. */
+    size_t lines = (size_t)chunk->frames.rows * chunk->frames.angles;
     size_t pages = chunk->first_angle ? 0 : chunk->frames.rows * sum_floats(chunk->plan) / HUGE_PAGE_FLOATS;
-    for (size_t page; (page = job->next_page++) < pages; job->prepared++)
+    for (size_t page; (page = job->next_page++) < pages; count_prepared(job, 1, pages + lines))
         atomic_fetch_or((atomic_uint *)(chunk->sums + page * HUGE_PAGE_FLOATS), 0); /* A write that changes nothing. */
 
-    size_t lines = (size_t)chunk->frames.rows * chunk->frames.angles;
     for (size_t line; (line = atomic_fetch_add(&job->next_line, lanes)) < lines;) {
         int count = at_most(lines - line, lanes);
         job->kernels->transform_lines(chunk, line, count, workspace);
-        job->prepared += count;
+        count_prepared(job, count, pages + lines);
     }
-    while (job->prepared < pages + lines) sched_yield(); /* At most one piece long: shorter than a sleep. */
+    while (!job->judged) sched_yield(); /* At most one piece long: shorter than a sleep. */
 
     size_t groups = round_up(chunk->frames.rows, GROUP_ROWS) / GROUP_ROWS;
     for (size_t piece; (piece = job->next_piece++) < groups * chunk->plan->tile_count;) {

@@ -1,0 +1,160 @@
+"""Which projections each row does without, and which of their neighbours take their weight.
+
+native/judge.c compares each line with the good ones before it. The first few have none before them, so they are summed
+on trust and kept. Once that *opening* is whole it is judged in hindsight, and summed again if anything was bad.
+
+Lines beside a bad one are kept too. After the last projection they are added once more, with the weight that was lost.
+"""
+
+import math
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+
+from slicefarm.engine import _native
+from slicefarm.engine.medians import middle
+from slicefarm.engine.plan import Plan
+from slicefarm.engine.verdicts import FIRST_LIGHT, GOOD
+from slicefarm.model.scan import ScanSettings
+
+READING = np.dtype(
+    [(name, "f4") for name in ("level", "clearest", "contrast", "inner_contrast")]
+    + [(name, "i4") for name in ("mended", "blank", "verdict")]
+)
+HISTORY = np.dtype(
+    [(name, "f4") for name in ("level", "clearest", "step", "best_clearest", "least_contrast")]
+    + [(name, "i4") for name in ("lit", "anchor")]
+)
+"""native/engine.h describes both."""
+
+OPENING = 64
+FEWEST_ANGLES = 3
+MOST_STAND_INS = 256
+WIDEST_GAP_DEG, WIDEST_GAP_STEPS = 30, 3
+"""The projections beside a wider gap would draw streaks. Its weight is shared among all instead."""
+
+
+class Screen:
+    """Follows one sum for each of `plans`. Its arrays are (projection, sum)."""
+
+    def __init__(self, settings: ScanSettings, plans: Sequence[Plan]) -> None:
+        self._plans, self._seen, shape = plans, 0, (settings.angles, len(plans))
+        judging = settings.angles >= FEWEST_ANGLES and not settings.keep_bad_frames
+        self._opening_angles = judging * min(OPENING, settings.angles - settings.angles // 8)  # Ends before rings go.
+        self._opening: list[tuple[np.ndarray, np.ndarray]] = []
+        self.histories = np.empty(0, HISTORY)
+        """Empty for as long as lines are taken on trust."""
+        self.verdicts, self._blank = np.zeros(shape, np.uint8), np.zeros(shape, np.uint8)
+        self._mended = np.zeros(shape, np.uint16)
+        self._any_bad = False
+        self._kept: dict[int, np.ndarray] = {}
+        self._unplaced: dict[int, float] = {}
+
+    @property
+    def opening_lacks(self) -> int:
+        return max(0, self._opening_angles - self._seen)
+
+    @property
+    def good(self) -> np.ndarray:
+        return np.asarray(self.verdicts[: self._seen] == GOOD)
+
+    def mended(self, row: int) -> int:
+        return int(self._mended[:, row].sum(where=self.verdicts[:, row] == GOOD))
+
+    def lost_weight(self, row: int) -> float:
+        """Of the bad projections so far, unless it has gone to their neighbours."""
+        return self._unplaced.get(row, math.fsum(self._plans[row].weights[self.verdicts[:, row] != GOOD]))
+
+    def note(self, frames: np.ndarray, readings: np.ndarray) -> None:
+        """Takes the next frames, once they are summed."""
+        first, opening = self._seen, self.opening_lacks
+        self._seen += len(frames)
+        self._mended[first : self._seen], self._blank[first : self._seen] = readings["mended"], readings["blank"]
+        if opening:
+            self._opening.append((frames.copy(), readings))
+        else:
+            self._take_verdicts(first, frames, readings["verdict"])
+
+    def judge_opening(self) -> np.ndarray:
+        """Returns its frames."""
+        frames, readings = (
+            np.concatenate(pieces) if pieces[1:] else pieces[0] for pieces in zip(*self._opening, strict=True)
+        )
+        self._opening, self.histories = [], _typical(readings)
+        _native.judge_opening(readings, self.histories)
+        self._take_verdicts(0, frames, readings["verdict"])
+        return frames
+
+    def _take_verdicts(self, first: int, frames: np.ndarray, verdicts: np.ndarray) -> None:
+        wanted = {0, self._seen - 1}  # The next frame may be bad, and the scan's last are the neighbours of its first.
+        if verdicts.any():
+            self._any_bad, self.verdicts[first : self._seen] = True, verdicts
+            for angle, row in np.argwhere(verdicts == FIRST_LIGHT):
+                self.verdicts[: first + angle, row] = self._blank[: first + angle, row]
+                self.verdicts[first + angle, row] = GOOD
+        if self._any_bad:
+            for rows in self._alike():
+                wanted.update(np.flatnonzero(self._neighbours(rows[0])[: self._seen]).tolist())
+        self._kept = {k: self._kept[k] if k < first else frames[k - first].copy() for k in wanted}
+
+    def _alike(self) -> list[list[int]]:
+        """The sums that have bad projections, grouped. Mostly all have the same ones."""
+        groups: dict[tuple[Plan, bytes], list[int]] = {}
+        for row, bad in enumerate(np.ascontiguousarray(self.verdicts.T != GOOD)):
+            if bad.any():
+                groups.setdefault((self._plans[row], bad.tobytes()), []).append(row)
+        return list(groups.values())
+
+    def _neighbours(self, row: int) -> np.ndarray:
+        """Marks the first good projection, and those next to a bad one: in time, or in angle if it came earlier."""
+        bad, order = self.verdicts[:, row] != GOOD, self._plans[row].by_direction
+        beside = np.r_[True, bad[:-1]] | np.r_[bad[1:], False]
+        for others in (np.roll(order, 1), np.roll(order, -1)):
+            beside[order] |= bad[others] & (others < order)
+        beside &= ~bad
+        return np.asarray(beside & (np.cumsum(beside) <= MOST_STAND_INS))
+
+    def stand_ins(self) -> Iterator[tuple[int, np.ndarray, np.ndarray]]:
+        """After the last projection: the angles to add again, with their frames and a factor for each sum."""
+        factors: dict[int, np.ndarray] = {}
+        for rows in self._alike() if self._any_bad else ():
+            plan, bad = self._plans[rows[0]], np.flatnonzero(self.verdicts[:, rows[0]])
+            extra, unplaced = _handed_over(plan, bad, np.flatnonzero(self._neighbours(rows[0])))
+            self._unplaced |= dict.fromkeys(rows, unplaced)
+            for angle in np.flatnonzero(extra).tolist():
+                factors.setdefault(angle, np.zeros(len(self._plans)))[rows] = extra[angle] / plan.weights[angle]
+        kept, self._kept = self._kept, {}
+        return ((angle, kept[angle], factors[angle]) for angle in sorted(factors))
+
+
+def _handed_over(plan: Plan, bad: np.ndarray, takers: np.ndarray) -> tuple[np.ndarray, float]:
+    """What each projection gains when the bad ones' weight goes to the takers on both sides, and what finds none."""
+    takers = takers[np.argsort(plan.directions_deg[takers], kind="stable")]
+    places, lost = plan.directions_deg[takers], plan.directions_deg[bad]
+    takers = np.r_[takers[-1], takers, takers[0]]
+    places = np.r_[places[-1] - plan.period_deg, places, places[0] + plan.period_deg]
+    after = np.searchsorted(places[1:-1], lost) + 1
+    behind, ahead = lost - places[after - 1], places[after] - lost
+    gaps, step = behind + ahead, plan.period_deg / len(plan.weights)
+    near = (gaps <= max(WIDEST_GAP_DEG, WIDEST_GAP_STEPS * step)) | (np.minimum(behind, ahead) <= step / 2)
+    weights, forwards = plan.weights[bad] * near, behind / np.maximum(gaps, 1e-30)
+    shares = np.r_[weights * forwards, weights * (1 - forwards)]
+    extra = np.bincount(np.r_[takers[after], takers[after - 1]], shares, len(plan.weights))
+    return extra, math.fsum(plan.weights[bad][~near])
+
+
+def _typical(readings: np.ndarray) -> np.ndarray:
+    """A history for each row of the opening, as most of its lines that are not blank would give it."""
+    rows, lines = np.arange(readings.shape[1]), readings.T
+    lit = (lines["blank"] == GOOD).any(axis=1)
+    counted = (lines["blank"] == GOOD) | ~lit[:, None]
+    halves = counted.sum(axis=1) // 2
+    histories = np.empty(len(rows), HISTORY)
+    histories["anchor"] = np.argsort(np.where(counted, lines["level"], np.inf), kind="stable")[rows, halves]
+    anchors = lines[rows, histories["anchor"]]
+    histories["level"], histories["lit"] = anchors["level"], lit
+    histories["clearest"] = histories["best_clearest"] = anchors["clearest"]
+    histories["step"] = middle(np.abs(np.diff(lines["level"])) * (counted[:, 1:] & counted[:, :-1]))[:, 0]
+    showing = counted & (lines["contrast"] >= anchors["contrast"][:, None] / 4)
+    histories["least_contrast"] = np.where(showing, lines["inner_contrast"], np.inf).min(axis=1)
+    return histories

@@ -1,0 +1,36 @@
+"""The count at which a detector clips, which is often below its pixel type's maximum."""
+
+import numpy as np
+
+from slicefarm.model.scan import ScanSettings
+
+PILE_SHARE, LEAST_PILE = 0.02, 8
+"""Noise does not put so many of a row's counts at their very highest value."""
+LEAST_CEILING = 255
+FULL_SCALES = [2**bits - 1 for bits in range(8, 25)]
+
+
+def declared_ceiling(settings: ScanSettings) -> np.float32:
+    most = np.inf if settings.dtype == "float32" else np.iinfo(settings.dtype).max
+    return np.float32(min(most, settings.saturation_value or most))
+
+
+def ceilings(settings: ScanSettings, flats: np.ndarray, good: np.ndarray, noisy: np.ndarray) -> np.ndarray:
+    """(row, 1). Below the declared ceiling, it is the highest count of a row's good flats if they pile up there.
+
+    Frames without any noise pile up anyway. So unless the row is `noisy`, that count must be a converter's full scale.
+    """
+    found = np.full((flats.shape[1], 1), declared_ceiling(settings))
+    if not len(flats):
+        return found
+    counts = flats if good.all() and flats.max() < found[0] else np.where(good[..., None] & (flats < found), flats, 0)
+    tops = counts.max(axis=(0, 2))[:, None]
+    piles = np.count_nonzero(counts == tops, axis=(0, 2))
+    enough = piles >= np.maximum(PILE_SHARE * good.sum(axis=0) * flats.shape[2], LEAST_PILE)
+    for row in np.flatnonzero(enough & (tops[:, 0] >= LEAST_CEILING)):
+        own, top = counts[:, row], tops[row, 0]
+        below = own[own < top]
+        varies = noisy[row, 0] or top in FULL_SCALES
+        if varies and piles[row] > 2 * np.count_nonzero(below == below.max(initial=0)):
+            found[row] = top
+    return found

@@ -1,0 +1,19 @@
+"""What the engine says of one row of one frame."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from slicefarm.model.recipe import LeftOut, Reason
+from slicefarm.model.scan import FrameKind
+from slicefarm.model.selection import runs_of
+
+GOOD, FILL, NO_BEAM, NO_SAMPLE, FIRST_LIGHT, LIT, SAMPLE = range(7)
+"""The first five are those of native/engine.h."""
+_REASONS: dict[int, Reason] = {FILL: "fill", NO_BEAM: "no_beam", NO_SAMPLE: "no_sample", LIT: "lit", SAMPLE: "sample"}
+
+
+def listed(kind: FrameKind, verdicts: np.ndarray, numbers: np.ndarray) -> Iterator[LeftOut]:
+    """From one row's verdict on each frame, and the frames' numbers."""
+    for verdict in sorted(set(verdicts[verdicts != GOOD].tolist())):
+        yield LeftOut(kind, _REASONS[verdict], runs_of(numbers[verdicts == verdict].tolist()))

@@ -25,6 +25,9 @@ test: tools $(INSTALLED)
 
 lint: $(INSTALLED)
 	$(BIN)/ruff check .
+	@# ruff cannot ban a method that is called on an instance.
+	@! grep -rnE --include='*.py' '\.(exists|is_file|is_dir)\(\)' src || \
+	{ echo "These hide errors on Python 3.14. Use the functions in slicefarm.model.paths."; exit 1; }
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 	$(BIN)/lint-imports --no-logo

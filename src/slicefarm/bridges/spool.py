@@ -17,6 +17,7 @@ from slicefarm.bridges.pixels import Packed, UnusableError
 from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.files import read_file, sync_directory, write_file
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.paths import exists
 from slicefarm.sources.output import whole_file
 
 log = logging.getLogger(__name__)
@@ -104,7 +105,7 @@ class Spool:
         file = self.folder / "aside" / aside.folder / f"{aside.number:06}.tiff"
         file.parent.mkdir(parents=True, exist_ok=True)
         # Ids can repeat, where they restart.
-        with whole_file(file.with_stem(f"{file.stem}.{aside.serial}") if file.exists() else file) as stream:
+        with whole_file(file.with_stem(f"{file.stem}.{aside.serial}") if exists(file) else file) as stream:
             tifffile.imwrite(stream, pixels.unpack())
         for folder in file.relative_to(self.folder).parents[1:]:  # The frame's own file is about to go.
             sync_directory(self.folder / folder)
@@ -117,8 +118,8 @@ def open_spool(folder: Path, memory_bytes: int) -> Iterator[Spool]:
         try:
             folder.mkdir(mode=0o700, parents=True, exist_ok=True)
             fcntl.flock(stack.enter_context((folder / "lock").open("a")), fcntl.LOCK_EX | fcntl.LOCK_NB)
-            if not (folder / "state").exists():
-                if (folder / "frames").exists():
+            if not exists(folder / "state"):
+                if exists(folder / "frames"):
                     raise invalid(f"{folder} has a folder named frames, but is no spool. Give another --spool.")
                 write_file(folder / "state", State())
                 sync_directory(folder.parent)

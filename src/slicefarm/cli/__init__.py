@@ -47,6 +47,10 @@ def main() -> None:
         app(prog_name="slicefarm")
     except Problem as problem:
         sys.exit(f"Error: {problem}")
+    except OSError as error:
+        if error.filename is None:
+            raise
+        sys.exit(f"Error: Cannot use {error.filename}: {error.strerror}.")
     finally:
         gc.freeze()  # Spares the tenth of a second in which Python would collect every module on its way out.
 

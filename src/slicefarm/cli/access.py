@@ -13,6 +13,7 @@ from slicefarm.cli.nodes import ConfigFile
 from slicefarm.model.config import load_config
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.paths import exists, is_dir
 from slicefarm.net.keys import for_role
 
 if TYPE_CHECKING:
@@ -33,9 +34,9 @@ def token(
     """Print a new token that reaches this group's scans and no others."""
     from slicefarm.client.access import load_access
 
-    if out and out.exists():  # It could be the operator's own.
+    if out and exists(out):  # It could be the operator's own.
         raise invalid(f"{out} exists already. Remove it, or choose another name.")
-    if out and not out.parent.is_dir():
+    if out and not is_dir(out.parent):
         raise invalid(f"Cannot write {out}: there is no folder {out.parent}.")
     issued = _as_operator(cluster, lambda tokens: tokens.issue(group, label))
     typer.echo(issued.token)
@@ -97,7 +98,7 @@ def certificates(
     hosts = sorted({host for node in cluster.nodes if node.uses_tls for host in (node.host, *cluster.aliases(node))})
     if not hosts:
         raise invalid(f"No node of {config} uses TLS: all are on loopback, or it says tls = false.")
-    if out.exists() and out.samefile(config):
+    if exists(out) and out.samefile(config):
         raise invalid("--out names the configuration itself. Choose another name.")
     _save(out, authority_pem(Credentials(cluster.secret), only_for=hosts) + facility_authority(cluster).encode())
     out.chmod(0o644)
@@ -111,7 +112,7 @@ def roles(config: ConfigFile, out: Annotated[Path, typer.Option(metavar="FOLDER"
     Credentials(cluster.secret)  # Refuses a role's file.
     files = {out / node.host / f"{node.role}.toml": for_role(cluster, node.role, node.host) for node in cluster.nodes}
     files[out / "worker.toml"] = for_role(cluster, "worker")
-    if any(file.exists() and file.samefile(config) for file in files):
+    if any(exists(file) and file.samefile(config) for file in files):
         raise invalid(f"That would replace {config} itself. Choose another folder for --out.")
     for file, own in files.items():
         try:

@@ -15,6 +15,7 @@ from slicefarm.engine.check import check_scan, listing_frames, refuse_wrong_angl
 from slicefarm.export.record import pretty_json
 from slicefarm.export.sweep import Pictures
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.paths import exists, is_dir, is_file
 from slicefarm.model.recipe import SOFTWARE, CenterSearch, Flaws, Origin, Recipe, Rerun, Sweep, warnings_about
 from slicefarm.model.report import Report
 from slicefarm.model.scan import ScanSettings
@@ -26,16 +27,16 @@ from slicefarm.sources.output import refusing_unwritable, whole_file, write_volu
 def require_free(out: Path, scan: FileScan, for_sweep: bool) -> None:
     """Only an earlier result of `reconstruct` may be replaced, and a sweep replaces only a sweep."""
     with refusing_unwritable(out):
-        if out.is_file() and any(map(out.samefile, scan.files)):
+        if is_file(out) and any(map(out.samefile, scan.files)):
             raise invalid(f"--out is the scan itself, or a part of it: {out}. Give the name of a new .npy file.")
         if out.suffix.lower() != ".npy":
             raise invalid(f"--out must end in .npy, unlike {out}. Other formats come from `slicefarm export`.")
-        if not out.parent.is_dir():
+        if not is_dir(out.parent):
             raise invalid(f"Cannot write {out}: there is no folder {out.parent}.")
         recipe = _own_recipe(beside := _recipe_path(out))
-        if beside.exists() and not recipe:
+        if exists(beside) and not recipe:
             raise _left_alone(beside, "is not a recipe that `reconstruct` wrote")
-        if not out.is_file() or not out.stat().st_size:  # Scripts reserve a name with an empty file.
+        if not is_file(out) or not out.stat().st_size:  # Scripts reserve a name with an empty file.
             return
     if not recipe or not _describes(recipe, out):
         raise _left_alone(out, f"is not a result of `reconstruct` with its recipe in {beside.name}")
@@ -50,7 +51,7 @@ def _recipe_path(out: Path) -> Path:
 def _own_recipe(path: Path) -> Recipe | None:
     """Unlike a cluster's, its origin is a file, which has no id."""
     with contextlib.suppress(msgspec.DecodeError, UnicodeError, Problem):
-        recipe = msgspec.json.decode(path.read_bytes() if path.is_file() else b"", type=Recipe)
+        recipe = msgspec.json.decode(path.read_bytes() if is_file(path) else b"", type=Recipe)
         return recipe if recipe.origin and not recipe.origin.scan_id else None
     return None
 
@@ -115,7 +116,7 @@ def save_pictures(sweep: Path, pictures: Pictures) -> None:
 def _by_bands(
     scan: FileScan, rows: range, folder: Path, spare_bytes: int = 0
 ) -> contextlib.AbstractContextManager[FileScan | Unpacked]:
-    if not scan.packed or not folder.is_dir():
+    if not scan.packed or not is_dir(folder):
         return contextlib.nullcontext(scan)
     return unpacked_once(scan, rows, folder, scan.readers, spare_bytes)
 

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from slicefarm.cli import selecting
 from slicefarm.model.errors import invalid
+from slicefarm.model.paths import is_file
 from slicefarm.model.recipe import CenterSearch, Recipe, Sweep
 from slicefarm.model.report import Report
 from slicefarm.model.scan import FilterName, ScanSettings
@@ -309,7 +310,7 @@ def _write_synthetic(settings: ScanSettings, seed: int, hides_center: bool, out:
     from slicefarm.sources.synthetic import SyntheticScan
 
     with refusing_unwritable(out):
-        if out.is_file() and not is_simulated(out):
+        if is_file(out) and not is_simulated(out):
             raise invalid(f"{out} is not a file that `simulate` wrote, and was left as it is. Give another name.")
     source = SyntheticScan(settings, seed)
     if hides_center:

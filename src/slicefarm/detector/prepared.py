@@ -13,6 +13,7 @@ import numpy as np
 from slicefarm.detector.children import run_in_children
 from slicefarm.detector.schedule import Exposure
 from slicefarm.model.scan import FrameKind, ScanSettings
+from slicefarm.net.memfd import memfd_create
 from slicefarm.sources.source import Pixels, read_frame
 from slicefarm.sources.synthetic import SyntheticScan
 
@@ -27,7 +28,7 @@ class PreparedFrames:
     def __init__(self, settings: ScanSettings, exposures: Sequence[Exposure]) -> None:
         self._settings, self._size = settings, len(exposures) * settings.frame_bytes
         self._offsets = {(kind, index): n * settings.frame_bytes for n, (kind, index, _) in enumerate(exposures)}
-        self._descriptor = os.memfd_create("frames")
+        self._descriptor = memfd_create("frames")
         weakref.finalize(self, os.close, self._descriptor)
         self._memory: mmap.mmap | bytes = b""
 

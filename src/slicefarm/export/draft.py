@@ -22,6 +22,7 @@ from slicefarm.export.formats.volume import Volume
 from slicefarm.export.pieces import Receipt
 from slicefarm.export.record import GreyRange, Record, Request
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.paths import exists, is_dir
 from slicefarm.sources.output import sync_result, whole_file
 
 _UNFINISHED = "unfinished"
@@ -55,11 +56,11 @@ class Draft:
 
     def take_up(self) -> Record | None:
         """Starts the draft, or carries on with it. Gives the record if the export turns out to be finished."""
-        if self._progress.exists():
+        if exists(self._progress):
             self._read_progress()
         elif any(not name.startswith(f".{_PROGRESS}") for name in contents(self._folder)):
             raise in_the_way(self._folder, "is not an export")
-        if self._whole.exists():
+        if exists(self._whole):
             self._hand_over()
         if record := _finished(self._out, self._request, self._kind):
             shutil.rmtree(self._folder)
@@ -88,7 +89,7 @@ class Draft:
 
     def drop_if_empty(self) -> None:
         """A draft with nothing to carry on from would only be in the way of the next export."""
-        if self._progress.exists() and self._progress.read_bytes().count(b"\n") < 2 and not self._whole.exists():
+        if exists(self._progress) and self._progress.read_bytes().count(b"\n") < 2 and not exists(self._whole):
             shutil.rmtree(self._folder)
 
     def finish(self) -> None:
@@ -112,13 +113,13 @@ class Draft:
 
     def _hand_over(self) -> None:
         """A folder that the user made is filled, not replaced: it may be a mount point, or have rights of its own."""
-        if filling := self._kind.is_folder and self._out.is_dir():
+        if filling := self._kind.is_folder and is_dir(self._out):
             record_last = sorted(self._whole.iterdir(), key=lambda path: path.name in (".zattrs", RECORD_FOLDER))
             moves = [(path, self._out / path.name) for path in record_last]
         else:
             moves = [(self._whole, self._out)]
         for _, target in moves:
-            if os.path.lexists(target):
+            if exists(target, follow_symlinks=False):
                 raise in_the_way(target, "appeared during the export")
         for source, target in moves:
             source.rename(target)
@@ -133,9 +134,9 @@ def drafting(out: Path, request: Request, kind: type[Volume]) -> Iterator[Draft 
     with writing_to(out):
         out = out.expanduser().resolve()
         folder = out.parent / f"{out.name}.{_UNFINISHED}"
-        if kind.is_folder and out.is_dir() and not folder.exists():
+        if kind.is_folder and is_dir(out) and not exists(folder):
             folder = out / _UNFINISHED
-        if not folder.exists() and (record := _finished(out, request, kind)):
+        if not exists(folder) and (record := _finished(out, request, kind)):
             yield record
             return
         folder.mkdir(parents=True, exist_ok=True)
@@ -161,7 +162,7 @@ def writing_to(out: Path) -> Iterator[None]:
 
 def _finished(out: Path, request: Request, kind: type[Volume]) -> Record | None:
     """None if OUT is free. Raises if it holds anything but this export."""
-    if not out.exists() or (kind.is_folder and out.is_dir() and contents(out) <= {_UNFINISHED}):
+    if not exists(out) or (kind.is_folder and is_dir(out) and contents(out) <= {_UNFINISHED}):
         return None
     try:
         record = kind.read_record(out)

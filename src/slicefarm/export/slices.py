@@ -27,6 +27,7 @@ from slicefarm.export.record import (
 )
 from slicefarm.export.tasks import all_of
 from slicefarm.model.errors import invalid
+from slicefarm.model.paths import exists
 from slicefarm.model.recipe import Recipe
 
 T = TypeVar("T")
@@ -122,7 +123,7 @@ class _Export:
     async def _write_volume(self) -> list[Slab]:
         volume, claimed = self._volume(), {slab.first_row: slab for slab in self.draft.claimed}
         done = 0
-        if not self.draft.root.exists():
+        if not exists(self.draft.root):
             self.draft.require_room(volume.shape[0] * volume.slice_bytes)
         await self._in_thread(volume.prepare, self.draft.root)
 

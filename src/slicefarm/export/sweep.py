@@ -15,6 +15,7 @@ from slicefarm.export.feed import Feed
 from slicefarm.export.record import OnProgress
 from slicefarm.export.tasks import all_of
 from slicefarm.model.errors import invalid
+from slicefarm.model.paths import exists
 from slicefarm.model.recipe import MAX_SWEEP_CENTERS, Sweep
 from slicefarm.model.scan import ScanSettings
 
@@ -54,7 +55,7 @@ class Pictures:
         self._about = f"Row {sweep.row} of {source}. Each picture is named by its rotation centre.\n".encode()
         self._contrast: list[float] = []
         with writing_to(folder):
-            found = contents(folder) if folder.exists() else set()
+            found = contents(folder) if exists(folder) else set()
             if found and not (_ABOUT in found and (folder / _ABOUT).read_bytes() == self._about):
                 raise in_the_way(folder, f"holds something other than a sweep of row {sweep.row} of {source}")
 

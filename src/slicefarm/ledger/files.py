@@ -24,15 +24,6 @@ def read_file(path: Path, kind: type[T]) -> T:
     return msgspec.msgpack.decode(unseal(path.name.encode(), path.read_bytes()), type=kind)
 
 
-def exists(path: Path) -> bool:
-    """Unlike `Path.exists`, it raises if the disk cannot tell. A file that is out of reach is not gone."""
-    try:
-        path.stat()
-    except FileNotFoundError:
-        return False
-    return True
-
-
 def write_synced(path: Path, content: bytes | bytearray | memoryview) -> None:
     with path.open("wb") as file:
         file.write(content)

@@ -9,6 +9,7 @@ from pathlib import Path
 from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.files import read_file, write_file
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.paths import is_dir
 
 log = logging.getLogger(__name__)
 
@@ -22,7 +23,7 @@ def claim_folder(folder: Path) -> None:
         raise invalid(f"Cannot keep a node's data: {reason}")
     stamp_folder(folder)
     try:
-        if folder.is_dir() and (mode := stat.S_IMODE(folder.stat().st_mode)) & 0o077:
+        if is_dir(folder) and (mode := stat.S_IMODE(folder.stat().st_mode)) & 0o077:
             folder.chmod(mode & ~0o077)
     except OSError as error:  # The disk is failing, or its file system has no modes.
         log.warning("Cannot close %s to other users: %s", folder, error.strerror)

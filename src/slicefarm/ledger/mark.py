@@ -8,7 +8,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from slicefarm.ledger.checksums import DamagedError
-from slicefarm.ledger.files import exists, read_file, write_file
+from slicefarm.ledger.files import read_file, write_file
+from slicefarm.model.paths import exists
 from slicefarm.net.loops import wait_until_set
 
 log = logging.getLogger(__name__)

@@ -12,7 +12,7 @@ from aiohttp import web
 
 from slicefarm.ledger.batching import Batcher
 from slicefarm.ledger.checksums import DamagedError, seal, unseal
-from slicefarm.ledger.files import exists, sync_directory
+from slicefarm.ledger.files import sync_directory
 from slicefarm.ledger.protocol import (
     ACCEPT_LOSS_FILE,
     PAGE_KEYS,
@@ -26,6 +26,7 @@ from slicefarm.ledger.protocol import (
     rolled_back,
 )
 from slicefarm.model.errors import Problem, invalid, unavailable
+from slicefarm.model.paths import exists
 
 log = logging.getLogger(__name__)
 

@@ -11,6 +11,7 @@ from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION
 from slicefarm.local.folder import Folder
 from slicefarm.model.config import ClusterConfig, load_config
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.paths import is_dir
 from slicefarm.model.records import MANIFEST_SLOT, Header, blob_name
 
 
@@ -67,7 +68,7 @@ def _remembered(directory: Path, previous: ClusterConfig | None) -> Path | None:
     if not previous or not previous.archive_dir:
         return None
     archive, home = Path(previous.archive_dir), _home(previous)
-    if archive.is_relative_to(home) and (brought := directory / archive.relative_to(home)).is_dir():
+    if archive.is_relative_to(home) and is_dir(brought := directory / archive.relative_to(home)):
         return brought.resolve()  # If it is a link now, the copy shares its target.
     return archive
 

@@ -20,6 +20,7 @@ from slicefarm.local.processes import Program, supervising
 from slicefarm.local.readiness import wait_until_ready
 from slicefarm.model.config import ClusterConfig, load_config
 from slicefarm.model.errors import invalid
+from slicefarm.model.paths import exists
 from slicefarm.model.records import Header
 from slicefarm.model.roles import Role
 from slicefarm.net.keys import for_role
@@ -50,7 +51,7 @@ def local_cluster(directory: Path, plan: LocalPlan) -> Iterator[Path]:
 
 
 def _configure(folder: Folder, plan: LocalPlan, ports: Ports) -> ClusterConfig:
-    previous = load_config(folder.config_file) if folder.config_file.exists() else None
+    previous = load_config(folder.config_file) if exists(folder.config_file) else None
     config = lay_out(folder.path, plan, previous, ports)
     if config.uses_etcd and not shutil.which("etcd"):
         raise invalid("More than one coordinator needs etcd on PATH. On Debian or Ubuntu: apt-get install etcd-server")

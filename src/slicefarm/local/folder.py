@@ -17,6 +17,7 @@ from slicefarm.ledger.formats import STAMP_FILE, read_stamp, stamp_folder
 from slicefarm.model.config import load_config
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.paths import exists, is_file
 from slicefarm.model.roles import Role
 
 _LOG_NAME = re.compile(r"((ledger|coordinator|store|node-store|worker)-\d+|link)\.log")
@@ -64,7 +65,7 @@ def occupying(directory: Path) -> Iterator[Folder]:
         folder.path.mkdir(mode=0o700, parents=True, exist_ok=True)
         folder.logs.mkdir(mode=0o700, exist_ok=True)
         for log in folder.logs.iterdir():
-            if _LOG_NAME.fullmatch(log.name) and log.is_file() and log.stat().st_mode & 0o077:
+            if _LOG_NAME.fullmatch(log.name) and is_file(log) and log.stat().st_mode & 0o077:
                 log.chmod(0o600)
         (folder.path / "lock").touch(mode=0o600)
         lock = (folder.path / "lock").open("a")
@@ -75,16 +76,16 @@ def occupying(directory: Path) -> Iterator[Folder]:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise _in_use(f"A cluster is already running in {folder.path}. Stop it, or use another folder.") from None
-        if not folder.config_file.exists() and (folder.path / STAMP_FILE).exists() and not read_stamp(folder.path):
+        if not exists(folder.config_file) and exists(folder.path / STAMP_FILE) and not read_stamp(folder.path):
             raise _in_the_way(folder.path / STAMP_FILE)
         for file in (folder.role_file(role) for role in get_args(Role) if role != "coordinator"):
-            if os.path.lexists(file) and not folder.config_file.exists():
+            if exists(file, follow_symlinks=False) and not exists(folder.config_file):
                 raise _in_the_way(file)
         stamp_folder(folder.path)
-        if folder.config_file.exists() and (strays := _stray_nodes(folder)):
+        if exists(folder.config_file) and (strays := _stray_nodes(folder)):
             raise _in_use(f"Nodes of {folder.path} are still running. Stop them first: kill {' '.join(strays)}")
         _remove_own_cluster_file(folder)
-        if os.path.lexists(folder.cluster_file):
+        if exists(folder.cluster_file, follow_symlinks=False):
             raise _in_the_way(folder.cluster_file)
         try:
             yield folder

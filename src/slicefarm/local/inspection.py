@@ -13,6 +13,7 @@ import psutil
 from slicefarm.ledger.formats import why_not_private
 from slicefarm.model.config import ClusterConfig, Node, is_loopback
 from slicefarm.model.errors import Problem
+from slicefarm.model.paths import is_dir
 from slicefarm.net.keys import keys_of
 from slicefarm.net.tls import authorities, showing, trusting
 
@@ -102,4 +103,4 @@ def _is_ours(address: str) -> bool:
 
 
 def _is_writable_folder(path: Path) -> bool:
-    return os.access(path, os.W_OK | os.X_OK) and path.is_dir()
+    return os.access(path, os.W_OK | os.X_OK) and is_dir(path)

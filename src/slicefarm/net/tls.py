@@ -10,6 +10,7 @@ from pathlib import Path
 from slicefarm.model.config import ClusterConfig, Node
 from slicefarm.model.credentials import Credentials, Keys
 from slicefarm.model.errors import invalid
+from slicefarm.net.memfd import memfd_create
 
 TLS_PIECE_BYTES = 1 << 18
 """A connection's buffer grows to its largest write and stays so. Small writes also stay in the processor's cache."""
@@ -71,6 +72,6 @@ def showing(node: Node, keys: Keys) -> ssl.SSLContext:
 @contextlib.contextmanager
 def memory_file(content: bytes) -> Iterator[int]:
     """Keeps keys off the disk, which may be full or damaged."""
-    with os.fdopen(os.memfd_create("pem"), "wb", buffering=0) as file:
+    with os.fdopen(memfd_create("pem"), "wb", buffering=0) as file:
         file.write(content)
         yield file.fileno()

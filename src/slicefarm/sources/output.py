@@ -13,13 +13,14 @@ from numpy.typing import NDArray
 
 from slicefarm.ledger.files import sync_directory
 from slicefarm.model.errors import invalid
+from slicefarm.model.paths import exists, is_dir, is_file
 
 
 @contextlib.contextmanager
 def whole_file(path: Path) -> Iterator[BinaryIO]:
     """Yields a new file that replaces `path` once the block has ended well."""
     with refusing_unwritable(path):
-        if path.exists() and not path.is_file():
+        if exists(path) and not is_file(path):
             raise invalid(f"Cannot write {path}, which is a folder or a device. Give the name of a file.")
         partial = path.with_name(f".{path.name[:50]}.{secrets.token_hex(4)}.partial")  # Fits wherever `path` does.
         with contextlib.ExitStack() as cleanup:
@@ -46,7 +47,7 @@ def sync_result(path: Path) -> None:
     try:
         sync_directory(path)
     except OSError as error:
-        if error.errno not in (errno.EINVAL, errno.EACCES) or not path.is_dir():
+        if error.errno not in (errno.EINVAL, errno.EACCES) or not is_dir(path):
             raise
 
 

@@ -20,6 +20,7 @@ from slicefarm.blobs.format import Bytes, DamagedError
 from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, ArchiveRequest, ScanRequest
 from slicefarm.ledger.files import sync_directory, write_synced
 from slicefarm.model.errors import unavailable
+from slicefarm.model.paths import exists
 from slicefarm.net.server import message_response, read_message
 from slicefarm.store.disk import Disk
 from slicefarm.store.shelf import NoCopyError
@@ -76,7 +77,7 @@ class ArchiveService:
 
     async def _erase(self, request: web.Request) -> web.Response:
         folder = self._folder / (await read_message(request, ScanRequest)).scan_id
-        return await self._answer(lambda: shutil.rmtree(folder) if folder.exists() else None)
+        return await self._answer(lambda: shutil.rmtree(folder) if exists(folder) else None)
 
     async def _answer(self, work: Callable[[], object]) -> web.Response:
         try:

@@ -17,6 +17,7 @@ from slicefarm.blobs.format import Bytes
 from slicefarm.blobs.protocol import Listing, summary_of
 from slicefarm.ledger.files import sync_directory
 from slicefarm.model.errors import unavailable
+from slicefarm.model.paths import exists
 from slicefarm.store.shelf import Shelf
 
 _RESERVE_SHARE, _LEAST_RESERVE_BYTES, _MOST_RESERVE_BYTES = 0.01, 256 << 20, 8 << 30
@@ -120,7 +121,7 @@ class Disk(Shelf):
             try:
                 shutil.rmtree(folder)
             except OSError as error:
-                if os.path.lexists(folder):
+                if exists(folder, follow_symlinks=False):
                     raise unavailable(f"Cannot erase {folder}: {error.strerror}.") from error
 
     def _note_damaged(self, scan_id: str, name: str) -> None:

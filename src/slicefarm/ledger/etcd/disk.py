@@ -10,8 +10,9 @@ import shutil
 from pathlib import Path
 
 from slicefarm.ledger.etcd.layout import Contents
-from slicefarm.ledger.files import exists, read_file, sync_directory, write_file
+from slicefarm.ledger.files import read_file, sync_directory, write_file
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE
+from slicefarm.model.paths import exists
 
 
 class Disk:

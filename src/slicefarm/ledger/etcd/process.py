@@ -20,6 +20,7 @@ from slicefarm.ledger.protocol import MAX_BYTES, MAX_KEYS
 from slicefarm.model.config import LedgerNode
 from slicefarm.model.credentials import Keys
 from slicefarm.model.errors import Problem, invalid, unavailable
+from slicefarm.model.paths import exists
 from slicefarm.net.tls import memory_file
 
 # etcd wants a URL with a port, and takes `client:0` as the name of a socket in its working directory.
@@ -155,7 +156,7 @@ def _socket_directory() -> Iterator[tuple[str, str]]:
     """
     for other in Path(tempfile.gettempdir()).glob(f"{_DIRECTORY_PREFIX}*"):
         with contextlib.suppress(OSError):
-            if (other / _CLIENT_SOCKET).exists():
+            if exists(other / _CLIENT_SOCKET):
                 with _locked(other):  # In use and yet not locked, so its launcher was killed.
                     shutil.rmtree(other)
     with (

@@ -13,7 +13,7 @@ from slicefarm.ledger.etcd.layout import TICK
 from slicefarm.ledger.etcd.protobuf import fields
 from slicefarm.ledger.etcd.replay import resumes_in_place
 from slicefarm.ledger.etcd.wal import entries_backwards
-from slicefarm.ledger.files import exists
+from slicefarm.model.paths import exists
 
 _REVISION = struct.Struct(">QcQ")
 """The transaction's revision, a separator, and the place of the change in it. A deletion has a mark after it."""

@@ -14,6 +14,7 @@ import hdf5plugin  # noqa: F401  (Importing it registers its filters.)
 import numpy as np
 
 from slicefarm.model.errors import invalid
+from slicefarm.model.paths import is_file
 from slicefarm.sources.files.contents import READERS, AngleList, in_micrometres, reading
 
 FAILURES = (RuntimeError, KeyError, ValueError, TypeError)
@@ -41,7 +42,7 @@ class Hdf5Files(contextlib.ExitStack):
 
     def open(self, path: Path) -> h5py.File:
         if path not in self.opened:
-            if not path.is_file():
+            if not is_file(path):
                 raise invalid(f"There is no file {path}.")
             with reading(path):
                 # With a larger cache, HDF5 would load a whole uncompressed frame to give a few of its rows.
@@ -119,7 +120,7 @@ def source_file(name: str, dataset: h5py.Dataset) -> Path | None:
     folders: list[str | Path] = [*filter(None, prefixes), here.parent, ".", here.resolve().parent]
     places = [path] if path.is_absolute() else []
     places += [Path(folder, path.name if path.is_absolute() else path) for folder in folders]
-    return next(filter(Path.is_file, places), None)
+    return next(filter(is_file, places), None)
 
 
 def text(value: object) -> str:

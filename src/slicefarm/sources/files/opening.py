@@ -13,6 +13,7 @@ import h5py
 import numpy as np
 
 from slicefarm.model.errors import invalid
+from slicefarm.model.paths import exists, is_dir, is_file
 from slicefarm.model.scan import FrameKind
 from slicefarm.sources.files import hdf5, tiff
 from slicefarm.sources.files.angle_text import read_angles
@@ -42,7 +43,7 @@ def open_scan(path: Path, choices: Choices) -> Iterator[FileScan]:
 class _Opening:
     def __init__(self, path: Path, files: hdf5.Hdf5Files) -> None:
         self._path, self._files = path, files
-        self._folder = path if path.is_dir() else None
+        self._folder = path if is_dir(path) else None
         self._lists: list[Path] = []
 
     def scan(self, choices: Choices) -> FileScan:
@@ -74,13 +75,13 @@ class _Opening:
 
     def _contents(self, path: Path, choices: Choices, taken: Sequence[str] = ()) -> Contents:
         """`taken` are the locators of the flats and darks."""
-        if not path.is_dir() and not path.is_file():
+        if not is_dir(path) and not is_file(path):
             raise invalid(f"There is no file {path}.")
-        if path.is_file() and h5py.is_hdf5(path):
+        if is_file(path) and h5py.is_hdf5(path):
             return self._hdf5_contents(self._files.open(path), choices, taken)
         if choices.entry or choices.image_key:
             raise invalid(f"--entry and --image-key are for HDF5 files, and {path} is not one.")
-        if path.is_dir():
+        if is_dir(path):
             return tiff.TiffFolder(path, choices, [one for locator in taken for one in self._tiffs(locator)])
         if not tiff.is_tiff(path):
             raise invalid(f"{path} is not an HDF5 file, a TIFF file or a folder of TIFF files.")
@@ -138,13 +139,13 @@ class _Opening:
     def _references(self, kind: FrameKind, locator: str, flips: Flips, notes: list[str]) -> Frames:
         """As the detector stored them."""
         path, inside = self._split(locator)
-        if path.is_file() and h5py.is_hdf5(path) and (names := _plain(file := self._files.open(path), inside, kind)):
+        if is_file(path) and h5py.is_hdf5(path) and (names := _plain(file := self._files.open(path), inside, kind)):
             notes.append(
                 f"The {kind} are {inside or listed(names)}" + ("." if path == self._path else f" of {path.name}.")
             )
             return self._frames(file, names)
         notes.append(f"The {kind} are from {path.name}.")
-        if not path.exists() and (paths := self._tiffs(locator)):
+        if not exists(path) and (paths := self._tiffs(locator)):
             return [frame for one in paths for frame in frames_in(one)]
         other = self._contents(path, Choices(entry=inside))
         if any(frames := other.frames(kind)) and not (len(frames) == 1 and frames[0] and frames[0].is_blank()):
@@ -160,10 +161,10 @@ class _Opening:
         path, inside = self._split(locator)
         if inside is not None:
             return hdf5.angle_list(hdf5.require(self._files.open(path), inside))
-        if path.exists() and not path.is_dir() and not h5py.is_hdf5(path):
+        if exists(path) and not is_dir(path) and not h5py.is_hdf5(path):
             self._lists.append(path)
             return read_angles(path)
-        if path.is_file() and _is_plain(self._files.open(path)):
+        if is_file(path) and _is_plain(self._files.open(path)):
             raise invalid(f"{path} is not a scan. Name its list of angles as {path}::/DATASET.")
         other = self._contents(path, Choices())
         if (angles := other.angles()) is None:
@@ -174,11 +175,11 @@ class _Opening:
         """The file, and the path inside it."""
         name, separator, inside = locator.partition("::")
         path = Path(name).expanduser()
-        if self._folder and not path.exists() and (self._folder / path).exists():
+        if self._folder and not exists(path) and exists(self._folder / path):
             path = self._folder / path
         if separator:
             return path, inside
-        if not path.exists() and self._path.is_file() and h5py.is_hdf5(self._path):
+        if not exists(path) and is_file(self._path) and h5py.is_hdf5(self._path):
             file = self._files.open(self._path)
             if hdf5.get(file, locator) is not None or hdf5.broken_link(file, locator) or _images(file, locator):
                 return self._path, locator

@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from pathlib import Path, PurePath
 
 from slicefarm.model.errors import invalid
+from slicefarm.model.paths import is_file
 from slicefarm.model.scan import FrameKind
 from slicefarm.sources.files.angle_text import read_angles
 from slicefarm.sources.files.choices import Choices
@@ -62,7 +63,7 @@ class TiffFolder(NamedFrames):
         super().__init__(str(folder), tiffs, lambda name: frames_in(folder / name), chosen, others, choices.sinograms)
 
     def angles(self) -> AngleList | None:
-        lists = [name for name in self._all if _ANGLE_FILE.fullmatch(name.name) and (self._folder / name).is_file()]
+        lists = [name for name in self._all if _ANGLE_FILE.fullmatch(name.name) and is_file(self._folder / name)]
         if len(lists) > 1:
             raise invalid(f"{self.name} has several lists of angles: {listed(lists)}. Choose one with --angles.")
         self.lists = [self._folder / name for name in lists]

@@ -186,10 +186,14 @@ class Cluster:
         return done
 
     def archived(self) -> list[Archived]:
-        found = []
-        for folder in _listed(self.archive.data_dir):
-            files = {file.name: digest(_read(file)) for file in _listed(folder) if file.name != "scan.json"}
-            found.append(Archived(msgspec.json.decode(_read(folder / "scan.json") or b"{}").get("name", ""), files))
+        """A file counts only if its two copies agree. One that lacks its twin is listed as `single.NAME`."""
+        trees, found = (self.archive.data_dir, self.archive.data_dir / "second-copies"), []
+        for scan_id in sorted({folder.name for tree in trees for folder in _listed(tree) if folder not in trees}):
+            first, second = ({file.name: digest(_read(file)) for file in _listed(tree / scan_id)} for tree in trees)
+            files = {n if first.get(n) == second.get(n) else f"single.{n}": d for n, d in (second | first).items()}
+            files.pop("scan.json", None)
+            described = msgspec.json.decode(_read(trees[0] / scan_id / "scan.json") or b"{}")
+            found.append(Archived(described.get("name", ""), files))
         return found
 
     def copies(self, without: str = "") -> list[Copy]:

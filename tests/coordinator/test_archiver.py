@@ -2,7 +2,7 @@
 
 from types import SimpleNamespace
 
-from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION
+from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, ArchiveCheck
 from slicefarm.coordinator.archiver import Archiver
 from slicefarm.model.records import blob_name
 from tests.coordinator.stage import Stage, settings
@@ -23,7 +23,7 @@ class SlowArchive:
         self.sound.update(request.blobs, [ARCHIVE_DESCRIPTION] if request.description else [])
 
     async def check_archive(self, _, request):
-        return [blob for blob in request.blobs if blob in self.sound][:2]
+        return ArchiveCheck({blob: 2 * (blob in self.sound) for blob in request.blobs[:2]})
 
 
 async def test_only_what_is_missing_or_damaged_is_written_again():

@@ -32,6 +32,9 @@ class StoresThatCannotDrop(Stores):
     async def list_scans(self, store):
         return []
 
+    async def summarise(self, store, scan_ids):
+        return {}
+
     async def list_blobs(self, store, scan_id):
         return Listing(set(self.blobs[store]), set(), "ticket")
 

@@ -5,7 +5,7 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer
 
 from slicefarm.blobs.format import pack_slice
-from slicefarm.blobs.protocol import ArchiveRequest
+from slicefarm.blobs.protocol import ArchiveCheck, ArchiveRequest
 from slicefarm.net.calls import call, open_session
 from slicefarm.store.archive import ArchiveService
 from slicefarm.store.disk import Disk
@@ -22,5 +22,6 @@ async def test_on_a_slow_file_system_a_batch_is_cut_short_and_what_was_done_coun
     async with TestServer(app) as server, open_session("token") as session:
         request = ArchiveRequest("0a", names)
         await call(session, str(server.make_url("/archive/writes")), request, type(None), 5)
-        assert await call(session, str(server.make_url("/archive/checks")), request, list[str], 5) == names[:2]
+        check = await call(session, str(server.make_url("/archive/checks")), request, ArchiveCheck, 5)
+        assert check.copies == dict.fromkeys(names[:2], 2)
     assert sorted(file.name for file in tmp_path.glob("archive/0a/*")) == names[:2]

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import signal
 import time
 
 import requests
@@ -64,7 +65,10 @@ def test_a_rerun_with_one_damaged_frame_holds_up_no_other_scan(start_farm, tmp_p
     farm = start_farm(archive_dir=(folder := tmp_path / "archive"), gups=0.005)
     farm.run(scan := random_scan(rows=32, columns=128, angles=60))  # 3 s of work for each worker.
     archived(farm, scan)
-    next(folder.glob("*/projections.1.*")).write_bytes(b"rot")
-    assert rerun(farm, scan, center=60).status_code == 201
+    first, second = folder.glob("**/projections.1.*")
+    farm.signal("worker-0", signal.SIGSTOP), farm.signal("worker-1", signal.SIGSTOP)
+    assert rerun(farm, scan, center=60).status_code == 201  # Once the loss is known, it would be refused.
+    first.write_bytes(b"rot"), second.write_bytes(b"rot")
+    farm.signal("worker-0", signal.SIGCONT), farm.signal("worker-1", signal.SIGCONT)
     time.sleep(2)
     run_another(farm)

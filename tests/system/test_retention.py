@@ -41,16 +41,19 @@ def test_an_archived_scan_frees_the_stores_and_stays_readable_and_rerunnable(sta
     farm.check(scan)
     assert farm.publications(scan) == publications
     assert farm.get(f"{scan_path(scan.name)}/flats/1").content == scan.frames["flats"][1].tobytes()
-    (folder,) = (tmp_path / "archive").iterdir()
+    (folder,) = (tmp_path / "archive").glob("[0-9a-f]*")
     described = json.loads((folder / "scan.json").read_text())
     assert described["name"] == scan.name
     (manifest,) = eventually(lambda: list(folder.glob("manifest.*")))
     assert {blob.name for blob in folder.iterdir()} == {"scan.json", manifest.name, *described["blobs"].values()}
+    second = folder.parent / "second-copies" / folder.name
+    eventually((second / manifest.name).exists)
+    assert {f.name: f.read_bytes() for f in second.iterdir()} == {f.name: f.read_bytes() for f in folder.iterdir()}
     assert rerun(farm, scan, center=7).status_code == 201
     farm.check(again := as_if_sent(scan, center=7))
 
     farm.ask("DELETE", scan_path(scan.name))
-    eventually(lambda: not folder.exists())
+    eventually(lambda: not folder.exists() and not second.exists())
     farm.check(again)
 
 

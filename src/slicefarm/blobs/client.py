@@ -11,7 +11,17 @@ import msgspec
 
 from slicefarm.blobs.format import Bytes
 from slicefarm.blobs.parcels import Parcel
-from slicefarm.blobs.protocol import ArchiveRequest, Band, BandRequest, CopyRequest, DropRequest, Listing, ScanRequest
+from slicefarm.blobs.protocol import (
+    ArchiveCheck,
+    ArchiveRequest,
+    Band,
+    BandRequest,
+    CopyRequest,
+    DropRequest,
+    Listing,
+    ScanRequest,
+    SummaryRequest,
+)
 from slicefarm.model.config import ClusterConfig, Placement
 from slicefarm.model.errors import Problem
 from slicefarm.net.calls import KEEP_IDLE_S, call, exchange
@@ -69,6 +79,10 @@ class Stores:
     async def list_scans(self, store: str) -> list[str]:
         return await self._call(store, "/scans", None, list[str])
 
+    async def summarise(self, store: str, scan_ids: list[str]) -> dict[str, str]:
+        """For as many of the first scans as it has time for."""
+        return await self._call(store, "/summaries", SummaryRequest(scan_ids), dict[str, str])
+
     async def list_blobs(self, store: str, scan_id: str) -> Listing:
         return await self._call(store, "/listings", ScanRequest(scan_id), Listing)
 
@@ -84,9 +98,9 @@ class Stores:
     async def write_to_archive(self, store: str, request: ArchiveRequest) -> None:
         await self._call(store, "/archive/writes", request, type(None), _ARCHIVE_TIMEOUT_S)
 
-    async def check_archive(self, store: str, request: ArchiveRequest) -> list[str]:
-        """Those of the blobs that this store reads back sound."""
-        return await self._call(store, "/archive/checks", request, list[str], _ARCHIVE_TIMEOUT_S)
+    async def check_archive(self, store: str, request: ArchiveRequest) -> ArchiveCheck:
+        """The store reads both copies of each blob, and makes a bad or missing one again from the other."""
+        return await self._call(store, "/archive/checks", request, ArchiveCheck, _ARCHIVE_TIMEOUT_S)
 
     async def list_archive(self, store: str) -> list[str]:
         return await self._call(store, "/archive/scans", None, list[str])

@@ -29,6 +29,10 @@ class ScanRequest(msgspec.Struct, frozen=True):
     scan_id: ScanId
 
 
+class SummaryRequest(msgspec.Struct, frozen=True):
+    scan_ids: list[ScanId]
+
+
 class Listing(msgspec.Struct, frozen=True):
     sound: set[str]
     damaged: set[str]
@@ -55,6 +59,8 @@ class CopyRequest(msgspec.Struct, frozen=True):
 
 
 ARCHIVE_DESCRIPTION = "scan.json"
+ARCHIVE_SECOND_COPIES = "second-copies"
+"""A folder in the archive that is laid out like the archive itself."""
 
 
 class ArchiveRequest(msgspec.Struct, frozen=True):
@@ -62,6 +68,14 @@ class ArchiveRequest(msgspec.Struct, frozen=True):
     blobs: list[BlobName]
     description: bytes | None = None
     """The scan's `scan.json`, once all its blobs are there."""
+
+
+class ArchiveCheck(msgspec.Struct, frozen=True):
+    copies: dict[str, int]
+    """How many sound copies each blob has now. It covers as many of the first blobs as there was time for."""
+    mended: int = 0
+    trouble: str = ""
+    """Why a copy could not be made."""
 
 
 class Link(msgspec.Struct, frozen=True, array_like=True):

@@ -1,7 +1,8 @@
 """Moves ended scans to the archive, a round at a time, in their turns to be audited.
 
-The order keeps it safe: write every blob, check it from another machine, see that all are still there, settle that in
-the ledger, and only then let the auditor free the stores. A new leader checks again what it finds in place.
+The order keeps it safe: write every blob, have another machine check it and make its second copy, see that all are
+still there, settle that in the ledger, and only then let the auditor free the stores. A new leader checks again what it
+finds in place.
 """
 
 import asyncio
@@ -16,7 +17,7 @@ from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.upkeep.archiving import Batch, plan_batches
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.model.records import FORMAT, blob_name
+from slicefarm.model.records import FORMAT, Header, blob_name
 
 log = logging.getLogger(__name__)
 
@@ -45,10 +46,12 @@ class Archiver:
         self._farm.archive_troubles.pop(scan.id, None)
         return True
 
-    def forget(self, scan_id: str) -> None:
-        self._checked.pop(scan_id, None)
-        self._inherited.pop(scan_id, None)
-        self._farm.archive_troubles.pop(scan_id, None)
+    def forget(self, header: Header) -> None:
+        """It has left the stores. The scrubber looks after an archived scan's troubles."""
+        self._checked.pop(header.id, None)
+        self._inherited.pop(header.id, None)
+        if header.phase == "deleted":
+            self._farm.archive_troubles.pop(header.id, None)
 
     async def _copy_some(self, scan: Scan, checked: set[str]) -> None:
         left = {slot: record for slot, record in scan.records.items() if slot not in checked}
@@ -64,10 +67,11 @@ class Archiver:
             unwritten = [blob for blob in slots if blob not in inherited]
             try:
                 await self._stores.write_to_archive(batch.writer, ArchiveRequest(scan.id, unwritten))
-                sound = await self._stores.check_archive(batch.checker, ArchiveRequest(scan.id, list(slots)))
-                checked.update(slots[blob] for blob in sound)
-                # A check may run out of time, so only the blobs up to its last answer are known to have been tried.
-                inherited.difference_update(list(slots)[: list(slots).index(sound[-1]) + 1] if sound else slots)
+                check = await self._stores.check_archive(batch.checker, ArchiveRequest(scan.id, list(slots)))
+                inherited.difference_update(check.copies)
+                if check.trouble:
+                    raise unavailable(check.trouble)
+                checked.update(slots[blob] for blob, copies in check.copies.items() if copies == 2)
                 failure = unavailable(
                     f"{batch.checker} does not find what {batch.writer} was to write. Is archive_dir mounted on both?"
                 )
@@ -94,5 +98,7 @@ class Archiver:
                 f"{', '.join(sorted(blind))} cannot see all that was written. "
                 "A mount that caches listings catches up by itself. If this lasts, is archive_dir mounted there?"
             )
+        if scan.header.phase != "deleted":
+            self._farm.catalog.change_header(scan, archived_twice=True)
         self._farm.scan_archived(scan)
-        self.forget(scan.id)
+        self.forget(scan.header)

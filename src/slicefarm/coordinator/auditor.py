@@ -5,46 +5,43 @@ A later leader's listings come after that proof, and they void this round's tick
 """
 
 import asyncio
-import contextlib
 import logging
-import math
 import time
-from collections.abc import Callable, Coroutine
-from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.manifests import MANIFEST_MISSING
-from slicefarm.blobs.protocol import CopyRequest, DropRequest
+from slicefarm.blobs.protocol import CopyRequest, DropRequest, Listing, summary_of
 from slicefarm.coordinator.archiver import Archiver
+from slicefarm.coordinator.canvass import Canvass
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.upkeep.audits import Outcome
-from slicefarm.coordinator.core.upkeep.repair import Copy, plan_repairs
+from slicefarm.coordinator.core.upkeep.repair import Copy, Repairs, layout_of, plan_repairs
 from slicefarm.coordinator.manifests import ManifestWriter
+from slicefarm.coordinator.scrubber import Scrubber
+from slicefarm.coordinator.sweeper import Sweeper
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import Problem
-from slicefarm.model.records import ENDED_PREFIX, MANIFEST_SLOT, Header
+from slicefarm.model.records import MANIFEST_SLOT, Header
+from slicefarm.net.complaints import Complaints
 from slicefarm.net.loops import run_together
 
-T = TypeVar("T")
 log = logging.getLogger(__name__)
 
-_SWEEP_EVERY_S = 6 * 3600.0
-"""Only a safety net, and it costs minutes of CPU: every known cause of a lost copy asks for its own audit."""
 _RETRY_S = 1.0
 _IDLE_S = 0.1
-_LOOK_FOR_OLD_SCANS_S = 30.0
 _SCANS_AT_ONCE = 4
 _AVOID_TARGET_S = 5.0
 _COPIES_A_ROUND = 512
-_QUEUED_BY_A_SWEEP = 2000
 
 
 class Auditor:
     def __init__(self, term: Term, stores: Stores) -> None:
         self._term, self._farm, self._stores = term, term.farm, stores
-        self._archiver, self._manifests = Archiver(term, stores), ManifestWriter(term, stores)
+        self._archiver, self._scrubber = Archiver(term, stores), Scrubber(term, stores)
+        self._manifests = ManifestWriter(term, stores)
+        self._complaints, self._canvass = Complaints(log), Canvass(term.farm.fleet)
         self._archiving = asyncio.Semaphore(_SCANS_AT_ONCE // 2)
         """An archive that hangs must leave turns for repairs."""
         self._failed_targets: dict[str, float] = {}
@@ -53,76 +50,7 @@ class Auditor:
         while not self._farm.admitting:  # Stores are still reporting in.
             await asyncio.sleep(_IDLE_S)
         turns = (self._keep_taking_turns() for _ in range(_SCANS_AT_ONCE))
-        await run_together(self._keep_sweeping(), self._keep_draining(), self._keep_archiving_old_scans(), *turns)
-
-    async def _keep_sweeping(self) -> None:
-        audits, next_sweep = self._farm.audits, 0.0
-        while True:
-            if audits.sweep_due or time.monotonic() > next_sweep:
-                repair, audits.sweep_due, next_sweep = audits.sweep_due, False, time.monotonic() + _SWEEP_EVERY_S
-                audits.sweeping = True
-                try:
-                    await self._sweep(repair)
-                except Problem:
-                    audits.sweep_due = True
-                audits.sweeping = False
-                with contextlib.suppress(Problem):
-                    await self._sweep_archive()
-            await asyncio.sleep(_IDLE_S)
-
-    async def _sweep(self, repair: bool) -> None:
-        """Queues every scan: open ones first, then the newest. Deleted and archived ones only if something is left."""
-        audits, history = self._farm.audits, self._term.history
-        await self._term.settle()
-        for scan_id in self._farm.catalog.open:
-            audits.add(scan_id, repair)
-        async for _, header in history.newest_first():
-            if header.on_stores:
-                audits.add(header.id, repair, routine=header.ended)
-            if audits.pending > _QUEUED_BY_A_SWEEP:
-                await asyncio.sleep(_IDLE_S)
-        for scan_ids in (await self._ask_stores(self._stores.list_scans))[0].values():
-            for header in (await history.named(scan_ids)).values():
-                if not header.on_stores:
-                    audits.add(header.id)
-        async for _, header in history.indexed(ENDED_PREFIX):
-            if not header.on_stores:
-                audits.add(header.id, routine=True)
-
-    async def _sweep_archive(self) -> None:
-        if self._farm.config.archive_dir:
-            scan_ids = await self._stores.list_archive(self._term.running_tier()[0])
-            for header in (await self._term.history.named(scan_ids)).values():
-                if header.phase == "deleted":
-                    self._farm.audits.add(header.id)
-
-    async def _keep_draining(self) -> None:
-        """Queues whatever a draining store still holds, until that is nothing."""
-        while True:
-            for name, store in self._farm.fleet.stores.items():
-                held = None
-                if name in self._farm.fleet.draining and self._farm.fleet.is_up(name):
-                    with contextlib.suppress(Problem):
-                        held = await self._term.history.named(await self._stores.list_scans(name))
-                store.scans_to_move = None if held is None else sorted(held)
-                for header in (held or {}).values():
-                    self._farm.audits.add(header.id, routine=True)
-            await asyncio.sleep(_RETRY_S)
-
-    async def _keep_archiving_old_scans(self) -> None:
-        """By the wall clock, which decides only when."""
-        after_s = self._farm.config.archive_after_s or math.inf
-        while True:
-            await asyncio.sleep(min(_LOOK_FOR_OLD_SCANS_S, after_s / 2))
-            if after_s == math.inf:
-                continue
-            with contextlib.suppress(Problem):
-                held = (await self._ask_stores(self._stores.list_scans))[0].values()
-                for name, header in (await self._term.history.named(set().union(*held))).items():
-                    old = time.time() - (header.accepted_at or 0) > after_s
-                    if old and header.ended and header.on_stores and not header.archive:
-                        with contextlib.suppress(Problem):
-                            self._farm.archiving_requested(await self._term.scan(name))
+        await run_together(Sweeper(self._term, self._stores).run(), self._scrubber.run(), *turns)
 
     async def _keep_taking_turns(self) -> None:
         audits, fleet = self._farm.audits, self._farm.fleet
@@ -137,16 +65,33 @@ class Auditor:
         """Whatever else a store has is not ours to touch."""
         try:
             for name, header in (await self._term.history.named([scan_id])).items():
+                if header.in_archive and self._farm.audits.is_repair(scan_id):
+                    self._scrubber.suspect(name)
+                if header.in_archive and name in self._farm.losses.lost:
+                    return Outcome()  # The stores may hold recomputed slices that the archive still needs.
                 if not header.on_stores:
                     return await self._erase(name, header)
-                scan = await self._term.scan(name)
-                return await (self._archive(scan) if header.archive else self._audit_and_move_out(scan))
+                if scan := await self._load(name):
+                    return await (self._archive(scan) if header.archive else self._audit_and_move_out(scan))
         except Problem as problem:
-            if problem.code != MANIFEST_MISSING:
-                return Outcome(again_in_s=_RETRY_S, at_risk=None)
-            log.error("Scan %s cannot be audited, so all its copies stay. %s", scan_id, problem)
-            self._farm.counters["blobs_without_a_copy"] += 1
+            if problem.code != "deleted":
+                self._complaints.add("An audit failed, and will be tried again", f"{scan_id}: {problem}")
+            return Outcome(again_in_s=_RETRY_S, at_risk=None)
         return Outcome()
+
+    async def _load(self, name: str) -> Scan | None:
+        """None if no running store has its manifest. Then all its copies stay."""
+        entry = await self._term.entry(name)
+        try:
+            return await self._term.scan(name)
+        except Problem as problem:
+            if problem.code != MANIFEST_MISSING or not entry or not (manifest := entry.header.manifest):
+                raise
+            stores = self._farm.fleet.stores
+            silent = any(holder in stores and stores[holder].lost for holder in manifest.holders)
+            self._farm.losses.unreadable(name, not silent, MANIFEST_SLOT, "Its manifest lists all the rest.")
+            self._term.act()
+            return None
 
     async def _audit_and_move_out(self, scan: Scan) -> Outcome:
         had_blob, outcome = scan.header.manifest, await self._audit(scan)
@@ -155,21 +100,24 @@ class Auditor:
                 return Outcome(0)  # That round drops the old one.
             try:
                 await self._manifests.move_out(scan)
-            except Problem:
+            except Problem as problem:
+                self._complaints.add("A manifest stays in the ledger for now", problem)
                 return Outcome(_RETRY_S)
         return outcome
 
     async def _erase(self, name: str, header: Header) -> Outcome:
-        self._archiver.forget(header.id)
+        async def erase() -> bool:
+            return (await self._canvass.ask("erase a scan", lambda store: self._stores.erase(store, header.id)))[1]
+
+        self._archiver.forget(header)
         await self._term.settle()
-        moved = header.phase == "deleted" or header.manifest or not self._farm.config.archive_dir
-        _, all_erased = await self._ask_stores(lambda store: self._stores.erase(store, header.id))
-        if not moved:
+        all_erased = await erase()
+        if header.in_archive and not header.manifest and self._farm.config.archive_dir:
             if self._archiving.locked():
                 return Outcome(_RETRY_S)
             async with self._archiving:
                 await self._manifests.move_out(await self._term.scan(name))
-            _, all_erased = await self._ask_stores(lambda store: self._stores.erase(store, header.id))
+            all_erased = await erase()
         if header.phase == "deleted" and header.archive and self._farm.config.archive_dir:
             await self._stores.erase_from_archive(self._term.running_tier()[0], header.id)
         return Outcome(again_in_s=None if all_erased else _RETRY_S)
@@ -190,26 +138,36 @@ class Auditor:
         return Outcome(0 if audited.again_in_s == 0 else _RETRY_S, audited.at_risk)
 
     async def _audit(self, scan: Scan) -> Outcome:
-        ended = scan.header.ended
+        began = scan.header
         await self._term.settle()
         await self._term.look_for_frames(scan)
         records = scan.blobs
         await self._term.settle()
-        listings, all_listed = await self._ask_stores(lambda store: self._stores.list_blobs(store, scan.id))
-        blob_bytes, draining = scan.blob_bytes, set(self._farm.fleet.draining)
-        targets = [store for store in listings if self._has_room(store, blob_bytes)]
-        repairs = await asyncio.to_thread(plan_repairs, records, listings, self._stores.nodes, targets, ended, draining)
+        listings, all_listed = await self._canvass.ask("list a scan", lambda s: self._stores.list_blobs(s, scan.id))
+        fleet, blob_bytes, nodes = self._farm.fleet, scan.blob_bytes, self._stores.nodes
+        running = not began.ended or self._farm.catalog.users_of(scan)
+        # Old scans leave the room that running ones were promised.
+        needed_bytes = blob_bytes + (0 if running else self._promised_bytes() / max(1, len(listings)))
+        targets = [store for store in listings if self._has_room(store, needed_bytes)]
+        awaited = set() if running else fleet.excused_stores()
+        repairs = await asyncio.to_thread(
+            plan_repairs, records, listings, nodes, targets, began.ended, set(fleet.draining), awaited
+        )
+        source = await self._term.source_of(scan) if repairs.lost else scan
         if self._farm.catalog.in_memory(scan.id) is not scan:
             return Outcome(again_in_s=0, at_risk=None)  # Deleted meanwhile.
 
-        if repairs.holders.pop(MANIFEST_SLOT, None) or MANIFEST_SLOT in repairs.unreachable:
+        lost, unreachable = ([s for s in slots if s != MANIFEST_SLOT] for slots in (repairs.lost, repairs.unreachable))
+        if repairs.holders.pop(MANIFEST_SLOT, None) or MANIFEST_SLOT in repairs.lost + repairs.unreachable:
             scan.folded = False  # It returns to the ledger, and is written anew once all else is repaired.
         for slot, holders in repairs.holders.items():
             scan.remember(slot, replace(records[slot], holders=holders))
-        if ended:
+        if began.ended:
             self._farm.catalog.fold(scan)
         else:
             self._farm.catalog.save_records(scan, repairs.holders)
+        self._note_layout(scan, began, repairs, listings)
+        recomputing = self._farm.restoring.audited(scan, source, lost, unreachable)
         await self._term.settle()
 
         async def drop(store: str) -> None:
@@ -217,14 +175,25 @@ class Auditor:
                 await self._stores.drop(store, DropRequest(scan.id, blobs, listings[store].ticket))
                 self._farm.counters["dropped_copies"] += len(blobs)
 
-        _, all_dropped = await self._ask_stores(drop)
+        _, all_dropped = await self._canvass.ask("drop needless copies", drop)
         copied = await self._copy(scan.id, repairs.copies[:_COPIES_A_ROUND], blob_bytes, streams=len(listings))
 
-        if repairs.unreachable and len(listings) == len(self._stores.nodes):
-            log.error("No store has a sound copy of %s of %s.", ", ".join(repairs.unreachable[:20]), scan.name)
-            self._farm.counters["blobs_without_a_copy"] += len(repairs.unreachable)
-        unfinished = repairs.copies or repairs.short or not (all_listed and all_dropped)
-        return Outcome(0 if copied else _RETRY_S if unfinished else None, at_risk=repairs.at_risk or not all_listed)
+        if repairs.short:
+            self._complaints.add("No running store has room for a second copy", f"{repairs.short} in {scan.name!r}")
+        unfinished = repairs.copies or repairs.short or recomputing or not (all_listed and all_dropped)
+        at_risk = repairs.at_risk or recomputing or not all_listed
+        return Outcome(0 if copied else _RETRY_S if unfinished else None, at_risk)
+
+    def _note_layout(self, scan: Scan, began: Header, repairs: Repairs, listings: dict[str, Listing]) -> None:
+        """The old layout stays for as long as the records name the same holders, so a store's return costs nothing."""
+        layout = None if repairs.holders else scan.header.layout
+        if began.phase == "active" or (began.ended and not scan.header.manifest):
+            layout = None
+        elif repairs.whole:
+            kept = {s: summary_of(listed.sound.difference(repairs.drops.get(s, ()))) for s, listed in listings.items()}
+            layout = layout_of(kept, self._stores.nodes, began.ended)
+        if layout != scan.header.layout:
+            self._farm.catalog.change_header(scan, layout=layout)
 
     async def _copy(self, scan_id: str, copies: list[Copy], blob_bytes: int, streams: int) -> int:
         waiting, copied, failed = iter(copies), 0, set[str]()
@@ -236,7 +205,8 @@ class Auditor:
                     try:
                         await self._stores.copy(copy.source, CopyRequest(scan_id, copy.blob, copy.target), blob_bytes)
                         copied += 1
-                    except Problem:
+                    except Problem as problem:
+                        self._complaints.add(f"Cannot copy from {copy.source} to {copy.target}", problem)
                         failed.add(copy.target)
 
         await asyncio.gather(*(stream() for _ in range(streams)))
@@ -244,17 +214,13 @@ class Auditor:
         self._farm.counters["repair_copies"] += copied
         return copied
 
-    def _has_room(self, store: str, blob_bytes: int) -> bool:
+    def _promised_bytes(self) -> float:
+        """For both copies of all that running scans have still to save."""
+        return 2 * sum(
+            len(scan.unsaved) * scan.settings.frame_bytes + len(scan.unpublished) * scan.settings.packed_slice_bytes
+            for scan in self._farm.catalog.active()
+        )
+
+    def _has_room(self, store: str, size_bytes: float) -> bool:
         report = self._farm.fleet.stores[store].report
-        return bool(report and report.free_bytes > blob_bytes) and self._failed_targets.get(store, 0) < time.monotonic()
-
-    async def _ask_stores(self, ask: Callable[[str], Coroutine[Any, Any, T]]) -> tuple[dict[str, T], bool]:
-        """Asks every store that has not been given up on. Returns the answers, and whether all answered."""
-        asked, answers = [name for name, store in self._farm.fleet.stores.items() if not store.lost], {}
-
-        async def ask_one(store: str) -> None:
-            with contextlib.suppress(Problem):
-                answers[store] = await ask(store)
-
-        await asyncio.gather(*map(ask_one, asked))
-        return answers, len(answers) == len(asked)
+        return bool(report and report.free_bytes > size_bytes) and self._failed_targets.get(store, 0) < time.monotonic()

@@ -21,6 +21,7 @@ from slicefarm.model.records import (
     DRAINING_KEY,
     FORMAT_KEY,
     HEADERS_PREFIX,
+    LOST_PREFIX,
     TOTALS_PREFIX,
     ScanKeys,
     check_format,
@@ -73,16 +74,17 @@ class Loader:
     async def _read(self) -> Catalog | None:
         """None if the ledger has scans and no indexes."""
         ledger = self._ledger
-        active, totals, others = await asyncio.gather(
+        active, totals, lost, others = await asyncio.gather(
             ledger.read_prefix(ACTIVE_PREFIX),
             ledger.read_prefix(TOTALS_PREFIX),
+            ledger.read_prefix(LOST_PREFIX),
             read_keys(ledger, [DRAINING_KEY, FORMAT_KEY]),
         )
         if FORMAT_KEY in others:
             check_format(msgspec.msgpack.decode(others[FORMAT_KEY], type=int))
         elif await ledger.read_prefix(HEADERS_PREFIX):
             return None
-        catalog, headers = Catalog(totals | others), headers_in(active)
+        catalog, headers = Catalog(totals | lost | others), headers_in(active)
         sources = {HEADERS_PREFIX + header.rerun_of for header in headers.values() if header.rerun_of}
         headers |= headers_in(await read_keys(ledger, list(sources)))
         values = await asyncio.gather(*(ledger.read_prefix(ScanKeys(each.id).everything) for each in headers.values()))

@@ -58,6 +58,6 @@ class ManifestWriter:
         request = ArchiveRequest(scan.id, list(parcel.blobs))
         await self._stores.put_copy(writer, scan.id, parcel)
         await self._stores.write_to_archive(writer, request)
-        if not await self._stores.check_archive(checker, request):
-            raise unavailable(f"{checker} does not find the manifest that {writer} was to write.")
+        if set((await self._stores.check_archive(checker, request)).copies.values()) != {2}:
+            raise unavailable(f"{checker} cannot find or copy the manifest that {writer} was to write.")
         return Record(digest, ())

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from weakref import WeakKeyDictionary, WeakValueDictionary
 
 from slicefarm.blobs.client import Stores
-from slicefarm.blobs.manifests import ManifestReader
+from slicefarm.blobs.manifests import MANIFEST_MISSING, ManifestReader
 from slicefarm.coordinator.core.catalog import Entry, take_batch
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.core.fleet import STORE_LOST_S
@@ -129,6 +129,15 @@ class Term:
             scan.last_frame_s = self.farm.fleet.now_s
             self.act()
             return scan
+
+    async def source_of(self, scan: Scan) -> Scan | None:
+        """The scan that holds this one's frames, which may be itself. None if that was deleted, or cannot be found."""
+        try:
+            return await self.scan(scan.header.rerun_of) if scan.header.rerun_of else scan
+        except Problem as problem:
+            if problem.code not in ("deleted", MANIFEST_MISSING):
+                raise
+            return None
 
     def running_tier(self) -> list[str]:
         """The stores that can reach the archive, in random order. Raises a 503 if there is none."""

@@ -1,4 +1,4 @@
-"""Which archive a folder is reopened with. It holds the only copy of its scans, so it is not left behind or shared."""
+"""Which archive a folder is reopened with. Its scans are nowhere else, so it is not left behind or shared."""
 
 import contextlib
 import os

@@ -29,4 +29,4 @@ def archived_scans(config: ClusterConfig, ledgers: Supervised) -> dict[str, Head
 async def _read_archived(config: ClusterConfig) -> dict[str, Header]:
     async with open_ledger(config, config.coordinators[0]) as ledger:
         headers = headers_in(await ledger.read_prefix(HEADERS_PREFIX))
-    return {name: each for name, each in headers.items() if each.archive == "done" and each.phase != "deleted"}
+    return {name: each for name, each in headers.items() if each.in_archive}

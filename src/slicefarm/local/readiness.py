@@ -13,11 +13,12 @@ from slicefarm.local.processes import Supervised
 from slicefarm.model.api import ClusterStatus
 from slicefarm.model.config import ClusterConfig, Node
 from slicefarm.model.credentials import Credentials
-from slicefarm.model.errors import unavailable
+from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.tls import trusting
 
 _PATIENCE_S = 60
 _PATIENCE_S_PER_PROCESS = 1
+_NAMED = 10
 _STEADY_S = 1.5
 """Longer than it takes the leader to miss a store, or a standby to miss the leader."""
 
@@ -33,7 +34,7 @@ def wait_until_ready(config: ClusterConfig, workers: list[str], processes: Super
 
 
 def wait_until_whole(config: ClusterConfig, patience_s: float) -> None:
-    """Until every listed node serves, and everything saved has two copies."""
+    """Until every listed node serves, and everything saved has two copies. Waiting does not cure lost frames."""
     access = operator_access(config)
     began = steady_since = time.monotonic()
     while time.monotonic() - steady_since < _STEADY_S:
@@ -57,7 +58,22 @@ def _lacking(config: ClusterConfig, access: Access, workers: list[str], repaired
     healthy = {node.name for node in status.workers if node.healthy}
     healthy |= {node.name for node in status.stores if node.healthy}
     absent = ", ".join(name for name in [*(store.name for store in config.stores), *workers] if name not in healthy)
-    return absent or (f"the repair of {status.repairs_pending} scans" if repaired and status.repairs_pending else "")
+    if not repaired:
+        return absent
+    if status.lost_scans and not (absent or status.repairs_pending):
+        detail = "Each one's status says what it lacks, and what to do."
+        raise Problem(500, "data_lost", f"Data is LOST in {_named(status.lost_scans, status.some_lost)}. {detail}")
+    lacks = [
+        absent,
+        status.unreachable_scans and f"unreachable data in {_named(status.unreachable_scans, status.some_unreachable)}",
+        status.lost_scans and f"LOST data in {_named(status.lost_scans, status.some_lost)}",
+        status.repairs_pending and not absent and f"the repair of {status.repairs_pending} scans",
+    ]
+    return "; ".join(lack for lack in lacks if isinstance(lack, str) and lack)
+
+
+def _named(count: int, some: list[str]) -> str:
+    return ", ".join(some[:_NAMED]) + (f" and {count - _NAMED} more" if count > _NAMED else "")
 
 
 def _ledgers_lacking(config: ClusterConfig, access: Access) -> str:

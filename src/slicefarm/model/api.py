@@ -20,6 +20,17 @@ class Accepted(msgspec.Struct, frozen=True):
     ingest: list[str]
 
 
+class Absent(msgspec.Struct, frozen=True):
+    """Saved frames and published slices that cannot be read."""
+
+    frames: int
+    slices: int
+    some: list[str]
+    """Up to ten of them, like `projections/7`."""
+    note: str = ""
+    """Why lost slices are not being recomputed, or why the whole scan cannot be read."""
+
+
 class ScanStatus(msgspec.Struct, frozen=True):
     state: ScanState
     rows: int
@@ -44,6 +55,10 @@ class ScanStatus(msgspec.Struct, frozen=True):
     findings: list[Finding] = []
     """Those of its report. Each is among the warnings too."""
     archive: ArchiveState | None = None
+    lost: Absent | None = None
+    """What has no sound copy left."""
+    unreachable: Absent | None = None
+    """What has its only copies on stores that are down, or in an archive that cannot be read."""
 
 
 class Refusal(msgspec.Struct, frozen=True):
@@ -124,10 +139,18 @@ class ClusterStatus(msgspec.Struct, frozen=True):
     workers: list[WorkerStatus]
     stores: list[StoreStatus]
     repairs_pending: int
-    """Scans that a fault may have cost a copy. At 0, everything saved is on two machines, or has no copy in reach."""
+    """Scans that a fault may have cost a copy, plus one while a silent store has its grace. At 0, everything saved is
+    on two machines, or is listed as lost or unreachable."""
     audits_pending: int
     """Those, and scans whose copies are still to be moved to the tier or tidied up."""
     counters: dict[str, int]
     """Since this leader took over: `duplicate_results`, `mismatched_results`, `expired_leases` and so on."""
     link_mb_s: float | None = None
     """The link's capacity as admission takes it: measured, or else stated, or else None."""
+    lost_scans: int = 0
+    """Scans with a frame or slice that has no sound copy left."""
+    unreachable_scans: int = 0
+    """Scans with one whose holders are all down, or whose archive cannot be read."""
+    some_lost: list[str] = []
+    some_unreachable: list[str] = []
+    """The names of up to 100 of each."""

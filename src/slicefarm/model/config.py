@@ -110,6 +110,8 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     task_rows: Count | None = None
     """Rows in a lease. By default they follow from the scan and the cluster."""
     stall_after_s: Positive = 15.0
+    repair_after_s: Positive = 600.0
+    """How long a store may be silent before its copies of ended scans are made again. Running scans do not wait."""
     archive_dir: Text | None = None
     """A folder on the facility's file system that every store of the tier has mounted."""
     archive_after_s: Positive | None = None

@@ -3,6 +3,7 @@
 format                        the record format, from 3 on
 leader                        the leading coordinator's latest beat
 draining                      the names of the workers and stores that are being emptied
+lost/GROUP/NAME/              what is `Absent` from a scan for good
 scans/GROUP/NAME              a scan's `Header`; it stays for ever, so that a deleted name is never used again
 data/ID/settings              its `ScanSettings`
 data/ID/origin                for a re-run, the `Origin` of its frames
@@ -40,6 +41,7 @@ FORMAT = 3
 FORMAT_KEY = "format"
 LEADER_KEY = "leader"
 DRAINING_KEY = "draining"
+LOST_PREFIX = "lost/"
 HEADERS_PREFIX = "scans/"
 NAMES_PREFIX = "ids/"
 ACTIVE_PREFIX, STALLED_PREFIX, ENDED_PREFIX = "active/", "stalled/", "ended/"
@@ -74,6 +76,10 @@ class Header(msgspec.Struct, frozen=True):
     """The blob that its values have moved to."""
     summary: ScanStatus | None = None
     """Its status for lists, while it is stalled and once it is folded."""
+    archived_twice: bool = False
+    """The archive was seen to hold two copies of it. Release 0.4.0 wrote one."""
+    layout: str | None = None
+    """A digest of what each store held of it, when an audit last found it whole."""
 
     def __post_init__(self) -> None:
         check_format(self.format)
@@ -81,6 +87,10 @@ class Header(msgspec.Struct, frozen=True):
     @property
     def ended(self) -> bool:
         return self.phase not in ("active", "stalled")
+
+    @property
+    def in_archive(self) -> bool:
+        return self.phase != "deleted" and self.archive == "done"
 
     @property
     def on_stores(self) -> bool:

@@ -117,12 +117,11 @@ class Disk(Shelf):
         self._synced_folders.discard(scan_id)
         self._tickets.pop(scan_id, None)
         self._damaged.difference_update([key for key in self._damaged.copy() if key[0] == scan_id])
-        for folder in (self._blobs / scan_id, self._marks / scan_id):
-            try:
-                shutil.rmtree(folder)
-            except OSError as error:
-                if exists(folder, follow_symlinks=False):
-                    raise unavailable(f"Cannot erase {folder}: {error.strerror}.") from error
+        try:
+            remove_folder(self._blobs / scan_id)
+            remove_folder(self._marks / scan_id)
+        except OSError as error:
+            raise unavailable(f"Cannot erase {self._blobs / scan_id}: {error.strerror}.") from error
 
     def _note_damaged(self, scan_id: str, name: str) -> None:
         super()._note_damaged(scan_id, name)
@@ -159,6 +158,15 @@ class Disk(Shelf):
         finally:
             with self._space_lock:
                 self._promised_bytes -= size_bytes
+
+
+def remove_folder(folder: Path) -> None:
+    """It need not exist."""
+    try:
+        shutil.rmtree(folder)
+    except FileNotFoundError:
+        if exists(folder, follow_symlinks=False):  # Someone else is removing its files too, and may not finish.
+            raise
 
 
 def _write_synced(contents: Mapping[Path, Bytes]) -> None:

@@ -10,11 +10,20 @@ from aiohttp import web
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.format import MAX_BLOB_BYTES, DamagedError
 from slicefarm.blobs.parcels import MOST_BLOBS, Parcel
-from slicefarm.blobs.protocol import BLOB_PATTERN, SCAN_ID_PATTERN, BandRequest, CopyRequest, DropRequest, ScanRequest
+from slicefarm.blobs.protocol import (
+    BLOB_PATTERN,
+    SCAN_ID_PATTERN,
+    BandRequest,
+    CopyRequest,
+    DropRequest,
+    ScanRequest,
+    SummaryRequest,
+)
 from slicefarm.model.errors import unavailable
 from slicefarm.model.roles import forbidden
 from slicefarm.net.server import ROLE, message_response, read_body, read_message
 from slicefarm.store.allowance import Allowance
+from slicefarm.store.archive import for_a_while
 from slicefarm.store.archive_shelf import ArchiveShelf
 from slicefarm.store.copies import CopyWriter
 from slicefarm.store.disk import Disk
@@ -48,6 +57,7 @@ class PeerService:
             web.post("/greetings", _greet),
             web.post("/bands", self._read_bands),
             web.post("/scans", self._list_scans),
+            web.post("/summaries", self._summarise),
             web.post("/listings", self._list_blobs),
             web.post("/transfers", self._copy),
             web.post("/drops", self._drop),
@@ -96,6 +106,10 @@ class PeerService:
 
     async def _list_scans(self, _: web.Request) -> web.Response:
         return message_response(await asyncio.to_thread(self._disk.scans))
+
+    async def _summarise(self, request: web.Request) -> web.Response:
+        scan_ids = for_a_while((await read_message(request, SummaryRequest)).scan_ids)
+        return message_response(await asyncio.to_thread(lambda: {each: self._disk.summary(each) for each in scan_ids}))
 
     async def _list_blobs(self, request: web.Request) -> web.Response:
         asked = await read_message(request, ScanRequest)

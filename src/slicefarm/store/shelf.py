@@ -15,7 +15,8 @@ from slicefarm.net.complaints import Complaints
 
 log = logging.getLogger(__name__)
 
-_FAULTS_OF_THE_FILE = {errno.EIO, errno.EACCES, errno.EISDIR, errno.EBADMSG, errno.EUCLEAN}
+BAD_MEDIA = {errno.EIO, errno.EBADMSG, errno.EUCLEAN}
+_FAULTS_OF_THE_FILE = {*BAD_MEDIA, errno.EACCES, errno.EISDIR}
 """Other errors, such as a lack of descriptors, say nothing about the copy."""
 
 

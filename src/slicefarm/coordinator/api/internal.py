@@ -19,7 +19,7 @@ async def hear_worker(term: Term, report: WorkerReport) -> object:
     worker = term.farm.worker_reported(report)
     if not worker.has_news:
         await term.changed(report.boot, term.farm.fleet.hold_of(worker))
-    return term.packer.pack(term.farm.orders_for(worker), term.farm.catalog.open)
+    return term.packer.pack(term.farm.orders_for(worker), term.farm.catalog.leasable)
 
 
 async def hear_results(term: Term, results: list[Result]) -> None:

@@ -14,6 +14,8 @@ _OF_THE_CLUSTER = (
     ("admitting", "admitting", "1 while new scans are considered"),
     ("repairs_pending", "repairs_pending", "Scans that a fault may have cost a copy"),
     ("audits_pending", "audits_pending", "Scans whose copies are still to be checked, moved or tidied"),
+    ("lost_scans", "lost_scans", "Scans with a frame or slice that has no sound copy left"),
+    ("unreachable_scans", "unreachable_scans", "Scans with one whose stores are all down, or whose archive is"),
 )
 _OF_A_WORKER = (
     ("healthy", "worker_healthy", "1 while it reports and may get work"),

@@ -19,12 +19,14 @@ from msgspec.structs import replace
 from slicefarm.coordinator.core.checks import Checks
 from slicefarm.coordinator.core.indexes import Indexes
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.model.api import Absent
 from slicefarm.model.errors import deleted_scan, unknown_scan
 from slicefarm.model.recipe import CenterSearch, Origin
 from slicefarm.model.records import (
     DRAINING_KEY,
     FORMAT,
     FORMAT_KEY,
+    LOST_PREFIX,
     OPEN,
     Header,
     Phase,
@@ -63,11 +65,18 @@ class Entry:
 
 class Catalog:
     def __init__(self, values: Mapping[str, bytes]) -> None:
-        """Takes the ledger's totals and its draining nodes. The active scans must be loaded next."""
+        """Takes the ledger's totals, losses and draining nodes. The active scans must be loaded next."""
         self.indexes = Indexes(values)
         self.draining = _decoded(values.get(DRAINING_KEY), set[str]) or set()
         self.open: dict[str, Scan] = {}
         """Active scans, by id."""
+        self.restoring: dict[str, Scan] = {}
+        """Stand-ins for ended scans whose lost slices are being recomputed, by id."""
+        self.lost = {
+            key.removeprefix(LOST_PREFIX).removesuffix("/"): msgspec.msgpack.decode(value, type=Absent)
+            for key, value in values.items()
+            if key.startswith(LOST_PREFIX)
+        }
         self.writes: deque[Write] = deque()
         self.unsettled_reruns: set[str] = set()
         """They get no work until they are in the ledger. Slices under an id that a crash lost would stay for ever."""
@@ -87,6 +96,10 @@ class Catalog:
     def enter(self, name: str, stored: Header) -> Entry:
         """Takes in a header that was read from the ledger while the scan was not in memory."""
         return self._entries.setdefault(name, Entry(name, stored))
+
+    @property
+    def leasable(self) -> dict[str, Scan]:
+        return self.open | self.restoring if self.restoring else self.open
 
     def header(self, name: str) -> Header:
         """For a scan that was looked up, if it exists."""
@@ -219,6 +232,15 @@ class Catalog:
             scan.remember(place, replace(record, holders=()))
         scan.header, scan.folded = replace(scan.header, archive="done"), False
         self.fold(scan)
+
+    def record_loss(self, name: str, lost: Absent | None) -> None:
+        key = f"{LOST_PREFIX}{name}/"  # Without the slash, deleting it would delete longer names too.
+        if lost:
+            self.lost[name] = lost
+            self.writes.append(Write({key: msgspec.msgpack.encode(lost)}))
+        else:
+            del self.lost[name]
+            self.writes.append(Write({}, [key]))
 
     def change_draining(self, node: str, draining: bool) -> None:
         (self.draining.add if draining else self.draining.discard)(node)

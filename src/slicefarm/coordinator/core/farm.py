@@ -24,6 +24,8 @@ from slicefarm.coordinator.core.reruns import plan_rerun
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.upkeep.audits import Audits
 from slicefarm.coordinator.core.upkeep.draining import check_drain
+from slicefarm.coordinator.core.upkeep.losses import Losses
+from slicefarm.coordinator.core.upkeep.restoring import Restoring
 from slicefarm.model.api import ClusterStatus, ScanStatus
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem, unavailable
@@ -48,6 +50,8 @@ class Farm:
         self.notes = Notes()
         self.counters = Counter(duplicate_results=0, mismatched_results=0, expired_leases=0, backup_leases=0)
         self._leasing = Leasing(catalog, self.fleet, config.task_rows, self.changed, self.notes, self.counters)
+        self.losses = Losses(catalog, self.notes)
+        self.restoring = Restoring(catalog, self._leasing, self.losses, self.counters, engine)
         self._blockage = blockage.Blockage()
         self._engine, self._term = engine, term
 
@@ -82,6 +86,7 @@ class Farm:
 
     def rerun_requested(self, name: str, source: Scan, asked: Rerun, new_id: str, unix_s: float = 0) -> None:
         """For a name that is not taken. The shell has looked for the source's unseen frames."""
+        self.losses.require_frames(source.name)
         settings, origin = plan_rerun(source, asked)
         header = Header(new_id, "active", 0, self._engine, accepted_at=unix_s, rerun_of=source.name)
         scan = Scan(name, header, settings, {}, origin)
@@ -103,6 +108,7 @@ class Farm:
         """An entry stands for a scan that is not in memory."""
         if isinstance(scan, Entry):
             self.catalog.delete(scan)
+            self.losses.forget(scan.name)
             self.audits.add(scan.header.id)
             self.notes.add("scan_deleted", f"Scan {scan.name!r} is deleted.", scan=scan.name)
             return
@@ -110,6 +116,7 @@ class Farm:
             detail = f"The frames of {scan.name!r} are in use by {', '.join(users)}. Cancel those first, or wait."
             raise Problem(409, "in_use", detail)
         self.catalog.change_phase(scan, "deleted")
+        self.restoring.scan_deleted(scan)
         self._release(scan)
 
     def archiving_requested(self, scan: Scan) -> None:
@@ -182,10 +189,12 @@ class Farm:
         return self._leasing.renew(report)
 
     def orders_for(self, worker: Worker) -> WorkerOrders:
-        return orders_for(worker, self.catalog.open, self.fleet, self._term)
+        return orders_for(worker, self.catalog.leasable, self.fleet, self._term)
 
     def result_stored(self, scan: Scan, result: Result) -> None:
         """The first result for a row is published, whoever holds the lease. The shell has looked for unseen frames."""
+        if self.restoring.took(scan, result):
+            return
         if first := scan.published(result.row):
             self.counters["duplicate_results"] += 1
             if first.digest != result.record.digest:
@@ -211,7 +220,7 @@ class Farm:
         scan.awaited[row] = max(scan.awaited.get(row, 0), self.fleet.now_s + wait_s + _READER_RETURNS_S)
 
     def status(self, scan: Scan, listing_frames: bool = True) -> ScanStatus:
-        status = scan.status(listing_frames)
+        status = self.losses.shown_in(scan.status(listing_frames))
         if trouble := self.archive_troubles.get(scan.id):
             return replace(status, warnings=[f"Archiving is held up. {trouble}", *status.warnings])
         if scan.header.phase != "active":
@@ -225,15 +234,19 @@ class Farm:
 
     def stored_status(self, header: Header) -> ScanStatus | None:
         """Without its missing frames. None if the scan itself must be asked."""
-        return None if self.catalog.in_memory(header.id) else header.summary
+        return self.losses.shown_in(header.summary) if header.summary and not self.catalog.in_memory(header.id) else None
 
     def cluster_status(self, leader: str) -> ClusterStatus:
-        names = {scan_id: scan.name for scan_id, scan in self.catalog.open.items()}
+        names = {scan_id: scan.name for scan_id, scan in self.catalog.leasable.items()}
         nodes = self.fleet.worker_statuses(names), self.fleet.store_statuses()
-        pending, link = (self.audits.repairs_pending, self.audits.pending), self.fleet.link_bytes_per_s()
-        return ClusterStatus(
+        in_grace = any(self.fleet.stores[name].lost for name in self.fleet.excused_stores())
+        repairs = max(self.audits.repairs_pending, self.losses.recomputing) + in_grace
+        pending = repairs, max(repairs, self.audits.pending)
+        link = self.fleet.link_bytes_per_s()
+        status = ClusterStatus(
             leader, self.admitting, *nodes, *pending, self.counters, link / 1e6 if link < math.inf else None
         )
+        return self.losses.counted_in(status)
 
     def preview(self, scan: Scan, row: int, size: int, fresh: bool) -> Preview | None:
         preview = scan.previews.latest(row, size, self.fleet.now_s, fresh)

@@ -17,7 +17,7 @@ LEASE_S = 2.5
 STORE_DOWN_S = 1.0
 """A store that is silent for this long gets no readers, and writers try it last."""
 STORE_LOST_S = 3.0
-"""After this long its copies are made again elsewhere."""
+"""After this long its copies of running scans are made again elsewhere. Others wait for `repair_after_s`."""
 _FORGET_WORKER_S = 120.0
 _REPORTS_PER_S = 1000
 _LONGEST_HOLD_S = 1.0
@@ -101,6 +101,7 @@ class Fleet:
         self.hold_s = HEARTBEAT_S
         self._stated_link_bytes_per_s = config.link_mb_s * 1e6 if config.link_mb_s else math.inf
         self._link, self._returned_bytes = Gauge(), 0
+        self._repair_after_s = config.repair_after_s
         self._returns_cross_link = config.placement == "tier"
 
     def worker_reported(self, report: WorkerReport) -> Worker:
@@ -166,6 +167,11 @@ class Fleet:
     def is_up(self, name: str) -> bool:
         store = self.stores.get(name)
         return bool(store and store.report and self.now_s - store.heard_s <= STORE_DOWN_S)
+
+    def excused_stores(self) -> set[str]:
+        """Those that are silent, and may just be rebooting. Draining one says that it is not."""
+        silent = (name for name in self.stores if not self.is_up(name) and name not in self.draining)
+        return {name for name in silent if self.now_s - self.stores[name].heard_s < self._repair_after_s}
 
     def link_bytes_per_s(self) -> float:
         return self._link.rate(self.now_s) or self._stated_link_bytes_per_s

@@ -41,6 +41,16 @@ function draw(ui, cluster, now) {
   const total = (field) => healthy.reduce((sum, worker) => sum + worker[field], 0);
   setText(ui.leader, `${cluster.leader} ${cluster.admitting ? "leads" : "has just taken over"}`);
 
+  const alarm = (kind, scans, some) => scans && `Data is ${kind} in ${counted(scans, "scan")}: ${some.join(", ")}`;
+  const alarms = [
+    alarm("lost", cluster.lost_scans, cluster.some_lost),
+    alarm("unreachable", cluster.unreachable_scans, cluster.some_unreachable),
+  ];
+  syncList(ui.alarms, "note", alarms.filter(Boolean), (text) => text, ({ root }, text) => {
+    setText(root, text);
+    root.classList.add("bad");
+  });
+
   const capacity = 1e6 * (cluster.link_mb_s ?? 0);
   const top = Math.max(capacity, peakTraffic(usage.fleet));
   showUsage(ui, usage.fleet, now, top);

@@ -51,6 +51,7 @@ function fillScan(ui, scan) {
   const about = [
     scan.is_sweep ? counted(scan.rows, "centre") : `${counted(scan.rows, "row")} × ${count(scan.columns)} columns`,
     scan.rerun_of && `${scan.is_sweep ? "sweep" : "re-run"} of ${scan.rerun_of.split("/").at(-1)}`,
+    (scan.lost && "DATA LOST") || (scan.unreachable && "data unreachable"),
     scan.warnings.length && counted(scan.warnings.length, "warning"),
   ];
   setText(ui.about, about.filter(Boolean).join(" · "));

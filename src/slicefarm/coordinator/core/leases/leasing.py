@@ -37,7 +37,7 @@ class Leasing:
                     "leases_expired", f"Worker {name!r} has gone silent, and loses its leases.", worker=name
                 )
                 worker.leases.clear()
-            for task in [task for task in worker.leases if not self._catalog.open[task.scan_id].needs(task)]:
+            for task in [task for task in worker.leases if not self._catalog.leasable[task.scan_id].needs(task)]:
                 del worker.leases[task]
 
     def renew(self, report: WorkerReport) -> Worker:
@@ -49,7 +49,9 @@ class Leasing:
             if task in worker.leases:
                 worker.leases[task].projections = projections
             elif (
-                (scan := self._catalog.open.get(task.scan_id)) and self._may_work_on(worker, scan) and scan.needs(task)
+                (scan := self._catalog.leasable.get(task.scan_id))
+                and self._may_work_on(worker, scan)
+                and scan.needs(task)
             ):
                 self._adopt(worker, scan, Lease(task, projections))
         return worker
@@ -57,7 +59,8 @@ class Leasing:
     def deal(self) -> None:
         scans = [scan for scan in self._catalog.active() if scan.id not in self._catalog.unsettled_reruns]
         scans = [scan for scan in scans if not scan.failures.verdict]
-        for grant in deal(scans, self._fleet, self._task_rows):
+        stand_ins = [scan for scan in self._catalog.restoring.values() if not scan.failures.verdict]
+        for grant in deal(scans + stand_ins, self._fleet, self._task_rows):
             grant.worker.leases[grant.task] = Lease(grant.task)
             if grant.is_backup:
                 self._counters["backup_leases"] += 1
@@ -84,7 +87,7 @@ class Leasing:
     def _take_back(self, worker: Worker, failure: Failure) -> None:
         worker.leases.pop(failure.task, None)
         worker.has_news = True
-        if not (scan := self._catalog.open.get(failure.task.scan_id)):
+        if not (scan := self._catalog.leasable.get(failure.task.scan_id)):
             return
         scan.searchers.pop(worker.report.boot, None)
         reports = [other.report for other in self._fleet.workers.values() if not other.gone and not other.set_aside]

@@ -20,11 +20,15 @@ class Batch:
     slots: list[str]
 
 
+def batch_size(blob_bytes: int) -> int:
+    return min(_MOST_IN_A_BATCH, max(1, int(BATCH_BYTES / blob_bytes)))
+
+
 def plan_batches(
     records: Mapping[str, Record], stores: Mapping[str, StoreNode], blob_bytes: int, dice: random.Random
 ) -> list[Batch]:
     """One round for these running stores of the tier. Holders are drawn afresh, so a bad copy costs only a round."""
-    most = min(_MOST_IN_A_BATCH, max(1, int(BATCH_BYTES / blob_bytes)))
+    most = batch_size(blob_bytes)
     slots: defaultdict[str, list[str]] = defaultdict(list)
     for slot, record in records.items():
         if holders := [store for store in record.holders if store in stores and len(slots[store]) < most]:

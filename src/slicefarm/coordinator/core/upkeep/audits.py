@@ -1,6 +1,7 @@
 """Which scan is audited next. Scans take turns, and those that may have lost a copy go first.
 
-A sweep of a long history takes minutes, so among those a scan with a reason of its own overtakes it.
+A sweep may queue thousands, so among those a scan with a reason of its own overtakes it. Every fourth turn goes to a
+less urgent kind, or repairs that find no room would keep out the deletion that makes some.
 """
 
 import itertools
@@ -25,9 +26,10 @@ class _Turn:
 class Audits:
     def __init__(self) -> None:
         self.sweep_due = True
-        """Stores came or went, so every scan needs a turn."""
+        """Stores came or went, so every scan must be compared with what they hold."""
         self.sweeping = False
-        """Some scans are still to be queued."""
+        """That is under way."""
+        self._turns_taken = 0
         self._waiting: dict[str, _Turn] = {}
         self._running: dict[str, _Turn] = {}
 
@@ -37,8 +39,13 @@ class Audits:
 
     @property
     def repairs_pending(self) -> int:
-        turns = [*self._waiting.values(), *self._running.values()]
-        return sum(turn.repair for turn in turns) + (self.sweep_due or self.sweeping)
+        return sum(turn.repair for turn in [*self._waiting.values(), *self._running.values()]) + (
+            self.sweep_due or self.sweeping
+        )
+
+    @property
+    def routine_waiting(self) -> int:
+        return sum(turn.routine for turn in self._waiting.values())
 
     def add(self, scan_id: str, repair: bool = False, not_before_s: float = 0, routine: bool = False) -> None:
         """A scan that is waiting keeps its place. One that is being audited gets another turn."""
@@ -47,11 +54,16 @@ class Audits:
         turn.routine &= routine
 
     def begin_next(self, now_s: float) -> str | None:
-        for repair, routine in itertools.product((True, False), (False, True)):
+        kinds = list(itertools.product((True, False), (False, True)))
+        if self._turns_taken % 4 == 3:  # Deletions and the like, and a sweep's finds, take these in turn.
+            first = [(False, False), (True, True), (False, True)][self._turns_taken // 4 % 3]
+            kinds.insert(0, first)
+        for repair, routine in kinds:
             for scan_id, turn in self._waiting.items():
                 due = turn.repair == repair and turn.routine == routine and turn.not_before_s <= now_s
                 if due and scan_id not in self._running:
                     self._running[scan_id] = self._waiting.pop(scan_id)
+                    self._turns_taken += 1
                     return scan_id
         return None
 

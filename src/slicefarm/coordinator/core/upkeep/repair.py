@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 
-from slicefarm.blobs.protocol import Listing
+from slicefarm.blobs.protocol import Listing, summary_of
 from slicefarm.model.config import StoreNode, one_a_machine
 from slicefarm.model.records import Record, blob_name, blob_slot
 
@@ -27,8 +27,23 @@ class Repairs:
     """Some record is down to one machine."""
     short: int = 0
     """Records that have one copy, or copies beside the workers, and nowhere to put another."""
+    waiting: int = 0
+    """Records whose second copy is on a store that may be back soon."""
+    lost: list[str] = field(default_factory=list)
+    """Slots with no sound copy, though all their holders answered."""
     unreachable: list[str] = field(default_factory=list)
-    """Slots with no sound copy on any store that answered."""
+    """Slots with no sound copy on any store that answered, and a holder that did not."""
+
+    @property
+    def whole(self) -> bool:
+        """After the drops, nothing is left to do."""
+        return not (self.copies or self.short or self.waiting or self.lost or self.unreachable)
+
+
+def layout_of(summaries: Mapping[str, str], stores: Mapping[str, StoreNode], ended: bool) -> str:
+    """A digest of all that a plan depends on, besides the records. `summaries` has each store's for one scan."""
+    held = (f"{s}@{stores[s].failure_domain}@{stores[s].zone}={summary}" for s, summary in summaries.items() if summary)
+    return summary_of([str(ended), *held])[:16]
 
 
 def plan_repairs(
@@ -38,11 +53,12 @@ def plan_repairs(
     targets: list[str],
     ended: bool,
     draining: Collection[str] = (),
+    awaited: Collection[str] = (),
 ) -> Repairs:
     """`records` must have been read before the listings were made, and after the scan had `ended`, if it has.
 
     `targets` are the listed stores with room for copies. Slices move to the tier once their scan has ended, and
-    everything moves off stores that are `draining`.
+    everything moves off stores that are `draining`. Copies on the silent stores that are `awaited` are not made again.
     """
 
     def must_leave(store: str) -> bool:
@@ -71,13 +87,17 @@ def plan_repairs(
         if len(kept) == 2:
             keepers[slot] = blob, kept
         if not kept:
-            repairs.unreachable.append(slot)
+            silent = any(store in stores and store not in listings for store in record.holders)
+            (repairs.unreachable if silent else repairs.lost).append(slot)
             continue
-        repairs.at_risk |= len(kept) < 2
         if not set(kept) <= set(record.holders):
             repairs.holders[slot] = tuple(dict.fromkeys([*kept, *record.holders]))[:2]
         staying = [store for store in kept if not must_leave(store)]
-        if len(staying) < 2:
+        holders = repairs.holders.get(slot, record.holders)
+        if len(kept) == len(staying) == 1 and any(store in awaited and store not in listings for store in holders):
+            repairs.waiting += 1
+        elif len(staying) < 2:
+            repairs.at_risk |= len(kept) < 2
             if copy := next_copy(blob, kept[0], staying):
                 (repairs.copies if len(kept) < 2 else moves).append(copy)
             else:
@@ -100,7 +120,8 @@ def plan_repairs(
             if slot in keepers:
                 needless = blob != keepers[slot][0] or store not in keepers[slot][1]
             else:
-                needless = (ended and slot not in records) or (blob in moved and store in draining)
+                wanted = slot in records and blob == blob_name(slot, records[slot].digest)
+                needless = (ended and not wanted) or (blob in moved and store in draining)
             if needless:
                 repairs.drops[store].append(blob)
     return repairs

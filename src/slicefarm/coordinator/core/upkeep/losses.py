@@ -1,0 +1,118 @@
+"""Saved data that cannot be read just now, or ever again.
+
+A frame or slice is *lost* if every store that should have it has answered, and none has a sound copy. That is kept in
+the ledger. It is *unreachable* if one of them is silent, which each leader finds out for itself.
+"""
+
+import itertools
+import logging
+from collections.abc import Collection
+
+from msgspec.structs import replace
+
+from slicefarm.coordinator.core.catalog import Catalog
+from slicefarm.coordinator.core.notes import Notes
+from slicefarm.coordinator.core.scan import Scan
+from slicefarm.model.api import Absent, ClusterStatus, ScanStatus
+from slicefarm.model.errors import Problem
+
+_SLOTS_NAMED, _SCANS_NAMED = 10, 100
+
+
+class Losses:
+    def __init__(self, catalog: Catalog, notes: Notes) -> None:
+        self._catalog, self._notes = catalog, notes
+        self.lost = catalog.lost
+        self.unreachable: dict[str, Absent] = {}
+        """Both are by the scan's name."""
+
+    @property
+    def recomputing(self) -> int:
+        """The scans whose lost slices are on their way back."""
+        return sum(not lost.frames and not lost.note for lost in self.lost.values())
+
+    def __contains__(self, name: str) -> bool:
+        return name in self.lost or name in self.unreachable
+
+    def found(self, scan: Scan, lost: Collection[str], unreachable: Collection[str], hindrance: str = "") -> None:
+        """These are all such slots of the scan. `hindrance` says why its lost slices are not being recomputed."""
+        if scan.header.phase == "deleted":
+            return
+        self._record(scan.name, _absent(lost, hindrance), _absent(unreachable, ""))
+
+    def unreadable(self, name: str, for_good: bool, slot: str, note: str) -> None:
+        """Nothing of the scan can be read: its manifest is missing, or the whole archive is. Hold its entry."""
+        if (entry := self._catalog.entry(name)) and entry.header.phase != "deleted" and (told := entry.header.summary):
+            everything = Absent(0 if told.rerun_of else told.saved_frames, told.final_slices, [slot], note)
+            self._record(name, *((everything, None) if for_good else (None, everything)))
+
+    def _record(self, name: str, now_lost: Absent | None, unreachable: Absent | None) -> None:
+        before = self.lost.get(name)
+        if before and unreachable and not now_lost:  # A silent store has not brought anything back.
+            now_lost = before
+        if now_lost != before:
+            self._catalog.record_loss(name, now_lost)
+            if now_lost:
+                self._notes.add("data_lost", f"ALARM in {name!r}. {_loss_warning(now_lost)}", logging.ERROR, scan=name)
+            else:
+                self._notes.add("data_restored", f"Scan {name!r} lacks nothing any more.", scan=name)
+        if not unreachable:
+            self.unreachable.pop(name, None)
+            return
+        if name not in self.unreachable:
+            text = f"In {name!r}: {_reach_warning(unreachable)}"
+            self._notes.add("data_unreachable", text, logging.WARNING, scan=name)
+        self.unreachable[name] = unreachable
+
+    def forget(self, name: str) -> None:
+        """The scan is deleted."""
+        self.unreachable.pop(name, None)
+        if name in self.lost:
+            self._catalog.record_loss(name, None)
+
+    def lacks_frames(self, name: str) -> bool:
+        return any(absent and absent.frames for absent in (self.lost.get(name), self.unreachable.get(name)))
+
+    def require_frames(self, name: str) -> None:
+        """A re-run would wait for them for ever."""
+        if (lost := self.lost.get(name)) and lost.frames:
+            raise Problem(409, "frames_missing", f"Scan {name!r} cannot be re-run. {_loss_warning(lost)}")
+
+    def counted_in(self, status: ClusterStatus) -> ClusterStatus:
+        return replace(
+            status,
+            lost_scans=len(self.lost),
+            unreachable_scans=len(self.unreachable),
+            some_lost=list(itertools.islice(self.lost, _SCANS_NAMED)),
+            some_unreachable=list(itertools.islice(self.unreachable, _SCANS_NAMED)),
+        )
+
+    def shown_in(self, status: ScanStatus) -> ScanStatus:
+        if status.name not in self:
+            return status
+        lost, unreachable = self.lost.get(status.name), self.unreachable.get(status.name)
+        alarms = ([_loss_warning(lost)] if lost else []) + ([_reach_warning(unreachable)] if unreachable else [])
+        return replace(status, lost=lost, unreachable=unreachable, warnings=alarms + status.warnings)
+
+
+def _absent(slots: Collection[str], note: str) -> Absent | None:
+    slices = sum(slot.startswith("slices/") for slot in slots)
+    some = sorted(slots, key=lambda slot: (slot.startswith("slices/"), len(slot), slot))[:_SLOTS_NAMED]
+    return Absent(len(slots) - slices, slices, some, note if slices else "") if slots else None
+
+
+def _loss_warning(lost: Absent) -> str:
+    about_frames = " Put the files back from a backup, or delete the scan." if lost.frames else ""
+    about_slices = f" {lost.note or 'The slices are being recomputed.'}" if lost.slices or lost.note else ""
+    return f"LOST: there is no sound copy of {_counted(lost)}.{about_slices}{about_frames}"
+
+
+def _reach_warning(absent: Absent) -> str:
+    return f"UNREACHABLE: {_counted(absent)} cannot be read until a store or the archive is back. {absent.note}".strip()
+
+
+def _counted(absent: Absent) -> str:
+    counts = ((absent.frames, "frame"), (absent.slices, "slice"))
+    more = ", ..." if absent.frames + absent.slices > len(absent.some) else ""
+    what = " and ".join(f"{count} {noun}{'s' * (count > 1)}" for count, noun in counts if count)
+    return f"{what or 'its data'} ({', '.join(absent.some)}{more})"

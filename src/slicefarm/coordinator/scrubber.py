@@ -1,0 +1,168 @@
+"""Has the archive read again and again, so that a bad copy is mended while the other one is still sound.
+
+Stores do the reading and mending. This side knows what should be there, and so also notices what is missing.
+"""
+
+import asyncio
+import logging
+import random
+import time
+
+from slicefarm.blobs.client import Stores
+from slicefarm.blobs.protocol import ArchiveCheck, ArchiveRequest
+from slicefarm.coordinator.core.catalog import Entry
+from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.upkeep.archiving import batch_size
+from slicefarm.coordinator.term import Term
+from slicefarm.model.errors import Problem
+from slicefarm.model.records import MANIFEST_SLOT, blob_name, blob_slot
+from slicefarm.net.complaints import Complaints
+from slicefarm.net.loops import Bell, run_together
+
+log = logging.getLogger(__name__)
+
+_BYTES_PER_S = 50e6
+_LEAST_BLOB_BYTES = 100_000
+_LEAST_REST_S, _LONGEST_REST_S, _REST_FACTOR = 10.0, 86400.0, 10
+_RETRY_S = 1.0
+
+
+class Scrubber:
+    def __init__(self, term: Term, stores: Stores) -> None:
+        self._term, self._farm, self._stores = term, term.farm, stores
+        self._complaints, self._news = Complaints(log), Bell()
+        self._suspects: dict[str, None] = {}
+        self._troubled: dict[str, list[str] | None] = dict.fromkeys(self._farm.losses.lost)
+        """The blobs that were lost at the last check, by the scan's name. None stands for all."""
+
+    def suspect(self, name: str) -> None:
+        """A store could not read one of its files."""
+        if name not in self._troubled:
+            self._suspects[name] = None
+            self._news.ring()
+
+    async def run(self) -> None:
+        if not self._farm.config.archive_dir:
+            await asyncio.Event().wait()
+        await run_together(self._keep_scrubbing(), self._keep_checking_suspects(), self._keep_checking_troubled())
+
+    async def _keep_scrubbing(self) -> None:
+        """Scans with one copy go first. The order is otherwise random, so that takeovers starve no scan."""
+        while True:
+            began, archived = time.monotonic(), []
+            with self._complaints.noting("Cannot list the archived scans"):
+                scans = self._term.history.newest_first()
+                archived = [(h.archived_twice, random.random(), name) async for name, h in scans if h.in_archive]
+            for protected, _, name in sorted(archived):
+                if not await self._try(name, paced=protected):
+                    await asyncio.sleep(_RETRY_S)
+            await _rest(began, _LEAST_REST_S)
+
+    async def _keep_checking_suspects(self) -> None:
+        while True:
+            name = await self._news.until(lambda: next(iter(self._suspects), None))
+            await self._try(name)
+            del self._suspects[name]
+            await asyncio.sleep(_RETRY_S)
+
+    async def _keep_checking_troubled(self) -> None:
+        while True:
+            began = time.monotonic()
+            for name, blobs in list(self._troubled.items()):
+                await self._try(name, blobs)
+            await _rest(began, _RETRY_S, factor=1)
+
+    async def _try(self, name: str, only: list[str] | None = None, paced: bool = False) -> bool:
+        """Returns whether the check got to its end."""
+        try:
+            entry = await self._term.entry(name)
+            if entry and entry.header.in_archive and await self._has_manifest(entry):
+                await self._check(entry, await self._term.scan(name), only, paced)
+        except Problem as problem:
+            if problem.code != "deleted":
+                self._complaints.add("Cannot scrub an archived scan", problem)
+            return False
+        finally:
+            self._term.act()
+        if not entry or not entry.header.in_archive:
+            self._troubled.pop(name, None)
+        return True
+
+    async def _has_manifest(self, entry: Entry) -> bool:
+        if not (manifest := entry.header.manifest):
+            return True
+        if all((await self._ask(entry, [blob_name(MANIFEST_SLOT, manifest.digest)])).copies.values()):
+            return True
+        if scan := self._farm.catalog.in_memory(entry.header.id):
+            scan.folded = False  # It returns to the ledger, and an audit writes it anew.
+            self._farm.catalog.fold(scan)
+            self._farm.audits.add(scan.id)
+            return True
+        self._farm.losses.unreadable(entry.name, True, MANIFEST_SLOT, "Its manifest lists all the rest.")
+        self._troubled[entry.name] = None
+        return False
+
+    async def _check(self, entry: Entry, scan: Scan, only: list[str] | None, paced: bool) -> None:
+        farm, lost, trouble = self._farm, list[str](), ""
+        left = list(only or (blob_name(slot, record.digest) for slot, record in scan.records.items()))
+        if only:
+            await self._collect_from_stores(scan, only)
+        while left and scan.header.phase != "deleted":
+            check = await self._ask(entry, left[: batch_size(scan.blob_bytes)])
+            del left[: len(check.copies)]
+            lost += [blob for blob, copies in check.copies.items() if not copies]
+            trouble = check.trouble or trouble
+            if paced:
+                await asyncio.sleep(2 * len(check.copies) * max(scan.blob_bytes, _LEAST_BLOB_BYTES) / _BYTES_PER_S)
+        source = await self._term.source_of(scan) if lost else scan
+        if scan.header.phase == "deleted":
+            return
+        if trouble:
+            self._complaints.add("Cannot keep two copies in the archive", trouble)
+            farm.archive_troubles[scan.id] = trouble
+        elif not only:
+            farm.archive_troubles.pop(scan.id, None)
+            if not scan.header.archived_twice:
+                farm.catalog.change_header(scan, archived_twice=True)
+        if not lost and scan.name in farm.losses.lost:
+            farm.audits.add(scan.id)  # The stores can let go of the recomputed slices.
+        farm.restoring.audited(scan, source, [blob_slot(blob) for blob in lost], ())
+        if lost:
+            self._troubled[scan.name] = lost
+        else:
+            self._troubled.pop(scan.name, None)
+
+    async def _collect_from_stores(self, scan: Scan, lost: list[str]) -> None:
+        """Workers leave recomputed slices there."""
+        for store in self._term.running_tier():
+            with self._complaints.noting(f"Store {store} did not archive recomputed slices"):
+                await self._stores.write_to_archive(store, ArchiveRequest(scan.id, lost))
+
+    async def _ask(self, entry: Entry, blobs: list[str]) -> ArchiveCheck:
+        """Raises a 503, and lists the scan as unreachable, if the archive cannot be read."""
+        try:
+            check = await self._ask_two(ArchiveRequest(entry.header.id, blobs))
+        except Problem as problem:
+            self._farm.losses.unreadable(entry.name, False, blob_slot(blobs[0]), problem.detail)
+            self._farm.restoring.stop(entry.header.id)
+            self._troubled[entry.name] = None
+            raise
+        finally:
+            if entry.header.phase == "deleted":
+                self._farm.audits.add(entry.header.id)  # A copy may have been made while its folders were erased.
+        if check.mended:
+            self._farm.counters["archive_copies"] += check.mended
+        return check
+
+    async def _ask_two(self, request: ArchiveRequest) -> ArchiveCheck:
+        """One store's bad mount raises no alarm: a second has to agree."""
+        *others, last = self._term.running_tier()[:2]
+        for store in others:
+            with self._complaints.noting(f"Store {store} did not check the archive"):
+                if all((check := await self._stores.check_archive(store, request)).copies.values()):
+                    return check
+        return await self._stores.check_archive(last, request)
+
+
+async def _rest(began: float, least_s: float, factor: float = _REST_FACTOR) -> None:
+    await asyncio.sleep(min(_LONGEST_REST_S, max(least_s, factor * (time.monotonic() - began))))

@@ -1,0 +1,159 @@
+"""Finds the scans that need an audit, without reading their records.
+
+A scan's header has a digest of what each store held when an audit last found it whole. A sweep asks the stores for a
+summary of each scan, and queues only those that no longer match. That is cheap enough to do every few seconds, so
+copies that vanish are missed even if nobody reads them.
+"""
+
+import asyncio
+import logging
+import math
+import time
+
+from slicefarm.blobs.client import Stores
+from slicefarm.coordinator.canvass import Canvass
+from slicefarm.coordinator.core.fleet import STORE_LOST_S
+from slicefarm.coordinator.core.upkeep.repair import layout_of
+from slicefarm.coordinator.term import Term
+from slicefarm.model.records import ENDED_PREFIX, Header
+from slicefarm.net.complaints import Complaints
+from slicefarm.net.loops import run_together
+
+log = logging.getLogger(__name__)
+
+_THOROUGH_EVERY_S = 6 * 3600.0
+_LEAST_REST_S, _REST_FACTOR = 1.0, 50
+_SCANS_A_PAGE = 250
+_IDLE_S = 0.1
+_LOOK_AT_DRAINS_S = 1.0
+_LOOK_FOR_OLD_SCANS_S = 30.0
+
+
+class Sweeper:
+    def __init__(self, term: Term, stores: Stores) -> None:
+        self._term, self._farm, self._stores = term, term.farm, stores
+        self._complaints, self._canvass = Complaints(log), Canvass(term.farm.fleet)
+        self._failed_last_time = False
+
+    async def run(self) -> None:
+        loops = self._keep_sweeping(), self._keep_timing_grace(), self._keep_draining()
+        await run_together(*loops, self._keep_archiving_old_scans())
+
+    async def _keep_sweeping(self) -> None:
+        """A sweep is thorough after a takeover, or when a store has come, gone or used up its grace."""
+        audits, next_thorough = self._farm.audits, 0.0
+        while True:
+            began = time.monotonic()
+            if thorough := audits.sweep_due or began > next_thorough:
+                next_thorough = began + _THOROUGH_EVERY_S
+            audits.sweeping, audits.sweep_due = audits.sweep_due, False
+            try:
+                await run_together(self._sweep(thorough), self._until_due(math.inf))
+            except Problem as problem:
+                self._complaints.add("A sweep failed, and will be tried again", problem)
+                await asyncio.sleep(_LEAST_REST_S)
+                audits.sweep_due |= thorough
+            audits.sweeping = False
+            await self._until_due(min(_THOROUGH_EVERY_S, max(_LEAST_REST_S, _REST_FACTOR * (time.monotonic() - began))))
+
+    async def _until_due(self, at_most_s: float) -> None:
+        deadline = time.monotonic() + at_most_s
+        while not self._farm.audits.sweep_due and time.monotonic() < deadline:
+            await asyncio.sleep(_IDLE_S)
+
+    async def _keep_timing_grace(self) -> None:
+        fleet = self._farm.fleet
+        while True:
+            excused = fleet.excused_stores()
+            await asyncio.sleep(_IDLE_S)
+            self._farm.audits.sweep_due |= any(not fleet.is_up(name) for name in excused - fleet.excused_stores())
+
+    async def _sweep(self, thorough: bool) -> None:
+        """Running scans go first, and then the newest."""
+        audits, page = self._farm.audits, dict[str, Header]()
+        if thorough:
+            for scan in self._farm.catalog.active():
+                audits.add(scan.source.id if scan.source else scan.id, repair=audits.sweeping)
+                audits.add(scan.id, repair=audits.sweeping)
+            await self._term.settle()
+        async for name, header in self._term.history.newest_first():
+            if header.on_stores and header.phase != "active":
+                page[name] = header
+            if len(page) == _SCANS_A_PAGE:
+                await self._compare(page)
+                page = {}
+                while audits.routine_waiting > _SCANS_A_PAGE:
+                    await asyncio.sleep(_IDLE_S)
+        if page:
+            await self._compare(page)
+        if thorough:
+            await self._find_leftovers()
+
+    async def _compare(self, headers: dict[str, Header]) -> None:
+        audits, scan_ids = self._farm.audits, [header.id for header in headers.values()]
+        answers, all_told = await self._canvass.ask("summarise scans", lambda s: self._stores.summarise(s, scan_ids))
+        if not all_told and not self._failed_last_time:
+            # If that store has just stopped, a thorough sweep is about to be due.
+            self._failed_last_time = True
+            await asyncio.sleep(STORE_LOST_S)
+            return await self._compare(headers)
+        self._failed_last_time = not all_told
+        for name, header in headers.items():
+            # A store that ran out of time has left out the last scans, and those get an audit.
+            summaries = {store: answer.get(header.id, "unknown") for store, answer in answers.items()}
+            unchanged = header.layout == layout_of(summaries, self._stores.nodes, header.ended)
+            unfinished = header.archive or (header.ended and not header.manifest)
+            if not unchanged or unfinished or name in self._farm.losses:
+                # Reported losses need not hold up those who wait for repairs.
+                news = bool(header.layout) and not unchanged and name not in self._farm.losses
+                audits.add(header.id, repair=audits.sweeping or news, routine=True)
+        return None
+
+    async def _find_leftovers(self) -> None:
+        """Of scans that are deleted or archived: on the stores, in the ledger and in the archive."""
+        audits, history = self._farm.audits, self._term.history
+        for header in (await self._held()).values():
+            if not header.on_stores:
+                audits.add(header.id)
+        async for _, header in history.indexed(ENDED_PREFIX):
+            if not header.on_stores:
+                audits.add(header.id, routine=True)
+        audits.sweeping = False  # No copy depends on the rest, and the archive may hang.
+        if self._farm.config.archive_dir:
+            with self._complaints.noting("Cannot look for deleted scans in the archive"):
+                scan_ids = await self._stores.list_archive(self._term.running_tier()[0])
+                for header in (await history.named(scan_ids)).values():
+                    if header.phase == "deleted":
+                        audits.add(header.id)
+
+    async def _keep_draining(self) -> None:
+        """Queues whatever a draining store still holds, until that is nothing."""
+        while True:
+            for name, store in self._farm.fleet.stores.items():
+                held = None
+                if name in self._farm.fleet.draining and self._farm.fleet.is_up(name):
+                    with self._complaints.noting(f"Cannot see what {name} still holds"):
+                        held = await self._term.history.named(await self._stores.list_scans(name))
+                store.scans_to_move = None if held is None else sorted(held)
+                for header in (held or {}).values():
+                    self._farm.audits.add(header.id, routine=True)
+            await asyncio.sleep(_LOOK_AT_DRAINS_S)
+
+    async def _keep_archiving_old_scans(self) -> None:
+        """By the wall clock, which decides only when."""
+        after_s = self._farm.config.archive_after_s or math.inf
+        while True:
+            await asyncio.sleep(min(_LOOK_FOR_OLD_SCANS_S, after_s / 2))
+            if after_s == math.inf:
+                continue
+            with self._complaints.noting("Cannot look for old scans"):
+                for name, header in (await self._held()).items():
+                    old = time.time() - (header.accepted_at or 0) > after_s
+                    if old and header.ended and header.on_stores and not header.archive:
+                        with self._complaints.noting("Cannot begin to archive an old scan"):
+                            self._farm.archiving_requested(await self._term.scan(name))
+
+    async def _held(self) -> dict[str, Header]:
+        """The scans that any store has a copy of, by name."""
+        answers, _ = await self._canvass.ask("list its scans", self._stores.list_scans)
+        return await self._term.history.named(set[str]().union(*answers.values()))

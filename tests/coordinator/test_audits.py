@@ -43,3 +43,14 @@ def test_a_frame_that_is_committed_after_its_holder_was_drained_gets_an_audit():
     stage.farm.draining_requested("s0", True)
     stage.save(scan, ["projections/0"])
     assert stage.farm.audits.begin_next(0) == scan.id
+
+
+def test_repairs_that_find_no_room_cannot_keep_out_the_deletion_that_would_make_some():
+    audits, turns = Audits(), []
+    for number in range(100):
+        audits.add(f"short-{number}", repair=True)
+    audits.add("deleted")
+    for _ in range(12):
+        turns.append(audits.begin_next(0))
+        audits.finished(turns[-1], Outcome(again_in_s=0, at_risk=turns[-1] != "deleted"), 0)
+    assert "deleted" in turns

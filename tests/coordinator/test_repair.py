@@ -81,3 +81,17 @@ def test_rounds_never_lose_a_machines_worth_of_safety_and_end_with_two_copies_in
         having |= {copy.target for copy in repairs.copies}
     assert having == set(holders)
     assert len({MACHINES[store] for store in having if STORES[store].zone == "tier"}) == 2
+
+
+def test_a_blob_is_lost_only_once_all_its_holders_have_answered():
+    assert (plan(("a", "b"), {"a": [], "c": []}).lost, plan(("a", "b"), {"a": []}).unreachable) == ([], ["slices/0"])
+    assert plan(("a", "b"), {"a": [], "b": []}, damaged="a").lost == ["slices/0"]
+    assert plan(("a", "removed from the configuration"), {"a": []}).lost == ["slices/0"]
+
+
+def test_only_a_copy_on_an_awaited_store_is_waited_for():
+    def copies(holders):
+        listings = {"a": Listing({BLOB}, set(), ""), "c": Listing(set(), set(), "")}
+        return plan_repairs({"slices/0": Record("d1", holders)}, listings, STORES, ["c"], True, awaited={"b"}).copies
+
+    assert (copies(("a", "b")), copies(("a", "c"))) == ([], [Copy(BLOB, "a", "c")])

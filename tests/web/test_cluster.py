@@ -79,3 +79,14 @@ def test_the_page_says_when_stores_or_coordinators_are_silent_and_recovers(start
     farm.restart("store-0")
     expect(page.get_by_role("heading", name="Row 5, final")).to_be_visible()
     expect(page.get_by_text("from 10 of 10 rows")).to_be_visible()
+
+
+def test_lost_data_raises_an_alarm_that_names_the_scan(start_farm, visitor):
+    farm = start_farm()
+    farm.run(scan := random_scan())
+    page = visitor.open(farm)
+    for copy in farm.file.parent.glob("store-*/blobs/*/flats.0.*"):
+        copy.unlink()
+    expect(page.get_by_text("DATA LOST")).to_be_visible()
+    page.get_by_role("link", name="Cluster").click()
+    expect(page.get_by_label("Alarms")).to_have_text(f"Data is lost in 1 scan: {scan.name}")

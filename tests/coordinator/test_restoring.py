@@ -1,0 +1,56 @@
+"""Lost slices are leased again, without any change to what was published."""
+
+from tests.coordinator.stage import ENGINE, Stage, settings
+
+
+def scan_that_lost(stage, *slots):
+    stage.finish(scan := stage.accept("g/a", settings()))
+    assert stage.farm.restoring.audited(scan, scan, slots, ()) == all(slot.startswith("slices") for slot in slots)
+    stage.wait(0.3)
+    return scan
+
+
+def leased(stage):
+    return stage.rows("w0") + stage.rows("w1")
+
+
+def test_only_the_block_of_a_lost_slice_is_leased_and_the_scan_stays_complete():
+    stage = Stage()
+    scan = scan_that_lost(stage, "slices/9")
+    assert leased(stage) == list(range(8, 16))
+    assert (stage.farm.status(scan).state, stage.farm.status(scan).final_slices) == ("complete", 64)
+    stage.settle()
+    stage.result("w0", scan, 9)
+    assert not leased(stage) and not stage.farm.catalog.writes
+
+
+def test_slices_are_not_leased_while_a_frame_is_lost():
+    stage = Stage()
+    scan = scan_that_lost(stage, "slices/9", "flats/0")
+    assert not leased(stage)
+    assert "without all the frames" in stage.farm.status(scan).warnings[0]
+
+
+def test_other_bytes_from_a_newer_engine_leave_the_slice_lost_and_blame_no_worker():
+    stage = Stage()
+    scan = scan_that_lost(stage, "slices/9")
+    for _ in range(2):  # The second comes from a backup.
+        stage.result("w0", scan, 9, digest="d2", engine="engine-2")
+    assert not stage.farm.restoring.audited(scan, scan, ["slices/9"], ())
+    stage.wait(0.3)
+    assert not leased(stage) and len(stage.farm.fleet.healthy_workers()) == 2
+    assert scan.published(9).digest == "d1"
+    stage.settle()
+    stage.fail_over()
+    warning = stage.farm.status(stage.farm.catalog.in_memory(scan.id)).warnings[0]
+    assert all(words in warning for words in ("LOST", "slices/9", ENGINE, "Re-run 'g/a'"))
+
+
+def test_deleting_the_scan_ends_its_leases_and_its_alarm():
+    stage = Stage()
+    stage.farm.scan_deleted(scan_that_lost(stage, "slices/9"))
+    stage.wait(0.3)
+    assert not leased(stage)
+    stage.settle()
+    stage.fail_over()
+    assert stage.farm.cluster_status("c").lost_scans == 0

@@ -1,0 +1,152 @@
+"""Copies vanish, rot or go silent. What can be mended is, and the rest is reported."""
+
+import shutil
+
+from tests.system.commands import refusal, succeeds
+from tests.system.farm import problem_code, scan_path
+from tests.system.scans import random_scan
+from tests.system.test_reruns import as_if_sent, rerun
+from tests.system.test_retention import archived, blobs_on
+from tests.waiting import eventually
+
+
+def settled(farm, *scans):
+    for scan in scans:
+        farm.run(scan)
+    eventually(lambda: farm.cluster()["audits_pending"] == 0)
+
+
+def copies_of(farm, scan, prefix):
+    folder = farm.get(f"{scan_path(scan.name)}/recipe").json()["id"]
+    return [blob for blob in blobs_on(farm) if blob.parent.name == folder and blob.name.startswith(prefix)]
+
+
+def flip(file):
+    content = bytearray(file.read_bytes())
+    content[len(content) // 2] ^= 4
+    file.write_bytes(content)
+
+
+def restart(farm, *names):
+    for name in names:
+        farm.kill(name)
+        farm.restart(name)
+
+
+def ready(farm):
+    return "ready", "--config", farm.file.with_name("config.toml")
+
+
+def test_a_lost_frame_shows_everywhere_even_after_restarts_until_it_is_put_back(start_farm):
+    farm = start_farm()
+    settled(farm, scan := random_scan(), other := random_scan())
+    gone, rotten = copies_of(farm, scan, "projections.3.")
+    content = gone.read_bytes()
+    gone.unlink()
+    flip(rotten)
+    lost = eventually(lambda: farm.status(scan)["lost"])
+    assert (lost["frames"], lost["slices"], lost["some"]) == (1, 0, ["projections/3"])
+
+    restart(farm, "coordinator-0", rotten.parents[2].name)
+    listed = {status["name"]: status for status in farm.get("/v1/scans").json()["scans"]}
+    assert (listed[scan.name]["lost"], listed[other.name]["lost"]) == (lost, None)
+    assert f"LOST in {scan.name}" in refusal(*ready(farm))
+    assert "LOST" in farm.status(scan)["warnings"][0]
+    assert (farm.cluster()["lost_scans"], farm.cluster()["some_lost"]) == (1, [scan.name])
+    assert "slicefarm_lost_scans 1.0" in farm.get("/metrics").text
+    assert problem_code(rerun(farm, scan, center=7), 409) == "frames_missing"
+
+    gone.write_bytes(content)
+    eventually(lambda: not farm.status(scan)["lost"])
+    succeeds(*ready(farm))
+    assert [copy.read_bytes() for copy in copies_of(farm, scan, "projections.3.")] == [content] * 2
+
+    for copy in copies_of(farm, other, "flats.0."):
+        copy.unlink()
+    eventually(lambda: farm.cluster()["some_lost"] == [other.name])
+    farm.ask("DELETE", scan_path(other.name))
+    assert farm.cluster()["lost_scans"] == 0
+
+
+def test_lost_slices_of_a_scan_and_of_its_rerun_come_back_with_the_same_digests(start_farm):
+    farm = start_farm(placement="nodes")
+    settled(farm, scan := random_scan(rows=20))
+    rerun(farm, scan, center=7, row_range=[3, 14])
+    farm.check(again := as_if_sent(scan, rows=slice(3, 14), center=7))
+    settled(farm)
+    published = [farm.publications(each) for each in (scan, again)]
+    for copy in copies_of(farm, scan, ("slices.2.", "slices.17.")) + copies_of(farm, again, "slices."):
+        copy.unlink()
+    farm.check(scan)
+    farm.check(again)
+    succeeds(*ready(farm))
+    assert [farm.publications(each) for each in (scan, again)] == published
+    assert (len(copies_of(farm, scan, "slices.")), len(copies_of(farm, again, "slices."))) == (40, 22)
+    assert farm.cluster()["counters"]["mismatched_results"] == 0
+
+    farm.ask("DELETE", scan_path(scan.name))
+    for copy in copies_of(farm, again, "slices.0."):
+        copy.unlink()
+    assert "was deleted" in eventually(lambda: farm.status(again)["lost"])["note"]
+
+
+def test_silent_stores_make_data_unreachable_and_old_scans_are_copied_only_after_the_grace(start_farm):
+    farm = start_farm(stores=4)
+    settled(farm, old := random_scan(angles=40))
+    farm.open(running := random_scan(angles=40))
+    farm.send(running, running.slots[:-1])
+    before = copies_of(farm, old, "")
+    first, second = (copy.parents[2].name for copy in copies_of(farm, old, "projections.0."))
+
+    def copies_elsewhere(scan):
+        return sum(copy.parents[2].name != first for copy in copies_of(farm, scan, ""))
+
+    farm.kill(first)
+    eventually(lambda: copies_elsewhere(running) == 2 * (len(running.slots) - 1))
+    farm.kill(second)
+    assert "projections/0" in eventually(lambda: farm.status(old)["unreachable"])["some"]
+    assert old.name in farm.cluster()["some_unreachable"] and farm.cluster()["lost_scans"] == 0
+    assert old.name in refusal(*ready(farm), "--patience-s", 0)
+    farm.restart(second)
+    eventually(lambda: farm.cluster()["unreachable_scans"] == 0)
+    assert set(copies_of(farm, old, "")) == set(before) and farm.cluster()["repairs_pending"] > 0
+
+    config = farm.file.with_name("config.toml")
+    config.write_text(f"repair_after_s = 4\n{config.read_text()}")
+    restart(farm, "coordinator-0")
+    eventually(lambda: copies_elsewhere(old) == len(before) and farm.cluster()["repairs_pending"] == 0)
+
+
+def test_the_archive_mends_itself_and_reports_what_it_cannot_mend(start_farm, tmp_path):
+    farm = start_farm(archive_dir=(archive := tmp_path / "archive"))
+    farm.run(scan := random_scan())
+    archived(farm, scan)
+
+    def contents():
+        return {file: file.read_bytes() for file in archive.glob("**/*.*") if file.is_file()}
+
+    whole = contents()
+    shutil.rmtree(archive / "second-copies")  # As release 0.4.0 left it.
+    restart(farm, "coordinator-0")
+    eventually(lambda: contents() == whole)
+
+    flip(next(archive.glob("*/projections.1.*")))
+    next(archive.glob("*/projections.2.*")).unlink()
+    next(archive.glob("*/scan.json")).write_text("{")
+    next(archive.glob("second-copies/*/flats.0.*")).write_bytes(b"")
+    for copy in list(archive.glob("**/slices.4.*")):
+        copy.unlink()
+    assert farm.get(f"{scan_path(scan.name)}/projections/1").content == scan.frames["projections"][1].tobytes()
+    farm.check(scan)
+    eventually(lambda: contents() == whole and not blobs_on(farm) and not farm.status(scan)["lost"])
+
+    archive.rename(tmp_path / "away")
+    archive.mkdir()
+    farm.http.get(f"{farm.endpoints[0]}{scan_path(scan.name)}/slices/0")
+    assert "mounted" in eventually(lambda: farm.status(scan)["unreachable"])["note"]
+    assert not farm.status(scan)["lost"] and not any(archive.iterdir())
+    for copy in list(tmp_path.glob("away/**/darks.1.*")):
+        flip(copy)
+    (tmp_path / "away").rename(archive)
+    assert eventually(lambda: farm.status(scan)["lost"])["some"] == ["darks/1"]
+    assert not farm.status(scan)["unreachable"]

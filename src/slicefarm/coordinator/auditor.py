@@ -6,7 +6,9 @@ A later leader's listings come after that proof, and they void this round's tick
 
 import asyncio
 import logging
+import math
 import time
+from collections.abc import Container
 
 from msgspec.structs import replace
 
@@ -15,6 +17,7 @@ from slicefarm.blobs.manifests import MANIFEST_MISSING
 from slicefarm.blobs.protocol import CopyRequest, DropRequest, Listing, summary_of
 from slicefarm.coordinator.archiver import Archiver
 from slicefarm.coordinator.canvass import Canvass
+from slicefarm.coordinator.core.fleet import STORE_LOST_S
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.upkeep.audits import Outcome
 from slicefarm.coordinator.core.upkeep.repair import Copy, Repairs, layout_of, plan_repairs
@@ -33,6 +36,7 @@ _RETRY_S = 1.0
 _IDLE_S = 0.1
 _SCANS_AT_ONCE = 4
 _AVOID_TARGET_S = 5.0
+_FORGIVE_S = 15.0
 _COPIES_A_ROUND = 512
 
 
@@ -45,6 +49,7 @@ class Auditor:
         self._archiving = asyncio.Semaphore(_SCANS_AT_ONCE // 2)
         """An archive that hangs must leave turns for repairs."""
         self._failed_targets: dict[str, float] = {}
+        self._failing_since: dict[str, float] = {}
 
     async def keep_auditing(self) -> None:
         while not self._farm.admitting:  # Stores are still reporting in.
@@ -149,7 +154,7 @@ class Auditor:
         # Old scans leave the room that running ones were promised.
         needed_bytes = blob_bytes + (0 if running else self._promised_bytes() / max(1, len(listings)))
         targets = [store for store in listings if self._has_room(store, needed_bytes)]
-        awaited = set() if running else fleet.excused_stores()
+        awaited = set() if running else self._awaited(listings)
         repairs = await asyncio.to_thread(
             plan_repairs, records, listings, nodes, targets, began.ended, set(fleet.draining), awaited
         )
@@ -183,6 +188,15 @@ class Auditor:
         unfinished = repairs.copies or repairs.short or recomputing or not (all_listed and all_dropped)
         at_risk = repairs.at_risk or recomputing or not all_listed
         return Outcome(0 if copied else _RETRY_S if unfinished else None, at_risk)
+
+    def _awaited(self, listed: Container[str]) -> set[str]:
+        """A store that has just stopped still counts as up. One that keeps reporting but cannot list gets no grace."""
+        fleet, since = self._farm.fleet, self._failing_since
+        failing = [name for name in fleet.stores if name not in listed and fleet.is_up(name)]
+        for name in failing:
+            if fleet.now_s - since.get(name, -math.inf) > _FORGIVE_S:
+                since[name] = fleet.now_s
+        return fleet.excused_stores() | {name for name in failing if fleet.now_s - since[name] < STORE_LOST_S}
 
     def _note_layout(self, scan: Scan, began: Header, repairs: Repairs, listings: dict[str, Listing]) -> None:
         """The old layout stays for as long as the records name the same holders, so a store's return costs nothing."""

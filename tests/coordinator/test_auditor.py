@@ -14,6 +14,9 @@ class SettledTerm:
     def __init__(self, farm):
         self.farm, self.history = farm, History(farm.catalog, MemoryLedger())
 
+    async def entry(self, name):
+        return self.farm.catalog.entry(name)
+
     async def scan(self, name):
         return self.farm.catalog.in_memory(self.farm.catalog.header(name).id)
 

@@ -68,6 +68,19 @@ def test_a_lost_frame_shows_everywhere_even_after_restarts_until_it_is_put_back(
     assert farm.cluster()["lost_scans"] == 0
 
 
+def test_a_scan_whose_every_file_is_gone_is_reported_by_a_leader_that_never_saw_it(start_farm):
+    farm = start_farm()
+    settled(farm, scan := random_scan())
+    farm.kill("coordinator-0")
+    for blob in blobs_on(farm):
+        blob.unlink()
+    farm.restart("coordinator-0")
+    lost = eventually(lambda: farm.status(scan)["lost"])
+    assert (lost["frames"], lost["slices"]) == (len(scan.slots), scan.rows)
+    farm.ask("DELETE", scan_path(scan.name))
+    succeeds(*ready(farm))
+
+
 def test_lost_slices_of_a_scan_and_of_its_rerun_come_back_with_the_same_digests(start_farm):
     farm = start_farm(placement="nodes")
     settled(farm, scan := random_scan(rows=20))
@@ -125,6 +138,7 @@ def test_the_archive_mends_itself_and_reports_what_it_cannot_mend(start_farm, tm
     def contents():
         return {file: file.read_bytes() for file in archive.glob("**/*.*") if file.is_file()}
 
+    eventually(lambda: len(list(archive.glob("**/manifest.*"))) == 2 and farm.cluster()["audits_pending"] == 0)
     whole = contents()
     shutil.rmtree(archive / "second-copies")  # As release 0.4.0 left it.
     restart(farm, "coordinator-0")

@@ -77,6 +77,7 @@ class Archiver:
                 )
             except Problem as problem:
                 failure = problem
+                inherited.difference_update(slots)  # The file system may have been replaced by an empty one.
 
         before = len(checked)
         await asyncio.gather(*map(copy, plan_batches(left, stores, scan.blob_bytes, random.Random())))

@@ -87,14 +87,14 @@ class Auditor:
     async def _load(self, name: str) -> Scan | None:
         """None if no running store has its manifest. Then all its copies stay."""
         entry = await self._term.entry(name)
+        unasked = {name for name, store in self._farm.fleet.stores.items() if store.lost}
         try:
             return await self._term.scan(name)
         except Problem as problem:
             if problem.code != MANIFEST_MISSING or not entry or not (manifest := entry.header.manifest):
                 raise
-            stores = self._farm.fleet.stores
-            silent = any(holder in stores and stores[holder].lost for holder in manifest.holders)
-            self._farm.losses.unreadable(name, not silent, MANIFEST_SLOT, "Its manifest lists all the rest.")
+            for_good = unasked.isdisjoint(manifest.holders)
+            self._farm.losses.unreadable(name, for_good, MANIFEST_SLOT, "Its manifest lists all the rest.")
             self._term.act()
             return None
 

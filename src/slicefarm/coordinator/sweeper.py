@@ -15,6 +15,7 @@ from slicefarm.coordinator.canvass import Canvass
 from slicefarm.coordinator.core.fleet import STORE_LOST_S
 from slicefarm.coordinator.core.upkeep.repair import layout_of
 from slicefarm.coordinator.term import Term
+from slicefarm.model.errors import Problem
 from slicefarm.model.records import ENDED_PREFIX, Header
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.loops import run_together

@@ -49,7 +49,7 @@ async def put_rerun(term: Term, request: web.Request) -> web.Response:
 async def get_scan(term: Term, request: web.Request) -> web.Response:
     entry = await term.entry(requested_scan(request))
     status = term.farm.stored_status(entry.header) if entry and entry.header.ended else None
-    if status and status.saved_frames == status.frames:
+    if status and (status.saved_frames == status.frames or status.lost or status.unreachable):
         return json_response(status)  # That is the whole of it, so no store is needed.
     scan = await scan_of(term, request)
     await term.until(scan.id, lambda: scan.header.ended, wait_s(request))

@@ -234,7 +234,9 @@ class Farm:
 
     def stored_status(self, header: Header) -> ScanStatus | None:
         """Without its missing frames. None if the scan itself must be asked."""
-        return self.losses.shown_in(header.summary) if header.summary and not self.catalog.in_memory(header.id) else None
+        return (
+            self.losses.shown_in(header.summary) if header.summary and not self.catalog.in_memory(header.id) else None
+        )
 
     def cluster_status(self, leader: str) -> ClusterStatus:
         names = {scan_id: scan.name for scan_id, scan in self.catalog.leasable.items()}

@@ -45,7 +45,9 @@ class Restoring:
         if (stand_in := self._stand_ins.get(scan.id)) and stand_in.failures.verdict:
             self._verdicts[scan.id] = stand_in.failures.verdict
         if not source:
-            hindrance = "The slices cannot be recomputed, since the scan with their frames was deleted or is out of reach."
+            hindrance = (
+                "The slices cannot be recomputed, since the scan with their frames was deleted or is out of reach."
+            )
         elif len(rows) < len(lost) or (source is not scan and self._losses.lacks_frames(source.name)):
             hindrance = "The slices cannot be recomputed without all the frames."
         elif verdict := self._verdicts.get(scan.id):

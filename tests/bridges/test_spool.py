@@ -73,3 +73,11 @@ async def test_frames_that_waited_for_a_warning_in_a_spool_of_0_4_0_are_set_asid
         reopened.sort_out_strays()
         assert reopened.state.assembly.scans[0].unsaved() == []
         assert [aside.serial for aside in reopened.state.assembly.aside] == [serial]
+
+
+async def test_a_held_frame_that_cannot_be_read_is_reported_with_its_cause(tmp_path, caplog):
+    with spool.open_spool(tmp_path, 10 * len(FRAME.data)) as opened:
+        serial = await on_disk(opened)
+        (tmp_path / "frames" / str(serial)).unlink()
+        assert await opened.holding.get(serial) is None
+    assert "No such file" in caplog.text

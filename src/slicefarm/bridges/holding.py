@@ -1,7 +1,6 @@
 """Keeping pixels until they are acknowledged: in memory at first, and in files when they wait or crowd it."""
 
 import asyncio
-import contextlib
 import logging
 import math
 import shutil
@@ -67,9 +66,11 @@ class Holding:
         """None if its file is gone or damaged."""
         if pixels := self._in_memory.get(serial):
             return pixels
-        with contextlib.suppress(OSError, DamagedError, msgspec.DecodeError):
+        try:
             return await asyncio.to_thread(read_file, self._file(serial), Packed)
-        return None
+        except (OSError, DamagedError, msgspec.DecodeError) as error:
+            log.error("Cannot read the held frame %s: %s", self._file(serial), error)
+            return None
 
     def release(self, serial: int) -> None:
         if serial in self._in_memory:

@@ -58,7 +58,7 @@ def _own_recipe(path: Path) -> Recipe | None:
 
 def _describes(recipe: Recipe, out: Path) -> bool:
     """A recipe may have outlived its slices."""
-    with contextlib.suppress(OSError, ValueError):
+    with contextlib.suppress(FileNotFoundError, ValueError):
         slices, side = np.lib.format.open_memmap(out, "r"), recipe.settings.columns
         return bool(slices.shape == (recipe.settings.rows, side, side) and slices.dtype == "<f4")
     return False

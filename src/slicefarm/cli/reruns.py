@@ -1,7 +1,6 @@
 """Commands that reconstruct a saved scan again."""
 
 import asyncio
-import contextlib
 import secrets
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -96,9 +95,12 @@ def sweep(
                 await pictures.save_scan(client, done.name, counter(bars, "Pictures"))
         finally:
             if not keep_as:
-                with contextlib.suppress(Problem, TimeoutError):  # It may never have been accepted.
+                try:
                     async with asyncio.timeout(_TIDYING_S):
                         await client.delete(name)
+                except (Problem, TimeoutError) as error:
+                    if not isinstance(error, Problem) or error.status >= 500:  # Or else it was never accepted.
+                        warn([f"{name} may be left on the cluster. Remove it with `slicefarm delete`."])
         warn(done.warnings)
         return (
             f"{folder} holds row {planned.row} at {len(planned.centers)} centres, from {planned.centers[0]:g} to "

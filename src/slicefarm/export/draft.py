@@ -8,6 +8,7 @@ Nothing here replaces or removes anything outside that folder, and the folder is
 """
 
 import contextlib
+import errno
 import fcntl
 import os
 import shutil
@@ -167,6 +168,8 @@ def _finished(out: Path, request: Request, kind: type[Volume]) -> Record | None:
     try:
         record = kind.read_record(out)
     except (OSError, LookupError, TypeError, msgspec.DecodeError) as error:
+        if isinstance(error, OSError) and error.errno in (errno.EACCES, errno.EIO, errno.ESTALE):
+            raise  # It may well be a whole export.
         raise in_the_way(out, "holds something other than a whole export") from error
     if record.request != request:
         raise in_the_way(out, f"is an export {record.request.unlike(request)}")

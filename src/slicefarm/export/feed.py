@@ -87,7 +87,7 @@ class Feed:
         async with self._slabs:
             if self._large and (self._complete or len(rows) == 1):  # A stream for each slice would not be gentle.
                 links = await all_of(self._client.slice_link(self._scan, row) for row in rows)
-                with contextlib.suppress(BrokenDownloadError):
+                with contextlib.suppress(BrokenDownloadError):  # The client tries every copy, and raises the cause.
                     return await self._downloads.in_thread(self._stream, rows, links, work)
             async with self._room:
                 images = await all_of(map(self._read_whole, rows))

@@ -114,7 +114,7 @@ class _Copier:
     async def copy(self, kind: FrameKind, index: int, offset: int) -> None:
         if self.whole.frame_bytes >= _THREADED_BYTES:
             link = await self.client.frame_link(self.owner, kind, index)
-            with contextlib.suppress(BrokenDownloadError):
+            with contextlib.suppress(BrokenDownloadError):  # The client tries every copy, and raises the cause.
                 return await self.downloads.in_thread(self._download, link, offset)
         frame = await self.client.frame(self.owner, kind, index, self.whole)
         return await self.downloads.in_thread(self._write, frame, offset)

@@ -11,7 +11,7 @@ from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION
 from slicefarm.local.folder import Folder
 from slicefarm.model.config import ClusterConfig, load_config
 from slicefarm.model.errors import Problem, invalid
-from slicefarm.model.paths import is_dir
+from slicefarm.model.paths import exists, is_dir
 from slicefarm.model.records import MANIFEST_SLOT, Header, blob_name
 
 
@@ -53,14 +53,12 @@ def _has_arrived(header: Header, old: Path, new: Path) -> bool:
         return all(
             (new / blob).stat().st_size >= _size_bytes(old / blob) for blob in [*described.blobs.values(), *manifest]
         )
-    except (OSError, msgspec.DecodeError):
+    except (FileNotFoundError, NotADirectoryError, msgspec.DecodeError):
         return False
 
 
 def _size_bytes(file: Path) -> int:
-    with contextlib.suppress(OSError):
-        return file.stat().st_size
-    return 0
+    return file.stat().st_size if exists(file) else 0
 
 
 def _remembered(directory: Path, previous: ClusterConfig | None) -> Path | None:

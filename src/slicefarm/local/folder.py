@@ -108,10 +108,13 @@ def write_private(path: Path, content: bytes) -> None:
 
 
 def _remove_own_cluster_file(folder: Folder) -> None:
-    with contextlib.suppress(OSError, ValueError, RecursionError, msgspec.DecodeError, Problem):
+    try:
         described = msgspec.json.decode(folder.cluster_file.read_bytes(), type=_Description)
-        if described.token == Credentials(load_config(folder.config_file).secret).operator_token:
-            folder.cluster_file.unlink()
+        token = Credentials(load_config(folder.config_file).secret).operator_token
+    except (FileNotFoundError, IsADirectoryError, ValueError, RecursionError, msgspec.DecodeError, Problem):
+        return  # It is not this cluster's.
+    if described.token == token:
+        folder.cluster_file.unlink(missing_ok=True)
 
 
 def _stray_nodes(folder: Folder) -> list[str]:

@@ -29,7 +29,9 @@ class Flow(Sender):
     def waiting_bytes(self) -> int:
         return int.from_bytes(fcntl.ioctl(self.source, termios.FIONREAD, bytes(4)), sys.byteorder)
 
-    def close(self) -> None:
+    def close(self, cause: OSError | None = None) -> None:
+        if cause and not isinstance(cause, ConnectionError):  # Either end may hang up at any time.
+            print(f"Dropping a connection: {cause}", file=sys.stderr)
         with self.source, self.sink, contextlib.suppress(OSError):
             self.sink.shutdown(socket.SHUT_WR)
 
@@ -76,9 +78,9 @@ class Lane:
             with contextlib.suppress(BlockingIOError):
                 taken = os.splice(flow.source.fileno(), self._pipe_in, size)
                 sent = os.splice(self._pipe_out, flow.sink.fileno(), taken)
-        except OSError:
+        except OSError as error:
             self._empty_pipe(taken)
-            flow.close()
+            flow.close(error)
         else:
             flow.unsent = self._empty_pipe(taken - sent)
             self.carry(flow)
@@ -91,7 +93,7 @@ class Lane:
         try:
             with contextlib.suppress(BlockingIOError):
                 flow.unsent = flow.unsent[flow.sink.send(flow.unsent) :]
-        except OSError:
-            flow.close()
+        except OSError as error:
+            flow.close(error)
         else:
             self.carry(flow)

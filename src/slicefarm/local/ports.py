@@ -1,6 +1,7 @@
 """Loopback ports that stay a cluster's own, even while the node on one is down."""
 
 import contextlib
+import errno
 import random
 import socket
 
@@ -27,7 +28,9 @@ class Ports(contextlib.ExitStack):
             try:
                 lock.bind((HOST, port))
                 placeholder.bind((HOST, port))
-            except OSError:
+            except OSError as error:
+                if error.errno not in (errno.EADDRINUSE, errno.EACCES):
+                    raise
                 return False
             self.enter_context(attempt.pop_all())
         return True

@@ -1,8 +1,11 @@
 """Waiting until a new cluster takes scans on all its nodes, or a running one can spare a node again."""
 
 import contextlib
+import functools
 import http.client
+import logging
 import socket
+import ssl
 import time
 
 import msgspec
@@ -15,6 +18,8 @@ from slicefarm.model.config import ClusterConfig, Node
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.tls import trusting
+
+log = logging.getLogger(__name__)
 
 _PATIENCE_S = 60
 _PATIENCE_S_PER_PROCESS = 1
@@ -101,9 +106,21 @@ def _ask(node: Node, access: Access, method: str, path: str) -> bytes | None:
         if access.authority and node.uses_tls
         else http.client.HTTPConnection(node.host, node.port, timeout=2)
     )
-    with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
-        connection.request(method, path, headers={"Authorization": f"Bearer {access.token}"})
-        with connection.getresponse() as response:
-            if response.status == 200:
-                return response.read()
+    try:
+        with contextlib.closing(connection):
+            connection.request(method, path, headers={"Authorization": f"Bearer {access.token}"})
+            with connection.getresponse() as response:
+                if response.status == 200:
+                    return response.read()
+                if response.status in (401, 403):
+                    _warn_once(f"{node.name} refuses this configuration's credentials. Is its secret the same?")
+    except (ConnectionError, TimeoutError, ssl.SSLEOFError, http.client.HTTPException):
+        pass  # It is down or still starting, which the caller reports.
+    except OSError as error:
+        _warn_once(f"Cannot ask {node.name}: {error}")
     return None
+
+
+@functools.cache
+def _warn_once(text: str) -> None:
+    log.warning("%s", text)

@@ -25,7 +25,8 @@ Greedy groups get 512, 171, 57 and 19 MiB in turn, so the threshold alone runs o
 last quarter, which admits one request of each further group: 32 more with frames of 8 MiB. Such a group is slow, but it
 is served. The price is that a group alone gets 512 MiB and not 750 MB.
 
-In the same two trials, 0 of 45 requests now fail.
+In the same two trials, 0 of 45 requests now fail. With three groups holding 180 slow senders each at every store, a fourth
+streamed 630 frames of 1 MiB at 100 a second. Its acknowledgements took 69 ms at the 99th percentile, and 67 ms alone.
 
 ## A hung disk
 

@@ -2,6 +2,8 @@
 
 import shutil
 
+import numpy as np
+
 from tests.system.commands import refusal, succeeds
 from tests.system.farm import problem_code, scan_path
 from tests.system.scans import random_scan
@@ -55,6 +57,9 @@ def test_a_lost_frame_shows_everywhere_even_after_restarts_until_it_is_put_back(
     assert (farm.cluster()["lost_scans"], farm.cluster()["some_lost"]) == (1, [scan.name])
     assert "slicefarm_lost_scans 1.0" in farm.get("/metrics").text
     assert problem_code(rerun(farm, scan, center=7), 409) == "frames_missing"
+    assert rerun(farm, scan, incomplete=True).json()["incomplete"]
+    fewer = scan.frames | {"projections": np.delete(scan.frames["projections"], 3, axis=0)}
+    farm.check(as_if_sent(scan, frames=fewer, angles_deg=np.delete(scan.settings["angles_deg"], 3).tolist()))
 
     gone.write_bytes(content)
     eventually(lambda: not farm.status(scan)["lost"])

@@ -89,6 +89,9 @@ def test_released_scans_keep_their_answers_leave_the_ledger_and_can_be_finished_
         scans = {name: filled_in(farm, name, told["settings"]) for name, told in sent.items()}
         if "g/archived" in scans:
             farm.check(as_if_sent(scans["g/archived"], "unfinished", center=5))
+            (first,) = folder.glob("archive/*/projections.1.*")
+            eventually(lambda: list(folder.glob("archive/second-copies/*/projections.1.*")))
+            first.write_bytes(b"rot")  # The release wrote only this copy. It is read again below.
         eventually(lambda: farm.cluster()["audits_pending"] == 0)
     assert len(scans_with_values_in_the_ledger(folder)) == len(["g/stalled", "g/acquiring"])
 

@@ -1,7 +1,7 @@
 """Requests to stores, which are named as in the configuration."""
 
 import asyncio
-import contextlib
+import logging
 import random
 import time
 from typing import TypeVar
@@ -23,10 +23,11 @@ from slicefarm.blobs.protocol import (
     SummaryRequest,
 )
 from slicefarm.model.config import ClusterConfig, Placement
-from slicefarm.model.errors import Problem
 from slicefarm.net.calls import KEEP_IDLE_S, call, exchange
+from slicefarm.net.complaints import Complaints
 
 T = TypeVar("T")
+log = logging.getLogger(__name__)
 
 _TIMEOUT_S = 5.0
 _ARCHIVE_TIMEOUT_S = 30.0
@@ -53,10 +54,11 @@ class Stores:
     async def keep_connected(self, zone: Placement) -> None:
         """Or every node would shake hands with every store just as a scan begins, and hold up its first frames."""
         greet_at = {name: 0.0 for name in self.in_zone(zone) if self.nodes[name].uses_tls}
+        complaints = Complaints(log)
         while True:
             due = [name for name, at in greet_at.items() if at < time.monotonic() and not self.is_down(name)]
             for name in random.sample(due, len(due)):
-                with contextlib.suppress(Problem):
+                with complaints.noting(f"Cannot connect to {name} ahead of a scan"):
                     await self._call(name, "/greetings", None, type(None))
                     greet_at[name] = time.monotonic() + _GREET_EVERY_S
             await asyncio.sleep(_GREET_AGAIN_S)

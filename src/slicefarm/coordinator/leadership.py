@@ -6,7 +6,6 @@ standby takes over when the beat has stood still for a while. Time decides when 
 """
 
 import asyncio
-import contextlib
 import logging
 import math
 import secrets
@@ -19,6 +18,7 @@ from slicefarm.coordinator.core.catalog import Write
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import LEADER_KEY
+from slicefarm.net.complaints import Complaints
 from slicefarm.net.loops import Bell
 
 log = logging.getLogger(__name__)
@@ -96,7 +96,7 @@ class Standby:
         self._ledger, self._name, self._preparation = ledger, name, preparation
         self.leader: str | None = None
         """The other coordinator that was last seen leading."""
-        self.leader_changed = Bell()
+        self.leader_changed, self._complaints = Bell(), Complaints(log)
 
     async def win(self, hold_back_s: float = 0) -> Fence:
         """Watches the beat, and returns once this coordinator has taken over."""
@@ -105,7 +105,7 @@ class Standby:
         answered_at = due = time.monotonic()
         earliest = answered_at + hold_back_s
         while True:
-            with contextlib.suppress(Problem):
+            with self._complaints.noting("Cannot watch the leader in the ledger"):
                 asked_at = time.monotonic()
                 value = (await self._ledger.transact(read=[LEADER_KEY])).values.get(LEADER_KEY)
                 previous_at, answered_at = answered_at, time.monotonic()

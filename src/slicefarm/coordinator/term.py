@@ -1,7 +1,6 @@
 """The shell around the state machine, for as long as this coordinator leads: its clock, its writes and its waiters."""
 
 import asyncio
-import contextlib
 import logging
 import random
 import time
@@ -22,6 +21,7 @@ from slicefarm.coordinator.waiters import Waiters
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.records import STALLED_PREFIX, ScanKeys
+from slicefarm.net.complaints import Complaints
 from slicefarm.net.loops import wait_until_set
 
 log = logging.getLogger(__name__)
@@ -50,6 +50,7 @@ class Term:
         self.farm, self.fence, self._ledger, self._loaded_at = farm, fence, ledger, loaded_at
         self.packer, self.history = Packer(), History(farm.catalog, ledger)
         self._manifests = ManifestReader(stores)
+        self._complaints = Complaints(log)
         self._over = False
         self._write_due = asyncio.Event()
         self._next_write = asyncio.Event()
@@ -196,7 +197,7 @@ class Term:
         while True:
             await asyncio.sleep(_LOOK_FOR_FEW_S)
             for scan in self.farm.catalog.active():
-                with contextlib.suppress(Problem):
+                with self._complaints.noting("Cannot look for a scan's frames"):
                     await self.look_for_frames(scan, 0 if len(scan.unsaved) <= _FEW_FRAMES else STATUS_LAG_S)
 
     async def keep_waking_stalled_scans(self) -> None:
@@ -209,14 +210,15 @@ class Term:
                 for name, header in (await self.history.named(scan_ids)).items():
                     if header.phase == "stalled":
                         await self.look_for_frames(await self.scan(name))
-            except Problem:
+            except Problem as problem:
+                self._complaints.add("Cannot wake stalled scans yet", problem)
                 to_load.update(scan_ids)
 
     async def keep_looking_at_stalled_scans(self) -> None:
         """For frames that no store told us of. The first round is quick, since the last leader may have been told."""
         pause_s = 0.0
         while True:
-            with contextlib.suppress(Problem):
+            with self._complaints.noting("Cannot look at the stalled scans"):
                 if self.farm.catalog.indexes.count("stalled"):
                     async for _, header in self.history.indexed(STALLED_PREFIX):
                         saved = await self._ledger.read_prefix(ScanKeys(header.id).records)

@@ -37,6 +37,7 @@ from slicefarm.model.messages import (
 )
 from slicefarm.model.scan import slot
 from slicefarm.net.calls import node_session
+from slicefarm.net.complaints import Complaints
 from slicefarm.net.leader import LeaderLine
 from slicefarm.net.loops import Bell, run_together
 from slicefarm.worker.checking import Checker
@@ -97,6 +98,7 @@ class _Worker:
         self._checker = Checker(stack.enter_context(ThreadPoolExecutor(1)))
         self._returning: list[tuple[Job[Pixels], list[int]]] = []
         self._results: list[Result] = []
+        self._complaints = Complaints(log)
         self._failures: list[Failure] = []
 
     async def run(self) -> None:
@@ -188,7 +190,7 @@ class _Worker:
             try:
                 records = await self._returner.store_slices(scan.id, slices, awaited=not scan.awaited.isdisjoint(rows))
             except Problem as problem:
-                log.warning("Cannot return slice %d yet. %s", rows[0], problem)
+                self._complaints.add("Cannot return slices yet", problem)
                 await asyncio.sleep(_RETRY_S)
             else:
                 break
@@ -212,7 +214,7 @@ class _Worker:
         began, scan_id = time.monotonic(), job.task.scan_id
         packed = await asyncio.to_thread(lambda: pack(slot("previews", row), reduced(image, size)))
         rest_s = _PREVIEW_REST_FACTOR * (time.monotonic() - began)
-        with contextlib.suppress(Problem):
+        with self._complaints.noting("Cannot store a preview"):
             store = await self._returner.store_preview(scan_id, packed)
             preview = Preview(scan_id, row, projections, packed.digest, store, size)
             await self._leader.call("/previews", preview, type(None))

@@ -86,8 +86,7 @@ class Farm:
 
     def rerun_requested(self, name: str, source: Scan, asked: Rerun, new_id: str, unix_s: float = 0) -> None:
         """For a name that is not taken. The shell has looked for the source's unseen frames."""
-        self.losses.require_frames(source.name)
-        settings, origin = plan_rerun(source, asked)
+        settings, origin = plan_rerun(source, asked, self.losses.to_do_without(source.name, asked.incomplete))
         header = Header(new_id, "active", 0, self._engine, accepted_at=unix_s, rerun_of=source.name)
         scan = Scan(name, header, settings, {}, origin)
         scan.borrow_frames(source)

@@ -1,5 +1,7 @@
 """What a request to reconstruct a scan again amounts to: a scan of its own, whose frames are the original's."""
 
+from collections.abc import Collection
+
 from msgspec.structs import asdict, replace
 
 from slicefarm.coordinator.core.scan import Scan
@@ -8,10 +10,11 @@ from slicefarm.model.recipe import MAX_SWEEP_CENTERS, Origin, Rerun, without_cen
 from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings
 
 
-def plan_rerun(source: Scan, asked: Rerun) -> tuple[ScanSettings, Origin]:
+def plan_rerun(source: Scan, asked: Rerun, lost: Collection[str] = ()) -> tuple[ScanSettings, Origin]:
+    """`lost` are frames that were saved, and have no copy left."""
     if source.origin:
         raise invalid(f"{source.name!r} is a re-run and has no frames. Re-run {source.origin.scan!r} instead.")
-    settings, missing = source.settings.selecting(asdict(asked)), source.missing_frames()
+    settings, missing = source.settings.selecting(asdict(asked)), source.missing_frames(lost)
     if missing:
         _require_lost_for_good(source, asked)
         settings = _without(settings, missing)
@@ -43,7 +46,7 @@ def _require_lost_for_good(source: Scan, asked: Rerun) -> None:
 def _without(settings: ScanSettings, missing: dict[FrameKind, list[int]]) -> ScanSettings:
     for kind, indexes in missing.items():
         if kind != "darks" and len(indexes) == settings.count(kind):
-            raise Problem(409, "frames_missing", f"None of the scan's {kind} was saved, so nothing can be made of it.")
+            raise Problem(409, "frames_missing", f"None of the scan's {kind} is there, so nothing can be made of it.")
     lack = ", ".join(f"{len(indexes)} of {settings.count(kind)} {kind}" for kind, indexes in missing.items())
     fewer = replace(settings.without(missing), lost_frames=settings.lost_frames + sum(map(len, missing.values())))
     return _noting(fewer, f"INCOMPLETE: this was made without {lack}.")

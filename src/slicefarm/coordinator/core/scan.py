@@ -1,6 +1,6 @@
 """What the coordinator knows of one scan: its records, and what follows from them."""
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -180,9 +180,10 @@ class Scan:
         assert phase != "deleted"
         return phase if phase != "active" else "acquiring" if self.unsaved else "reconstructing"
 
-    def missing_frames(self) -> dict[FrameKind, list[int]]:
-        indexes = {kind: range(self.settings.count(kind)) for kind in FRAME_KINDS if self.unsaved}
-        missing = {kind: [i for i in indexes[kind] if slot(kind, i) in self.unsaved] for kind in indexes}
+    def missing_frames(self, lost: Collection[str] = ()) -> dict[FrameKind, list[int]]:
+        lacking = {*self.unsaved, *lost}
+        indexes = {kind: range(self.settings.count(kind)) for kind in FRAME_KINDS if lacking}
+        missing = {kind: [i for i in indexes[kind] if slot(kind, i) in lacking] for kind in indexes}
         return {kind: some for kind, some in missing.items() if some}
 
     def report(self) -> Report:

@@ -14,7 +14,7 @@ from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.notes import Notes
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.api import Absent, ClusterStatus, ScanStatus
-from slicefarm.model.errors import Problem
+from slicefarm.model.errors import Problem, unavailable
 
 _SLOTS_NAMED, _SCANS_NAMED = 10, 100
 
@@ -25,6 +25,7 @@ class Losses:
         self.lost = catalog.lost
         self.unreachable: dict[str, Absent] = {}
         """Both are by the scan's name."""
+        self._lost_slots: dict[str, Collection[str]] = {}
 
     @property
     def recomputing(self) -> int:
@@ -39,6 +40,10 @@ class Losses:
         if scan.header.phase == "deleted":
             return
         self._record(scan.name, _absent(lost, hindrance), _absent(unreachable, ""))
+        if lost:
+            self._lost_slots[scan.name] = lost
+        else:
+            self._lost_slots.pop(scan.name, None)
 
     def unreadable(self, name: str, for_good: bool, slot: str, note: str) -> None:
         """Nothing of the scan can be read: its manifest is missing, or the whole archive is. Hold its entry."""
@@ -67,16 +72,22 @@ class Losses:
     def forget(self, name: str) -> None:
         """The scan is deleted."""
         self.unreachable.pop(name, None)
+        self._lost_slots.pop(name, None)
         if name in self.lost:
             self._catalog.record_loss(name, None)
 
     def lacks_frames(self, name: str) -> bool:
         return any(absent and absent.frames for absent in (self.lost.get(name), self.unreachable.get(name)))
 
-    def require_frames(self, name: str) -> None:
-        """A re-run would wait for them for ever."""
-        if (lost := self.lost.get(name)) and lost.frames:
-            raise Problem(409, "frames_missing", f"Scan {name!r} cannot be re-run. {_loss_warning(lost)}")
+    def to_do_without(self, name: str, incomplete: bool) -> Collection[str]:
+        """The lost slots, for a re-run. One that is not `incomplete` is refused, since it would wait for ever."""
+        if not (lost := self.lost.get(name)) or not lost.frames:
+            return ()
+        if not incomplete:
+            raise Problem(409, "frames_missing", f"Scan {name!r} lacks frames. {_loss_warning(lost)}")
+        if name not in self._lost_slots:
+            raise unavailable(f"This coordinator has yet to find out which frames {name!r} lacks.")
+        return self._lost_slots[name]
 
     def counted_in(self, status: ClusterStatus) -> ClusterStatus:
         return replace(
@@ -102,9 +113,9 @@ def _absent(slots: Collection[str], note: str) -> Absent | None:
 
 
 def _loss_warning(lost: Absent) -> str:
-    about_frames = " Put the files back from a backup, or delete the scan." if lost.frames else ""
+    about_frames = " Put the files back from a backup, or ask for an incomplete re-run and then delete this scan."
     about_slices = f" {lost.note or 'The slices are being recomputed.'}" if lost.slices or lost.note else ""
-    return f"LOST: there is no sound copy of {_counted(lost)}.{about_slices}{about_frames}"
+    return f"LOST: there is no sound copy of {_counted(lost)}.{about_slices}{about_frames if lost.frames else ''}"
 
 
 def _reach_warning(absent: Absent) -> str:

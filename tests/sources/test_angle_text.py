@@ -83,6 +83,7 @@ def test_whole_numbers_beside_commas_and_counters(text, angles):
         ("0,0.5\n1,x\n2,1.5\n3,2.5\n", "Line 2 of a.txt has 'x'"),
         ("0,a.tif\n1,b.tif\n2,c.tif\n", "a counter and no angles"),
         ("frame,file,angle,note\n0,a_0.tif,,rock\n1,a_1.tif,2,rock\n2,a_2.tif,4,rock\n", "Line 2"),
+        ("0\t(3)\t7\n1\t(1)\t9\n2\t1\t8\n3\t3\t7\n4\t5\t9\n", "Line 1"),
         ("time,angle\n7.1,\n7.3,\n7.9,\n", "Line 2"),
         ("n=0 angle=0\nn=1 angle=\nn=2 angle=4\nn=3 angle=6\n", "Line 2"),
         ("0\n1\n#N/A\n3\n", "Line 3"),

@@ -87,12 +87,9 @@ def _table(lines: _Lines, comments: _Lines, name: str) -> list[_Column]:
     usual = Counter(_look(rows[k]) for k in later).most_common(1)[0][0]
     start = next(k for k in lines if _is_like(_look(rows[k]), usual))
     above = [k for k in rows if k < start]
-    # A first angle with a slip in it must not pass for a title.
-    under_header = separator != " " and len(above) > 1 and any(map(_ANGLE.search, rows[above[-2]][1:]))
-    last = lines.get(above[-1], "") if above else ""
-    if last and (any(_look(rows[above[-1]])) if under_header else len(usual) == 1 and _SLIP.fullmatch(last)):
+    while above and above[-1] in lines and _is_slip(rows[above[-1]], usual, separator):
         start = above.pop()
-    body = {k: rows[k] for k in lines if k >= start and (re.search(r"\d", lines[k]) or " " not in lines[k])}
+    body = {k: rows[k] for k in lines if k >= start and (re.search(r"(?i)\d|nan|inf\b", lines[k]) or " " not in lines[k])}
     header = _header([rows[k] for k in above], len(usual), separator)
     about, cells = " ".join(every[k] for k in above), [(k, cell) for k, row in body.items() for cell in row]
     if len(body) == 1 or (len(usual) > 1 and _reads_on(list(body.values()))) or len(header) == 1:
@@ -154,6 +151,13 @@ def _look(cells: list[str]) -> tuple[bool, ...]:
 def _is_like(look: tuple[bool, ...], usual: tuple[bool, ...]) -> bool:
     """A table's row may end in a remark."""
     return look == usual or (any(look) and all(look)) or (usual[:2] == (True, True) and look[:2] == usual[:2])
+
+
+def _is_slip(row: list[str], usual: tuple[bool, ...], separator: str) -> bool:
+    """A first angle with a slip in it must not pass for a title, since every other angle would move up by one."""
+    if len(usual) == 1 and len(row) == 1:
+        return bool(_SLIP.fullmatch(row[0]))
+    return any(look := _look(row)) and look[0] == usual[0] and (separator != " " or (usual[0] and len(usual) > 1))
 
 
 def _header(above: list[list[str]], width: int, separator: str) -> list[str]:

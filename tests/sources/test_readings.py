@@ -59,6 +59,15 @@ def test_frames_that_look_alike_from_every_side_settle_nothing(h5):
         read(h5, HALF_TURN, np.radians(HALF_TURN), frames)
 
 
+@pytest.mark.parametrize("step", [1, 1.5, 1.8])
+def test_a_sample_that_changes_is_not_explained_by_radians(h5, step):
+    degrees = np.arange(200) * step
+    for discs in ([(14, 9, 9)], [(20, -12, 6), (-3, 8, 12)], [(-5, 22, 15)]):
+        frames = views(degrees, discs)
+        frames[100:] = frames[100:, :, ::-1]
+        assert read(h5, degrees, degrees, frames).settings.angles_deg == tuple(degrees)
+
+
 def test_a_sample_that_is_wider_than_the_view_keeps_its_degrees(h5):
     frames = views(HALF_TURN, [(9, 5, 45), (14, 9, 6)], columns=48)
     assert read(h5, HALF_TURN, HALF_TURN, frames).settings.angles_deg == tuple(HALF_TURN)

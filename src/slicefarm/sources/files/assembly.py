@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 from msgspec.structs import asdict, replace
 
-from slicefarm.engine.check import supported_angles
+from slicefarm.engine.check import check_scan, report_of, supported_angles
 from slicefarm.model.errors import invalid
 from slicefarm.model.recipe import without_center_doubts
 from slicefarm.model.scan import (
@@ -180,10 +180,19 @@ def _flips(contents: Contents, choices: Choices) -> Flips:
 
 
 def _supported(candidates: list[Degrees], settings: ScanSettings, frames: Mapping[FrameKind, list[Frame]]) -> list[int]:
+    """Wrong angles can make any motion look like a time series, so the plain reading yields only to a faultless one."""
     some = slice(None, None, settings.angles // _JUDGED + 1)
+    lists = [tuple(degrees[some].tolist()) for degrees in candidates]
     settings = replace(settings, angles_deg=settings.angles_deg[some], center=None)
     scan = FileScan(settings, {**frames, "projections": frames["projections"][some]})
-    return supported_angles(settings, scan.read_band, [degrees[some].tolist() for degrees in candidates], scan.packed)
+    best = supported_angles(settings, scan.read_band, lists, scan.packed)
+    if len(best) == 1 and best != [0]:
+        checks = check_scan(replace(settings, angles_deg=lists[best[0]]), scan.read_band, packed=scan.packed)
+        if any(
+            finding.code in ("motion", "blended_turns") for finding in report_of(checks, settings.rows, None).findings
+        ):
+            return []
+    return best
 
 
 def _without_blanks(stored: Frames, present: list[int]) -> list[int]:

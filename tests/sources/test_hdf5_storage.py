@@ -10,8 +10,9 @@ import pytest
 
 from slicefarm.model.errors import Problem
 from slicefarm.sources.files import Choices, hdf5_frames, open_scan
+from slicefarm.sources.files.contents import Frame
 from slicefarm.sources.files.unpacked import unpacked_once
-from tests.sources.scan_files import DARKS, FLATS, PROJECTIONS, STACK, Read, dxchange, nxtomo, write_hdf5
+from tests.sources.scan_files import DARKS, FLATS, PROJECTIONS, STACK, Read, dxchange, nxtomo, tiffs, write_hdf5
 
 FILTERS = {
     "none": {},
@@ -74,6 +75,25 @@ def test_frames_without_chunks_are_lost_whatever_the_fill_value(h5, chunks):
     read = Read(h5)
     assert read.is_the_scan(kept)
     assert "2 to 3, 10 to 11" in read.notes
+
+
+@pytest.mark.parametrize("storage", [*FILTERS, "shared chunks", "tiles", "tiff lzw", "tiff packbits"])
+def test_frames_of_zeros_are_lost_however_they_are_stored(h5, tmp_path, storage, monkeypatch):
+    frames, kept = np.random.default_rng(2).poisson(900, (12, 40, 64)).astype("u2"), [1, 2, 3, 6, 7, 8, 9, 10]
+    frames[np.setdiff1d(range(12), kept)] = 0
+    if storage.startswith("tiff"):
+        tiffs(path := tmp_path / "scan", "p_{}.tif", frames, compression=storage.split()[1])
+    else:
+        chunks = {"shared chunks": (5, 8, 64), "tiles": (1, 16, 16)}.get(storage, (1, 40, 64))
+        data = {"data": frames, "chunks": chunks, **FILTERS.get(storage, FILTERS["gzip"])}
+        path = dxchange(h5, data=data, data_dark=None)
+    looked_at, is_blank = [], Frame.is_blank
+    monkeypatch.setattr(Frame, "is_blank", lambda frame: looked_at.append(frame) or is_blank(frame))
+    read = Read(path, flat_value=1000, angle_range=(0, 165))
+    assert np.array_equal(read.projections, frames[kept])
+    assert read.settings.angles_deg == tuple(15.0 * index for index in kept)
+    assert "Incomplete: 4 of 12 projections were lost or never taken (counting from 0: 0, 4 to 5, 11)" in read.notes
+    assert len(looked_at) == (12 if storage in ("none", "shared chunks") else 4)
 
 
 def virtual(folder, parts):

@@ -148,7 +148,10 @@ class Angles:
             raise invalid(_UNCERTAIN_GAP)
         if (count := int(places[-1]) + 1) > len(values):
             of_plan = f", and {count - stored} more were lost" if count > stored else ""
-            raise invalid(f"{angles.name} has {len(values)} angles for {stored} projections{of_plan}. {_ADVICE}")
+            raise invalid(
+                f"{angles.name} has {len(values)} angles for {stored} projections{of_plan}. {_ADVICE} If some are "
+                "flats, name their range with --flats FIRST:STOP. If the images are sinograms, give --sinograms."
+            )
         if count < len(values) and ids and ids.from_camera and not self._given:
             notes += (_MISSING_LAST,)
         elif count < len(values) and not self._choices.stopped_early:
@@ -156,7 +159,8 @@ class Angles:
                 raise invalid(f"Angle {bad[0] + 1} of {len(values)} in {angles.name} is {values[bad[0]]:g}. {_ADVICE}")
             raise invalid(
                 f"{angles.name} has {len(values)} angles for {count} projections. If the missing projections are the "
-                "last ones, give --stopped-early. Otherwise give other angles with --angles or --angle-range."
+                "last ones, give --stopped-early. Otherwise give other angles with --angles or --angle-range, or "
+                "--sinograms if each image has a row for each angle."
             )
         return Reading(values[places[written]], places[written], len(values), notes)
 

@@ -89,7 +89,7 @@ def assemble(
     first = next(filter(None, stored)).stack
     if max(first.frame_shape) > MAX_SIDE:
         raise invalid(f"{first.name} has frames of {_size(first)}, but each side can be at most {MAX_SIDE}.")
-    written = present if recorded else _without_blanks(stored, present)
+    written = present if recorded else _without_blanks(stored)
     readings = Angles(contents, angles, np.array(written), is_projection, choices).readings()
     pixel_size_um = _pixel_size_um(contents, choices, own)
     if not choices.as_stored:
@@ -195,17 +195,16 @@ def _supported(candidates: list[Degrees], settings: ScanSettings, frames: Mappin
     return best
 
 
-def _without_blanks(stored: Frames, present: list[int]) -> list[int]:
+def _without_blanks(stored: Frames) -> list[int]:
     """A projection of zeros is a place that was set aside and never filled. If all are so, there was no beam.
 
-    Packed frames are too slow to look through, so of those only the last ones are looked at.
+    Zeros shrink to almost nothing, so a compressed frame is unpacked only if it is small.
     """
-    kept: list[int] = []
-    for index in reversed(present):
-        frame = stored[index]
-        if frame and ((kept and frame.stack.packed) or not frame.is_blank()):
-            kept.append(index)
-    return kept[::-1] or present
+    present = {index: frame for index, frame in enumerate(stored) if frame}
+    small = max(1024, max(frame.packed_bytes for frame in present.values()) // 4)
+    return [index for index, frame in present.items() if frame.packed_bytes > small or not frame.is_blank()] or [
+        *present
+    ]
 
 
 def _references(kind: FrameKind, found: Frames, notes: list[str]) -> list[Frame]:

@@ -43,6 +43,8 @@ class Stack(Protocol):
 class Frame(NamedTuple):
     stack: Stack
     number: int
+    packed_bytes: int = 0
+    """Its size in the file, if it is compressed on its own."""
 
     def read(self, rows: range | None = None) -> Pixels:
         return self.stack.read(self.number, range(self.stack.frame_shape[0]) if rows is None else rows)

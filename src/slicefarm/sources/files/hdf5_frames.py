@@ -46,6 +46,7 @@ class DatasetStack:
         filters = [layout.get_filter(index)[0] for index in range(layout.get_nfilters())]
         self._chunk = self._in_order(dataset.chunks) if dataset.chunks else (1, rows, columns)
         self.packed = bool(filters) or self._chunk[2] < columns or dataset.is_virtual
+        self._is_filtered = bool(filters)
         self._gzip = GzipChunks.of(dataset, filters)
 
     def read(self, index: int, rows: range) -> Pixels:
@@ -55,22 +56,30 @@ class DatasetStack:
             frame: Pixels = self._select(range(index, index + 1), rows)[0]
             return frame
 
-    def written(self) -> Sequence[bool]:
-        """For each frame, whether the file has storage for all of it."""
+    def frames(self) -> Frames:
+        """A frame is there if the file has storage for all of it."""
         dataset = self._dataset
         if not dataset.chunks:
-            return [bool(dataset.external or dataset.id.get_storage_size())] * self.count
+            is_written = dataset.external or dataset.id.get_storage_size()
+            return [Frame(self, index) if is_written else None for index in range(self.count)]
         depth, *sides = self._chunk
         per_frame = math.prod(math.ceil(whole / side) for whole, side in zip(self.frame_shape, sides, strict=True))
-        chunks = [0] * math.ceil(self.count / depth)
-        if dataset.id.get_num_chunks() == per_frame * len(chunks):
-            return [True] * self.count
+        slabs = math.ceil(self.count / depth)
+        is_alone = self._is_filtered and depth == 1
+        if not is_alone and dataset.id.get_num_chunks() == per_frame * slabs:
+            return [Frame(self, index) for index in range(self.count)]
+        chunks, sizes = [0] * slabs, [0] * slabs
 
         def count(chunk: h5py.h5d.StoreInfo) -> None:
-            chunks[self._in_order(chunk.chunk_offset, 0)[0] // depth] += 1
+            slab = self._in_order(chunk.chunk_offset, 0)[0] // depth
+            chunks[slab] += 1
+            sizes[slab] += chunk.size * is_alone
 
         dataset.id.chunk_iter(count)
-        return [chunks[index // depth] == per_frame for index in range(self.count)]
+        return [
+            Frame(self, index, sizes[index // depth]) if chunks[index // depth] == per_frame else None
+            for index in range(self.count)
+        ]
 
     def _in_order(self, sides: Sequence[int], single: int = 1) -> tuple[int, ...]:
         return tuple(sides[axis] for axis in self._axes) if len(sides) == 3 else (single, *sides)
@@ -103,8 +112,8 @@ def frames_of(
     wanted = range(stack.count) if wanted is None else wanted
     if dataset.is_virtual:
         return _virtual_frames(dataset, stack, files, wanted, nesting)
-    written = stack.written()
-    return [Frame(stack, index) if index < stack.count and written[index] else None for index in wanted]
+    frames = stack.frames()
+    return [frames[index] if index < stack.count else None for index in wanted]
 
 
 def _virtual_frames(

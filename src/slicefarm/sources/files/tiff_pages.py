@@ -54,7 +54,9 @@ def frames_in(path: Path) -> list[Frame]:
                 continue
             count = _frames_on(page, path, alone=len(file.pages) == 1)
             stack = TiffStack(path, page, count)
-            frames += (Frame(stack, index) for index in range(count))
+            frames += (
+                Frame(stack, index, sum(page.databytecounts) * (stack.packed and count == 1)) for index in range(count)
+            )
     if not frames:
         raise invalid(f"{path} has no image.")
     return frames

@@ -64,6 +64,8 @@ def test_lists_as_people_save_them(text, units):
         ("0,000\n1,005\n2,010\n", [0, 1.005, 2.01]),
         ("number,angle\n0,0\n1,2\n2,4\n", [0, 2, 4]),
         ("1 0\n2 1\n3 2\n", [0, 1, 2]),
+        ("0 a.tif\n3 b.tif\n6 c.tif\n", [0, 3, 6]),
+        ("Number of angles: 3\na.tif 1 7 0.5\nb.tif 2 7 2.5\nc.tif 3 7 4.5\n", [0.5, 2.5, 4.5]),
         ("a.tif 0\nb.tif 1\nc.tif 2\n", [0, 1, 2]),
     ],
 )
@@ -84,6 +86,7 @@ def test_whole_numbers_beside_commas_and_counters(text, angles):
         ("0,a.tif\n1,b.tif\n2,c.tif\n", "a counter and no angles"),
         ("frame,file,angle,note\n0,a_0.tif,,rock\n1,a_1.tif,2,rock\n2,a_2.tif,4,rock\n", "Line 2"),
         ("0\t(3)\t7\n1\t(1)\t9\n2\t1\t8\n3\t3\t7\n4\t5\t9\n", "Line 1"),
+        ("-90,1\n-92,2\n-94,3\n-96,4\n", "decimal comma"),
         ("time,angle\n7.1,\n7.3,\n7.9,\n", "Line 2"),
         ("n=0 angle=0\nn=1 angle=\nn=2 angle=4\nn=3 angle=6\n", "Line 2"),
         ("0\n1\n#N/A\n3\n", "Line 3"),

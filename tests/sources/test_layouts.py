@@ -158,7 +158,7 @@ def test_sinograms_are_read_when_the_user_says_so(h5, tmp_path, monkeypatch):
 def test_flats_and_darks_in_the_stack_are_named_by_their_numbers(h5, tmp_path, angles):
     frames = np.concatenate([DARKS, FLATS[:1], PROJECTIONS, FLATS[1:]])
     write_hdf5(h5, {"frames": frames, "stage": angles})
-    with pytest.raises(Problem, match="--flats.*FIRST:STOP|FIRST:STOP.*--flats"):
+    with pytest.raises(Problem, match=r"--flats.*FIRST:STOP|FIRST:STOP.*--flats"):
         Read(h5, projections="/frames", angles="/stage")
     picked = {"darks": ":2", "flats": "2:3, 15:"}
     assert Read(h5, projections="/frames", angles="/stage", **picked).is_the_scan()

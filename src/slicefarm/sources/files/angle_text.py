@@ -5,6 +5,7 @@ import itertools
 import re
 import unicodedata
 from collections import Counter
+from collections.abc import Iterable
 from dataclasses import replace
 from pathlib import Path
 
@@ -48,7 +49,7 @@ def parse_angles(text: str, name: str) -> AngleList:
         found = [_parsed(column, name) for column in _labelled(lines) or _table(lines, comments, name)]
     first, *others = [angles for angles in found if len(set(angles.values)) > 1] or found[:1]
     doubt = f"Cannot tell which column of {name} has the angles. Add a header line that calls just one 'angle'."
-    if others and (first.values == first.values[0] + np.arange(len(first.values))).all():
+    if others and _counts(first.values) and (first.values[0] in (0, 1) or not _counts(others[0].values)):
         return replace(others[0], rivals=(*others[1:], first), doubt=doubt if others[1:] else "")
     return replace(first, rivals=tuple(others), doubt=doubt if others else "")
 
@@ -105,9 +106,8 @@ def _table(lines: _Lines, comments: _Lines, name: str) -> list[_Column]:
     named = [c for c, title in enumerate(header) if _ANGLE.search(title)]
     named = named or [c for c, title in enumerate(header) if _UNIT.search(title)]
     chosen = [c for c in named if c in numeric] or named or numeric
-    if not chosen or (
-        chosen == [0] and not named and all(re.fullmatch(r"\d+", row[0]) for row in body.values() if row)
-    ):
+    leading = [row[0] for row in body.values() if row and row[0].isdecimal()]
+    if not chosen or (chosen == [0] and not named and len(leading) == len(body) and _counts(leading)):
         raise invalid(f"{name} seems to have a counter and no angles. Add a header line that calls them 'angle'.")
     return [
         (header[c] or f"column {c + 1}", header[c] or about, [(k, "".join(row[c : c + 1])) for k, row in body.items()])
@@ -132,8 +132,8 @@ def _separator(lines: _Lines, later: list[int], name: str) -> str:
     header = titles[-1] if titles and sorted(bool(_ANGLE.search(one)) for one in titles[-1]) == [False, True] else None
     if header and _COUNTER.fullmatch(header[0].strip('" ')):
         return ","
-    counts = all(float(after[0]) == float(before[0]) + 1 for before, after in itertools.pairwise(pairs))
-    if len({second for _, second in pairs}) > 1 and (header or counts):
+    wholes, fractions = zip(*pairs, strict=True)
+    if len(set(fractions)) > 1 and (header or _counts(wholes) or (_counts(fractions) and len(set(wholes)) > 1)):
         raise invalid(
             f"Line {later[0]} of {name}, {lines[later[0]][:40]!r}, is either one angle with a decimal comma or a "
             "number and an angle. Use decimal points, or add a header line such as: number,angle"
@@ -144,6 +144,10 @@ def _separator(lines: _Lines, later: list[int], name: str) -> str:
 def _cells(line: str, separator: str) -> list[str]:
     cells = [cell.strip().strip("'") for cell in next(csv.reader([line], delimiter=separator, skipinitialspace=True))]
     return list(itertools.dropwhile(lambda cell: not cell, reversed(cells)))[::-1]
+
+
+def _counts(values: Iterable[float | str]) -> bool:
+    return all(float(after) == float(before) + 1 for before, after in itertools.pairwise(values))
 
 
 def _look(cells: list[str]) -> tuple[bool, ...]:
@@ -173,7 +177,7 @@ def _header(above: list[list[str]], width: int, separator: str) -> list[str]:
     ):
         header = [" ".join(pair) for pair in itertools.zip_longest(above[-2], header, fillvalue="")]
     names_later_column = separator != " " and len(header) > width and any(map(_ANGLE.search, header))
-    return header if len(header) == width or names_later_column else [""] * width
+    return header if (len(header) == width or names_later_column) and not any(_look(header)) else [""] * width
 
 
 def _reads_on(rows: list[list[str]]) -> bool:
@@ -182,7 +186,7 @@ def _reads_on(rows: list[list[str]]) -> bool:
     values = np.array([float(match[1].replace(",", ".")) if match else np.nan for match in matches])
     with np.errstate(all="ignore"):
         steps = np.diff(values) * np.sign(values[-1] - values[0])
-        is_counted = len(rows) > 2 and len(rows[0]) == 2 and (np.diff(values[::2]) == 1).all()
+        is_counted = len(rows) > 2 and len(rows[0]) == 2 and _counts(values[::2])
         return bool(len(steps) > 1 and not is_counted and 0 < steps.max() < 10 * steps.min())
 
 

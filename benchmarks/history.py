@@ -77,7 +77,9 @@ async def _fill(cluster: BareCluster, ledger: Ledger, history: History) -> None:
         name = _name(number)
         scan.header = replace(template, id=f"{number:016x}", order=number + 1, number=number + 1)
         if number < history.archived:
-            header = replace(scan.header, archive="done", manifest=Record(digest_of(name.encode()), ()))
+            header = replace(
+                scan.header, archive="done", archived_twice=True, manifest=Record(digest_of(name.encode()), ())
+            )
         else:
             digest, parcel = pack_manifest(folded_values(scan))
             header = replace(scan.header, size_bytes=scan.size_bytes, manifest=Record(digest, _HOLDERS))
@@ -157,6 +159,7 @@ async def _run(cluster: BareCluster, history: History) -> Figures:
             ("the oldest 50", f"?skip={history.archived + history.scans - 48}"),
             ("a group's scans that match an old name", "/g01?match=sample-0000001"),
             ("all scans that match an old name", "?match=sample-0000001"),
+            ("all that match another", "?match=sample-0000002"),
         ):
             with figures.timing(f"Listing {what}"):
                 await _list(cluster, query)

@@ -9,6 +9,8 @@ from tests.coordinator.stage import apply, under
 class MemoryLedger:
     def __init__(self, values=None):
         self.values, self.lose_next_answer, self.history = {} if values is None else values, False, []
+        self.served = set()
+        """The keys that were read."""
 
     async def transact(self, *, expect=None, put=None, delete_prefixes=(), read=()):
         self.history.append({"expect": expect, "put": put})
@@ -17,8 +19,10 @@ class MemoryLedger:
         if self.lose_next_answer:
             self.lose_next_answer = False
             raise unavailable("timed out")
+        self.served.update(read)
         return Outcome(succeeded, {key: self.values[key] for key in read if key in self.values})
 
     async def read_prefix(self, prefix):
         await self.transact()
-        return under(self.values, prefix)
+        self.served.update(found := under(self.values, prefix))
+        return found

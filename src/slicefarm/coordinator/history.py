@@ -3,18 +3,22 @@
 Every call may raise a 503. A header that is in memory overrides the stored one, which it may be ahead of.
 """
 
-from collections.abc import AsyncGenerator, AsyncIterator, Iterable
+import random
+from collections.abc import AsyncIterator, Iterable
 
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.ledger.client import Ledger
-from slicefarm.model.records import HEADERS_PREFIX, NAMES_PREFIX, Header, headers_in, list_prefix
+from slicefarm.model.records import HEADERS_PREFIX, NAMES_PREFIX, Header, ListName, headers_in, list_prefix
 
 _KEYS_A_READ = 1000
+_SEARCHED_CHARACTERS = 32_000_000
+"""The names of ten years, twice."""
 
 
 class History:
     def __init__(self, catalog: Catalog, ledger: Ledger) -> None:
         self._catalog, self._ledger = catalog, ledger
+        self._searched: dict[tuple[int, str | None], tuple[int, str]] = {}
 
     async def header(self, name: str) -> Header | None:
         return (await self.headers([name])).get(name)
@@ -33,27 +37,56 @@ class History:
         stored = await read_keys(self._ledger, [NAMES_PREFIX + scan_id for scan_id in scans if not scans[scan_id]])
         return await self.headers([s.name for s in scans.values() if s] + [name.decode() for name in stored.values()])
 
-    async def names(self, group: str | None = None, skip: int = 0) -> AsyncGenerator[list[str], None]:
-        """The scans that are not deleted, the newest first and a page at a time. Unsettled ones may be missing."""
-        for page, count in self._catalog.indexes.pages(group):
-            if skip < count:
-                listed = await self._ledger.read_prefix(list_prefix(page, group))
-                keys = sorted(listed, key=lambda key: key.rpartition("/")[2], reverse=True)
-                yield [listed[key].decode() for key in keys[skip:]]
+    async def names(self, group: str | None, text: str, skip: int, limit: int) -> list[str]:
+        """Of scans that are not deleted, the newest first. They contain `text`, which is casefolded.
+
+        Scans that are not settled yet may be missing.
+        """
+        found = list[str]()
+        for place, (page, count) in enumerate(self._catalog.indexes.pages("list", group)):
+            if text or skip < count:
+                names = await self._matching(page, group, text, count if place else None)
+                found, count = found + names[skip:], len(names)
             skip = max(0, skip - count)
+            if len(found) >= limit:
+                break
+        return found[:limit]
 
     async def newest_first(self) -> AsyncIterator[tuple[str, Header]]:
-        """Every scan that is not deleted."""
-        async for names in self.names():
-            for name, header in (await self.headers(names)).items():
-                if header.phase != "deleted":
+        """Every scan that is on the stores."""
+        for page, _ in self._catalog.indexes.pages("stored", None):
+            for name, header in (await self.headers(await self._page("stored", page, None))).items():
+                if header.on_stores:
                     yield name, header
+
+    async def shuffled(self, listed: ListName) -> AsyncIterator[tuple[str, Header]]:
+        """Every scan of a list, with the pages and each page's scans in random order."""
+        pages = self._catalog.indexes.pages(listed, None)
+        for page, _ in random.sample(pages, len(pages)):
+            headers = list((await self.headers(await self._page(listed, page, None))).items())
+            for found in random.sample(headers, len(headers)):
+                yield found
 
     async def indexed(self, index: str) -> AsyncIterator[tuple[str, Header]]:
         """What is stored under one of the indexes of headers, read a group at a time."""
         for group in list(self._catalog.indexes.totals):
             for found in headers_in(await self._ledger.read_prefix(f"{index}{group}/")).items():
                 yield found
+
+    async def _page(self, name: ListName, page: int, group: str | None) -> list[str]:
+        listed = await self._ledger.read_prefix(list_prefix(name, page, group))
+        return [listed[key].decode() for key in sorted(listed, key=lambda key: key.rpartition("/")[2], reverse=True)]
+
+    async def _matching(self, page: int, group: str | None, text: str, count: int | None) -> list[str]:
+        """A search reads every page, so it keeps them. One that has a `count` is full, and changes only by shrinking."""
+        kept_count, lines = self._searched.get((page, group), (0, ""))
+        if kept_count != count:
+            lines = "\n".join(names := await self._page("list", page, group))
+            if text and len(names) == count:
+                self._searched[page, group] = count, lines
+                if sum(len(kept) for _, kept in self._searched.values()) > _SEARCHED_CHARACTERS:
+                    del self._searched[page, group]
+        return [name for name in lines.splitlines() if text in name.casefold()] if text in lines.casefold() else []
 
 
 async def read_keys(ledger: Ledger, keys: list[str]) -> dict[str, bytes]:

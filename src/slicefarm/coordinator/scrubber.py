@@ -5,7 +5,6 @@ Stores do the reading and mending. This side knows what should be there, and so 
 
 import asyncio
 import logging
-import random
 import time
 
 from slicefarm.blobs.client import Stores
@@ -49,13 +48,12 @@ class Scrubber:
     async def _keep_scrubbing(self) -> None:
         """Scans with one copy go first. The order is otherwise random, so that takeovers starve no scan."""
         while True:
-            began, archived = time.monotonic(), []
+            began = time.monotonic()
             with self._complaints.noting("Cannot list the archived scans"):
-                scans = self._term.history.newest_first()
-                archived = [(h.archived_twice, random.random(), name) async for name, h in scans if h.in_archive]
-            for protected, _, name in sorted(archived):
-                if not await self._try(name, paced=protected):
-                    await asyncio.sleep(_RETRY_S)
+                for listed in ("once", "list"):
+                    async for name, header in self._term.history.shuffled(listed):
+                        if header.in_archive and not await self._try(name, paced=listed == "list"):
+                            await asyncio.sleep(_RETRY_S)
             await _rest(began, _LEAST_REST_S)
 
     async def _keep_checking_suspects(self) -> None:

@@ -78,7 +78,7 @@ class Sweeper:
                 audits.add(scan.id, repair=audits.sweeping)
             await self._term.settle()
         async for name, header in self._term.history.newest_first():
-            if header.on_stores and header.phase != "active":
+            if header.phase != "active":
                 page[name] = header
             if len(page) == _SCANS_A_PAGE:
                 await self._compare(page)

@@ -19,6 +19,8 @@ The indexes follow from the headers, and change in the same transactions:
 
 ids/ID                        the scan's name
 list/PAGE/GROUP/NUMBER        the name of a scan that is not deleted
+stored/PAGE/GROUP/NUMBER      the name of one that is not archived either
+once/PAGE/GROUP/NUMBER        the name of one that the archive is not known to hold twice
 active/GROUP/NAME/            the header of an active scan
 stalled/GROUP/NAME/           the header of a stalled one
 ended/GROUP/NAME/             the header of an ended one, until its values have moved to a blob
@@ -51,6 +53,7 @@ MANIFEST_SLOT = "manifest/0"
 NUMBERS_A_PAGE = 900
 """The ledger gives that many keys in one answer."""
 
+ListName = Literal["list", "stored", "once"]
 Phase = Literal["active", "stalled", "complete", "cancelled", "failed", "deleted"]
 
 
@@ -111,8 +114,8 @@ class Totals(msgspec.Struct):
 
     size_bytes: int = 0
     phases: dict[Phase, int] = {}
-    pages: dict[int, int] = {}
-    """How many scans it has on each page of the list."""
+    pages: dict[ListName, dict[int, int]] = {}
+    """How many scans it has on each page of each list."""
     last_order: int = 0
 
 
@@ -151,9 +154,9 @@ def headers_in(values: Mapping[str, bytes]) -> dict[str, Header]:
     return {key.partition("/")[2].rstrip("/"): msgspec.msgpack.decode(values[key], type=Header) for key in values}
 
 
-def list_prefix(page: int, group: str | None) -> str:
+def list_prefix(name: ListName, page: int, group: str | None) -> str:
     """etcd walks over every key of a range, however few are asked for. Pages keep the ranges short."""
-    return f"list/{page:08x}/" + ("" if group is None else f"{group}/")
+    return f"{name}/{page:08x}/" + ("" if group is None else f"{group}/")
 
 
 def encode_manifest(records: Mapping[str, Record]) -> bytes:

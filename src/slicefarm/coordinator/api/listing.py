@@ -1,7 +1,5 @@
 """Listing scans. One that is stalled or ended long ago costs its header, and is not brought into memory."""
 
-import contextlib
-
 from aiohttp import web
 
 from slicefarm.coordinator.api.requests import count
@@ -24,14 +22,7 @@ async def list_scans(term: Term, request: web.Request) -> web.Response:
         return group in (None, group_of(name)) and text in name.casefold()
 
     await term.settle()
-    names, left_out = list[str](), skip if text else 0
-    async with contextlib.aclosing(term.history.names(group, skip - left_out)) as pages:
-        async for page in pages:
-            matching = list(filter(wanted, page))
-            names += matching[left_out:]
-            left_out = max(0, left_out - len(matching))
-            if len(names) > limit:
-                break
+    names = await term.history.names(group, text, skip, limit + 1)
     statuses = await _statuses(term, names[:limit])
     refusals = [refusal for refusal in term.farm.admission.refusals if wanted(refusal.name)]
     return json_response(ScanList(statuses, len(names) > limit, refusals[:_REFUSALS]))

@@ -15,6 +15,7 @@ from slicefarm.model.records import (
     STALLED_PREFIX,
     TOTALS_PREFIX,
     Header,
+    ListName,
     Phase,
     Totals,
     list_prefix,
@@ -48,11 +49,11 @@ class Indexes:
     def count(self, phase: Phase, group: str | None = None) -> int:
         return sum(totals.phases.get(phase, 0) for totals in self._of(group))
 
-    def pages(self, group: str | None) -> list[tuple[int, int]]:
-        """Each page of the list with how many scans it has, the newest first."""
+    def pages(self, name: ListName, group: str | None) -> list[tuple[int, int]]:
+        """Each page of a list with how many scans it has, the newest first."""
         counts: defaultdict[int, int] = defaultdict(int)
         for totals in self._of(group):
-            for page, count in totals.pages.items():
+            for page, count in totals.pages.get(name, {}).items():
                 counts[page] += count
         return sorted(counts.items(), reverse=True)
 
@@ -64,19 +65,29 @@ def _keys(name: str, header: Header) -> dict[str, bytes]:
     """No key that is ever deleted is the beginning of another."""
     encoded = msgspec.msgpack.encode(header)
     keys = {HEADERS_PREFIX + name: encoded, NAMES_PREFIX + header.id: name.encode()}
-    if header.phase != "deleted":
-        keys[f"{list_prefix(header.number // NUMBERS_A_PAGE, group_of(name))}{header.number:012x}"] = name.encode()
-        if not header.manifest:
-            index = ENDED_PREFIX if header.ended else ACTIVE_PREFIX if header.phase == "active" else STALLED_PREFIX
-            keys[f"{index}{name}/"] = encoded
+    for listed in _lists(header):
+        prefix = list_prefix(listed, header.number // NUMBERS_A_PAGE, group_of(name))
+        keys[f"{prefix}{header.number:012x}"] = name.encode()
+    if header.phase != "deleted" and not header.manifest:
+        index = ENDED_PREFIX if header.ended else ACTIVE_PREFIX if header.phase == "active" else STALLED_PREFIX
+        keys[f"{index}{name}/"] = encoded
     return keys
+
+
+def _lists(header: Header) -> list[ListName]:
+    if header.phase == "deleted":
+        return []
+    return ["list", "stored"] if header.on_stores else ["list"] if header.archived_twice else ["list", "once"]
 
 
 def _count(totals: Totals, header: Header, sign: int) -> None:
     _add(totals.phases, header.phase, sign)
     if header.phase != "deleted":
         totals.size_bytes += sign * round(header.size_bytes)
-        _add(totals.pages, header.number // NUMBERS_A_PAGE, sign)
+    for listed in _lists(header):
+        _add(totals.pages.setdefault(listed, {}), header.number // NUMBERS_A_PAGE, sign)
+        if not totals.pages[listed]:
+            del totals.pages[listed]
 
 
 def _add(counts: dict[T, int], key: T, change: int) -> None:

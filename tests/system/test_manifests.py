@@ -1,0 +1,80 @@
+"""An ended scan's manifest is a blob like any other, and the leader holds no scan that it does not need."""
+
+from tests.system.farm import problem_code, scan_path
+from tests.system.scans import random_scan
+from tests.system.test_reruns import as_if_sent, rerun
+from tests.system.test_retention import blobs_on
+from tests.waiting import eventually
+
+
+def manifests(farm, *stores):
+    return [blob for blob in blobs_on(farm, *stores) if blob.name.startswith("manifest.")]
+
+
+def settled(farm):
+    """Returns the two copies of the only scan's manifest."""
+    eventually(lambda: farm.cluster()["audits_pending"] == 0 and len(manifests(farm)) == 2)
+    first, second = manifests(farm)
+    assert first.name == second.name
+    return first, second
+
+
+def holder(blob):
+    return blob.parents[2].name
+
+
+def restart_the_leader(farm):
+    farm.kill("coordinator-0")
+    farm.restart("coordinator-0")
+
+
+def test_a_manifest_is_repaired_and_drained_and_answers_for_frames_that_are_sent_again(start_farm):
+    farm = start_farm(workers=1)
+    farm.run(scan := random_scan())
+    first, _ = settled(farm)
+    assert farm.put(scan, "flats", 0).status_code == 200
+    assert problem_code(farm.put(scan, "flats", 0, scan.frames["flats"][1].tobytes()), 409) == "conflict"
+
+    first.unlink()
+    restart_the_leader(farm)
+    first, _ = settled(farm)
+    farm.ask("PUT", f"/v1/cluster/draining/{holder(first)}")
+    eventually(lambda: not blobs_on(farm, holder(first)))
+    settled(farm)
+    farm.kill(holder(first))
+    restart_the_leader(farm)
+    farm.check(scan)
+
+
+def test_a_lost_manifest_costs_no_copy_and_the_scan_is_still_listed_and_can_be_deleted(start_farm):
+    farm = start_farm(workers=1)
+    farm.run(scan := random_scan())
+    copies, status = settled(farm), farm.status(scan)
+    content = copies[0].read_bytes()
+
+    def lose_both():
+        farm.kill("coordinator-0")
+        for copy in manifests(farm):
+            copy.write_bytes(b"rot") if copy == copies[0] else copy.unlink()
+        farm.restart("coordinator-0")
+
+    lose_both()
+    blobs = set(blobs_on(farm))
+    eventually(lambda: farm.cluster()["counters"].get("blobs_without_a_copy"))
+    assert set(blobs_on(farm)) == blobs
+    assert farm.status(scan)["final_slices"] == status["final_slices"]
+    assert [each["name"] for each in farm.get("/v1/scans").json()["scans"]] == [scan.name]
+    reply = farm.http.get(f"{farm.endpoints[0]}{scan_path(scan.name)}/slices/0")
+    assert problem_code(reply, 503) == "manifest_missing"
+
+    copies[1].write_bytes(content)
+    farm.check(scan)
+    assert rerun(farm, scan, center=7).status_code == 201
+    farm.check(again := as_if_sent(scan, center=7))
+    farm.ask("DELETE", scan_path(again.name))
+    eventually(lambda: len({blob.parent.name for blob in blobs_on(farm)}) == 1)
+    settled(farm)
+
+    lose_both()
+    assert farm.ask("DELETE", scan_path(scan.name)).status_code == 200
+    eventually(lambda: not blobs_on(farm))

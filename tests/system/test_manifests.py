@@ -60,7 +60,7 @@ def test_a_lost_manifest_costs_no_copy_and_the_scan_is_still_listed_and_can_be_d
 
     lose_both()
     blobs = set(blobs_on(farm))
-    eventually(lambda: farm.cluster()["counters"].get("blobs_without_a_copy"))
+    eventually(lambda: farm.cluster()["lost_scans"] and farm.cluster()["audits_pending"] == 0)
     assert set(blobs_on(farm)) == blobs
     assert farm.status(scan)["final_slices"] == status["final_slices"]
     assert [each["name"] for each in farm.get("/v1/scans").json()["scans"]] == [scan.name]

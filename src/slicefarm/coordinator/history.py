@@ -78,7 +78,7 @@ class History:
         return [listed[key].decode() for key in sorted(listed, key=lambda key: key.rpartition("/")[2], reverse=True)]
 
     async def _matching(self, page: int, group: str | None, text: str, count: int | None) -> list[str]:
-        """A search reads every page, so it keeps them. One that has a `count` is full, and changes only by shrinking."""
+        """A search reads every page, so it keeps them. One with a `count` is full, and can only shrink."""
         kept_count, lines = self._searched.get((page, group), (0, ""))
         if kept_count != count:
             lines = "\n".join(names := await self._page("list", page, group))

@@ -69,6 +69,7 @@ def test_a_lost_manifest_costs_no_copy_and_the_scan_is_still_listed_and_can_be_d
 
     copies[1].write_bytes(content)
     farm.check(scan)
+    eventually(lambda: not farm.cluster()["lost_scans"])
     assert rerun(farm, scan, center=7).status_code == 201
     farm.check(again := as_if_sent(scan, center=7))
     farm.ask("DELETE", scan_path(again.name))

@@ -22,7 +22,7 @@ from slicefarm.local.plan import LocalPlan, stores_for, workers_for
 from slicefarm.model.config import ClusterConfig, Placement, WorkerSettings, load_config, node_named
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.roles import Role
-from slicefarm.net.event_loop import run_loop
+from slicefarm.net.event_loop import keep_collecting_garbage, run_loop
 from slicefarm.net.keys import for_role
 
 log = logging.getLogger(__name__)
@@ -103,7 +103,6 @@ def coordinator(config: ConfigFile, name: NodeName) -> None:
 
     # Each collection walks all held requests, so they are rare. A higher threshold lets refusals pile up.
     # Survivors move on at the next one: gathered over ten, a crowd's connections took 0.2 s to walk.
-    gc.freeze()
     gc.set_threshold(100_000, 0)
     _run(name, run_coordinator(cluster, name))
 
@@ -173,6 +172,8 @@ def _prepare(config: Path, name: str, role: Role) -> ClusterConfig:
 
 def _run(name: str, node: Coroutine[Any, Any, object]) -> None:
     async def until_signalled() -> None:
+        gc.freeze()  # What was imported stays for good, so no collection needs to walk it.
+        keep_collecting_garbage()
         task = asyncio.create_task(node)
         for number in (signal.SIGINT, signal.SIGTERM):
             asyncio.get_running_loop().add_signal_handler(number, task.cancel)

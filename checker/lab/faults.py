@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import random
+import shutil
 import signal
 from collections.abc import AsyncIterator, Callable, Iterator
 from pathlib import Path
@@ -16,8 +17,8 @@ from checker.lab.task_errors import STEPS
 from checker.workload.client import Client
 
 WARM_UP_S = 2.0
-LAST_ROOM_BYTES = (256 << 20) + 100_000
-"""The reserve that stores must leave on a `Volume`, and a little that they soon use up."""
+LAST_ROOM_BYTES = 100_000
+"""What is left above the stores' reserve, which is a sixteenth of a `Volume`. They soon use it up."""
 CLOCK_JUMPS_S = [-10 * 365 * 86400, -86400, -20, 20, 3600, 10 * 365 * 86400]
 
 
@@ -144,7 +145,7 @@ class Saboteur:
                 assert self._plan.layout.one_disk
                 return lambda: None
             pids, lasting = [member.pid for member in process.family()], contextlib.ExitStack()
-            room = LAST_ROOM_BYTES if kind == "full_shared" else 0
+            room = shutil.disk_usage(disk.root).total // 16 + LAST_ROOM_BYTES if kind == "full_shared" else 0
             trouble = disk.slow(pids, writes_per_s=rng.choice([2, 10, 50])) if kind == "slow" else disk.full(room)
             await asyncio.to_thread(lasting.enter_context, trouble)
             return lasting.close

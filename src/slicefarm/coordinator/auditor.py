@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.manifests import MANIFEST_MISSING
-from slicefarm.blobs.protocol import CopyRequest, DropRequest, Listing, summary_of
+from slicefarm.blobs.protocol import CopyRequest, DropRequest, summary_of
 from slicefarm.coordinator.archiver import Archiver
 from slicefarm.coordinator.canvass import Canvass
 from slicefarm.coordinator.core.fleet import STORE_LOST_S
@@ -26,7 +26,7 @@ from slicefarm.coordinator.scrubber import Scrubber
 from slicefarm.coordinator.sweeper import Sweeper
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import Problem
-from slicefarm.model.records import MANIFEST_SLOT, Header
+from slicefarm.model.records import MANIFEST_SLOT, Header, blob_name
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.loops import run_together
 
@@ -44,7 +44,7 @@ class Auditor:
     def __init__(self, term: Term, stores: Stores) -> None:
         self._term, self._farm, self._stores = term, term.farm, stores
         self._archiver, self._scrubber = Archiver(term, stores), Scrubber(term, stores)
-        self._manifests = ManifestWriter(term, stores)
+        self._manifests, self._sweeper = ManifestWriter(term, stores), Sweeper(term, stores)
         self._complaints, self._canvass = Complaints(log), Canvass(term.farm.fleet)
         self._archiving = asyncio.Semaphore(_SCANS_AT_ONCE // 2)
         """An archive that hangs must leave turns for repairs."""
@@ -55,7 +55,7 @@ class Auditor:
         while not self._farm.admitting:  # Stores are still reporting in.
             await asyncio.sleep(_IDLE_S)
         turns = (self._keep_taking_turns() for _ in range(_SCANS_AT_ONCE))
-        await run_together(Sweeper(self._term, self._stores).run(), self._scrubber.run(), *turns)
+        await run_together(self._sweeper.run(), self._scrubber.run(), *turns)
 
     async def _keep_taking_turns(self) -> None:
         audits, fleet = self._farm.audits, self._farm.fleet
@@ -76,6 +76,8 @@ class Auditor:
                     return Outcome()  # The stores may hold recomputed slices that the archive still needs.
                 if not header.on_stores:
                     return await self._erase(name, header)
+                if header.ended and await self._sweeper.is_in_order(name, header):
+                    return Outcome()
                 if scan := await self._load(name):
                     return await (self._archive(scan) if header.archive else self._audit_and_move_out(scan))
         except Problem as problem:
@@ -99,7 +101,8 @@ class Auditor:
             return None
 
     async def _audit_and_move_out(self, scan: Scan) -> Outcome:
-        had_blob, outcome = scan.header.manifest, await self._audit(scan)
+        had_blob, kept = scan.header.manifest, dict[str, set[str]]()
+        outcome = await self._audit(scan, kept)
         if outcome.again_in_s is None and self._farm.catalog.may_move_out(scan):
             if had_blob:
                 return Outcome(0)  # That round drops the old one.
@@ -108,6 +111,10 @@ class Auditor:
             except Problem as problem:
                 self._complaints.add("A manifest stays in the ledger for now", problem)
                 return Outcome(_RETRY_S)
+            if kept and (manifest := scan.header.manifest):
+                for store in manifest.holders:
+                    kept.setdefault(store, set()).add(blob_name(MANIFEST_SLOT, manifest.digest))
+                self._farm.catalog.change_header(scan, layout=self._layout(kept, ended=True))
         return outcome
 
     async def _erase(self, name: str, header: Header) -> Outcome:
@@ -142,8 +149,9 @@ class Auditor:
         audited = audited or await self._audit(scan)  # Its slices may still have to move to the tier.
         return Outcome(0 if audited.again_in_s == 0 else _RETRY_S, audited.at_risk)
 
-    async def _audit(self, scan: Scan) -> Outcome:
-        began = scan.header
+    async def _audit(self, scan: Scan, kept: dict[str, set[str]] | None = None) -> Outcome:
+        """If the scan is whole, `kept` is filled with what each store holds after the drops."""
+        began, kept = scan.header, {} if kept is None else kept
         await self._term.settle()
         await self._term.look_for_frames(scan)
         records = scan.blobs
@@ -171,7 +179,9 @@ class Auditor:
             self._farm.catalog.fold(scan)
         else:
             self._farm.catalog.save_records(scan, repairs.holders)
-        self._note_layout(scan, began, repairs, listings)
+        if repairs.whole:
+            kept |= {store: listed.sound.difference(repairs.drops.get(store, ())) for store, listed in listings.items()}
+        self._note_layout(scan, began, repairs, kept)
         recomputing = self._farm.restoring.audited(scan, source, lost, unreachable)
         await self._term.settle()
 
@@ -198,16 +208,18 @@ class Auditor:
                 since[name] = fleet.now_s
         return fleet.excused_stores() | {name for name in failing if fleet.now_s - since[name] < STORE_LOST_S}
 
-    def _note_layout(self, scan: Scan, began: Header, repairs: Repairs, listings: dict[str, Listing]) -> None:
+    def _note_layout(self, scan: Scan, began: Header, repairs: Repairs, kept: dict[str, set[str]]) -> None:
         """The old layout stays for as long as the records name the same holders, so a store's return costs nothing."""
         layout = None if repairs.holders else scan.header.layout
         if began.phase == "active" or (began.ended and not scan.header.manifest):
             layout = None
         elif repairs.whole:
-            kept = {s: summary_of(listed.sound.difference(repairs.drops.get(s, ()))) for s, listed in listings.items()}
-            layout = layout_of(kept, self._stores.nodes, began.ended)
+            layout = self._layout(kept, began.ended)
         if layout != scan.header.layout:
             self._farm.catalog.change_header(scan, layout=layout)
+
+    def _layout(self, kept: dict[str, set[str]], ended: bool) -> str:
+        return layout_of({store: summary_of(blobs) for store, blobs in kept.items()}, self._stores.nodes, ended)
 
     async def _copy(self, scan_id: str, copies: list[Copy], blob_bytes: int, streams: int) -> int:
         waiting, copied, failed = iter(copies), 0, set[str]()

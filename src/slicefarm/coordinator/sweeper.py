@@ -100,15 +100,27 @@ class Sweeper:
             return await self._compare(headers)
         self._failed_last_time = not all_told
         for name, header in headers.items():
-            # A store that ran out of time has left out the last scans, and those get an audit.
-            summaries = {store: answer.get(header.id, "unknown") for store, answer in answers.items()}
-            unchanged = header.layout == layout_of(summaries, self._stores.nodes, header.ended)
-            unfinished = header.archive or (header.ended and not header.manifest)
-            if not unchanged or unfinished or name in self._farm.losses:
+            unchanged = self._matches(header, answers)
+            if not unchanged or self._has_work(name, header):
                 # Reported losses need not hold up those who wait for repairs.
                 news = bool(header.layout) and not unchanged and name not in self._farm.losses
                 audits.add(header.id, repair=audits.sweeping or news, routine=True)
         return None
+
+    async def is_in_order(self, name: str, header: Header) -> bool:
+        """Whether an audit of this ended scan would find nothing to do. Asking costs far less than the audit."""
+        if not header.layout or self._has_work(name, header) or self._farm.fleet.draining:
+            return False
+        answers, all_told = await self._canvass.ask("summarise scans", lambda s: self._stores.summarise(s, [header.id]))
+        return all_told and self._matches(header, answers)
+
+    def _matches(self, header: Header, answers: dict[str, dict[str, str]]) -> bool:
+        """A store that ran out of time has left out the last scans, and those do not match."""
+        summaries = {store: answer.get(header.id, "unknown") for store, answer in answers.items()}
+        return header.layout == layout_of(summaries, self._stores.nodes, header.ended)
+
+    def _has_work(self, name: str, header: Header) -> bool:
+        return bool(header.archive) or (header.ended and not header.manifest) or name in self._farm.losses
 
     async def _find_leftovers(self) -> None:
         """Of scans that are deleted or archived: on the stores, in the ledger and in the archive."""

@@ -20,14 +20,13 @@ from slicefarm.model.errors import unavailable
 from slicefarm.model.paths import exists
 from slicefarm.store.shelf import Shelf
 
-_RESERVE_SHARE, _LEAST_RESERVE_BYTES, _MOST_RESERVE_BYTES = 0.01, 256 << 20, 8 << 30
+_USUAL_RESERVE_BYTES, _MOST_RESERVE_BYTES = 256 << 20, 8 << 30
 _RESERVE_FILES = 1000
 
 
 def reserve_bytes(total_bytes: int) -> int:
-    """The least is room for etcd's next log files of 64 MB. A tiny file system keeps a quarter."""
-    usual = min(max(int(total_bytes * _RESERVE_SHARE), _LEAST_RESERVE_BYTES), _MOST_RESERVE_BYTES)
-    return min(usual, total_bytes // 4)
+    """On a file system of 1 GiB, that is room for etcd's next log file."""
+    return min(max(total_bytes // 100, _USUAL_RESERVE_BYTES), total_bytes // 16, _MOST_RESERVE_BYTES)
 
 
 class Disk(Shelf):

@@ -5,7 +5,11 @@ less urgent kind, or repairs that find no room would keep out the deletion that 
 """
 
 import itertools
+from collections import OrderedDict
 from dataclasses import dataclass
+
+_KINDS = list(itertools.product((True, False), (False, True)))
+"""Whether it is a repair, and whether it is routine. The most urgent comes first."""
 
 
 @dataclass(frozen=True)
@@ -22,6 +26,10 @@ class _Turn:
     routine: bool = False
     """Only a sweep asked for it."""
 
+    @property
+    def kind(self) -> tuple[bool, bool]:
+        return self.repair, self.routine
+
 
 class Audits:
     def __init__(self) -> None:
@@ -31,6 +39,7 @@ class Audits:
         """That is under way."""
         self._turns_taken = 0
         self._waiting: dict[str, _Turn] = {}
+        self._queues: dict[tuple[bool, bool], OrderedDict[str, _Turn]] = {kind: OrderedDict() for kind in _KINDS}
         self._running: dict[str, _Turn] = {}
 
     @property
@@ -39,30 +48,30 @@ class Audits:
 
     @property
     def repairs_pending(self) -> int:
-        return sum(turn.repair for turn in [*self._waiting.values(), *self._running.values()]) + (
-            self.sweep_due or self.sweeping
-        )
+        waiting = len(self._queues[True, False]) + len(self._queues[True, True])
+        return waiting + sum(turn.repair for turn in self._running.values()) + (self.sweep_due or self.sweeping)
 
     @property
     def routine_waiting(self) -> int:
-        return sum(turn.routine for turn in self._waiting.values())
+        return len(self._queues[True, True]) + len(self._queues[False, True])
 
     def add(self, scan_id: str, repair: bool = False, not_before_s: float = 0, routine: bool = False) -> None:
-        """A scan that is waiting keeps its place. One that is being audited gets another turn."""
+        """A scan that is waiting keeps its place, or moves up a kind. One that is being audited gets another turn."""
         turn = self._waiting.setdefault(scan_id, _Turn(repair, not_before_s, routine))
+        before = turn.kind
         turn.repair |= repair
         turn.routine &= routine
+        if turn.kind != before:
+            del self._queues[before][scan_id]
+        self._queues[turn.kind][scan_id] = turn
 
     def begin_next(self, now_s: float) -> str | None:
-        kinds = list(itertools.product((True, False), (False, True)))
-        if self._turns_taken % 4 == 3:  # Deletions and the like, and a sweep's finds, take these in turn.
-            first = [(False, False), (True, True), (False, True)][self._turns_taken // 4 % 3]
-            kinds.insert(0, first)
-        for repair, routine in kinds:
-            for scan_id, turn in self._waiting.items():
-                due = turn.repair == repair and turn.routine == routine and turn.not_before_s <= now_s
-                if due and scan_id not in self._running:
+        favoured = [_KINDS[1 + (self._turns_taken // 4 + 1) % 3]] if self._turns_taken % 4 == 3 else []
+        for kind in favoured + _KINDS:
+            for scan_id, turn in self._queues[kind].items():
+                if turn.not_before_s <= now_s and scan_id not in self._running:
                     self._running[scan_id] = self._waiting.pop(scan_id)
+                    del self._queues[kind][scan_id]
                     self._turns_taken += 1
                     return scan_id
         return None

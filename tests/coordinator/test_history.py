@@ -16,7 +16,7 @@ from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.leadership import DeposedError, Standby
 from slicefarm.coordinator.loading import Loader
 from slicefarm.coordinator.term import Term
-from slicefarm.model.errors import Problem
+from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.messages import StoreReport
 from slicefarm.model.records import FORMAT, FORMAT_KEY, HEADERS_PREFIX, Header, Record, ScanKeys
 from slicefarm.net.server import GROUP
@@ -170,3 +170,18 @@ async def test_a_ledger_of_a_later_format_is_refused():
     stage.ledger[FORMAT_KEY] = msgspec.msgpack.encode(FORMAT + 1)
     with pytest.raises(Problem, match="Upgrade slicefarm"):
         await leading(stage).__aenter__()
+
+
+async def test_readers_of_a_manifest_that_is_out_of_reach_share_one_attempt(monkeypatch):
+    attempts = []
+
+    async def read(_, scan_id, *__):
+        attempts.append(scan_id)
+        await asyncio.sleep(0.05)
+        raise unavailable("No answer.")
+
+    monkeypatch.setattr("slicefarm.blobs.manifests.ManifestReader.read", read)
+    async with leading(with_history(complete=1)) as term:
+        outcomes = await asyncio.gather(*(term.scan("a/0") for _ in range(20)), return_exceptions=True)
+    assert [outcome.status for outcome in outcomes] == [503] * 20
+    assert len(attempts) == 1

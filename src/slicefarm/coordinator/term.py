@@ -55,7 +55,8 @@ class Term:
         self._write_due = asyncio.Event()
         self._next_write = asyncio.Event()
         self._waiters = Waiters()
-        self._loading: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+        self._finding: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+        self._loading: dict[str, asyncio.Task[Scan | Problem]] = {}
         self._loaders = asyncio.Semaphore(_LOADS_AT_ONCE)
         self._looking: WeakKeyDictionary[Scan, asyncio.Lock] = WeakKeyDictionary()
         self._looked_at: WeakKeyDictionary[Scan, float] = WeakKeyDictionary()
@@ -101,7 +102,7 @@ class Term:
         catalog = self.farm.catalog
         if entry := catalog.entry(name):
             return entry
-        async with self._loading.setdefault(name, asyncio.Lock()):  # Or the header could change while it is read.
+        async with self._finding.setdefault(name, asyncio.Lock()):  # Or the header could change while it is read.
             header = await self.history.header(name)
             return catalog.enter(name, header) if header else None
 
@@ -112,24 +113,33 @@ class Term:
         if scan := catalog.in_memory(scan_id):
             return scan
         assert entry
-        async with self._loading.setdefault(name, asyncio.Lock()):
-            if scan := catalog.in_memory(scan_id):
-                return scan
-            if manifest := catalog.header(name).manifest:
-                stores = self.farm.fleet.stores
+        if name not in self._loading:  # All who ask share one attempt, since it may last until its time limit.
+            self._loading[name] = asyncio.create_task(self._load(entry))
+        outcome = await asyncio.shield(self._loading[name])
+        catalog.header(name)  # It may have been deleted meanwhile.
+        if isinstance(outcome, Problem):
+            raise Problem(outcome.status, outcome.code, outcome.detail, outcome.extra)
+        return outcome
+
+    async def _load(self, entry: Entry) -> Scan | Problem:
+        """A failure is returned, since nobody may be left to hear of it."""
+        stores, scan_id = self.farm.fleet.stores, entry.header.id
+        try:
+            if manifest := entry.header.manifest:
                 running = [store for store in stores if stores[store].node.zone == "tier" and not stores[store].lost]
-                try:
-                    values = await self._manifests.read(scan_id, manifest, running)
-                finally:
-                    catalog.header(name)  # It may have been deleted meanwhile.
+                values = await self._manifests.read(scan_id, manifest, running)
             else:
                 async with self._loaders:
                     values = await self._ledger.read_prefix(ScanKeys(scan_id).everything)
                 await self.settle()  # Had another leader folded the scan meanwhile, the pages would not add up.
-            scan = catalog.load(entry, values)
-            scan.last_frame_s = self.farm.fleet.now_s
-            self.act()
-            return scan
+            scan = self.farm.catalog.load(entry, values)
+        except Problem as problem:
+            return problem
+        finally:
+            del self._loading[entry.name]
+        scan.last_frame_s = self.farm.fleet.now_s
+        self.act()
+        return scan
 
     async def source_of(self, scan: Scan) -> Scan | None:
         """The scan that holds this one's frames, which may be itself. None if that was deleted, or cannot be found."""

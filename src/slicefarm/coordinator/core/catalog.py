@@ -247,9 +247,11 @@ class Catalog:
         self.writes.append(Write({DRAINING_KEY: msgspec.msgpack.encode(self.draining)}))
 
     def _save_header(self, scan: Scan, put: Mapping[str, bytes], delete_prefixes: Sequence[str] = ()) -> None:
+        if scan.header.phase == "deleted":
+            return
         summary = scan.status(listing_frames=False) if scan.folded or scan.header.phase == "stalled" else None
         scan.header = replace(scan.header, size_bytes=scan.size_bytes, format=FORMAT, summary=summary)
-        before = self._entry_of[scan].header if scan in self._entry_of else None
+        before = known.header if (known := self.entry(scan.name)) else None
         entry = self._entry_of[scan] = self.enter(scan.name, scan.header)
         entry.header = scan.header
         indexed, gone = self.indexes.change(scan.name, before, scan.header)

@@ -24,10 +24,6 @@ Symptom = Literal[
 ]  # fmt: skip
 Runs = tuple[Run, ...]
 
-MOST_CHECKED_ROWS = 16
-_LEAST_CHECKED_ROWS = 4
-_ROWS_FOR_EACH_CHECKED = 32
-
 
 class Finding(msgspec.Struct, frozen=True, omit_defaults=True):
     code: Code
@@ -87,5 +83,5 @@ class RowCheck(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
 
 def checked_rows(rows: int) -> list[int]:
     """An even sample of a scan's rows, which is small enough to cost next to nothing."""
-    count = min(rows, MOST_CHECKED_ROWS, max(_LEAST_CHECKED_ROWS, rows // _ROWS_FOR_EACH_CHECKED))
+    count = min(rows, 16, max(4, min(rows // 10, 6), rows // 32))
     return [(2 * index + 1) * rows // (2 * count) for index in range(count)]

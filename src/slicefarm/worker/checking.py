@@ -22,12 +22,12 @@ from slicefarm.worker.fetching import Pixels
 
 log = logging.getLogger(__name__)
 
-_LEAST_REST_S = 0.5
+_LEAST_REST_S, _MOST_REST_S = 0.5, 5.0
 _REST_FACTOR = 100
-"""Early answers take a hundredth of one core at most."""
-_LEAST_GROWTH = 0.1
+"""So that early answers take about a hundredth of one core at most."""
+_LEAST_GROWTH = 0.2
 """Of the scan's projections, from one early answer to the next while frames keep coming."""
-_QUIET_S = 3.0
+_QUIET_S = 2.0
 
 
 class _Watch:
@@ -95,7 +95,7 @@ class Checker:
                     due += [(job.scan.id, sinogram.so_far(), row) for row, sinogram in watch.sinograms.items()]
         began = time.monotonic()
         answers = [(scan_id, await self._examine(sinogram, row)) for scan_id, sinogram, row in due]
-        self.rest_s = min(_QUIET_S * 2, max(_LEAST_REST_S, _REST_FACTOR * (time.monotonic() - began)))
+        self.rest_s = min(_MOST_REST_S, max(_LEAST_REST_S, _REST_FACTOR * (time.monotonic() - began)))
         return [(scan_id, check) for scan_id, check in answers if check]
 
     def _examine(self, sinogram: Sinogram, row: int) -> asyncio.Future[RowCheck | None]:

@@ -10,9 +10,9 @@ import math
 from typing import NamedTuple
 
 import numpy as np
-from numpy.lib.stride_tricks import sliding_window_view
 
 from slicefarm.engine.check.sinogram import binned
+from slicefarm.engine.medians import running_median
 
 _LEAST_BINS, _MOST_BINS = 16, 64
 _WIDEST_STEP_DEG = 4.5
@@ -26,8 +26,8 @@ _JUMP_WINDOW = 7
 class Steps(NamedTuple):
     """Between each projection and the next in the order of their angles."""
 
-    earlier: np.ndarray
     later: np.ndarray
+    degrees: np.ndarray
     whole: np.ndarray
     shift: np.ndarray
     """In coarse bins."""
@@ -51,10 +51,10 @@ class Views:
         self.noise = float(np.median(fine * fine)) / 0.455 / 20 / self.bin * 3 / 8
         if len(flat_lines) > 1:
             flicker = _levelled(np.diff(_smoothed(binned(flat_lines, self.bin)), axis=0)).var(axis=1)
-            self.noise = max(self.noise, float(np.median(flicker)))
+            self.noise = max(self.noise, float(np.quantile(flicker, 0.75)))
         self.varies = self.variation > max(_LEAST_VARIATION, _LEAST_OVER_NOISE * self.noise)
         contrast = float(_levelled(self.lines.mean(axis=0)[None]).var())
-        self.has_sample = self.varies or contrast > max(_LEAST_CONTRAST, self.noise)
+        self.has_sample = self.varies or contrast > max(_LEAST_CONTRAST, self.noise, 2 * self.variation)
         self.sharpness = float(np.gradient(self.lines, axis=1).var(axis=1).mean())
         """The difference that a shift by one coarse bin makes."""
 
@@ -77,7 +77,8 @@ class Views:
         chosen = np.arange(len(self.lines)) if chosen is None else chosen
         around = np.mod(self.angles_deg[chosen], 360).round(3)
         order = np.argsort(around, kind="stable")
-        close = np.mod(np.roll(around[order], -1) - around[order], 360) <= min(_WIDEST_STEP_DEG, 2 * self.step_deg)
+        degrees = np.mod(np.roll(around[order], -1) - around[order], 360)
+        close = degrees <= min(_WIDEST_STEP_DEG, 2 * self.step_deg)
         if close.sum() < _LEAST_PAIRS:
             return None
         earlier, later = chosen[order][close], chosen[np.roll(order, -1)][close]
@@ -85,27 +86,41 @@ class Views:
         slope = _levelled(np.gradient(self.lines[later] + self.lines[earlier], axis=1) / 2)
         whole, along, steep = (_mean_products(*pair) for pair in ((change, change), (change, slope), (slope, slope)))
         shift = np.clip(-along / np.maximum(steep, 1e-12), -2, 2)
-        return Steps(earlier, later, whole, shift, whole + 2 * shift * along + shift * shift * steep)
+        return Steps(later, degrees[close], whole, shift, whole + 2 * shift * along + shift * shift * steep)
+
+    def turns_differ(self, steps: Steps) -> bool:
+        """Whether neighbours from different turns differ more than their distance explains, going by a single turn."""
+        if not (within := [own for turn in self.turns if (own := self.steps(turn))]):
+            return False
+        usual, step_deg = np.median([(own.whole.mean(), own.degrees.mean()) for own in within], axis=0)
+        explained = 3 * (usual * min(1, np.mean(steps.degrees**2) / max(step_deg, 1e-3) ** 2) + self.noise)
+        orderly = usual < self.variation / 5 + 3 * self.noise
+        return bool(orderly and steps.whole.mean() > explained + max(self.variation / 500, _LEAST_CONTRAST / 2))
 
     def jumps(self, steps: Steps) -> np.ndarray:
         """The projections that differ from their neighbour far more than those around them do."""
-        nearby = sliding_window_view(np.pad(steps.whole, _JUMP_WINDOW // 2, "reflect"), _JUMP_WINDOW)
         rim = self.sharpness * (self.lines.shape[1] / 2 * math.radians(self.step_deg)) ** 2
-        usual = np.maximum(np.median(nearby, axis=1), max(self.noise, rim / 10))
+        usual = np.maximum(running_median(steps.whole, _JUMP_WINDOW // 2), max(self.noise, rim / 10))
         return np.asarray(steps.later[steps.whole > np.maximum(25 * usual, 0.03 * self.variation)])
+
+    def jolts(self, steps: Steps) -> np.ndarray:
+        """How much further each step shifts the picture than those around it do, or 0 if that is nothing unusual."""
+        beyond = np.abs(steps.shift - running_median(steps.shift, _JUMP_WINDOW // 2))
+        usual = max(float(np.quantile(beyond, 0.9)), math.sqrt(self.noise / self.sharpness / self.lines.shape[1]))
+        return np.asarray(beyond * (beyond > 10 * usual) * (steps.shape < steps.whole / 2))
 
     def mirror_misfits(self, index: int, others: np.ndarray, least_overlap: float) -> np.ndarray:
         """How much each of the others differs from this projection's mirror image, about the axis that suits best."""
-        bins = self.lines.shape[1]
-        fine = np.linspace(0, bins - 1, 4 * bins - 3)
-        mirrored, best = self.lines[index, ::-1], np.full(len(others), np.inf)
-        lines = self.lines[others]
-        for shift in fine[: min(round(len(fine) * (1 - least_overlap)), len(fine) - 16)].tolist():
-            overlap = np.arange(bins - math.ceil(shift))
-            for one, other in ((overlap, overlap + shift), (bins - 1 - overlap, bins - 1 - overlap - shift)):
-                change = lines[:, one] - np.interp(other, np.arange(bins), mirrored)
-                best = np.minimum(best, _levelled(change).var(axis=1))
-        return best
+        bins, lines = self.lines.shape[1], self.lines[others].astype(np.float64)
+        u, reach = np.arange(bins), min(bins * (1 - least_overlap), bins - 5)
+        places = bins - 1 - u + np.arange(-reach, reach, 0.25)[:, None]  # (axis, bin)
+        overlap = (places >= 0) & (places <= bins - 1)
+        mirrored, count = np.interp(places, u, self.lines[index]) * overlap, overlap.sum(axis=1, keepdims=True)
+        squares = (lines * lines) @ overlap.T - 2 * lines @ mirrored.T + (mirrored * mirrored).sum(axis=1)
+        ramp = (u - overlap @ u[:, None] / count) * overlap
+        for drift in (overlap / np.sqrt(count), ramp / np.linalg.norm(ramp, axis=1, keepdims=True)):
+            squares -= (lines @ drift.T - (mirrored * drift).sum(axis=1)) ** 2
+        return np.asarray((squares / count.T).min(axis=1))
 
 
 def _variation(lines: np.ndarray) -> float:

@@ -4,6 +4,7 @@ import math
 import statistics
 from collections import defaultdict
 from collections.abc import Collection, Iterator
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -16,7 +17,7 @@ _KNOWN_WITHIN = 1.0
 """In columns. A centre that is less sure is not reported."""
 _HARMLESS = 1.0
 """In columns: the error of a centre, or its change from the first row to the last."""
-_KNOWN_TILT_DEG = 0.5
+_KNOWN_TILT_DEG = 0.25
 _SIGMAS = 3
 
 _CHECK_ANGLES = "Check the angles, their units and the order of the projections."
@@ -46,7 +47,8 @@ _WORDS: dict[Symptom, tuple[Code, str]] = {
     ),
     "disorder": (
         "wrong_angles",
-        "The angles cannot be right: projections with neighbouring angles do not look alike. " + _CHECK_ANGLES,
+        "The angles cannot be right, unless the sample was shifted: projections with neighbouring angles do not look "
+        "alike. " + _CHECK_ANGLES,
     ),
     "off_path": (
         "wrong_angles",
@@ -79,6 +81,15 @@ _WORDS: dict[Symptom, tuple[Code, str]] = {
 }
 """The gravest first. Each of those before `leaves` explains the ones after it, so only the first is told."""
 _NEEDS_VARIATION: set[Symptom] = {"short_arc", "scale", "disorder", "off_path", "jump", "unmirrored"}
+
+
+class _Line(NamedTuple):
+    """The centre halfway up and its change with each row, each with its error."""
+
+    center: float
+    error: float
+    slope: float
+    slope_error: float
 
 
 def report_of(checks: Collection[RowCheck], rows: int, given_center: float | None) -> Report:
@@ -146,7 +157,11 @@ def _symptoms(checks: Collection[RowCheck]) -> Iterator[Finding]:
         able = sum(c.has_sample and (c.varies or symptom not in _NEEDS_VARIATION) for c in checks)
         sizes = {check.row: check.symptoms[symptom] for check in checks if symptom in check.symptoms}
         suspects.update(sizes)
-        if sizes and (4 * len(sizes) >= able if symptom == "leaves" else not told and 2 * len(suspects) > able - 0.5):
+        if symptom == "leaves":
+            counts = 4 * len(sizes) >= able
+        else:  # A flickering beam can pass for disorder in one row.
+            counts = not told and 2 * len(suspects) >= max(able, 4 if symptom == "disorder" and len(checks) > 2 else 0)
+        if sizes and counts:
             told = True
             yield Finding(code, words.format(statistics.median_low(sizes.values())))
 
@@ -173,15 +188,15 @@ def _axis(
     checks: Collection[RowCheck], rows: int, given: float | None
 ) -> tuple[float | None, float | None, list[Finding]]:
     """Centres of mass are the more precise, and are known sooner. Mirror images are the less biased."""
-    by_mass = _line({c.row: c.by_mass for c in checks if c.by_mass and _is_known(c.by_mass)}, rows)
-    by_mirror = _line({c.row: c.by_mirror for c in checks if c.by_mirror and _is_known(c.by_mirror)}, rows)
-    lines = [line for line in (by_mass, by_mirror) if line]
+    by_mass = {check.row: check.by_mass for check in checks if check.by_mass and _is_known(check.by_mass)}
+    by_mirror = {check.row: check.by_mirror for check in checks if check.by_mirror and _is_known(check.by_mirror)}
+    lines = [_line(some, rows) for some in (by_mass, by_mirror) if 3 * len(some) > len(by_mass) + len(by_mirror)]
     if not lines:
         return None, None, []
-    center, error, _, _ = min(lines, key=lambda line: line[1])
-    _, _, slope, slope_error = min(lines, key=lambda line: line[3])
+    center, error, _, _ = min(lines, key=lambda line: line.error)
+    _, _, slope, slope_error = min(lines, key=lambda line: line.slope_error)
     tilt_deg, findings = math.degrees(math.atan(slope)), []
-    if given is not None and all(abs(line[0] - given) > _HARMLESS + _SIGMAS * line[1] for line in lines):
+    if given is not None and all(abs(line.center - given) > _HARMLESS + _SIGMAS * line.error for line in lines):
         detail = f"The frames put the axis at column {center:.2f}, but the slices are made with {given:g}."
         findings.append(Finding("wrong_center", f"{detail} Re-run with the centre {center:.2f}."))
     if (abs(slope) - _SIGMAS * slope_error) * rows > _HARMLESS:
@@ -191,10 +206,8 @@ def _axis(
     return center if error <= _KNOWN_WITHIN else None, tilt_deg if known else None, findings
 
 
-def _line(estimates: dict[int, Estimate], rows: int) -> tuple[float, float, float, float] | None:
-    """The centre halfway up and its change with each row, each with its error. Stray rows are left out."""
-    if not estimates:
-        return None
+def _line(estimates: dict[int, Estimate], rows: int) -> _Line:
+    """A weighted fit, without stray rows."""
     points = [(row - (rows - 1) / 2, e.center, math.hypot(e.noise, e.bias / 2, 0.01)) for row, e in estimates.items()]
     if len(points) > 3:
         slope = statistics.median((b[1] - a[1]) / (b[0] - a[0]) for a in points for b in points if a[0] < b[0])
@@ -207,10 +220,10 @@ def _line(estimates: dict[int, Estimate], rows: int) -> tuple[float, float, floa
     spread = math.fsum(((x - at) / e) ** 2 for x, _, e in points)
     if len(points) < 3 or not spread:
         apart = max(abs(y - mean) for _, y, _ in points)
-        return mean, math.hypot(total**-0.5, bias, apart), 0, math.inf
+        return _Line(mean, math.hypot(total**-0.5, bias, apart), 0, math.inf)
     slope = math.fsum((x - at) * (y - mean) / e**2 for x, y, e in points) / spread
     misfit = math.fsum(((y - mean - slope * (x - at)) / e) ** 2 for x, y, e in points) / (len(points) - 2)
     error, slope_error = (math.sqrt(max(1, misfit) / weight) for weight in (total, spread))
     if abs(slope) < 2 * slope_error:
-        return mean, math.hypot(error, bias), slope, slope_error
-    return mean - slope * at, math.hypot(error, bias, slope_error * at), slope, slope_error
+        return _Line(mean, math.hypot(error, bias), slope, slope_error)
+    return _Line(mean - slope * at, math.hypot(error, bias, slope_error * at), slope, slope_error)

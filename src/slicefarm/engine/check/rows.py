@@ -20,6 +20,7 @@ LEAST_PROJECTIONS, LEAST_COLUMNS = 16, 24
 _MOST_RUNS = 100
 _LEAST_RESIDUAL = 0.35
 """In columns. Good stages stay below it."""
+_LEAST_JOLT = 2
 _SHORT_ARC_DEG = 7
 """A full turn in radians is less."""
 
@@ -45,11 +46,13 @@ def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = N
     fine = np.diff(lines[:: math.ceil(len(lines) / 64)], 3)
     moments = moments_of(lines, math.sqrt(float(np.median(fine * fine)) / 0.455 / 20))
     by_mass = offset = by_mirror = None
-    if angles_deg is None and set(used.tolist()).issuperset(f for c in sinogram.opposites for f in c.frames):
-        by_mirror = _mirror_center(sinogram)
-    if moments and moments.contained.mean() > 0.9 and moments.contained.sum() >= LEAST_PROJECTIONS:
+    contained = moments and moments.contained.mean() > 0.9 and moments.contained.sum() >= LEAST_PROJECTIONS
+    if moments and contained:
         symptoms, by_mass, offset = _judge_moments(sinogram, views, moments)
-    elif moments:
+    opposites = {frame for choice in sinogram.opposites for frame in choice.frames}
+    if angles_deg is None and not _settles(by_mass, settings.center) and opposites.issubset(used.tolist()):
+        by_mirror = _mirror_center(sinogram)
+    if moments and not contained:
         center = by_mirror.center if by_mirror and settings.center is None else settings.center
         off_middle = center is not None and is_one_sided(settings, center)
         symptoms = _judge_edges(moments, int(2 * (center or 0) < settings.columns) if off_middle else None)
@@ -85,11 +88,18 @@ def _odd_projections(lines: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     scatter = float(np.quantile(np.abs(level - usual), 0.4))
     darkest, lightest = lines.max(axis=1), lines.min(axis=1)
     contrast = usual - float(np.median(lightest))
-    least = max(0.02, 0.2 * contrast, 10 * scatter)
+    least = max(0.02, 0.2 * contrast, 0.1 * usual, 10 * scatter)
     deeper = darkest > np.quantile(darkest, 0.4) + 0.3
     # A narrow pillar may hide only air, and be no darker than the sample.
     blocked = (level - usual > least) & (deeper | (level - usual > max(0.1, 2 * least)))
     return blocked, usual - level > max(least, 0.6 * contrast)
+
+
+def _settles(estimate: Estimate | None, given: float | None) -> bool:
+    """Whether it is so sure, and so near the given centre, that a second opinion would be wasted."""
+    if not estimate:
+        return False
+    return math.hypot(estimate.noise, estimate.bias) < 0.25 and (given is None or abs(estimate.center - given) < 1)
 
 
 def _mirror_center(sinogram: Sinogram) -> Estimate | None:
@@ -99,7 +109,8 @@ def _mirror_center(sinogram: Sinogram) -> Estimate | None:
     lines = running_median(np.stack(list(sinogram.full_lines.values())), reach).astype(np.float64)
     by_frame = dict(zip(frames, lines, strict=True))
     match = best_match({choice: choice.views(by_frame) for choice in sinogram.opposites}, ROW_EVIDENCE)
-    return Estimate(match.center, match.error, 0.1) if match else None
+    rim = sinogram.settings.columns / 2 * math.radians(sinogram.opposites[0].reach_deg)
+    return Estimate(match.center, match.error, 0.1 + rim / 25) if match else None
 
 
 def _judge_moments(
@@ -139,7 +150,7 @@ def _judge_edges(moments: Moments, only_side: int | None) -> Symptoms:
     air, level = moments.edges.min(axis=0), moments.level
     edges = moments.edges.max(axis=0) if only_side is None else moments.edges[only_side]
     out = edges - air > max(0.05, 0.25 * moments.peak)
-    if out.mean() < 0.05 or np.median(air[out]) > 0.25 * moments.peak:
+    if out.mean() < 0.05 or np.median(air[out]) > min(0.3, 0.25 * moments.peak):
         return {}
     whole = level[moments.contained if only_side is None else ~out]
     if len(whole) > 0.03 * len(level):
@@ -154,30 +165,28 @@ def _judge_views(sinogram: Sinogram, views: Views, used: np.ndarray, arc: float)
         return {"short_arc": arc}
     symptoms = Symptoms()
     if steps := views.steps():
-        turns = views.turns
-        within = [float(own.whole.mean()) for turn in turns if (own := views.steps(turn))]
-        if within and steps.whole.mean() > 3 * np.median(within) + 0.01 * views.variation:
-            return {"turns": len(turns)}
+        if views.turns_differ(steps):
+            return {"turns": len(views.turns)}
         jumps = views.jumps(steps)
         if steps.shape.mean() > 0.35 * views.variation + views.noise or len(jumps) > 5:
             return {"disorder": 1}
-        if len(jumps):
-            symptoms["jump"] = sinogram.numbers[used[jumps[0]]]
         size = views.bin * sinogram.bin
+        if len(jumps := np.r_[jumps, steps.later[views.jolts(steps) * size > _LEAST_JOLT]]):
+            symptoms["jump"] = sinogram.numbers[used[jumps[0]]]
         jitter = float(np.diff(steps.shift).std()) / math.sqrt(6)
         turning = bins / 2 * math.radians(views.step_deg)
         if jitter > max(0.7 / size, turning / 4, 4 * math.sqrt(views.noise / views.sharpness / bins)):
             symptoms["shifts"] = jitter * size
-    return symptoms | _judge_opposites(views, arc)
+    return symptoms | _judge_opposites(views, arc, "jump" in symptoms)
 
 
-def _judge_opposites(views: Views, arc: float) -> Symptoms:
+def _judge_opposites(views: Views, arc: float, jumps: bool) -> Symptoms:
     """If the projection that should mirror the first does not, the one that does tells the angles' scale."""
     apart = np.abs(views.angles_deg - views.angles_deg[0])
     missed = np.abs(np.mod(apart, 360) - 180)
     if missed.min() > min(4.5, 2 * views.step_deg):
         return {}
-    overlap = 0.1 if arc > 270 else 0.5
+    overlap = 0.1 if arc > 270 and not jumps else 0.5  # A full turn may have its axis near an edge.
     misfit = views.mirror_misfits(0, missed.argmin()[None], overlap)[0]
     rim = views.sharpness * (views.lines.shape[1] / 2 * math.radians(missed.min())) ** 2
     if views.difference(0, int(missed.argmin())) < min(misfit / 3 - views.noise, 0.05 * views.variation + 2 * rim):

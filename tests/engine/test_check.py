@@ -1,0 +1,159 @@
+"""The consistency check finds each kind of fault, places the axis, and says nothing about good scans."""
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from experiments.checks.scans import FAULTY, GOOD, Made, random_scan
+from slicefarm import engine
+from slicefarm.engine.check import Sinogram, check_scan, examine, listing_frames, report_of, supported_angles
+from slicefarm.model.recipe import Flaws, Origin, Rerun
+from slicefarm.model.scan import ScanSettings
+from slicefarm.sources.files import Choices, open_scan
+from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
+
+SCAN = random_scan(0)
+
+
+def report(source, **changes):
+    own = replace(source.settings, **changes)
+    return report_of(check_scan(own, source.read_band), own.rows, own.center)
+
+
+def codes(found):
+    return [finding.code for finding in found.findings]
+
+
+@pytest.mark.parametrize("kind", GOOD)
+def test_a_good_scan_has_no_finding(kind):
+    assert report(GOOD[kind](SCAN)).findings == []
+
+
+@pytest.mark.parametrize("fault", [fault for fault in FAULTY if "10%" not in fault and "wide: interl" not in fault])
+def test_a_fault_is_named(fault):
+    spoil, right = FAULTY[fault]
+    assert not right.isdisjoint(codes(report(spoil(random_scan(2)))))
+
+
+@pytest.mark.parametrize("wide", [False, True])
+@pytest.mark.parametrize("tilt_deg", [0, -0.6, 1])
+def test_the_axis_is_placed_to_a_third_of_a_pixel_and_a_twentieth_of_a_degree(tilt_deg, wide):
+    scan = Made(rows=256, tilt_deg=tilt_deg, center_px=-7.3, given_px=None, **{"size": 2, "grains": 60} if wide else {})
+    found = report(scan)
+    assert found.center == pytest.approx(scan.center, abs=0.3)
+    assert found.tilt_deg == pytest.approx(tilt_deg, abs=0.05)
+    assert codes(found) == ["tilt"] * bool(tilt_deg)
+
+
+def test_the_offset_is_the_distance_of_the_sample_from_the_axis():
+    assert report(Made(grains=0, off_axis=0.25)).sample_offset == pytest.approx(0.25 * 128, abs=0.1)
+
+
+def test_a_stale_centre_is_told_before_the_scan_ends_and_nothing_is_claimed_too_early():
+    scan = Made(given_px=5)
+    sinogram, told = Sinogram(scan.settings), []
+    for kind in ("darks", "flats"):
+        sinogram.add(kind, scan.read_band(kind, range(scan.settings.count(kind)), range(32, 33)))
+    for frames in np.split(scan.read_band("projections", range(360), range(32, 33)), 18):
+        sinogram.add("projections", frames)
+        told.append(report_of([examine(sinogram, 32)], scan.rows, scan.settings.center))
+    assert told[0].center is None
+    assert all(found.center is None or abs(found.center - scan.center) < 1 for found in told)
+    assert {tuple(codes(found)) for found in told[:9]} <= {(), ("wrong_center",)}
+    assert {tuple(codes(found)) for found in told[9:]} == {("wrong_center",)}
+
+
+def test_blocked_views_have_the_scans_own_numbers_and_are_not_told_once_skipped():
+    scan = FAULTY["blocked views"][0](SCAN)
+    [finding] = report(scan, skip_projections=tuple(range(10, 20))).findings
+    assert (finding.projections, "60 to 89" in finding.detail) == (((60, 89),), True)
+    assert report(scan, skip_projections=tuple(range(60, 90))).findings == []
+    origin = Origin(scan="g/s", scan_id="1", rows=64, asked=Rerun(), missing_frames={"projections": [5, 6]})
+    assert listing_frames(report(scan), Flaws(), 64, origin).findings[0].projections == ((62, 91),)
+
+
+def test_one_turn_of_a_time_series_is_sound():
+    scan = FAULTY["time series"][0](random_scan(2))
+    assert (codes(report(scan)), codes(report(scan, turn=1))) == (["blended_turns"], [])
+
+
+def spoiled(frames, value):
+    def spoil(transmission):
+        transmission[frames] = value
+        return transmission
+
+    return Made(rows=8, spoil=spoil, given_px=None)
+
+
+@pytest.mark.parametrize("value", [0, 1], ids=["no beam", "no sample"])
+def test_frames_that_the_engine_leaves_out_are_listed_once_and_spoil_no_fit(value):
+    scan, flaws = spoiled(slice(100, 110), value), []
+    with engine.Threads(1) as threads:
+        list(
+            engine.reconstruct(replace(scan.settings, center=scan.center), scan.read_band, threads, None, flaws.append)
+        )
+    found = listing_frames(report(scan), Flaws.total(flaws), scan.rows)
+    assert [(finding.code, finding.projections) for finding in found.findings] == [("left_out", ((100, 109),))]
+    assert found.center == pytest.approx(scan.center, abs=0.1)
+
+
+@pytest.mark.parametrize("frames", [slice(0, 1), slice(-1, None), slice(-4, None)])
+@pytest.mark.parametrize("value", [0, 1], ids=["no beam", "no sample"])
+def test_the_search_for_the_centre_does_without_bad_frames_at_the_ends(frames, value):
+    scan = spoiled(frames, value)
+    found = engine.find_center(scan.settings, scan.read_band)
+    assert (found.center, found.doubt) == (pytest.approx(scan.center, abs=0.3), None)
+
+
+@pytest.mark.parametrize("packed", [False, True])
+def test_the_frames_choose_among_lists_of_angles(packed):
+    right = SCAN.angles
+    wrong = [np.radians(right), np.degrees(right), right * 2]
+    assert supported_angles(SCAN.settings, SCAN.read_band, [*wrong, right], packed) == [3]
+    assert supported_angles(SCAN.settings, SCAN.read_band, wrong, packed) == []
+    empty = SCAN.but(attenuation=0)
+    assert supported_angles(empty.settings, empty.read_band, [right, *wrong], packed) == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("shape", [(1, 24, 16), (8, 32, 24), (16, 64, 60), (128, 256, 400)])
+def test_the_synthetic_detector_has_no_finding(shape):
+    found = report(scan := SyntheticScan(synthetic_settings(*shape)))
+    assert (found.findings, found.center) == ([], pytest.approx(scan.settings.center, abs=0.3))
+
+
+@pytest.mark.parametrize(("file", "center"), [("tooth/tooth.h5", 295), ("pin/pin.nx", 85.5)])
+def test_real_scans_pass_with_their_own_angles_only(shared, file, center):
+    with open_scan(shared / "data" / file, Choices(center=center)) as scan:
+        assert report(scan).findings == []
+        assert codes(report(scan, center=center + 4)) == ["wrong_center"]
+        angles = np.array(scan.settings.angles_deg)
+        for wrong in (np.radians(angles), angles * 2, angles * 4 / 3, np.random.default_rng(0).permutation(angles)):
+            assert codes(report(scan, angles_deg=tuple(wrong.tolist()))) == ["wrong_angles"]
+
+
+@settings(max_examples=150, deadline=None)
+@given(
+    columns=st.integers(2, 300),
+    angles=st.lists(st.floats(-1e6, 1e6) | st.sampled_from([0, 1, 180, 360]), min_size=2, max_size=6, unique=True),
+    count=st.integers(2, 150),
+    values=st.lists(st.floats(width=32) | st.floats(0, 1, width=32), min_size=1, max_size=4),
+    pattern=st.sampled_from(["pixels", "frames", "columns", "blob"]),
+    steady=st.booleans(),
+)
+def test_any_frames_give_a_report_of_finite_numbers(columns, angles, count, values, pattern, steady):
+    rng = np.random.default_rng(count)
+    listed = np.linspace(*angles[:2], count) if steady else np.resize(angles, count)
+    own = ScanSettings(
+        rows=3, columns=columns, angles_deg=tuple(listed.tolist()), flats=0, flat_value=1, dtype="float32"
+    )
+    shape = {"frames": (count, 1, 1), "columns": (1, 3, columns)}.get(pattern, (count, 3, columns))
+    frames = np.broadcast_to(rng.choice(np.float32(values), shape), (count, 3, columns)).copy()
+    if pattern == "blob":
+        frames[:, :, np.abs(np.arange(columns) - columns / 2) > columns / 8] = 1
+    checks = check_scan(own, lambda _, some, rows: frames[some.start : some.stop, rows.start : rows.stop])
+    found = report_of(checks, 3, 1)
+    assert found.projections == count
+    assert np.isfinite([value or 0 for value in (found.center, found.tilt_deg, found.sample_offset)]).all()
+    assert not any(word in finding.detail.split() for finding in found.findings for word in ("nan", "inf"))

@@ -161,6 +161,8 @@ GOOD: dict[str, Callable[[Made], Made]] = {
     "just wider than the view": lambda s: s.but(size=1.1, flatness=1, off_axis=0.05 + s.seed % 3 * 0.05),
     "wide and noisy": lambda s: _wide(s).but(counts=100),
     "wide, drifting beam": lambda s: _wide(s).but(drift=0.2, flicker=0.01),
+    "wide, interlaced in 8 passes": lambda s: _wide(s).but(angles=np.concatenate([s.angles[k::8] for k in range(8)])),
+    "wide, golden steps": lambda s: _wide(s).but(angles=np.arange(len(s.angles)) * 111.246),
     "wide, full turn": lambda s: _turns(_wide(s), 1),
     "full turn": lambda s: _turns(s, 1),
     "full turn, axis off the middle": lambda s: _turns(s, 1).but(center_px=0.2 * s.columns, size=0.8),
@@ -195,6 +197,7 @@ _FAULTS: dict[str, tuple[Callable[[Made], Made], set[str]]] = {
 FAULTY = {
     **_FAULTS,
     "line integrals": (lambda s: s.but(spoil=lambda t: np.maximum(-np.log(t), 0) / 2), {"not_transmission"}),
+    "reciprocals": (lambda s: s.but(spoil=np.reciprocal, attenuation=0.8), {"not_transmission"}),
     "flats five times too dark": (lambda s: s.but(spoil=lambda t: 5 * t, counts=2000), {"not_transmission"}),
     "swings out of view": (lambda s: s.but(off_axis=1.15 - s.size / 2), {"leaves_view"}),
     **{f"wide: {name}": (lambda s, f=fault: f(_wide(s)), codes) for name, (fault, codes) in _FAULTS.items()},

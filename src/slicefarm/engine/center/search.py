@@ -6,7 +6,9 @@ from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+from msgspec.structs import replace
 
+from slicefarm.engine.center.looks import Looks
 from slicefarm.engine.center.mirror import Match, mirror_match
 from slicefarm.engine.center.verdict import no_verdict, verdict
 from slicefarm.engine.center.views import Opposites, meeting_directions
@@ -23,6 +25,7 @@ Views = dict[Opposites, np.ndarray]
 FIRST_BLOCKS, MORE_BLOCKS, ENOUGH_ROWS = 16, 24, 3
 """More blocks are read only if too few rows of the first show anything."""
 READERS = 8
+TYPICAL_FRAMES, MOST_RESTARTS = 5, 4
 MOST_EXPOSURES: dict[FrameKind, int] = {"darks": 5, "flats": 10}
 FRAMES_IN_A_VIEW, MOST_FRAMES = (2, 8, 32), 96
 ROW_EVIDENCE, JOINT_EVIDENCE = 14, 11
@@ -31,10 +34,27 @@ LOPSIDED = 0.05
 """In ln T: the least difference between the detector's two edges that is taken for a sample."""
 
 
+class _BadFramesError(Exception):
+    """The search starts again without these projections."""
+
+    def __init__(self, frames: tuple[int, ...]) -> None:
+        self.frames = frames
+
+
 def find_center(settings: ScanSettings, read_band: ReadBand) -> CenterSearch:
     """`read_band(kind, frames, rows)` gives (frame, row, column). It is called from several threads at once, with
     ascending frames that need not be consecutive. Refuses a half acquisition, as `check_geometry` does."""
     settings, read_band = settings.chosen, reading_chosen(settings, read_band)
+    for _ in range(0 if settings.keep_bad_frames else MOST_RESTARTS):
+        try:
+            return _search(settings, read_band, screening=True)
+        except _BadFramesError as error:
+            fewer = replace(settings, skip_projections=error.frames)
+            settings, read_band = fewer.chosen, reading_chosen(fewer, read_band)
+    return _search(settings, read_band, screening=False)
+
+
+def _search(settings: ScanSettings, read_band: ReadBand, screening: bool) -> CenterSearch:
     directions, gap_deg = meeting_directions(settings.angles_deg)
     if gap_deg > WIDEST_GAP_DEG:
         return no_verdict(settings.columns, f"the angles are {gap_deg:.0f} degrees short of half a turn")
@@ -43,13 +63,16 @@ def find_center(settings: ScanSettings, read_band: ReadBand) -> CenterSearch:
     more = _spread_over(sorted(set(range(settings.blocks)) - set(first)), MORE_BLOCKS)
     seen: list[Views] = []
     rows: dict[int, Match] = {}
+    looks = Looks(_spread_over(range(settings.angles), TYPICAL_FRAMES))
     with ThreadPoolExecutor(READERS) as readers:
         for blocks in (first, more):
             if len(rows) >= ENOUGH_ROWS:
                 break
-            for block in readers.map(functools.partial(_read_views, settings, read_band, choices), blocks):
+            for block in readers.map(functools.partial(_read_views, settings, read_band, choices, looks), blocks):
                 seen += block.values()
                 rows |= {row: match for row, views in block.items() if (match := best_match(views, ROW_EVIDENCE))}
+            if screening and (bad := looks.bad_frames()) and len(set(np.delete(settings.angles_deg, bad))) > 1:
+                raise _BadFramesError(bad)
 
     together = {choice: np.concatenate([views[choice] for views in seen], axis=1) for choice in choices}
     if rows:
@@ -71,20 +94,23 @@ def view_choices(angles_deg: Sequence[float], directions: list[float], columns: 
     return [first, *(choice for choice in others if _least_blur(choice, columns) <= columns / 16)]
 
 
-def _read_views(settings: ScanSettings, read_band: ReadBand, choices: list[Opposites], block: int) -> dict[int, Views]:
+def _read_views(
+    settings: ScanSettings, read_band: ReadBand, choices: list[Opposites], looks: Looks, block: int
+) -> dict[int, Views]:
     """Neighbouring rows are averaged against noise, and the middle one stands for them."""
     rows = range(settings.rows)[block * BLOCK_ROWS :][:BLOCK_ROWS]
     exposures = {kind: Exposures(len(rows), settings.columns) for kind in MOST_EXPOSURES}
     for kind, most in MOST_EXPOSURES.items():
         if settings.count(kind):
             exposures[kind].add(read_band(kind, _spread_over(range(settings.count(kind)), most), rows))
-    frames = sorted({frame for choice in choices for frame in choice.frames})
+    frames = sorted({frame for choice in choices for frame in choice.frames}.union(looks.typical))
     lines = flat_field(settings, *exposures.values()).logarithms(read_band("projections", frames, rows))
     found = {}
     for group in np.array_split(np.arange(len(rows)), math.ceil(len(rows) / math.ceil(settings.rows / 4))):
         # The median drops narrow stripes, each of which is its own mirror image.
         averages = running_median(_mean(lines[:, row] for row in group), min(2, settings.columns // 32))
         by_frame = dict(zip(frames, averages.astype(np.float64), strict=True))
+        looks.add(frames, averages)
         found[rows[group[len(group) // 2]]] = {choice: choice.views(by_frame) for choice in choices}
     return found
 

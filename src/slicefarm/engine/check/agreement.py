@@ -13,6 +13,7 @@ import numpy as np
 
 from slicefarm.engine.check.sinogram import binned
 from slicefarm.engine.medians import running_median
+from slicefarm.model.selection import turns as turns_of
 
 _LEAST_BINS, _MOST_BINS = 16, 64
 _WIDEST_STEP_DEG = 4.5
@@ -63,9 +64,12 @@ class Views:
         """Stretches of time in each of which the sample is seen from all sides, if there are several."""
         steps = np.abs(np.mod(np.diff(self.angles_deg) + 180, 360) - 180)
         low, high = np.quantile(steps, [0.25, 0.75])
-        count = min(round(steps.sum() / 360 + 0.01), len(self.lines) // _LEAST_IN_A_TURN, _MOST_TURNS)
-        count *= bool(high <= 1.5 * low)  # A stage turns steadily, and a shuffled list does not.
-        turns = np.array_split(np.arange(len(self.lines)), count) if count > 1 else []
+        if high > 1.5 * low or steps.sum() < 300:  # A stage turns steadily, and a shuffled list does not.
+            return []
+        turns = [np.array(turn) for turn in turns_of(self.angles_deg.tolist()) if len(turn) >= _LEAST_IN_A_TURN]
+        if len(turns) < 2:  # As with golden steps, of which three make a turn.
+            count = min(round(steps.sum() / 360 + 0.01), len(self.lines) // _LEAST_IN_A_TURN, _MOST_TURNS)
+            turns = np.array_split(np.arange(len(self.lines)), count) if count > 1 else []
         turning = turns and np.median([_variation(self.lines[turn]) for turn in turns]) > self.variation / 5
         return turns if turning else []
 
@@ -93,7 +97,7 @@ class Views:
         if not (within := [own for turn in self.turns if (own := self.steps(turn))]):
             return False
         usual, step_deg = np.median([(own.whole.mean(), own.degrees.mean()) for own in within], axis=0)
-        explained = 3 * (usual * min(1, np.mean(steps.degrees**2) / max(step_deg, 1e-3) ** 2) + self.noise)
+        explained = 3 * (usual * min(1, steps.degrees.mean() / max(step_deg, 1e-3)) + self.noise)
         orderly = usual < self.variation / 5 + 3 * self.noise
         return bool(orderly and steps.whole.mean() > explained + max(self.variation / 500, _LEAST_CONTRAST / 2))
 

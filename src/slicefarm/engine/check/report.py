@@ -24,7 +24,7 @@ _CHECK_ANGLES = "Check the angles, their units and the order of the projections.
 _WORDS: dict[Symptom, tuple[Code, str]] = {
     "inverted": (
         "not_transmission",
-        "The frames do not look like transmissions: the sample is bright on an opaque background. If they hold line "
+        "The frames do not look like transmissions: the sample is brighter than its surroundings. If they hold line "
         "integrals, phases or emission, convert them to counts first.",
     ),
     "bright": (
@@ -196,7 +196,9 @@ def _axis(
     center, error, _, _ = min(lines, key=lambda line: line.error)
     _, _, slope, slope_error = min(lines, key=lambda line: line.slope_error)
     tilt_deg, findings = math.degrees(math.atan(slope)), []
-    if given is not None and all(abs(line.center - given) > _HARMLESS + _SIGMAS * line.error for line in lines):
+    if given is not None and all(
+        abs(line.center - given) > max(_HARMLESS, 0.7 + _SIGMAS * line.error) for line in lines
+    ):
         detail = f"The frames put the axis at column {center:.2f}, but the slices are made with {given:g}."
         findings.append(Finding("wrong_center", f"{detail} Re-run with the centre {center:.2f}."))
     if (abs(slope) - _SIGMAS * slope_error) * rows > _HARMLESS:

@@ -72,13 +72,13 @@ def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = N
 
 
 def _unlike_transmissions(lines: np.ndarray) -> Symptoms:
-    """A sample dims the beam. It is never much brighter than the flats, or than an opaque surround."""
+    """A sample dims the beam. It is never much brighter than the flats, than air or than an opaque surround."""
     usual = np.median(lines[:: math.ceil(len(lines) / 32)], axis=0)
     edge = max(1, len(usual) // 32)
     sides, brightest = min(usual[:edge].mean(), usual[-edge:].mean()), float(np.quantile(usual, 0.1))
-    if sides > 3 and sides - brightest > 2:
+    if (sides > 3 and sides - brightest > 2) or (sides > -0.1 and brightest < -0.25):
         return {"inverted": 1}
-    return {"bright": math.exp(-brightest)} if np.quantile(usual, 0.25) < -math.log(2) else {}
+    return {"bright": math.exp(-brightest)} if np.quantile(usual, 0.25) < -math.log(1.7) else {}
 
 
 def _odd_projections(lines: np.ndarray) -> tuple[np.ndarray, np.ndarray]:

@@ -12,7 +12,10 @@ Opened: areaDetector/ADCore `ee039d24`, ADSpinnaker `9c2c127`, epics-base/pvxs `
 | `dataTimeStamp` is a running clock, or zero | `NDArray.h`, both `ntndArrayConverter`s, `ADSpinnaker.cpp` | **No.** It is the driver's, from any start, and an unset one arrives as 1990, which hides every pause. `timeStamp` now goes first |
 | Live view comes only once `StartScan` is `Done` | `end_scan` in `tomoscan_pso.py` | **No.** The camera runs free first. Without leading flats, live view began a scan. Each start now gives one scan |
 | A pause separates an aborted scan from live view | `fly_scan`, `wait_camera_done` | **No.** Nothing enforces one, so live view could complete the scan. `AbortScan` now ends it |
-| Darks, flats, projections, flats, darks; the angle is start + index x step | `fly_scan`, `compute_positions_PSO` | Holds. The rounded step is written back before the first frame |
+| Every early ending sets `AbortScan` | `pv_callback`, `fly_scan` | **No.** A write error and a timeout do not. Doubtful frames now wait |
+| Darks, flats, projections, flats, darks; the angle is start + index x step | `fly_scan`, `compute_positions_PSO`, `tomoscan_step.py`, `tomoscan_helical.py`, `tomoscan_stream_pso.py` | **Only for plain scans**, whose rounded step is written back before the first projection. The other modes are refused |
+| Every labelled frame is the scan's | `tomoscan_13bm_pso.py`, `tomoscan_13bm_mcs.py` | **No.** Each takes three dummy frames |
+| No darks means a dark level of zero | `tomoScanApp.rst` | **No.** `DarkFieldValue` gives it |
 | `codec.parameters` is pvData's scalar type; `bslz4` is bare, with default blocks; `lz4` is one block | The converters, `NDPluginCodec.cpp` | Holds |
 | A monitor queues 4 unless asked, and then overwrites the newest | `clientmon.cpp`, `servermon.cpp` | Holds. Ids show the loss |
 | A camera's ids may restart | `ADSpinnaker.cpp` | Unknown: they are the camera's own. Both cases are handled |

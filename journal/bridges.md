@@ -38,10 +38,12 @@ and that scan's warnings say so. With tomoscan's variables it is not in doubt.
 | Warn on every scan without `--tomoscan` | A warning that is always there says nothing |
 | Set aside whatever follows a pause | A scan that really paused ends as TIFF files |
 | Let a client add a warning to a running scan | A new request and ledger key, and an export that has read the recipe would miss it |
-| **Hold from a break in the rhythm and at the last projection; declare a doubtful scan again, with its warning** | Chosen. It costs 0.3 s of tail, and a doubtful scan's frames cross the network twice |
+| Hold from a break in the rhythm and at the last projection; declare a doubtful scan again, with its warning | Released in 0.4.0. Wrong slices were still final, and the frames crossed the network twice |
+| **The same, but set a doubtful scan's last projection aside** | Chosen. It costs 0.3 s of tail. A scan that only paused needs `rerun --incomplete`, and no code copies frames between scans |
 
 Random stories, 400 sound and 400 aborted for each of six rhythms, with 12 to 400 angles. Live view began 0.2 to 3 s after
-the abort, at 1 to 100 frames a second, and half of the time had exactly the length that the scan lacked.
+the abort, at 1 to 100 frames a second, and half of the time had exactly the length that the scan lacked. They were
+run on 0.4.0. The rule for a break is the same now, and a scan that was warned of now stalls.
 
 | Rhythm | Sound, but warned of | Completed by live view with no warning: at the exact length | At any other |
 |---|---|---|---|
@@ -57,6 +59,41 @@ The first thresholds, three times the usual step and three steps for any change 
 No threshold closes the rest: those streams are the same, byte for byte, as a whole scan's. That left a wrong result open to
 anyone who simply omitted `--tomoscan`. So the bridge now refuses to start unless it has tomoscan's word, or the user's that there
 is no live view. The guard stays, for a user who is mistaken. The cost is one more flag in existing commands.
+
+## Options for an ending that tomoscan does not announce
+
+0.4.0 trusted every frame while `StartScan` said `Acquire`. But a write error or a camera's timeout ends a scan without
+`AbortScan`, and live view starts before `Done` is said. 13-BM's classes also take three dummy frames, which only the file plugin is spared.
+
+| Option | Why not |
+|---|---|
+| End the scan at `Done` | It is a channel of its own, so it overtakes a backlog of true frames, and it comes after the first live ones |
+| Send only as many frames as `ImagesCollected` has counted | It is read just before the camera is checked, so a whole scan can stay short, and a brief one is never counted. Not built |
+| Delete the rhythm rules, and hold from any frame that is out of step | Built. Without tomoscan it completed the stories in which live view has just the missing length, where 0.4.0 had warned. So `cadence.py` stays |
+| Drop three frames when told by an option | The default would stay wrong, and no variable names the beamline |
+| **Hold from a frame out of step until tomoscan goes on, and from `Done` until the camera stops at the count; know dummies by tomoscan's waits** | Chosen |
+
+`python -m benchmarks.tomoscan_stories` gives 400 scans for each cell, timed from tomoscan's source with our own guesses for its
+delays. In a quarter of them `Done` overtakes up to 1 s of frames. The figures are scans with a wrong frame, and in brackets sound scans that stall.
+
+| Rhythm | Ending | 0.4.0 | Now |
+|---|---|---|---|
+| Fly, 10 ms | Whole; dummy frames; write error | 0; 400; 386 | 0; 0; 0 |
+| The same, one frame in 300 held up for good | Whole; dummy frames; write error | 0; 400; 393 | 0 (16); 0 (10); 0 |
+| Fly, 1 s | Whole; dummy frames; write error | 0; 400; 400 | 0; 0; 0 |
+| Steps of 1 s, within 50% | Whole; write error | 0; 400 | 0; 0 |
+
+Neither version took a wrong frame after a timeout. The sound scans that stall have a lasting delay among the frames that `Done`
+overtook, which is the same stream as live view of just the missing length. We would rather stall them. The rules were
+tuned on these stories, so the zeros are no independent test.
+
+The stories found what the unit tests had not. The first rule stalled every step scan, because live view's first frame
+falls in step there and only its second is quick. "Twice the usual step" hid the restart in 47 of 400 slow fly scans that `Done`
+overtook. Three step scans in 400 began like dummy frames, so beamlines with `InterlacedScan` are now exempt. And a scan whose
+first projection came after `Done` was not guarded at all.
+
+`DarkFieldValue` is sent as one constant dark, which needs no new setting in the recipe, the engine or the exports. Interlaced
+angles are in a file on tomoscan's machine, whose path we could only guess to share, so that mode is refused.
 
 ## Options when memory is full
 

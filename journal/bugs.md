@@ -231,7 +231,7 @@ Each was shown by its test before it was fixed. None was seen on a running clust
 - Cause: only a pause of 2 s counted as a break, a scan was complete the moment that its last slot was filled, and a doubt
   that arose after it was declared could only be logged.
 - Fix: see [the options](bridges.md#options-for-an-abort-that-nobody-announces).
-- Test: `bridges/test_sequence.py`, and the tests of warnings in `bridges/test_pva_bridge.py`
+- Test: `bridges/test_sequence.py`, `bridges/test_pva_bridge.py`
 
 ### A drain never ended beside a stalled scan
 - Found by: rereading the caveats.

@@ -313,9 +313,10 @@ def test_frames_after_a_late_one_are_sent_once_tomoscan_is_seen_to_go_on():
         (0.01, 35, 0.01, 30),
         (1, 0.2, 1, 0),
         (1.5, 3.5, 0.1, 5),
+        (1.5, 1.4, 0.1, 5),
         (0.1, 0, 0.1, 0),
     ],
-    ids=["brief gap", "write error", "camera timeout", "slow", "step scan", "no gap"],
+    ids=["brief gap", "write error", "camera timeout", "slow", "step scan", "step scan, in step", "no gap"],
 )
 def test_a_scan_that_ends_without_abort_scan_takes_nothing_from_live_view(scan_s, gap_s, live_s, before_done, taken):
     beamline = with_tomoscan()
@@ -343,7 +344,9 @@ def test_live_view_after_done_that_is_just_as_long_as_the_rest_completes_no_scan
     assert beamline.stop() == {0: projections(7, 8, 9)}
 
 
-@pytest.mark.parametrize(("step_s", "gap_s", "overtaken"), [(0.01, 0.1, 0), (0.01, 0.1, 6), (0.01, 0, 0), (1, 0.2, 0)])
+@pytest.mark.parametrize(
+    ("step_s", "gap_s", "overtaken"), [(0.01, 0.1, 0), (0.01, 0.1, 6), (0.01, 0, 0), (1, 0, 0), (1, 0.2, 1)]
+)
 def test_a_whole_scan_stays_whole_if_done_overtakes_it_or_live_view_follows_in_step(step_s, gap_s, overtaken):
     beamline = with_tomoscan()
     beamline.begin(ANGLES - overtaken, [step_s])
@@ -394,6 +397,42 @@ def test_dummy_frames_under_the_last_scans_label_are_left_out(modes):
         beamline.frames(kind, range(20))
         beamline.tomoscan_says(running=True)
     assert beamline.stop() == {0: [], 1: []}
+
+
+def test_live_view_completes_no_scan_that_was_done_before_its_first_projection_came():
+    beamline = with_tomoscan()
+    beamline.begin(0, [0.01])
+    beamline.tomoscan_says(running=False)
+    beamline.frames("projections", range(4), 0, steps_s=[0.01])
+    beamline.time_s += 0.2
+    beamline.frames("projections", range(400), steps_s=[0.01])
+    assert projections(*range(4, 10)) == beamline.stop()[0][-6:]
+
+
+def test_frames_that_done_overtook_may_be_stamped_late_if_they_catch_up():
+    beamline = with_tomoscan(NumAngles=200)
+    beamline.begin(100, [0.01])
+    beamline.tomoscan_says(running=False)
+    beamline.frames("projections", range(100, 200), 0, steps_s=[0.31, *[0.0] * 30, *[0.01] * 69])
+    assert beamline.stop() == {0: []}
+
+
+def test_a_step_scan_keeps_its_slow_first_steps_and_is_whole_although_quick_live_view_follows():
+    beamline = with_tomoscan(InterlacedScan="No")
+    beamline.begin(ANGLES, [1, 1.3, 1.3, 1.6, 1, 1, 1])
+    beamline.time_s += 0.8
+    beamline.frames("projections", range(30))
+    assert beamline.stop() == {0: []} and not beamline.reports_loss
+
+
+def test_dummy_frames_are_left_out_although_done_overtakes_them():
+    beamline = with_tomoscan()
+    beamline.begin(0, [0.01])
+    beamline.tomoscan_says(running=False)
+    beamline.frames("projections", range(3), "dummy", steps_s=[0.3])
+    beamline.time_s += 0.6
+    beamline.frames("projections", range(ANGLES), 0, steps_s=[0.01])
+    assert beamline.stop() == {0: []}
 
 
 def test_dummy_frames_that_their_stamps_do_not_show_leave_the_scan_incomplete():

@@ -6,15 +6,14 @@ them and the fly scan show in their time stamps.
 
 from collections.abc import Sequence
 from itertools import pairwise
-
-from slicefarm.bridges.pva.counter import JITTER
+from statistics import median
 
 DUMMY_FRAMES = 3
 
 _FLY_STEPS = 3
 _TRIGGER_WAIT_S, _START_WAIT_S = 0.09, 0.45
 """A little under what tomoscan waits before each dummy frame's trigger, and before it starts the stage."""
-_SLACK_S = 0.03
+_LONGEST_WAIT_S = 1.0
 
 
 def begins_with_dummies(times_s: Sequence[float], are_single: bool) -> bool | None:
@@ -24,8 +23,6 @@ def begins_with_dummies(times_s: Sequence[float], are_single: bool) -> bool | No
         return False
     if len(steps_s) < DUMMY_FRAMES + _FLY_STEPS:
         return None
-    (*between_s, start_s), fly_s = steps_s[:DUMMY_FRAMES], steps_s[DUMMY_FRAMES:]
-    step_s = max(fly_s)
-    is_fly_scan = step_s <= JITTER * min(fly_s) + _SLACK_S
-    are_spaced = not are_single or min(between_s) >= step_s + _TRIGGER_WAIT_S
-    return is_fly_scan and are_spaced and start_s >= step_s + _START_WAIT_S
+    (*between_s, start_s), step_s = steps_s[:DUMMY_FRAMES], median(steps_s[DUMMY_FRAMES:])
+    are_spaced = not are_single or all(_TRIGGER_WAIT_S <= each - step_s <= _LONGEST_WAIT_S for each in between_s)
+    return are_spaced and start_s >= step_s + _START_WAIT_S

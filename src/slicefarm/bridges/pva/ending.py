@@ -8,6 +8,7 @@ Those that wait are the scan's if the camera stops at exactly its last projectio
 Without tomoscan, nothing vouches for frames after a seam, so the scan is left incomplete.
 """
 
+import bisect
 from itertools import pairwise
 
 from slicefarm.bridges.pva.cadence import GAP_FACTOR, seam, step_s
@@ -28,27 +29,37 @@ class Ending:
         self._ticks: list[Tick] = []
         self.waiting: list[Tick] = []
         self._doubt_since_s: float | None = None
+        self._sure_before = 0
+        self._broke_after_done = False
         self.is_cut_off = False
-        """The camera stopped, and tomoscan had said `Done` by the time that it went on."""
+        """tomoscan said `Done`, and the camera fell silent short of the end."""
 
     def add(self, tick: Tick, is_done: bool) -> list[Tick]:
         """Returns the frames that need not wait any longer."""
-        self.is_cut_off |= is_done and (tick.restarted or self._is_late(tick, self._restart_s))
+        self._broke_after_done |= is_done and (tick.restarted or self._is_late(tick, self._restart_s))
         is_doubtful = is_done or self.is_cut_off or not self._is_in_step(tick)
+        if self._doubt_since_s is None and self._ticks and not self._is_soon(tick):
+            self._sure_before = tick.position  # A quick step would have shown that the frame before it is live view.
         self._ticks.append(tick)
         self.waiting.append(tick)
         if is_doubtful:
             self._doubt_since_s = tick.time_s
         elif self._doubt_since_s is not None and self._clears_doubt(abs(tick.time_s - self._doubt_since_s)):
             self._doubt_since_s = None
-        sure = 0 if self._doubt_since_s is not None else sum(held.position < self._end - 1 for held in self.waiting)
+        if self._doubt_since_s is None:
+            is_slow = self._has_tomoscan and min(self._recent_steps_s(), default=0) > GAP_FACTOR * self._restart_s
+            self._sure_before = tick.position + (not is_slow)
+        sure = bisect.bisect_left(self.waiting, min(self._sure_before, self._end - 1), key=lambda held: held.position)
         ready, self.waiting = self.waiting[:sure], self.waiting[sure:]
         return ready
 
-    def awaits(self, following: Tick) -> bool:
+    def holds_surplus(self, following: Tick) -> bool:
         """Live view can follow a slow scan in step. It takes a few frames to tell that from dummy frames."""
         is_surplus = self._end <= following.position < self._end + DUMMY_FRAMES
-        return self._has_tomoscan and self._doubt_since_s is None and is_surplus and self._is_in_step(following)
+        if is_held := self._has_tomoscan and is_surplus and self._is_in_step(following):
+            self._ticks.append(following)
+            self.waiting.append(following)
+        return is_held
 
     @property
     def patience_s(self) -> float:
@@ -61,9 +72,12 @@ class Ending:
         is_hasty = following and self._is_soon(following) and step_s(last, following) < 2 * self._restart_s
         runs_on = following and not following.breaks and (is_hasty or self._is_in_step(following))
         next_kind_at = following.position if following and following.relabelled and not following.restarted else None
-        fits = not runs_on and (surplus == 0 or next_kind_at == self._end)
+        # A quick step shows that live view began with the frame before it.
+        fits = (is_hasty and surplus == 1) if runs_on else (surplus == 0 or next_kind_at == self._end)
         if self._has_tomoscan:
-            if self.is_cut_off or (runs_on and is_hasty) or (self._doubt_since_s is not None and not fits):
+            begins_within = runs_on and is_hasty and surplus <= 0
+            restarted = self._broke_after_done and seam(self._ticks, self._restart_s) is not None
+            if self.is_cut_off or restarted or begins_within or (self._doubt_since_s is not None and not fits):
                 return 0, "they may be live view after a scan that ended early"
         elif (position := seam(self._ticks, self._restart_s)) is not None:
             index = f"{self._end - position} projections before the end"
@@ -85,9 +99,10 @@ class Ending:
         return step_s(self._ticks[-1], tick) < min(self._recent_steps_s(), default=0) / GAP_FACTOR - _SLACK_S
 
     def _is_late(self, tick: Tick, slack_s: float) -> bool:
+        """By more than the recent steps differ from each other."""
         if not (steps_s := self._recent_steps_s()):
             return False
-        return abs(tick.time_s - self._ticks[-1].time_s) > (tick.gap + GAP_FACTOR) * max(steps_s) + slack_s
+        return abs(tick.time_s - self._ticks[-1].time_s) > (tick.gap + 2) * max(steps_s) - min(steps_s) + slack_s
 
     def _recent_steps_s(self) -> list[float]:
         return [step_s(*pair) for pair in pairwise(self._ticks[-_RECENT_STEPS - 1 :])]

@@ -65,6 +65,8 @@ class Plan:
     dark_value: float | None = None
     flat_value: float | None = None
     """The counts that stand in for darks or flats that the scan does not take."""
+    may_step: bool = False
+    """Only beamlines that take step scans have `InterlacedScan`, and 13-BM has not."""
     refusal: str | None = None
     """Why no scan in this mode can be reconstructed."""
 
@@ -109,5 +111,6 @@ def plan_from(variables: Mapping[str, object], run: int = 0) -> Plan:
         run=run,
         dark_value=None if "darks" in taken else scan.dark_field_value or None,
         flat_value=None if "flats" in taken else scan.flat_field_value or None,
+        may_step=scan.interlaced_scan is not None,
         refusal=scan.refusal,
     )

@@ -105,7 +105,9 @@ class Sequencer:
     def _may_open(self, first: _Arrival) -> bool:
         plan, last = first.plan, self.counter.last
         is_next_run = self._open is not None and plan.run != self._open.plan.run
-        if plan.running is False or plan.refusal or plan.angles <= 2 * DUMMY_FRAMES or (self._open and not is_next_run):
+        if plan.running is None or plan.may_step or plan.angles <= 2 * DUMMY_FRAMES or (self._open and not is_next_run):
+            return False
+        if plan.refusal or (not plan.running and not (plan.before and last and last.kind in plan.before)):
             return False
         return last is None or last.kind != first.kind or (not plan.before and self.counter.is_late(first.time_s))
 
@@ -119,8 +121,7 @@ class Sequencer:
         self, frame: Frame, kind: FrameKind | None, time_s: float, plan: Plan, when: str, reconnected: bool
     ) -> None:
         before, tick = self.counter.last, self.counter.tick(frame, kind, time_s, kind not in (None, plan.first_kind))
-        if (scan := self._open) and scan.ending and scan.ending.awaits(tick):
-            scan.ending.add(tick, is_done=False)
+        if self._open and self._open.ending and self._open.ending.holds_surplus(tick):
             return
         self._plan, self._when = plan, when
         if before and tick.gap >= plan.angles:  # Ids also jump while the channel's plugin is switched off.
@@ -268,7 +269,7 @@ class Sequencer:
             if self._open and tick.position >= self._open.end:
                 self._end_scan()
             if self._open and not tick.breaks:
-                return self._place(self._open, [tick], self._open.is_over(plan))
+                return self._place(self._open, [tick], self._open.is_over(plan) or plan.running is False)
             expected = None if self._open else self._lead.expected(tick, plan)
             if not self._open and self._is_origin(tick, expected, plan):
                 return self._place(self._begin(tick.position, tick, plan, self._when), [tick])

@@ -6,10 +6,10 @@ from msgspec.structs import replace
 
 from benchmarks.good_scans import GOOD_SCANS, good_scan
 from benchmarks.scenes import Scene, turn
-from slicefarm.engine import RunningSum, SweepSum, Threads, instruction_sets
+from slicefarm.engine import RunningSum, SweepSum, Threads, find_center, instruction_sets
 from slicefarm.model.recipe import Flaws, LeftOut, Origin, Rerun, warnings_about
 from slicefarm.model.scan import FRAME_KINDS
-from tests.engine.scans import frames_of, slices_of
+from tests.engine.scans import frames_of, reader, slices_of
 from tests.engine.test_bad_pixels import distance, result
 
 ANGLES = 240
@@ -77,6 +77,7 @@ def test_a_long_run_of_bad_projections_is_a_missing_wedge(numbers, how, reason):
     spoil(frames, "projections", numbers, how)
     image, flaws = result(settings, frames)
     assert listed(flaws) == [("projections", reason, list(numbers))]
+    assert "miss a wedge" in warnings_about(settings, None, flaws[0], 1)[0]
     assert distance(image, result(replace(settings, skip_projections=tuple(numbers)), frames)[0]) < 1e-5
 
 
@@ -168,7 +169,7 @@ def test_the_bytes_depend_on_no_task_chunk_thread_or_cpu(angles_deg, remove_ring
 
 
 def test_a_sweep_leaves_out_the_same_frames():
-    settings, frames = spoilt_in_many_ways(angles_deg=turn(360, ANGLES))
+    settings, frames = spoilt_in_many_ways(angles_deg=turn(300, ANGLES))
     centers = [24.0, 31.5, 40.0]
     with Threads(2) as threads:
         sweep = SweepSum(settings, centers, threads)
@@ -241,3 +242,13 @@ def test_counts_from_the_saturation_value_up_are_filled():
     image, flaws = result(replace(settings, saturation_value=12_000), frames)
     assert flaws == [Flaws(mended_samples=ANGLES // 2)]
     assert distance(image, clean) < 0.025
+
+
+@pytest.mark.parametrize("how", ["dark", "flat", 65535])
+@pytest.mark.parametrize("numbers", [[0], [*range(5)], [ANGLES - 2, ANGLES - 1]], ids=str)
+def test_the_centre_is_found_without_the_bad_projections(numbers, how):
+    settings, frames = scan(rows=4)
+    spoil(frames, "projections", numbers, how)
+    search = find_center(replace(settings, center=None), reader(frames))
+    assert search == find_center(replace(settings, center=None, skip_projections=tuple(numbers)), reader(frames))
+    assert (search.center, search.doubt) == (pytest.approx(settings.center, abs=0.6), None)

@@ -5,7 +5,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from benchmarks.scenes import AWKWARD, HALF_ACQUISITIONS, HOPELESS, Scene, turn
-from slicefarm.engine import Threads, check_geometry, find_center, geometry_warnings, reconstruct
+from slicefarm.engine import Threads, check_geometry, find_center, reconstruct
 from slicefarm.model.errors import Problem
 from slicefarm.model.scan import BLOCK_ROWS, FRAME_KINDS, PIXEL_BYTES, ScanSettings
 from tests.engine.scans import frames_of, outside_circle, reader, scan_of, slices_of, true_slice
@@ -124,21 +124,6 @@ def test_a_half_acquisition_is_refused_by_name_whether_its_centre_is_given_or_fo
 def test_a_half_acquisition_with_no_overlap_to_match_is_refused_too():
     with pytest.raises(Problem, match="one side of the detector only"):
         search_in(Scene(angles_deg=turn(360, 600), axis=0, radius=0.8, grains=0, off_axis=0))
-
-
-@pytest.mark.parametrize(
-    ("axis", "arc", "count", "warns"),
-    [
-        (0.3, 350, 700, True),
-        (0.3, 300, 600, True),
-        (0.5, 350, 700, False),
-        (0.3, 360, 40, False),
-        (0.3, 180, 90, False),
-    ],
-)
-def test_a_gap_in_a_full_turn_about_an_axis_off_the_middle_is_warned_of(axis, arc, count, warns):
-    scene = Scene(angles_deg=turn(arc, count), axis=axis)
-    assert bool(geometry_warnings(replace(scene.settings, center=scene.center))) == warns
 
 
 def test_half_a_turn_may_have_its_axis_anywhere():

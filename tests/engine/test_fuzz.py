@@ -8,9 +8,9 @@ from hypothesis import strategies as st
 from hypothesis.extra import numpy as arrays
 
 from slicefarm.engine import _native, grid, instruction_sets
-from slicefarm.engine.bad_projections import HISTORY, READING
 from slicefarm.engine.plan import Plan
 from slicefarm.engine.running_sum import _aligned
+from slicefarm.engine.verdicts import HISTORY, READING
 from slicefarm.model.scan import PIXEL_BYTES
 from tests.engine.test_native import ONE, PLAN, RAY, SUM_FLOATS
 
@@ -59,11 +59,12 @@ def test_any_counts_dark_and_gain_give_the_same_bounded_lines_everywhere(data, a
     results = set()
     for name in instruction_sets():
         lines = np.full((angles, rows, columns), np.nan, np.float32)
-        _native.correct(name, *inputs, lines)
+        readings = np.empty((angles, rows), READING)
+        _native.correct(name, *inputs, lines, readings)
         assert np.abs(lines).max() < 13.82
-        results.add(lines.tobytes())
+        results.add(lines.tobytes() + readings.tobytes())
     assert len(results) == 1
-    survives(_native.correct, with_one_spoilt(data, [name, *inputs, lines]))
+    survives(_native.correct, with_one_spoilt(data, [name, *inputs, lines, readings]))
 
 
 @fuzz

@@ -8,8 +8,8 @@ import numpy as np
 import pytest
 
 from slicefarm.engine import _native
-from slicefarm.engine.bad_projections import HISTORY, READING
 from slicefarm.engine.running_sum import _aligned
+from slicefarm.engine.verdicts import HISTORY, READING
 
 ONE = 1 << 32
 RAY = np.dtype("i8, i8, f4, f4, f8")

@@ -141,11 +141,10 @@ def write_recipe(
         software=SOFTWARE,
         search=search,
         origin=Origin(scan=printable(str(file.absolute())), scan_id="", rows=settings.rows, asked=asked),
-        flaws=flaws,
+        flaws=flaws.of_pixels,
+        left_out=flaws.left_out,
         report=report,
-        warnings=report.warnings
-        + warnings_about(settings, search, flaws, 1 if sweep else count)
-        + engine.geometry_warnings(settings),
+        warnings=report.warnings + warnings_about(settings, search, flaws, 1 if sweep else count),
     )
     with whole_file(_recipe_path(out)) as stream:
         stream.write(pretty_json(recipe))

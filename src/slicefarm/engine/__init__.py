@@ -1,7 +1,7 @@
 """Filtered back-projection on a frequency grid, with the same bytes on every machine. See docs/engine.md."""
 
 from slicefarm.engine.center.search import find_center
-from slicefarm.engine.full_turn import check_geometry, geometry_warnings
+from slicefarm.engine.full_turn import check_geometry
 from slicefarm.engine.probe import fingerprint
 from slicefarm.engine.reference import reconstruct, reconstruct_sweep
 from slicefarm.engine.running_sum import RunningSum, SweepSum, sum_bytes
@@ -14,7 +14,6 @@ __all__ = [
     "check_geometry",
     "find_center",
     "fingerprint",
-    "geometry_warnings",
     "instruction_sets",
     "reconstruct",
     "reconstruct_sweep",

@@ -26,6 +26,7 @@ def correct(
     gain: np.ndarray,
     ceiling: np.ndarray,
     lines: np.ndarray,
+    readings: np.ndarray,
     /,
 ) -> None: ...
 def add(

@@ -1,6 +1,7 @@
 """The direction and the weight of each projection, from operations that IEEE 754 defines to the last bit."""
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 
@@ -39,6 +40,31 @@ def angle_weights(degrees: np.ndarray) -> np.ndarray:
     weights = np.empty(len(degrees))
     weights[order] = (arcs / np.bincount(direction))[direction]
     return weights
+
+
+class Between(NamedTuple):
+    """For each of some directions, the indexes of the known ones on both sides, and the degrees to them."""
+
+    before: np.ndarray
+    after: np.ndarray
+    behind: np.ndarray
+    ahead: np.ndarray
+
+    @property
+    def forwards(self) -> np.ndarray:
+        """The share of the one after, in a straight line between the two."""
+        return np.asarray(self.behind / np.maximum(self.behind + self.ahead, 1e-30))
+
+    def mix(self, known: np.ndarray) -> np.ndarray:
+        return np.asarray(known[self.before] + self.forwards * (known[self.after] - known[self.before]))
+
+
+def between(known_deg: np.ndarray, wanted_deg: np.ndarray, period_deg: int) -> Between:
+    known, wanted = np.mod(known_deg, period_deg), np.mod(wanted_deg, period_deg)
+    order = np.argsort(known, kind="stable")
+    places = np.r_[known[order[-1]] - period_deg, known[order], known[order[0]] + period_deg]
+    after, indexes = np.searchsorted(places[1:-1], wanted) + 1, np.r_[order[-1], order, order[0]]
+    return Between(indexes[after - 1], indexes[after], wanted - places[after - 1], places[after] - wanted)
 
 
 def _without_missing_wedge(gaps: np.ndarray) -> np.ndarray:

@@ -12,25 +12,16 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 
 from slicefarm.engine import _native
+from slicefarm.engine.angles import between
 from slicefarm.engine.medians import middle
 from slicefarm.engine.plan import Plan
-from slicefarm.engine.verdicts import FIRST_LIGHT, GOOD
+from slicefarm.engine.verdicts import FIRST_LIGHT, GOOD, HISTORY
 from slicefarm.model.scan import ScanSettings
-
-READING = np.dtype(
-    [(name, "f4") for name in ("level", "clearest", "contrast", "inner_contrast")]
-    + [(name, "i4") for name in ("mended", "blank", "verdict")]
-)
-HISTORY = np.dtype(
-    [(name, "f4") for name in ("level", "clearest", "step", "best_clearest", "least_contrast")]
-    + [(name, "i4") for name in ("lit", "anchor")]
-)
-"""native/engine.h describes both."""
 
 OPENING = 64
 FEWEST_ANGLES = 3
 MOST_STAND_INS = 256
-WIDEST_GAP_DEG, WIDEST_GAP_STEPS = 30, 3
+WIDEST_GAP_DEG, WIDEST_GAP_STEPS = 25, 3
 """The projections beside a wider gap would draw streaks. Its weight is shared among all instead."""
 
 
@@ -127,19 +118,22 @@ class Screen:
         return ((angle, kept[angle], factors[angle]) for angle in sorted(factors))
 
 
+def bad_among(readings: np.ndarray) -> np.ndarray:
+    """Marks those of a few projections that most rows would leave out, if they were a scan's opening."""
+    if len(readings) >= FEWEST_ANGLES:
+        _native.judge_opening(readings, _typical(readings))
+    return np.asarray(2 * (readings["verdict"] != GOOD).sum(axis=1) >= readings.shape[1])
+
+
 def _handed_over(plan: Plan, bad: np.ndarray, takers: np.ndarray) -> tuple[np.ndarray, float]:
     """What each projection gains when the bad ones' weight goes to the takers on both sides, and what finds none."""
-    takers = takers[np.argsort(plan.directions_deg[takers], kind="stable")]
-    places, lost = plan.directions_deg[takers], plan.directions_deg[bad]
-    takers = np.r_[takers[-1], takers, takers[0]]
-    places = np.r_[places[-1] - plan.period_deg, places, places[0] + plan.period_deg]
-    after = np.searchsorted(places[1:-1], lost) + 1
-    behind, ahead = lost - places[after - 1], places[after] - lost
-    gaps, step = behind + ahead, plan.period_deg / len(plan.weights)
-    near = (gaps <= max(WIDEST_GAP_DEG, WIDEST_GAP_STEPS * step)) | (np.minimum(behind, ahead) <= step / 2)
-    weights, forwards = plan.weights[bad] * near, behind / np.maximum(gaps, 1e-30)
-    shares = np.r_[weights * forwards, weights * (1 - forwards)]
-    extra = np.bincount(np.r_[takers[after], takers[after - 1]], shares, len(plan.weights))
+    sides = between(plan.directions_deg[takers], plan.directions_deg[bad], plan.period_deg)
+    step = plan.period_deg / len(plan.weights)
+    near = sides.behind + sides.ahead <= max(WIDEST_GAP_DEG, WIDEST_GAP_STEPS * step)
+    near |= np.minimum(sides.behind, sides.ahead) <= step / 2
+    weights = plan.weights[bad] * near
+    shares = np.r_[weights * sides.forwards, weights * (1 - sides.forwards)]
+    extra = np.bincount(takers[np.r_[sides.after, sides.before]], shares, len(plan.weights))
     return extra, math.fsum(plan.weights[bad][~near])
 
 

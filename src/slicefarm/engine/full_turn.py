@@ -1,11 +1,11 @@
-"""Scans of 360 degrees whose axis is off the middle, so that some rays are seen twice and others once."""
+"""Scans of more than half a turn whose axis is off the middle, so that some rays are seen twice and others once."""
 
 import math
 from collections.abc import Sequence
 
 import numpy as np
 
-from slicefarm.engine.angles import angle_weights
+from slicefarm.engine.angles import SAME_DIRECTION_DEG, angle_weights
 from slicefarm.model.errors import Problem
 from slicefarm.model.scan import ScanSettings
 
@@ -47,26 +47,10 @@ def refuse_if_full_turn(settings: ScanSettings, sign: str, center: float | None 
         )
 
 
-def geometry_warnings(settings: ScanSettings) -> list[str]:
-    settings = settings.chosen
-    if settings.center is None or not _is_off_centre(settings, settings.center):
-        return []
-    gap_deg = 360 - arc_deg(settings.angles_deg)
-    if not max(HARMLESS_GAP_DEG, HARMLESS_GAP_STEPS * 360 / settings.angles) < gap_deg < 360 - HALF_ACQUISITION_ARC_DEG:
-        return []
-    return [
-        f"The axis is off the middle, and the turn has a gap of {gap_deg:.0f} degrees. If the sample leaves the view "
-        "at some angles, expect streaks and wrong values."
-    ]
-
-
 def is_one_sided(settings: ScanSettings, center: float) -> bool:
     """Whether opposite projections have different shares, so that neither can stand in for the other."""
-    return _is_off_centre(settings, center) and arc_deg(settings.angles_deg) >= OVERLAP_FROM_ARC_DEG
-
-
-def _is_off_centre(settings: ScanSettings, center: float) -> bool:
-    return abs((settings.columns - 1) / 2 - center) > CENTRED_WITHIN * settings.columns
+    off_centre = abs((settings.columns - 1) / 2 - center) > CENTRED_WITHIN * settings.columns
+    return off_centre and arc_deg(settings.angles_deg) >= OVERLAP_FROM_ARC_DEG
 
 
 def redundancy_weights(degrees: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
@@ -76,16 +60,16 @@ def redundancy_weights(degrees: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     its rays are seen only once, so each of them counts in full.
     """
     around = degrees - 360 * np.floor(degrees / 360)
-    starts, first, direction, repeats = np.unique(np.round(around, 4), True, True, True)
+    _, first, direction, repeats = np.unique(np.rint(around / SAME_DIRECTION_DEG), True, True, True)
     starts = around[first]
     gaps = np.diff(starts, append=starts[0] + 360)
     usual = np.sort(gaps)[len(gaps) * 3 // 4]
-    open_ = gaps > max(HARMLESS_GAP_DEG, HARMLESS_GAP_STEPS * usual)
-    if not open_.any():
+    is_gap = gaps > max(HARMLESS_GAP_DEG, HARMLESS_GAP_STEPS * usual)
+    if not is_gap.any():
         return angle_weights(degrees / 2), np.zeros(len(degrees))  # Halved, opposite angles no longer coincide.
-    after = np.where(open_, usual, gaps) / 2
+    after = np.where(is_gap, usual, gaps) / 2
     before, alone = np.roll(after, 1), np.zeros(len(starts))
-    for start, width in zip(starts[open_] + usual / 2 + 180, gaps[open_] - usual, strict=True):
+    for start, width in zip(starts[is_gap] + usual / 2 + 180, gaps[is_gap] - usual, strict=True):
         offsets = np.mod(starts - start - width / 2 + 180, 360) - 180
         alone += np.maximum(np.minimum(offsets + after, width / 2) - np.maximum(offsets - before, -width / 2), 0)
     arcs = before + after + alone

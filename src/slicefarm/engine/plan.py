@@ -21,7 +21,7 @@ class Plan:
     def __init__(self, columns: int, angles_deg: tuple[float, ...], one_sided: bool = False) -> None:
         degrees = np.array(angles_deg, np.float64)
         weights, unpaired = redundancy_weights(degrees) if one_sided else (angle_weights(degrees), 0 * degrees)
-        self.weights = weights
+        self.weights, self.unpaired = weights, unpaired
         self.period_deg = 360 if one_sided else 180
         """Projections this far apart can stand in for each other."""
         self.directions_deg = degrees - self.period_deg * np.floor(degrees / self.period_deg)

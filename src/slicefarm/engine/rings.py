@@ -49,7 +49,7 @@ class Stripes:
         means = (self._totals / np.maximum(self._counts, 1)).astype(np.float32)
         by_part = np.moveaxis(_standing_out(means), 0, -1)
         stripes, trust = middle(by_part)[..., 0], _agreement(by_part)
-        return _exp(np.concatenate([np.where(_is_real(stripes, center), 0, -stripes * trust) for center in centers]))
+        return exp(np.concatenate([np.where(_is_real(stripes, center), 0, -stripes * trust) for center in centers]))
 
 
 def _standing_out(profiles: np.ndarray) -> np.ndarray:
@@ -77,7 +77,7 @@ def _is_real(stripes: np.ndarray, center: float) -> np.ndarray:
     return np.asarray(shared > np.maximum(REAL_SIGMAS * scatter(stripes), np.abs(stripes) / 2))
 
 
-def _exp(x: np.ndarray) -> np.ndarray:
+def exp(x: np.ndarray) -> np.ndarray:
     """(1 + x / n)^n, in the symmetric form that is far closer. numpy's last bits depend on the CPU."""
     small = x.astype(np.float64) / 512
     power = (1 + small) / (1 - small)

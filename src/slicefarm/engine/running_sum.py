@@ -7,15 +7,16 @@ from collections.abc import Callable, Sequence
 import numpy as np
 
 from slicefarm.engine import _native
-from slicefarm.engine.bad_projections import READING, Screen
+from slicefarm.engine.bad_projections import Screen
 from slicefarm.engine.flat_field import Exposures, FlatField, readable, screened_flat_field
 from slicefarm.engine.full_turn import column_shares, is_one_sided
 from slicefarm.engine.grid import floats_per_sum
-from slicefarm.engine.plan import plan_for
+from slicefarm.engine.plan import Plan, plan_for
 from slicefarm.engine.ramp import response
 from slicefarm.engine.rings import Stripes
 from slicefarm.engine.threads import Threads
-from slicefarm.engine.verdicts import listed
+from slicefarm.engine.unseen_rays import UnseenRays
+from slicefarm.engine.verdicts import READING, listed
 from slicefarm.model.errors import invalid
 from slicefarm.model.recipe import Flaws
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
@@ -55,6 +56,11 @@ class _Sums:
         self._saturated = np.zeros(rows, int)
         self._stripes = Stripes(settings, rows) if settings.remove_rings else None
         count = rows * len(centers)
+        self._unseen = {
+            k: UnseenRays(settings, self._centers[k], plan, self._shares[k], rows)
+            for k, plan in enumerate(self._plans)
+            if plan.unpaired.any()
+        }
         self._screen = Screen(settings, self._plans * rows)
         self._sums = _aligned(np.zeros, count * floats_per_sum(settings.columns)).reshape(count, -1)
         self._changing = threading.Lock()
@@ -85,7 +91,9 @@ class _Sums:
         verdicts = {kind: some[:, own] for kind, some in self._verdicts.items()}
         verdicts["projections"] = self._screen.verdicts[:, row]
         left_out = (some for kind in verdicts for some in listed(kind, verdicts[kind], self._used[kind]))
-        return Flaws(int(bad_pixels), self._screen.mended(row), int(self._saturated[own]), tuple(left_out))
+        unseen = self._unseen.get(row // self._rows)
+        continued = int(unseen.continued[own]) if unseen else 0
+        return Flaws(int(bad_pixels), self._screen.mended(row), int(self._saturated[own]), tuple(left_out), continued)
 
     def slice(self, row: int) -> np.ndarray:
         """The final slice once every projection is in. Until then a preview, which waits for a running `add`."""
@@ -137,6 +145,8 @@ class _Sums:
         """Returns the field for the projections to come."""
         screen, opening = self._screen, self._screen.opening_lacks
         screen.note(frames, self._spread(frames, self._summed, field, histories=screen.histories))
+        for center, unseen in self._unseen.items():
+            unseen.watch(self._summed, frames, self._field_about(center, field))
         self._summed += len(frames)
         if screen.opening_lacks:
             return field
@@ -146,14 +156,27 @@ class _Sums:
                 self._sums[:] = 0
                 self._spread(frames, 0, field, good)
         if self._stripes:
-            rows = slice(self._rows)
-            self._stripes.watch(frames, FlatField(*(table[rows] for table in field)), screen.good[:, rows])
+            self._stripes.watch(frames, self._field_about(0, field), screen.good[:, : self._rows])
             if not self._stripes.wanted:
                 field, self._stripes = self._cancel(self._stripes.factors(self._centers), field), None
         if self._summed == self._settings.angles:
             for angle, frame, weights in screen.stand_ins():
                 self._spread(frame[None], angle, field, weights[None])
+            for center, unseen in self._unseen.items():
+                self._add_unseen(center, unseen)
         return field
+
+    def _field_about(self, center: int, field: FlatField) -> FlatField:
+        return FlatField(*(table[center * self._rows :][: self._rows] for table in field))
+
+    def _add_unseen(self, center: int, unseen: UnseenRays) -> None:
+        sums, ones = (
+            slice(center * self._rows, (center + 1) * self._rows),
+            np.ones((self._rows, self._settings.columns), np.float32),
+        )
+        tables = 0 * ones, ones, np.inf * ones[:, 0], self._response[center], ones[0]
+        for first, frames, factors in unseen.projections(self._screen.good[:, sums]):
+            self._add_natively(unseen.opposite, first, frames, tables, factors, _NONE, self._sums[sums])
 
     def _cancel(self, factors: np.ndarray, field: FlatField) -> FlatField:
         """Multiplies every projection by `factors`: those to come through the gain, and those that are already in the
@@ -177,19 +200,31 @@ class _Sums:
         readings = np.empty((len(frames), len(self._sums)), READING)
         for start, sums in itertools.product(range(0, len(frames), step), self._alike):
             angles = slice(start, start + step)
-            part, read = readable(frames[angles]), np.empty_like(readings[angles, sums])
-            factors = np.ascontiguousarray(weights[angles, sums], np.float32)
-            tables = [table[sums] for table in (*field, self._response, self._shares)]
-            tables += factors, histories[sums], read, self._sums[sums]
-            _native.add(
-                self._threads.team,
-                self._threads.instruction_set,
-                self._plans[sums.start].native,
+            part = readable(frames[angles])
+            readings[angles, sums] = self._add_natively(
+                self._plans[sums.start],
                 first_angle + start,
                 np.broadcast_to(part, (len(part), *field.gain.shape))[:, sums],
-                *tables,
+                [table[sums] for table in (*field, self._response, self._shares)],
+                weights[angles, sums],
+                histories[sums],
+                self._sums[sums],
             )
-            readings[angles, sums] = read
+        return readings
+
+    def _add_natively(
+        self,
+        plan: Plan,
+        first_angle: int,
+        frames: np.ndarray,
+        tables: Sequence[np.ndarray],
+        weights: np.ndarray,
+        histories: np.ndarray,
+        sums: np.ndarray,
+    ) -> np.ndarray:
+        readings = np.empty(frames.shape[:2], READING)
+        arrays = frames, *tables, np.ascontiguousarray(weights, np.float32), histories, readings, sums
+        _native.add(self._threads.team, self._threads.instruction_set, plan.native, first_angle, *arrays)
         return readings
 
 

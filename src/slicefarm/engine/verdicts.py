@@ -12,6 +12,16 @@ GOOD, FILL, NO_BEAM, NO_SAMPLE, FIRST_LIGHT, LIT, SAMPLE = range(7)
 """The first five are those of native/engine.h."""
 _REASONS: dict[int, Reason] = {FILL: "fill", NO_BEAM: "no_beam", NO_SAMPLE: "no_sample", LIT: "lit", SAMPLE: "sample"}
 
+READING = np.dtype(
+    [(name, "f4") for name in ("level", "clearest", "contrast", "inner_contrast")]
+    + [(name, "i4") for name in ("mended", "blank", "verdict")]
+)
+HISTORY = np.dtype(
+    [(name, "f4") for name in ("level", "clearest", "step", "best_clearest", "least_contrast")]
+    + [(name, "i4") for name in ("lit", "anchor")]
+)
+"""native/engine.h describes both."""
+
 
 def listed(kind: FrameKind, verdicts: np.ndarray, numbers: np.ndarray) -> Iterator[LeftOut]:
     """From one row's verdict on each frame, and the frames' numbers."""

@@ -9,6 +9,7 @@ import msgspec
 from slicefarm.model.report import Report
 from slicefarm.model.scan import FRAME_KINDS, FilterName, FrameKind, ScanSettings, slot
 from slicefarm.model.selection import Run, runs, runs_of
+from slicefarm.model.wedges import missing_wedges
 
 SOFTWARE = f"slicefarm {importlib.metadata.version('beamline-slice-dispatcher')}"
 MAX_SWEEP_CENTERS = 1000
@@ -62,16 +63,27 @@ class LeftOut(msgspec.Struct, frozen=True):
         return f"Counting from 0, {named} left out{where} for {_REASONS[self.reason]}."
 
 
-class Flaws(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """What the engine had to mend, in one row or in many."""
+class PixelFlaws(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The pixels that the engine had to mend, in one row or in many."""
 
     bad_pixels: int = 0
     """Detector pixels that measure nothing in any projection, and were filled from their neighbours."""
     mended_samples: int = 0
     """Other pixels of single projections that were clamped or filled: at or below the dark, saturated, not finite."""
+
+
+class Flaws(PixelFlaws, frozen=True):
+    """All that the engine had to mend or do without. Older records end after the pixels."""
+
     saturated_pixels: int = 0
     """Detector pixels whose flats are clipped."""
     left_out: tuple[LeftOut, ...] = ()
+    continued_lines: int = 0
+    """Rows of projections in which the sample left the view, with no opposite projection to show the rest of it."""
+
+    @property
+    def of_pixels(self) -> PixelFlaws:
+        return PixelFlaws(self.bad_pixels, self.mended_samples)
 
     @classmethod
     def total(cls, rows: Iterable["Flaws"]) -> "Flaws":
@@ -84,6 +96,7 @@ class Flaws(msgspec.Struct, frozen=True, array_like=True, gc=False):
             sum(row.mended_samples for row in rows),
             sum(row.saturated_pixels for row in rows),
             tuple(left_out[key] for key in sorted(left_out)),
+            sum(row.continued_lines for row in rows),
         )
 
 
@@ -156,8 +169,9 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True):
     software: str
     search: CenterSearch | None = None
     origin: Origin | None = None
-    flaws: Flaws = Flaws()
-    """Of the slices that are final so far."""
+    flaws: PixelFlaws = PixelFlaws()
+    left_out: tuple[LeftOut, ...] = ()
+    """Both are of the slices that are final so far."""
     report: Report = msgspec.field(default_factory=Report)
     warnings: list[str] = []
 
@@ -178,7 +192,9 @@ def warnings_about(
 ) -> list[str]:
     """`flaws` are those of this many rows."""
     pixels, angles, found = rows * settings.columns, settings.chosen.angles, list[str]()
-    if wedges := settings.wedges:
+    gone = {k for some in flaws.left_out if some.kind == "projections" and 2 * some.rows >= rows for k in some.frames}
+    left = (settings.angles_deg[k] for k in settings.used("projections") if k not in gone) if gone else ()
+    if wedges := missing_wedges(list(left)) if gone else settings.wedges:
         missing = " and ".join(f"{end - start:.4g} degrees from {start:g} to {end:g}" for start, end in wedges)
         found.append(
             f"The angles do not cover a half turn. Modulo 180, they miss a wedge of {missing}. "
@@ -186,9 +202,15 @@ def warnings_about(
         )
     if search and search.doubt:
         found.append(search.doubt)
-    if flaws.bad_pixels + flaws.mended_samples / angles > _NO_BEAM_SHARE * pixels:
+    if flaws.bad_pixels + flaws.mended_samples / angles - flaws.saturated_pixels > _NO_BEAM_SHARE * pixels:
         found.append("Most of the detector measured nothing. Was the beam on, and are flats and darks the right ones?")
     found += (some.sentence(rows, origin) for some in flaws.left_out)
+    if flaws.continued_lines:
+        found.append(
+            "The axis is off the middle and the turn has a gap, so some rays through the sample were never measured. "
+            f"They were estimated in {flaws.continued_lines / (rows * angles):.1%} of the projections' rows, which "
+            "blurs what is farther from the axis than the detector's nearer edge. A whole turn avoids that."
+        )
     if flaws.saturated_pixels:
         found.append(
             f"The open beam saturates {flaws.saturated_pixels:,} of {pixels:,} detector pixels in the flats. "

@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from slicefarm.coordinator.core.checks import Checks
 from slicefarm.coordinator.core.leases.failures import Failures
 from slicefarm.coordinator.core.previews import Previews
-from slicefarm.engine import geometry_warnings
 from slicefarm.model.api import Publication, ScanState, ScanStatus
 from slicefarm.model.messages import Task
 from slicefarm.model.recipe import SOFTWARE, CenterSearch, Flaws, Origin, Recipe, warnings_about
@@ -192,7 +191,7 @@ class Scan:
     def warnings(self) -> list[str]:
         reasons = [reason] if (reason := self.header.reason or self.failures.verdict) else []
         found = warnings_about(self.settings, self.search, self.flaws, len(self.publications), self.origin)
-        return reasons + self.report().warnings + found + geometry_warnings(self.settings)
+        return reasons + self.report().warnings + found
 
     def status(self, listing_frames: bool = True) -> ScanStatus:
         settings, origin = self.settings, self.origin
@@ -223,7 +222,8 @@ class Scan:
             software=SOFTWARE,
             search=self.search,
             origin=self.origin,
-            flaws=self.flaws,
+            flaws=self.flaws.of_pixels,
+            left_out=self.flaws.left_out,
             report=self.report(),
             warnings=self.warnings(),
         )

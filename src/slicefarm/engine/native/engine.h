@@ -82,7 +82,7 @@ typedef struct {
     const float *ceiling;     /* For each row, the count at which its pixels clip. */
 } Frames;
 
-/* FIRST_LIGHT is good, and makes every earlier line of its row bad. bad_projections.py has these three types too. */
+/* FIRST_LIGHT is good, and makes every earlier line of its row bad. verdicts.py has these three types too. */
 typedef enum { GOOD, FILL, NO_BEAM, NO_SAMPLE, FIRST_LIGHT } Verdict;
 
 /* In p = -ln T. It leaves 13.5% of the light. */

@@ -1,0 +1,91 @@
+"""The rays that a turn with a gap never measures, when its axis is off the middle.
+
+A projection whose opposite is in the gap does not see what lies beyond the edge nearer to the axis. But every
+projection of a sample holds the same total attenuation, and the paired ones show how much that is. So the sample is
+continued beyond that edge, as a round one would end, for as far as it takes to make up the total.
+
+The continuation is on the detector as seen from the opposite side, and is added as a projection from there.
+"""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from slicefarm.engine.angles import between
+from slicefarm.engine.flat_field import FlatField
+from slicefarm.engine.medians import scatter
+from slicefarm.engine.plan import Plan, plan_for
+from slicefarm.engine.rings import exp
+from slicefarm.model.scan import ScanSettings
+from slicefarm.model.selection import runs_of
+
+MOST_AIR = 0.1
+"""In p. Up to this, what the far edge reads is taken for a change of the beam. More is the sample."""
+LEAST_SHADOW, SHADOW_SIGMAS = 0.02, 5
+"""How far the near edge must be above the air for the sample to be crossing it."""
+STEP_PIXELS = 1 << 18
+_UNIT = 1 << 16
+
+
+class UnseenRays:
+    """For some rows about one centre. Its arrays are (projection, row)."""
+
+    def __init__(self, settings: ScanSettings, center: float, plan: Plan, shares: np.ndarray, rows: int) -> None:
+        self._plan, self._shares, columns = plan, shares, settings.columns
+        self._near = 0 if 2 * center < columns - 1 else columns - 1
+        self._beyond = np.maximum((np.arange(columns) - 2 * center + self._near) * (-1 if self._near else 1), 0)
+        """How far each column, seen from the opposite side, is beyond the near edge."""
+        self._alone = np.flatnonzero(plan.unpaired)
+        self.opposite = plan_for(columns, tuple((plan.directions_deg[self._alone] + 180).tolist()))
+        """The plan of the projections that are added."""
+        self._edges, self._totals, self._shared = np.zeros((3, settings.angles, rows))
+        self.continued = np.zeros(rows, int)
+        """How many projections of each row were continued."""
+
+    def watch(self, first: int, frames: np.ndarray, field: FlatField) -> None:
+        step, columns = max(1, STEP_PIXELS // field.gain.size), len(self._shares)
+        far = np.s_[..., : max(1, columns // 32)] if self._near else np.s_[..., -max(1, columns // 32) :]
+        for start in range(0, len(frames), step):
+            lines = -field.logarithms(frames[start : start + step])
+            angles = slice(first + start, first + start + len(lines))
+            air = np.minimum(_total(lines[far]) / lines[far].shape[2], MOST_AIR)
+            self._edges[angles] = lines[..., self._near] - air
+            self._totals[angles] = _total(lines) - air * columns
+            self._shared[angles] = _total(lines * self._shares) - air * _total(self._shares)
+
+    def projections(self, good: np.ndarray) -> Iterator[tuple[int, np.ndarray, np.ndarray]]:
+        """Once all are watched, runs of what to add: the first's place in `opposite`, transmissions, and factors."""
+        edges, alone, plan = self._edges[self._alone], self._alone, self._plan
+        noise = scatter(np.diff(self._edges[plan.by_direction].T)).T
+        crossing = good[alone] & (edges > np.maximum(LEAST_SHADOW, SHADOW_SIGMAS * noise))
+        crossing &= good[plan.unpaired == 0].any(axis=0)
+        self.continued, lengths = crossing.sum(axis=0), np.zeros_like(edges)
+        for row in np.flatnonzero(self.continued).tolist():
+            lacking = self._whole_totals(row, good[:, row]) - self._totals[alone, row]
+            lengths[:, row] = np.maximum(lacking, 0) / np.maximum(edges[:, row], LEAST_SHADOW)
+        factors = crossing * ((plan.weights * plan.unpaired)[alone] / self.opposite.weights)[:, None]
+        step = max(1, STEP_PIXELS // (good.shape[1] * len(self._beyond)))
+        for first, last in runs_of(np.flatnonzero(crossing.any(axis=1)).tolist()):
+            for start in range(first, last + 1, step):
+                part = slice(start, min(start + step, last + 1))
+                # The sum already has the edge's value for ever, so this takes away what is too much.
+                yield start, exp(np.maximum(edges[part, :, None], 0) * (1 - self._shape(lengths[part]))), factors[part]
+
+    def _whole_totals(self, row: int, good: np.ndarray) -> np.ndarray:
+        """For each projection that is alone. They come from the nearest pairs, since a wide sample's changes."""
+        paired, directions = np.flatnonzero(good & (self._plan.unpaired == 0)), self._plan.directions_deg
+        halves = self._shared[paired, row] / 2
+        wholes = halves + between(directions[paired], directions[paired] + 180, 360).mix(halves)
+        return between(directions[paired], directions[self._alone], 180).mix(wholes)
+
+    def _shape(self, areas: np.ndarray) -> np.ndarray:
+        """Falls from 1 as a square root, with this area. Where the view ends before that, it stands on a level part."""
+        room = self._beyond.max()
+        level = np.clip(3 * areas / room - 2, 0, 1)[..., None]
+        ends = np.clip(1.5 * areas, 1, room)[..., None]
+        return np.asarray(level + (1 - level) * np.sqrt(np.maximum(1 - self._beyond / ends, 0)))
+
+
+def _total(lines: np.ndarray) -> np.ndarray:
+    """Along the last axis. Integers add up to the same in any order."""
+    return np.asarray((lines * _UNIT).astype(np.int32).sum(axis=-1, dtype=np.int64) / _UNIT)

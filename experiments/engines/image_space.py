@@ -31,6 +31,7 @@ class _Chunk(c.Structure):
         ("pixel_type", c.c_int),
         *((name, c.c_void_p) for name in ("dark", "gain")),
         ("columns", c.c_int),
+        ("ceiling", c.c_void_p),
         *((name, c.c_void_p) for name in ("filtered", "sums")),
     )
 
@@ -60,7 +61,9 @@ class ImageSum:
         self._limit = min(2**15 - 1, (2**31 - 1) // (WEIGHT_ONE * settings.angles))  # So that no sum can wrap.
         self._unit = largest * weights.max() / self._limit if largest else 0
         dark = np.zeros((rows, columns), np.float32)
-        self.field = FlatField(dark, np.full_like(dark, 1 / (settings.flat_value or 1)))
+        self.field = FlatField(
+            dark, np.full_like(dark, 1 / (settings.flat_value or 1)), np.full((rows, 1), np.inf, np.float32)
+        )
         self._filtered = np.empty(0, np.float32)
         self._sums = _aligned(np.zeros, rows * self._native.floats_per_sum(self._plan)).reshape(rows, -1)
         self.held_bytes = self._sums.nbytes
@@ -70,8 +73,8 @@ class ImageSum:
         if len(self._filtered) < (floats := angles * rows * self._native.floats_per_line(self._plan)):
             self._filtered = _aligned(np.empty, floats)
         pixels = frames.ctypes.data, *frames.strides[:2], _PIXEL_TYPES.index(frames.dtype.name)
-        dark, gain, *buffers = (array.ctypes.data for array in (*self.field, self._filtered, self._sums))
-        chunk = _Chunk(self._plan, self._added, angles, rows, *pixels, dark, gain, self._settings.columns, *buffers)
+        dark, gain, *others = (array.ctypes.data for array in (*self.field, self._filtered, self._sums))
+        chunk = _Chunk(self._plan, self._added, angles, rows, *pixels, dark, gain, self._settings.columns, *others)
         if not self._native.add(c.byref(chunk), self._avx512, c.c_float(self._unit), c.c_float(self._limit)):
             raise OverflowError("A filtered sample is too large for the integers' scale")
         self._added += angles

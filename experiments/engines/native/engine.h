@@ -71,6 +71,7 @@ typedef struct {
     PixelType pixel_type;
     const float *dark, *gain; /* (row, column) */
     int columns;
+    const float *ceiling;     /* For each row. */
 } Frames;
 
 /* One FFT point of LANES lines. */

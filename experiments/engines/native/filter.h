@@ -81,7 +81,8 @@ TARGET static void filter(const Chunk *chunk, size_t first_line, int lines, Poin
     memset(workspace, 0, points * sizeof *workspace);
     for (int lane = 0; lane < lines; lane++) {
         ptrdiff_t row = (first_line + lane) / chunk->angles, angle = (first_line + lane) % chunk->angles;
-        correct(&chunk->frames, angle, row, line);
+        float counts[MAX_COLUMNS];
+        correct(&chunk->frames, angle, row, line, counts);
         /* The differences of -ln T. Zeros after them stand for edge values that repeat for ever. */
         for (int column = 1; column < columns; column++) samples[column][lane] = line[column - 1] - line[column];
     }

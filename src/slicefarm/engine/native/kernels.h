@@ -5,9 +5,10 @@
 
 #include "correct.h"
 #include "fft.h"
+#include "measure.h"
 
 #include "invert.h"
 #include "lines.h"
 #include "spread.h"
 
-const Kernels KERNELS = {LANES, correct, transform_lines, spread, invert};
+const Kernels KERNELS = {LANES, correct_and_measure, transform_lines, spread, invert};

@@ -3,7 +3,7 @@
 /* Writes ln T, with the edge values repeated on both sides. */
 TARGET static void read_line(const Chunk *chunk, ptrdiff_t angle, ptrdiff_t row, float *line) {
     const int columns = chunk->plan->columns;
-    chunk->readings[angle * chunk->frames.rows + row] = correct(&chunk->frames, angle, row, line);
+    chunk->readings[angle * chunk->frames.rows + row] = correct_and_measure(&chunk->frames, angle, row, line);
     const float *shares = chunk->shares + chunk->sweep * row * columns;
     const float unpaired = (float)chunk->plan->rays[chunk->first_angle + angle].unpaired;
     for (int column = 0; column < columns; column++) line[column] *= shares[column] + unpaired * (1 - shares[column]);

@@ -59,12 +59,11 @@ def test_any_counts_dark_and_gain_give_the_same_bounded_lines_everywhere(data, a
     results = set()
     for name in instruction_sets():
         lines = np.full((angles, rows, columns), np.nan, np.float32)
-        readings = np.empty((angles, rows), READING)
-        _native.correct(name, *inputs, lines, readings)
+        _native.correct(name, *inputs, lines)
         assert np.abs(lines).max() < 13.82
-        results.add(lines.tobytes() + readings.tobytes())
+        results.add(lines.tobytes())
     assert len(results) == 1
-    survives(_native.correct, with_one_spoilt(data, [name, *inputs, lines, readings]))
+    survives(_native.correct, with_one_spoilt(data, [name, *inputs, lines]))
 
 
 @fuzz

@@ -26,7 +26,6 @@ def correct(
     gain: np.ndarray,
     ceiling: np.ndarray,
     lines: np.ndarray,
-    readings: np.ndarray,
     /,
 ) -> None: ...
 def add(

@@ -118,13 +118,6 @@ class Screen:
         return ((angle, kept[angle], factors[angle]) for angle in sorted(factors))
 
 
-def bad_among(readings: np.ndarray) -> np.ndarray:
-    """Marks those of a few projections that most rows would leave out, if they were a scan's opening."""
-    if len(readings) >= FEWEST_ANGLES:
-        _native.judge_opening(readings, _typical(readings))
-    return np.asarray(2 * (readings["verdict"] != GOOD).sum(axis=1) >= readings.shape[1])
-
-
 def _handed_over(plan: Plan, bad: np.ndarray, takers: np.ndarray) -> tuple[np.ndarray, float]:
     """What each projection gains when the bad ones' weight goes to the takers on both sides, and what finds none."""
     sides = between(plan.directions_deg[takers], plan.directions_deg[bad], plan.period_deg)

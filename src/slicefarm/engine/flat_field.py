@@ -9,7 +9,7 @@ from slicefarm.engine.bad_exposures import judge_exposures
 from slicefarm.engine.medians import middle, running_median, scatter
 from slicefarm.engine.saturation import ceilings
 from slicefarm.engine.threads import instruction_sets
-from slicefarm.engine.verdicts import GOOD, READING
+from slicefarm.engine.verdicts import GOOD
 from slicefarm.model.scan import FrameKind, ScanSettings
 
 ZINGER_EXCESSES = 5
@@ -36,13 +36,9 @@ class FlatField(NamedTuple):
 
     def logarithms(self, frames: np.ndarray) -> np.ndarray:
         """ln T, mended and clamped exactly as a sum does it."""
-        return self.measure(frames)[0]
-
-    def measure(self, frames: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-        """The logarithms, and each line's reading."""
-        lines, readings = np.empty(frames.shape, np.float32), np.empty(frames.shape[:2], READING)
-        _native.correct(instruction_sets()[0], readable(frames), *self, lines, readings)
-        return lines, readings
+        lines = np.empty(frames.shape, np.float32)
+        _native.correct(instruction_sets()[0], readable(frames), *self, lines)
+        return lines
 
 
 def readable(frames: np.ndarray) -> np.ndarray:

@@ -193,25 +193,22 @@ static PyObject *correct(PyObject *module, PyObject *arguments) {
     const Kernels *kernels;
     Frames frames;
     PyObject *array;
-    Py_buffer pixels = {0}, dark, gain, ceiling, lines, readings;
-    if (!PyArg_ParseTuple(arguments, "O&Oy*y*y*w*w*", to_kernels, &kernels, &array, &dark, &gain, &ceiling, &lines,
-                          &readings))
+    Py_buffer pixels = {0}, dark, gain, ceiling, lines;
+    if (!PyArg_ParseTuple(arguments, "O&Oy*y*y*w*", to_kernels, &kernels, &array, &dark, &gain, &ceiling, &lines))
         return NULL;
     bool fits = !PyObject_GetBuffer(array, &pixels, PyBUF_RECORDS_RO) &&
                 describe_frames(&pixels, &dark, &gain, &ceiling, &frames) &&
-                require(holds_floats(&lines, (size_t)frames.angles * frames.rows * frames.columns) &&
-                            holds(&readings, (size_t)frames.angles * frames.rows, sizeof(Reading)),
-                        "The lines and readings must fit the frames");
+                require(holds_floats(&lines, (size_t)frames.angles * frames.rows * frames.columns),
+                        "The lines must fit the frames");
     if (fits) {
         PyThreadState *state = PyEval_SaveThread();
         float *line = lines.buf;
-        Reading *reading = readings.buf;
         for (int angle = 0; angle < frames.angles; angle++)
             for (int row = 0; row < frames.rows; row++, line += frames.columns)
-                *reading++ = kernels->correct(&frames, angle, row, line);
+                kernels->correct(&frames, angle, row, line);
         PyEval_RestoreThread(state);
     }
-    release((Py_buffer *[]){&pixels, &dark, &gain, &ceiling, &lines, &readings, NULL});
+    release((Py_buffer *[]){&pixels, &dark, &gain, &ceiling, &lines, NULL});
     return fits ? Py_NewRef(Py_None) : NULL;
 }
 

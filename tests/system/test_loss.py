@@ -55,6 +55,7 @@ def test_a_lost_frame_shows_everywhere_even_after_restarts_until_it_is_put_back(
     assert f"LOST in {scan.name}" in refusal(*ready(farm))
     assert "LOST" in farm.status(scan)["warnings"][0]
     assert (farm.cluster()["lost_scans"], farm.cluster()["some_lost"]) == (1, [scan.name])
+    assert "LOST" in farm.http.get(f"{farm.endpoints[0]}{scan_path(scan.name)}/projections/3").json()["detail"]
     assert "slicefarm_lost_scans 1.0" in farm.get("/metrics").text
     assert problem_code(rerun(farm, scan, center=7), 409) == "frames_missing"
     assert rerun(farm, scan, incomplete=True).json()["incomplete"]
@@ -113,7 +114,8 @@ def test_silent_stores_make_data_unreachable_and_old_scans_are_copied_only_after
     settled(farm, old := random_scan(angles=40))
     farm.open(running := random_scan(angles=40))
     farm.send(running, running.slots[:-1])
-    before = copies_of(farm, old, "")
+    pixels = ("darks", "flats", "projections", "slices")  # A manifest that is out of reach is written anew.
+    before, all_copies = copies_of(farm, old, pixels), len(copies_of(farm, old, ""))
     first, second = (copy.parents[2].name for copy in copies_of(farm, old, "projections.0."))
 
     def copies_elsewhere(scan):
@@ -127,12 +129,23 @@ def test_silent_stores_make_data_unreachable_and_old_scans_are_copied_only_after
     assert old.name in refusal(*ready(farm), "--patience-s", 0)
     farm.restart(second)
     eventually(lambda: farm.cluster()["unreachable_scans"] == 0)
-    assert set(copies_of(farm, old, "")) == set(before) and farm.cluster()["repairs_pending"] > 0
+    assert set(copies_of(farm, old, pixels)) == set(before) and farm.cluster()["repairs_pending"] > 0
 
     config = farm.file.with_name("config.toml")
     config.write_text(f"repair_after_s = 4\n{config.read_text()}")
     restart(farm, "coordinator-0")
-    eventually(lambda: copies_elsewhere(old) == len(before) and farm.cluster()["repairs_pending"] == 0)
+    eventually(lambda: copies_elsewhere(old) == all_copies and farm.cluster()["repairs_pending"] == 0)
+
+
+def test_draining_a_dead_store_ends_its_grace(start_farm):
+    farm = start_farm()
+    settled(farm, random_scan())
+    copies, dead = len(blobs_on(farm)), blobs_on(farm)[0].parents[2]
+    farm.kill(dead.name)
+    shutil.rmtree(dead)
+    eventually(lambda: farm.cluster()["repairs_pending"])
+    farm.ask("PUT", f"/v1/cluster/draining/{dead.name}")
+    eventually(lambda: len(blobs_on(farm)) == copies and farm.cluster()["repairs_pending"] == 0)
 
 
 def test_the_archive_mends_itself_and_reports_what_it_cannot_mend(start_farm, tmp_path):

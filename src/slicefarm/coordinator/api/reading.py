@@ -75,6 +75,7 @@ def _redirect(
     term: Term, scan: Scan, place: str, record: Record, headers: dict[str, str], size: int | None
 ) -> web.Response:
     config, fleet = term.farm.config, term.farm.fleet
+    term.farm.losses.check_readable(scan.name, place)
     holders = [store for store in record.holders if fleet.is_up(store)] if record.holders else term.running_tier()[:2]
     if not holders:
         raise unavailable("No store that holds this was heard from just now.")

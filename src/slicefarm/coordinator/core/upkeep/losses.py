@@ -41,7 +41,7 @@ class Losses:
             return
         self._record(scan.name, _absent(lost, hindrance), _absent(unreachable, ""))
         if lost:
-            self._lost_slots[scan.name] = lost
+            self._lost_slots[scan.name] = set(lost)
         else:
             self._lost_slots.pop(scan.name, None)
 
@@ -88,6 +88,11 @@ class Losses:
         if name not in self._lost_slots:
             raise unavailable(f"This coordinator has yet to find out which frames {name!r} lacks.")
         return self._lost_slots[name]
+
+    def check_readable(self, name: str, slot: str) -> None:
+        """It is still a 503, since the data may come back. Stores could only say that they lack it."""
+        if slot in self._lost_slots.get(name, ()) and (lost := self.lost.get(name)):
+            raise unavailable(f"Cannot read {slot} of {name!r}. {_loss_warning(lost)}")
 
     def counted_in(self, status: ClusterStatus) -> ClusterStatus:
         return replace(

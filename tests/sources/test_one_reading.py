@@ -65,7 +65,7 @@ def test_a_counter_may_be_followed_by_its_angle_in_whole_degrees(tmp_path, angle
 def test_names_in_degrees_give_a_list_its_unit(tmp_path, degrees, listed):
     scan, got = read(tmp_path, "s_{:.2f}deg.tif", degrees, listed, units="")
     np.testing.assert_allclose(got, degrees)
-    assert "names show" in scan.notes
+    assert "named by their angles" in scan.notes
 
 
 def test_names_without_a_unit_give_none(tmp_path):

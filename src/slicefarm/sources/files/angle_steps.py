@@ -7,7 +7,6 @@ from numpy.typing import NDArray
 
 Degrees = NDArray[np.float64]
 Indexes = NDArray[np.intp]
-Mask = NDArray[np.bool_]
 
 LARGEST_DEG = 1e6
 TURN_RAD = 6.6

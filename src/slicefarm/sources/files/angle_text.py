@@ -200,4 +200,4 @@ def _parsed(column: _Column, name: str) -> AngleList:
     words = " ".join([about, *(cell for _, cell in cells)])
     if len(units := sorted({unit.lower().replace("°", "deg") for unit in _UNIT.findall(words)})) > 1:
         raise invalid(f"{name} speaks of both {' and '.join(units)}. Keep only the angles' own unit.")
-    return AngleList(np.array(values), "".join(units), name, title)
+    return AngleList(np.array(values), "".join(units), name, title and f"{title} of {name}")

@@ -7,24 +7,21 @@ every frame, flats and darks included. Whenever the numbers allow several `readi
 
 import functools
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from dataclasses import replace
 
 import numpy as np
+from numpy.typing import NDArray
 
-from slicefarm.model.errors import Problem, invalid
-from slicefarm.sources.files.angle_steps import LARGEST_DEG, Indexes, Mask, is_even, while_moving
+from slicefarm.model.errors import invalid
+from slicefarm.sources.files.angle_steps import LARGEST_DEG, Degrees, Indexes, are_usable, is_even, while_moving
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import AngleList, Contents, FrameIds, Rotation, listed, runs
-from slicefarm.sources.files.readings import Reading, by_names, in_orders, in_units
+from slicefarm.sources.files.names import may_restart_at
+from slicefarm.sources.files.readings import BY_NAME, Reading, by_names, in_orders, in_units, those_that_fit
 
 _ADVICE = "Give a list with --angles, or the first and last angle in degrees with --angle-range."
 _MISSING_LAST = "The file ends with fewer projections than planned. The missing ones are taken to be the last."
-_BY_NAME = "The files are named by their angles, so each has the angle in its name, whatever their order."
-_UNCERTAIN_GAP = (
-    "Frames were lost next to flats or darks in the middle of the scan, and the file does not say how many were "
-    "projections. Give one angle for each projection in the file with --angles."
-)
 
 
 class Angles:
@@ -34,180 +31,149 @@ class Angles:
     """
 
     def __init__(
-        self, contents: Contents, given: AngleList | None, written: Indexes, is_projection: Mask, choices: Choices
+        self,
+        contents: Contents,
+        given: AngleList | None,
+        written: Indexes,
+        is_projection: NDArray[np.bool_],
+        choices: Choices,
     ) -> None:
-        self._contents, self._given, self._choices = contents, given, choices
-        self._written, self._is_projection, self._stored = written, is_projection, int(is_projection.sum())
-        self._ids, self._fields = contents.frame_ids(), contents.name_fields()
-        if choices.sinograms:  # Then the names count rows.
-            self._ids, self._fields = None, []
-        elif (ids := self._ids) and len(ids.projections) == len(is_projection) > self._stored:
-            numbers = np.array(ids.projections)
-            others = [*ids.others, *numbers[~is_projection]]
-            self._ids, self._fields = FrameIds(numbers[is_projection].tolist(), others, ids.from_camera), []
+        self._contents, self._given, self._choices, self._written = contents, given, choices, written
+        self._is_projection, self._stored = is_projection, int(is_projection.sum())
+        ids = None if choices.sinograms else contents.frame_ids()  # The names of sinograms count rows.
+        self._ids = ids and ids.keeping(is_projection)
+        self._fields = contents.name_fields() if is_projection.all() and not choices.sinograms else []
 
     def readings(self) -> list[Reading]:
         if (ends := self._choices.angle_range) is not None:
             return self._around_jump(functools.partial(self._over_range, ends))
         if (angles := self._given or self._contents.angles()) is not None:
-            columns = (angles, *angles.rivals)
-            return _those_that_fit([functools.partial(self._of_column, column, len(columns) > 1) for column in columns])
+            return those_that_fit([functools.partial(self._of_column, one) for one in (angles, *angles.rivals)])
         if rotation := self._contents.rotation():
             return [self._from_rotation(rotation)]
         raise invalid(f"{self._contents.name} has no angles. {_ADVICE}")
 
     def _over_range(self, ends: tuple[float, float], ids: FrameIds | None) -> Reading:
         """The range is from the first projection in the file to the last, unless their names say the reverse."""
-        if not all(abs(end) <= LARGEST_DEG for end in ends):
+        if not are_usable(np.array(ends)):
             raise invalid(f"--angle-range is {ends[0]:g} {ends[1]:g}, but must be two angles in degrees.")
-        places, notes = self._certain_places(ids, None), tuple[str, ...]()
-        last = int(places[-1])
-        for field in self._fields:
-            if field.is_marked and np.allclose((field.values[-1], field.values[0]), ends, 0, 0.501):
-                places, notes = last - places, (_BY_NAME,)
-                break
-        places = places[self._written]
-        return Reading(ends[0] + (ends[1] - ends[0]) * places / max(1, last), places, last + 1, notes)
+        places = self._certain_places(ids, None)
+        plan = ends[0] + (ends[1] - ends[0]) * np.arange(places[-1] + 1) / max(1, places[-1])
+        if any(f.is_marked and np.allclose((f.values[-1], f.values[0]), ends, 0, 0.501) for f in self._fields):
+            return self._from_plan(plan, places[-1] - places).noting(BY_NAME)
+        return self._from_plan(plan, places)
 
-    def _from_rotation(self, rotation: Rotation, *notes: str) -> Reading:
-        places = self._certain_places(self._ids, rotation.count)
-        planned = max(int(places[-1]) + 1, rotation.count or 0)
-        notes += (
-            f"Angles run from {rotation.start_deg:g} in steps of {rotation.step_deg:g} degrees, as the stage was set.",
-        )
-        notes += (_MISSING_LAST,) if planned > places[-1] + 1 else ()
-        places = places[self._written]
-        return Reading(rotation.start_deg + rotation.step_deg * places, places, planned, notes)
+    def _from_rotation(self, rotation: Rotation) -> Reading:
+        places, start, step = self._certain_places(self._ids, rotation.count), rotation.start_deg, rotation.step_deg
+        plan = start + step * np.arange(max(places[-1] + 1, rotation.count or 0))
+        note = f"Angles run from {start:g} in steps of {step:g} degrees, as the stage was set."
+        return self._from_plan(plan, places).noting(note, _MISSING_LAST if len(plan) > places[-1] + 1 else "")
 
-    def _of_column(self, column: AngleList, has_rivals: bool) -> list[Reading]:
-        angles, units = self._contents.for_projections(column), self._choices.angle_units
+    def _of_column(self, column: AngleList) -> list[Reading]:
+        angles = self._contents.for_projections(column)
         if len(angles.values) == len(self._is_projection):
             angles = replace(angles, values=angles.values[self._is_projection])
+        certain: str | None = self._choices.angle_units or (
+            "degrees" if self._contents.recorded() and not self._given else None
+        )
         if not len(angles.values):
             raise invalid(f"{angles.name} has no angles. {_ADVICE}")
-        field, named, named_units = by_names(self._fields, angles.values) or (None, None, None)
-        if field and named and (field.is_marked or (np.diff(named.places) > 0).all()):
-            notes: tuple[str, ...] = () if (np.diff(named.places) > 0).all() else (_BY_NAME,)
-            if field.before_degrees and not units and not angles.units:
-                notes += (f"{angles.name} has no units, but the names show that it is in {named_units}.",)
-            certain = units or (named_units if field.before_degrees else None)
-            found = [Reading(named.degrees[self._written], named.places[self._written], named.planned, notes)]
-        elif (rotation := self._better_than(angles)) is not None:
-            return [
-                self._from_rotation(rotation, f"{angles.name} ignores the frames that were lost, so it is not used.")
-            ]
+        if named := by_names(self._fields, angles.values):
+            plan, places, units = named
+            is_news = (np.diff(places) < 0).any() or (units and not angles.units)
+            found, certain = [self._from_plan(plan, places).noting(BY_NAME if is_news else "")], certain or units
+        elif self._ignores_gaps(angles, self._ids) and not self._given and (rotation := self._contents.rotation()):
+            note = f"{angles.name} ignores the frames that were lost, so it is not used."
+            return [self._from_rotation(rotation).noting(note)]
         else:
-            certain = units or ("degrees" if self._contents.recorded() and not self._given else None)
-            found = self._around_jump(functools.partial(self._in_turn, angles))
-            if self._fields:
-                may_be_angles = not self._given and (field is not None or self._fields[0].before_degrees)
-                found[:1] = in_orders(found[0], angles.name, self._fields[0], may_be_angles)
-        if not (usable := np.abs(values := found[0].degrees) <= LARGEST_DEG).all():
-            bad = usable.argmin()
+            plain, *others = self._around_jump(functools.partial(self._in_turn, angles))
+            found = in_orders(plain, angles, self._fields, confirmed=bool(self._given)) + others
+        if not are_usable(values := found[0].degrees):
+            bad = (np.abs(values) <= LARGEST_DEG).argmin()
             raise invalid(f"{angles.name} gives projection {self._written[bad]} the angle {values[bad]:g}. {_ADVICE}")
         if len(values) > 1 and not np.ptp(values):
             raise invalid(f"Every angle in {angles.name} is {values[0]:g}. {_ADVICE}")
-        way = f"{column.column} of {column.name}" if has_rivals else ""
-        return [reading for one in found for reading in in_units(one.taken(way, column.doubt), angles, certain)]
+        return [
+            reading for one in found for reading in in_units(one.taken(angles.column, angles.doubt), angles, certain)
+        ]
 
-    def _better_than(self, angles: AngleList) -> Rotation | None:
-        """The stage's settings, if the list was made from the number of frames, although some were lost."""
-        return self._contents.rotation() if self._ignores_gaps(angles, self._ids) and not self._given else None
+    def _around_jump(self, read: Callable[[FrameIds | None], Reading]) -> list[Reading]:
+        """A wide jump in the numbers is lost frames, or numbers that were skipped, or a counter that began again."""
+        numbers = self._ids.projections if self._ids and not self._ids.from_camera else ()
+        if (jump := may_restart_at(numbers)) is None:
+            return [read(self._ids)]
+        doubt = (
+            f"The files' numbers jump from {numbers[jump - 1]} to {numbers[jump]}. If the counter wrapped there, or "
+            "numbers were skipped, renumber the projections in the order taken, without a gap. If frames were lost, "
+            f"give all {np.ptp(numbers) // np.gcd.reduce(np.diff(numbers)) + 1} planned angles with --angles."
+        )
+
+        def lost() -> list[Reading]:
+            one = read(self._ids)
+            keeps_pace = one.planned > len(numbers) and is_even(np.interp(range(one.planned), one.places, one.degrees))
+            return [one.taken("with frames lost", "" if keeps_pace and not self._choices.angle_range else doubt)]
+
+        def none_lost() -> list[Reading]:
+            wrapped = replace(one := read(None), degrees=np.roll(one.degrees, jump))
+            return [one.taken("in the order of the numbers"), wrapped.taken("from the file after the jump")]
+
+        is_whole = len(set(np.diff(numbers))) == 2 and len(numbers) == len(self._written)
+        return those_that_fit([lost, none_lost] if is_whole else [lost], doubt)
 
     def _ignores_gaps(self, angles: AngleList, ids: FrameIds | None) -> bool:
+        """Whether the list was made from the number of frames, although their ids have gaps."""
         places = _places(ids, self._stored, len(angles.values))
         has_gaps = places is None or places[-1] >= self._stored
         return bool(has_gaps and self._written[-1] < len(angles.values) <= self._stored and is_even(angles.values))
 
     def _in_turn(self, angles: AngleList, ids: FrameIds | None) -> Reading:
-        values, stored, written, notes = angles.values, self._stored, self._written, tuple[str, ...]()
-        places = _places(ids, stored, len(values))
-        if written[-1] < len(values) <= stored:
-            if self._ignores_gaps(angles, ids) and not self._given:
+        values, name, stored, note = angles.values, angles.name, self._stored, ""
+        if self._written[-1] < len(values) <= stored:
+            if (ignores_gaps := self._ignores_gaps(angles, ids)) and not self._given:
                 raise invalid(
-                    f"The frame numbers have gaps, but the angles in {angles.name} have none. If frames were lost, "
-                    "give the first and last angle with --angle-range. If not, confirm the list with "
-                    f"--angles {angles.name}."
+                    f"The frame numbers have gaps, but the angles in {name} have none. If frames were lost, give the "
+                    f"first and last angle with --angle-range. If not, confirm the list with --angles {name}."
                 )
-            if places is None or self._ignores_gaps(angles, ids):
-                places, notes = (
-                    np.arange(stored),
-                    (f"The frame numbers have gaps, but {angles.name} is used as it is.",),
-                )
-            return Reading(values[written], places[written], int(places[-1]) + 1, notes)
-        if len(values) > stored and len(moving := while_moving(values)) < len(values):
-            places_while_moving = _places(ids, stored, len(moving))
-            if places_while_moving is not None and places_while_moving[-1] + 1 == len(moving):
-                notes = (
-                    f"{angles.name} has {len(values)} angles for {len(moving)} projections. Those where the stage "
-                    "stands still are taken to be of flats and darks, which leaves these, from 1: "
-                    f"{listed(runs(moving + 1))}.",
-                )
-                values, places = values[moving], places_while_moving
-        if places is None:
-            raise invalid(_UNCERTAIN_GAP)
-        if (count := int(places[-1]) + 1) > len(values):
-            of_plan = f", and {count - stored} more were lost" if count > stored else ""
-            raise invalid(
-                f"{angles.name} has {len(values)} angles for {stored} projections{of_plan}. {_ADVICE} If some are "
-                "flats, name their range with --flats FIRST:STOP. If the images are sinograms, give --sinograms."
+            if (places := _places(ids, stored, len(values))) is None or ignores_gaps:
+                places, note = np.arange(stored), f"The frame numbers have gaps, but {name} is used as it is."
+            return Reading(values[self._written], places[self._written], int(places[-1]) + 1).noting(note)
+        moving = while_moving(values)
+        if (
+            len(values) > len(moving)
+            and (own := _places(ids, stored, len(moving))) is not None
+            and own[-1] + 1 == len(moving)
+        ):
+            return self._from_plan(values[moving], own).noting(
+                f"{name} has {len(values)} angles for {len(moving)} projections. Those where the stage stands still "
+                f"are taken to be of flats and darks, which leaves these, from 1: {listed(runs(moving + 1))}."
             )
-        if count < len(values) and ids and ids.from_camera and not self._given:
-            notes += (_MISSING_LAST,)
-        elif count < len(values) and not self._choices.stopped_early:
+        places = self._certain_places(ids, len(values))
+        count, ends_early = int(places[-1]) + 1, bool(ids and ids.from_camera and not self._given)
+        if count > len(values) or (count < len(values) and not (ends_early or self._choices.stopped_early)):
             if (bad := np.flatnonzero(~np.isfinite(values))).size:
-                raise invalid(f"Angle {bad[0] + 1} of {len(values)} in {angles.name} is {values[bad[0]]:g}. {_ADVICE}")
+                raise invalid(f"Angle {bad[0] + 1} of {len(values)} in {name} is {values[bad[0]]:g}. {_ADVICE}")
+            lost = f", and {count - stored} more were lost" if count > stored else ""
+            cause = (
+                "some are flats, give --flats FIRST:STOP"
+                if count > len(values)
+                else "the last are missing, give --stopped-early"
+            )
             raise invalid(
-                f"{angles.name} has {len(values)} angles for {count} projections. If the missing projections are the "
-                "last ones, give --stopped-early. Otherwise give other angles with --angles or --angle-range, or "
-                "--sinograms if each image has a row for each angle."
+                f"{name} has {len(values)} angles for {stored} projections{lost}. If {cause}. If the images are "
+                f"sinograms, give --sinograms. {_ADVICE}"
             )
-        return Reading(values[places[written]], places[written], len(values), notes)
+        return self._from_plan(values, places).noting(_MISSING_LAST if count < len(values) and ends_early else "")
 
-    def _around_jump(self, read: Callable[[FrameIds | None], Reading]) -> list[Reading]:
-        """A wide jump in the numbers is lost frames, or numbers that were skipped, or a counter that wrapped."""
-        if (ids := self._ids) is None or (jump := ids.may_wrap_at) is None:
-            return [read(ids)]
-        steps, count = np.diff(ids.projections), len(self._written)
-        doubt = (
-            f"The files' numbers jump from {ids.projections[jump - 1]} to {ids.projections[jump]}. If the counter "
-            "wrapped there, or only numbers were skipped, renumber the projections in the order taken, without a gap. "
-            f"If frames were lost, give all {steps.sum() // np.gcd.reduce(steps) + 1} planned angles with --angles."
-        )
-
-        def lost() -> list[Reading]:
-            reading = read(ids)
-            keeps_pace = reading.planned > count and is_even(
-                np.interp(range(reading.planned), reading.places, reading.degrees)
-            )
-            is_clear = keeps_pace and self._choices.angle_range is None
-            return [reading.taken("with frames lost where the numbers jump", "" if is_clear else doubt)]
-
-        def none_lost() -> list[Reading]:
-            reading = read(None)
-            wrapped = replace(reading, degrees=np.roll(reading.degrees, jump))
-            both = [reading.taken("in the order of the numbers"), wrapped.taken("from the file after the jump")]
-            return both if len(set(steps)) == 2 and count == self._stored else []
-
-        return _those_that_fit([lost, none_lost], doubt)
+    def _from_plan(self, plan: Degrees, places: Indexes) -> Reading:
+        return Reading(plan[places[self._written]], places[self._written], len(plan))
 
     def _certain_places(self, ids: FrameIds | None, planned: int | None) -> Indexes:
         if (places := _places(ids, self._stored, planned)) is None:
-            raise invalid(_UNCERTAIN_GAP)
+            raise invalid(
+                "Frames were lost next to flats or darks in the middle of the scan, and the file does not say how "
+                "many were projections. Give one angle for each projection in the file with --angles."
+            )
         return places
-
-
-def _those_that_fit(ways: Sequence[Callable[[], list[Reading]]], doubt: str = "") -> list[Reading]:
-    """If the first way does not fit the file, that is a doubt about the others, which only the frames can settle."""
-    readings: list[Reading] = []
-    for way in ways:
-        try:
-            readings += [reading if readings else reading.taken("", doubt * (way is not ways[0])) for reading in way()]
-        except Problem as problem:
-            doubt = doubt or str(problem)
-    if not readings:
-        raise invalid(doubt)
-    return readings
 
 
 def _places(ids: FrameIds | None, stored: int, planned: int | None) -> Indexes | None:

@@ -72,6 +72,7 @@ class AngleList:
     """As the file spells them, or empty."""
     name: str
     column: str = ""
+    """Which one of a table, for a note."""
     rivals: tuple["AngleList", ...] = ()
     """The other columns of a table that may be the angles."""
     doubt: str = ""
@@ -95,8 +96,11 @@ class FrameIds:
     others: Sequence[int]
     from_camera: bool = False
     """Then a list of angles in the same file is surely this scan's, however long it is."""
-    may_wrap_at: int | None = None
-    """The gap before this projection is lost frames, or else the counter began there and went round through zero."""
+
+    def keeping(self, is_projection: NDArray[np.bool_]) -> "FrameIds":
+        if len(numbers := np.array(self.projections)) != len(is_projection):
+            return self
+        return FrameIds(numbers[is_projection].tolist(), [*self.others, *numbers[~is_projection]], self.from_camera)
 
 
 @dataclass(frozen=True)

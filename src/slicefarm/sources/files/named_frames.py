@@ -37,9 +37,11 @@ class NamedFrames(Contents):
             raise invalid(f"{name} has {len(projections)} projections, but a scan can have at most {MAX_ANGLES}.")
         if projections and not chosen and not sinograms and _SINOGRAM.search(str(projections[0])):
             raise invalid(f"{name} seems to hold sinograms. Give --sinograms, or else --projections 'PATTERN'.")
-        self._wrap = names.wrap_of(numbers := self._counter() or [])
-        if self._wrap and self._wrap.certain:
-            start = numbers.index(self._wrap.first)
+        self._numbers = names.counter([PurePath(name.name) for name in projections])
+        self._first, self._period = 0, 0
+        if self._numbers and (wrap := names.wrap_of(self._numbers)):
+            start, self._period = wrap
+            self._first, self._numbers = self._numbers[start], self._numbers[start:] + self._numbers[:start]
             self.notes.append(
                 f"The counter wraps from {projections[-1].name} to {projections[0].name}, so the scan is taken to "
                 f"begin with {projections[start].name}."
@@ -57,20 +59,16 @@ class NamedFrames(Contents):
         return [frame for name in self.names[kind] for frame in self._frames_in(name)]
 
     def frame_ids(self) -> FrameIds | None:
-        if (numbers := self._counter()) is None:
+        if self._numbers is None:
             return None
         ends = map(names.last_number, (*self.names["flats"], *self.names["darks"], *self._taken))
-        others = [number for number in ends if number is not None]
-        if (wrap := self._wrap) and wrap.certain:
-            numbers, others = ([k + wrap.period * (k < wrap.first) for k in some] for some in (numbers, others))
-        return FrameIds(numbers, others, may_wrap_at=numbers.index(wrap.first) if wrap and not wrap.certain else None)
+        both = self._numbers, [number for number in ends if number is not None]
+        numbers, others = ([number + self._period * (number < self._first) for number in some] for some in both)
+        return FrameIds(numbers, others)
 
     def name_fields(self) -> list[NameField]:
         projections = self.names["projections"]
         return names.fields(projections) if len(projections) == len(self.frames("projections")) else []
-
-    def _counter(self) -> list[int] | None:
-        return names.counter([PurePath(name.name) for name in self.names["projections"]])
 
     def _main_series(self, candidates: list[PurePath]) -> list[PurePath]:
         """The one series with several frames. Lone images beside it are strays."""

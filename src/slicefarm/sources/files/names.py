@@ -6,7 +6,6 @@ import statistics
 from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import PurePath
-from typing import NamedTuple
 
 from slicefarm.model.scan import FrameKind
 from slicefarm.sources.files.contents import NameField
@@ -25,14 +24,6 @@ _LARGEST_COUNTER = 10**6
 _PERIODS = sorted([*(10**digits for digits in range(2, 7)), *(2**bits for bits in range(8, 20)), 235_960])
 """Where counters go back to zero, and a clock that is written as HHMMSS."""
 _SAYS_DEGREES = re.compile(r"[ _]?(deg(ree)?s?(?![a-z])|°)", re.I)
-
-
-class Wrap(NamedTuple):
-    """A counter that began at `first`, and went back to zero in place of `period`."""
-
-    first: int
-    period: int
-    certain: bool
 
 
 def in_natural_order(names: Sequence[PurePath]) -> list[PurePath]:
@@ -83,19 +74,26 @@ def last_number(name: PurePath) -> int | None:
     return int(numbers[-1]) if numbers and int(numbers[-1]) < _LARGEST_COUNTER else None
 
 
-def wrap_of(numbers: Sequence[int]) -> Wrap | None:
-    """For ascending numbers that lie at both ends of a counter's range, with a wide gap between."""
-    steps = [after - before for before, after in itertools.pairwise(numbers)]
-    if len(steps) < 2 or min(steps) < 1 or numbers[0] < 0 or (gap := max(steps)) < 10 * statistics.median_low(steps):
+def wrap_of(numbers: Sequence[int]) -> tuple[int, int] | None:
+    """If ascending numbers keep to the two ends of a counter's range: the index of the first taken, and that range."""
+    if (jump := _widest_jump(numbers)) is None or numbers[0] < 0:
         return None
-    first, step = numbers[steps.index(gap) + 1], statistics.median_low(steps)
     period = next(period for period in _PERIODS if period > numbers[-1])
-    around = (numbers[0] + period - numbers[-1]) / step
-    if gap > period * 2 / 3 and around <= len(numbers):
-        return Wrap(first, period, certain=True)
-    # A counter may also go back to zero anywhere. Only a jump to a round number is plainly a jump forwards.
-    far = numbers[0] <= 1 and gap > 10 * step * len(numbers) and first % 100 > 1
-    return Wrap(first, period, certain=False) if far or (around <= 2 and gap > period / 20) else None
+    unused, around = numbers[jump] - numbers[jump - 1], numbers[0] + period - numbers[-1]
+    return (jump, period) if unused > period * 2 / 3 and 2 * around <= period - unused + 2 else None
+
+
+def may_restart_at(numbers: Sequence[int]) -> int | None:
+    """The index after a jump in numbers from 0 or 1, if they end in nines, or it leads far and to no round number."""
+    if (jump := _widest_jump(numbers)) is None or numbers[0] > 1:
+        return None
+    is_far = numbers[jump] > 10 * len(numbers) and numbers[jump] % 100 > 1
+    return jump if is_far or re.fullmatch("9{3,}", str(numbers[-1])) else None
+
+
+def _widest_jump(numbers: Sequence[int]) -> int | None:
+    steps = [after - before for before, after in itertools.pairwise(numbers)]
+    return steps.index(max(steps)) + 1 if steps and 0 < 10 * statistics.median_low(steps) <= max(steps) else None
 
 
 def fields(names: Sequence[PurePath]) -> list[NameField]:

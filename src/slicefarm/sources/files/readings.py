@@ -9,11 +9,12 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from slicefarm.model.errors import invalid
+from slicefarm.model.errors import Problem, invalid
 from slicefarm.sources.files.angle_steps import TURN_RAD, Degrees, Indexes, are_usable, may_be_radians, while_moving
 from slicefarm.sources.files.contents import AngleList, NameField
 
 _DEGREES, _RADIANS = ("deg", "degs", "degree", "degrees", "°"), ("rad", "rads", "radian", "radians")
+BY_NAME = "The files are named by their angles, so each has the angle in its name, whatever their order."
 _SAME_DEG = 0.05
 
 
@@ -31,6 +32,22 @@ class Reading:
     def taken(self, way: str, doubt: str = "") -> "Reading":
         return replace(self, way=", ".join(filter(None, (self.way, way))), doubt=self.doubt or doubt)
 
+    def noting(self, *notes: str) -> "Reading":
+        return replace(self, notes=(*self.notes, *filter(None, notes)))
+
+
+def those_that_fit(ways: Sequence[Callable[[], list[Reading]]], doubt: str = "") -> list[Reading]:
+    """If the first way does not fit the file, that is a doubt about the others."""
+    readings = list[Reading]()
+    for way in ways:
+        try:
+            readings += [reading.taken("", doubt * (way is not ways[0])) for reading in way()]
+        except Problem as problem:
+            doubt = doubt or str(problem)
+    if not readings:
+        raise invalid(doubt)
+    return readings
+
 
 def choose(readings: Sequence[Reading], supported: Callable[[list[Degrees]], list[int]]) -> Reading:
     distinct: list[Reading] = []
@@ -40,8 +57,7 @@ def choose(readings: Sequence[Reading], supported: Callable[[list[Degrees]], lis
     plain = distinct[0]
     best = supported([reading.degrees for reading in distinct]) if len(distinct) > 1 else []
     if len(best) == 1 and (best[0] or plain.doubt):
-        shown = distinct[best[0]]
-        return replace(shown, notes=(*shown.notes, f"The frames show how the angles are to be read: {shown.way}."))
+        return distinct[best[0]].noting(f"The frames show how the angles are to be read: {distinct[best[0]].way}.")
     if plain.doubt:
         raise invalid(plain.doubt)
     return plain
@@ -60,8 +76,7 @@ def in_units(reading: Reading, angles: AngleList, certain: str | None) -> list[R
     if units in _DEGREES and span > TURN_RAD:
         return both
     if not is_odd:
-        note = f"{angles.name} has no units, so the angles are taken as degrees."
-        return [replace(degrees, notes=(*degrees.notes, note)), both[1]]
+        return [degrees.noting(f"{angles.name} has no units, so the angles are taken as degrees."), both[1]]
     doubt = (
         f"{angles.name} {f'says {units}, but' if units else 'has no units and'} spans {span:.4g}, which looks like "
         f"{'degrees' if units in _RADIANS else 'radians'}. If the scan covers {np.degrees(span):.4g} degrees, give "
@@ -70,43 +85,31 @@ def in_units(reading: Reading, angles: AngleList, certain: str | None) -> list[R
     return [both[0].taken("", doubt), both[1]]
 
 
-def by_names(fields: Sequence[NameField], values: Degrees) -> tuple[NameField, Reading, str] | None:
-    """If a number in the names is each frame's angle, perhaps rounded: that number, its reading, and the list's unit.
-
-    Bare whole numbers in steps of 1 are a counter, whatever the angles are.
-    """
-    if not fields or len(values) < (count := len(fields[0].values)) or not are_usable(values):
-        return None
-    moving = values[while_moving(values)] if len(values) > count else values
-    planned = moving[np.sort(np.unique(moving, return_index=True)[1])]
-    order = np.argsort(planned)
-    for field in sorted(fields, key=lambda field: not field.is_marked) if len(planned) >= count else ():
-        if not field.is_marked and (np.diff(np.sort(field.values)).min() <= 1 or len(planned) >= 2 * count):
-            continue
-        for units, ascending in (("degrees", planned[order]), ("radians", np.degrees(planned[order]))):
-            nearest = np.searchsorted((ascending[1:] + ascending[:-1]) / 2, field.values)
-            tolerance = max(0.501 * 10.0**-field.decimals, float(np.median(np.diff(ascending))) / 4)
-            if np.abs(ascending[nearest] - field.values).max() <= tolerance and len(set(nearest)) == count:
-                return field, Reading(planned[order[nearest]], order[nearest], len(planned)), units
+def by_names(fields: Sequence[NameField], values: Degrees) -> tuple[Degrees, Indexes, str] | None:
+    """If the names have the listed angles, perhaps rounded: the plan, each frame's place in it, and its unit."""
+    for field in (field for field in fields if field.is_marked and are_usable(values)):
+        moving = values[while_moving(values)] if len(values) > len(field.values) else values
+        ascending, first = np.unique(moving, return_index=True)
+        for units, degrees in (("degrees", ascending), ("radians", np.degrees(ascending))) * (len(first) > 1):
+            nearest = np.searchsorted((degrees[1:] + degrees[:-1]) / 2, field.values)
+            tolerance = max(0.501 * 10.0**-field.decimals, float(np.median(np.diff(degrees))) / 4)
+            if np.abs(degrees[nearest] - field.values).max() <= tolerance and len(set(nearest)) == len(nearest):
+                return moving[np.sort(first)], first.argsort().argsort()[nearest], units * field.before_degrees
     return None
 
 
-def in_orders(reading: Reading, name: str, field: NameField, may_be_angles: bool) -> list[Reading]:
-    """Frames in the order of their names take the listed angles in turn. Or else the names ascend with the angles."""
-    steps = np.diff(reading.degrees)
-    if (steps >= 0).all():
+def in_orders(reading: Reading, angles: AngleList, fields: Sequence[NameField], confirmed: bool) -> list[Reading]:
+    """Frames take the listed angles in the order of their names. Or else the names ascend with the angles."""
+    if not fields or not are_usable(reading.degrees) or ((steps := np.diff(reading.degrees)) >= 0).all():
         return [reading]
-    in_turn = reading
-    if np.allclose(np.sort(reading.degrees), np.sort(field.values)[: len(steps) + 1], 0, 0.25):
-        note = f"The numbers in the names are taken as a counter, so the lowest has the first angle in {name}."
-        in_turn = replace(reading, notes=(*reading.notes, note))
-    doubt = may_be_angles * (
+    numbers, name = fields[0].values, angles.name
+    are_listed = any(np.isin(numbers, np.rint(some)).all() for some in (angles.values, np.degrees(angles.values)))
+    doubt = (
         f"The numbers in the names may be angles or a counter, so their order is unknown. If they are the angles, list "
         f"those in {name} in ascending order. If they count, confirm with --angles {name}."
-    )
-    if (steps <= 0).all():  # The other order gives a mirror image, which suits the frames just as well.
-        if doubt:
-            raise invalid(doubt)
-        return [in_turn]
-    ascending = replace(reading, degrees=np.sort(reading.degrees))
-    return [in_turn.taken("in the list's order", doubt), ascending.taken("sorted, as the names are")]
+    ) * bool(not confirmed and (fields[0].before_degrees or (are_listed and np.diff(numbers).min() > 1)))
+    if (steps <= 0).all() and doubt:  # The other order gives a mirror image, which suits the frames just as well.
+        raise invalid(doubt)
+    note = f"The numbers in the names are taken as a counter, so the lowest has the first angle in {name}." * are_listed
+    ascending = replace(reading, degrees=np.sort(reading.degrees)).taken("sorted, as the names are")
+    return [reading.taken("in the list's order", doubt).noting(note), ascending][: 1 if (steps <= 0).all() else 2]

@@ -31,13 +31,56 @@ dark, so the counts explain nothing. Taking the first 91 lines gives wrong angle
 the list has only one reading: with the repeats dropped, exactly 91 remain. That is the rule, and it holds only for an
 exact match. The angles then equal those of the same scan in NXtomo.
 
-## Refusals that stay
+## Columns, units and orders
 
-| Input | Why it has two readings |
+Version 0.4.0 guessed these from the text and the names alone, in 660 lines, beside 175 that paired frames with angles.
+It still took a log's counter for its angles, and read radians in steps of 111.25 degrees as degrees. Each fix had added
+a rule, and no rule can work where the metadata really has two readings.
+
+| Option | Result |
 |---|---|
-| Numbers 0 to 999 with a gap, and one angle a file in even steps | A wrapped counter gives exactly this, and so does one that skipped. Only angles that jump with the numbers rule a wrap out. Padding to four digits does not, since it need not be the counter's width |
-| `s_007_25deg` beside other angles that do not ascend | Three digits are how angles are padded too, so this may be 7.25 degrees from another zero |
-| 0 to 5 without units, even in steps of 0.1 | As radians it is a usable scan of 286 degrees, and scripts do step by 0.1 radians |
+| More rules | Not built. Radians in steps of 67.123 degrees look exactly like degrees in steps of 1.17 |
+| Refuse whatever has two readings | Not built. Every list without units has two, and that is the most ordinary file |
+| Always take the reading that the frames support best | Built first. Of 216 scans in plain degrees, 3 were read as radians. All 3 were faulty anyway (a scale of 1.3, or a sample that changed), and as radians they passed for a time series, which only warns |
+| A plain reading, which only a faultless other one overrules (chosen) | None of the 216 was misread |
+
+The 216 scans are random discs under six patterns of angles, in nine kinds of 24. The same scans with radians and no units:
+
+| Kind | Read rightly | Refused | Taken as degrees |
+|---|---|---|---|
+| Clean, wider than the view, or with blocked views | 72 | 0 | 0 |
+| 40 counts in the open beam | 15 | 9 | 0 |
+| A cylinder on the axis | 1 | 20 | 3 |
+| Shifted, scaled, shuffled or changing | 1 | 79 | 16 |
+
+Those taken as degrees all have the step of 67.123 degrees, and the note says that degrees were assumed. The commands' own
+check of the frames comes after this. The tooth and the pin are read rightly in both units.
+
+The rules now take 495 lines, and the pairing 196. Most of what is left is the reading of text, which frames cannot help
+with. Of 6,000 generated tables with shuffled columns, titles and remarks, 0.4.0 read 4,962 rightly and 22 wrongly, and
+this version 5,614 and 7, without the frames' help. The 7 have angles from 0 in steps of 1 and then a counter from 1, so the
+slices are turned by a degree. The rest are left to the frames, or are refused.
+
+Asking the frames costs a second look at 600 projections. For 3,000 frames of 64 x 1024 without units, opening takes 0.2 s
+in gzip, 0.5 s uncompressed and 1.4 s as TIFF files, against 0.03, 0.09 and 0.7 s (medians of three, at a load of 68 on
+32 cores). A list with plausible units and one reading costs nothing.
+
+Two things that frames cannot settle stay as rules. A list in descending order and the same list sorted give mirror
+images, which suit the frames equally. And a wrapped counter on a featureless sample looks like lost frames. One attempt to
+drop that rule saved a few lines, but five ambiguous inputs of the tests were then read without a word, so it came back.
+
+## Flips and motion
+
+Flips are exact, so they are applied. Shifts could be too, if they were whole pixels with a known sign. But files do not
+agree on the axes: the `nxtomo` library has both ESRF's coordinates and McStas's, and most files do not say which they use.
+A wrong sign doubles the blur, so motion is refused by the field's name.
+
+## Frames of zeros in compressed files
+
+Unpacking every frame to look for zeros costs a pass over the scan, so 0.4.0 looked only at the last ones. The engine now
+leaves out frames of fill values wherever they are, but it cannot mark a scan as incomplete, nor excuse such a frame's
+missing angle. Zeros shrink to almost nothing under every filter, so the reader unpacks only the frames that take under a
+quarter of the largest one's room, and those that share their chunks.
 
 ## Pixel types
 

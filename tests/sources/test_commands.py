@@ -16,7 +16,8 @@ from slicefarm.model.scan import FRAME_KINDS
 from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
 from tests.engine.test_samples import PASS_MARK, distance
 from tests.export.readers import snapshot
-from tests.sources.scan_files import dxchange, tiff_folder
+from tests.sources.scan_files import dxchange, nxtomo, tiff_folder
+from tests.sources.test_readings import HALF_TURN, views
 from tests.system.commands import refusal, slicefarm, succeeds
 from tests.waiting import eventually
 
@@ -92,6 +93,15 @@ def test_the_pin_needs_no_flags_and_a_copy_of_it_is_the_same_scan(shared, tmp_pa
         assert sorted(said_there.splitlines()[:1] + said_there.splitlines()[2:]) == sorted(
             said.splitlines()[:1] + said.splitlines()[2:]
         )
+
+
+def test_a_flipped_scan_in_wrapped_counts_and_unstated_radians_has_the_same_bytes_on_a_cluster(tmp_path, local, submit):
+    frames = np.concatenate([np.full((2, 4, 96), 54_000, "u2"), views(HALF_TURN) * np.uint16(6)])
+    keys, angles = np.r_[1, 1, HALF_TURN * 0], np.r_[0, 0, HALF_TURN]
+    plain = nxtomo(tmp_path / "plain.nx", data=frames, image_key=keys, angles=(np.radians(angles), "rad"))
+    stored = frames[:, ::-1, ::-1].view("i2")
+    odd = nxtomo(tmp_path / "odd.nx", data=stored, image_key=keys, angles=np.radians(angles), x_flipped=1, y_flipped=1)
+    assert local(plain)[0].tobytes() == local(odd)[0].tobytes() == submit("odd", odd)[0].tobytes()
 
 
 def test_both_commands_take_the_same_choices_and_find_the_same_centre(scan, local, submit, reference):

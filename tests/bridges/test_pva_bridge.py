@@ -1,5 +1,6 @@
 """From a real pvAccess server, through the command, to slices on a real cluster."""
 
+import dataclasses
 import itertools
 import time
 from types import SimpleNamespace
@@ -224,6 +225,8 @@ def test_tomoscans_constants_stand_in_for_darks_and_flats_that_are_not_taken(far
     for scan in first, second:
         farm.check(scan)
         assert any("DarkFieldValue, 90" in warning for warning in farm.status(scan)["warnings"])
+    unlit = dataclasses.replace(first, frames=first.frames | {"darks": first.frames["darks"] * 0})
+    assert not np.array_equal(first.reference[5], unlit.reference[5])
 
 
 def test_lost_frames_shift_no_angle_and_a_lost_leading_flat_costs_no_scan(start_farm, bridges, start_camera):

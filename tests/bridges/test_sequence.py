@@ -267,6 +267,13 @@ def test_a_sound_scan_is_sent_as_it_comes_but_for_its_last_projection(name):
     assert len(beamline.assembly.open.placed["projections"]) == 199
 
 
+def test_live_view_is_reported_by_its_first_and_last_id():
+    beamline = Beamline(StartScan="Done")
+    beamline.frames("projections", range(30))
+    beamline.stop()
+    assert "frames 1 to 30 as live view" in beamline.assembly.remarks[0].text
+
+
 def test_live_view_soon_after_a_whole_scan_is_left_out_and_raises_no_doubt():
     beamline = Beamline()
     beamline.begin(ANGLES, [0.01])

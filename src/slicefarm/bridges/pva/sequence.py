@@ -345,7 +345,8 @@ class Sequencer:
         frames, held.ticks = [tick.frame for tick in held.ticks[:count]], held.ticks[count:]
         if held.is_live_view:
             self._assembly.drop(frames)
-            held.numbers_let_go = [*held.numbers_let_go[:1], *(frame.number for frame in frames[:1] + frames[-1:])]
+            numbers = [*held.numbers_let_go, *(frame.number for frame in frames)]
+            held.numbers_let_go = numbers[:1] + numbers[-1:]
         else:
             self._assembly.set_aside(f"{held.when}/projections", frames, None)
             held.numbers_let_go += [frame.number for frame in frames]

@@ -2,7 +2,7 @@ import contextlib
 
 import numpy as np
 import pytest
-from hypothesis import given
+from hypothesis import example, given
 from hypothesis import strategies as st
 
 from slicefarm.model.errors import Problem
@@ -87,6 +87,7 @@ def test_whole_numbers_beside_commas_and_counters(text, angles):
         ("frame,file,angle,note\n0,a_0.tif,,rock\n1,a_1.tif,2,rock\n2,a_2.tif,4,rock\n", "Line 2"),
         ("0\t(3)\t7\n1\t(1)\t9\n2\t1\t8\n3\t3\t7\n4\t5\t9\n", "Line 1"),
         ("-90,1\n-92,2\n-94,3\n-96,4\n", "decimal comma"),
+        ("0\n1\nnot taken\n2x\n3\n", "Line 4"),
         ("time,angle\n7.1,\n7.3,\n7.9,\n", "Line 2"),
         ("n=0 angle=0\nn=1 angle=\nn=2 angle=4\nn=3 angle=6\n", "Line 2"),
         ("0\n1\n#N/A\n3\n", "Line 3"),
@@ -121,6 +122,8 @@ def test_a_byte_order_mark_is_no_part_of_the_first_angle_and_a_huge_file_is_refu
 
 
 @given(st.text() | st.text('0123.,;-e \t\n"#[]°a') | st.lists(st.sampled_from([*"01,;\n .", "nan", "angle", "1e999"])))
+@example(", nan")
+@example("angle infdeg")
 def test_any_text_is_read_or_refused(text):
     with contextlib.suppress(Problem):
         assert parse_angles("".join(text), "a.txt").values.ndim == 1

@@ -90,9 +90,8 @@ def _table(lines: _Lines, comments: _Lines, name: str) -> list[_Column]:
     above = [k for k in rows if k < start]
     while above and above[-1] in lines and _is_slip(rows[above[-1]], usual, separator):
         start = above.pop()
-    body = {
-        k: rows[k] for k in lines if k >= start and (re.search(r"(?i)\d|nan|inf\b", lines[k]) or " " not in lines[k])
-    }
+    remarks = {k for k, line in lines.items() if " " in line and not re.search(r"\d", line) and not any(_look(rows[k]))}
+    body = {k: rows[k] for k in lines if k == start or (k > start and k not in remarks)}
     header = _header([rows[k] for k in above], len(usual), separator)
     about, cells = " ".join(every[k] for k in above), [(k, cell) for k, row in body.items() for cell in row]
     if len(body) == 1 or (len(usual) > 1 and _reads_on(list(body.values()))) or len(header) == 1:

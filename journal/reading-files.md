@@ -56,7 +56,7 @@ The 216 scans are random discs under six patterns of angles, in nine kinds of 24
 Those taken as degrees all have the step of 67.123 degrees, and the note says that degrees were assumed. The commands' own
 check of the frames comes after this. The tooth and the pin are read rightly in both units.
 
-The rules now take 496 lines, and the pairing 196. Most of what is left is the reading of text, which frames cannot help
+The rules now take 494 lines, and the pairing 196. Most of what is left is the reading of text, which frames cannot help
 with. Of 6,000 generated tables with shuffled columns, titles and remarks, 0.4.0 read 4,962 rightly and 22 wrongly, and
 this version 5,614 and 7, without the frames' help. The 7 have angles from 0 in steps of 1 and then a counter from 1, so the
 slices are turned by a degree. The rest are left to the frames, or are refused.

@@ -91,7 +91,7 @@ ERRORS = {
     422: "invalid offset_axis",
     429: "overloaded",
     500: "newer_format",
-    503: "unavailable ledger_rolled_back ledger_damaged",
+    503: "unavailable ledger_rolled_back ledger_damaged manifest_missing",
 }
 ANY_REQUEST_CAN_GET = f"unauthorized forbidden not_found invalid request_entity_too_large {ERRORS[500]} {ERRORS[503]}"
 

@@ -24,11 +24,13 @@ from benchmarks.flags import chosen, flag, parser_for, run
 from slicefarm import engine
 from slicefarm.blobs.format import pack_slice
 from slicefarm.blobs.manifests import pack_manifest
+from slicefarm.blobs.protocol import summary_of
 from slicefarm.client import AsyncClient
 from slicefarm.client.access import operator_access
 from slicefarm.coordinator.core.catalog import FORMAT_MARK, folded_values
 from slicefarm.coordinator.core.indexes import Indexes
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.upkeep.repair import layout_of
 from slicefarm.ledger.client import Ledger, open_ledger
 from slicefarm.local.plan import LocalPlan
 from slicefarm.model.api import ClusterStatus
@@ -82,7 +84,9 @@ async def _fill(cluster: BareCluster, ledger: Ledger, history: History) -> None:
             )
         else:
             digest, parcel = pack_manifest(folded_values(scan))
-            header = replace(scan.header, size_bytes=scan.size_bytes, manifest=Record(digest, _HOLDERS))
+            held = summary_of([parcel.label, *(original.name for original in originals)])
+            layout = layout_of(dict.fromkeys(_HOLDERS, held), {s.name: s for s in cluster.config.stores}, ended=True)
+            header = replace(scan.header, size_bytes=scan.size_bytes, manifest=Record(digest, _HOLDERS), layout=layout)
             for store in _HOLDERS:
                 (folder := cluster.folder / store / "blobs" / header.id).mkdir(parents=True)
                 (folder / parcel.label).write_bytes(parcel.body)

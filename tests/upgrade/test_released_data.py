@@ -77,7 +77,7 @@ def assert_holds(new, old):
         for key in old:
             assert_holds(new[key], old[key])
     else:
-        assert (new[: len(old)] if isinstance(old, list) else new) == old
+        assert new == old
 
 
 def test_released_scans_keep_their_answers_leave_the_ledger_and_can_be_finished_rerun_and_archived(folder):

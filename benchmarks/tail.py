@@ -45,7 +45,7 @@ class Cluster:
     link_mb_s: float | None = flag(None, "cap the workers' link at this many MB/s each way", float)
     shared_link: bool = flag(False, "both directions share that cap")
     task_rows: int | None = flag(None, "rows in a lease", int)
-    chunk_angles: int = flag(WorkerSettings().chunk_angles, "angles fetched and computed at a time")
+    chunk_angles: int | None = flag(None, "angles fetched and computed at a time", int)
     prefetch_chunks: int | None = flag(None, "how far fetching may run ahead of computing", int)
 
     @contextlib.contextmanager

@@ -32,7 +32,7 @@ class Layout:
     link_mb_s: float | None = flag(None, "tells admission the link's rate; cap the link from outside", float)
     plain: bool = flag(False, "turn TLS off")
     task_rows: int | None = flag(None, "rows in a lease", int)
-    chunk_angles: int = flag(WorkerSettings().chunk_angles, "angles fetched and computed at a time")
+    chunk_angles: int | None = flag(None, "angles fetched and computed at a time", int)
     prefetch_chunks: int | None = flag(None, "how far fetching may run ahead of computing", int)
     node_module: str = flag("slicefarm", "the module that runs a node; an experiment may replace it")
 

@@ -6,9 +6,10 @@ Give it to benchmarks.machines as `--node-module experiments.after_scan`, or run
 from typing import Any
 from unittest.mock import patch
 
+from slicefarm.coordinator.core.leases.dealing import Grant, deal
+
 from slicefarm.cli import main
 from slicefarm.coordinator.core.leases import leasing
-from slicefarm.coordinator.core.leases.dealing import Grant, deal
 from slicefarm.coordinator.core.scan import Scan
 
 

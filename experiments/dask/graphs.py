@@ -56,7 +56,7 @@ class ScanGraph:
         rows = self._layout.task_rows or math.ceil(frames.settings.rows / len(workers))
         homes = dict(zip(self._bands(range(frames.settings.rows), rows), itertools.cycle(workers)))
         sums = self._submit_pinned(homes, lambda band: dask.delayed(tasks.begin_sum)(band, frames.settings))
-        unfetched = frames.spans(self._layout.chunk_angles)
+        unfetched = frames.spans(self._layout.chunk_angles or 64)
         unadded, fetched = unfetched.copy(), dict[Span, dict[Task, Future]]()
         while unadded:
             await look()

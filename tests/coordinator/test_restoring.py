@@ -14,10 +14,10 @@ def leased(stage):
     return stage.rows("w0") + stage.rows("w1")
 
 
-def test_only_the_block_of_a_lost_slice_is_leased_and_the_scan_stays_complete():
+def test_only_the_row_of_a_lost_slice_is_leased_and_the_scan_stays_complete():
     stage = Stage()
     scan = scan_that_lost(stage, "slices/9")
-    assert leased(stage) == list(range(8, 16))
+    assert leased(stage) == [9]
     assert (stage.farm.status(scan).state, stage.farm.status(scan).final_slices) == ("complete", 64)
     stage.settle()
     stage.result("w0", scan, 9)

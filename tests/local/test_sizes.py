@@ -1,8 +1,6 @@
 import pytest
 
-from slicefarm.local.layout import lay_out
-from slicefarm.local.plan import LocalPlan, stores_for, workers_for
-from slicefarm.local.ports import Ports
+from slicefarm.local.plan import stores_for, workers_for
 
 
 @pytest.mark.parametrize(
@@ -22,11 +20,3 @@ def test_a_reopened_folder_keeps_its_stores_on_any_machine(tmp_path, had):
     for name in ["node-store-0", *(f"store-{index}" for index in range(had))]:
         (tmp_path / name).mkdir()
     assert stores_for(32, 128 * 10**9, tmp_path) == had
-
-
-@pytest.mark.parametrize(
-    ("flags", "rows"), [({}, 64), ({"worker_cores": 2}, None), ({"link_mb_s": 100}, None), ({"task_rows": 8}, 8)]
-)
-def test_many_cores_without_a_link_get_wide_tasks(tmp_path, flags, rows):
-    with Ports() as ports:
-        assert lay_out(tmp_path, LocalPlan(**{"workers": 8, "worker_cores": 4} | flags), None, ports).task_rows == rows

@@ -13,7 +13,7 @@ from tests.coordinator.stage import settings
 
 async def test_the_reported_speed_follows_what_small_steps_really_achieve(monkeypatch):
     monkeypatch.setattr("slicefarm.worker.computing._burn_until", lambda _: time.sleep(0.3))  # A crowded machine.
-    job = Job(Task("a", 0, 8), KnownScan("a", settings(rows=8, columns=32, flats=0, flat_value=9)), [])
+    job = Job(Task("a", 0, 8), KnownScan("a", settings(rows=8, columns=32, flats=0, flat_value=9)), 64, [])
     with contextlib.ExitStack() as stack:
         computer = Computer(1, gups=0.01, usage=Usage(), stack=stack)
         await computer.calibrate()
@@ -25,7 +25,7 @@ async def test_the_reported_speed_follows_what_small_steps_really_achieve(monkey
 
 async def speeds_after_steps(monkeypatch, steps_s, frames=1):
     """The calibrated speed, and the speed after steps that took this long on the worker's clock."""
-    job = Job(Task("a", 0, 8), KnownScan("a", settings(rows=8, columns=32, angles=9999, flats=0, flat_value=9)), [])
+    job = Job(Task("a", 0, 8), KnownScan("a", settings(rows=8, columns=32, angles=9999, flats=0, flat_value=9)), 64, [])
     with contextlib.ExitStack() as stack:
         computer, clock = Computer(1, gups=None, usage=Usage(), stack=stack), types.SimpleNamespace()
         await computer.calibrate()

@@ -103,6 +103,12 @@ class _Sums:
         with self._changing:
             return self._invert(row)
 
+    def preview(self, row: int) -> tuple[np.ndarray, int]:
+        """The slice so far, and the number of projections in it."""
+        self._check_row(row)
+        with self._changing:
+            return self._invert(row), self.projections
+
     def _invert(self, row: int) -> np.ndarray:
         shape, plan = (self._settings.columns, self._settings.columns), self._plans[row % len(self._plans)]
         if not self._summed:

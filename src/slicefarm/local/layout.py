@@ -14,8 +14,6 @@ from slicefarm.local.ports import Ports
 from slicefarm.model.config import ClusterConfig, LedgerNode, Node, Placement, StoreNode, WorkerSettings
 from slicefarm.model.errors import invalid
 
-_MANY_CORES, _WIDE_TASK_ROWS = 24, 64
-
 
 def lay_out(directory: Path, plan: LocalPlan, previous: ClusterConfig | None, ports: Ports) -> ClusterConfig:
     """Reserves every port of the result in `ports`. Nodes keep their addresses where those are still free."""
@@ -49,7 +47,7 @@ def lay_out(directory: Path, plan: LocalPlan, previous: ClusterConfig | None, po
         placement=plan.placement,
         link_mb_s=plan.link_mb_s,
         link_shared=plan.shared_link,
-        task_rows=plan.task_rows or _task_rows(plan),
+        task_rows=plan.task_rows,
         archive_dir=choose_archive(directory, plan.archive_dir, previous),
         archive_after_s=plan.archive_after_s,
         group_share=plan.group_share,
@@ -73,12 +71,6 @@ def _store_homes(plan: LocalPlan) -> dict[str, tuple[str, Placement]]:
         for index, worker in enumerate(numbered("worker", max(2, plan.workers))):
             homes[f"node-store-{index}"] = (worker, "nodes")
     return homes
-
-
-def _task_rows(plan: LocalPlan) -> int | None:
-    """Small tasks keep a slow link busy. Many cores without one are held back by the stores' reads of thin bands."""
-    many_cores = plan.workers * (_worker_settings(plan).cores or 1) >= _MANY_CORES
-    return _WIDE_TASK_ROWS if many_cores and not plan.link_mb_s and not plan.gups else None
 
 
 def _worker_settings(plan: LocalPlan) -> WorkerSettings:

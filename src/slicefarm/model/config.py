@@ -85,7 +85,8 @@ class WorkerSettings(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     """For frames that are fetched and not yet computed."""
     gups: Positive | None = None
     """Caps the worker at this many 10^9 updates a second, by burning CPU."""
-    chunk_angles: Count = 64
+    chunk_angles: Count | None = None
+    """By default as many as make 4 MB."""
     prefetch_chunks: Annotated[int, msgspec.Meta(ge=0)] | None = None
     """How far fetching may run ahead of computing. By default only `staging_mb` limits it."""
 

@@ -13,6 +13,10 @@ from slicefarm.model.scan import ScanSettings, blocks_of
 from slicefarm.model.speed import Speed
 
 HEARTBEAT_S = 0.25
+CHUNK_BYTES = 1 << 22
+"""A worker fetches and adds about this much at a time."""
+LONGEST_CHUNK_WAIT_S = 1.0
+"""It waits no longer than this for a detector to fill a chunk."""
 
 
 def results_gap_s(hold_s: float) -> float:
@@ -21,7 +25,7 @@ def results_gap_s(hold_s: float) -> float:
 
 
 class Task(msgspec.Struct, frozen=True, array_like=True):
-    """A range of one scan's rows, starting at a block."""
+    """A range of one scan's rows."""
 
     scan_id: str
     start: int
@@ -67,8 +71,6 @@ class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
     """Each with the number of projections added so far."""
     failures: list[Failure] = []
     """Repeated until a report with them is answered."""
-    stuck: bool = False
-    """A transfer has made no headway for much longer than usual."""
     returning: bool = False
     """Large slices are waiting for the network."""
     leaving: bool = False

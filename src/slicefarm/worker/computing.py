@@ -34,7 +34,7 @@ _FUEL = bytes(1 << 18)
 
 
 class Computer:
-    """All work on the sums runs on one thread, which leads the engine's own."""
+    """All adding runs on one thread, which leads the engine's own."""
 
     def __init__(self, cores: int, gups: float | None, usage: Usage, stack: contextlib.ExitStack) -> None:
         self._cores, self._cap, self._usage = cores, gups * 1e9 if gups else math.inf, usage
@@ -66,8 +66,8 @@ class Computer:
         return self._sums[job].flaws(row - job.task.start)
 
     async def preview(self, job: Job[Pixels], row: int) -> tuple[NDArray[np.float32], int]:
-        running = self._sums[job]
-        return await self._run(lambda: (running.slice(row - job.task.start), running.projections))
+        """It waits for a chunk that is being added to this sum, but for no other."""
+        return await asyncio.to_thread(self._sums[job].preview, row - job.task.start)
 
     async def calibrate(self) -> None:
         """Measures the speed on a made-up chunk, when there is no real work to go by."""

@@ -15,17 +15,17 @@ from msgspec.structs import replace
 
 from slicefarm.blobs.parcels import slices_a_parcel
 from slicefarm.model.config import WorkerSettings
-from slicefarm.model.messages import ScanNews, Task, WorkerOrders
+from slicefarm.model.messages import CHUNK_BYTES, HEARTBEAT_S, LONGEST_CHUNK_WAIT_S, ScanNews, Task, WorkerOrders
 from slicefarm.model.recipe import Origin, Sweep
 from slicefarm.model.records import Record, inputs_digest
-from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
+from slicefarm.model.scan import BLOCK_ROWS, FRAME_KINDS, FrameKind, ScanSettings
 from slicefarm.model.speed import Speed
 
 Pixels = TypeVar("Pixels")
 
 _CHUNKS_AHEAD = 3
-_PARTIAL_CHUNK_AFTER_S = 1.0
-_LONGEST_STEP_S = 0.25
+_LEAST_CHUNK_ANGLES, _MOST_CHUNK_ANGLES = 32, 512
+_LONGEST_STEP_S = 0.15
 """A more urgent job waits for at most two such steps: the one that runs, and the one queued behind it."""
 
 
@@ -70,6 +70,7 @@ class Job(Generic[Pixels]):
 
     task: Task
     scan: KnownScan
+    chunk_angles: int
     unfetched: list[int]
     """A heap of the positions that are saved and not yet asked for."""
     fetching: set[int] = field(default_factory=set)
@@ -116,6 +117,12 @@ class Job(Generic[Pixels]):
         others = heapq.nsmallest(room, alike, key=lambda row: abs(row - first))
         self.started_rows.update(others)
         return [first, *others]
+
+    def has_a_chunk(self, now_s: float) -> bool:
+        """Towards the scan's end it waits ever less for a whole one, since what is left then is part of the tail."""
+        left_s = (self.scan.settings.frames - len(self.scan.frames)) / self.scan.settings.fps
+        waited_s = max(0, now_s - self.fetched_at_s) + HEARTBEAT_S / 2
+        return len(self.unfetched) >= self.chunk_angles or waited_s >= min(LONGEST_CHUNK_WAIT_S, left_s / 2)
 
     def lined_up(self, most: int) -> int:
         """How many frames from the next one on are staged or on their way, without a gap."""
@@ -166,19 +173,17 @@ class Conveyor(Generic[Pixels]):
 
         The archive may be slow, so its frames have lanes and a window of their own.
         """
-        chunk, depth = self._settings.chunk_angles, self._settings.prefetch_chunks
-        window = chunk * (1 + (_CHUNKS_AHEAD if depth is None else depth))
+        depth = self._settings.prefetch_chunks
+        ahead = _CHUNKS_AHEAD if depth is None else depth
         room = depth is None and sum(job.held_bytes for job in self.jobs.values()) < self._settings.staging_mb * 1e6
-        lined_up = 0
+        chunks_lined_up = 0.0
         for job in (job for job in self.jobs.values() if job.scan.from_archive == from_archive):
-            lined_up += job.lined_up(window) if job.computable else 0
+            chunk, window = job.chunk_angles, job.chunk_angles * (1 + ahead)
+            chunks_lined_up += job.lined_up(window) / chunk if job.computable and not room else 0
             if not job.unfetched or now_s < job.rests_until_s:
                 continue
-            needed_soon = job.computable and lined_up <= window - chunk and job.unfetched[0] < job.position + window
-            # Near the scan's end nothing waits for a whole chunk: what is left then is part of the tail.
-            ending = job.scan.settings.frames - len(job.scan.frames) < chunk
-            worth_it = len(job.unfetched) >= chunk or ending or now_s - job.fetched_at_s >= _PARTIAL_CHUNK_AFTER_S
-            if worth_it and (needed_soon or room):
+            needed_soon = job.computable and chunks_lined_up <= ahead and job.unfetched[0] < job.position + window
+            if (needed_soon or room) and job.has_a_chunk(now_s):
                 positions = [heapq.heappop(job.unfetched) for _ in range(min(chunk, len(job.unfetched)))]
                 job.fetching.update(positions)
                 job.fetched_at_s = now_s
@@ -199,7 +204,7 @@ class Conveyor(Generic[Pixels]):
             if (start := job.position + job.computing) in job.staged and job.computable:
                 kind, end = job.scan.kind_at(start)
                 affordable = int(_LONGEST_STEP_S / speed.adding_s(job.scan.settings, len(job.task.rows), 1))
-                stop = min(end, start + min(self._settings.chunk_angles, max(8, affordable)))
+                stop = min(end, start + min(job.chunk_angles, max(1, affordable)))
                 frames = [job.staged[p] for p in itertools.takewhile(job.staged.__contains__, range(start, stop))]
                 job.computing += len(frames)
                 return ComputeChunk(job, kind, frames)
@@ -237,8 +242,8 @@ class Conveyor(Generic[Pixels]):
         return ((job, row) for job in self.jobs.values() for row in job.rows_to_return())
 
     def next_preview(self) -> tuple[Job[Pixels], int, int] | None:
-        """With its row and size. Previews give way to final slices."""
-        for job in self.jobs.values() if not any(self.returnable()) else ():
+        """With its row and size."""
+        for job in self.jobs.values():
             for row in job.scan.to_preview:
                 if row in job.task.rows and job.projections and not job.summed:
                     return job, row, job.scan.to_preview.pop(row)
@@ -257,7 +262,7 @@ class Conveyor(Generic[Pixels]):
     def _awaited_and_nearly_summed(self, job: Job[Pixels]) -> bool:
         """Slices that set out now would be in the awaited one's way a moment later."""
         frames = job.scan.settings.frames
-        nearly = len(job.scan.frames) == frames and 0 < frames - job.position <= 2 * self._settings.chunk_angles
+        nearly = len(job.scan.frames) == frames and 0 < frames - job.position <= 2 * job.chunk_angles
         return nearly and not job.scan.from_archive and not job.scan.awaited.isdisjoint(job.task.rows)
 
     def _updated_scan(self, news: ScanNews) -> KnownScan | None:
@@ -280,4 +285,6 @@ class Conveyor(Generic[Pixels]):
 
     def _new_job(self, task: Task) -> Job[Pixels]:
         scan = self.scans[task.scan_id]
-        return Job(task, scan, unfetched=sorted(scan.frames))
+        by_size = CHUNK_BYTES // (len(task.blocks) * BLOCK_ROWS * scan.settings.row_bytes)
+        chunk_angles = self._settings.chunk_angles or min(_MOST_CHUNK_ANGLES, max(_LEAST_CHUNK_ANGLES, by_size))
+        return Job(task, scan, chunk_angles, unfetched=sorted(scan.frames))

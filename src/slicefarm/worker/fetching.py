@@ -20,7 +20,6 @@ from slicefarm.model.scan import BLOCK_ROWS, ScanSettings, blocks_of
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.hedging import Hedger
 from slicefarm.worker.conveyor import KnownScan
-from slicefarm.worker.headway import Headway
 
 log = logging.getLogger(__name__)
 
@@ -38,14 +37,12 @@ class Fetcher:
         self._tier = stores.in_zone("tier")
         random.shuffle(self._tier)  # Or every worker would begin with the same store.
         self._complaints = Complaints(log)
-        self.headway = Headway()
 
     async def fetch(self, scan: KnownScan, rows: range, positions: Sequence[int]) -> dict[int, Pixels]:
         """These detector rows of the frames that could be had, by position."""
         bands: dict[int, Band] = {}
         groups = self._by_store(scan, positions, avoiding=None)
-        with self.headway:
-            await asyncio.gather(*(self._fetch_group(scan, rows, *group, bands) for group in groups.items()))
+        await asyncio.gather(*(self._fetch_group(scan, rows, *group, bands) for group in groups.items()))
         pixels = await asyncio.to_thread(_unpack, bands.values(), rows, scan.settings)
         return dict(zip(bands, pixels, strict=True))
 
@@ -80,7 +77,6 @@ class Fetcher:
                     for place, block in zip(blocks, band, strict=True):
                         check_block(name, place, block)
                     bands[position] = band
-                    self.headway.made()
 
     def _holders(self, frame: Record) -> list[str]:
         """Any store of the tier can read an archived frame. A record may name one that has left the configuration."""

@@ -205,7 +205,9 @@ class _Worker:
         await asyncio.sleep(results_gap_s(self._leader.hold_s))
 
     async def _send_a_preview(self) -> None:
-        job, row, size = await self._news.until(self._conveyor.next_preview)
+        job, row, size = await self._news.until(
+            lambda: None if self._queues_for_link() else self._conveyor.next_preview()
+        )
         async with self._containing_errors(job):
             await self._preview(job, row, size)
 
@@ -267,9 +269,11 @@ class _Worker:
         text = "".join(traceback.format_exception_only(error)).strip()
         self._failures.append(Failure(task, text[:_MOST_ERROR_LENGTH], secrets.token_hex(8)))
 
+    def _queues_for_link(self) -> bool:
+        return sum(job.scan.settings.slice_bytes >= SMALL_BYTES for job, _ in self._returning) >= self._returner.at_once
+
     def _report(self) -> WorkerReport:
         conveyor = self._conveyor
-        large = [job for job, _ in self._returning if job.scan.settings.slice_bytes >= SMALL_BYTES]
         return WorkerReport(
             name=self._name,
             boot=self._boot,
@@ -279,8 +283,7 @@ class _Worker:
             speed=self._computer.speed,
             tasks=[(task, job.projections) for task, job in conveyor.jobs.items()],
             failures=self._failures.copy(),
-            stuck=self._fetcher.headway.stuck() or self._returner.headway.stuck(),
-            returning=len(large) >= self._returner.at_once,
+            returning=self._queues_for_link(),
             term=conveyor.term,
             cursors={scan_id: scan.cursor for scan_id, scan in conveyor.scans.items()},
             usage=self._usage,

@@ -15,7 +15,6 @@ from slicefarm.model.config import Placement
 from slicefarm.model.messages import Usage
 from slicefarm.model.records import Record, blob_name, digest_of
 from slicefarm.net.hedging import Hedger
-from slicefarm.worker.headway import Headway
 
 MOST_AT_ONCE = 8
 _LEAST_AT_ONCE = 2
@@ -46,7 +45,6 @@ class Returner:
         self._machine, self._placement, self._stores, self._usage = machine, placement, stores, usage
         first_guess = _FIRST_GUESS_BYTES_PER_S[placement]
         self._hedger = Hedger(least_patience_s=1.0, is_down=stores.is_down, first_guess_bytes_per_s=first_guess)
-        self.headway = Headway()
         self.at_once = 0
         """How many parcels may be on their way. More than the link can take would only delay each of them."""
         self.start_afresh()
@@ -60,13 +58,11 @@ class Returner:
         An awaited slice must cross the link to its reader anyway, so it goes to the tier whatever the placement.
         """
         began, parcel = time.monotonic(), Parcel.of({packed.name: packed.blob for packed in slices})
-        with self.headway:
-            answers = await self._hedger.ask(
-                self._candidates("tier" if awaited else self._placement),
-                lambda store: self._stores.put_two_copies(store, scan_id, parcel),
-                len(parcel.body),
-            )
-        self.headway.made()
+        answers = await self._hedger.ask(
+            self._candidates("tier" if awaited else self._placement),
+            lambda store: self._stores.put_two_copies(store, scan_id, parcel),
+            len(parcel.body),
+        )
         took_s = time.monotonic() - began
         self._usage.returned_bytes += len(parcel.body)
         change = (took_s < _QUICK_S) - (took_s > _QUEUEING_S)

@@ -15,7 +15,6 @@ from slicefarm.coordinator.core.admitting.admission import Admission
 from slicefarm.coordinator.core.catalog import Catalog, Entry
 from slicefarm.coordinator.core.fleet import Fleet, Worker
 from slicefarm.coordinator.core.leases import blockage
-from slicefarm.coordinator.core.leases.dealing import note_publication
 from slicefarm.coordinator.core.leases.leasing import Leasing
 from slicefarm.coordinator.core.leases.orders import orders_for
 from slicefarm.coordinator.core.notes import Notes, Topic
@@ -52,7 +51,7 @@ class Farm:
         self._leasing = Leasing(catalog, self.fleet, config.task_rows, self.changed, self.notes, self.counters)
         self.losses = Losses(catalog, self.notes)
         self.restoring = Restoring(catalog, self._leasing, self.losses, self.counters, engine)
-        self._blockage = blockage.Blockage()
+        self._blockage = blockage.Blockage(self._leasing.lateness)
         self._engine, self._term = engine, term
 
     @property
@@ -72,7 +71,7 @@ class Farm:
             scan.awaited = {row: until_s for row, until_s in scan.awaited.items() if now_s < until_s}
             scan.previews.time_passed(now_s)
             self._adopt_new_engine(scan)
-        self._leasing.expire()
+        self._leasing.time_passed(elapsed_s)
         if blocked := self._blockage.blocked_scan(active := self.catalog.active(), self.fleet):
             blocked.blocked_at = len(blocked.publications)
             if blocked is not active[-1]:
@@ -192,6 +191,8 @@ class Farm:
 
     def result_stored(self, scan: Scan, result: Result) -> None:
         """The first result for a row is published, whoever holds the lease. The shell has looked for unseen frames."""
+        if worker := self.fleet.workers.get(result.boot):
+            self._leasing.lateness.slice_returned(worker, scan)
         if self.restoring.took(scan, result):
             return
         if first := scan.published(result.row):
@@ -209,8 +210,6 @@ class Farm:
             self.changed.add((scan.id, result.row))
             if scan.header.ended:
                 self._release(scan)
-            elif worker := self.fleet.workers.get(result.boot):
-                note_publication(worker, scan, self.fleet.now_s)
 
     def reader_waits(self, scan: Scan, row: int, wait_s: float) -> None:
         """The row stays awaited a little longer, since a long wait is usually many short ones."""
@@ -254,10 +253,10 @@ class Farm:
         return preview if preview and self.fleet.is_up(preview.store) else None
 
     def preview_requested(self, scan: Scan, row: int, size: int) -> bool:
-        """Returns whether one may come."""
+        """Returns whether one may come soon."""
         if scan.previews.want(row, size, self.fleet.now_s):
             self._leasing.wake_holders(scan, row)
-        return scan.ready_angles > 0 and scan.header.phase == "active"
+        return any(lease.projections and not w.report.returning for w, lease in self._leasing.holders(scan, row))
 
     def preview_stored(self, preview: Preview) -> None:
         if scan := self.catalog.open.get(preview.scan_id):

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from slicefarm.model.api import LeaseStatus, StoreStatus, WorkerStatus
 from slicefarm.model.config import ClusterConfig, StoreNode
 from slicefarm.model.messages import HEARTBEAT_S, StoreReport, Task, WorkerReport
+from slicefarm.model.speed import Speed
 
 LEASE_S = 2.5
 """A worker that is silent for this long loses its leases."""
@@ -52,9 +53,9 @@ class Gauge:
 @dataclass(slots=True)
 class Lease:
     task: Task
+    speed: Speed
+    """The worker's, when it got the lease."""
     projections: int = 0
-    due_s: float = math.inf
-    """Set once the scan waits for little else."""
     rows: range = field(init=False)
     blocks: range = field(init=False)
     """The task's, kept because every tick needs them."""
@@ -74,8 +75,11 @@ class Worker:
     """It returned other bytes than the published ones."""
     gone: bool = False
     """It said that it was leaving, or another has started under its name since it last reported."""
-    moving_s: float = 0
-    """When it last reported that it was not stuck."""
+    behind_s: float = 0
+    late: bool = False
+    """`Lateness` keeps these two."""
+    revoked: set[Task] = field(default_factory=set)
+    """Tasks that it was told to drop, and may still report."""
 
 
 @dataclass
@@ -115,7 +119,6 @@ class Fleet:
             report, worker.leases, worker.has_news = replace(report, leaving=True), {}, True
         self._returned_bytes += report.usage.returned_bytes - worker.report.usage.returned_bytes
         worker.report, worker.heard_s = report, self.now_s
-        worker.moving_s = worker.moving_s if report.stuck else self.now_s
         return worker
 
     def store_reported(self, report: StoreReport) -> bool:
@@ -176,9 +179,6 @@ class Fleet:
     def link_bytes_per_s(self) -> float:
         return self._link.rate(self.now_s) or self._stated_link_bytes_per_s
 
-    def queueing_for_link(self) -> int:
-        return sum(worker.report.returning for worker in self.healthy_workers()) if self._returns_cross_link else 0
-
     def worker_statuses(self, scan_names: Mapping[str, str]) -> list[WorkerStatus]:
         alive = {worker.report.name for worker in self.healthy_workers()}
         shown = [w for w in self.workers.values() if self.is_healthy(w) or w.report.name not in alive]
@@ -220,9 +220,9 @@ class Fleet:
 
     def _measure_link(self, elapsed_s: float) -> None:
         """The link shows its capacity only while most workers are queueing for it."""
-        reports = [worker.report for worker in self.healthy_workers()]
-        queueing = sum(report.returning and not report.stuck for report in reports)
-        if queueing and queueing >= 0.75 * len(reports) and self._returns_cross_link and not self.stores_down:
+        workers = self.healthy_workers()
+        queueing = sum(worker.report.returning and not worker.late for worker in workers)
+        if queueing and queueing >= 0.75 * len(workers) and self._returns_cross_link and not self.stores_down:
             self._link.add(self.now_s, self._returned_bytes, elapsed_s)
         else:
             self._link.interrupt()

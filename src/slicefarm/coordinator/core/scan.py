@@ -1,10 +1,10 @@
 """What the coordinator knows of one scan: its records, and what follows from them."""
 
 from collections.abc import Collection, Mapping
-from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from slicefarm.coordinator.core.arrival import Arrival
 from slicefarm.coordinator.core.checks import Checks
 from slicefarm.coordinator.core.leases.failures import Failures
 from slicefarm.coordinator.core.previews import Previews
@@ -13,20 +13,10 @@ from slicefarm.model.messages import Task
 from slicefarm.model.recipe import SOFTWARE, CenterSearch, Flaws, Origin, Recipe, warnings_about
 from slicefarm.model.records import MANIFEST_SLOT, Header, Record, inputs_digest
 from slicefarm.model.report import Report
-from slicefarm.model.scan import BLOCK_ROWS, FRAME_KINDS, FrameKind, ScanSettings, group_of, slot
+from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings, group_of, slot
 
-
-@dataclass
-class Pace:
-    """How quickly one worker has returned slices, not counting its first."""
-
-    first_s: float
-    last_s: float
-    slices: int = 0
-
-    @property
-    def slice_s(self) -> float:
-        return (self.last_s - self.first_s) / self.slices
+_DISORDER_S = 0.3
+"""Frames are often saved this far out of order."""
 
 
 class Scan:
@@ -61,8 +51,7 @@ class Scan:
         self.last_frame_s = 0.0
         self.blocked_at: int | None = None
         """How many slices it had when it was last seen to get nowhere."""
-        self.paces: dict[str, Pace] = {}
-        """By the worker's boot."""
+        self.leased_as_cold = False
         self.awaited: dict[int, float] = {}
         """Rows that readers wait for, and until when."""
         self.previews = Previews()
@@ -72,6 +61,7 @@ class Scan:
         self._positions = self.unsaved.copy()
         for place, record in sorted(records.items(), key=lambda item: item[1].seq):
             self.remember(place, record)
+        self.arrival = Arrival(settings.fps, len(self.unsaved))
 
     @property
     def id(self) -> str:
@@ -123,9 +113,13 @@ class Scan:
         return max(0, first_gap - self.settings.position("projections", 0))
 
     @property
-    def remaining_s(self) -> float:
-        """Until the last frame is due."""
-        return len(self.unsaved) / self.settings.fps
+    def is_cold(self) -> bool:
+        """Computing cannot begin before its end: it lacks a centre, or its projections come before its flats."""
+        references = self.settings.position("projections", 0)
+        overtaking = self.settings.frames - len(self.unsaved) - references - self.settings.fps * _DISORDER_S
+        return self.settings.center is None or (
+            overtaking > 0 and next(iter(self.unsaved.values()), references) < references
+        )
 
     def remember(self, place: str, record: Record) -> None:
         """Takes in a new record, or new holders for a known one."""
@@ -161,14 +155,6 @@ class Scan:
 
     def published(self, row: int) -> Record | None:
         return self.records.get(slot("slices", row))
-
-    def task(self, blocks: range) -> Task:
-        return Task(self.id, blocks.start * BLOCK_ROWS, min(blocks.stop * BLOCK_ROWS, self.settings.rows))
-
-    def unfinished_blocks(self) -> set[int]:
-        if not self.publications:
-            return set(range(self.settings.blocks))
-        return {row // BLOCK_ROWS for row in self.unpublished}
 
     def needs(self, task: Task) -> bool:
         return not self.unpublished.isdisjoint(task.rows)

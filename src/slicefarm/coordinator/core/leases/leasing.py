@@ -7,11 +7,12 @@ from collections.abc import Iterable
 
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
-from slicefarm.coordinator.core.leases.dealing import deal
+from slicefarm.coordinator.core.leases.lateness import Lateness
+from slicefarm.coordinator.core.leases.scheduling import schedule
 from slicefarm.coordinator.core.leases.searches import next_searcher
 from slicefarm.coordinator.core.notes import Notes, Topic
 from slicefarm.coordinator.core.scan import Scan
-from slicefarm.model.messages import Failure, WorkerReport
+from slicefarm.model.messages import Failure, Task, WorkerReport
 
 
 class Leasing:
@@ -26,8 +27,13 @@ class Leasing:
     ) -> None:
         self._catalog, self._fleet, self._task_rows = catalog, fleet, task_rows
         self._changed, self._notes, self._counters = changed, notes, counters
+        self.lateness = Lateness(fleet, lambda scan_id: catalog.leasable[scan_id])
 
-    def expire(self) -> None:
+    def time_passed(self, elapsed_s: float) -> None:
+        self._expire()
+        self.lateness.time_passed(elapsed_s)
+
+    def _expire(self) -> None:
         """Ends the leases of silent workers, and those with nothing left to do."""
         for worker in self._fleet.workers.values():
             if worker.leases and not self._fleet.is_healthy(worker):
@@ -45,23 +51,34 @@ class Leasing:
         worker = self._fleet.worker_reported(report)
         for failure in report.failures:
             self._take_back(worker, failure)
+        worker.revoked.intersection_update(task for task, _ in report.tasks)
         for task, projections in report.tasks:
-            if task in worker.leases:
-                worker.leases[task].projections = projections
+            if lease := worker.leases.get(task):
+                if projections > lease.projections:
+                    self.lateness.projections_added(worker, lease, projections - lease.projections)
+                lease.projections = projections
             elif (
-                (scan := self._catalog.leasable.get(task.scan_id))
+                task not in worker.revoked
+                and (scan := self._catalog.leasable.get(task.scan_id))
                 and self._may_work_on(worker, scan)
                 and scan.needs(task)
             ):
-                self._adopt(worker, scan, Lease(task, projections))
+                self._adopt(worker, scan, Lease(task, report.speed, projections))
         return worker
 
     def deal(self) -> None:
         scans = [scan for scan in self._catalog.active() if scan.id not in self._catalog.unsettled_reruns]
         scans = [scan for scan in scans if not scan.failures.verdict]
         stand_ins = [scan for scan in self._catalog.restoring.values() if not scan.failures.verdict]
-        for grant in deal(scans + stand_ins, self._fleet, self._task_rows):
-            grant.worker.leases[grant.task] = Lease(grant.task)
+        for scan in scans:
+            scan.arrival.observe(self._fleet.now_s, len(scan.unsaved))
+            if scan.is_cold and not scan.leased_as_cold:  # It needs smaller tasks, so that returning can start early.
+                scan.leased_as_cold = True
+                self.revoke(scan, begun_too=False)
+        for grant in schedule(scans + stand_ins, self._fleet, self._task_rows):
+            for task in grant.evicted:
+                self._end(grant.worker, task)
+            grant.worker.leases[grant.task] = Lease(grant.task, grant.worker.report.speed)
             if grant.is_backup:
                 self._counters["backup_leases"] += 1
                 name = grant.worker.report.name
@@ -78,7 +95,14 @@ class Leasing:
     def revoke(self, scan: Scan, begun_too: bool = True) -> None:
         for worker, lease in self._leases(scan):
             if begun_too or not lease.projections:
-                del worker.leases[lease.task]
+                self._end(worker, lease.task)
+
+    def _end(self, worker: Worker, task: Task) -> None:
+        del worker.leases[task]
+        worker.revoked.add(task)
+
+    def holders(self, scan: Scan, row: int) -> list[tuple[Worker, Lease]]:
+        return [(worker, lease) for worker, lease in self._leases(scan) if row in lease.rows]
 
     def wake_holders(self, scan: Scan, row: int | None = None) -> None:
         """Of this row, or of any."""
@@ -101,14 +125,14 @@ class Leasing:
 
     def _adopt(self, worker: Worker, scan: Scan, lease: Lease) -> None:
         """The task is from before a takeover or a pause. If it was dealt again, the one further along keeps it."""
-        blocks = set(lease.task.blocks)
-        rivals = [(w, rival) for w, rival in self._leases(scan) if not blocks.isdisjoint(rival.task.blocks)]
-        ahead = [rival.task.blocks for _, rival in rivals if rival.projections > lease.projections]
-        if blocks <= set(itertools.chain(*ahead)):
+        rows = set(lease.rows)
+        rivals = [(w, rival) for w, rival in self._leases(scan) if not rows.isdisjoint(rival.rows)]
+        ahead = [rival.rows for _, rival in rivals if rival.projections > lease.projections]
+        if rows <= set(itertools.chain(*ahead)):
             return
         for other, rival in rivals:
-            if rival.projections == 0 < lease.projections and blocks >= set(rival.task.blocks):
-                del other.leases[rival.task]
+            if rival.projections == 0 < lease.projections and rows >= set(rival.rows):
+                self._end(other, rival.task)
         worker.leases[lease.task] = lease
         self._counters["adopted_leases"] += 1
 

@@ -3,6 +3,8 @@
 from collections.abc import Mapping
 
 from slicefarm.coordinator.core.fleet import Fleet, Worker
+from slicefarm.coordinator.core.leases.costs import Costs, link_share
+from slicefarm.coordinator.core.leases.urgency import in_order
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.messages import ScanNews, Task, WorkerOrders
 
@@ -10,9 +12,12 @@ from slicefarm.model.messages import ScanNews, Task, WorkerOrders
 def orders_for(worker: Worker, open_scans: Mapping[str, Scan], fleet: Fleet, term: str) -> WorkerOrders:
     """Also sorts the worker's leases into the order in which it will work on them."""
 
-    def urgency(task: Task) -> tuple[int, bool]:
-        scan = open_scans[task.scan_id]
-        return scan.header.order, scan.awaited.keys().isdisjoint(task.rows)
+    places = {scan.id: place for place, scan in enumerate(in_order(_work_s(worker, open_scans, fleet)))}
+
+    def urgency(task: Task) -> tuple[int, bool, int]:
+        """Of a scan's tasks, the one that is furthest along goes first, so that its slices can set out."""
+        awaited = not open_scans[task.scan_id].awaited.keys().isdisjoint(task.rows)
+        return places[task.scan_id], not awaited, -worker.leases[task].projections
 
     worker.leases = {task: worker.leases[task] for task in sorted(worker.leases, key=urgency)}
     worker.has_news = False
@@ -21,6 +26,18 @@ def orders_for(worker: Worker, open_scans: Mapping[str, Scan], fleet: Fleet, ter
     cursors = worker.report.cursors if worker.report.term == term else {}
     news = [_news(worker, scan, cursors.get(scan.id)) for scan in scans.values()]
     return WorkerOrders(term, list(worker.leases), news, fleet.stores_to_avoid, fleet.hold_of(worker))
+
+
+def _work_s(worker: Worker, open_scans: Mapping[str, Scan], fleet: Fleet) -> dict[Scan, float]:
+    """What it has left to do for each of its scans, the earliest first."""
+    scans = sorted({open_scans[task.scan_id] for task in worker.leases}, key=lambda scan: scan.header.order)
+    work_s = dict.fromkeys(scans, 0.0)
+    bytes_per_s = link_share(fleet.link_bytes_per_s(), len(fleet.workers))
+    for task, lease in worker.leases.items() if len(scans) > 1 else ():
+        scan = open_scans[task.scan_id]
+        costs = Costs(scan.settings, worker.report.speed, bytes_per_s)
+        work_s[scan] += costs.summing_s(len(lease.rows), scan.settings.angles - lease.projections)
+    return work_s
 
 
 def _searches(worker: Worker, scan: Scan) -> bool:

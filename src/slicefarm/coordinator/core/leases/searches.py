@@ -17,7 +17,7 @@ def next_searcher(scan: Scan, fleet: Fleet) -> Worker | None:
 
     def busy(worker: Worker) -> tuple[bool, int, float]:
         other_leases = sum(task.scan_id != scan.id for task in worker.leases)
-        return worker.report.stuck, other_leases, worker.report.speed.whole_scan_s(scan.settings)
+        return worker.late, other_leases, worker.report.speed.whole_scan_s(scan.settings)
 
     unasked = (worker for boot, worker in able.items() if boot not in scan.searchers)
     return min(scan.failures.least_failed(unasked, lambda w: w.report.name, fleet.now_s), key=busy, default=None)

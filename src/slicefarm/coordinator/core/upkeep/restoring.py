@@ -88,7 +88,7 @@ class Restoring:
         """It goes behind every accepted scan. Awaited rows go straight to the tier, where they must end up."""
         stand_in = copy.copy(scan)
         stand_in.header = replace(scan.header, phase="active", order=sys.maxsize, engine=self._engine)
-        stand_in.unpublished, stand_in.awaited, stand_in.paces = rows, dict.fromkeys(rows, math.inf), {}
+        stand_in.unpublished, stand_in.awaited = rows, dict.fromkeys(rows, math.inf)
         stand_in.failures = Failures()
         if source is not scan:
             stand_in.borrow_frames(source)

@@ -1,0 +1,72 @@
+"""A stage whose detectors stream and whose workers do what they are told, as a fluid."""
+
+import math
+from collections import Counter
+
+from tests.coordinator.stage import Stage
+
+TICK_S = 0.1
+
+
+class BusyStage(Stage):
+    def __init__(self, workers, gups, memory_gb=8, **fields):
+        super().__init__(workers=workers, **fields)
+        self.workers = {name: {"gups": gups, "memory_gb": memory_gb} for name in self.workers}
+        self.link_bytes_per_s = fields.get("link_mb_s", math.inf) * 1e6
+        """What it really carries."""
+        self.computing, self.returning = {}, {}
+        """By worker, where that is not 1: its true speed over the one that it reports."""
+        self.tails_s, self.updates = {}, 0.0
+        self._streams, self._ended_s, self._added, self._sent = {}, {}, Counter(), Counter()
+        self.wait(TICK_S)
+
+    @property
+    def backups(self):
+        return self.farm.counters["backup_leases"]
+
+    def stream(self, name, settings, fps=None, flats_last=False):
+        scan = self.accept(name, settings)
+        slots = sorted(scan.unsaved, key=lambda slot: flats_last and slot.startswith("flats"))
+        self._streams[scan] = slots, self.farm.fleet.now_s, fps or settings.fps
+        return scan
+
+    def run(self, seconds):
+        """Or until every scan is complete."""
+        for _ in range(round(seconds / TICK_S)):
+            if not self.farm.catalog.active():
+                return
+            now_s = self.farm.fleet.now_s
+            for scan, (slots, began_s, fps) in self._streams.items():
+                self.save(scan, slots[: round((now_s - began_s) * fps)])
+                if not scan.unsaved:
+                    self._ended_s.setdefault(scan, now_s)
+            self._return([(name, slices) for name in self.workers if (slices := self._compute(name))])
+            for scan in self._ended_s.keys() - {*self.farm.catalog.active()}:
+                self.tails_s.setdefault(scan.name, now_s - self._ended_s[scan])
+            self.stores_report()
+            self.farm.time_passed(TICK_S)
+
+    def _compute(self, name):
+        """Returns the slices that are ready to go."""
+        tasks = self.report(name, [(task, int(self._added[name, task])) for task in self.tasks(name)]).tasks
+        updates, ready = self.workers[name]["gups"] * 1e9 * self.computing.get(name, 1) * TICK_S, []
+        for task in tasks:
+            scan = self.farm.catalog.open[task.scan_id]
+            each = scan.settings.updates(len(task.rows), 1)
+            added = min(scan.ready_angles, self._added[name, task] + updates / each)
+            spent = (added - self._added[name, task]) * each
+            self._added[name, task], updates, self.updates = added, updates - spent, self.updates + spent
+            if added == scan.settings.angles:
+                ready += [(scan, row) for row in task.rows if row in scan.unpublished]
+        return ready
+
+    def _return(self, queues):
+        for name, slices in queues:
+            self._sent[name] += min(150e6, self.link_bytes_per_s / len(queues)) * self.returning.get(name, 1) * TICK_S
+            for scan, row in slices:
+                if self._sent[name] < scan.settings.packed_slice_bytes:
+                    break
+                self._sent[name] -= scan.settings.packed_slice_bytes
+                self.result(name, scan, row)
+            else:
+                self._sent[name] = 0

@@ -1,0 +1,87 @@
+import pytest
+
+from tests.coordinator.busy_stage import BusyStage
+from tests.coordinator.stage import kestrel, settings
+
+
+def kestrel_tail_s(trouble=None, at_s=0):
+    stage = BusyStage(64, gups=200, link_mb_s=1000)
+    stage.stream("g/a", kestrel())
+    stage.run(at_s)
+    if trouble:
+        getattr(stage, trouble[0])["w7"] = trouble[1]
+    stage.run(120)
+    return stage.tails_s["g/a"], stage.backups
+
+
+@pytest.fixture(scope="module")
+def calm_s():
+    tail_s, backups = kestrel_tail_s()
+    assert backups == 0, "Waiting for frames or for the link is not being slow."
+    return tail_s
+
+
+@pytest.mark.parametrize(
+    ("trouble", "at_s"),
+    [
+        (("computing", 0), 10),
+        (("computing", 0.02), 10),
+        (("computing", 0), 29),
+        (("returning", 0), 35),
+        (("returning", 0.1), 0),
+    ],
+)
+def test_a_worker_that_reports_but_is_slow_or_stuck_costs_little(calm_s, trouble, at_s):
+    tail_s, backups = kestrel_tail_s(trouble, at_s)
+    assert tail_s < calm_s + 3 and 0 < backups <= 32
+
+
+@pytest.mark.parametrize("link_mb_s", [None, 1000])
+def test_a_link_that_is_ten_times_slower_than_anyone_knew_is_blamed_on_nobody(link_mb_s):
+    stage = BusyStage(16, gups=200, **({"link_mb_s": link_mb_s} if link_mb_s else {}))
+    stage.link_bytes_per_s = 100e6
+    stage.stream("g/a", settings(256, 2048, 300, deadline_s=600))
+    stage.run(120)
+    assert "g/a" in stage.tails_s and stage.backups == 0
+
+
+def test_nobody_is_backed_up_while_all_are_stuck_but_the_one_that_stays_so_is():
+    stage = BusyStage(3, gups=50)
+    stage.computing = dict.fromkeys(stage.workers, 0)
+    stage.stream("g/a", settings(rows=48, angles=1000))
+    stage.run(8)
+    assert stage.backups == 0
+    stage.computing = {"w0": 0}
+    stage.run(10)
+    assert stage.tails_s["g/a"] < 4
+
+
+def test_slices_that_wait_behind_an_earlier_scans_on_a_thin_link_are_not_late():
+    stage = BusyStage(64, gups=200, link_mb_s=250)
+    stage.stream("g/wide", settings(512, 2048, 100, deadline_s=600))
+    stage.stream("h/small", settings(64, 512, 100, deadline_s=600))
+    stage.run(60)
+    assert len(stage.tails_s) == 2 and stage.backups == 0
+
+
+def test_a_deep_queue_of_healthy_workers_does_each_row_once_and_leaves_no_core_idle():
+    stage, needed = BusyStage(4, gups=0.015), 0
+    for number in range(12):
+        scan = stage.stream(f"g/{number}", settings(50 + 3 * number, 128, 200, fps=400, deadline_s=600))
+        needed += scan.settings.updates(scan.settings.rows, 200)
+        stage.run(2)
+    began_s = stage.farm.fleet.now_s - 24
+    stage.run(60)
+    assert len(stage.tails_s) == 12 and stage.updates == pytest.approx(needed)
+    assert needed / 0.06e9 / (stage.farm.fleet.now_s - began_s) > 0.98
+
+
+def test_a_late_worker_gets_rows_again_once_it_has_rested():
+    stage = BusyStage(2, gups=50)
+    stage.computing["w0"] = 0
+    stage.stream("g/a", settings(rows=32))
+    stage.run(20)
+    stage.computing = {}
+    stage.wait(10)
+    stage.stream("g/b", settings(rows=32))
+    assert "g/a" in stage.tails_s and len(stage.rows("w0")) == 16

@@ -1,0 +1,195 @@
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from slicefarm.model.messages import Task
+from slicefarm.model.speed import Speed
+from tests.coordinator.busy_stage import BusyStage
+from tests.coordinator.stage import Stage, kestrel, settings, worker_report
+
+
+def test_a_live_scan_is_shared_out_evenly_at_once():
+    stage = Stage(workers=64)
+    stage.accept("g/a", kestrel())
+    assert {len(stage.rows(name)) for name in stage.workers} == {32}
+    assert sorted(row for name in stage.workers for row in stage.rows(name)) == list(range(2048))
+
+
+def test_a_scan_that_cannot_be_computed_before_its_end_gets_small_tasks_so_that_returning_starts_early():
+    stage = BusyStage(64, gups=1000, link_mb_s=1000)
+    stage.stream("g/a", kestrel(), flats_last=True)
+    assert {len(task.rows) for name in stage.workers for task in stage.tasks(name)} == {32}
+    stage.run(1)
+    assert {tuple(len(task.rows) for task in stage.tasks(name)) for name in stage.workers} == {(8, 8, 8, 8)}
+
+
+def test_a_small_scan_is_not_spread_thin():
+    stage = BusyStage(20, gups=1000)
+    stage.workers = {name: {"speed": Speed(1e8)} for name in stage.workers}
+    stage.wait(0.1)
+    stage.accept("g/a", settings(rows=60, columns=128, angles=1000))
+    assert sum(len(stage.tasks(name)) for name in stage.workers) == 1
+
+
+def test_a_thin_wide_scan_uses_every_worker():
+    stage = BusyStage(12, gups=0.5)
+    stage.stream("g/a", settings(rows=16, columns=2048, angles=300))
+    stage.run(30)
+    assert stage.tails_s["g/a"] < 2.5  # Two rows of 2.5 s each, less the scan's 3 s.
+
+
+@pytest.mark.parametrize(("fps", "rows"), [(1000, (96, 32)), (10, (64, 64))])
+def test_a_faster_worker_gets_more_rows_only_if_computing_sets_the_tail(fps, rows):
+    stage, done = BusyStage(2, gups=30), Counter()
+    stage.workers["w1"] = {"gups": 10}
+    stage.wait(0.1)
+    stage.result = lambda name, scan, row: (done.update([name]), Stage.result(stage, name, scan, row))
+    stage.stream("g/a", settings(rows=128, angles=3000, fps=fps, deadline_s=600))
+    stage.run(400)
+    assert (done["w0"], done["w1"]) == pytest.approx(rows, abs=1)
+
+
+def test_a_backlog_is_pulled_as_needed_with_awaited_rows_first_then_the_middle():
+    stage = BusyStage(1, gups=250)
+    stage.finish(source := stage.accept("g/a", settings(rows=160, angles=3000, deadline_s=600)))
+    scan = stage.rerun("g/b", source)
+    stage.settle()
+    first = stage.rows("w0")
+    assert 80 in first and max(first) - min(first) < 32
+    stage.farm.reader_waits(scan, 3, wait_s=60)
+    stage.wait(0.1)
+    assert stage.rows("w0") == first, "it has work in hand"
+    stage.run(0.7)
+    assert stage.report("w0", []).tasks[0].rows == range(8)
+
+
+def test_a_short_scan_passes_a_long_one_that_can_catch_up():
+    def tails_s(with_short):
+        stage = BusyStage(8, gups=0.2)
+        stage.stream("g/long", settings(168, 256, 2000))
+        stage.run(3)
+        if with_short:
+            stage.stream("g/short", settings(96, 256, 400))
+        stage.run(60)
+        return stage.tails_s
+
+    both = tails_s(True)
+    assert both["g/short"] < 0.3 and both["g/long"] <= tails_s(False)["g/long"] + 0.1
+
+
+def test_later_scans_never_delay_an_earlier_one():
+    def tail_s(rush):
+        stage = BusyStage(8, gups=0.2)
+        stage.stream("g/first", settings(200, 256, 1000))
+        for number in range(rush):
+            stage.run(0.5)
+            stage.stream(f"g/{number}", settings(96, 256, 100, deadline_s=600))
+        stage.run(90)
+        return stage.tails_s["g/first"]
+
+    assert tail_s(rush=15) <= tail_s(rush=0) + 0.2
+
+
+def test_an_abandoned_scan_keeps_no_core_from_a_later_one():
+    stage = BusyStage(4, gups=0.2)
+    stage.accept("g/abandoned", settings(120, 256, 1000))
+    stage.run(2)
+    stage.stream("g/b", settings(96, 256, 400))
+    stage.run(8)
+    assert stage.tails_s["g/b"] < 0.5
+
+
+def test_a_slow_detector_lends_its_memory_to_a_scan_that_is_ready():
+    stage = BusyStage(2, gups=50, memory_gb=0.3)
+    stage.stream("g/slow", settings(128, 1024, 200), fps=2)
+    stage.run(10)
+    stage.stream("g/quick", settings(8, 1024, 60))
+    stage.run(120)
+    assert stage.tails_s["g/quick"] < 2 and stage.tails_s["g/slow"] < 3
+
+
+def test_a_silent_workers_rows_are_split_among_others_and_not_taken_back():
+    stage = Stage(workers=64)
+    scan = stage.accept("g/a", kestrel())
+    lost = stage.tasks("w7")
+    del stage.workers["w7"]
+    stage.wait(2.7)
+    assert sorted(len(stage.rows(name)) for name in stage.workers) == [32] * 59 + [40] * 4
+    stage.save(scan)
+    stage.progress = dict.fromkeys(stage.workers, 50)
+    stage.wait(0.1)
+    assert stage.report("w7", [(task, 10) for task in lost]).tasks == []
+
+
+def test_a_new_coordinator_adopts_running_tasks_and_deals_nothing_twice():
+    stage = Stage(workers=4)
+    stage.accept("g/a", settings(rows=128))
+    held = {name: stage.tasks(name) for name in stage.workers}
+    stage.settle()
+    stage.fail_over()
+    for name, tasks in held.items():
+        stage.farm.time_passed(0.1)
+        stage.report(name, [(task, 20) for task in tasks])
+    stage.wait(2)
+    assert {name: stage.tasks(name) for name in held} == held
+
+
+def test_a_worker_that_reports_after_the_grace_keeps_its_sums():
+    stage = Stage(workers=1, task_rows=16)
+    scan = stage.accept("g/a", settings(rows=32))
+    stage.report("late", [(Task(scan.id, 0, 16), 90)])
+    assert (stage.rows("late"), stage.rows("w0")) == (list(range(16)), list(range(16, 32)))
+
+
+def test_a_worker_with_another_engine_gets_nothing():
+    stage = Stage()
+    stage.workers["w1"] = {"engine": "other"}
+    stage.wait(0.1)
+    stage.accept("g/a", settings())
+    assert (len(stage.rows("w0")), stage.rows("w1")) == (64, [])
+
+
+def test_a_row_stays_awaited_between_a_readers_short_waits():
+    stage = Stage(workers=1)
+    stage.farm.reader_waits(stage.accept("g/a", settings()), 3, wait_s=0.5)
+    stage.wait(0.7)
+    assert stage.report("w0", []).scans[0].awaited == [3]
+    stage.wait(1)
+    assert stage.report("w0", []).scans[0].awaited == []
+
+
+def test_a_restarted_worker_frees_the_rows_of_its_last_run_at_once():
+    stage = Stage()
+    stage.accept("g/a", settings())
+    lost = stage.rows("w0")
+    del stage.workers["w0"]
+    stage.farm.worker_reported(replace(worker_report("w0"), boot="again"))
+    stage.wait(0.1)
+    assert lost and not stage.rows("w0")
+    assert sorted(stage.rows("again") + stage.rows("w1")) == list(range(64))
+    assert [worker.name for worker in stage.farm.cluster_status("leader").workers] == ["w0", "w1"]
+
+
+def test_two_running_workers_of_one_name_both_keep_their_rows():
+    stage = Stage(workers=1)
+    stage.farm.worker_reported(twin := replace(worker_report("w0"), boot="twin"))
+    stage.wait(0.1)
+    stage.accept("g/a", settings())
+    for _ in range(5):
+        stage.farm.worker_reported(twin)
+        stage.farm.time_passed(0.1)
+        assert len(stage.rows("w0")) == len(stage.rows("twin")) == 32
+
+
+def test_a_worker_that_says_it_is_leaving_gives_up_its_rows_and_gets_no_more():
+    stage = Stage()
+    stage.accept("g/a", settings())
+    held = [(task, 5) for task in stage.tasks("w0")]
+    del stage.workers["w0"]
+    stage.farm.worker_reported(worker_report("w0", tasks=held, leaving=True))
+    stage.report("w0", held)  # An earlier report, overtaken on its way.
+    stage.wait(0.1)
+    stage.accept("g/b", settings())
+    assert not stage.rows("w0") and len(stage.rows("w1")) == 128
+    assert stage.farm.counters["expired_leases"] == 0

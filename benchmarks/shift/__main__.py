@@ -59,9 +59,9 @@ class Shift:
         frames_bytes = plain.frame_packing * sum(offer.frames_bytes for offer in offers)
         slices_bytes = plain.slice_packing * sum(offer.slices_bytes for offer in offers)
         return {
-            "compute": Machines(updates_per_s=sum(offer.updates for offer in offers) / busy_s),
-            "link": Machines(link_bytes_per_s=max(frames_bytes, slices_bytes) / busy_s),
-            "stores": Machines(disk_bytes_per_s=2 * (frames_bytes + slices_bytes) / busy_s),
+            "compute": Machines(self.workers, updates_per_s=sum(offer.updates for offer in offers) / busy_s),
+            "link": Machines(self.workers, link_bytes_per_s=max(frames_bytes, slices_bytes) / busy_s),
+            "stores": Machines(self.workers, disk_bytes_per_s=2 * (frames_bytes + slices_bytes) / busy_s),
         }[self.scarce]
 
     @contextlib.contextmanager

@@ -1,6 +1,7 @@
 """The ideal schedule: earlier scans first on the same cores, link and disks, with no overhead.
 
-Work is a fluid that is saved, fetched, computed and returned. It shares no code with the cluster's own forecast.
+Work is a fluid that is saved, fetched, computed and returned. Only a slice is indivisible: one core computes it at a
+time. This shares no code with the cluster's own forecast.
 """
 
 import math
@@ -15,6 +16,7 @@ _STEP_S = 0.01
 class Machines:
     """Rates are of the whole cluster."""
 
+    cores: int = 1
     updates_per_s: float = math.inf
     samples_per_s: float = math.inf
     link_bytes_per_s: float = math.inf
@@ -45,6 +47,8 @@ class _Flow:
                 "disk": 2 * slices_bytes / machines.disk_bytes_per_s,
             },
         }
+        alone_s = machines.compute_s(offer) * max(1, machines.cores / offer.settings.rows)
+        self._most_computed_a_step = _STEP_S / alone_s if alone_s else math.inf
 
     def advance(self, now_s: float, left_s: dict[str, float]) -> None:
         offer = self.offer
@@ -52,7 +56,7 @@ class _Flow:
         self._move("saved", taken, left_s)
         self._move("fetched", self.saved, left_s)
         if self.saved >= 1 or not (offer.flats_last or offer.hides_center):
-            self._move("computed", self.fetched, left_s)
+            self._move("computed", min(self.fetched, self.computed + self._most_computed_a_step), left_s)
         if self.saved >= 1:
             self._move("returned", self.computed, left_s)
 

@@ -79,9 +79,9 @@ def test_a_read_that_a_standby_passed_to_a_paused_leader_is_answered_once_it_has
 def test_a_worker_that_is_told_to_stop_hands_back_its_rows_without_a_lease_running_out(start_farm):
     farm = start_farm(workers=2)
     farm.open(scan := random_scan(rows=32))
-    eventually(lambda: farm.workers()["worker-0"]["leased_rows"])
-    farm.signal("worker-0", signal.SIGTERM)
-    eventually(lambda: not farm.workers()["worker-0"]["healthy"])
+    holder = eventually(lambda: [name for name, worker in farm.workers().items() if worker["leased_rows"]])[0]
+    farm.signal(holder, signal.SIGTERM)
+    eventually(lambda: not farm.workers()[holder]["healthy"])
     farm.send(scan, scan.slots)
     farm.check(scan)
     assert farm.cluster()["counters"]["expired_leases"] == 0

@@ -7,6 +7,7 @@ from checker.history import Call, Exit, Fault, Fetch, History
 
 TAKEOVER_S = 3.0
 READABLE_S = 5.0
+SECOND_RESTART_S = 10.0
 RECOVERY_S = 5.0
 """After a fault heals, its machine still counts as down for this long."""
 
@@ -42,6 +43,14 @@ def readable_with_one_down(history: History) -> Iterator[str]:
     for fault, until_s in lone_outages(history):
         if (fetch_s := longest_fetch_s(history, fault.start_s, until_s)) > READABLE_S:
             yield f"a published slice took {fetch_s:.2f} s during {fault}"
+
+
+def back_after_second_restart(history: History) -> Iterator[str]:
+    for fault in history.all(Fault):
+        if fault.kind == "second_restart" and (
+            (silence_s := longest_silence_s(history, fault.start_s, fault.end_s)) > SECOND_RESTART_S
+        ):
+            yield f"no endpoint answered for {silence_s:.2f} s during {fault}"
 
 
 def nodes_stay_up(history: History) -> Iterator[str]:

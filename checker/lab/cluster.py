@@ -223,6 +223,7 @@ class Cluster:
             "secret": secrets.token_hex(24),
             "placement": layout.placement,
             "stall_after_s": layout.stall_after_s,
+            "ledger_dead_after_s": layout.ledger_dead_after_s,
             "archive_dir": str(self.archive.data_dir),
             "workers": {"cores": 1, "memory_mb": 1000} | ({"gups": layout.gups} if layout.gups else {}),
         } | ({"task_rows": layout.task_rows} if layout.task_rows else {})

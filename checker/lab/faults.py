@@ -67,6 +67,15 @@ class Saboteur:
         targets = await self._targets(step, rng)
         if step.kind in ("partition", "one_way"):
             await self._partition(step, targets[0].node.machine, rng)
+        elif step.kind == "second_restart":
+            dead, second = rng.sample(self._cluster.role("ledger"), 2)
+            with self._recorded(step.kind, [dead, second], ""):
+                for process, wait_s in ((dead, self._plan.layout.ledger_dead_after_s + 4), (second, 0)):
+                    await asyncio.to_thread(process.kill)
+                    await asyncio.sleep(wait_s)
+                for process, wait_s in ((second, step.for_s), (dead, 0)):
+                    await asyncio.to_thread(process.start)
+                    await asyncio.sleep(wait_s)
         elif step.kind == "clock":
             offset_s = rng.choice(CLOCK_JUMPS_S)
             with self._recorded("clock", targets, f"{offset_s} s"):

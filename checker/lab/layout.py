@@ -28,6 +28,7 @@ class Layout:
     gups: float | None = None
     task_rows: int | None = None
     stall_after_s: float = 3.0
+    ledger_dead_after_s: float = 60.0
     tls: bool = False
     """On loopback too. Machines with addresses of their own always use it."""
 

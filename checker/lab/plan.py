@@ -22,12 +22,14 @@ TARGETS: dict[str, tuple[Role, ...]] = {
     "power": EVERY_ROLE,
     "task_error": ("worker",),
 }
-KINDS = [*TARGETS, "rollback"]
+KINDS = [*TARGETS, "second_restart", "rollback"]
 OUTAGES = ("kill", "pause", "partition", "one_way")
 DESTRUCTIVE = ("empty", "old", "flip")
 FAULTS_FOR_S = 12.0
 LONE_OUTAGE_S = 6.0
 """Longer than every time limit that is judged during it."""
+SECOND_RESTART_S = 12.0
+"""How long a dead ledger member stays dead once a second has restarted."""
 
 
 @dataclass(frozen=True)
@@ -78,6 +80,10 @@ def draw_plan(seed: int, kinds: list[str], etcd: bool | None = None) -> Plan:
         if _is_survivable(step, steps, layout):
             steps.append(step)
         at_s += rng.uniform(0.2, 1.6)
+    if layout.etcd and "second_restart" in kinds and random.Random(f"second {seed}").random() < 2 / len(kinds):
+        layout = replace(layout, ledger_dead_after_s=2.0)
+        first = Step("second_restart", "ledger", 0, SECOND_RESTART_S, seed)
+        steps = [first, *(replace(step, at_s=step.at_s + 2 * SECOND_RESTART_S) for step in steps)]
     layout = replace(layout, one_disk=layout.shared and any(step.kind == "full_shared" for step in steps))
     return Plan(layout, steps, rollback="rollback" in kinds and (kinds == ["rollback"] or rng.random() < 0.25))
 

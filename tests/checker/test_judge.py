@@ -99,6 +99,7 @@ BAD = [
     ("rollback_removes_nothing", audited(COPIES, a=Remains(copies=[*COPIES, Copy("c", "id", "slices.0.x", "x")]))),
     ("quick_takeover", good(a=fault("kill", 28, 34))),
     ("readable_with_one_down", good(a=fault("pause", 40, 50), b=Fetch(start_s=41, end_s=46.5))),
+    ("back_after_second_restart", good(a=fault("second_restart", 40, 58, lone=False))),
     ("nodes_stay_up", good(a=Exit(node="a", at_s=5, code=1))),
     *group_cases.BAD,
 ]

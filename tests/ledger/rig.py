@@ -26,7 +26,7 @@ ALL = (0, 1, 2)
 
 
 class Rig:
-    def __init__(self, folder, members, ports, host):
+    def __init__(self, folder, members, ports, host, **settings):
         self.folder = folder
         self.config = ClusterConfig(
             secret=os.urandom(16).hex(),
@@ -42,10 +42,12 @@ class Rig:
             ],
             coordinators=[Node(name="coordinator", host=host, port=1, data_dir="unused")],
             stores=[StoreNode(name=name, machine=name, host=host, port=ord(name), data_dir=name) for name in "ab"],
+            **settings,
         )
         (folder / "config.toml").write_bytes(msgspec.toml.encode(self.config))
         self.members = tuple(range(members))
         self.processes = {}
+        self.environments = {}
 
     def command(self, member):
         config = self.folder / "config.toml"
@@ -55,8 +57,19 @@ class Rig:
         for member in members:
             with (self.folder / f"ledger-{member}.log").open("ab") as log:
                 self.processes[member] = subprocess.Popen(
-                    self.command(member), stdout=log, stderr=log, start_new_session=True
+                    self.command(member),
+                    stdout=log,
+                    stderr=log,
+                    start_new_session=True,
+                    env=self.environments.get(member),
                 )
+
+    def wrap_etcd(self, member, script):
+        """From its next start, the member's `etcd` is this shell script, in which `$ETCD` is the real one."""
+        (folder := self.folder / f"bin-{member}").mkdir(exist_ok=True)
+        (folder / "etcd").write_text(f"#!/bin/sh\nETCD={shutil.which('etcd')}\n{script}\n")
+        (folder / "etcd").chmod(0o755)
+        self.environments[member] = os.environ | {"PATH": f"{folder}:{os.environ['PATH']}"}
 
     def signal(self, number, *members):
         for member in members:
@@ -139,6 +152,12 @@ class Rig:
         for member in members or self.members:
             await self.until(member, lambda status: status.serving)
 
+    async def voters_become(self, *members):
+        words = f"The voters are now {', '.join(f'ledger-{member}' for member in members)}."
+        async with asyncio.timeout(PATIENCE_S):
+            while not any(words in self.log(member) for member in members):
+                await asyncio.sleep(0.02)
+
     async def says(self, member, words):
         async with asyncio.timeout(PATIENCE_S):
             while words not in self.log(member):
@@ -146,9 +165,9 @@ class Rig:
 
 
 @contextlib.contextmanager
-def running_rig(folder, members, host="127.0.0.1"):
+def running_rig(folder, members, host="127.0.0.1", **settings):
     with Ports() as ports:
-        rig = Rig(folder, members, ports, host)
+        rig = Rig(folder, members, ports, host, **settings)
         try:
             rig.start(*rig.members)
             yield rig

@@ -7,7 +7,17 @@ import pytest
 from slicefarm.ledger.etcd import rules
 from slicefarm.ledger.etcd.bundles import pack
 from slicefarm.ledger.etcd.rules import Found, Wait
-from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, MAX_BYTES, DiskReport, Rank, Request, Seat, Status, Txn
+from slicefarm.ledger.protocol import (
+    ACCEPT_LOSS_FILE,
+    MAX_BYTES,
+    DiskReport,
+    Invitation,
+    Rank,
+    Request,
+    Seat,
+    Status,
+    Txn,
+)
 
 NAMES = ["a", "b", "c"]
 OWNERS = {f"url-{name}": name for name in NAMES}
@@ -20,20 +30,24 @@ def holding(generation, writes):
     return DiskReport(Rank(generation, writes), keys=1)
 
 
+def found(founder, invited="abc"):
+    return Found(founder, founder, list(invited))
+
+
 def plan(*disks):
-    return rules.plan_founding(NAMES, dict(zip(NAMES, disks, strict=False)))
+    return rules.plan_founding(NAMES, dict(zip(NAMES, disks, strict=False)), {})
 
 
 @pytest.mark.parametrize("third", [BLANK, DAMAGED, VOUCHING, holding(2, 3), holding(1, 999)])
 def test_the_newest_disk_founds_wherever_it_is(third):
     newest = holding(2, 9)
     for disks in itertools.permutations([newest, holding(2, 8), third]):
-        assert plan(*disks) == Found(NAMES[disks.index(newest)])
+        assert plan(*disks) == found(NAMES[disks.index(newest)])
 
 
 def test_everyone_breaks_a_tie_the_same_way():
     for order in itertools.permutations(NAMES):
-        assert rules.plan_founding(NAMES, dict.fromkeys(order, BLANK)) == Found("a")
+        assert rules.plan_founding(NAMES, dict.fromkeys(order, BLANK), {}) == found("a")
 
 
 @pytest.mark.parametrize(
@@ -62,7 +76,7 @@ def test_a_loss_is_neither_advised_nor_accepted_while_a_disk_is_unread(others):
 
 def test_only_a_silent_disk_can_be_written_off_and_only_by_name():
     stale = DiskReport(Rank(1, 5), keys=1, written_off=["b", "c"])
-    assert plan(stale, holding(1, 6)) == Found("b")
+    assert plan(stale, holding(1, 6)) == found("b", "ab")
     assert isinstance(plan(stale, FULL), Wait)
 
 
@@ -71,11 +85,63 @@ def test_full_disks_are_not_taken_for_a_first_start():
 
 
 def test_a_disk_cleared_for_a_rejoin_does_not_count_as_lost():
-    assert plan(VOUCHING, BLANK, holding(1, 5)) == Found("c")
+    assert plan(VOUCHING, BLANK, holding(1, 5)) == found("c")
 
 
 def test_a_first_start_that_was_cut_short_goes_on():
-    assert plan(BLANK, DiskReport(Rank(1, 1)), BLANK) == Found("b")
+    assert plan(BLANK, DiskReport(Rank(1, 1)), BLANK) == found("b")
+
+
+def of(voters, writes, **more):
+    return DiskReport(Rank(1, writes), keys=1, voters=list(voters), **more)
+
+
+def test_a_member_that_had_no_vote_is_neither_waited_for_nor_invited():
+    assert plan(of("ab", 9), of("abc", 2)) == found("a", "ab")
+    assert plan(of("ab", 9), of("ab", 9), of("abc", 2)) == found("a", "ab")
+
+
+@pytest.mark.parametrize("second", [BLANK, DAMAGED, FULL, VOUCHING])
+def test_one_copy_of_two_is_enough_only_if_it_is_known_not_to_be_old(second):
+    assert plan(of("ab", 9, watched=True), second) == found("a", "ab")
+    assert isinstance(plan(of("ab", 9), second), Wait)
+    assert isinstance(plan(of("abc", 9, watched=True), second), Wait)
+
+
+def test_an_old_copy_cannot_hide_a_member_that_got_its_vote_back():
+    assert isinstance(plan(of("ab", 5), of("abc", 6)), Wait)
+
+
+def test_a_voter_is_waited_for_even_by_one_that_holds_every_write():
+    assert isinstance(plan(of("ac", 9, watched=True), of("abc", 2)), Wait)
+
+
+def test_two_of_five_found_nothing():
+    assert isinstance(rules.plan_founding(list("abcde"), {"a": of("ab", 9), "b": of("ab", 9)}, {}), Wait)
+
+
+def test_the_oldest_etcd_founds_from_the_newest_copy():
+    disks, releases = {"a": of("abc", 9), "b": of("abc", 8), "c": BLANK}, {"a": (3, 5), "b": (3, 5), "c": (3, 4)}
+    assert rules.plan_founding(NAMES, disks, releases) == Found("c", "a", NAMES)
+
+
+def test_removals_together_never_leave_one_voter():
+    assert rules.may_remove(0, SEATS, set())
+    assert not rules.may_remove(0, SEATS, {1})
+    assert rules.may_remove(9, [*SEATS[:2], Seat(9, "url-c", votes=False)], set())
+
+
+def test_nobody_clears_a_disk_for_a_new_cluster_that_starts_from_an_older_copy():
+    peers = {"a": Status(cluster="new", seats=SEATS[:1], invitation=(invitation := Invitation(["b"], Rank(1, 5))))}
+    assert rules.sponsors("b", holding(1, 5), peers) == ["a"]
+    assert not any(rules.sponsors(*each, peers) for each in [("b", holding(1, 6)), ("b", None), ("c", BLANK)])
+    assert rules.has_rival("new", invitation, {"b": Status(disk=holding(1, 6))})
+
+
+def test_an_absence_counts_only_while_it_is_unbroken():
+    here, restarted = Status(seat_id=1), Status()
+    assert rules.away_s({1: 59, 2: 59}, 1, SEATS[1:], OWNERS, {"b": here, "c": restarted}) == {2: 60}
+    assert rules.away_s({2: 59}, 1, SEATS[1:], OWNERS, {}) == {1: 0, 2: 60}
 
 
 def test_a_quorum_is_gone_only_when_enough_voters_say_that_they_left():

@@ -90,6 +90,10 @@ class DiskReport(msgspec.Struct, frozen=True):
     rank: Rank | None = None
     """None unless a copy was read."""
     keys: int = 0
+    voters: list[str] = []
+    """All who may have voted for the write after this copy's last. Empty if the copy does not say."""
+    watched: bool = False
+    """Its node has run ever since it served from this disk, so this is no old copy that was put back."""
     damaged: bool = False
     """Its copy fails a check, so reading it again is of no use."""
     obstacle: str | None = None
@@ -106,6 +110,13 @@ class Seat(msgspec.Struct, frozen=True):
     votes: bool
 
 
+class Invitation(msgspec.Struct, frozen=True):
+    """Who may join a new etcd cluster before it serves, and the copy that it starts from."""
+
+    names: list[str]
+    rank: Rank | None
+
+
 class Status(msgspec.Struct, frozen=True, kw_only=True):
     serving: bool = False
     cluster: str | None = None
@@ -113,6 +124,10 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     seat_id: int | None = None
     seats: list[Seat] = []
     """Empty unless this node's etcd is a voter, and so can let others in."""
+    invitation: Invitation | None = None
+    """Set while this node founds a cluster."""
+    etcd_release: tuple[int, int] = (0, 0)
+    """Such as (3, 5)."""
     sync_s: float | None = None
     """How long its etcd lately took to sync the log."""
     disk: DiskReport | None = None

@@ -15,6 +15,7 @@ from slicefarm.ledger.checksums import DamagedError, seal, unseal
 from slicefarm.ledger.files import sync_directory
 from slicefarm.ledger.protocol import (
     ACCEPT_LOSS_FILE,
+    MAX_BYTES,
     PAGE_KEYS,
     Applied,
     Reply,
@@ -25,11 +26,15 @@ from slicefarm.ledger.protocol import (
     key_range,
     rolled_back,
 )
+from slicefarm.ledger.reserve import PIECE_BYTES, Reserve
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.paths import exists
+from slicefarm.net.loops import run_together
 
 log = logging.getLogger(__name__)
 
+_RESERVE_BYTES = 2 * PIECE_BYTES
+_KEEP_ROOM_EVERY_S = 1.0
 _SETUP = """
 PRAGMA locking_mode = EXCLUSIVE;
 PRAGMA journal_mode = WAL;
@@ -56,12 +61,25 @@ class SqliteLedger:
             raise unavailable("The ledger is starting.")
         return await self._commits.submit(request)
 
-    async def run(self) -> NoReturn:
-        loop = asyncio.get_running_loop()
+    async def run(self) -> None:
+        loop, reserve = asyncio.get_running_loop(), Reserve(self._data_dir)
+
+        def commit(requests: list[Request]) -> list[Reply | Problem]:
+            replies = _commit(database, requests)
+            if isinstance(replies[0], Problem):
+                reserve.make_room(MAX_BYTES)  # In case that was the cause. The callers try again.
+            return replies
+
+        async def keep_room() -> NoReturn:
+            while True:
+                await asyncio.to_thread(reserve.keep, _RESERVE_BYTES)
+                await asyncio.sleep(_KEEP_ROOM_EVERY_S)
+
+        reserve.make_room(MAX_BYTES)
         # The thread is joined before the database is closed.
         with contextlib.closing(_open(self._data_dir)) as database, ThreadPoolExecutor(1) as thread:
-            self._commits = Batcher(lambda requests: loop.run_in_executor(thread, _commit, database, requests))
-            await self._commits.run()
+            self._commits = Batcher(lambda requests: loop.run_in_executor(thread, commit, requests))
+            await run_together(self._commits.run(), keep_room())
 
 
 def _open(data_dir: Path) -> sqlite3.Connection:

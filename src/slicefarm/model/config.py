@@ -95,7 +95,7 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     secret: Annotated[str, msgspec.Meta(min_length=32)] = ""
     """Every token and certificate is derived from it. Of the nodes, only coordinators need it."""
     ledgers: list[LedgerNode]
-    """One is a SQLite ledger. Three are etcd members."""
+    """One is a SQLite ledger. Three or five are etcd members."""
     coordinators: list[Node]
     stores: list[StoreNode]
     tls: bool | None = None
@@ -110,6 +110,8 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     """Whether the link's two directions share `link_mb_s`."""
     task_rows: Count | None = None
     """Rows in a lease. By default they follow from the scan and the cluster."""
+    ledger_dead_after_s: Positive = 60.0
+    """An etcd member that has been away for so long loses its vote, until it rejoins."""
     stall_after_s: Positive = 15.0
     repair_after_s: Positive = 600.0
     """How long a store may be silent before its copies of ended scans are made again. Running scans do not wait."""
@@ -136,8 +138,8 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
             raise ValueError(f"Every node needs a name of its own, but several have the name {repeated[0]!r}")
         if not self.coordinators:
             raise ValueError("A cluster needs a coordinator, but coordinators is empty")
-        if len(self.ledgers) not in (1, 3):
-            raise ValueError("List one ledger (SQLite, for one machine) or three (etcd) in ledgers")
+        if len(self.ledgers) not in (1, 3, 5):
+            raise ValueError("List one ledger (SQLite, for one machine), or three or five (etcd), in ledgers")
         if self.uses_etcd and (lacking := [member.name for member in self.ledgers if member.peer_port is None]):
             raise ValueError(f"Each etcd member needs a peer_port, but {lacking[0]} has none")
         if not self.uses_etcd and len({node.host for node in nodes}) > 1:

@@ -3,6 +3,7 @@
 etcd/        etcd's own files, for one run of one process
 etcd/votes   written before the member may vote. Without it, nothing acknowledged depends on these files
 salvaged     what the run before left, kept until the next one serves
+reserve/     room for the day when the disk is full
 """
 
 import asyncio
@@ -12,7 +13,13 @@ from pathlib import Path
 from slicefarm.ledger.etcd.layout import Contents
 from slicefarm.ledger.files import read_file, sync_directory, write_file
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE
+from slicefarm.ledger.reserve import PIECE_BYTES, Reserve
 from slicefarm.model.paths import exists
+
+SEGMENT_BYTES = 64 << 20
+"""etcd allocates its log in such pieces, always one ahead."""
+_NEW_ETCD_BYTES = 2 * SEGMENT_BYTES + 2 * PIECE_BYTES
+_SMALL_FILES_BYTES = 1 << 20
 
 
 class Disk:
@@ -24,6 +31,31 @@ class Disk:
         self.accept_loss = self._data_dir / ACCEPT_LOSS_FILE
         self._votes = self.etcd_dir / "votes"
         self._salvaged = self._data_dir / "salvaged"
+        self._reserve = Reserve(self._data_dir)
+
+    async def keep_room(self, serving: bool) -> None:
+        """Holds back what a salvage and a new etcd would need, and keeps a running one from meeting a full disk."""
+
+        def keep() -> None:
+            most = max(shutil.disk_usage(self._data_dir).total // 32, 2 * PIECE_BYTES)
+            wanted = min(SEGMENT_BYTES + 2 * self.copy_bytes() + PIECE_BYTES, most)
+            if serving:
+                self._reserve.make_room(_SMALL_FILES_BYTES, keeping_bytes=wanted - PIECE_BYTES)
+                self._reserve.keep(wanted, growing=self.database)
+            else:
+                self._reserve.keep(wanted + _NEW_ETCD_BYTES)
+
+        await asyncio.to_thread(keep)
+
+    async def make_room(self, copy_bytes: int) -> None:
+        """For etcd to start, and to write a copy once in its log and once in its database."""
+
+        def make() -> None:
+            for unused_segment in self.log.glob("*.tmp"):
+                unused_segment.unlink()
+            self._reserve.make_room(_NEW_ETCD_BYTES + 3 * copy_bytes)
+
+        await asyncio.to_thread(make)
 
     def written_off(self) -> list[str] | None:
         """The words in the operator's file, if there is one."""

@@ -39,6 +39,8 @@ class Range(msgspec.Struct):
     header: Header = msgspec.field(default_factory=Header)
     kvs: list[Record] = []
     more: bool = False
+    count: int = 0
+    """Of all keys in the span, whatever the limit."""
 
 
 class _Response(msgspec.Struct):
@@ -69,6 +71,16 @@ class _Member(msgspec.Struct):
 
 class _Members(msgspec.Struct):
     members: list[_Member] = []
+
+
+class Health(msgspec.Struct):
+    leader: int = 0
+    """The seat that this member follows, if any."""
+    errors: list[str] = []
+
+    @property
+    def is_over_quota(self) -> bool:
+        return any("NOSPACE" in error for error in self.errors)
 
 
 def only(key: bytes) -> Span:
@@ -131,6 +143,9 @@ class Gateway:
 
     async def remove(self, seat_id: int) -> list[Seat]:
         return await self._membership("remove", {"ID": seat_id})
+
+    async def health(self) -> Health:
+        return await self._post("maintenance/status", {}, Health)
 
     async def hand_lead_to(self, seat_id: int) -> None:
         """Refused unless this member leads."""

@@ -2,7 +2,9 @@
 
 import asyncio
 import os
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import Callable, Coroutine, Iterator, Mapping, Sequence
+from dataclasses import replace
+from typing import Any
 
 import msgspec
 
@@ -10,9 +12,25 @@ from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.etcd import gateway as etcd
 from slicefarm.ledger.etcd.bundles import Bundle, pack
 from slicefarm.ledger.etcd.gateway import Committed, Gateway, Json, only
-from slicefarm.ledger.etcd.layout import ALARM, DATA, FOUNDING, TICK, WITNESS, Contents, Founding, sealed_put, unsealed
+from slicefarm.ledger.etcd.layout import (
+    ALARM,
+    DATA,
+    FOUNDING,
+    TICK,
+    WITNESS,
+    Contents,
+    Founding,
+    roster_in,
+    sealed_put,
+    unsealed,
+)
+from slicefarm.ledger.etcd.paging import Unread
 from slicefarm.ledger.protocol import MAX_BYTES, MAX_KEYS, Rank, Reply, Request, key_range
 from slicefarm.model.errors import Problem
+from slicefarm.net.loops import Bell
+
+_LANES = 4
+"""Most of the work is in etcd's JSON, which takes one core for each request."""
 
 
 class Keyspace:
@@ -25,7 +43,7 @@ class Keyspace:
 
         async def commit(bundle: Bundle) -> None:
             try:
-                replies.update(bundle.replies(await self._commit_durably(bundle.steps(founding)), founding))
+                replies.update(bundle.replies(await self.commit_durably(bundle.steps(founding)), founding))
             except Problem as problem:
                 replies.update({position: problem for each in bundle.by_caller.values() for position in each})
 
@@ -34,36 +52,35 @@ class Keyspace:
 
     async def load(self, contents: Contents) -> None:
         """Fills a new cluster, in transactions of a size that it takes."""
-        batch, size = list[Json](), 0
-        for key, value in contents.records.items():
-            if len(batch) == MAX_KEYS or size > MAX_BYTES // 2:
-                await self._commit(batch)
-                batch, size = [], 0
-            batch.append(sealed_put(key, value))
-            size += len(key) + len(value)
-        await self._commit(batch)
+        batches = _batches(contents.records)
+
+        async def lane() -> None:
+            for batch in batches:
+                await self.commit(batch)
+
+        await _in_lanes(lane, _LANES)
 
     async def open(self, contents: Contents) -> None:
         """Declares that a cluster loaded with `contents` is the ledger from now on."""
         founding = Founding(contents.rank.generation + 1 if contents.rank else 1, contents.stamps)
         record = sealed_put(FOUNDING, msgspec.msgpack.encode(founding))
-        await self._commit([etcd.nest([etcd.absent(only(FOUNDING))], [record])])
+        await self.commit([etcd.nest([etcd.absent(only(FOUNDING))], [record])])
 
     async def founding(self) -> Founding | None:
-        found = unsealed((await self._commit_durably([etcd.get(only(FOUNDING))])).records)
+        found = unsealed((await self.commit_durably([etcd.get(only(FOUNDING))])).records)
         return msgspec.msgpack.decode(found[FOUNDING], type=Founding) if found else None
 
     async def clear_alarm(self) -> None:
-        await self._commit_durably([etcd.delete(key_range(ALARM))])
+        await self.commit_durably([etcd.delete(key_range(ALARM))])
 
-    async def audit(self) -> None:
+    async def audit(self, hurry: bool = False) -> None:
         """Raises `DamagedError` if any record in this member's copy fails its checksum."""
-        async for page in self._pages():
-            unsealed(page.kvs)
+        await self._read_all(lambda page: unsealed(page.kvs), _LANES if hurry else 1)
 
     async def dump(self) -> Contents | None:
         """The copy of a member that nobody writes to. None if its cluster was never opened."""
-        pages = [page async for page in self._pages()]
+        pages: list[etcd.Range] = []
+        await self._read_all(pages.append, _LANES)
         records = {record.key: record for page in pages for record in page.kvs}
         values = unsealed(list(records.values()))
         if FOUNDING not in values:
@@ -82,27 +99,62 @@ class Keyspace:
             Rank(founding.generation, revision - records[FOUNDING].mod_revision),
             {key: value for key, value in values.items() if key.startswith((DATA, ALARM))},
             founding.stamps | stamps,
+            sorted(set(roster_in(list(records.values())).names.values())),
         )
 
-    async def _pages(self) -> AsyncIterator[etcd.Range]:
-        start, end = b"\0", b"\xff"
-        while True:
-            yield (page := await self._gateway.read_own_copy((start, end), MAX_KEYS))
-            if not page.more:
-                return
-            start = page.kvs[-1].key + b"\0"
+    async def _read_all(self, take: Callable[[etcd.Range], object], lanes: int) -> None:
+        unread, reading, progress = [Unread()], 0, Bell()
 
-    async def _commit(self, steps: Sequence[Json]) -> Committed:
+        async def lane() -> None:
+            nonlocal reading
+            while unread or reading:
+                if not unread:
+                    await progress.wait()
+                    continue
+                span, reading = unread.pop(), reading + 1
+                try:
+                    take(page := await self._gateway.read_own_copy((span.start, span.end), span.limit))
+                    unread.extend(span.after(page))
+                except Problem:
+                    if span.limit == 1:
+                        raise
+                    unread.append(replace(span, limit=1))  # The page may have been too large to come in time.
+                reading -= 1
+                progress.ring()
+
+        await _in_lanes(lane, lanes)
+
+    async def commit(self, steps: Sequence[Json]) -> Committed:
         return await self._gateway.commit([sealed_put(TICK, os.urandom(8)), *steps])
 
-    async def _commit_durably(self, steps: Sequence[Json]) -> Committed:
+    async def commit_durably(self, steps: Sequence[Json]) -> Committed:
         """Returns once two disks hold not only the transaction, but the fact that it is committed.
 
         Salvage drops whatever a disk does not know to be committed, and etcd syncs that knowledge only along with a
         later entry. The entry must come from the same leader, as a new one may not have the knowledge yet.
         """
-        committed = await self._commit(steps)
+        committed = await self.commit(steps)
         term = committed.header.raft_term
-        while (later_term := (await self._commit([])).header.raft_term) != term:
+        while (later_term := (await self.commit([])).header.raft_term) != term:
             term = later_term
         return committed
+
+
+def _batches(records: Mapping[bytes, bytes]) -> Iterator[list[Json]]:
+    batch, size = list[Json](), 0
+    for key, value in records.items():
+        if len(batch) == MAX_KEYS or size > MAX_BYTES // 2:
+            yield batch
+            batch, size = [], 0
+        batch.append(sealed_put(key, value))
+        size += len(key) + len(value)
+    yield batch
+
+
+async def _in_lanes(lane: Callable[[], Coroutine[Any, Any, None]], count: int) -> None:
+    try:
+        async with asyncio.TaskGroup() as lanes:
+            for _ in range(count):
+                lanes.create_task(lane())
+    except ExceptionGroup as failures:
+        raise failures.exceptions[0] from None

@@ -4,8 +4,8 @@ etcd restarted on an empty or old disk votes, and acknowledged writes vanish. So
 
 - If the others have a quorum, this node gives up its old seat, clears its files and joins as a learner. It gets a
   vote once it has caught up.
-- If not, every member stops and salvages its disk. The one with the newest copy loads it into a new cluster, the next
-  *generation*, which the others join as above. A first start is the same, with three blank disks.
+- If not, every member stops and salvages its disk. The newest copy is loaded into a new cluster, the next
+  *generation*, which the others join as above. A first start is the same, with blank disks.
 """
 
 import asyncio
@@ -23,10 +23,9 @@ from aiohttp import web
 from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.etcd import rules
 from slicefarm.ledger.etcd.disk import Disk
-from slicefarm.ledger.etcd.gateway import Gateway
 from slicefarm.ledger.etcd.layout import Contents
-from slicefarm.ledger.etcd.peers import Peers, sponsor_routes
-from slicefarm.ledger.etcd.process import Spawner, peer_url
+from slicefarm.ledger.etcd.peers import Peers, peer_routes
+from slicefarm.ledger.etcd.process import Child, Spawner, peer_url
 from slicefarm.ledger.etcd.salvage import salvage
 from slicefarm.ledger.etcd.tenure import Tenure
 from slicefarm.ledger.protocol import DiskReport, Reply, Request, Seat, Status
@@ -42,6 +41,7 @@ _SALVAGE_AGAIN_S = 5.0
 _ADMISSION_TIMEOUT_S = 5.0
 _BACK_OFF_S = 1.0
 _BRIEF_WAIT_S = 2.0
+_KEEP_ROOM_EVERY_S = 1.0
 
 
 class Launcher:
@@ -54,13 +54,14 @@ class Launcher:
         self._seat: Seat | None = None
         self._tenure: Tenure | None = None
         self._report: DiskReport | None = None
-        self._survey_again_at = 0.0
+        self._has_served = False
+        self._survey_again_at = self._keep_room_at = 0.0
         self._back_off_until = 0.0
         self._reason = "Starting."
         self._log_at = math.inf
 
     def routes(self) -> list[web.RouteDef]:
-        return sponsor_routes(self._gateway)
+        return peer_routes(lambda: self._running().membership, self._disk)
 
     async def status(self) -> Status:
         tenure = self._tenure
@@ -69,15 +70,14 @@ class Launcher:
             cluster=self._cluster,
             seat_id=self._seat.id if self._seat else None,
             seats=await tenure.current_seats() if tenure else [],
+            invitation=tenure.invitation if tenure else None,
+            etcd_release=self._spawner.release,
             sync_s=tenure.sync_s if tenure else None,
             disk=self._report,
         )
 
     async def apply(self, request: Request) -> Reply:
         return await self._running().apply(request)
-
-    def _gateway(self) -> Gateway:
-        return self._running().gateway
 
     def _running(self) -> Tenure:
         if self._tenure is None:
@@ -96,12 +96,13 @@ class Launcher:
                     if self._seat and not (self._tenure and self._tenure.votes):
                         # etcd takes one learner at a time, so one that cannot start must leave room for another.
                         self._back_off_until = time.monotonic() + _BACK_OFF_S
+                    self._has_served |= bool(self._tenure and self._tenure.founding)
                     self._tenure = self._seat = None  # Only now that etcd is dead may the others count on it.
                 await asyncio.sleep(_LOOK_AGAIN_S)
 
     async def _step(self, peers: Peers) -> None:
         statuses = await peers.statuses()
-        if sponsors := [name for name, status in statuses.items() if status.seats]:
+        if sponsors := rules.sponsors(self._node.name, self._report, statuses):
             sponsor = random.choice(sponsors)
             await self._join(peers, sponsor, statuses[sponsor])
         elif self._report is None or (self._report.obstacle and time.monotonic() > self._survey_again_at):
@@ -110,23 +111,42 @@ class Launcher:
             await self._found_or_wait(peers, self._report, statuses)
 
     async def _found_or_wait(self, peers: Peers, report: DiskReport, statuses: dict[str, Status]) -> None:
+        name = self._node.name
         if not report.obstacle:
             self._report = report = msgspec.structs.replace(report, written_off=self._disk.written_off())
-        if busy := [name for name, status in statuses.items() if not status.disk]:
-            self._explain(f"Waiting for {' and '.join(sorted(busy))} to read a disk or start etcd.")
+        if busy := [each for each, status in statuses.items() if not status.disk]:
+            await self._wait(f"Waiting for {' and '.join(sorted(busy))} to read a disk or start etcd.")
             return
-        disks = {name: status.disk for name, status in statuses.items() if status.disk}
-        match rules.plan_founding([member.name for member in self._members], disks | {self._node.name: report}):
+        disks = {each: status.disk for each, status in statuses.items() if status.disk} | {name: report}
+        releases = {each: status.etcd_release for each, status in statuses.items()} | {name: self._spawner.release}
+        match rules.plan_founding([member.name for member in self._members], disks, releases):
             case rules.Wait(reason):
-                self._explain(reason)
-            case rules.Found(self._node.name):
-                await self._found(peers, report, followers=set(disks))
-            case rules.Found(founder):
-                self._explain(f"Waiting for {founder}, which has the newest disk, to start etcd.")
+                await self._wait(reason)
+            case rules.Found(founder) if founder != name:
+                await self._wait(f"Waiting for {founder} to start etcd from the newest copy.")
+            case rules.Found(_, source) if disks[source].rank != report.rank:
+                await self._adopt(await peers.salvaged(source), disks[source])
+            case rules.Found(invited=invited):
+                await self._found(peers, report, followers=set(invited) - {name})
+
+    async def _wait(self, reason: str) -> None:
+        self._explain(reason)
+        if time.monotonic() > self._keep_room_at:
+            await self._disk.keep_room(serving=False)
+            self._keep_room_at = time.monotonic() + _KEEP_ROOM_EVERY_S
 
     async def _survey_disk(self) -> None:
-        self._report = await salvage(self._disk, self._spawner)
+        self._report = msgspec.structs.replace(await salvage(self._disk, self._spawner), watched=self._has_served)
         self._survey_again_at = time.monotonic() + _SALVAGE_AGAIN_S
+        self._keep_room_at = time.monotonic() + _BRIEF_WAIT_S
+
+    async def _adopt(self, contents: Contents, expected: DiskReport) -> None:
+        """Takes a newer copy in place of this disk's own."""
+        if contents.rank == expected.rank:
+            self._report = None
+            await self._disk.make_room(self._disk.copy_bytes())
+            await self._disk.keep_salvaged(contents)
+            await self._disk.clear_etcd_dir()
 
     async def _found(self, peers: Peers, report: DiskReport, followers: set[str]) -> None:
         self._cluster, self._report = secrets.token_hex(8), None
@@ -135,7 +155,7 @@ class Launcher:
         log.info("Founding an etcd cluster from this disk: %d keys, %s.", len(contents.records), contents.rank)
         await self._start_afresh(contents)
         async with self._spawner.member(self._cluster, {self._node.name: peer_url(self._node)}) as child:
-            tenure = Tenure(child, self._disk, peers, self._owners, [])
+            tenure = self._new_tenure(child, peers, [])
             self._seat, self._tenure = await tenure.load(contents), tenure
             await tenure.run_as_founder(self._cluster, contents, followers)
 
@@ -146,10 +166,15 @@ class Launcher:
         self._report = None
         self._explain("Catching up.")
         log.info("Joining etcd through %s.", sponsor)
+        if self._spawner.release < status.etcd_release:
+            log.warning("This node's etcd is older than %s's. If it is not let in, upgrade it.", sponsor)
         await self._start_afresh(Contents(rules.VOUCHING if status.serving else None))
         async with self._spawner.member(status.cluster, {self._owners[s.peer_url]: s.peer_url for s in seats}) as child:
-            self._tenure = Tenure(child, self._disk, peers, self._owners, seats)
+            self._tenure = self._new_tenure(child, peers, seats)
             await self._tenure.run_as_joiner(sponsor, self._seat)
+
+    def _new_tenure(self, child: Child, peers: Peers, seats: list[Seat]) -> Tenure:
+        return Tenure(child, self._disk, peers, self._owners, seats, self._config.ledger_dead_after_s)
 
     async def _take_new_seat(self, peers: Peers, sponsor: str, old_seats: list[Seat]) -> tuple[Seat, list[Seat]]:
         """Gives up the old seat for a learner's. That takes every other voter, so they hold all that this disk does.
@@ -177,12 +202,15 @@ class Launcher:
             except Problem as problem:
                 failure = problem.detail
                 await asyncio.sleep(_LOOK_AGAIN_S)
-        raise unavailable(f"Cannot join etcd yet, which needs both other members. {failure}")
+        raise unavailable(f"Cannot join etcd yet, which needs every other voter. {failure}")
 
     async def _start_afresh(self, fallback: Contents) -> None:
         """Clears etcd's files. If the coming run is cut short, the disk counts as what was salvaged, or `fallback`."""
+        is_kept = self._disk.has_salvaged() and fallback.rank != rules.VOUCHING
+        copy_bytes = self._disk.copy_bytes()
         await self._disk.clear_etcd_dir()
-        if not self._disk.has_salvaged():
+        await self._disk.make_room(copy_bytes)
+        if not is_kept:
             await self._disk.keep_salvaged(fallback)
 
     def _explain(self, reason: str, log_after_s: float = _BRIEF_WAIT_S) -> None:

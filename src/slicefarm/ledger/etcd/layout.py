@@ -4,6 +4,7 @@ data/KEY               a caller's record
 witness/CALLER/ROUND   one a caller, rewritten by each of its transactions, so its revision gives the caller's stamp
 alarm/CALLER           this caller found that the ledger had gone backwards
 founding               the generation, and the stamps given out by earlier ones. Nothing is served without it
+roster                 who may vote in this generation
 tick                   put first by every transaction, which forces reads through the log. Random, to be found there
 """
 
@@ -14,6 +15,7 @@ from slicefarm.ledger.etcd import gateway as etcd
 from slicefarm.ledger.protocol import Rank
 
 DATA, WITNESS, ALARM, FOUNDING, TICK = b"data/", b"witness/", b"alarm/", b"founding", b"tick"
+ROSTER = b"roster"
 
 _REVISIONS = 1 << 44
 
@@ -33,16 +35,29 @@ class Founding(msgspec.Struct, frozen=True):
         return 0 if floor <= self.stamps.get(caller, 0) else _REVISIONS
 
 
+class Roster(msgspec.Struct, frozen=True):
+    names: dict[int, str] = {}
+    """By seat. One is entered before it gets its vote, and stays until after it has lost it."""
+    leaving: frozenset[int] = frozenset()
+    """Seats that may be removed at any moment."""
+
+
 class Contents(msgspec.Struct, frozen=True):
     """All that one generation hands to the next."""
 
     rank: Rank | None = None
     records: dict[bytes, bytes] = {}
     stamps: dict[str, int] = {}
+    voters: list[str] = []
 
 
 def sealed_put(key: bytes, value: bytes) -> etcd.Json:
     return etcd.put(key, seal(key, value))
+
+
+def roster_in(records: list[etcd.Record]) -> Roster:
+    found = unsealed([record for record in records if record.key == ROSTER])
+    return msgspec.msgpack.decode(found[ROSTER], type=Roster) if found else Roster()
 
 
 def unsealed(records: list[etcd.Record]) -> dict[bytes, bytes]:

@@ -2,40 +2,58 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable
+import time
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
 
 import aiohttp
 from aiohttp import web
 
-from slicefarm.ledger.etcd.gateway import Gateway
+from slicefarm.ledger.etcd.disk import Disk
+from slicefarm.ledger.etcd.layout import Contents
+from slicefarm.ledger.etcd.membership import Membership
 from slicefarm.ledger.protocol import Seat, Status
 from slicefarm.model.config import LedgerNode
 from slicefarm.model.errors import Problem
 from slicefarm.net.calls import call
 from slicefarm.net.server import message_response, read_message
 
+T = TypeVar("T")
+
 _STATUS_TIMEOUT_S = 1.0
-_CHANGE_TIMEOUT_S = 0.3
+_COPY_TIMEOUT_S = 120.0
+_LEAST_PATIENCE_S, _MOST_PATIENCE_S = 0.3, 5.0
 """A change that etcd dropped is never answered, and one that was only slow still takes effect."""
 
 
-def sponsor_routes(gateway: Callable[[], Gateway]) -> list[web.RouteDef]:
-    async def add(request: web.Request) -> web.Response:
-        return message_response(await gateway().add_learner(await read_message(request, str)))
+def peer_routes(membership: Callable[[], Membership], disk: Disk) -> list[web.RouteDef]:
+    def change(verb: str, method: Callable[[Membership, T], Awaitable[None]], subject: type[T]) -> web.RouteDef:
+        async def handle(request: web.Request) -> web.Response:
+            await method(membership(), await read_message(request, subject))
+            return message_response(None)
 
-    async def promote(request: web.Request) -> web.Response:
-        return message_response(await gateway().promote(await read_message(request, int)))
+        return web.post(f"/seats/{verb}", handle)
 
-    async def remove(request: web.Request) -> web.Response:
-        return message_response(await gateway().remove(await read_message(request, int)))
+    async def copy(_: web.Request) -> web.Response:
+        return message_response(await disk.salvaged())
 
-    return [web.post("/seats/add", add), web.post("/seats/promote", promote), web.post("/seats/remove", remove)]
+    return [
+        change("add", Membership.add_learner, str),
+        change("enrol", Membership.enrol, int),
+        change("promote", Membership.promote, int),
+        change("remove", Membership.remove, int),
+        web.post("/copy", copy),
+    ]
 
 
 class Peers:
     def __init__(self, session: aiohttp.ClientSession, others: list[LedgerNode]) -> None:
         self._session = session
         self._urls = {node.name: node.url for node in others}
+        self._patience_s = _LEAST_PATIENCE_S
+
+    def knows(self, name: str) -> bool:
+        return name in self._urls
 
     async def statuses(self) -> dict[str, Status]:
         """Of those that answer."""
@@ -48,8 +66,14 @@ class Peers:
         await asyncio.gather(*(ask(name, url) for name, url in self._urls.items()))
         return answers
 
+    async def salvaged(self, name: str) -> Contents:
+        return await call(self._session, f"{self._urls[name]}/copy", None, Contents, _COPY_TIMEOUT_S)
+
     async def add_learner(self, sponsor: str, peer_url: str) -> None:
         await self._change(sponsor, "add", peer_url)
+
+    async def enrol(self, sponsor: str, seat: Seat) -> None:
+        await self._change(sponsor, "enrol", seat.id)
 
     async def promote(self, sponsor: str, seat: Seat) -> None:
         await self._change(sponsor, "promote", seat.id)
@@ -58,4 +82,9 @@ class Peers:
         await self._change(sponsor, "remove", seat.id)
 
     async def _change(self, sponsor: str, verb: str, subject: str | int) -> None:
-        await call(self._session, f"{self._urls[sponsor]}/seats/{verb}", subject, list[Seat], _CHANGE_TIMEOUT_S)
+        """Waits twice as long as the last change took, so that slow disks get their time."""
+        began = time.monotonic()
+        try:
+            await call(self._session, f"{self._urls[sponsor]}/seats/{verb}", subject, type(None), self._patience_s)
+        finally:
+            self._patience_s = min(max(2 * (time.monotonic() - began), _LEAST_PATIENCE_S), _MOST_PATIENCE_S)

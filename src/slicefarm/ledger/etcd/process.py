@@ -31,7 +31,8 @@ _COMMON_FLAGS = (
     f"--advertise-client-urls=unix://{_CLIENT_SOCKET}",
     f"--max-txn-ops={2 * MAX_KEYS + 100}",
     f"--max-request-bytes={2 * MAX_BYTES}",
-    f"--quota-backend-bytes={8 << 30}",
+    "--quota-backend-bytes=-1",  # Over a quota, etcd would refuse the very deletions that make room.
+    "--max-wals=2",
     "--snapshot-count=10000",
     "--logger=zap",
     "--log-level=error",
@@ -41,7 +42,7 @@ _MEMBER_FLAGS = (
     "--election-timeout=500",
     "--pre-vote=true",
     "--auto-compaction-retention=1m",
-    # The check makes a joiner wait 5 s, and guards against nothing here: only dead seats are ever removed.
+    # The check makes a joiner wait 5 s, and `rules.may_remove` stands in for it.
     "--strict-reconfig-check=false",
     "--peer-client-cert-auth=true",
 )
@@ -59,9 +60,13 @@ def peer_url(node: LedgerNode) -> str:
     return f"https://{node.host}:{node.peer_port}"
 
 
+def _version(banner: str) -> tuple[int, ...]:
+    return tuple(map(int, re.findall(r"\d+", banner)[:3]))
+
+
 def member_flags(banner: str) -> tuple[str, ...]:
     """For the etcd that prints this for `--version`. Refuses one that cannot keep the ledger."""
-    version = tuple(map(int, re.findall(r"\d+", banner)[:3]))
+    version = _version(banner)
     # Older gateways cut answers at 4 MiB, so that no disk could be read. The first of 3.5 diverge after a crash.
     if version < (3, 4, 17) or (3, 5) <= version < (3, 5, 3):
         found = ".".join(map(str, version)) or "of no known version"
@@ -93,11 +98,12 @@ class Spawner:
     def __init__(self, node: LedgerNode, keys: Keys, etcd_dir: Path) -> None:
         for program, package in (("etcd", "etcd-server"), ("setpriv", "util-linux")):
             if not shutil.which(program):
-                raise invalid(f"Three ledgers need `{program}` on PATH. On Debian: apt-get install {package}")
+                raise invalid(f"Several ledgers need `{program}` on PATH. On Debian: apt-get install {package}")
         self._node, self._keys, self._etcd_dir = node, keys, etcd_dir
         self._environment = {"PATH": os.pathsep.join(os.get_exec_path())}  # Without stray ETCD_* or proxy settings.
         banner = subprocess.run(["etcd", "--version"], capture_output=True, text=True, env=self._environment).stdout
         self._member_flags = member_flags(banner)
+        self.release = _version(banner)[0], _version(banner)[1]
 
     @contextlib.asynccontextmanager
     async def member(self, cluster: str, peer_urls: Mapping[str, str]) -> AsyncIterator[Child]:

@@ -1,16 +1,17 @@
 """The launcher's decisions, free of I/O. Peers are given by name, and those that did not answer are left out.
 
-They rest on two facts. Every acknowledged write is on two disks. A seat lasts for one run of one etcd process, so
-once its launcher says that it has left the seat, that seat never votes again.
+They rest on three facts. Every acknowledged write is on the disks of two voters. The copy from just before a write
+names all who could vote for it. A seat lasts for one run of one etcd process, so once its launcher says that it has
+left the seat, that seat never votes again.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Set
 from dataclasses import dataclass
 
-from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, DiskReport, Rank, Seat, Status
+from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, DiskReport, Invitation, Rank, Seat, Status
 
 VOUCHING = Rank(0, 0)
-"""The rank of a disk that was cleared while both other members held everything. It is empty, but no loss."""
+"""The rank of a disk that was cleared while all other voters held everything. It is empty, but no loss."""
 
 SLOW_SYNC_S = 0.03
 
@@ -18,7 +19,9 @@ SLOW_SYNC_S = 0.03
 @dataclass(frozen=True)
 class Found:
     founder: str
-    """The member with the newest disk."""
+    source: str
+    """The member with the newest disk. If that is another, the founder fetches its copy first."""
+    invited: list[str]
 
 
 @dataclass(frozen=True)
@@ -26,28 +29,50 @@ class Wait:
     reason: str
 
 
-def plan_founding(names: list[str], disks: Mapping[str, DiskReport]) -> Found | Wait:
-    """Who starts the next generation, given the disks of the members that have stopped.
+def plan_founding(
+    names: list[str], disks: Mapping[str, DiskReport], releases: Mapping[str, tuple[int, int]]
+) -> Found | Wait:
+    """Who starts the next generation, given the disks of the members that have stopped, and the releases of their etcd.
 
-    An old disk looks intact, so all three must be heard. If at most one is old, blank or damaged, then the newest of
-    them holds every acknowledged write. An operator can accept a loss only once no disk is left to be read.
+    An old disk looks intact, so all voters of the newest copy must be heard. A later write would be on two of their
+    disks, of which at most one is old, blank or damaged. The same holds for a later generation, because only they are
+    invited to open it. An operator can accept a loss only once no disk is left to be read.
     """
+
+    def newest_first(name: str) -> tuple[int, ...]:
+        return *(-number for number in disks[name].rank or (-1, 0)), names.index(name)
+
+    source = min(disks, key=newest_first)
+    voters = disks[source].voters if {*names} >= {*disks[source].voters} > set() else names
+    needed = voters if _speak_for_all(voters, disks) and 2 * len(disks) > len(names) else names
     accepted = [disk.written_off for disk in disks.values() if disk.written_off is not None]
-    silent = [name for name in names if name not in disks]
+    silent = [name for name in needed if name not in disks]
     if 2 * len(disks) <= len(names) or any(all(name not in each for each in accepted) for name in silent):
         return Wait(
             f"Waiting for {' and '.join(silent)}, whose disk may be the newest. Start it, if need be on a new disk."
         )
-    lost = sorted(name for name, disk in disks.items() if disk.rank is None)
-    if len(lost) + len(silent) > 1 and not all(map(_is_unused, disks.values())):
-        if obstacles := [f"{name}: {disks[name].obstacle}" for name in lost if disks[name].obstacle]:
-            return Wait(f"Waiting to read a disk that may be the newest. Make room, or mend it. {' '.join(obstacles)}")
-        if not accepted:
-            return Wait(
-                f"The disks of {' and '.join(lost)} are blank or damaged. Put one back. Only if they are gone for "
-                f"good, create {ACCEPT_LOSS_FILE!r} in the data_dir of a running ledger node."
-            )
-    return Found(max(disks, key=lambda name: (disks[name].rank or (-1, 0), -names.index(name))))
+    lost = [name for name in needed if name in disks and disks[name].rank is None]
+    is_loss = len(lost) + len(silent) > 1 and not all(map(_is_unused, disks.values()))
+    if is_loss and (obstacles := [f"{name}: {disks[name].obstacle}" for name in lost if disks[name].obstacle]):
+        return Wait(f"Waiting to read a disk that may be the newest. Make room, or mend it. {' '.join(obstacles)}")
+    if is_loss and not accepted:
+        return Wait(
+            f"The disks of {' and '.join(lost)} are blank or damaged. Put one back. Only if they are gone for "
+            f"good, create {ACCEPT_LOSS_FILE!r} in the data_dir of a running ledger node."
+        )
+    invited = sorted(disks) if is_loss or silent else voters
+    # A cluster takes on its founder's release, and then lets no older etcd in.
+    founder = min(invited, key=lambda name: (bool(disks[name].obstacle), releases.get(name, ()), newest_first(name)))
+    return Found(founder, source, invited)
+
+
+def _speak_for_all(voters: list[str], disks: Mapping[str, DiskReport]) -> bool:
+    """Whether the voters' disks are proof enough, so that no other member need be heard.
+
+    They are if each has its copy. Of two voters, both hold every write, so one that is known not to be old will do.
+    """
+    copies = [disk for name in voters if (disk := disks.get(name)) and disk.rank and disk.rank != VOUCHING]
+    return len(copies) == len(voters) or (len(voters) == 2 and any(disk.watched for disk in copies))
 
 
 def _is_unused(disk: DiskReport) -> bool:
@@ -71,17 +96,49 @@ def all_voters_know(seat: Seat, seats: list[Seat], owners: Mapping[str, str], pe
     return all(owners.get(voter.peer_url) in knowing for voter in seats if voter.votes)
 
 
+def may_remove(seat_id: int, seats: list[Seat], leaving: Set[int]) -> bool:
+    """Two voters must be left even if every announced removal happens, or a write could be on one disk only."""
+    staying = {seat.id for seat in seats if seat.votes} - leaving
+    return seat_id not in staying or len(staying) > 2
+
+
+def sponsors(name: str, own: DiskReport | None, peers: Mapping[str, Status]) -> list[str]:
+    """Through whom a member may join, which clears its disk. It must first read that, to join a cluster that is new."""
+
+    def is_invited(invitation: Invitation | None) -> bool:
+        return bool(invitation and own and name in invitation.names and not _is_newer(own, invitation))
+
+    return [each for each, peer in peers.items() if peer.seats and (peer.serving or is_invited(peer.invitation))]
+
+
+def _is_newer(disk: DiskReport | None, invitation: Invitation) -> bool:
+    return bool(disk and disk.rank and (invitation.rank is None or disk.rank > invitation.rank))
+
+
+def away_s(
+    before_s: Mapping[int, float],
+    passed_s: float,
+    seats: list[Seat],
+    owners: Mapping[str, str],
+    peers: Mapping[str, Status],
+) -> dict[int, float]:
+    """For how long each seat's owner has been silent, or has had no such seat."""
+    held = {(name, peer.seat_id) for name, peer in peers.items()}
+    return {s.id: before_s.get(s.id, -passed_s) + passed_s for s in seats if (owners.get(s.peer_url), s.id) not in held}
+
+
 def may_open(cluster: str, seats: list[Seat], followers: set[str], peers: Mapping[str, Status]) -> bool:
     """Whether a founder may let its new cluster serve.
 
-    Writes must reach two disks, and everyone who was heard at the founding must have given up founding a rival.
+    Writes must reach two disks, and everyone who was invited must have given up founding a rival.
     """
     following = {name for name, peer in peers.items() if peer.cluster == cluster}
     return sum(seat.votes for seat in seats) >= 2 and followers <= following
 
 
-def has_rival(cluster: str, peers: Mapping[str, Status]) -> bool:
-    return any(peer.seats and peer.cluster != cluster for peer in peers.values())
+def has_rival(cluster: str, invitation: Invitation, peers: Mapping[str, Status]) -> bool:
+    """Whether another member runs a cluster of its own, or has a newer copy."""
+    return any((peer.seats and peer.cluster != cluster) or _is_newer(peer.disk, invitation) for peer in peers.values())
 
 
 def quicker_seat(own_sync_s: float, peers: Mapping[str, Status]) -> int | None:

@@ -7,7 +7,7 @@ import os
 import shutil
 
 from slicefarm.ledger.checksums import DamagedError
-from slicefarm.ledger.etcd.disk import Disk
+from slicefarm.ledger.etcd.disk import SEGMENT_BYTES, Disk
 from slicefarm.ledger.etcd.keyspace import Keyspace
 from slicefarm.ledger.etcd.layout import Contents
 from slicefarm.ledger.etcd.process import Spawner
@@ -21,8 +21,6 @@ _START_TIMEOUT_S = 30.0
 _UNSERVED_START_TIMEOUT_S = 5.0
 """For a run that never served. If it died unaware of its promotion, its files never start."""
 _START_BYTES_PER_S = 5e6
-_ROOM_TO_START = 64 << 20
-"""One segment of etcd's log."""
 
 
 class _NoStartError(Exception):
@@ -50,18 +48,19 @@ async def salvage(disk: Disk, spawner: Spawner) -> DiskReport:
     except (Problem, OSError, _NoStartError) as error:
         log.error("Cannot read this member's copy of the ledger for now: %s", error)
         return DiskReport(obstacle=str(error))
-    return DiskReport(contents.rank, len(contents.records))
+    return DiskReport(contents.rank, len(contents.records), contents.voters)
 
 
 async def _extract(disk: Disk, spawner: Spawner) -> None:
     await asyncio.to_thread(check_database, disk.database, disk.log)
     patience_s = _UNSERVED_START_TIMEOUT_S if disk.has_salvaged() else _START_TIMEOUT_S
+    await disk.make_room(disk.copy_bytes())
     async with spawner.salvager() as child:
         try:
             async with asyncio.timeout(patience_s + disk.copy_bytes() / _START_BYTES_PER_S):
                 await child.answers()
         except (Problem, TimeoutError) as error:
-            if shutil.disk_usage(disk.etcd_dir).free < _ROOM_TO_START:
+            if shutil.disk_usage(disk.etcd_dir).free < SEGMENT_BYTES:
                 raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC)) from error
             raise _NoStartError(str(error) or "etcd did not start in time.") from error
         contents = await Keyspace(child.gateway).dump()

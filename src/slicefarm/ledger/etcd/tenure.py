@@ -13,9 +13,10 @@ from slicefarm.ledger.etcd import rules
 from slicefarm.ledger.etcd.disk import Disk
 from slicefarm.ledger.etcd.keyspace import Keyspace
 from slicefarm.ledger.etcd.layout import Contents, Founding
+from slicefarm.ledger.etcd.membership import Membership
 from slicefarm.ledger.etcd.peers import Peers
 from slicefarm.ledger.etcd.process import Child
-from slicefarm.ledger.protocol import Reply, Request, Seat
+from slicefarm.ledger.protocol import Invitation, Reply, Request, Seat
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.loops import run_together
 
@@ -30,13 +31,22 @@ _SEATS_TIMEOUT_S = 0.5
 _MOST_UNANSWERED = 20
 """Counted, not timed, so that a pause of the whole node does not add to it."""
 _TIME_SYNCS_EVERY_S = 1.0
+_CHANGE_TIMEOUT_S = 5.0
+_ROLL_CALL_S = 0.5
+_LONGEST_ROLL_CALL_S = 2.0
+"""Any more is a pause of this node, in which it cannot tell who was away."""
 _AUDIT_EVERY_S = 5.0
 _AUDIT_DUTY = 0.02
 
 
 class Tenure:
-    def __init__(self, child: Child, disk: Disk, peers: Peers, owners: Mapping[str, str], seats: list[Seat]) -> None:
+    def __init__(
+        self, child: Child, disk: Disk, peers: Peers, owners: Mapping[str, str], seats: list[Seat], dead_after_s: float
+    ) -> None:
         self.gateway = child.gateway
+        self.membership = Membership(child.gateway, owners)
+        self.invitation: Invitation | None = None
+        self._dead_after_s = dead_after_s
         self._seats = seats
         self.votes = False
         self.founding: Founding | None = None
@@ -73,13 +83,16 @@ class Tenure:
         await self._keyspace.load(contents)
         await self._disk.note_voting()
         self._seats = await self.gateway.seats()
+        await self.membership.enrol(self._seats[0].id)
         return self._seats[0]
 
     async def run_as_founder(self, cluster: str, contents: Contents, followers: set[str]) -> None:
+        self.invitation = invitation = Invitation(sorted(followers), contents.rank)
+
         async def opened() -> bool:
             seats, peers = await self.gateway.seats(), await self._peers.statuses()
-            if rules.has_rival(cluster, peers):
-                raise DamagedError("Another member runs a cluster of its own.")
+            if rules.has_rival(cluster, invitation, peers):
+                raise DamagedError("Another member has a cluster of its own, or a newer copy.")
             if not rules.may_open(cluster, seats, followers, peers):
                 return False
             await self._keyspace.open(contents)
@@ -89,6 +102,10 @@ class Tenure:
         await run_together(self._watch(), self._commits.run(), self._serve_after(lambda: _until(opened)))
 
     async def run_as_joiner(self, sponsor: str, seat: Seat) -> None:
+        async def enrolled() -> bool:
+            await self._peers.enrol(sponsor, seat)
+            return True
+
         async def promoted() -> bool:
             with contextlib.suppress(Problem):  # Refused while it lags, and again if only the answer was lost.
                 await self._peers.promote(sponsor, seat)
@@ -97,8 +114,9 @@ class Tenure:
         async def catch_up() -> None:
             async with asyncio.timeout(_CATCH_UP_TIMEOUT_S):
                 await self._child.answers()
-                await self._keyspace.audit()
+                await self._keyspace.audit(hurry=True)
                 await self._disk.note_voting()
+                await _until(enrolled)
                 await _until(promoted)
             self.votes = True
 
@@ -113,7 +131,38 @@ class Tenure:
         await _until(is_open)
         await self._disk.drop_salvaged()
         log.info("Serving the ledger.", extra={"event": "ledger_serving"})
-        await run_together(self._audit(), self._shun_the_lead_while_slow())
+        await run_together(self._audit(), self._shun_the_lead_while_slow(), self._call_the_roll(), self._keep_room())
+
+    async def _keep_room(self) -> NoReturn:
+        while True:
+            await self._disk.keep_room(serving=True)
+            await asyncio.sleep(_WATCH_S)
+
+    async def _call_the_roll(self) -> None:
+        """Takes their seats from members that stay away. Ends if etcd wants a new cluster."""
+        away_s, last = dict[int, float](), time.monotonic()
+        while True:
+            await asyncio.sleep(_ROLL_CALL_S)
+            try:
+                if (health := await self.gateway.health()).is_over_quota:
+                    log.error("etcd is over a quota. It starts anew, with only the live records.")
+                    return
+                # A member without a leader may be the one that is cut off.
+                others = [
+                    seat for seat in self._seats if health.leader and self._peers.knows(self._owners[seat.peer_url])
+                ]
+                peers = await self._peers.statuses()
+                passed_s, last = min(time.monotonic() - last, _LONGEST_ROLL_CALL_S), time.monotonic()
+                away_s = rules.away_s(away_s, passed_s, others, self._owners, peers)
+                async with asyncio.timeout(_CHANGE_TIMEOUT_S):
+                    for seat in others:
+                        if away_s.get(seat.id, 0) >= self._dead_after_s:
+                            await self.membership.remove(seat.id)
+                            log.warning("%s has stayed away, and lost its vote.", self._owners[seat.peer_url])
+                    if health.leader:
+                        await self.membership.finish_removals()
+            except (Problem, TimeoutError) as error:  # Often another member has just done the same.
+                log.info("Will try a change of members again. %s", str(error) or "It was not answered.")
 
     async def _shun_the_lead_while_slow(self) -> NoReturn:
         last_s = last_count = 0.0

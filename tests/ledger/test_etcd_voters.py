@@ -1,0 +1,98 @@
+"""Members that stay away lose their votes, and the rest can then restart."""
+
+import asyncio
+import signal
+
+import pytest
+
+from tests.ledger.rig import ALL, eventually, everything, nothing_lost_under_load, running_rig, write_records
+from tests.ledger.test_etcd_disks import assert_every_member_has, assert_not_served, befall
+
+
+@pytest.fixture
+async def impatient(tmp_path):
+    with running_rig(tmp_path, 3, ledger_dead_after_s=1.0) as rig:
+        await rig.serving()
+        yield rig
+
+
+async def test_with_one_member_long_dead_the_others_restart_on_any_disk_and_it_returns(impatient):
+    rig = impatient
+    rig.copy_disks(1)
+    rig.kill(2)
+    await rig.voters_become(0, 1)
+    async with rig.caller() as ledger:
+        records = {}
+        for members, fate in [([1], "old"), ([0], "empty"), ([0, 1], "intact")]:
+            records |= await write_records(ledger, fate, 3)
+            await rig.serving(0, 1)
+            rig.kill(*members)
+            befall(rig, members[0], fate)
+            rig.start(*members)
+            assert await everything(ledger) == records
+    rig.start(2)
+    await assert_every_member_has(rig, records)
+
+
+async def test_a_member_that_wakes_without_its_vote_serves_nothing_stale_and_then_counts_again(impatient):
+    rig = impatient
+    rig.signal(signal.SIGSTOP, 2)
+    await rig.voters_become(0, 1)
+    rig.copy_disks(0)  # It says that the first two are the only voters.
+    async with rig.caller() as ledger, rig.caller("reader", through=2) as reader:
+        records = await write_records(ledger, "asleep", 3)
+        rig.signal(signal.SIGCONT, 2)
+        assert await everything(reader) == records
+        await rig.until(0, lambda status: sum(seat.votes for seat in status.seats) == 3)
+        await rig.serving()
+        rig.kill(1)
+        records |= await write_records(ledger, "on the first and the third", 3)
+    rig.kill(0, 2)
+    rig.put_copies_back(0)
+    rig.start(0, 1)
+    await rig.says(0, "Waiting for ledger-2, whose disk may be the newest")
+    await assert_not_served(rig)
+    rig.start(2)
+    await assert_every_member_has(rig, records)
+
+
+async def test_five_members_go_on_without_two_and_then_survive_a_restart_of_the_rest(tmp_path):
+    with running_rig(tmp_path, 5, ledger_dead_after_s=1.0) as rig:
+        await rig.serving()
+        async with nothing_lost_under_load(rig):
+            rig.kill(0, 4)
+            await rig.voters_become(1, 2, 3)
+            rig.kill(1, 2, 3)
+            rig.start(1, 2, 3)
+            await rig.serving(1, 2, 3)
+            rig.start(0, 4)
+
+
+async def test_the_oldest_etcd_founds_the_cluster_although_its_disk_is_blank(etcd):
+    async with etcd.caller() as ledger:
+        records = await write_records(ledger, "k", 3)
+    etcd.kill(*ALL)
+    etcd.wipe(2)
+    for member in (0, 1):
+        etcd.wrap_etcd(member, '[ "$1" = --version ] && echo etcd Version: 3.5.16 || exec $ETCD "$@"')
+    etcd.start(*ALL)
+    await assert_every_member_has(etcd, records)
+    assert "Founding an etcd cluster from this disk: 3 keys" in etcd.log(2)
+
+
+async def test_a_quota_alarm_ends_by_itself(etcd):
+    etcd.kill(*ALL)
+    for member in ALL:
+        etcd.wrap_etcd(
+            member, '[ "$1" = --version ] && exec $ETCD "$1" || exec $ETCD "$@" --quota-backend-bytes=4000000'
+        )
+    etcd.start(*ALL)
+    await etcd.serving()
+    async with etcd.caller() as ledger:
+        records = await write_records(ledger, "before", 3)
+        for _ in range(60):
+            await eventually(lambda: ledger.transact(put={"churn": bytes(100_000)}))
+            await asyncio.sleep(0.01)  # etcd learns its size only every 0.1 s.
+        records |= await write_records(ledger, "after", 3)
+    await assert_every_member_has(etcd, records | {"churn": bytes(100_000)})
+    assert any("over a quota" in etcd.log(member) for member in ALL)

@@ -140,8 +140,10 @@ async def test_a_stale_disk_founds_nothing_while_newer_ones_are_only_full(etcd):
         etcd.kill(2)
         records |= await write_records(ledger, "late", 3)
     for member in (0, 1):
+        (child,) = etcd.children(member)
+        child.suspend()  # Or it could meet the limit, and be gone before it is killed.
         etcd.limit_files(member, size=0)
-        etcd.children(member)[0].kill()
+        child.kill()
         await etcd.until(member, lambda status: not status.serving)
     etcd.start(2)
     await etcd.says(2, "Waiting to read a disk that may be the newest")

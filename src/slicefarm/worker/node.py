@@ -118,7 +118,7 @@ class _Worker:
         )
 
     async def take_leave(self) -> None:
-        """Saves the wait for its leases to run out, in which it would even be dealt more rows."""
+        """Saves the wait for its leases to run out, in which it would even be given more rows."""
         if self._conveyor.term:
             with contextlib.suppress(TimeoutError, Problem):
                 async with asyncio.timeout(_LEAVE_TAKING_S):

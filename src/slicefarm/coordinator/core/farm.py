@@ -34,7 +34,7 @@ from slicefarm.model.records import Header, Record
 from slicefarm.model.scan import ScanSettings
 
 GRACE_S = 0.8
-"""After a takeover, nodes get this long to report what they hold before anything is dealt or admitted."""
+"""After a takeover, nodes get this long to report what they hold before anything is leased or admitted."""
 _READER_RETURNS_S = 1.0
 
 
@@ -77,7 +77,7 @@ class Farm:
             if blocked is not active[-1]:
                 self._let_pass(blocked, active[-1], begun_too=True)
         if self.admitting:
-            self._leasing.deal()
+            self._leasing.grant()
 
     def scan_requested(self, name: str, settings: ScanSettings, new_id: str, unix_s: float = 0) -> None:
         """For a name that is not taken."""
@@ -95,7 +95,7 @@ class Farm:
         """They were among `catalog.unsettled_reruns` before the writes that have now landed were taken."""
         if scan_ids:
             self.catalog.unsettled_reruns -= scan_ids
-            self._leasing.deal()
+            self._leasing.grant()
 
     def scan_cancelled(self, scan: Scan) -> None:
         if not scan.header.ended:
@@ -151,7 +151,7 @@ class Farm:
             self.catalog.change_phase(scan, "active")
         if new and not scan.unsaved:
             self._leasing.wake_holders(scan)
-            self._leasing.deal_search(scan)
+            self._leasing.grant_search(scan)
 
     def search_ended(self, scan: Scan, outcome: CenterSearch | str) -> None:
         """The first centre is kept. Workers hear of it only after `search_settled`, so that no slice has another."""
@@ -279,7 +279,7 @@ class Farm:
         for other in overtaken:
             self._let_pass(other, scan)
         self.notes.add("scan_accepted", f"Accepting scan {scan.name!r}, with the id {scan.id}.", scan=scan.name)
-        self._leasing.deal()
+        self._leasing.grant()
 
     def _fail(self, scan: Scan, reason: str) -> None:
         scan.header = replace(scan.header, reason=reason)

@@ -66,7 +66,7 @@ class Leasing:
                 self._adopt(worker, scan, Lease(task, report.speed, projections))
         return worker
 
-    def deal(self) -> None:
+    def grant(self) -> None:
         scans = [scan for scan in self._catalog.active() if scan.id not in self._catalog.unsettled_reruns]
         scans = [scan for scan in scans if not scan.failures.verdict]
         stand_ins = [scan for scan in self._catalog.restoring.values() if not scan.failures.verdict]
@@ -85,9 +85,9 @@ class Leasing:
                 self._notes.add("backed_up", f"{grant.task} is late, so {name!r} backs it up.", worker=name)
             self._wake([grant.worker])
         for scan in scans:
-            self.deal_search(scan)
+            self.grant_search(scan)
 
-    def deal_search(self, scan: Scan) -> None:
+    def grant_search(self, scan: Scan) -> None:
         if scan.header.phase == "active" and (worker := next_searcher(scan, self._fleet)):
             scan.searchers[worker.report.boot] = self._fleet.now_s
             self._wake([worker])
@@ -124,7 +124,7 @@ class Leasing:
             self.revoke(scan)
 
     def _adopt(self, worker: Worker, scan: Scan, lease: Lease) -> None:
-        """The task is from before a takeover or a pause. If it was dealt again, the one further along keeps it."""
+        """The task is from before a takeover or a pause. If it was leased again, the one further along keeps it."""
         rows = set(lease.rows)
         rivals = [(w, rival) for w, rival in self._leases(scan) if not rows.isdisjoint(rival.rows)]
         ahead = [rival.rows for _, rival in rivals if rival.projections > lease.projections]

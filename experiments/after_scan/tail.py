@@ -11,17 +11,21 @@ from slicefarm.local import cluster
 from slicefarm.local.processes import Program
 
 
+def nodes_that_wait() -> contextlib.AbstractContextManager[None]:
+    return nodes_run_by("experiments.after_scan")
+
+
 @contextlib.contextmanager
-def nodes_that_wait() -> Iterator[None]:
+def nodes_run_by(module: str) -> Iterator[None]:
     """Holds for the local clusters that are started meanwhile."""
+
+    def program(name: str, argv: list[str], log_file: Path) -> Program:
+        return Program(name, [module if word == "slicefarm" else word for word in argv], log_file)
+
     root = str(Path(__file__).parents[2])  # Local nodes do not look in the working directory.
     path = os.pathsep.join(filter(None, [os.environ.get("PYTHONPATH"), root]))
-    with patch.dict(os.environ, PYTHONPATH=path), patch.object(cluster, "Program", _waiting_program):
+    with patch.dict(os.environ, PYTHONPATH=path), patch.object(cluster, "Program", program):
         yield
-
-
-def _waiting_program(name: str, argv: list[str], log_file: Path) -> Program:
-    return Program(name, ["experiments.after_scan" if word == "slicefarm" else word for word in argv], log_file)
 
 
 if __name__ == "__main__":

@@ -4,6 +4,7 @@ python -m experiments.checks [--seeds 20] [--first-seed 0] [--only WORDS] [--dat
 """
 
 import argparse
+import itertools
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
@@ -38,9 +39,24 @@ def worst(errors: tuple[float, ...]) -> str:
     return f"{np.median(known):.3f}, at most {max(known):.3f} ({len(known)})" if known else "-"
 
 
+def findings_in_parts(scan: Source, center: float) -> Counter[str]:
+    """Bands of a real scan's rows, whole and cropped to a view that is narrower than the sample."""
+    found, whole = Counter[str](), scan.settings
+    bands = [range(row, row + n) for n in (1, 2, 8, 40, 100) for row in range(0, whole.rows - n + 1, max(1, n // 4))]
+    for rows, share in itertools.product(bands, (None, 8)):
+        first = int(center) - whole.columns // share if share else 0
+        part = slice(first, first + 2 * whole.columns // share if share else whole.columns)
+        settings = replace(whole, columns=part.stop - first, center=center - first)
+        checks = check_scan(settings, lambda *asked, part=part: scan.read_band(*asked)[:, :, part], rows)
+        codes = [finding.code for finding in report_of(checks, len(rows), settings.center).findings]
+        found.update(f"{'cropped' if share else 'whole'}: {code}" for code in codes or ["none"])
+    return found
+
+
 def real_scans(data: Path) -> None:
     for file, center in ((data / "tooth/tooth.h5", 295.0), (data / "pin/pin.nx", 85.5)):
         with open_scan(file, Choices(center=center)) as scan:
+            print(f"{file.name}, findings in parts of it: {dict(findings_in_parts(scan, center))}")
             angles = np.array(scan.settings.angles_deg)
             shuffled = np.random.default_rng(0).permutation(angles)
             lists = {"right": angles, "radians": np.radians(angles), "doubled": 2 * angles, "halved": angles / 2}

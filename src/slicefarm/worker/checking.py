@@ -25,7 +25,7 @@ log = logging.getLogger(__name__)
 _LEAST_REST_S, _MOST_REST_S = 0.5, 5.0
 _REST_FACTOR = 100
 """So that early answers take about a hundredth of one core at most."""
-_LEAST_GROWTH = 0.2
+_LEAST_GROWTH = 0.3
 """Of the scan's projections, from one early answer to the next while frames keep coming."""
 _QUIET_S = 2.0
 

@@ -97,9 +97,10 @@ class Views:
         if not (within := [own for turn in self.turns if (own := self.steps(turn))]):
             return False
         usual, step_deg = np.median([(own.whole.mean(), own.degrees.mean()) for own in within], axis=0)
-        explained = 3 * (usual * min(1, steps.degrees.mean() / max(step_deg, 1e-3)) + self.noise)
+        near = steps.degrees <= np.median(steps.degrees)
+        explained = 3 * (usual * min(1, steps.degrees[near].mean() / max(step_deg, 1e-3)) + self.noise)
         orderly = usual < self.variation / 5 + 3 * self.noise
-        return bool(orderly and steps.whole.mean() > explained + max(self.variation / 500, _LEAST_CONTRAST / 2))
+        return bool(orderly and steps.whole[near].mean() > explained + max(self.variation / 500, _LEAST_CONTRAST / 2))
 
     def jumps(self, steps: Steps) -> np.ndarray:
         """The projections that differ from their neighbour far more than those around them do."""

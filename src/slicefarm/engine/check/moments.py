@@ -18,7 +18,7 @@ _NOISIEST = 0.3
 """Of the peak. Above it, the sample's outline cannot be told."""
 _STEEPEST_AIR = 0.3
 _LEVER = 1.5
-"""In the sample's RMS widths: how far from its centre an error of mass is taken to act."""
+"""In the sample's widths: how far from its centre an error of mass is taken to act."""
 _MASS_CHANGE = 0.07
 _MOST_FITTED = 256
 
@@ -36,6 +36,7 @@ class Moments:
     mass: np.ndarray
     position: np.ndarray
     width: float
+    """A quarter of the shadow's, which for a rod is its RMS width."""
     peak: float
     unseen: float
     """The share of the peak below which the sample is taken for air."""
@@ -58,7 +59,7 @@ def moments_of(lines: np.ndarray, noise: float) -> Moments | None:
     inside = ((u >= first[:, None]) & (u <= last[:, None])).astype(np.float32)
 
     # The air's level is the line through its means on the two sides, which takes out most of a beam's drift.
-    powers = np.stack([np.ones_like(u), u, u * u, u * u * u], axis=1)
+    powers = np.stack([np.ones_like(u), u, u * u], axis=1)
     left = (u < first[:, None]).astype(np.float32)
     sides = []
     for side in (left, 1 - inside - left):
@@ -67,12 +68,19 @@ def moments_of(lines: np.ndarray, noise: float) -> Moments | None:
     slope = contained * (sides[1][1] - sides[0][1]) / np.maximum(sides[1][0] - sides[0][0], 1)
     level = contained * (sides[0][1] - slope * sides[0][0])
     spans = (inside @ powers).astype(np.float64)
-    mass, moment, second = ((above * inside) @ powers[:, :3]).T - level * spans[:, :3].T - slope * spans[:, 1:].T
+    mass, moment = ((above * inside) @ powers[:, :2]).T - level * spans[:, :2].T - slope * spans[:, 1:].T
     contained &= mass > 0
-    weight = np.where(contained, mass, 1)
-    variances = (second / weight - (moment / weight) ** 2)[contained]
-    width = math.sqrt(max(float(np.median(variances)), 1)) if len(variances) else bins
-    return Moments(contained, edges, lines.mean(axis=1) - air, mass, moment / weight, width, peak, least / peak)
+    width = float(np.quantile(last - first, 0.9)) / 4
+    return Moments(
+        contained,
+        edges,
+        lines.mean(axis=1) - air,
+        mass,
+        moment / np.where(contained, mass, 1),
+        width,
+        peak,
+        least / peak,
+    )
 
 
 def mass_change(angles_deg: np.ndarray, mass: np.ndarray) -> float:

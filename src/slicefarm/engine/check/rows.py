@@ -128,6 +128,8 @@ def _judge_moments(
         within = [fit_path(views.angles_deg[turn], moments.position[turn]).residual for turn in turns]
         if within and np.median(within) < path.residual / 3:
             return symptoms | {"turns": len(turns)}, None, None
+        if symptoms:  # The centre of a changing mass says nothing about the angles.
+            return symptoms, None, None
         factor, residual = best_scale(angles, position)
         glides = np.diff(position).std() < path.residual / 3 and np.median(np.abs(np.diff(angles))) > 15
         if residual < min(path.residual / 3, 1.5 * allowed) and abs(factor - 1) > 0.03:

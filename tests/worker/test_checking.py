@@ -1,0 +1,50 @@
+"""A worker's answers are those of one machine, however the rows are dealt and the frames arrive."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from experiments.checks.scans import Made
+from slicefarm.engine.check import check_scan
+from slicefarm.model.messages import Task
+from slicefarm.model.scan import FRAME_KINDS
+from slicefarm.worker.checking import Checker
+from slicefarm.worker.conveyor import Job, KnownScan
+
+MADE = Made(rows=8, columns=64, angles=np.arange(90) * 2.0)
+SETTINGS = replace(MADE.settings, skip_flats=(0,), skip_projections=(3, 40))
+FRAMES = np.concatenate([MADE.read_band(kind, range(SETTINGS.count(kind)), range(8)) for kind in FRAME_KINDS])
+
+
+@pytest.fixture
+def checker():
+    with ThreadPoolExecutor(1) as thread:
+        yield Checker(thread)
+
+
+@pytest.mark.parametrize("task_rows", [1, 3, 8])
+async def test_last_answers_do_not_depend_on_tasks_or_on_the_order_of_frames(checker, task_rows):
+    scan, answers = KnownScan("id", SETTINGS), []
+    for start in range(0, 8, task_rows):
+        job = Job(Task("id", start, min(8, start + task_rows)), scan, [])
+        for chunk in np.array_split(np.random.default_rng(start).permutation(len(FRAMES)), 7):
+            checker.staged(job, {p: FRAMES[p, start : job.task.stop] for p in chunk.tolist()}, now_s=0)
+        answers += [await checker.last_answer(job, row) for row in job.task.rows]
+    assert list(filter(None, answers)) == check_scan(SETTINGS, MADE.read_band)
+
+
+async def test_early_answers_come_when_a_row_has_grown_enough_or_frames_stop(checker):
+    job = Job(Task("id", 1, 2), KnownScan("id", SETTINGS), [])
+
+    async def examined_after(positions, now_s):
+        if positions:
+            checker.staged(job, {position: FRAMES[position, 1:2] for position in positions}, now_s)
+        return [check.projections for _, check in await checker.early_answers([job], now_s)]
+
+    assert await examined_after(range(25), now_s=0) == []
+    assert await examined_after(range(25, 50), now_s=1) == [34]
+    assert await examined_after(range(50, 52), now_s=2) == []
+    assert await examined_after([], now_s=10) == [36]
+    assert await examined_after([], now_s=20) == []

@@ -3,6 +3,7 @@
 import os
 import time
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 from unittest.mock import patch
 
@@ -15,7 +16,7 @@ def timed(function: Callable[..., Any]) -> Callable[..., Any]:
         began = time.thread_time()
         result = function(*arguments)
         spent_s = time.thread_time() - began
-        with open(os.environ["CHECK_TIMES"], "a") as times:
+        with Path(os.environ["CHECK_TIMES"]).open("a") as times:
             print(spent_s, file=times)
         return result
 

@@ -21,6 +21,7 @@ from msgspec.structs import replace
 
 from benchmarks.bare_cluster import BareCluster, bare_cluster
 from benchmarks.flags import chosen, flag, parser_for, run
+from checker.lab.copies import StoredCopy
 from slicefarm import engine
 from slicefarm.blobs.format import pack_slice
 from slicefarm.blobs.manifests import pack_manifest
@@ -175,11 +176,12 @@ async def _run(cluster: BareCluster, history: History) -> Figures:
 
 async def _lose_a_copy(cluster: BareCluster, client: AsyncClient, number: int) -> None:
     """It is of the scan that the sweep comes to last. Returns once there are two copies again."""
-    pattern = f"store-*/blobs/{number:016x}/slices.0.*"
-    next(cluster.folder.glob(pattern)).unlink()
+    folders = list(cluster.folder.glob(f"store-*/blobs/{number:016x}"))
+    (lost := next(folders[0].glob("slices.0.*"))).unlink()
     for _ in range(16):  # Each goes to either holder first.
         await client.slice_file(_name(number), 0)
-    while len(list(cluster.folder.glob(pattern))) < len(_HOLDERS):
+    copies = [StoredCopy(cluster.folder / s.name / "blobs" / folders[0].name, lost.name) for s in cluster.config.stores]
+    while sum(bool(copy.read_bytes()) for copy in copies) < len(_HOLDERS):
         await asyncio.sleep(0.02)
 
 

@@ -18,6 +18,7 @@ import psutil
 
 from checker.history import Archived, Copy, Exit, History, Repair, Usage
 from checker.lab.clock import Clock
+from checker.lab.copies import StoredCopy, contents_in
 from checker.lab.disks import Folder, Volume
 from checker.lab.layout import Layout, Node
 from checker.lab.network import Bridge, Loopback
@@ -172,13 +173,13 @@ class Cluster:
                     process.start()
             await asyncio.sleep(0.3)
 
-    async def wait_for_repair(self, client: Client, damaged: dict[Path, bytes], tidy: bool = False) -> bool:
-        """Until the damaged files are gone, and the cluster has called itself whole (or `tidy`) for over a second."""
+    async def wait_for_repair(self, client: Client, damaged: dict[StoredCopy, bytes], tidy: bool = False) -> bool:
+        """Until the damaged copies are gone, and the cluster has called itself whole (or `tidy`) for over a second."""
         start_s = unsettled_s = client.history.now_s()
         obstacle = ""
         while (now_s := client.history.now_s()) < min(unsettled_s + 1.3, start_s + REPAIR_WITHIN_S):
-            unmended = [path for path, bad in damaged.items() if _read(path).startswith(bad)]
-            if found := f"{len(unmended)} damaged files" if unmended else await self._why_unsettled(client, tidy):
+            unmended = [copy for copy, bad in damaged.items() if copy.read_bytes().startswith(bad)]
+            if found := f"{len(unmended)} damaged copies" if unmended else await self._why_unsettled(client, tidy):
                 obstacle, unsettled_s = found, client.history.now_s() + 0.2
             await asyncio.sleep(0.2)
         done = now_s < start_s + REPAIR_WITHIN_S
@@ -198,11 +199,10 @@ class Cluster:
 
     def copies(self, without: str = "") -> list[Copy]:
         return [
-            Copy(store.node.machine, folder.name, file.name, digest(_read(file)))
+            Copy(store.node.machine, copy.folder.name, copy.name, digest(content))
             for store in self.role("store")
             if store.node.name != without
-            for folder in store.disk.data_dir.glob("blobs/*")
-            for file in _listed(folder)
+            for copy, content in contents_in(store.disk.data_dir)
         ]
 
     async def _why_unsettled(self, client: Client, tidy: bool) -> str | None:

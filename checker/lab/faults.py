@@ -6,10 +6,10 @@ import random
 import shutil
 import signal
 from collections.abc import AsyncIterator, Callable, Iterator
-from pathlib import Path
 
 from checker.history import Fault, Repair
 from checker.lab.cluster import Cluster, Process
+from checker.lab.copies import StoredCopy, flip_bits
 from checker.lab.disks import Volume
 from checker.lab.network import Bridge
 from checker.lab.plan import DESTRUCTIVE, Plan, Step
@@ -27,7 +27,7 @@ class Saboteur:
         self._cluster, self._client, self._plan = cluster, client, plan
         self._in_use = {process: asyncio.Lock() for process in cluster.processes}
         self._data_at_risk = asyncio.Lock()
-        self._damaged: dict[Path, bytes] = {}
+        self._damaged: dict[StoredCopy, bytes] = {}
         self._unrepaired = False
 
     async def run(self) -> None:
@@ -159,7 +159,7 @@ class Saboteur:
             await asyncio.to_thread(lasting.enter_context, trouble)
             return lasting.close
         if kind == "flip" and process.node.role == "store":
-            self._damaged |= await asyncio.to_thread(disk.flip_bits, "blobs/*/*", rng, at_most=40)
+            self._damaged |= await asyncio.to_thread(flip_bits, disk.data_dir, rng, at_most=40)
             return lambda: None
         await asyncio.to_thread(process.kill)
         if kind == "empty":

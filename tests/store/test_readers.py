@@ -1,6 +1,7 @@
 """A store's reader service, on a real disk."""
 
 import io
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -8,6 +9,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestClient, TestServer
 
+from checker.lab.copies import StoredCopy
 from slicefarm.blobs.format import pack_slice
 from slicefarm.blobs.pictures import reduced
 from slicefarm.blobs.protocol import Link
@@ -64,13 +66,15 @@ async def test_an_erased_slice_is_not_served_from_the_cache(read, disk):
 
 
 async def test_a_damaged_slice_is_never_reduced(read, tmp_path):
-    file = tmp_path / "blobs" / SCAN / BLOB
+    file = StoredCopy(tmp_path / "blobs" / SCAN, BLOB)
     file.write_bytes(file.read_bytes()[:-9] + bytes(9))
     assert await read(256) is None
 
 
-async def test_a_store_that_lost_its_copy_tries_the_other_store_before_the_archive(read, tmp_path):
-    (tmp_path / "blobs").rename(tmp_path / "archive")
+async def test_a_store_that_lost_its_copy_tries_the_other_store_before_the_archive(read, tmp_path, disk):
+    (folder := tmp_path / "archive" / SCAN).mkdir(parents=True)
+    (folder / BLOB).write_bytes(disk.read_whole(SCAN, BLOB))
+    shutil.rmtree(tmp_path / "blobs")
     assert await read(None) is None
     np.testing.assert_array_equal(await read(None, holders=["here"]), IMAGE)
     np.testing.assert_array_equal(await read(None, archived=True), IMAGE)

@@ -19,7 +19,7 @@ def test_an_archive_that_is_replaced_half_way_loses_nothing(start_farm, tmp_path
     farm.run(scan := random_scan())
     eventually(lambda: farm.cluster()["audits_pending"] == 0)
     blob = next(blob for blob in blobs_on(farm) if blob.name.startswith("slices"))
-    (folder / blob.parent.name / blob.name).mkdir(parents=True)  # One write fails, as on a file system that fills up.
+    (folder / blob.folder.name / blob.name).mkdir(parents=True)  # One write fails, as on a file system that fills up.
     archive(farm, scan)
     eventually(lambda: any("held up" in warning for warning in farm.status(scan)["warnings"]))
     folder.rename(tmp_path / "full")  # The operator mounts a larger, empty one.

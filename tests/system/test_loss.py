@@ -20,7 +20,7 @@ def settled(farm, *scans):
 
 def copies_of(farm, scan, prefix):
     folder = farm.get(f"{scan_path(scan.name)}/recipe").json()["id"]
-    return [blob for blob in blobs_on(farm) if blob.parent.name == folder and blob.name.startswith(prefix)]
+    return [blob for blob in blobs_on(farm) if blob.folder.name == folder and blob.name.startswith(prefix)]
 
 
 def flip(file):
@@ -49,7 +49,7 @@ def test_a_lost_frame_shows_everywhere_even_after_restarts_until_it_is_put_back(
     lost = eventually(lambda: farm.status(scan)["lost"])
     assert (lost["frames"], lost["slices"], lost["some"]) == (1, 0, ["projections/3"])
 
-    restart(farm, "coordinator-0", rotten.parents[2].name)
+    restart(farm, "coordinator-0", rotten.store)
     listed = {status["name"]: status for status in farm.get("/v1/scans").json()["scans"]}
     assert (listed[scan.name]["lost"], listed[other.name]["lost"]) == (lost, None)
     assert f"LOST in {scan.name}" in refusal(*ready(farm))
@@ -116,10 +116,10 @@ def test_silent_stores_make_data_unreachable_and_old_scans_are_copied_only_after
     farm.send(running, running.slots[:-1])
     pixels = ("darks", "flats", "projections", "slices")  # A manifest that is out of reach is written anew.
     before, all_copies = copies_of(farm, old, pixels), len(copies_of(farm, old, ""))
-    first, second = (copy.parents[2].name for copy in copies_of(farm, old, "projections.0."))
+    first, second = (copy.store for copy in copies_of(farm, old, "projections.0."))
 
     def copies_elsewhere(scan):
-        return sum(copy.parents[2].name != first for copy in copies_of(farm, scan, ""))
+        return sum(copy.store != first for copy in copies_of(farm, scan, ""))
 
     farm.kill(first)
     eventually(lambda: copies_elsewhere(running) == 2 * (len(running.slots) - 1))
@@ -140,11 +140,11 @@ def test_silent_stores_make_data_unreachable_and_old_scans_are_copied_only_after
 def test_draining_a_dead_store_ends_its_grace(start_farm):
     farm = start_farm()
     settled(farm, random_scan())
-    copies, dead = len(blobs_on(farm)), blobs_on(farm)[0].parents[2]
-    farm.kill(dead.name)
+    copies, dead = len(blobs_on(farm)), blobs_on(farm)[0].store
+    farm.kill(dead)
     shutil.rmtree(dead)
     eventually(lambda: farm.cluster()["repairs_pending"])
-    farm.ask("PUT", f"/v1/cluster/draining/{dead.name}")
+    farm.ask("PUT", f"/v1/cluster/draining/{dead}")
     eventually(lambda: len(blobs_on(farm)) == copies and farm.cluster()["repairs_pending"] == 0)
 
 

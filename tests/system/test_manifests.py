@@ -20,7 +20,7 @@ def settled(farm):
 
 
 def holder(blob):
-    return blob.parents[2].name
+    return blob.store
 
 
 def restart_the_leader(farm):
@@ -73,7 +73,7 @@ def test_a_lost_manifest_costs_no_copy_and_the_scan_is_still_listed_and_can_be_d
     assert rerun(farm, scan, center=7).status_code == 201
     farm.check(again := as_if_sent(scan, center=7))
     farm.ask("DELETE", scan_path(again.name))
-    eventually(lambda: len({blob.parent.name for blob in blobs_on(farm)}) == 1)
+    eventually(lambda: len({blob.folder.name for blob in blobs_on(farm)}) == 1)
     settled(farm)
 
     lose_both()

@@ -4,6 +4,7 @@ import json
 import shutil
 from pathlib import Path
 
+from checker.lab.copies import copies_in
 from slicefarm.blobs.format import pack_frame
 from slicefarm.model.records import blob_name
 from tests.system.farm import problem_code, scan_path
@@ -14,7 +15,7 @@ from tests.waiting import eventually
 
 def blobs_on(farm, *names):
     stores = [node for name, node in farm.nodes.items() if node["role"] == "store" and (not names or name in names)]
-    return [blob for store in stores for blob in Path(store["data_dir"]).glob("blobs/*/*")]
+    return [blob for store in stores for blob in copies_in(Path(store["data_dir"]))]
 
 
 def archive(farm, scan):
@@ -68,7 +69,7 @@ def test_stores_are_not_freed_until_the_archive_works_and_a_bad_copy_is_not_arch
 
     for blob in blobs_on(farm, "store-1"):
         blob.write_bytes(blob.read_bytes()[:-1] + bytes([blob.read_bytes()[-1] ^ 1]))
-    draft = tmp_path / "mended" / blobs_on(farm)[0].parent.name / "draft-0"  # As a store that lost power leaves it.
+    draft = tmp_path / "mended" / blobs_on(farm)[0].folder.name / "draft-0"  # As a store that lost power leaves it.
     draft.parent.mkdir(parents=True)
     draft.touch()
     (tmp_path / "mended").rename(folder)
@@ -127,7 +128,7 @@ def test_a_drain_ends_beside_a_stalled_scan_and_keeps_a_copy_that_could_still_be
     farm.send(scan, scan.slots[:-1])
     farm.wait(scan, "stalled")
     uncommitted = blob_name("/".join(map(str, scan.slots[-1])), "0" * 32)
-    (blobs_on(farm, "store-0")[0].parent / uncommitted).write_bytes(pack_frame(uncommitted, bytes(64), 64, 2))
+    (blobs_on(farm, "store-0")[0].folder / uncommitted).write_bytes(pack_frame(uncommitted, bytes(64), 64, 2))
     assert farm.ask("PUT", "/v1/cluster/draining/store-0").status_code == 200
     eventually(lambda: farm.cluster()["stores"][0]["scans_to_move"] == 0)
     assert farm.status(scan)["state"] == "stalled" and not blobs_on(farm, "store-0")

@@ -9,6 +9,7 @@ import pytest
 from playwright.sync_api import expect
 
 from tests.system.scans import random_scan
+from tests.system.test_loss import copies_of
 
 BUSY = re.compile(r"compute ([5-9]\d|100)%")
 
@@ -85,7 +86,7 @@ def test_lost_data_raises_an_alarm_that_names_the_scan(start_farm, visitor):
     farm = start_farm()
     farm.run(scan := random_scan())
     page = visitor.open(farm)
-    for copy in farm.file.parent.glob("store-*/blobs/*/flats.0.*"):
+    for copy in copies_of(farm, scan, "flats.0."):
         copy.unlink()
     expect(page.get_by_text("DATA LOST")).to_be_visible()
     page.get_by_role("link", name="Cluster").click()

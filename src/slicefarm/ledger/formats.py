@@ -13,7 +13,8 @@ from slicefarm.model.paths import is_dir
 
 log = logging.getLogger(__name__)
 
-FOLDER_FORMAT = 1
+FOLDER_FORMAT = 2
+"""Format 1 lacks the packs in which stores keep their blobs."""
 STAMP_FILE = "format"
 
 

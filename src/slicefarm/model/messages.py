@@ -161,3 +161,5 @@ class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
 
 class StoreOrders(msgspec.Struct, frozen=True):
     stores_down: list[str]
+    order: list[str] = []
+    """The ids of the active scans, the most urgent first."""

@@ -61,7 +61,7 @@ class ArchiveService:
         folders = self._folders(asked.scan_id)
 
         def write() -> None:
-            for name in for_a_while([name for name in asked.blobs if self._disk.has(asked.scan_id, name)]):
+            for name in for_a_while(self._disk.held(asked.scan_id, asked.blobs)):
                 self._make(first := folders[0])
                 if _read_sound(first / name) is None:
                     with contextlib.suppress(NoCopyError):  # The disk has reported it, and the check will not find it.

@@ -3,15 +3,12 @@
 import asyncio
 import contextlib
 import time
-from collections import defaultdict
 from collections.abc import Iterator
 
 from slicefarm.blobs.client import Stores
-from slicefarm.blobs.format import Bytes
-from slicefarm.blobs.parcels import MOST_BLOBS, Parcel
-from slicefarm.ledger.batching import Batcher
+from slicefarm.blobs.parcels import Parcel
 from slicefarm.model.config import StoreNode, one_a_machine
-from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.errors import unavailable
 from slicefarm.net.hedging import Hedger
 from slicefarm.store.disk import Disk
 from slicefarm.store.shelf import NoCopyError
@@ -19,8 +16,6 @@ from slicefarm.store.threads import Threads
 
 _LARGE_BYTES = 1 << 20
 """Smaller writes measure the disk's latency and not its rate."""
-_OVERTAKE_AFTER_S = 0.02
-"""The most that sharing a parcel can add to a frame's wait."""
 _DISK_SILENCE_S = 60.0
 """A shared parcel outlives its senders' requests, so it must end by itself."""
 
@@ -31,8 +26,6 @@ class CopyWriter:
         self._hedger = Hedger(is_down=stores.is_down)
         self._large_writes, self._counted_until = 0, 0.0
         self.written_bytes, self.writing_s = 0, 0.0
-        self.shared_writes = Batcher(self._write_together, _OVERTAKE_AFTER_S)
-        """Like `write_two` for a scan's id, a name and a tiny blob, in one parcel with others that are waiting."""
 
     async def write_here(self, scan_id: str, parcel: Parcel) -> None:
         with self._measuring(len(parcel.body)) if len(parcel.body) >= _LARGE_BYTES else contextlib.nullcontext():
@@ -53,28 +46,12 @@ class CopyWriter:
 
         return tuple(await self._hedger.ask(self._candidates(), write, len(parcel.body), need=2))
 
-    async def _write_together(self, blobs: list[tuple[str, str, Bytes]]) -> list[tuple[str, ...] | Problem]:
-        keys = [(scan_id, place // MOST_BLOBS) for place, (scan_id, _, _) in enumerate(blobs)]
-        contents: defaultdict[tuple[str, int], dict[str, Bytes]] = defaultdict(dict)
-        for key, (_, name, blob) in zip(keys, blobs, strict=True):
-            contents[key][name] = blob
-
-        async def write(key: tuple[str, int]) -> tuple[str, ...] | Problem:
-            try:
-                return await self.write_two(key[0], Parcel.of(contents[key]))
-            except Problem as problem:
-                return problem
-
-        outcomes = dict(zip(contents, await asyncio.gather(*map(write, contents)), strict=True))
-        return [outcomes[key] for key in keys]
-
     def _write_or_keep(self, scan_id: str, parcel: Parcel) -> None:
         """A sound copy is never replaced by other bytes. It is written again, since it may not have been synced."""
         blobs = dict(parcel.blobs)
-        for name in blobs:
-            if self._disk.has(scan_id, name):
-                with contextlib.suppress(NoCopyError):
-                    blobs[name] = self._disk.read_whole(scan_id, name)
+        for name in self._disk.held(scan_id, blobs):
+            with contextlib.suppress(NoCopyError):
+                blobs[name] = self._disk.read_whole(scan_id, name)
         self._disk.write(scan_id, blobs)
 
     def _candidates(self) -> list[str]:

@@ -1,4 +1,4 @@
-"""One file a blob, in a folder a scan. Every method blocks, and any thread may call it.
+"""A store's own copies, in a pack for each scan. Every method blocks, and any thread may call it.
 
 A ledger may live on the same file system, and without it nothing can be read or deleted. So no write may eat into a
 reserve, whoever asks for it.
@@ -6,22 +6,27 @@ reserve, whoever asks for it.
 
 import contextlib
 import errno
+import functools
 import os
 import secrets
 import shutil
 import threading
-from collections.abc import Callable, Iterator, Mapping
+import time
+import weakref
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
 
-from slicefarm.blobs.format import Bytes
+from slicefarm.blobs.format import Bytes, ReadAt
 from slicefarm.blobs.protocol import Listing, summary_of
 from slicefarm.ledger.files import sync_directory
 from slicefarm.model.errors import unavailable
 from slicefarm.model.paths import exists
+from slicefarm.store.pack import Extent, Pack
 from slicefarm.store.shelf import Shelf
 
 _USUAL_RESERVE_BYTES, _MOST_RESERVE_BYTES = 256 << 20, 8 << 30
 _RESERVE_FILES = 1000
+_KEEP_INDEX_S = 20.0
 
 
 def reserve_bytes(total_bytes: int) -> int:
@@ -33,17 +38,18 @@ class Disk(Shelf):
     def __init__(self, folder: Path, on_write: Callable[[str], None], on_bad_copy: Callable[[str], None]) -> None:
         """The callbacks get the scan's id after each write, and whenever a read finds a copy missing or damaged."""
         super().__init__(folder / "blobs", on_bad_copy)
-        self._incoming, self._on_write = folder / "incoming", on_write
-        self._synced_folders: set[str] = set()
+        self._on_write = on_write
+        self._packs = weakref.WeakValueDictionary[str, Pack]()
+        self._in_use: dict[str, tuple[Pack, float]] = {}
+        """Keeps the indexes of the scans that were written or read lately in memory."""
+        self._packs_lock = threading.Lock()
         self._tickets: dict[str, str] = {}
         self._listing_lock, self._space_lock, self._promised_bytes = threading.Lock(), threading.Lock(), 0
         self._marks = folder / "damaged"
         """An empty file for each damaged copy, or a restart would call it sound again."""
         folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-        self._incoming.mkdir(exist_ok=True)
         self._blobs.mkdir(exist_ok=True)
-        for draft in self._incoming.iterdir():
-            draft.unlink()
+        remove_folder(folder / "incoming")  # Format 1 had its drafts there.
         self._damaged = {(mark.parent.name, mark.name) for mark in self._marks.glob("*/*")}
         sync_directory(folder)
         sync_directory(folder.parent)
@@ -58,44 +64,55 @@ class Disk(Shelf):
 
     def write(self, scan_id: str, blobs: Mapping[str, Bytes]) -> None:
         """Returns once all the blobs would survive a power loss. A reader sees each whole or not at all."""
-        drafts, folder = {name: self._incoming / secrets.token_hex(8) for name in blobs}, self._blobs / scan_id
         try:
-            with self._taking_room(sum(map(len, blobs.values()))):
-                _write_synced({drafts[name]: blob for name, blob in blobs.items()})
-            if scan_id not in self._synced_folders:
-                folder.mkdir(exist_ok=True)
-                sync_directory(self._blobs)
-                self._synced_folders.add(scan_id)
-            for name, draft in drafts.items():
-                draft.replace(folder / name)
+            self._used_pack(scan_id).append(blobs, self._taking_room(sum(map(len, blobs.values()))))
+            for name in blobs:
                 self._note_sound(scan_id, name)
-            sync_directory(folder)
         except OSError as error:
-            self._synced_folders.discard(scan_id)
             self._complaints.add("The disk refused a write", error.strerror)
-            for draft in drafts.values():
-                with self._complaints.noting("Cannot remove a draft until the next start", OSError):
-                    draft.unlink(missing_ok=True)
             raise unavailable(f"The disk refused a write: {error.strerror}.") from error
         self._on_write(scan_id)
+
+    def has(self, scan_id: str, name: str) -> bool:
+        """It reads no index. While that is not in memory, any scan that has a folder here is taken to have the blob."""
+        pack = self._packs.get(scan_id)
+        held = pack.holds(name) if pack else None
+        return os.access(f"{self._blobs}/{scan_id}", os.F_OK) if held is None else held
+
+    def held(self, scan_id: str, names: Iterable[str]) -> list[str]:
+        """Those of them that it has a copy of. None, if the disk fails."""
+        pack = self._used_pack(scan_id)
+        if pack.holds("") is None:
+            with self._complaints.noting("Cannot read an index", OSError):
+                pack.names()
+        return [name for name in names if pack.holds(name)]
+
+    @contextlib.contextmanager
+    def extent(self, scan_id: str, name: str) -> Iterator[Extent]:
+        """Where the blob's bytes are. Like `reading`, it raises `NoCopyError`."""
+        with self.reading(scan_id, name), contextlib.ExitStack() as stack:
+            yield self._used_pack(scan_id).open(name, stack)
+
+    def forget_idle_indexes(self) -> None:
+        for scan_id, (pack, used_at) in self._in_use.copy().items():
+            if time.monotonic() - used_at > _KEEP_INDEX_S:
+                self._in_use.pop(scan_id, None)
+                pack.names()  # That gives back the space of copies that were dropped while someone read them.
 
     def scans(self) -> list[str]:
         """Those that it has any copy of."""
         return [folder.name for folder in self._blobs.iterdir() if _has_files(folder)]
 
-    def names(self, scan_id: str) -> set[str]:
-        try:
-            return {entry.name for entry in os.scandir(self._blobs / scan_id)}
-        except FileNotFoundError:
-            return set()
+    def names(self, scan_id: str, reread: bool = False) -> set[str]:
+        return self._pack(scan_id).names(reread)
 
     def listing(self, scan_id: str) -> Listing:
+        pack = self._used_pack(scan_id)
         with self._listing_lock:
             ticket = self._tickets[scan_id] = secrets.token_hex(8)
-            names = self.names(scan_id)
-        if names:  # A writer may have died between its rename and its sync.
-            with contextlib.suppress(FileNotFoundError):
-                sync_directory(self._blobs / scan_id)
+            names = pack.names()
+        if names:
+            pack.sync()
         damaged = {name for name in names if (scan_id, name) in self._damaged}
         return Listing(names - damaged, damaged, ticket)
 
@@ -105,22 +122,51 @@ class Disk(Shelf):
         return summary_of({f"{name} damaged" if (scan_id, name) in self._damaged else name for name in names})
 
     def drop(self, scan_id: str, names: list[str], ticket: str) -> None:
-        for name in names:
-            with self._listing_lock:
-                if self._tickets.get(scan_id) != ticket:
-                    raise unavailable("The scan was listed again since, so its copies may be counted on.")
-                (self._blobs / scan_id / name).unlink(missing_ok=True)
+        with self._listing_lock:
+            if self._tickets.get(scan_id) != ticket:
+                raise unavailable("The scan was listed again since, so its copies may be counted on.")
+            self._used_pack(scan_id).drop(names)
+            for name in names:
                 self._note_sound(scan_id, name)
 
     def erase(self, scan_id: str) -> None:
-        self._synced_folders.discard(scan_id)
         self._tickets.pop(scan_id, None)
         self._damaged.difference_update([key for key in self._damaged.copy() if key[0] == scan_id])
         try:
-            remove_folder(self._blobs / scan_id)
+            self._pack(scan_id).erase(remove_folder)
             remove_folder(self._marks / scan_id)
         except OSError as error:
             raise unavailable(f"Cannot erase {self._blobs / scan_id}: {error.strerror}.") from error
+
+    def _pack(self, scan_id: str) -> Pack:
+        with self._packs_lock:
+            if not (pack := self._packs.get(scan_id)):
+                pack = self._packs[scan_id] = Pack(self._blobs / scan_id, functools.partial(self._note_fault, scan_id))
+            return pack
+
+    def _used_pack(self, scan_id: str) -> Pack:
+        self._in_use[scan_id] = (pack := self._pack(scan_id)), time.monotonic()
+        return pack
+
+    @contextlib.contextmanager
+    def _opened(self, scan_id: str, name: str) -> Iterator[ReadAt]:
+        """The disk is not touched until the first read."""
+        extent: Extent | None = None
+
+        def read_at(size: int, offset: int) -> bytes:
+            nonlocal extent
+            extent = extent or self._used_pack(scan_id).open(name, stack)
+            return os.pread(extent.descriptor, max(0, min(size, extent.size - offset)), extent.offset + offset)
+
+        with contextlib.ExitStack() as stack:
+            yield read_at
+
+    def _note_fault(self, scan_id: str, cut_off: list[str]) -> None:
+        news = [name for name in cut_off if (scan_id, name) not in self._damaged]
+        for name in news:
+            self._note_damaged(scan_id, name)
+        if news or not cut_off:
+            self._on_bad_copy(scan_id)
 
     def _note_damaged(self, scan_id: str, name: str) -> None:
         super()._note_damaged(scan_id, name)
@@ -166,22 +212,6 @@ def remove_folder(folder: Path) -> None:
     except FileNotFoundError:
         if exists(folder, follow_symlinks=False):  # Someone else is removing its files too, and may not finish.
             raise
-
-
-def _write_synced(contents: Mapping[Path, Bytes]) -> None:
-    """All files set out for the disk before the first is waited for, so they share its trip and its journal entry."""
-    with contextlib.ExitStack() as stack:
-        descriptors = []
-        for path, content in contents.items():
-            descriptors.append(descriptor := os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o666))
-            stack.callback(os.close, descriptor)
-            rest = memoryview(content)
-            while rest:
-                rest = rest[os.write(descriptor, rest) :]
-            if len(contents) > 1:  # On Linux this advice starts the writing.
-                os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
-        for descriptor in descriptors:
-            os.fsync(descriptor)
 
 
 def _has_files(folder: Path) -> bool:

@@ -4,6 +4,7 @@ import asyncio
 import secrets
 import time
 from collections import deque
+from collections.abc import Mapping
 
 from slicefarm.blobs.client import Stores
 from slicefarm.model.config import StoreNode
@@ -13,6 +14,7 @@ from slicefarm.net.leader import LeaderLine
 from slicefarm.net.loops import Bell
 from slicefarm.store.copies import CopyWriter
 from slicefarm.store.disk import Disk
+from slicefarm.store.urgency import Urgency
 
 _LEAST_GAP_S = 0.005
 _QUIET_S = 2.0
@@ -25,8 +27,8 @@ class Outbox:
         self._written_at: dict[str, float] = {}
         self.news = Bell()
 
-    def frame_saved(self, scan_id: str, slot: str, record: Record) -> None:
-        self.saved.append((scan_id, slot, record))
+    def frames_saved(self, scan_id: str, records: Mapping[str, Record]) -> None:
+        self.saved.extend((scan_id, slot, record) for slot, record in records.items())
         self.news.ring()
 
     def copy_written(self, scan_id: str) -> None:
@@ -41,7 +43,13 @@ class Outbox:
 
 
 async def keep_reporting(
-    node: StoreNode, leader: LeaderLine, outbox: Outbox, disk: Disk, writer: CopyWriter, stores: Stores
+    node: StoreNode,
+    leader: LeaderLine,
+    outbox: Outbox,
+    disk: Disk,
+    writer: CopyWriter,
+    stores: Stores,
+    urgency: Urgency,
 ) -> None:
     boot = secrets.token_hex(8)
     while True:
@@ -56,7 +64,9 @@ async def keep_reporting(
             to_repair=[outbox.to_repair.pop() for _ in range(len(outbox.to_repair))],
             to_tidy=outbox.take_quiet_scans(),
         )
-        stores.down = set((await leader.call("/stores", report, StoreOrders)).stores_down)
+        orders = await leader.call("/stores", report, StoreOrders)
+        stores.down = set(orders.stores_down)
+        urgency.hear(orders.order)
         await asyncio.sleep(_LEAST_GAP_S)
         if not outbox.saved:
             await outbox.news.wait(HEARTBEAT_S)

@@ -1,6 +1,9 @@
-"""Saving a frame: sync two copies, then write its record if there is none. The coordinator plays no part."""
+"""Taking a frame from a detector. The coordinator plays no part."""
 
+import asyncio
+import time
 from collections import OrderedDict
+from typing import NamedTuple
 
 import msgspec
 from aiohttp import web
@@ -8,28 +11,38 @@ from aiohttp import web
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.format import Bytes, pack_frame
 from slicefarm.blobs.manifests import ManifestReader
-from slicefarm.blobs.parcels import Parcel
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem, deleted_scan, invalid, unknown_scan
-from slicefarm.model.records import HEADERS_PREFIX, OPEN, Header, Record, ScanKeys, blob_name, digest_of
+from slicefarm.model.records import HEADERS_PREFIX, Header, ScanKeys, blob_name, digest_of
 from slicefarm.model.scan import BLOCK_ROWS, PIXEL_BYTES, ScanSettings
 from slicefarm.net.server import SCAN_PATH, json_response, parse, read_body, requested_scan
 from slicefarm.store.allowance import Allowance
-from slicefarm.store.copies import CopyWriter
-from slicefarm.store.heartbeat import Outbox
+from slicefarm.store.gate import Gate
+from slicefarm.store.saving import Frame, Saved, Saver
 from slicefarm.store.threads import Threads
+from slicefarm.store.urgency import Pace, Urgency
 
 _REMEMBERED_SCANS = 256
-_TINY_BYTES, _TINY_BLOCKS = 1 << 16, 16
+_TINY_BYTES = 1 << 18
 """Such a frame is packed sooner than it is handed to a thread."""
+_PATIENCE_S = 1.0
+"""A frame that has waited this long is refused, before its sender would give up and send it to a second store."""
+
+
+class _Scan(NamedTuple):
+    header: Header
+    settings: ScanSettings
+    pace: Pace
 
 
 class Ingest:
-    def __init__(self, ledger: Ledger, writer: CopyWriter, packers: Threads, outbox: Outbox, stores: Stores) -> None:
+    def __init__(
+        self, ledger: Ledger, saver: Saver, gate: Gate, urgency: Urgency, packers: Threads, stores: Stores
+    ) -> None:
         self._manifests = ManifestReader(stores)
-        self._ledger, self._writer, self._packers, self._outbox = ledger, writer, packers, outbox
+        self._ledger, self._saver, self._gate, self._urgency, self._packers = ledger, saver, gate, urgency, packers
         self._allowance = Allowance()
-        self._scans: OrderedDict[str, tuple[Header, ScanSettings]] = OrderedDict()
+        self._scans: OrderedDict[str, _Scan] = OrderedDict()
 
     def routes(self) -> list[web.RouteDef]:
         return [web.put(SCAN_PATH + "/{kind}/{index}", self._put_frame)]
@@ -44,18 +57,25 @@ class Ingest:
             raise
 
     async def _save(self, request: web.Request, name: str) -> web.Response:
-        header, settings = self._scans.get(name) or await self._look_up(name)
+        header, settings, pace = self._scans.get(name) or await self._look_up(name)
         if header.rerun_of:
             raise invalid(f"{name!r} is a re-run, and takes no frames.")
         index = parse(request.match_info["index"], int, "The frame's index")
         frame_slot = settings.frame_slot(request.match_info["kind"], index)
+        now_s = time.monotonic()
         with self._allowance.holding(f"group {request.match_info['group']!r}", settings.frame_bytes):
             pixels = await read_body(request, settings.frame_bytes, exactly=True)
-            digest, holders = digest_of(pixels), tuple[str, ...]()
-            if not header.ended:
-                holders = await self._write(header.id, blob_name(frame_slot, digest), pixels, settings)
-            del pixels  # The ledger may be slow too.
-        first, created = await self._commit(name, header.id, frame_slot, Record(digest, holders))
+            if header.ended:
+                digest, saving = digest_of(pixels), None
+            else:
+                digest, saving = await self._send_off(header.id, frame_slot, pixels, settings, pace.due_s(index, now_s))
+            del pixels  # The disks and the ledger may be slow.
+        saved = await asyncio.shield(saving) if saving else await self._saver.look_up(header.id, frame_slot)
+        if isinstance(saved, Problem):
+            raise Problem(saved.status, saved.code, saved.detail)
+        first, created, scan_is_open = saved
+        if not scan_is_open:
+            self._scans.pop(name, None)
         if first is None:
             first = ScanKeys(header.id).records_in((await self._read(name, frame_slot))[1]).get(frame_slot)
         if first is None:
@@ -64,31 +84,30 @@ class Ingest:
             raise Problem(409, "conflict", f"Other pixels are already saved as {frame_slot} of {name!r}.")
         return json_response({"digest": digest}, 201 if created else 200)
 
-    async def _write(self, scan_id: str, blob: str, pixels: Bytes, settings: ScanSettings) -> tuple[str, ...]:
-        if len(pixels) <= _TINY_BYTES and settings.blocks <= _TINY_BLOCKS:
-            return await self._writer.shared_writes.submit((scan_id, blob, _pack(blob, pixels, settings)))
-        packed = await self._packers.run(lambda: _pack(blob, pixels, settings))
-        return await self._writer.write_two(scan_id, Parcel.of({blob: packed}))
+    async def _send_off(
+        self, scan_id: str, frame_slot: str, pixels: Bytes, settings: ScanSettings, due_s: float
+    ) -> tuple[str, asyncio.Future[Saved | Problem]]:
+        """Waits for the frame's turn. Returns its digest, and what will come of it."""
 
-    async def _commit(self, name: str, scan_id: str, frame_slot: str, record: Record) -> tuple[Record | None, bool]:
-        """Returns the slot's lasting record, unless it has none or was folded, and whether this call wrote it."""
-        keys = ScanKeys(scan_id)
-        key = keys.records + frame_slot
-        outcome = await self._ledger.transact(
-            expect={keys.open: OPEN, key: None},
-            put={key: msgspec.msgpack.encode(record)},
-            read=[key, keys.open],
-        )
-        first = keys.records_in(outcome.values).get(frame_slot)
-        if keys.open not in outcome.values:
-            self._scans.pop(name, None)
-        elif first:
-            self._outbox.frame_saved(scan_id, frame_slot, first)
-        return first, outcome.succeeded
+        def packed() -> Frame:
+            digest = digest_of(pixels)
+            return Frame(frame_slot, digest, _pack(blob_name(frame_slot, digest), pixels, settings))
 
-    async def _look_up(self, name: str) -> tuple[Header, ScanSettings]:
+        turn = await self._gate.enter(scan_id, len(pixels), due_s, _PATIENCE_S)
+        try:
+            frame = packed() if len(pixels) <= _TINY_BYTES else await self._packers.run(packed)
+        except BaseException:
+            self._gate.leave(turn)
+            raise
+        saving = self._saver.save(scan_id, frame)
+        saving.add_done_callback(lambda _: self._gate.leave(turn))
+        return frame.digest, saving
+
+    async def _look_up(self, name: str) -> _Scan:
         header, values = await self._read(name)
-        scan = header, msgspec.msgpack.decode(values[ScanKeys(header.id).settings], type=ScanSettings)
+        settings = msgspec.msgpack.decode(values[ScanKeys(header.id).settings], type=ScanSettings)
+        scan = self._scans.get(name) or _Scan(header, settings, Pace(settings))
+        self._urgency.meet(header.id, header.order)
         if not header.ended:
             self._scans[name] = scan
             if len(self._scans) > _REMEMBERED_SCANS:

@@ -21,13 +21,16 @@ from slicefarm.store.archive import ArchiveService
 from slicefarm.store.archive_shelf import ArchiveShelf
 from slicefarm.store.copies import CopyWriter
 from slicefarm.store.disk import Disk
+from slicefarm.store.gate import Gate
 from slicefarm.store.heartbeat import Outbox, keep_reporting
 from slicefarm.store.ingest import Ingest
 from slicefarm.store.metrics import StoreFigures
 from slicefarm.store.peers import PeerService
 from slicefarm.store.readers import READER_THREADS, Previews, ReaderService
+from slicefarm.store.saving import Saver
 from slicefarm.store.shelf import NoCopyError
 from slicefarm.store.threads import Threads
+from slicefarm.store.urgency import Urgency
 
 log = logging.getLogger(__name__)
 
@@ -60,9 +63,10 @@ async def run_store(config: ClusterConfig, name: str) -> None:
         ):
             stores = Stores(session, config, node.zone)
             writer = CopyWriter(node, disk, stores, write_pool)
+            saver, gate = Saver(ledger, writer, outbox), Gate(urgency := Urgency())
             routes = [
-                *Ingest(ledger, writer, packers, outbox, stores).routes(),
-                *PeerService(disk, writer, previews, stores, archived).routes(),
+                *Ingest(ledger, saver, gate, urgency, packers, stores).routes(),
+                *PeerService(disk, writer, gate, previews, stores, archived).routes(),
                 *ReaderService(config, disk, previews, read_pool, archived).routes(),
                 *(ArchiveService(archive, disk).routes() if archive else ()),
             ]
@@ -71,11 +75,21 @@ async def run_store(config: ClusterConfig, name: str) -> None:
                 contextlib.aclosing(LeaderLine(session, config, node.zone)) as leader,
             ):
                 await run_together(
-                    keep_reporting(node, leader, outbox, disk, writer, stores),
-                    writer.shared_writes.run(),
+                    keep_reporting(node, leader, outbox, disk, writer, stores, urgency),
+                    saver.run(),
+                    gate.run(),
+                    _keep_forgetting(disk),
                     _keep_scrubbing(disk),
                     stores.keep_connected(node.zone),
                 )
+
+
+async def _keep_forgetting(disk: Disk) -> None:
+    complaints = Complaints(log)
+    while True:
+        await asyncio.sleep(_SCRUB_REST_S)
+        with complaints.noting("Cannot give back the space of dropped copies", OSError):
+            await asyncio.to_thread(disk.forget_idle_indexes)
 
 
 async def _keep_scrubbing(disk: Disk) -> None:
@@ -91,7 +105,7 @@ async def _keep_scrubbing(disk: Disk) -> None:
 
 
 async def _scrub(disk: Disk, scan_id: str) -> None:
-    for name in await asyncio.to_thread(disk.names, scan_id):
+    for name in await asyncio.to_thread(disk.names, scan_id, reread=True):
         with contextlib.suppress(NoCopyError):  # The disk has reported it.
             size_bytes = len(await asyncio.to_thread(disk.read_whole, scan_id, name))
             await asyncio.sleep(max(size_bytes, _SCRUB_LEAST_BYTES) / _SCRUB_BYTES_PER_S)

@@ -27,6 +27,7 @@ from slicefarm.store.archive import for_a_while
 from slicefarm.store.archive_shelf import ArchiveShelf
 from slicefarm.store.copies import CopyWriter
 from slicefarm.store.disk import Disk
+from slicefarm.store.gate import Gate
 from slicefarm.store.readers import Previews
 from slicefarm.store.shelf import NoCopyError, Shelf
 
@@ -41,13 +42,14 @@ class PeerService:
         self,
         disk: Disk,
         writer: CopyWriter,
+        gate: Gate,
         previews: Previews,
         stores: Stores,
         archive: ArchiveShelf | None = None,
     ) -> None:
         # Frames wait for their second copies, so with one allowance two busy stores could starve each other.
         self._disk, self._writer, self._allowance = disk, writer, Allowance()
-        self._previews, self._stores, self._archive = previews, stores, archive
+        self._gate, self._previews, self._stores, self._archive = gate, previews, stores, archive
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -66,13 +68,18 @@ class PeerService:
 
     async def _put_copy(self, request: web.Request) -> web.Response:
         async with self._receiving(request) as (scan_id, parcel):
+            self._gate.note(scan_id)
             await self._writer.write_here(scan_id, parcel)
         return message_response(None)
 
     async def _put_two_copies(self, request: web.Request) -> web.Response:
         _require_kind(request, "slices")
         async with self._receiving(request) as (scan_id, parcel):
-            return message_response(await self._writer.write_two(scan_id, parcel))
+            turn = await self._gate.enter(scan_id, len(parcel.body))  # A refusal would cost the link these bytes again.
+            try:
+                return message_response(await self._writer.write_two(scan_id, parcel))
+            finally:
+                self._gate.leave(turn)
 
     async def _put_preview(self, request: web.Request) -> web.Response:
         _require_kind(request, "previews")  # Readers would get it in place of a slice or a frame of the same name.

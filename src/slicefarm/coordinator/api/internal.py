@@ -11,7 +11,7 @@ from slicefarm.model.report import RowCheck
 async def hear_store(term: Term, report: StoreReport) -> StoreOrders:
     term.farm.store_reported(report)
     term.act()
-    return StoreOrders(term.farm.fleet.stores_to_avoid)
+    return StoreOrders(term.farm.fleet.stores_to_avoid, [scan.id for scan in term.farm.catalog.active()])
 
 
 async def hear_worker(term: Term, report: WorkerReport) -> object:

@@ -1,0 +1,157 @@
+"""Streams frames to three stores, one to a request, while workers fetch them. Reports what the stores spend.
+
+The senders write to plain sockets and never slow down, so that they cost little and hide nothing. To measure another
+release, run this with that release's Python.
+"""
+
+import argparse
+import asyncio
+import collections
+import contextlib
+import functools
+import tempfile
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import psutil
+import uvloop
+from yarl import URL
+
+from benchmarks.flags import chosen, flag, parser_for, run
+from benchmarks.shift.detectors import offer_scan
+from benchmarks.shift.http import connected, sleep_until
+from benchmarks.shift.slow_disk import stores_on_a_slow_disk
+from slicefarm.client.access import load_access
+from slicefarm.detector.children import run_in_children
+from slicefarm.detector.start import CommonStart
+from slicefarm.local.cluster import LocalPlan, local_cluster
+
+_DIFFERENT_FRAMES = 16
+_CONNECTIONS = 384
+_GRACE_S = 20.0
+
+
+@dataclass(frozen=True, kw_only=True)
+class Load:
+    scans: int = flag(4, "that are sent at once, each by a process of its own")
+    fps: float = flag(1250.0, "of each scan")
+    first_fps: float = flag(0.0, "of the scan that is accepted first, if it differs")
+    rows: int = flag(40, "of a frame")
+    columns: int = flag(128, "of a frame")
+    seconds: float = flag(8.0, "for which frames are sent")
+    workers: int = flag(20, "of one core each")
+    stores: int = flag(3, "stores in the tier")
+    disk_mb_s: float = flag(0.0, "what all stores' disks take together, if limited; it needs root")
+    data_in: Path = flag(Path("/dev/shm"), "where to keep the data meanwhile", Path)
+
+
+class Sent(msgspec.Struct):
+    waits_s: list[float] = []
+    """From when each frame was due until it was acknowledged."""
+    frames: int = 0
+    refusals: int = 0
+    took_s: float = 0
+
+    def __str__(self) -> str:
+        median, p99, most = np.percentile(self.waits_s or [np.inf], [50, 99, 100], method="higher")
+        return (
+            f"{len(self.waits_s)} of {self.frames} acknowledged, {len(self.waits_s) / self.took_s:.0f} a second; "
+            f"median {median:.3f} s, p99 {p99:.3f} s, most {most:.3f} s; {self.refusals} times 503"
+        )
+
+
+class Figures(msgspec.Struct):
+    scans: list[Sent]
+    cpu_s: dict[str, float]
+
+    def __str__(self) -> str:
+        whole = Sent([wait_s for scan in self.scans for wait_s in scan.waits_s])
+        whole.frames, whole.refusals = (sum(getattr(s, field) for s in self.scans) for field in ("frames", "refusals"))
+        whole.took_s = max(scan.took_s for scan in self.scans)
+        costs = ", ".join(f"{role} {1e6 * s / max(1, len(whole.waits_s)):.0f}" for role, s in self.cpu_s.items())
+        return f"First scan: {self.scans[0]}\nAll scans: {whole}\nCPU microseconds a frame: {costs}"
+
+
+async def _open(cluster: Path, load: Load) -> list[tuple[str, float, list[str]]]:
+    """Scans have long deadlines, so that admission is not what is measured."""
+    scans = []
+    async with connected(cluster) as http:
+        for number in range(load.scans):
+            fps = load.first_fps if number == 0 and load.first_fps else load.fps
+            shape: dict[str, object] = {"rows": load.rows, "columns": load.columns, "fps": fps, "flat_value": 4000}
+            shape["angles_deg"] = np.linspace(0, 180, round(fps * load.seconds), endpoint=False).tolist()
+            settings = shape | {"darks": 0, "flats": 0, "center": load.columns / 2, "deadline_s": 3600}
+            opening, ingest = await offer_scan(http, name := f"group-{number}/scan", settings)
+            assert not opening.refused_for, opening.refused_for
+            scans.append((name, fps, ingest))
+    return scans
+
+
+def _send(cluster: Path, load: Load, scan: tuple[str, float, list[str]], agree_start: Callable[[], float]) -> Sent:
+    (name, fps, ingest), token = scan, load_access(cluster).token
+    noise = np.random.default_rng().poisson(3000, (_DIFFERENT_FRAMES, load.rows, load.columns))
+    bodies, sent = [frame.astype("<u2").tobytes() for frame in noise], Sent(frames=round(fps * load.seconds))
+    head = f"PUT /v1/scans/{name}/projections/%d HTTP/1.1\r\nHost: store\r\nAuthorization: Bearer {token}\r\n"
+    head += f"Content-Type: application/octet-stream\r\nContent-Length: {len(bodies[0])}\r\n\r\n"
+    due, start_at = asyncio.Queue[int](), agree_start()
+
+    async def keep_sending(url: URL) -> None:
+        reader, writer = await asyncio.open_connection(url.host, url.port)
+        while True:
+            index = await due.get()
+            writer.writelines([(head % index).encode(), bodies[index % _DIFFERENT_FRAMES]])
+            answer = await reader.readuntil(b"\r\n\r\n")
+            body = await reader.readexactly(int(answer.partition(b"Content-Length:")[2].split()[0]))
+            if answer.split()[1] == b"503":
+                sent.refusals += 1
+                await asyncio.sleep(0.05)
+                due.put_nowait(index)
+            else:
+                assert answer.split()[1] in (b"200", b"201"), body
+                sent.waits_s.append(time.time() - start_at - index / fps)
+            due.task_done()
+
+    async def stream() -> None:
+        for index in range(sent.frames):
+            await sleep_until(start_at + index / fps)
+            due.put_nowait(index)
+        await due.join()
+
+    async def run_all() -> None:
+        connections = min(_CONNECTIONS, max(12, round(fps / 3)))
+        senders = [asyncio.create_task(keep_sending(URL(ingest[n % len(ingest)]))) for n in range(connections)]
+        tasks, limit_s = [asyncio.create_task(stream()), *senders], start_at + load.seconds + _GRACE_S - time.time()
+        for ended in (await asyncio.wait(tasks, timeout=limit_s, return_when=asyncio.FIRST_COMPLETED))[0]:
+            ended.result()
+        sent.took_s = time.time() - start_at
+
+    uvloop.run(run_all())
+    return sent
+
+
+def _cpu_s(cluster: Path) -> collections.Counter[str]:
+    spent = collections.Counter[str]()
+    for node in msgspec.json.decode(cluster.read_bytes())["nodes"]:
+        spent[node["role"]] += sum(psutil.Process(node["pid"]).cpu_times()[:2])
+    return spent
+
+
+def _measure(flags: argparse.Namespace) -> Figures:
+    load = chosen(Load, flags)
+    plan = LocalPlan(workers=load.workers, worker_cores=1, stores=load.stores)
+    with tempfile.TemporaryDirectory(prefix="slicefarm-", dir=load.data_in) as name, contextlib.ExitStack() as stack:
+        if load.disk_mb_s:
+            stack.enter_context(stores_on_a_slow_disk(Path(name), load.stores, load.disk_mb_s * 1e6))
+        cluster = stack.enter_context(local_cluster(Path(name) / "farm", plan))
+        scans = uvloop.run(_open(cluster, load))
+        start, before = CommonStart(len(scans)), _cpu_s(cluster)
+        sent = run_in_children([functools.partial(_send, cluster, load, scan, start) for scan in scans])
+        return Figures(sent, dict(_cpu_s(cluster) - before))
+
+
+if __name__ == "__main__":
+    run(parser_for(__doc__, Load), _measure)

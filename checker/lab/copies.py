@@ -1,0 +1,105 @@
+"""The copies on a store's disk, read and damaged from outside, with none of the store's own code."""
+
+import os
+import random
+import re
+import zlib
+from collections.abc import Iterator
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+_LINE = re.compile(rb"^((\S+) (\d+) (\d+)) ([0-9a-f]{8})$", re.MULTILINE)
+
+
+@dataclass(frozen=True, order=True)
+class StoredCopy:
+    """It is handled like a file, whether it is one or lies in its scan's pack."""
+
+    folder: Path
+    name: str
+
+    @property
+    def store(self) -> str:
+        """The name of its store's data_dir."""
+        return self.folder.parents[1].name
+
+    def read_bytes(self) -> bytes:
+        """Empty if it is gone."""
+        return _read(*self._place())
+
+    def write_bytes(self, content: bytes) -> None:
+        """In a pack it keeps its size. A copy that is not there becomes a loose file."""
+        file, offset, size = self._place()
+        with file.open("r+b" if file.name == "pack" else "wb") as opened:
+            opened.seek(offset)
+            opened.write(content[:size].ljust(size, b"\0") if file.name == "pack" else content)
+            opened.flush()
+            os.fsync(opened.fileno())
+
+    def unlink(self) -> None:
+        if not (line := _lines(self.folder).get(self.name)):
+            return (self.folder / self.name).unlink()
+        with (self.folder / "index").open("r+b") as index:
+            index.seek(line.start())
+            index.write(b" " * len(line[0]))
+        return None
+
+    def _place(self) -> tuple[Path, int, int]:
+        return _place(self.folder, self.name, _lines(self.folder))
+
+
+def copies_in(data_dir: Path) -> list[StoredCopy]:
+    """A pack that holds nothing is listed under its files' own names, since it should not be there."""
+    return [StoredCopy(folder, name) for folder, name, _ in _walk(data_dir)]
+
+
+def contents_in(data_dir: Path) -> Iterator[tuple[StoredCopy, bytes]]:
+    return ((StoredCopy(folder, name), _read(*place)) for folder, name, place in _walk(data_dir))
+
+
+def flip_bits(data_dir: Path, rng: random.Random, at_most: int) -> dict[StoredCopy, bytes]:
+    """Flips one bit in each of some copies, in place. Returns their damaged contents."""
+    found, damaged = sorted(_walk(data_dir)), {}
+    for folder, name, (file, offset, size) in rng.sample(found, min(at_most, len(found))):
+        with suppress(FileNotFoundError), file.open("r+b") as opened:
+            if content := bytearray(os.pread(opened.fileno(), size, offset)):
+                at = rng.randrange(len(content))
+                content[at] ^= 1 << rng.randrange(8)
+                os.pwrite(opened.fileno(), content[at : at + 1], offset + at)
+                os.fsync(opened.fileno())
+                damaged[StoredCopy(folder, name)] = bytes(content)
+    return damaged
+
+
+def _walk(data_dir: Path) -> Iterator[tuple[Path, str, tuple[Path, int, int]]]:
+    for folder in _listed(data_dir / "blobs"):
+        lines, files = _lines(folder), {file.name for file in _listed(folder)}
+        for name in sorted((files - {"pack", "index"}) | lines.keys() if lines else files):
+            yield folder, name, _place(folder, name, lines)
+
+
+def _lines(folder: Path) -> dict[str, re.Match[bytes]]:
+    found = _LINE.finditer(_read(*_place(folder, "index", {})))
+    return {line[2].decode(): line for line in found if zlib.crc32(line[1]) == int(line[5], 16)}
+
+
+def _place(folder: Path, name: str, lines: dict[str, re.Match[bytes]]) -> tuple[Path, int, int]:
+    if line := lines.get(name):
+        return folder / "pack", int(line[3]), int(line[4])
+    with suppress(OSError):
+        return folder / name, 0, (folder / name).stat().st_size
+    return folder / name, 0, 0
+
+
+def _read(file: Path, offset: int, size: int) -> bytes:
+    """A running store may remove a file at any moment, and a disk without power cannot be read."""
+    with suppress(OSError), file.open("rb") as opened:
+        return os.pread(opened.fileno(), size, offset)
+    return b""
+
+
+def _listed(folder: Path) -> list[Path]:
+    with suppress(FileNotFoundError):
+        return list(folder.iterdir())
+    return []

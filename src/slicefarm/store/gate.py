@@ -1,0 +1,152 @@
+"""Lets frames and slices into a store in order of urgency, and only as fast as the store can save them.
+
+A queue in the kernel, at a peer or on the event loop knows no order. So only a window of bytes may be on its way, and
+the rest waits here. The window follows how long saving takes, as in delay-based congestion control, and so needs no
+knowledge of what is scarce: this core, either disk, the network or the ledger.
+"""
+
+import asyncio
+import heapq
+import itertools
+import math
+import time
+from collections.abc import Callable
+from typing import NamedTuple
+
+from slicefarm.model.errors import unavailable
+from slicefarm.store.urgency import LAST, Urgency
+
+REQUEST_BYTES = 1 << 15
+"""What a request counts as, besides its bytes."""
+_LEAST_BYTES, _MOST_BYTES = 1 << 20, 512 << 20
+_TARGET_S, _FIRST_SCAN_TARGET_S = 0.12, 0.3
+"""A store that saves only for the most urgent scan bears a longer delay, so others that share its peers give way."""
+_LEAST_ROUND_S = 0.02
+_RANK_LASTS_S = 1.0
+_LOOK_EVERY_S = 0.1
+
+
+class Window:
+    """How many bytes may be on their way. It is pure, and changes once a round: when work begun in it has ended."""
+
+    def __init__(self) -> None:
+        self.limit_bytes: float = _LEAST_BYTES
+        self.used_bytes = self._count = 0
+        self._unqueued_s = 0.0
+        """How long saving takes when the window is at its smallest. No smaller one would make it quicker."""
+        self._round_s = self._ended_s = -math.inf
+        self._peak_bytes = self._peak_count = self._done_bytes = 0
+        self._byte_seconds = 0.0
+
+    def has_room(self, now_s: float) -> bool:
+        if not self._count and now_s - self._ended_s > _RANK_LASTS_S:  # What was learnt is out of date.
+            self.limit_bytes = _LEAST_BYTES
+        return self.used_bytes < self.limit_bytes or self._count < 2
+
+    def begin(self, size_bytes: int) -> None:
+        self.used_bytes, self._count = self.used_bytes + size_bytes, self._count + 1
+        self._peak_bytes, self._peak_count = max(self._peak_bytes, self.used_bytes), max(self._peak_count, self._count)
+
+    def end(self, size_bytes: int, began_s: float, now_s: float, target_s: float) -> None:
+        self.used_bytes, self._count, self._ended_s = self.used_bytes - size_bytes, self._count - 1, now_s
+        self._done_bytes += size_bytes
+        self._byte_seconds += size_bytes * (now_s - began_s)
+        if began_s < self._round_s or now_s - self._round_s < _LEAST_ROUND_S:
+            return
+        took_s = max(self._byte_seconds / self._done_bytes, 1e-6)
+        if self._peak_count <= 2 or self.limit_bytes <= _LEAST_BYTES or took_s < self._unqueued_s:
+            self._unqueued_s = (self._unqueued_s + took_s) / 2
+        scale = max(target_s, self._unqueued_s + target_s / 2) / took_s
+        wanted_bytes = self._peak_bytes * min(max(scale, 0.5), 3)
+        if scale > 1:  # A lull is no reason to shut out the next burst.
+            wanted_bytes = max(wanted_bytes, 0.9 * self.limit_bytes)
+        self.limit_bytes = min(max(wanted_bytes, _LEAST_BYTES), _MOST_BYTES)
+        self._round_s, self._done_bytes, self._byte_seconds = now_s, 0, 0.0
+        self._peak_bytes, self._peak_count = self.used_bytes, self._count
+
+
+class Turn(NamedTuple):
+    size_bytes: int
+    began_s: float
+
+
+class _Waiter(NamedTuple):
+    rank: int
+    due_s: float
+    number: int
+    scan_id: str
+    size_bytes: int
+    give_up_s: float
+    turn: asyncio.Future[Turn]
+
+
+class Gate:
+    def __init__(self, urgency: Urgency, clock: Callable[[], float] = time.monotonic) -> None:
+        self._urgency, self._clock, self._window = urgency, clock, Window()
+        self._waiting: list[_Waiter] = []
+        self._numbers = itertools.count()
+        self._first_rank, self._first_seen_s, self._later_admitted_s = LAST, -math.inf, -math.inf
+        self.deferred = 0
+        """How many requests it has refused."""
+
+    async def enter(self, scan_id: str, size_bytes: int, due_s: float = 0, patience_s: float = math.inf) -> Turn:
+        """Raises a 503 after `patience_s`. Until `due_s` all others go first. The turn must be given to `leave`."""
+        now_s, size_bytes = self._clock(), size_bytes + REQUEST_BYTES
+        rank = self._rank(scan_id, due_s, now_s)
+        if not self._waiting and self._window.has_room(now_s):
+            return self._admit(rank, size_bytes, now_s)
+        turn: asyncio.Future[Turn] = asyncio.get_running_loop().create_future()
+        number = next(self._numbers)
+        heapq.heappush(self._waiting, _Waiter(rank, due_s, number, scan_id, size_bytes, now_s + patience_s, turn))
+        try:
+            return await turn
+        except asyncio.CancelledError:
+            if not turn.cancelled() and not turn.exception():
+                self.leave(turn.result())
+            raise
+
+    def leave(self, turn: Turn) -> None:
+        now_s = self._clock()
+        target_s = _TARGET_S if now_s - self._later_admitted_s < _RANK_LASTS_S else _FIRST_SCAN_TARGET_S
+        self._window.end(turn.size_bytes, turn.began_s, now_s, target_s)
+        self._admit_waiters(now_s)
+
+    def note(self, scan_id: str) -> None:
+        """A peer is saving for this scan."""
+        self._see(self._urgency.rank(scan_id), self._clock())
+
+    async def run(self) -> None:
+        while True:
+            await asyncio.sleep(_LOOK_EVERY_S)
+            self.review()
+
+    def review(self) -> None:
+        """Refuses those that have waited too long, and puts the others in the latest order."""
+        now_s, waiting = self._clock(), list[_Waiter]()
+        for waiter in (waiter for waiter in self._waiting if not waiter.turn.done()):
+            if waiter.give_up_s < now_s:
+                self.deferred += 1
+                waiter.turn.set_exception(unavailable("This store is busy with earlier frames. Send this one again."))
+            else:
+                waiting.append(waiter._replace(rank=self._rank(waiter.scan_id, waiter.due_s, now_s)))
+        self._waiting = sorted(waiting)
+        self._admit_waiters(now_s)
+
+    def _rank(self, scan_id: str, due_s: float, now_s: float) -> int:
+        return self._urgency.rank(scan_id) if due_s <= now_s else LAST
+
+    def _admit_waiters(self, now_s: float) -> None:
+        while self._waiting and self._window.has_room(now_s):
+            if not (waiter := heapq.heappop(self._waiting)).turn.done():
+                waiter.turn.set_result(self._admit(waiter.rank, waiter.size_bytes, now_s))
+
+    def _admit(self, rank: int, size_bytes: int, now_s: float) -> Turn:
+        self._see(rank, now_s)
+        if rank > self._first_rank:
+            self._later_admitted_s = now_s
+        self._window.begin(size_bytes)
+        return Turn(size_bytes, now_s)
+
+    def _see(self, rank: int, now_s: float) -> None:
+        if rank <= self._first_rank or now_s - self._first_seen_s > _RANK_LASTS_S:
+            self._first_rank, self._first_seen_s = rank, now_s

@@ -1,0 +1,46 @@
+"""Which scans a store serves first. It is pure: time comes in as an argument."""
+
+import sys
+from collections.abc import Sequence
+
+from slicefarm.model.scan import ScanSettings
+
+LAST = sys.maxsize
+_AHEAD_BY_S = 1.0
+"""Detectors and their bridges send in bursts."""
+_MOST_UNLISTED = 1024
+
+
+class Urgency:
+    """The leader's order comes first. Scans that it has not named follow by their headers, so no leader is needed."""
+
+    def __init__(self) -> None:
+        self._listed: dict[str, int] = {}
+        self._orders: dict[str, int] = {}
+
+    def hear(self, scan_ids: Sequence[str]) -> None:
+        self._listed = {scan_id: rank for rank, scan_id in enumerate(scan_ids)}
+
+    def meet(self, scan_id: str, order: int) -> None:
+        self._orders[scan_id] = order
+        if len(self._orders) > _MOST_UNLISTED:
+            del self._orders[next(iter(self._orders))]
+
+    def rank(self, scan_id: str) -> int:
+        """Lower goes first."""
+        if (rank := self._listed.get(scan_id)) is not None:
+            return rank
+        return len(self._listed) + self._orders[scan_id] if scan_id in self._orders else LAST
+
+
+class Pace:
+    """Tells when a detector outruns its declared rate. It goes by frames' numbers, since a store sees only a share."""
+
+    def __init__(self, settings: ScanSettings) -> None:
+        self._fps, self._began_s = settings.fps, float("inf")
+
+    def due_s(self, index: int, now_s: float) -> float:
+        """Before this time, the frame has no claim to its scan's rank."""
+        if self._began_s > now_s:
+            self._began_s = now_s - index / self._fps
+        return self._began_s + index / self._fps - _AHEAD_BY_S

@@ -1,0 +1,83 @@
+"""Frames that are saved together, on a real disk and a ledger in memory."""
+
+import asyncio
+
+import pytest
+
+from slicefarm.blobs.client import Stores
+from slicefarm.blobs.parcels import MOST_BLOBS
+from slicefarm.model.errors import unavailable
+from slicefarm.model.records import OPEN, ScanKeys
+from slicefarm.store.copies import CopyWriter
+from slicefarm.store.disk import Disk
+from slicefarm.store.heartbeat import Outbox
+from slicefarm.store.saving import Frame, Saver
+from slicefarm.store.threads import Threads
+from tests.coordinator.memory_ledger import MemoryLedger
+from tests.coordinator.stage import config
+
+
+class RecordingPeers(Stores):
+    def __init__(self, cluster):
+        super().__init__(None, cluster, "tier")
+        self.parcels = []
+
+    async def put_copy(self, store, scan_id, parcel):
+        if scan_id == "bad":
+            raise unavailable("No room.")
+        self.parcels.append((store, scan_id, list(parcel.blobs)))
+
+
+class Store:
+    def __init__(self, folder, pool):
+        self.disk, self.peers = Disk(folder, lambda _: None, lambda _: None), RecordingPeers(cluster := config())
+        self.ledger, self.outbox = MemoryLedger(), Outbox()
+        self.saver = Saver(self.ledger, CopyWriter(cluster.stores[0], self.disk, self.peers, pool), self.outbox)
+
+    async def save(self, *frames):
+        saves = (self.saver.save(scan, Frame(f"flats/{index}", digest, b"blob")) for scan, index, digest in frames)
+        return await asyncio.gather(*saves)
+
+    async def records(self, scan_id):
+        return ScanKeys(scan_id).records_in(await self.ledger.read_prefix(ScanKeys(scan_id).records))
+
+
+@pytest.fixture
+async def store(tmp_path):
+    with Threads(2) as pool:
+        store = Store(tmp_path, pool)
+        await store.ledger.transact(put={ScanKeys(scan_id).open: OPEN for scan_id in ("5c", "6d", "bad")})
+        running = asyncio.create_task(store.saver.run())
+        await asyncio.sleep(0)
+        yield store
+        running.cancel()
+
+
+async def test_small_frames_share_parcels_by_scan_and_each_is_on_both_holders_of_its_record(store):
+    frames = [(scan_id, index, "abc") for index in range(70) for scan_id in ("5c", "6d", "bad")]
+    outcomes = await store.save(*frames)
+    assert {refusal.status for refusal in outcomes[2::3]} == {503} and not await store.records("bad")
+    for (scan_id, index, _), saved in zip(frames, outcomes, strict=True):
+        if scan_id != "bad":
+            name, (here, there) = f"flats.{index}.abc", sorted(saved.first.holders)
+            assert saved.created and (await store.records(scan_id))[f"flats/{index}"] == saved.first
+            assert here == "s0" and name in store.disk.names(scan_id)
+            assert any(parcel[:2] == (there, scan_id) and name in parcel[2] for parcel in store.peers.parcels)
+    assert sorted(len(names) for _, _, names in store.peers.parcels) == [6, 6, MOST_BLOBS, MOST_BLOBS]
+    assert len(store.outbox.saved) == 140
+
+
+async def test_the_first_record_wins_within_a_parcel_and_against_an_earlier_one_and_spares_the_others(store):
+    await store.save(("5c", 0, "aa"))
+    outcomes = await store.save(("5c", 0, "bb"), ("5c", 1, "cc"), ("5c", 1, "dd"), ("5c", 1, "cc"), ("5c", 2, "ee"))
+    answers = [(saved.first.digest, saved.created) for saved in outcomes]
+    assert answers == [("aa", False), ("cc", True), ("cc", False), ("cc", False), ("ee", True)]
+    assert [record.digest for _, record in sorted((await store.records("5c")).items())] == ["aa", "cc", "ee"]
+
+
+async def test_a_scan_that_has_ended_gets_no_record_and_still_answers_for_its_old_ones(store):
+    await store.save(("5c", 0, "aa"))
+    await store.ledger.transact(delete_prefixes=[ScanKeys("5c").open])
+    old, new = await store.save(("5c", 0, "aa"), ("5c", 1, "bb"))
+    assert (old.first.digest, old.created, new.first, new.scan_is_open) == ("aa", False, None, False)
+    assert list(await store.records("5c")) == ["flats/0"]

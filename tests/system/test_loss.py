@@ -142,7 +142,7 @@ def test_draining_a_dead_store_ends_its_grace(start_farm):
     settled(farm, random_scan())
     copies, dead = len(blobs_on(farm)), blobs_on(farm)[0].store
     farm.kill(dead)
-    shutil.rmtree(dead)
+    shutil.rmtree(farm.nodes[dead]["data_dir"])
     eventually(lambda: farm.cluster()["repairs_pending"])
     farm.ask("PUT", f"/v1/cluster/draining/{dead}")
     eventually(lambda: len(blobs_on(farm)) == copies and farm.cluster()["repairs_pending"] == 0)

@@ -68,6 +68,19 @@ async def test_five_members_go_on_without_two_and_then_survive_a_restart_of_the_
             rig.start(0, 4)
 
 
+async def test_of_five_members_a_second_may_restart_while_the_first_rejoins(tmp_path):
+    with running_rig(tmp_path, 5) as rig:
+        await rig.serving()
+        async with nothing_lost_under_load(rig):
+            cluster = (await rig.status(2)).cluster
+            rig.kill(0)
+            rig.start(0)
+            await rig.until(0, lambda status: status.seat_id)
+            rig.kill(1)
+            rig.start(1)
+        assert (await rig.status(2)).cluster == cluster
+
+
 async def test_the_oldest_etcd_founds_the_cluster_although_its_disk_is_blank(etcd):
     async with etcd.caller() as ledger:
         records = await write_records(ledger, "k", 3)

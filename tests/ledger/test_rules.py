@@ -108,6 +108,13 @@ def test_one_copy_of_two_is_enough_only_if_it_is_known_not_to_be_old(second):
     assert isinstance(plan(of("abc", 9, watched=True), second), Wait)
 
 
+def test_files_that_etcd_cannot_open_since_their_member_was_removed_are_no_second_bad_disk():
+    removed = DiskReport(obstacle="etcd exited with status 2.", unopenable=True)
+    assert plan(of("ab", 9), BLANK, removed) == found("a", "ab")
+    assert isinstance(plan(of("abc", 9), BLANK, removed), Wait)
+    assert isinstance(plan(of("ab", 9), BLANK, FULL), Wait)
+
+
 def test_an_old_copy_cannot_hide_a_member_that_got_its_vote_back():
     assert isinstance(plan(of("ab", 5), of("abc", 6)), Wait)
 

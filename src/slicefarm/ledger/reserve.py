@@ -3,14 +3,17 @@
 The space is allocated beyond the ends of files, so `du` shows it and a copy of the data_dir does not contain it.
 """
 
+import asyncio
 import ctypes
 import logging
 import os
 import shutil
 import threading
+from collections.abc import Callable
 from pathlib import Path
 
 from slicefarm.model.paths import exists
+from slicefarm.net.complaints import Complaints
 
 log = logging.getLogger(__name__)
 
@@ -25,28 +28,27 @@ class Reserve:
     def __init__(self, data_dir: Path) -> None:
         self._data_dir, self._folder = data_dir, data_dir / "reserve"
         self._lock = threading.Lock()
-        self._failing = False
+        self._complaints = Complaints(log)
 
     def keep(self, wanted_bytes: int, growing: Path | None = None) -> None:
         """Allocates room for the file `growing` to grow into, and then as much of the reserve as the disk can spare."""
-        try:
-            if growing and (lacking := _unallocated(growing, size := growing.stat().st_size + PIECE_BYTES)):
-                self.make_room(lacking)
-                _allocate(growing, size)
-            with self._lock:
-                for number in range(wanted_bytes // PIECE_BYTES):
-                    if self._free_bytes() < 2 * PIECE_BYTES:
-                        break
-                    if not exists(piece := self._folder / str(number)):
-                        self._folder.mkdir(exist_ok=True)
-                        piece.touch()
-                    if _unallocated(piece, PIECE_BYTES):
-                        _allocate(piece, PIECE_BYTES)
-            self._failing = False
-        except OSError as error:
-            if not self._failing:
-                log.warning("Cannot hold back room for the ledger in %s: %s", self._data_dir, error)
-            self._failing = True
+        if growing and (lacking := _unallocated(growing, size := growing.stat().st_size + PIECE_BYTES)):
+            self.make_room(lacking)
+            _allocate(growing, size)
+        with self._lock:
+            for number in range(wanted_bytes // PIECE_BYTES):
+                if self._free_bytes() < 2 * PIECE_BYTES:
+                    return
+                if not exists(piece := self._folder / str(number)):
+                    self._folder.mkdir(exist_ok=True)
+                    piece.touch()
+                if _unallocated(piece, PIECE_BYTES):
+                    _allocate(piece, PIECE_BYTES)
+
+    async def tend(self, work: Callable[[], None]) -> None:
+        """Runs upkeep in a thread. The ledger goes on if it fails."""
+        with self._complaints.noting(f"Cannot hold back room for the ledger in {self._data_dir}", OSError):
+            await asyncio.to_thread(work)
 
     def make_room(self, needed_bytes: int, keeping_bytes: int = 0) -> None:
         """Hands pieces over until so much is free, or only `keeping_bytes` are left."""

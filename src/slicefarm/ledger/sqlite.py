@@ -72,7 +72,7 @@ class SqliteLedger:
 
         async def keep_room() -> NoReturn:
             while True:
-                await asyncio.to_thread(reserve.keep, _RESERVE_BYTES)
+                await reserve.tend(lambda: reserve.keep(_RESERVE_BYTES))
                 await asyncio.sleep(_KEEP_ROOM_EVERY_S)
 
         reserve.make_room(MAX_BYTES)

@@ -45,7 +45,7 @@ class Disk:
             else:
                 self._reserve.keep(wanted + _NEW_ETCD_BYTES)
 
-        await asyncio.to_thread(keep)
+        await self._reserve.tend(keep)
 
     async def make_room(self, copy_bytes: int) -> None:
         """For etcd to start, and to write a copy once in its log and once in its database."""

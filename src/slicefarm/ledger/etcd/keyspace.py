@@ -29,7 +29,7 @@ from slicefarm.ledger.protocol import MAX_BYTES, MAX_KEYS, Rank, Reply, Request,
 from slicefarm.model.errors import Problem
 from slicefarm.net.loops import Bell
 
-_LANES = 4
+_READING_LANES, _WRITING_LANES = 8, 2
 """Most of the work is in etcd's JSON, which takes one core for each request."""
 
 
@@ -58,7 +58,7 @@ class Keyspace:
             for batch in batches:
                 await self.commit(batch)
 
-        await _in_lanes(lane, _LANES)
+        await _in_lanes(lane, _WRITING_LANES)
 
     async def open(self, contents: Contents) -> None:
         """Declares that a cluster loaded with `contents` is the ledger from now on."""
@@ -75,12 +75,12 @@ class Keyspace:
 
     async def audit(self, hurry: bool = False) -> None:
         """Raises `DamagedError` if any record in this member's copy fails its checksum."""
-        await self._read_all(lambda page: unsealed(page.kvs), _LANES if hurry else 1)
+        await self._read_all(lambda page: unsealed(page.kvs), _READING_LANES if hurry else 1)
 
     async def dump(self) -> Contents | None:
         """The copy of a member that nobody writes to. None if its cluster was never opened."""
         pages: list[etcd.Range] = []
-        await self._read_all(pages.append, _LANES)
+        await self._read_all(pages.append, _READING_LANES)
         records = {record.key: record for page in pages for record in page.kvs}
         values = unsealed(list(records.values()))
         if FOUNDING not in values:

@@ -171,7 +171,7 @@ class Launcher:
         await self._start_afresh(Contents(rules.VOUCHING if status.serving else None))
         async with self._spawner.member(status.cluster, {self._owners[s.peer_url]: s.peer_url for s in seats}) as child:
             self._tenure = self._new_tenure(child, peers, seats)
-            await self._tenure.run_as_joiner(sponsor, self._seat)
+            await self._tenure.run_as_joiner(self._seat)
 
     def _new_tenure(self, child: Child, peers: Peers, seats: list[Seat]) -> Tenure:
         return Tenure(child, self._disk, peers, self._owners, seats, self._config.ledger_dead_after_s)

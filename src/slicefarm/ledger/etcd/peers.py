@@ -1,7 +1,7 @@
 """What launchers ask of each other. A member without a seat changes the membership through a sponsor that has one."""
 
 import asyncio
-import contextlib
+import logging
 import time
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
@@ -16,7 +16,10 @@ from slicefarm.ledger.protocol import Seat, Status
 from slicefarm.model.config import LedgerNode
 from slicefarm.model.errors import Problem
 from slicefarm.net.calls import call
+from slicefarm.net.complaints import Complaints
 from slicefarm.net.server import message_response, read_message
+
+log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
@@ -51,6 +54,7 @@ class Peers:
         self._session = session
         self._urls = {node.name: node.url for node in others}
         self._patience_s = _LEAST_PATIENCE_S
+        self._complaints = Complaints(log)
 
     def knows(self, name: str) -> bool:
         return name in self._urls
@@ -60,8 +64,11 @@ class Peers:
         answers = {}
 
         async def ask(name: str, url: str) -> None:
-            with contextlib.suppress(Problem):
+            try:
                 answers[name] = await call(self._session, f"{url}/status", None, Status, _STATUS_TIMEOUT_S)
+            except Problem as problem:
+                if problem.code != "unavailable":  # Such as keys that do not match, which would pass for silence.
+                    self._complaints.add(f"{name} refuses to give its status", problem)
 
         await asyncio.gather(*(ask(name, url) for name, url in self._urls.items()))
         return answers

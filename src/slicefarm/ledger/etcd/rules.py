@@ -52,6 +52,7 @@ def plan_founding(
             f"Waiting for {' and '.join(silent)}, whose disk may be the newest. Start it, if need be on a new disk."
         )
     lost = [name for name in needed if name in disks and disks[name].rank is None]
+    lost = [name for name in lost if name in voters or not disks[name].unopenable]  # Losing a vote is no disk fault.
     is_loss = len(lost) + len(silent) > 1 and not all(map(_is_unused, disks.values()))
     if is_loss and (obstacles := [f"{name}: {disks[name].obstacle}" for name in lost if disks[name].obstacle]):
         return Wait(f"Waiting to read a disk that may be the newest. Make room, or mend it. {' '.join(obstacles)}")

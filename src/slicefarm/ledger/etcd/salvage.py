@@ -47,7 +47,7 @@ async def salvage(disk: Disk, spawner: Spawner) -> DiskReport:
         return DiskReport(damaged=True)
     except (Problem, OSError, _NoStartError) as error:
         log.error("Cannot read this member's copy of the ledger for now: %s", error)
-        return DiskReport(obstacle=str(error))
+        return DiskReport(obstacle=str(error), unopenable=isinstance(error, _NoStartError))
     return DiskReport(contents.rank, len(contents.records), contents.voters)
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import time
 from collections.abc import Awaitable, Callable, Mapping
@@ -18,11 +19,13 @@ from slicefarm.ledger.etcd.peers import Peers
 from slicefarm.ledger.etcd.process import Child
 from slicefarm.ledger.protocol import Invitation, Reply, Request, Seat
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.net.complaints import Complaints
 from slicefarm.net.loops import run_together
 
 log = logging.getLogger(__name__)
 
 _RETRY_S = 0.03
+_BRIEF_WAIT_S = 10.0
 _WATCH_S = 0.25
 _OVERTAKE_AFTER_S = 0.05
 """A commit that went to a dead leader is never answered."""
@@ -98,17 +101,19 @@ class Tenure:
             await self._keyspace.open(contents)
             return True
 
-        self.votes = True
-        await run_together(self._watch(), self._commits.run(), self._serve_after(lambda: _until(opened)))
+        self.votes, waiting_for = True, f"{' and '.join(invitation.names)} to join"
+        await run_together(self._watch(), self._commits.run(), self._serve_after(lambda: _until(opened, waiting_for)))
 
-    async def run_as_joiner(self, sponsor: str, seat: Seat) -> None:
+    async def run_as_joiner(self, seat: Seat) -> None:
+        sponsors = itertools.cycle([self._owners[each.peer_url] for each in self._seats if each.votes])
+
         async def enrolled() -> bool:
-            await self._peers.enrol(sponsor, seat)
+            await self._peers.enrol(next(sponsors), seat)
             return True
 
         async def promoted() -> bool:
             with contextlib.suppress(Problem):  # Refused while it lags, and again if only the answer was lost.
-                await self._peers.promote(sponsor, seat)
+                await self._peers.promote(next(sponsors), seat)
             return any(each.id == seat.id and each.votes for each in await self.gateway.seats())
 
         async def catch_up() -> None:
@@ -116,8 +121,8 @@ class Tenure:
                 await self._child.answers()
                 await self._keyspace.audit(hurry=True)
                 await self._disk.note_voting()
-                await _until(enrolled)
-                await _until(promoted)
+                await _until(enrolled, "a place on the roster")
+                await _until(promoted, "a vote")
             self.votes = True
 
         await run_together(self._watch(), self._commits.run(), self._serve_after(catch_up))
@@ -128,7 +133,7 @@ class Tenure:
             return self.founding is not None
 
         await prepare()
-        await _until(is_open)
+        await _until(is_open, "the new cluster to open")
         await self._disk.drop_salvaged()
         log.info("Serving the ledger.", extra={"event": "ledger_serving"})
         await run_together(self._audit(), self._shun_the_lead_while_slow(), self._call_the_roll(), self._keep_room())
@@ -211,9 +216,15 @@ class Tenure:
                 raise unavailable("Too many members have restarted for a quorum to form.")
 
 
-async def _until(condition: Callable[[], Awaitable[bool]]) -> None:
+async def _until(condition: Callable[[], Awaitable[bool]], what: str) -> None:
+    complaints, complain_at = Complaints(log), time.monotonic() + _BRIEF_WAIT_S
     while True:
-        with contextlib.suppress(Problem):
+        try:
             if await condition():
                 return
+            cause = "See the other members' logs."
+        except Problem as problem:
+            cause = problem.detail
+        if time.monotonic() > complain_at:
+            complaints.add(f"Still waiting for {what}", cause)
         await asyncio.sleep(_RETRY_S)

@@ -179,6 +179,7 @@ class Auditor:
             self._farm.catalog.fold(scan)
         else:
             self._farm.catalog.save_records(scan, repairs.holders)
+        self._farm.audits.awaits_a_store |= bool(repairs.waiting)
         if repairs.whole:
             kept |= {store: listed.sound.difference(repairs.drops.get(store, ())) for store, listed in listings.items()}
         self._note_layout(scan, began, repairs, kept)

@@ -47,6 +47,7 @@ class Sweeper:
             began = time.monotonic()
             if thorough := audits.sweep_due or began > next_thorough:
                 next_thorough = began + _THOROUGH_EVERY_S
+            audits.awaits_a_store &= not audits.sweep_due
             audits.sweeping, audits.sweep_due = audits.sweep_due, False
             try:
                 await run_together(self._sweep(thorough), self._until_due(math.inf))

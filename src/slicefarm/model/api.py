@@ -139,7 +139,7 @@ class ClusterStatus(msgspec.Struct, frozen=True):
     workers: list[WorkerStatus]
     stores: list[StoreStatus]
     repairs_pending: int
-    """Scans that a fault may have cost a copy, plus one while a silent store has its grace. At 0, everything saved is
+    """Scans that a fault may have cost a copy, plus one while some wait for a silent store. At 0, everything saved is
     on two machines, or is listed as lost or unreachable."""
     audits_pending: int
     """Those, and scans whose copies are still to be moved to the tier or tidied up."""

@@ -122,6 +122,8 @@ class ArchiveService:
         def erase() -> None:
             for folder in reversed(folders):
                 remove_folder(folder)
+            with contextlib.suppress(OSError):  # It goes with its last scan, unless it is a mount point.
+                folders[1].parent.rmdir()
 
         return await self._answer(erase)
 

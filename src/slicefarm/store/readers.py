@@ -173,9 +173,9 @@ class ReaderService:
         if not self._archive or self._disk.has(link.scan_id, link.blob):
             return ""
         cause = error.__cause__
-        reason = (
-            "it does not answer" if isinstance(cause, TimeoutError) else getattr(cause, "strerror", "it is damaged")
-        )
+        reason: str | None = "it is missing or damaged"
+        if isinstance(cause, OSError) and not isinstance(cause, FileNotFoundError):
+            reason = "it does not answer" if isinstance(cause, TimeoutError) else cause.strerror
         return f" If the scan is archived, its file in the archive cannot be read ({reason}). Check archive_dir."
 
     def _send_elsewhere(self, link: Link, cause: str = "") -> web.Response:

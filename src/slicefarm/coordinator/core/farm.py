@@ -239,7 +239,7 @@ class Farm:
     def cluster_status(self, leader: str) -> ClusterStatus:
         names = {scan_id: scan.name for scan_id, scan in self.catalog.leasable.items()}
         nodes = self.fleet.worker_statuses(names), self.fleet.store_statuses()
-        in_grace = any(self.fleet.stores[name].lost for name in self.fleet.excused_stores())
+        in_grace = self.audits.awaits_a_store and bool(self.fleet.excused_stores())
         repairs = max(self.audits.repairs_pending, self.losses.recomputing) + in_grace
         pending = repairs, max(repairs, self.audits.pending)
         link = self.fleet.link_bytes_per_s()

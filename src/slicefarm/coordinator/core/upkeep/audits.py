@@ -37,6 +37,8 @@ class Audits:
         """Stores came or went, so every scan must be compared with what they hold."""
         self.sweeping = False
         """That is under way."""
+        self.awaits_a_store = False
+        """Since that sweep began, an audit has put off a repair because a silent store has its grace."""
         self._turns_taken = 0
         self._waiting: dict[str, _Turn] = {}
         self._queues: dict[tuple[bool, bool], OrderedDict[str, _Turn]] = {kind: OrderedDict() for kind in _KINDS}

@@ -66,7 +66,7 @@ def test_bad_projections_give_the_slice_of_a_scan_without_them(numbers, dtype, h
     spoil(frames, "projections", numbers, how)
     image, flaws = result(settings, frames)
     assert listed(flaws) == [("projections", reason, numbers)]
-    assert flaws[0].mended_samples == 0
+    assert (flaws[0].mended_samples, flaws[0].saturated_pixels) == (0, 0)
     assert distance(image, result(replace(settings, skip_projections=tuple(numbers)), frames)[0]) < 1e-5
 
 
@@ -132,6 +132,7 @@ def test_any_kind_of_scan_does_nearly_as_well_as_if_its_bad_projections_were_ski
         ("flats", [*range(8)], "sample", "sample", {}),
         ("flats", [9], "sample", "sample", {"radius": 0.6}),
         ("flats", [9], "sample", "sample", {"beam": 400}),
+        ("flats", [9], "sample", "sample", {"radius": 1.2, "grains": 0, "off_axis": 0}),
         ("flats", [9], "sample", "sample", {"radius": 0.1, "attenuation": 0.15}),
         ("flats", [8, 9], "brighter sample", "sample", {"radius": 0.08, "attenuation": 0.5}),
     ],
@@ -233,6 +234,12 @@ def test_a_detector_that_clips_below_its_types_maximum_is_named(ceiling, beam, d
     _, [flaws] = result(replace(settings, saturation_value=declared), clipped)
     assert (flaws.left_out, flaws.saturated_pixels > 0.4 * settings.columns) == ((), True)
     assert "saturates" in warnings_about(settings, None, flaws, 1)[0]
+
+
+def test_a_beam_that_rises_to_the_full_scale_after_the_flats_is_named():
+    settings, frames = scan(beam=3400)
+    frames["projections"][100:] = np.minimum(dimmed(frames["projections"][100:], 1.3), 4095)
+    assert result(settings, frames)[1][0].saturated_pixels > 0.2 * settings.columns
 
 
 def test_counts_from_the_saturation_value_up_are_filled():

@@ -20,6 +20,8 @@ IN_THE_BEAM = 0.3
 """Of the row's upper quartile. Flats are compared only where there is so much beam."""
 NARROW_DIP, WIDE_DIP, SPREAD, SIGMAS = 0.03, 0.08, 0.3, 6
 """How far the ratio of two flats must stray from a constant, beyond so many times its noise, to show a sample."""
+MUCH_DIMMER = 0.55
+"""Such a flat may be behind a sample that is wider than the view, and then strays little."""
 MOST_NOISE = 0.2
 """A noisier ratio has outliers far beyond what its noise suggests."""
 
@@ -108,15 +110,16 @@ def _compare(
     noise, ratios = (noise / usual)[..., 0] * np.sqrt(width / np.maximum(distinct, 1)), ratios / usual
     first, second, third = (ratios[..., start::PART_COLUMNS] for start in range(PART_COLUMNS))
     parts = np.maximum(np.minimum(first, second), np.minimum(np.maximum(first, second), third))  # Without zingers.
-    found = _shadows(parts, SIGMAS * 0.7 * noise)
+    wide_dip = np.where(usual[..., 0] < MUCH_DIMMER, NARROW_DIP / 2, WIDE_DIP)
+    found = _shadows(parts, wide_dip, SIGMAS * 0.7 * noise)
     if parts.shape[2] >= 8 * JOINED:  # Wider parts show a wide sample through more noise.
         joined = sum(parts[..., start::JOINED][..., : parts.shape[2] // JOINED] for start in range(JOINED))
-        found |= _shadows(np.asarray(joined) / JOINED, SIGMAS * 0.7 * noise / math.sqrt(JOINED))
+        found |= _shadows(np.asarray(joined) / JOINED, wide_dip, SIGMAS * 0.7 * noise / math.sqrt(JOINED))
     shadowed, reverse = found & (noise < MOST_NOISE)
     return shadowed, reverse
 
 
-def _shadows(parts: np.ndarray, noise: np.ndarray) -> np.ndarray:
+def _shadows(parts: np.ndarray, wide_dip: np.ndarray, noise: np.ndarray) -> np.ndarray:
     parts = parts[..., 1:-1]  # A slit's edge may have moved.
     dip, bump = 1 - parts.min(axis=2), parts.max(axis=2) - 1
     left, right = parts[..., :1], parts[..., -1:]
@@ -124,7 +127,7 @@ def _shadows(parts: np.ndarray, noise: np.ndarray) -> np.ndarray:
     narrow = (dip > NARROW_DIP + noise) & (dip > 5 * (bump - noise / 2))
     level_ends = np.maximum(left, right)[..., 0] - 1 < bump / 4
     reverse = (bump > NARROW_DIP + noise) & (bump > 5 * (dip - noise / 2)) & level_ends
-    return np.array([narrow | (sag > WIDE_DIP + noise) | (dip + bump > SPREAD + 2 * noise), reverse])
+    return np.array([narrow | (sag > wide_dip + noise) | (dip + bump > SPREAD + 2 * noise), reverse])
 
 
 def _upper_quartile(values: np.ndarray) -> np.ndarray:

@@ -31,7 +31,7 @@ class Plan:
         self.native = _native.new_plan(
             columns,
             grid.RAY_ORIGIN,
-            _rays(degrees, weights, unpaired, cells / (2 * points)).tobytes(),
+            _rays(degrees, weights, unpaired if one_sided else 1 + unpaired, cells / (2 * points)).tobytes(),
             np.array(grid.tiles(columns), np.int32).tobytes(),
             *(table.astype(np.float32).tobytes() for table in floats),
         )

@@ -14,9 +14,10 @@ from slicefarm.engine.grid import floats_per_sum
 from slicefarm.engine.plan import Plan, plan_for
 from slicefarm.engine.ramp import response
 from slicefarm.engine.rings import Stripes
+from slicefarm.engine.saturation import clipped_pixels
 from slicefarm.engine.threads import Threads
 from slicefarm.engine.unseen_rays import UnseenRays
-from slicefarm.engine.verdicts import READING, listed
+from slicefarm.engine.verdicts import GOOD, READING, listed
 from slicefarm.model.errors import invalid
 from slicefarm.model.recipe import Flaws
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
@@ -54,6 +55,7 @@ class _Sums:
         self._field: FlatField | None = None
         self._verdicts: dict[FrameKind, np.ndarray] = {}
         self._saturated = np.zeros(rows, int)
+        self._clipped = np.zeros((settings.angles, rows), np.uint16)
         self._stripes = Stripes(settings, rows) if settings.remove_rings else None
         count = rows * len(centers)
         self._unseen = {
@@ -93,7 +95,8 @@ class _Sums:
         left_out = (some for kind in verdicts for some in listed(kind, verdicts[kind], self._used[kind]))
         unseen = self._unseen.get(row // self._rows)
         continued = int(unseen.continued[own]) if unseen else 0
-        return Flaws(int(bad_pixels), self._screen.mended(row), int(self._saturated[own]), tuple(left_out), continued)
+        saturated = self._clipped[:, own].max(initial=int(self._saturated[own]), where=verdicts["projections"] == GOOD)
+        return Flaws(int(bad_pixels), self._screen.mended(row), int(saturated), tuple(left_out), continued)
 
     def slice(self, row: int) -> np.ndarray:
         """The final slice once every projection is in. Until then a preview, which waits for a running `add`."""
@@ -151,6 +154,8 @@ class _Sums:
         """Returns the field for the projections to come."""
         screen, opening = self._screen, self._screen.opening_lacks
         screen.note(frames, self._spread(frames, self._summed, field, histories=screen.histories))
+        clipped = clipped_pixels(self._summed, frames, field.ceiling[: self._rows])
+        self._clipped[self._summed :][: len(frames)] = clipped
         for center, unseen in self._unseen.items():
             unseen.watch(self._summed, frames, self._field_about(center, field))
         self._summed += len(frames)

@@ -7,6 +7,7 @@ from slicefarm.model.scan import ScanSettings
 PILE_SHARE, LEAST_PILE = 0.02, 8
 """Noise does not put so many of a row's counts at their very highest value."""
 LEAST_CEILING = 255
+EVERY = 16
 FULL_SCALES = [2**bits - 1 for bits in range(8, 25)]
 
 
@@ -33,4 +34,17 @@ def ceilings(settings: ScanSettings, flats: np.ndarray, good: np.ndarray, noisy:
         varies = noisy[row, 0] or top in FULL_SCALES
         if varies and piles[row] > 2 * np.count_nonzero(below == below.max(initial=0)):
             found[row] = top
+    return found
+
+
+def clipped_pixels(first: int, frames: np.ndarray, ceiling: np.ndarray) -> np.ndarray:
+    """(projection, row): how many counts pile up at a converter's full scale that the flats did not reach.
+
+    The frames are the projections from `first` on. Only a few of them are looked at, and the others get 0.
+    """
+    found, some = np.zeros(frames.shape[:2], np.uint16), np.s_[-first % EVERY :: EVERY]
+    tops = frames[some].max(axis=2, keepdims=True)
+    if (full := (tops[..., None] == FULL_SCALES).any(axis=3) & (tops < ceiling)).any():
+        piles = np.count_nonzero(frames[some] == tops, axis=2) * full[..., 0]
+        found[some] = piles * (piles >= max(PILE_SHARE * frames.shape[2], LEAST_PILE))
     return found

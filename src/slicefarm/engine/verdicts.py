@@ -24,6 +24,6 @@ HISTORY = np.dtype(
 
 
 def listed(kind: FrameKind, verdicts: np.ndarray, numbers: np.ndarray) -> Iterator[LeftOut]:
-    """From one row's verdict on each frame, and the frames' numbers."""
-    for verdict in sorted(set(verdicts[verdicts != GOOD].tolist())):
+    """From one row's verdict on each frame, as uint8, and the frames' numbers."""
+    for verdict in sorted(set(verdicts.tobytes()) - {GOOD}):
         yield LeftOut(kind, _REASONS[verdict], runs_of(numbers[verdicts == verdict].tolist()))

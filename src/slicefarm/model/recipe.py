@@ -76,7 +76,7 @@ class Flaws(PixelFlaws, frozen=True):
     """All that the engine had to mend or do without. Older records end after the pixels."""
 
     saturated_pixels: int = 0
-    """Detector pixels whose flats are clipped."""
+    """Detector pixels at which the open beam is clipped."""
     left_out: tuple[LeftOut, ...] = ()
     continued_lines: int = 0
     """Rows of projections in which the sample left the view, with no opposite projection to show the rest of it."""
@@ -213,8 +213,8 @@ def warnings_about(
         )
     if flaws.saturated_pixels:
         found.append(
-            f"The open beam saturates {flaws.saturated_pixels:,} of {pixels:,} detector pixels in the flats. "
-            "Values are too low wherever the sample was seen through them. Shorten the exposure."
+            f"The open beam saturates {flaws.saturated_pixels:,} of {pixels:,} detector pixels. "
+            "Values are wrong wherever the sample was seen through them. Shorten the exposure."
         )
     if flaws.bad_pixels:
         found.append(f"{flaws.bad_pixels:,} of {pixels:,} detector pixels are bad, and were filled from neighbours.")

@@ -6,7 +6,8 @@ TARGET static void read_line(const Chunk *chunk, ptrdiff_t angle, ptrdiff_t row,
     chunk->readings[angle * chunk->frames.rows + row] = correct_and_measure(&chunk->frames, angle, row, line);
     const float *shares = chunk->shares + chunk->sweep * row * columns;
     const float unpaired = (float)chunk->plan->rays[chunk->first_angle + angle].unpaired;
-    for (int column = 0; column < columns; column++) line[column] *= shares[column] + unpaired * (1 - shares[column]);
+    if (unpaired < 1)
+        for (int column = 0; column < columns; column++) line[column] *= shares[column] + unpaired * (1 - shares[column]);
     line[-1] = line[0];
     for (int column = columns; column < columns + LANES; column++) line[column] = line[columns - 1];
 }

@@ -13,5 +13,20 @@ width and a sample that leaves the view:
 
 Centred turns keep modulo 180, which fills any gap exactly (1.7% against 2.0% at 14 degrees). So a sweep may need two plans.
 
+## Turns with a gap
+
 Keeping the shares across a gap of 27 degrees gave 11% against 32% for that sample, but 7.8% against 1.5% for one that stays
-in view. The settings do not say which it is, so such a gap gets a warning.
+in view. So a projection whose opposite is in the gap counts in full, in every column. We expected that to be the whole fix.
+It is exact for a sample in view (0.5%), but left 23% at 265 degrees for one that fills the slice, because some of its rays
+were never measured. Ways to supply them, as the mean error over four samples of each kind, at 265 and at 342 degrees:
+
+| Beyond the near edge | Leaves the view | Fills the slice | Rod far out | Wider than the slice |
+|---|---|---|---|---|
+| The edge's value for ever | 14, 6.3% | 23, 7.2% | 16, 8.4% | 26, 6.1% |
+| Falls to zero over a fixed length | 12, 5.7% | 13, 5.9% | 13, 7.2% | 6.7, 2.4% |
+| Interpolated between the gap's two sides | 7.4, 0.7% | 8.2, 1.0% | 12, 2.8% | 7.2, 1.2% |
+| **A square root that makes up the total attenuation** | 1.2, 0.8% | 2.6, 1.0% | 2.5, 1.7% | 5.6, 2.3% |
+| The last two, blended near the gap's sides | 1.2, 0.5% | 2.7, 0.7% | 2.9, 2.0% | 5.3, 1.3% |
+
+The blend was not worth keeping more projections. With errors this small nothing is refused, and the warning now follows from
+the frames: a sample that stays in view gets none. The worst seen is 8%, for a wide sample in a turn of 200 degrees.

@@ -48,6 +48,11 @@ def test_a_sample_that_leaves_the_view_is_continued(name, axis, sample, limit):
     assert error < limit
 
 
+@pytest.mark.parametrize("changes", [{"air": 0.6}, {"stripes": 0.02}], ids=str)
+def test_a_change_of_the_beam_or_the_gains_is_not_taken_for_the_sample(changes):
+    assert outcome(TURNS["265 degrees"], axis=0.3, radius=0.2, off_axis=0.05, **changes)[1] == []
+
+
 def test_rays_that_were_estimated_are_named():
     [warning] = outcome(TURNS["265 degrees"], axis=0.3, radius=0.44, off_axis=0.03)[1]
     assert "estimated in 35.8% of the projections' rows" in warning  # 95 of 265 degrees have no opposite.

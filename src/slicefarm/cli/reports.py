@@ -1,11 +1,12 @@
 """Scans in words, for people. Whatever users wrote is shown as it is, never as markup or as a terminal's codes."""
 
-import itertools
 import time
 
 from slicefarm.model.api import ClusterStatus, Refusal, ScanList, ScanStatus
 from slicefarm.model.recipe import Recipe
 from slicefarm.model.report import Report
+from slicefarm.model.scan import FRAME_KINDS
+from slicefarm.model.selection import runs_of
 
 _MOST_RUNS = 20
 
@@ -39,6 +40,9 @@ def scan_report(scan: str, status: ScanStatus, recipe: Recipe) -> str:
         ["Centre", _center(recipe)],
         ["Filter", settings.filter + ", with ring removal" * settings.remove_rings],
     ]
+    for kind in FRAME_KINDS:
+        if len(used := settings.used(kind)) < settings.count(kind):
+            facts.append(["Uses", f"{kind} {runs(recipe.origin.numbers(kind, used) if recipe.origin else list(used))}"])
     if origin := recipe.origin:
         first, last = origin.first_row, origin.first_row + (0 if origin.asked.sweep else status.rows - 1)
         facts.append(
@@ -100,9 +104,8 @@ def node_tables(cluster: ClusterStatus) -> str:
 
 def runs(indexes: list[int]) -> str:
     """Such as `3, 7-9 (4 in all)`."""
-    groups = itertools.groupby(enumerate(sorted(indexes)), lambda pair: pair[1] - pair[0])
-    found = [[index for _, index in group] for _, group in groups]
-    shown = [f"{run[0]}-{run[-1]}" if len(run) > 1 else str(run[0]) for run in found[:_MOST_RUNS]]
+    found = runs_of(indexes)
+    shown = [f"{first}-{last}" if last > first else str(first) for first, last in found[:_MOST_RUNS]]
     return ", ".join(shown + ["..."] * (len(found) > _MOST_RUNS)) + f" ({len(indexes):,} in all)"
 
 

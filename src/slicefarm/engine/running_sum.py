@@ -29,8 +29,11 @@ _NONE = np.empty((0, 0))
 
 
 def sum_bytes(settings: ScanSettings, rows: int) -> int:
-    """The memory that a `RunningSum` holds: a grid, a dark and a gain for each row, and the centre's tables."""
-    return rows * (4 * floats_per_sum(settings.columns) + 8 * settings.columns) + 20 * settings.columns
+    """The memory that a `RunningSum` holds: each row's grid, dark, gain and verdicts, and the centre's tables."""
+    return (
+        rows * (4 * floats_per_sum(settings.columns) + 8 * settings.columns + 6 * settings.angles)
+        + 20 * settings.columns
+    )
 
 
 class _Sums:

@@ -21,8 +21,8 @@ from slicefarm.model.selection import runs_of
 
 MOST_AIR = 0.1
 """In p. Up to this, what the far edge reads is taken for a change of the beam. More is the sample."""
-LEAST_SHADOW, SHADOW_SIGMAS = 0.02, 5
-"""How far the near edge must be above the air for the sample to be crossing it."""
+LEAST_SHADOW, SHADOW_SIGMAS, EDGE_COLUMNS = 0.02, 4, 6
+"""The sample crosses the near edge if each of so many columns there is this far above the far edge."""
 STEP_PIXELS = 1 << 18
 _UNIT = 1 << 16
 
@@ -38,17 +38,19 @@ class UnseenRays:
         self._alone = np.flatnonzero(plan.unpaired)
         self.opposite = plan_for(columns, tuple((plan.directions_deg[self._alone] + 180).tolist()))
         """The plan of the projections that are added."""
-        self._edges, self._totals, self._shared = np.zeros((3, settings.angles, rows))
+        self._edges, self._shadows, self._totals, self._shared = np.zeros((4, settings.angles, rows))
         self.continued = np.zeros(rows, int)
         """How many projections of each row were continued."""
 
     def watch(self, first: int, frames: np.ndarray, field: FlatField) -> None:
         step, columns = max(1, STEP_PIXELS // field.gain.size), len(self._shares)
         far = np.s_[..., : max(1, columns // 32)] if self._near else np.s_[..., -max(1, columns // 32) :]
+        near = np.s_[..., -EDGE_COLUMNS:] if self._near else np.s_[..., :EDGE_COLUMNS]
         for start in range(0, len(frames), step):
             lines = -field.logarithms(frames[start : start + step])
             angles = slice(first + start, first + start + len(lines))
-            air = np.minimum(_total(lines[far]) / lines[far].shape[2], MOST_AIR)
+            far_edge = _total(lines[far]) / lines[far].shape[2]
+            air, self._shadows[angles] = np.minimum(far_edge, MOST_AIR), lines[near].min(axis=2) - far_edge
             self._edges[angles] = lines[..., self._near] - air
             self._totals[angles] = _total(lines) - air * columns
             self._shared[angles] = _total(lines * self._shares) - air * _total(self._shares)
@@ -57,7 +59,7 @@ class UnseenRays:
         """Once all are watched, runs of what to add: the first's place in `opposite`, transmissions, and factors."""
         edges, alone, plan = self._edges[self._alone], self._alone, self._plan
         noise = scatter(np.diff(self._edges[plan.by_direction].T)).T
-        crossing = good[alone] & (edges > np.maximum(LEAST_SHADOW, SHADOW_SIGMAS * noise))
+        crossing = good[alone] & (self._shadows[alone] > np.maximum(LEAST_SHADOW, SHADOW_SIGMAS * noise))
         crossing &= good[plan.unpaired == 0].any(axis=0)
         self.continued, lengths = crossing.sum(axis=0), np.zeros_like(edges)
         for row in np.flatnonzero(self.continued).tolist():

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from slicefarm.model.errors import invalid
 from slicefarm.model.scan import FrameKind
+from slicefarm.model.selection import runs_of
 from slicefarm.sources.dxchange import Recorded
 from slicefarm.sources.source import Pixels
 
@@ -197,5 +198,4 @@ def listed(items: Iterable[object]) -> str:
 
 def runs(numbers: Sequence[int] | NDArray[np.intp]) -> list[str]:
     """Ascending numbers as, say, `3`, `7 to 9`."""
-    parts = np.split(np.asarray(numbers), np.flatnonzero(np.diff(numbers) != 1) + 1)
-    return [f"{part[0]} to {part[-1]}" if len(part) > 1 else f"{part[0]}" for part in parts if len(part)]
+    return [f"{first} to {last}" if last > first else f"{first}" for first, last in runs_of(map(int, numbers))]

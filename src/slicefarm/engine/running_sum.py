@@ -66,6 +66,7 @@ class _Sums:
             for k, plan in enumerate(self._plans)
             if plan.unpaired.any()
         }
+        self._continued = np.zeros(count, int)
         self._screen = Screen(settings, self._plans * rows)
         self._sums = _aligned(np.zeros, count * floats_per_sum(settings.columns)).reshape(count, -1)
         self._changing = threading.Lock()
@@ -96,8 +97,7 @@ class _Sums:
         verdicts = {kind: some[:, own] for kind, some in self._verdicts.items()}
         verdicts["projections"] = self._screen.verdicts[:, row]
         left_out = (some for kind in verdicts for some in listed(kind, verdicts[kind], self._used[kind]))
-        unseen = self._unseen.get(row // self._rows)
-        continued = int(unseen.continued[own]) if unseen else 0
+        continued = int(self._continued[row])
         saturated = self._clipped[:, own].max(initial=int(self._saturated[own]), where=verdicts["projections"] == GOOD)
         return Flaws(int(bad_pixels), self._screen.mended(row), int(saturated), tuple(left_out), continued)
 
@@ -176,8 +176,8 @@ class _Sums:
         if self._summed == self._settings.angles:
             for angle, frame, weights in screen.stand_ins():
                 self._spread(frame[None], angle, field, weights[None])
-            for center, unseen in self._unseen.items():
-                self._add_unseen(center, unseen)
+            while self._unseen:
+                self._add_unseen(*self._unseen.popitem())
         return field
 
     def _field_about(self, center: int, field: FlatField) -> FlatField:
@@ -191,6 +191,7 @@ class _Sums:
         tables = 0 * ones, ones, np.inf * ones[:, 0], self._response[center], ones[0]
         for first, frames, factors in unseen.projections(self._screen.good[:, sums]):
             self._add_natively(unseen.opposite, first, frames, tables, factors, _NONE, self._sums[sums])
+        self._continued[sums] = unseen.continued
 
     def _cancel(self, factors: np.ndarray, field: FlatField) -> FlatField:
         """Multiplies every projection by `factors`: those to come through the gain, and those that are already in the

@@ -16,6 +16,7 @@ import msgspec
 import psutil
 import typer
 
+from slicefarm.blobs.heap import return_freed_memory
 from slicefarm.cli.logs import log_as_node, log_as_text
 from slicefarm.local.limits import raise_open_file_limit
 from slicefarm.local.plan import LocalPlan, stores_for, workers_for
@@ -104,7 +105,7 @@ def coordinator(config: ConfigFile, name: NodeName) -> None:
     # Each collection walks all held requests, so they are rare. A higher threshold lets refusals pile up.
     # Survivors move on at the next one: gathered over ten, a crowd's connections took 0.2 s to walk.
     gc.set_threshold(100_000, 0)
-    _run(name, run_coordinator(cluster, name))
+    _run(name, run_coordinator(cluster, name), trimming=True)
 
 
 def store(config: ConfigFile, name: NodeName) -> None:
@@ -120,7 +121,7 @@ def ledger(config: ConfigFile, name: NodeName) -> None:
     cluster = _prepare(config, name, "ledger")
     from slicefarm.ledger.node import run_ledger
 
-    _run(name, run_ledger(cluster, name))
+    _run(name, run_ledger(cluster, name), trimming=True)
 
 
 def worker(
@@ -170,10 +171,10 @@ def _prepare(config: Path, name: str, role: Role) -> ClusterConfig:
     return own
 
 
-def _run(name: str, node: Coroutine[Any, Any, object]) -> None:
+def _run(name: str, node: Coroutine[Any, Any, object], trimming: bool = False) -> None:
     async def until_signalled() -> None:
         gc.freeze()  # What was imported stays for good, so no collection needs to walk it.
-        keep_collecting_garbage()
+        keep_collecting_garbage(return_freed_memory if trimming else None)
         task = asyncio.create_task(node)
         for number in (signal.SIGINT, signal.SIGTERM):
             asyncio.get_running_loop().add_signal_handler(number, task.cancel)

@@ -4,7 +4,7 @@ import asyncio
 import gc
 import logging
 import time
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
 import uvloop
@@ -19,7 +19,7 @@ def run_loop(main: Coroutine[Any, Any, T]) -> T:
     return uvloop.run(main)
 
 
-def keep_collecting_garbage() -> None:
+def keep_collecting_garbage(afterwards: Callable[[], None] | None) -> None:
     """Gives a thousandth of the running loop's time to full collections.
 
     Python goes by the number of new objects, whatever their size. Closed connections and failed requests are few and
@@ -27,8 +27,10 @@ def keep_collecting_garbage() -> None:
     """
     began = time.thread_time()
     gc.collect()
+    if afterwards:
+        afterwards()
     rest_s = max(_LEAST_REST_S, _REST_FACTOR * (time.thread_time() - began))
-    asyncio.get_running_loop().call_later(rest_s, keep_collecting_garbage)
+    asyncio.get_running_loop().call_later(rest_s, keep_collecting_garbage, afterwards)
 
 
 def _is_worth_logging(record: logging.LogRecord) -> bool:

@@ -1,23 +1,22 @@
-"""Builds the engine's native module. Everything else is declared in pyproject.toml."""
+"""Builds the native modules. Everything else is declared in pyproject.toml."""
 
 from pathlib import Path
 
 from setuptools import Extension, setup
 
-NATIVE = Path("src/slicefarm/engine/native")
 
-setup(
-    ext_modules=[
-        Extension(
-            "slicefarm.engine._native",
-            sources=sorted(map(str, NATIVE.glob("*.c"))),
-            depends=sorted(map(str, NATIVE.glob("*.h"))),
-            # The bytes of a slice depend on the compiler fusing and reordering nothing by itself.
-            extra_compile_args=["-O3", "-fno-fast-math", "-ffp-contract=off", "-fvisibility=hidden", "-Wno-psabi"],
-            libraries=["m", "pthread"],
-            define_macros=[("Py_LIMITED_API", "0x030B0000")],
-            py_limited_api=True,
-        )
-    ],
-    options={"bdist_wheel": {"py_limited_api": "cp311"}},
-)
+def native(package: str) -> Extension:
+    folder = Path("src/slicefarm", package, "native")
+    return Extension(
+        f"slicefarm.{package}._native",
+        sources=sorted(map(str, folder.glob("*.c"))),
+        depends=sorted(map(str, folder.glob("*.h"))),
+        # The bytes of a slice depend on the compiler fusing and reordering nothing by itself.
+        extra_compile_args=["-O3", "-fno-fast-math", "-ffp-contract=off", "-fvisibility=hidden", "-Wno-psabi"],
+        libraries=["m", "pthread"],
+        define_macros=[("Py_LIMITED_API", "0x030B0000")],
+        py_limited_api=True,
+    )
+
+
+setup(ext_modules=[native("engine"), native("blobs")], options={"bdist_wheel": {"py_limited_api": "cp311"}})

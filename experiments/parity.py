@@ -38,7 +38,7 @@ def survival(group: int, lost_files: int, rng: np.random.Generator, trials: int 
 def main() -> None:
     rng = np.random.default_rng(0)
     frames = {f"projections.{k}.0": rng.poisson(9000, (2048, 2048)).astype("<u2").tobytes() for k in range(max(GROUPS))}
-    blobs = {name: blob_format.pack_frame(name, pixels, 8 * 4096, 2) for name, pixels in frames.items()}
+    blobs = {name: blob_format.pack_blocks(name, pixels, 8 * 4096, 2) for name, pixels in frames.items()}
     print("group  extra space  MB read to mend  ms to mend  whole after losing 1, 2, 10, 50 files")
     for group in GROUPS:
         (name, blob), *others = list(blobs.items())[:group]

@@ -5,6 +5,8 @@ from typing import Self
 
 import msgspec
 
+from slicefarm.blobs.bands import row_shape
+from slicefarm.blobs.format import RowShape
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.records import Record, ScanKeys, blob_name, inputs_digest
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings, slot
@@ -17,6 +19,7 @@ class Chunk(msgspec.Struct, frozen=True):
     """Not a dataclass, which Dask would take apart and build again in a task of its own."""
 
     kind: FrameKind
+    shape: RowShape
     holders: dict[str, tuple[str, ...]]
     """By blob name, in the order of the frames."""
 
@@ -52,7 +55,11 @@ class SavedFrames(msgspec.Struct):
 
     def chunk(self, span: Span) -> Chunk:
         records = {(place := slot(span[0], index)): self.records[place] for index in span[1]}
-        return Chunk(span[0], {blob_name(place, record.digest): record.holders for place, record in records.items()})
+        return Chunk(
+            span[0],
+            row_shape(self.settings),
+            {blob_name(place, record.digest): record.holders for place, record in records.items()},
+        )
 
     def packed(self) -> bytes:
         """Small enough to travel with every task. A broadcast would wait for a paused worker."""

@@ -16,11 +16,10 @@ from distributed import Worker, WorkerPlugin, get_worker
 from experiments.dask.layout import DaskLayout
 from experiments.dask.saved import Chunk, SavedFrames
 from slicefarm import engine
-from slicefarm.blobs.bands import unpack_bands
+from slicefarm.blobs.bands import Band, is_sound, unpack_bands
 from slicefarm.blobs.client import Stores
-from slicefarm.blobs.format import check_block
 from slicefarm.blobs.parcels import Parcel
-from slicefarm.blobs.protocol import Band, BandRequest
+from slicefarm.blobs.protocol import BandRequest
 from slicefarm.model.errors import unavailable
 from slicefarm.model.messages import Task
 from slicefarm.model.records import Record
@@ -75,13 +74,13 @@ def begin_sum(task: Task, settings: ScanSettings) -> Sum:
     return Sum(task, settings, engine.RunningSum(settings, len(task.rows), _toolbox().threads))
 
 
-def fetch(task: Task, chunk: Chunk) -> list[list[bytes]]:
+def fetch(task: Task, chunk: Chunk) -> list[bytes]:
     toolbox = _toolbox()
-    return [list(map(bytes, band)) for band in toolbox.begin(_read(toolbox.stores, task, chunk)).result()]
+    return [bytes(band) for band in toolbox.begin(_read(toolbox.stores, task, chunk)).result()]
 
 
 def add(total: Sum, kind: FrameKind, bands: list[Band]) -> Sum:
-    total.running.add(kind, unpack_bands(bands, len(total.task.rows), total.settings))
+    total.running.add(kind, unpack_bands(bands, range(len(total.task.rows)), total.settings))
     return total
 
 
@@ -114,12 +113,10 @@ async def _read(stores: Stores, task: Task, chunk: Chunk) -> list[Band]:
     bands: dict[str, Band] = {}
 
     async def read_from(store: str, names: list[str]) -> None:
-        request = BandRequest(task.scan_id, names, task.blocks.start, len(task.blocks))
+        request = BandRequest(task.scan_id, names, chunk.shape, task.start, len(task.rows))
         for name, band in zip(names, await stores.read_bands(store, request, _CHUNK_BYTES), strict=True):
-            if not band:
+            if not is_sound(name, chunk.shape, task.rows, band):
                 raise unavailable(f"{store} has no sound copy of {name}.")
-            for place, block in zip(task.blocks, band, strict=True):
-                check_block(name, place, block)
             bands[name] = band
 
     await asyncio.gather(*(read_from(*group) for group in names_by_store.items()))

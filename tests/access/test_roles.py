@@ -35,7 +35,8 @@ ROLES = ("coordinator", "ledger", "store", "worker")
 SECRET = "a secret that no role's file may give away"
 BESIDES_COORDINATORS = {
     ("store", "POST", "/greetings"): {"store", "worker"},
-    ("store", "POST", "/bands"): {"worker", "store"},
+    ("store", "POST", "/bands"): {"worker"},
+    ("store", "POST", "/manifests"): {"store"},
     ("store", "PUT", "/pairs/ab/slices.0.cd"): {"worker"},
     ("store", "PUT", "/previews/ab/previews.0.cd"): {"worker"},
     ("store", "PUT", "/copies/ab/flats.0.cd"): {"store"},

@@ -61,7 +61,7 @@ def file_of(data, name="file"):
         yield path
 
 
-BLOBS = {name: blob_format.pack_frame(name, PIXELS.tobytes(), 100, 2) for name in ("flats.0.a", "flats.1.b")}
+BLOBS = {name: blob_format.pack_blocks(name, PIXELS.tobytes(), 100, 2) for name in ("flats.0.a", "flats.1.b")}
 
 
 @target(b"".join(BLOBS.values()))

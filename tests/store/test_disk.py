@@ -16,7 +16,13 @@ from slicefarm.store.shelf import NoCopyError
 
 NAME = "projections.0.abc"
 PIXELS = random.Random(1).randbytes(250)
-BLOB = blob_format.pack_frame(NAME, PIXELS, block_bytes=100, pixel_bytes=2)
+BLOB = blob_format.pack_blocks(NAME, PIXELS, block_bytes=100, pixel_bytes=2)
+
+
+def read_blocks(disk, blocks):
+    with contextlib.suppress(NoCopyError), disk.reading("5c", NAME) as read_at:
+        return blob_format.read_blocks(NAME, read_at, blob_format.read_index(NAME, read_at), blocks)
+    return None
 
 
 @pytest.fixture
@@ -32,7 +38,7 @@ def disk(tmp_path, complaints):
 
 
 def test_a_band_is_read_without_the_rest(disk):
-    band = disk.read_band("5c", NAME, range(1, 3))
+    band = read_blocks(disk, range(1, 3))
     assert b"".join(map(blob_format.unpack_block, band)) == PIXELS[100:]
 
 
@@ -51,8 +57,8 @@ def test_sound_bytes_under_another_name_are_damage(disk):
 
 def test_a_damaged_copy_is_reported_and_still_serves_its_sound_blocks_until_rewritten(disk, complaints):
     disk.write("5c", {NAME: BLOB[:-1] + bytes([BLOB[-1] ^ 1])})
-    assert disk.read_band("5c", NAME, range(2, 3)) is None
-    assert disk.read_band("5c", NAME, range(2))
+    assert read_blocks(disk, range(2, 3)) is None
+    assert read_blocks(disk, range(2))
     assert (complaints, disk.listing("5c").sound, disk.listing("5c").damaged) == (["5c"], set(), {NAME})
     disk.write("5c", {NAME: BLOB})
     assert disk.listing("5c").sound == {NAME}

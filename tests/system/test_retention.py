@@ -5,7 +5,7 @@ import shutil
 from pathlib import Path
 
 from checker.lab.copies import copies_in
-from slicefarm.blobs.format import pack_frame
+from slicefarm.blobs.format import pack_blocks
 from slicefarm.model.records import blob_name
 from tests.system.farm import problem_code, scan_path
 from tests.system.scans import random_scan
@@ -128,7 +128,7 @@ def test_a_drain_ends_beside_a_stalled_scan_and_keeps_a_copy_that_could_still_be
     farm.send(scan, scan.slots[:-1])
     farm.wait(scan, "stalled")
     uncommitted = blob_name("/".join(map(str, scan.slots[-1])), "0" * 32)
-    (blobs_on(farm, "store-0")[0].folder / uncommitted).write_bytes(pack_frame(uncommitted, bytes(64), 64, 2))
+    (blobs_on(farm, "store-0")[0].folder / uncommitted).write_bytes(pack_blocks(uncommitted, bytes(64), 64, 2))
     assert farm.ask("PUT", "/v1/cluster/draining/store-0").status_code == 200
     eventually(lambda: farm.cluster()["stores"][0]["scans_to_move"] == 0)
     assert farm.status(scan)["state"] == "stalled" and not blobs_on(farm, "store-0")

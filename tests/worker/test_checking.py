@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from experiments.checks.scans import Made
+from slicefarm.blobs.bands import cut_band, pack_frame, row_shape
 from slicefarm.engine.check import check_scan
 from slicefarm.model.messages import Task
 from slicefarm.model.scan import FRAME_KINDS
@@ -16,6 +17,7 @@ from slicefarm.worker.conveyor import Job, KnownScan
 MADE = Made(rows=8, columns=64, angles=np.arange(90) * 2.0)
 SETTINGS = replace(MADE.settings, skip_flats=(0,), skip_projections=(3, 40))
 FRAMES = np.concatenate([MADE.read_band(kind, range(SETTINGS.count(kind)), range(8)) for kind in FRAME_KINDS])
+BLOBS = [pack_frame("a", frame.tobytes(), row_shape(SETTINGS)) for frame in FRAMES]
 
 
 @pytest.fixture
@@ -28,19 +30,19 @@ def checker():
 async def test_last_answers_do_not_depend_on_tasks_or_on_the_order_of_frames(checker, task_rows):
     scan, answers = KnownScan("id", SETTINGS), []
     for start in range(0, 8, task_rows):
-        job = Job(Task("id", start, min(8, start + task_rows)), scan, [])
+        job = Job(Task("id", start, min(8, start + task_rows)), scan, 64, [])
         for chunk in np.array_split(np.random.default_rng(start).permutation(len(FRAMES)), 7):
-            checker.staged(job, {p: FRAMES[p, start : job.task.stop] for p in chunk.tolist()}, now_s=0)
+            checker.staged(job, {p: cut_band(BLOBS[p], job.task.rows) for p in chunk.tolist()}, now_s=0)
         answers += [await checker.last_answer(job, row) for row in job.task.rows]
     assert list(filter(None, answers)) == check_scan(SETTINGS, MADE.read_band)
 
 
 async def test_early_answers_come_when_a_row_has_grown_enough_or_frames_stop(checker):
-    job = Job(Task("id", 1, 2), KnownScan("id", SETTINGS), [])
+    job = Job(Task("id", 1, 2), KnownScan("id", SETTINGS), 64, [])
 
     async def examined_after(positions, now_s):
         if positions:
-            checker.staged(job, {position: FRAMES[position, 1:2] for position in positions}, now_s)
+            checker.staged(job, {position: cut_band(BLOBS[position], range(1, 2)) for position in positions}, now_s)
         return [check.projections for _, check in await checker.early_answers([job], now_s)]
 
     assert await examined_after(range(25), now_s=0) == []

@@ -5,10 +5,13 @@ import types
 
 import numpy as np
 
+from slicefarm.blobs.bands import cut_band, pack_frame
 from slicefarm.model.messages import Task, Usage
 from slicefarm.worker.computing import Computer
 from slicefarm.worker.conveyor import ComputeChunk, Job, KnownScan
 from tests.coordinator.stage import settings
+
+BAND = cut_band(pack_frame("a", np.ones((8, 32), np.uint16).tobytes(), (32, 2)), range(8))
 
 
 async def test_the_reported_speed_follows_what_small_steps_really_achieve(monkeypatch):
@@ -19,7 +22,7 @@ async def test_the_reported_speed_follows_what_small_steps_really_achieve(monkey
         await computer.calibrate()
         before = computer.speed.updates_per_s
         for _ in range(4):
-            await computer.add(ComputeChunk(job, "projections", [np.ones((8, 32), np.uint16)]))
+            await computer.add(ComputeChunk(job, "projections", [BAND]))
     assert computer.speed.updates_per_s < before / 2
 
 
@@ -33,7 +36,7 @@ async def speeds_after_steps(monkeypatch, steps_s, frames=1):
         monkeypatch.setattr("slicefarm.worker.computing.time", clock)
         for step_s in steps_s:
             clock.monotonic = itertools.chain([0], itertools.repeat(step_s)).__next__
-            await computer.add(ComputeChunk(job, "projections", [np.ones((8, 32), np.uint16)] * frames))
+            await computer.add(ComputeChunk(job, "projections", [BAND] * frames))
     return before, computer.speed.samples_per_s
 
 

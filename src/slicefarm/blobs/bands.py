@@ -1,19 +1,78 @@
-"""Turning the same packed rows of several frames into pixels."""
+"""Packing a frame, cutting a band of rows out of it, and turning bands back into pixels."""
 
-from collections.abc import Collection
+import struct
+from collections.abc import Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
-from slicefarm.blobs.format import unpack_block
-from slicefarm.blobs.protocol import Band
-from slicefarm.model.scan import BLOCK_ROWS, ScanSettings
+from slicefarm.blobs import _native
+from slicefarm.blobs import format as blob_format
+from slicefarm.blobs.format import Bytes, Index, ReadAt, RowShape
+from slicefarm.model.scan import PIXEL_BYTES, ScanSettings
+
+Band = Bytes
+"""Consecutive rows of one frame, packed."""
+
+_END = struct.Struct("<I")
+_ROWS_IN_AN_OLD_BLOCK = 8
 
 
-def unpack_bands(bands: Collection[Band], rows: int, settings: ScanSettings) -> NDArray[np.generic]:
-    """(frame, row, column). Only for blocks that were checked."""
-    pixels = np.empty((len(bands), rows, settings.columns), np.dtype(settings.dtype).newbyteorder("<"))
-    for frame, band in zip(pixels, bands, strict=True):
-        for place, block in enumerate(band):
-            unpack_block(memoryview(block), frame[place * BLOCK_ROWS : (place + 1) * BLOCK_ROWS].data)
+def row_shape(settings: ScanSettings) -> RowShape:
+    return settings.columns, PIXEL_BYTES[settings.dtype]
+
+
+def pack_frame(name: str, pixels: Bytes, shape: RowShape) -> memoryview:
+    size_bytes = memoryview(pixels).nbytes
+    ends = np.empty(size_bytes // (shape[0] * shape[1]), "<u4")
+    first = blob_format.index_bytes(len(ends))
+    blob = np.empty(first + len(ends) * _native.room(shape), np.uint8)
+    blob.resize(first + _native.pack(name, shape, 0, pixels, ends, blob[first:]), refcheck=False)
+    packed = blob.data
+    packed[:first] = blob_format.pack_index(name, blob_format.ROWS_MAGICS[shape[1]], size_bytes, ends.tobytes())
+    return packed
+
+
+def cut_band(blob: memoryview, rows: range) -> Band | None:
+    """It checks nothing, so the blob must have been checked. None unless it is a frame that has those rows."""
+    magic, count, _ = blob_format.HEADER.unpack_from(blob)
+    if magic not in blob_format.ROWS_MAGICS.values() or rows.stop > count:
+        return None
+    first, before_ends = blob_format.index_bytes(count), blob_format.HEADER.size - _END.size
+    start = _END.unpack_from(blob, before_ends + _END.size * rows.start)[0] if rows.start else 0
+    return blob[first + start : first + _END.unpack_from(blob, before_ends + _END.size * rows.stop)[0]]
+
+
+def read_band(name: str, read_at: ReadAt, shape: RowShape, rows: range) -> Band | None:
+    """Raises `DamagedError`. None if the blob is not a frame that has those rows."""
+    index = blob_format.read_index(name, read_at)
+    if rows.stop * shape[0] * shape[1] > index.payload_bytes or index.shape not in (shape, None):
+        return None
+    if index.shape is None:
+        return _repacked(name, read_at, index, shape, rows)
+    return blob_format.read_rows(name, read_at, index, shape, rows)
+
+
+def is_sound(name: str, shape: RowShape, rows: range, band: Band) -> bool:
+    return _native.is_sound(name, shape, rows.start, len(rows), band)
+
+
+def unpack_bands(bands: Sequence[Band], rows: range, settings: ScanSettings) -> NDArray[np.generic]:
+    """(frame, row, column), with rows counted from the start of each band. Only for bands that were checked."""
+    pixels = np.empty((len(bands), len(rows), settings.columns), settings.dtype)
+    _native.unpack(row_shape(settings), list(bands), rows.start, len(rows), pixels)
     return pixels
+
+
+def _repacked(name: str, read_at: ReadAt, index: Index, shape: RowShape, rows: range) -> Band | None:
+    """Up to 0.4.0, a frame was packed by Blosc in blocks of eight rows."""
+    row_bytes = shape[0] * shape[1]
+    if index.blocks != -(-index.payload_bytes // (_ROWS_IN_AN_OLD_BLOCK * row_bytes)):
+        return None
+    blocks = range(rows.start // _ROWS_IN_AN_OLD_BLOCK, -(-rows.stop // _ROWS_IN_AN_OLD_BLOCK))
+    pixels = b"".join(map(blob_format.unpack_block, blob_format.read_blocks(name, read_at, index, blocks)))
+    wanted = memoryview(pixels)[rows.start % _ROWS_IN_AN_OLD_BLOCK * row_bytes :][: len(rows) * row_bytes]
+    if len(wanted) < len(rows) * row_bytes:
+        return None
+    band = np.empty(len(rows) * _native.room(shape), np.uint8)
+    return band[: _native.pack(name, shape, rows.start, wanted, np.empty(len(rows), "<u4"), band)].data

@@ -14,13 +14,14 @@ from slicefarm.blobs.parcels import Parcel
 from slicefarm.blobs.protocol import (
     ArchiveCheck,
     ArchiveRequest,
-    Band,
     BandRequest,
+    BlobRequest,
     CopyRequest,
     DropRequest,
     Listing,
     ScanRequest,
     SummaryRequest,
+    split_bands,
 )
 from slicefarm.model.config import ClusterConfig, Placement
 from slicefarm.net.calls import KEEP_IDLE_S, call, exchange
@@ -74,9 +75,15 @@ class Stores:
     async def put_preview(self, store: str, scan_id: str, name: str, blob: Bytes) -> None:
         await self._put(store, f"/previews/{scan_id}/{name}", blob)
 
-    async def read_bands(self, store: str, request: BandRequest, size_bytes: int) -> list[Band | None]:
-        """One for each blob asked for: None where this store has no sound copy."""
-        return await self._call(store, "/bands", request, list[Band | None], _timeout_s(size_bytes))
+    async def read_bands(self, store: str, request: BandRequest, size_bytes: int) -> list[memoryview]:
+        """One for each blob asked for, not yet checked. It is empty where this store has no sound copy."""
+        url, body = self._urls[store] + "/bands", msgspec.msgpack.encode(request)
+        async with exchange(self._session, "POST", url, _timeout_s(size_bytes), data=body) as reply:
+            return split_bands(await reply.read(), len(request.blobs))
+
+    async def read_manifest(self, store: str, request: BlobRequest, size_bytes: int) -> bytes | None:
+        """The whole blob, or None if this store has no sound copy."""
+        return await self._call(store, "/manifests", request, bytes, _timeout_s(size_bytes)) or None
 
     async def list_scans(self, store: str) -> list[str]:
         return await self._call(store, "/scans", None, list[str])

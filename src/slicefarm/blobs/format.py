@@ -2,8 +2,9 @@
 
     header: magic, block count, unpacked size | end of each block | checksum of all that | block | block | ...
 
-A block is a checksum and a Blosc chunk, so a band of rows can be read, checked and unpacked alone. Each checksum is
-seeded with the blob's name and the block's place, so intact bytes in the wrong place fail too.
+The magic names the codec. A frame's blocks are its rows, as native/rows.h describes them. In other blobs a block is a
+checksum and a Blosc chunk. Either can be read, checked and unpacked alone. Each checksum is seeded with the blob's name
+and the block's place, so intact bytes in the wrong place fail too.
 """
 
 import itertools
@@ -14,17 +15,25 @@ from dataclasses import dataclass
 import xxhash
 from numcodecs import blosc
 
+from slicefarm.blobs import _native
+from slicefarm.model.scan import MAX_SIDE
+
 Bytes = bytes | bytearray | memoryview
 ReadAt = Callable[[int, int], Bytes]
 """Takes a size and an offset, as `os.pread` does."""
+RowShape = tuple[int, int]
+"""A frame's columns, and the bytes of one pixel."""
 
 MAX_BLOB_BYTES = 300_000_000
+HEADER = struct.Struct("<4sIQ")
+ROWS_MAGICS = {1: b"SFR1", 2: b"SFR2", 4: b"SFR4"}
+"""By the bytes of one pixel."""
 
+_PIXEL_BYTES = {magic: size for size, magic in ROWS_MAGICS.items()}
 _MAGIC = b"SFB1"
-_HEADER = struct.Struct("<4sIQ")
 _CHECKSUM_BYTES = 8
 _MAX_BLOCKS = 1 << 16
-_SLICE_BLOCK_BYTES = 1 << 20
+_PIECE_BYTES = 1 << 20
 
 blosc.use_threads = False  # Its own threads share one global context.
 
@@ -38,37 +47,53 @@ class Index:
     payload_bytes: int
     offsets: list[int]
     """Where each block starts, and where the last one ends."""
+    shape: RowShape | None = None
+    """If the blocks are a frame's rows."""
 
     @property
     def blocks(self) -> int:
         return len(self.offsets) - 1
 
 
-def pack_frame(name: str, payload: Bytes, block_bytes: int, pixel_bytes: int) -> bytes:
+def pack_blocks(name: str, payload: Bytes, block_bytes: int, pixel_bytes: int) -> bytes:
     view = memoryview(payload)
     pieces = (view[start : start + block_bytes] for start in range(0, len(view), block_bytes))
     chunks = [blosc.compress(piece, b"lz4", 9, blosc.BITSHUFFLE, 0, pixel_bytes) for piece in pieces]
     ends = itertools.accumulate(_CHECKSUM_BYTES + len(chunk) for chunk in chunks)
-    index = _HEADER.pack(_MAGIC, len(chunks), len(view)) + struct.pack(f"<{len(chunks)}I", *ends)
+    index = pack_index(name, _MAGIC, len(view), struct.pack(f"<{len(chunks)}I", *ends))
     blocks = (part for place, chunk in enumerate(chunks) for part in (_checksum(name, place, chunk), chunk))
-    return b"".join([index, _checksum(name, -1, index), *blocks])
+    return b"".join([index, *blocks])
+
+
+def pack_index(name: str, magic: bytes, payload_bytes: int, ends: bytes) -> bytes:
+    index = HEADER.pack(magic, len(ends) // 4, payload_bytes) + ends
+    return index + _checksum(name, -1, index)
+
+
+def index_bytes(blocks: int) -> int:
+    return HEADER.size + 4 * blocks + _CHECKSUM_BYTES
 
 
 def pack_slice(name: str, npy: Bytes) -> bytes:
-    return pack_frame(name, npy, _SLICE_BLOCK_BYTES, pixel_bytes=4)
+    return pack_blocks(name, npy, _PIECE_BYTES, pixel_bytes=4)
 
 
 def read_index(name: str, read_at: ReadAt) -> Index:
-    header = bytes(read_at(_HEADER.size, 0))
-    magic, blocks, payload_bytes = _HEADER.unpack(header.ljust(_HEADER.size))
-    if magic != _MAGIC or blocks > _MAX_BLOCKS:
+    header = bytes(read_at(HEADER.size, 0))
+    magic, blocks, payload_bytes = HEADER.unpack(header.ljust(HEADER.size))
+    if (magic != _MAGIC and magic not in _PIXEL_BYTES) or not 0 < blocks <= _MAX_BLOCKS:
         raise DamagedError(f"{name} has no valid header")
-    rest = bytes(read_at(4 * blocks + _CHECKSUM_BYTES, _HEADER.size))
+    rest = bytes(read_at(4 * blocks + _CHECKSUM_BYTES, HEADER.size))
     ends, checksum = rest[: 4 * blocks], rest[4 * blocks :]
     if checksum != _checksum(name, -1, header + ends):
         raise DamagedError(f"{name} has a damaged index")
-    first = _HEADER.size + len(rest)
-    return Index(payload_bytes, [first, *(first + end for end in struct.unpack(f"<{blocks}I", ends))])
+    first = HEADER.size + len(rest)
+    offsets = [first, *(first + end for end in struct.unpack(f"<{blocks}I", ends))]
+    if not (pixel_bytes := _PIXEL_BYTES.get(magic)):
+        return Index(payload_bytes, offsets)
+    if not 0 < (columns := payload_bytes // (blocks * pixel_bytes)) <= MAX_SIDE:
+        raise DamagedError(f"{name} has no valid header")
+    return Index(payload_bytes, offsets, (columns, pixel_bytes))
 
 
 def read_blocks(name: str, read_at: ReadAt, index: Index, blocks: range) -> list[memoryview]:
@@ -81,9 +106,21 @@ def read_blocks(name: str, read_at: ReadAt, index: Index, blocks: range) -> list
     return found
 
 
+def read_rows(name: str, read_at: ReadAt, index: Index, shape: RowShape, rows: range) -> Bytes:
+    """Still packed, and checked."""
+    start = index.offsets[rows.start]
+    band = read_at(index.offsets[rows.stop] - start, start)
+    if not _native.is_sound(name, shape, rows.start, len(rows), band):
+        raise DamagedError(f"{name} is damaged in rows {rows.start} to {rows.stop - 1}")
+    return band
+
+
 def verify(name: str, read_at: ReadAt) -> Index:
     index = read_index(name, read_at)
-    read_blocks(name, read_at, index, range(index.blocks))
+    if index.shape:
+        read_rows(name, read_at, index, index.shape, range(index.blocks))
+    else:
+        read_blocks(name, read_at, index, range(index.blocks))
     return index
 
 
@@ -92,19 +129,30 @@ def check_block(name: str, place: int, block: memoryview) -> None:
         raise DamagedError(f"{name} is damaged in block {place}")
 
 
-def unpack_block(block: memoryview, into: memoryview | None = None) -> Bytes:
+def unpack_block(block: memoryview) -> Bytes:
     """Only for a block that was checked."""
-    unpacked: Bytes = blosc.decompress(block[_CHECKSUM_BYTES:], into)
+    unpacked: Bytes = blosc.decompress(block[_CHECKSUM_BYTES:])
     return unpacked
 
 
 def unpack(name: str, read_at: ReadAt, index: Index) -> Iterator[Bytes]:
-    for place in range(index.blocks):
-        yield unpack_block(read_blocks(name, read_at, index, range(place, place + 1))[0])
+    if index.shape:
+        return _unpack_rows(name, read_at, index, index.shape)
+    places = range(index.blocks)
+    return (unpack_block(read_blocks(name, read_at, index, places[place : place + 1])[0]) for place in places)
 
 
 def in_memory(blob: Bytes) -> ReadAt:
     return lambda size, offset: memoryview(blob)[offset : offset + size]
+
+
+def _unpack_rows(name: str, read_at: ReadAt, index: Index, shape: RowShape) -> Iterator[Bytes]:
+    row_bytes = shape[0] * shape[1]
+    for first in range(0, index.blocks, step := _PIECE_BYTES // row_bytes):
+        rows = range(first, min(first + step, index.blocks))
+        pixels = bytearray(len(rows) * row_bytes)
+        _native.unpack(shape, [read_rows(name, read_at, index, shape, rows)], 0, len(rows), pixels)
+        yield pixels
 
 
 def _checksum(name: str, place: int, data: Bytes) -> bytes:

@@ -7,9 +7,9 @@ from collections.abc import Mapping
 import msgspec
 
 from slicefarm.blobs.client import Stores
-from slicefarm.blobs.format import DamagedError, check_block, pack_frame, unpack_block
+from slicefarm.blobs.format import DamagedError, in_memory, pack_blocks, read_index, unpack
 from slicefarm.blobs.parcels import Parcel
-from slicefarm.blobs.protocol import BandRequest
+from slicefarm.blobs.protocol import BlobRequest
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.records import MANIFEST_SLOT, Record, blob_name, digest_of
 from slicefarm.net.hedging import Hedger
@@ -22,7 +22,7 @@ def pack_manifest(values: Mapping[str, bytes]) -> tuple[str, Parcel]:
     """Its digest, and the blob."""
     payload = zlib.compress(msgspec.msgpack.encode(values), 1)
     name = blob_name(MANIFEST_SLOT, digest := digest_of(payload))
-    return digest, Parcel.of({name: pack_frame(name, payload, len(payload), 1)})
+    return digest, Parcel.of({name: pack_blocks(name, payload, len(payload), 1)})
 
 
 class ManifestReader:
@@ -37,9 +37,8 @@ class ManifestReader:
         hedger = self._from_disks if manifest.holders else self._from_archive
 
         async def read_from(store: str) -> dict[str, bytes]:
-            (band,) = await self._stores.read_bands(store, BandRequest(scan_id, [name], 0, 1), _USUAL_BYTES)
-            if band:
-                return _unpacked(name, memoryview(band[0]))
+            if blob := await self._stores.read_manifest(store, BlobRequest(scan_id, name), _USUAL_BYTES):
+                return _unpacked(name, blob)
             lacking.add(store)
             raise unavailable(f"{store} has no sound copy.")
 
@@ -56,9 +55,9 @@ class ManifestReader:
             raise Problem(503, MANIFEST_MISSING if missing else problem.code, detail) from None
 
 
-def _unpacked(name: str, block: memoryview) -> dict[str, bytes]:
+def _unpacked(name: str, blob: bytes) -> dict[str, bytes]:
     try:
-        check_block(name, 0, block)
+        payload = b"".join(unpack(name, in_memory(blob), read_index(name, in_memory(blob))))
     except DamagedError as error:
         raise unavailable(f"Damaged on the way: {error}.") from error
-    return msgspec.msgpack.decode(zlib.decompress(unpack_block(block)), type=dict[str, bytes])
+    return msgspec.msgpack.decode(zlib.decompress(payload), type=dict[str, bytes])

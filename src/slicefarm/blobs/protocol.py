@@ -1,28 +1,57 @@
 """The messages that a store takes from other nodes, and the links that it takes from readers."""
 
 import base64
-from collections.abc import Iterable
+import itertools
+import struct
+from collections.abc import Iterable, Sequence
 from typing import Annotated
 
 import msgspec
 
+from slicefarm.blobs.format import ROWS_MAGICS, Bytes
 from slicefarm.model.credentials import LinkKey
 from slicefarm.model.records import digest_of
+from slicefarm.model.scan import MAX_SIDE
 
 SCAN_ID_PATTERN = "[0-9a-f]+"
 BLOB_PATTERN = r"[a-z]+\.[0-9]+\.[0-9a-f]+"
 
 ScanId = Annotated[str, msgspec.Meta(pattern=rf"\A{SCAN_ID_PATTERN}\Z")]
 BlobName = Annotated[str, msgspec.Meta(pattern=rf"\A{BLOB_PATTERN}\Z")]
-Band = list[memoryview]
-"""Consecutive blocks of one blob, packed."""
 
 
 class BandRequest(msgspec.Struct, frozen=True):
+    """The same rows of several frames."""
+
     scan_id: ScanId
     blobs: list[BlobName]
-    first_block: Annotated[int, msgspec.Meta(ge=0)]
-    blocks: Annotated[int, msgspec.Meta(ge=1)]
+    shape: tuple[Annotated[int, msgspec.Meta(ge=1, le=MAX_SIDE)], int]
+    first_row: Annotated[int, msgspec.Meta(ge=0, lt=MAX_SIDE)]
+    row_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_SIDE)]
+
+    def __post_init__(self) -> None:
+        if self.shape[1] not in ROWS_MAGICS:
+            raise ValueError(f"No pixel has {self.shape[1]} bytes")
+
+    @property
+    def rows(self) -> range:
+        return range(self.first_row, self.first_row + self.row_count)
+
+
+def join_bands(bands: Sequence[Bytes | None]) -> bytes:
+    """The size of each, and then their bytes. A size of 0 says that the store has no sound copy."""
+    found = [band or b"" for band in bands]
+    return b"".join([struct.pack(f"<{len(found)}I", *map(len, found)), *found])
+
+
+def split_bands(body: bytes, count: int) -> list[memoryview]:
+    view, sizes = memoryview(body), struct.unpack(f"<{count}I", body[: 4 * count].ljust(4 * count, b"\0"))
+    return [view[start:stop] for start, stop in itertools.pairwise(itertools.accumulate(sizes, initial=4 * count))]
+
+
+class BlobRequest(msgspec.Struct, frozen=True):
+    scan_id: ScanId
+    blob: BlobName
 
 
 class ScanRequest(msgspec.Struct, frozen=True):

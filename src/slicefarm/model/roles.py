@@ -9,7 +9,7 @@ Role = Literal["coordinator", "ledger", "store", "worker"]
 _ROUTES: dict[tuple[Role, Role], set[str]] = {
     ("worker", "store"): {"greetings", "bands", "pairs", "previews"},
     ("worker", "coordinator"): {"line"},
-    ("store", "store"): {"greetings", "copies", "bands"},
+    ("store", "store"): {"greetings", "copies", "manifests"},
     ("store", "coordinator"): {"line"},
     ("store", "ledger"): {"trunk"},
     ("ledger", "ledger"): {"status", "seats", "copy"},

@@ -6,10 +6,12 @@ import time
 from collections.abc import Iterator
 
 from slicefarm.blobs.client import Stores
+from slicefarm.blobs.format import Bytes
 from slicefarm.blobs.parcels import Parcel
 from slicefarm.model.config import StoreNode, one_a_machine
 from slicefarm.model.errors import unavailable
 from slicefarm.net.hedging import Hedger
+from slicefarm.store.bands import RecentFrames
 from slicefarm.store.disk import Disk
 from slicefarm.store.shelf import NoCopyError
 from slicefarm.store.threads import Threads
@@ -23,6 +25,7 @@ _DISK_SILENCE_S = 60.0
 class CopyWriter:
     def __init__(self, node: StoreNode, disk: Disk, stores: Stores, pool: Threads) -> None:
         self._node, self._disk, self._stores, self._pool = node, disk, stores, pool
+        self.recent = RecentFrames()
         self._hedger = Hedger(is_down=stores.is_down)
         self._large_writes, self._counted_until = 0, 0.0
         self.written_bytes, self.writing_s = 0, 0.0
@@ -31,7 +34,7 @@ class CopyWriter:
         with self._measuring(len(parcel.body)) if len(parcel.body) >= _LARGE_BYTES else contextlib.nullcontext():
             try:
                 async with asyncio.timeout(_DISK_SILENCE_S):
-                    await self._pool.run(lambda: self._write_or_keep(scan_id, parcel))
+                    self.recent.keep(scan_id, await self._pool.run(lambda: self._write_or_keep(scan_id, parcel)))
             except TimeoutError as error:
                 raise unavailable("The disk does not answer.") from error
 
@@ -46,13 +49,14 @@ class CopyWriter:
 
         return tuple(await self._hedger.ask(self._candidates(), write, len(parcel.body), need=2))
 
-    def _write_or_keep(self, scan_id: str, parcel: Parcel) -> None:
+    def _write_or_keep(self, scan_id: str, parcel: Parcel) -> dict[str, Bytes]:
         """A sound copy is never replaced by other bytes. It is written again, since it may not have been synced."""
         blobs = dict(parcel.blobs)
         for name in self._disk.held(scan_id, blobs):
             with contextlib.suppress(NoCopyError):
                 blobs[name] = self._disk.read_whole(scan_id, name)
         self._disk.write(scan_id, blobs)
+        return blobs
 
     def _candidates(self) -> list[str]:
         stores = self._hedger.best_first(self._stores.in_zone(self._node.zone))

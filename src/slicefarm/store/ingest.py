@@ -8,13 +8,14 @@ from typing import NamedTuple
 import msgspec
 from aiohttp import web
 
+from slicefarm.blobs.bands import pack_frame, row_shape
 from slicefarm.blobs.client import Stores
-from slicefarm.blobs.format import Bytes, pack_frame
+from slicefarm.blobs.format import Bytes
 from slicefarm.blobs.manifests import ManifestReader
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem, deleted_scan, invalid, unknown_scan
 from slicefarm.model.records import HEADERS_PREFIX, Header, ScanKeys, blob_name, digest_of
-from slicefarm.model.scan import BLOCK_ROWS, PIXEL_BYTES, ScanSettings
+from slicefarm.model.scan import ScanSettings
 from slicefarm.net.server import SCAN_PATH, json_response, parse, read_body, requested_scan
 from slicefarm.store.allowance import Allowance
 from slicefarm.store.gate import Gate
@@ -127,5 +128,5 @@ class Ingest:
         return header, await self._manifests.read(header.id, header.manifest) if header.manifest else found
 
 
-def _pack(blob: str, pixels: Bytes, settings: ScanSettings) -> bytes:
-    return pack_frame(blob, pixels, BLOCK_ROWS * settings.row_bytes, PIXEL_BYTES[settings.dtype])
+def _pack(blob: str, pixels: Bytes, settings: ScanSettings) -> Bytes:
+    return pack_frame(blob, pixels, row_shape(settings))

@@ -19,6 +19,7 @@ from slicefarm.net.leader import LeaderLine
 from slicefarm.net.loops import run_together
 from slicefarm.store.archive import ArchiveService
 from slicefarm.store.archive_shelf import ArchiveShelf
+from slicefarm.store.bands import BAND_THREADS, BandService
 from slicefarm.store.copies import CopyWriter
 from slicefarm.store.disk import Disk
 from slicefarm.store.gate import Gate
@@ -55,6 +56,7 @@ async def run_store(config: ClusterConfig, name: str) -> None:
     with (
         Threads(_WRITER_THREADS) as write_pool,
         Threads(_PACKER_THREADS) as packers,
+        Threads(BAND_THREADS) as band_pool,
         ThreadPoolExecutor(READER_THREADS) as read_pool,
     ):
         async with (
@@ -67,6 +69,7 @@ async def run_store(config: ClusterConfig, name: str) -> None:
             routes = [
                 *Ingest(ledger, saver, gate, urgency, packers, stores).routes(),
                 *PeerService(disk, writer, gate, previews, stores, archived).routes(),
+                *BandService(writer.recent, disk, band_pool, archived).routes(),
                 *ReaderService(config, disk, previews, read_pool, archived).routes(),
                 *(ArchiveService(archive, disk).routes() if archive else ()),
             ]
@@ -79,6 +82,7 @@ async def run_store(config: ClusterConfig, name: str) -> None:
                     saver.run(),
                     gate.run(),
                     _keep_forgetting(disk),
+                    writer.recent.keep_expiring(),
                     _keep_scrubbing(disk),
                     stores.keep_connected(node.zone),
                 )

@@ -1,10 +1,9 @@
-"""What a store does for other nodes: take copies, serve bands of rows, and help with repair."""
+"""What a store does for other nodes: take copies, give manifests, and help with repair."""
 
 import asyncio
 import contextlib
 from collections.abc import AsyncIterator
 
-import msgspec
 from aiohttp import web
 
 from slicefarm.blobs.client import Stores
@@ -13,7 +12,7 @@ from slicefarm.blobs.parcels import MOST_BLOBS, Parcel
 from slicefarm.blobs.protocol import (
     BLOB_PATTERN,
     SCAN_ID_PATTERN,
-    BandRequest,
+    BlobRequest,
     CopyRequest,
     DropRequest,
     ScanRequest,
@@ -29,7 +28,7 @@ from slicefarm.store.copies import CopyWriter
 from slicefarm.store.disk import Disk
 from slicefarm.store.gate import Gate
 from slicefarm.store.readers import Previews
-from slicefarm.store.shelf import NoCopyError, Shelf
+from slicefarm.store.shelf import NoCopyError
 
 _LABEL_PATTERN = f"{BLOB_PATTERN}(?:,{BLOB_PATTERN}){{0,{MOST_BLOBS - 1}}}"
 _PARCEL_PATH = f"/{{scan_id:{SCAN_ID_PATTERN}}}/{{label:{_LABEL_PATTERN}}}"
@@ -57,7 +56,7 @@ class PeerService:
             web.put("/pairs" + _PARCEL_PATH, self._put_two_copies),
             web.put("/previews" + _PARCEL_PATH, self._put_preview),
             web.post("/greetings", _greet),
-            web.post("/bands", self._read_bands),
+            web.post("/manifests", self._read_manifest),
             web.post("/scans", self._list_scans),
             web.post("/summaries", self._summarise),
             web.post("/listings", self._list_blobs),
@@ -97,19 +96,16 @@ class PeerService:
                 raise unavailable(f"Damaged on the way: {error}.") from error
             yield request.match_info["scan_id"], parcel
 
-    async def _read_bands(self, request: web.Request) -> web.Response:
-        asked = await read_message(request, BandRequest)
-        blocks = range(asked.first_block, asked.first_block + asked.blocks)
-
-        def gather(shelf: Shelf) -> bytes:
-            return msgspec.msgpack.encode([shelf.read_band(asked.scan_id, name, blocks) for name in asked.blobs])
-
-        # A scan is archived whole, so one blob tells for all.
-        if (archive := self._archive) and asked.blobs and not self._disk.has(asked.scan_id, asked.blobs[0]):
-            with contextlib.suppress(NoCopyError):
-                if await archive.run(lambda: archive.has(asked.scan_id, asked.blobs[0])):
-                    return web.Response(body=await archive.run(lambda: gather(archive)))
-        return web.Response(body=await asyncio.to_thread(gather, self._disk))
+    async def _read_manifest(self, request: web.Request) -> web.Response:
+        asked = await read_message(request, BlobRequest)
+        scan_id, name = asked.scan_id, asked.blob
+        archive = None if self._disk.has(scan_id, name) else self._archive
+        with contextlib.suppress(NoCopyError):
+            if archive is not None and await archive.run(lambda: archive.has(scan_id, name)):
+                return message_response(await archive.run(lambda: archive.read_whole(scan_id, name)))
+        with contextlib.suppress(NoCopyError):
+            return message_response(await asyncio.to_thread(self._disk.read_whole, scan_id, name))
+        return message_response(b"")
 
     async def _list_scans(self, _: web.Request) -> web.Response:
         return message_response(await asyncio.to_thread(self._disk.scans))

@@ -10,7 +10,6 @@ from pathlib import Path
 
 from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.format import Bytes, DamagedError, ReadAt
-from slicefarm.blobs.protocol import Band
 from slicefarm.net.complaints import Complaints
 
 log = logging.getLogger(__name__)
@@ -51,11 +50,6 @@ class Shelf:
 
     def has(self, scan_id: str, name: str) -> bool:
         return os.access(f"{self._blobs}/{scan_id}/{name}", os.F_OK)
-
-    def read_band(self, scan_id: str, name: str, blocks: range) -> Band | None:
-        with contextlib.suppress(NoCopyError), self.reading(scan_id, name) as read_at:
-            return blob_format.read_blocks(name, read_at, blob_format.read_index(name, read_at), blocks)
-        return None
 
     def read_whole(self, scan_id: str, name: str) -> Bytes:
         with self.reading(scan_id, name) as read_at:

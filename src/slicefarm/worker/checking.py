@@ -12,8 +12,7 @@ from collections.abc import Iterable, Mapping
 from concurrent.futures import Executor
 from weakref import WeakKeyDictionary
 
-import numpy as np
-
+from slicefarm.blobs.bands import unpack_bands
 from slicefarm.engine.check import Sinogram, examine
 from slicefarm.model.report import RowCheck, checked_rows
 from slicefarm.model.scan import FRAME_KINDS
@@ -40,6 +39,7 @@ class _Watch:
         self.last: dict[int, asyncio.Future[RowCheck | None]] = {}
         self.projections = self.told = 0
         self.fed_at_s = 0.0
+        self._settings = settings
         self._places = [row - job.task.start for row in rows]
         used = ((kind, index) for kind in FRAME_KINDS if rows for index in settings.used(kind))
         self._kinds = {settings.position(kind, index): kind for kind, index in used}
@@ -52,14 +52,13 @@ class _Watch:
 
     def feed(self, frames: Mapping[int, Pixels]) -> None:
         """Frames come in any order, and are passed on by position."""
-        self._early |= {position: frames[position][self._places] for position in frames if position in self._kinds}
+        self._early |= {position: frames[position] for position in frames if position in self._kinds}
         ready: dict[str, list[Pixels]] = {kind: [] for kind in FRAME_KINDS}
         while self._to_come and self._to_come[-1] in self._early:
             ready[self._kinds[self._to_come[-1]]].append(self._early.pop(self._to_come.pop()))
         for kind in (kind for kind in FRAME_KINDS if ready[kind]):
-            stack = np.stack(ready[kind])
-            for place, sinogram in enumerate(self.sinograms.values()):
-                sinogram.add(kind, stack[:, place : place + 1])
+            for place, sinogram in zip(self._places, self.sinograms.values(), strict=True):
+                sinogram.add(kind, unpack_bands(ready[kind], range(place, place + 1), self._settings))
         self.projections += len(ready["projections"])
 
 

@@ -13,6 +13,7 @@ from weakref import WeakKeyDictionary
 import numpy as np
 from numpy.typing import NDArray
 
+from slicefarm.blobs.bands import unpack_bands
 from slicefarm.engine import RunningSum, SweepSum, Threads
 from slicefarm.model.messages import Usage
 from slicefarm.model.recipe import Flaws
@@ -83,7 +84,8 @@ class Computer:
         if chunk.job not in self._sums:
             self._sums[chunk.job] = self._new_sum(chunk.job)
         began = time.monotonic()
-        self._sums[chunk.job].add(chunk.kind, np.stack(chunk.frames))
+        frames = unpack_bands(chunk.frames, range(len(chunk.job.detector_rows)), chunk.job.scan.settings)
+        self._sums[chunk.job].add(chunk.kind, frames)
         if self._cap < math.inf:
             list(self._burners.map(_burn_until, [began + updates / self._cap] * self._cores))
         return time.monotonic() - began

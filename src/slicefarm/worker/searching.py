@@ -5,8 +5,10 @@ from collections.abc import Callable, Sequence
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from slicefarm import engine
+from slicefarm.blobs.bands import unpack_bands
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import CenterSearch
 from slicefarm.model.scan import FrameKind
@@ -39,10 +41,10 @@ async def search(scan: KnownScan, fetcher: Fetcher, wanted: Callable[[], bool]) 
             await asyncio.sleep(_RETRY_S)
         raise _AbandonedError
 
-    def read_band(kind: FrameKind, indexes: Sequence[int], rows: range) -> Pixels:
+    def read_band(kind: FrameKind, indexes: Sequence[int], rows: range) -> NDArray[np.generic]:
         positions = [settings.position(kind, int(index)) for index in indexes]
         frames = asyncio.run_coroutine_threadsafe(fetch_all(rows, positions), loop).result()
-        return np.array(frames, settings.dtype).reshape(len(frames), len(rows), settings.columns)
+        return unpack_bands(frames, range(len(rows)), settings)
 
     try:
         return await asyncio.to_thread(engine.find_center, settings, read_band)

@@ -1,0 +1,19 @@
+"""The frames' codec. native/rows.h describes a packed row. A shape is the columns and the bytes of one pixel."""
+
+from typing import Any, TypeAlias
+
+from numpy.typing import NDArray
+
+_Bytes: TypeAlias = bytes | bytearray | memoryview
+_Shape: TypeAlias = tuple[int, int]
+
+def room(shape: _Shape, /) -> int:
+    """What `pack` needs for each row."""
+
+def pack(name: str, shape: _Shape, first_row: int, pixels: _Bytes, ends: NDArray[Any], packed: NDArray[Any], /) -> int:
+    """Fills `ends` with where each row ends, as uint32, and returns the last of them."""
+
+def is_sound(name: str, shape: _Shape, first_row: int, rows: int, band: _Bytes, /) -> bool: ...
+def unpack(
+    shape: _Shape, bands: list[_Bytes], skipped_rows: int, rows: int, pixels: NDArray[Any] | bytearray, /
+) -> None: ...

@@ -1,0 +1,125 @@
+/* The Python face of the frames' codec, typed in _native.pyi. Whatever could move a pointer is checked here. */
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+#include <string.h>
+
+#include "rows.h"
+
+/* Less than this is done sooner than the GIL comes back. */
+enum { LONG_WORK_BYTES = 1 << 18 };
+
+static PyThreadState *leave_python(size_t bytes) { return bytes >= LONG_WORK_BYTES ? PyEval_SaveThread() : NULL; }
+
+static void enter_python(PyThreadState *state) {
+    if (state) PyEval_RestoreThread(state);
+}
+
+static bool require(bool condition, const char *complaint) {
+    if (!condition) PyErr_SetString(PyExc_ValueError, complaint);
+    return condition;
+}
+
+static int to_shape(PyObject *pair, void *result) {
+    int columns, pixel_bytes;
+    if (!PyArg_Parse(pair, "(ii)", &columns, &pixel_bytes)) return 0;
+    *(Shape *)result = (Shape){columns, pixel_bytes};
+    const bool known = pixel_bytes == 1 || pixel_bytes == 2 || pixel_bytes == 4;
+    return require(known && columns >= 1 && columns <= MOST_COLUMNS, "No row has that shape");
+}
+
+static int to_seed(PyObject *name, void *seed) {
+    Py_ssize_t size;
+    const char *text = PyUnicode_AsUTF8AndSize(name, &size);
+    if (text) *(uint32_t *)seed = crc32c(0, text, size);
+    return !!text;
+}
+
+static PyObject *room(PyObject *module, PyObject *pair) {
+    Shape shape;
+    return to_shape(pair, &shape) ? PyLong_FromSize_t(row_room(shape)) : NULL;
+}
+
+static PyObject *pack(PyObject *module, PyObject *arguments) {
+    uint32_t seed, first, end = 0;
+    Shape shape;
+    Py_buffer pixels, ends, packed;
+    if (!PyArg_ParseTuple(arguments, "O&O&Iy*w*w*", to_seed, &seed, to_shape, &shape, &first, &pixels, &ends, &packed))
+        return NULL;
+    const size_t row_bytes = shape.columns * shape.pixel_bytes, rows = ends.len / sizeof end;
+    const bool fits = require((size_t)pixels.len == rows * row_bytes, "The pixels are not whole rows") &&
+                      require((size_t)packed.len >= rows * row_room(shape) && packed.len <= UINT32_MAX, "Wrong room");
+    PyThreadState *state = leave_python(pixels.len);
+    for (size_t row = 0; fits && row < rows; row++) {
+        end += pack_row(shape, seed, first + row, (uint8_t *)pixels.buf + row * row_bytes, (uint8_t *)packed.buf + end);
+        memcpy((uint8_t *)ends.buf + row * sizeof end, &end, sizeof end);
+    }
+    enter_python(state);
+    PyBuffer_Release(&pixels), PyBuffer_Release(&ends), PyBuffer_Release(&packed);
+    return fits ? PyLong_FromUnsignedLong(end) : NULL;
+}
+
+static PyObject *is_sound(PyObject *module, PyObject *arguments) {
+    uint32_t seed, first, count;
+    Shape shape;
+    Py_buffer band;
+    if (!PyArg_ParseTuple(arguments, "O&O&IIy*", to_seed, &seed, to_shape, &shape, &first, &count, &band)) return NULL;
+    PyThreadState *state = leave_python(band.len);
+    const bool sound = rows_are_sound(shape, seed, first, count, band.buf, band.len);
+    enter_python(state);
+    PyBuffer_Release(&band);
+    return PyBool_FromLong(sound);
+}
+
+static bool unpack_band(Shape shape, const Py_buffer *band, size_t skipped, size_t rows, uint8_t *pixels) {
+    const uint8_t *packed = band->buf, *end = packed + band->len;
+    for (size_t row = 0; row < skipped + rows; row++) {
+        const size_t size = row_size(shape, packed, end - packed);
+        if (!size) return false;
+        if (row >= skipped) unpack_row(shape, packed, end, pixels + (row - skipped) * shape.columns * shape.pixel_bytes);
+        packed += size;
+    }
+    return true;
+}
+
+static PyObject *unpack(PyObject *module, PyObject *arguments) {
+    Shape shape;
+    PyObject *list;
+    uint32_t skipped, rows;
+    Py_buffer pixels;
+    if (!PyArg_ParseTuple(arguments, "O&O!IIw*", to_shape, &shape, &PyList_Type, &list, &skipped, &rows, &pixels))
+        return NULL;
+    const size_t count = PyList_Size(list), band_bytes = rows * shape.columns * shape.pixel_bytes;
+    Py_buffer *bands = PyMem_Calloc(count, sizeof *bands);
+    bool fine = bands ? require(band_bytes && pixels.len / band_bytes == count, "Wrong room") : !!PyErr_NoMemory();
+    size_t held = 0;
+    while (fine && held < count) {
+        PyObject *band = PyList_GetItem(list, held);
+        held += fine = band && !PyObject_GetBuffer(band, &bands[held], PyBUF_SIMPLE);
+    }
+    if (fine) {
+        PyThreadState *state = leave_python(pixels.len);
+        for (size_t i = 0; fine && i < count; i++)
+            fine = unpack_band(shape, &bands[i], skipped, rows, (uint8_t *)pixels.buf + i * band_bytes);
+        enter_python(state);
+        require(fine, "A band lacks those rows");
+    }
+    while (held) PyBuffer_Release(&bands[--held]);
+    PyMem_Free(bands);
+    PyBuffer_Release(&pixels);
+    return fine ? Py_NewRef(Py_None) : NULL;
+}
+
+static PyMethodDef methods[] = {
+    {"room", room, METH_O},
+    {"pack", pack, METH_VARARGS},
+    {"is_sound", is_sound, METH_VARARGS},
+    {"unpack", unpack, METH_VARARGS},
+    {NULL},
+};
+
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "slicefarm.blobs._native", .m_methods = methods};
+
+PyMODINIT_FUNC PyInit__native(void) {
+    prepare_checksums();
+    return PyModule_Create(&definition);
+}

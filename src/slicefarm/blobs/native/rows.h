@@ -1,0 +1,35 @@
+/* One packed row of a frame, which can be checked and unpacked alone.
+ *
+ *     row:   CRC-32C | plane | plane (only for pixels of four bytes, whose high halves it holds)
+ *     plane: shift | width of each group | base of each group | the groups' bits
+ *
+ * A group is 32 neighbouring pixels. Each is kept as (pixel - base) >> shift in `width` bits, so eight of them take
+ * `width` bytes. Photon noise leaves nothing for a dictionary coder to find, and this drops the bits above the noise.
+ */
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#if __BYTE_ORDER__ != __ORDER_LITTLE_ENDIAN__
+#error "Frames are packed for little-endian machines only."
+#endif
+
+enum { MOST_COLUMNS = 1 << 16, CHECKSUM_BYTES = 4 };
+
+typedef struct {
+    size_t columns, pixel_bytes;
+} Shape;
+
+void prepare_checksums(void);
+uint32_t crc32c(uint32_t crc, const void *data, size_t size);
+
+/* The room that pack_row needs, which is a little more than it ever returns. */
+size_t row_room(Shape shape);
+/* The seed is the CRC of the blob's name. With the row's number, it makes intact bytes in the wrong place fail. */
+size_t pack_row(Shape shape, uint32_t seed, uint32_t row, const uint8_t *pixels, uint8_t *packed);
+/* The size of the row that these bytes begin with, or 0 if they hold no whole row. */
+size_t row_size(Shape shape, const uint8_t *packed, size_t available);
+/* Whether these bytes are exactly those rows. */
+bool rows_are_sound(Shape shape, uint32_t seed, uint32_t first, uint32_t count, const uint8_t *packed, size_t size);
+/* Only for a row that has a size. It reads nothing from `end` on. */
+void unpack_row(Shape shape, const uint8_t *packed, const uint8_t *end, uint8_t *pixels);

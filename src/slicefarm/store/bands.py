@@ -1,0 +1,85 @@
+"""Serving bands of rows to workers: from memory while the frames are recent, and otherwise from a disk."""
+
+import asyncio
+import contextlib
+import time
+from collections import OrderedDict
+from collections.abc import Mapping
+
+from aiohttp import web
+
+from slicefarm.blobs.bands import Band, cut_band, read_band
+from slicefarm.blobs.format import Bytes
+from slicefarm.blobs.protocol import BandRequest, join_bands
+from slicefarm.model.scan import FRAME_KINDS
+from slicefarm.net.server import read_message
+from slicefarm.store.archive_shelf import ArchiveShelf
+from slicefarm.store.disk import Disk
+from slicefarm.store.shelf import NoCopyError, Shelf
+from slicefarm.store.threads import Threads
+
+BAND_THREADS = 8
+_RECENT_BYTES = 256 << 20
+_RECENT_S = 5.0
+"""Workers that keep up ask within about a second."""
+_BOOKKEEPING_BYTES = 500
+
+
+class RecentFrames:
+    """The blobs that this store took last. Each was packed here, or checked when it came."""
+
+    def __init__(self, most_bytes: int = _RECENT_BYTES) -> None:
+        self._room_bytes = most_bytes
+        self._blobs: OrderedDict[tuple[str, str], tuple[memoryview, float]] = OrderedDict()
+
+    def keep(self, scan_id: str, blobs: Mapping[str, Bytes]) -> None:
+        until = time.monotonic() + _RECENT_S
+        for name, blob in blobs.items():
+            if name.startswith(FRAME_KINDS) and (scan_id, name) not in self._blobs:
+                self._blobs[scan_id, name] = memoryview(blob), until
+                self._room_bytes -= len(blob) + _BOOKKEEPING_BYTES
+        self._expire()
+
+    async def keep_expiring(self) -> None:
+        while True:
+            await asyncio.sleep(1)
+            self._expire()
+
+    def _expire(self) -> None:
+        now = time.monotonic()
+        while self._blobs and (self._room_bytes < 0 or next(iter(self._blobs.values()))[1] < now):
+            self._room_bytes += len(self._blobs.popitem(last=False)[1][0]) + _BOOKKEEPING_BYTES
+
+    def bands(self, asked: BandRequest) -> list[Band | None]:
+        rows, kept = asked.rows, (self._blobs.get((asked.scan_id, name)) for name in asked.blobs)
+        return [cut_band(entry[0], rows) if entry else None for entry in kept]
+
+
+class BandService:
+    def __init__(self, recent: RecentFrames, disk: Disk, pool: Threads, archive: ArchiveShelf | None = None) -> None:
+        self._recent, self._disk, self._pool, self._archive = recent, disk, pool, archive
+
+    def routes(self) -> list[web.RouteDef]:
+        return [web.post("/bands", self._serve)]
+
+    async def _serve(self, request: web.Request) -> web.Response:
+        asked = await read_message(request, BandRequest)
+        bands = self._recent.bands(asked)
+        if older := [name for name, band in zip(asked.blobs, bands, strict=True) if band is None]:
+            read = iter(await self._read(asked, older))
+            bands = [next(read) if band is None else band for band in bands]
+        return web.Response(body=join_bands(bands))
+
+    async def _read(self, asked: BandRequest, names: list[str]) -> list[Band | None]:
+        # A scan is archived whole, so one blob tells for all.
+        if (archive := self._archive) and not self._disk.has(asked.scan_id, names[0]):
+            with contextlib.suppress(NoCopyError):
+                if await archive.run(lambda: archive.has(asked.scan_id, names[0])):
+                    return await archive.run(lambda: [_read_one(archive, asked, name) for name in names])
+        return await self._pool.run(lambda: [_read_one(self._disk, asked, name) for name in names])
+
+
+def _read_one(shelf: Shelf, asked: BandRequest, name: str) -> Band | None:
+    with contextlib.suppress(NoCopyError), shelf.reading(asked.scan_id, name) as read_at:
+        return read_band(name, read_at, asked.shape, asked.rows)
+    return None

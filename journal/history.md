@@ -1,0 +1,51 @@
+# A long history
+
+## The problem
+
+In 0.4.0 an ended Kestrel scan left 160 kB in the ledger: 133 kB of records and 27 kB of angles. Ten years are 550,000
+scans, or 88 GB against a quota of 8. Every leader also read every header and every stalled scan. With 1,000 abandoned
+scans it took up to 721 MB, and a takeover 3.8 to 5.6 s. Admission, lists and metrics each walked over all headers.
+
+## Where the records go
+
+| Option | For | Against |
+|---|---|---|
+| Compress them harder | No new path | The digests alone are 81 kB of noise |
+| Fold straight into a blob | One step | Dropping a copy needs the new holders to be durable first. Full stores could then neither tidy nor archive, which is what frees them |
+| **Fold in the ledger as before, and move the values out afterwards (kept)** | Audits, archiving and format 2 keep their logic. The migration is the ordinary path. A failure only leaves the values where they were | 160 kB pass through the ledger once more after each repair |
+
+These were weighed on paper. The result is 626 bytes a scan in keys and values, and 940 in etcd's file.
+
+The blob is simply the scan's ledger values, so one function loads a scan from either place. Folding again brings them
+back. That is how a manifest is repaired, and how a re-run pins its source: a takeover never waits for a store or the archive.
+
+A manifest on the stores has a random salt. Without it, two leaders would write the same name for the same values, and
+an audit that had listed the first as an orphan could drop the second. Nothing is dropped from the archive, so there the
+name is stable and a re-run leaves no litter. It is written only beside a `scan.json`, or a bare mount point would take it.
+
+**The price:** when both holders of a manifest are gone, the whole scan is unreadable, where 0.4.0 lost only the blobs
+that those two shared. The expected share of lost data is the same, but it falls on fewer scans. Its other copies are left alone.
+
+## What a leader reads
+
+| Option | At 550,000 scans |
+|---|---|
+| All headers, as before | Paging through them took about 100 s |
+| One index in order of age | Not built. etcd 3.4 walks over a whole range whatever the limit, so each page would cost all 550,000 keys |
+| **Indexes in pages of 900, with each group's counts (kept)** | A takeover in 2.2 s, as with 20,000. Any page of the list in 0.05 s, since `skip` passes over pages by their counts |
+
+The cache needs no invalidation. Each queued write holds a reference to its scan, and the catalog knows scans only
+weakly. So a scan that is not in memory has no write waiting, and the ledger is right about it.
+
+A stalled scan is left in the ledger too. A store's report of a frame loads it, and a slow round counts the records of
+each, for reports that were lost. Its records can be 300 kB, so a group may have 1,000.
+
+## Wrong guesses
+
+- I took one list to be enough. A sweep then read ten years of archived headers, and `slicefarm ready` would have waited
+  119 s for it. With a list of the scans on the stores, and audits only of those that changed, it is 11 s.
+- A search by name read every page each time, for 16 s. The leader now keeps the pages as plain text, and only the first search is slow.
+- I blamed the coordinators' growth over a day on the cache of scans. With the cache at 48 scans, the leader still gained
+  3 MB a minute, and the standby, which holds no scan, 2 at first. Garbage was collected only every 100,000 objects, and a closed TLS
+  connection is a few objects with 256 kB buffers. Collecting by the clock left the standby level, and the leader at 1.2 MB a minute.
+- The day's ledger disks grew too, by 64 MB every four minutes. That was etcd's ring of five log files filling, not the data.

@@ -30,7 +30,7 @@ that those two shared. The expected share of lost data is the same, but it falls
 
 | Option | At 550,000 scans |
 |---|---|
-| All headers, as before | Paging through them took about 100 s |
+| All headers, as before | A sweep that paged through them took 119 s |
 | One index in order of age | Not built. etcd 3.4 walks over a whole range whatever the limit, so each page would cost all 550,000 keys |
 | **Indexes in pages of 900, with each group's counts (kept)** | A takeover in 2.2 s, as with 20,000. Any page of the list in 0.05 s, since `skip` passes over pages by their counts |
 

@@ -1,0 +1,52 @@
+# Checking a scan against its own frames
+
+Metadata could not tell radians from degrees, a counter from an angle, or a time series from one scan, and each gave wrong
+slices without a word. The frames can. The check had to run on streamed scans, for under 3% more CPU, with tasks as thin as one
+row, and without alarms for samples that are wider than the view. [docs/report.md](../docs/report.md) has today's figures.
+
+## Where the fit runs
+
+Only the last option was built. The others were ruled out by their sizes.
+
+| Option | For a Kestrel scan | Why not |
+|---|---|---|
+| Workers send each frame's sums, and the coordinator fits | 16 rows x 3,000 x 2 floats, 0.4 MB, kept in the ledger to survive a takeover | Wide samples need the lines themselves, and 16 fits of 30 ms would be the leader's |
+| One worker fetches a sample of rows, as the centre search does | 16 blocks of 98 MB through the link | It fetches twice, and the scan would have to wait for it to be complete |
+| **Each row is judged where it is staged** | 16 answers of 141 bytes, weighed in 0.2 ms | A row alone is noisier than a band |
+
+A row's last answer is a field of its `Result`, and is written before its slice's record. So a complete scan has its report with no
+new state, wait or retry, and `reconstruct` gives the same one. Frames are copied when they are staged, not when they are summed,
+because a scan without a centre is not summed until it ends, and that is the scan whose centre is wanted.
+
+## What sets the tolerance
+
+A fixed limit on the residual fails on noisy or drifting scans. Noise cannot be read from the residual's own steps, since a
+shuffled scan's residual is white too. But a row's mass does not depend on the angles, while every error of measurement disturbs it.
+So the mass's scatter, times the sample's width, says how much residual is innocent.
+
+Refusing needs more than a residual: another scale that fits three times better, neighbours that do not look alike, a sample
+that turns in an arc of under 7 degrees, or a residual of 4% of the width. Less is only `motion`.
+
+## What failed
+
+| First try | Result | Now |
+|---|---|---|
+| Air is the lower edge, and a sample leaves if the other edge rises | 45 false alarms in 250 good scans, mostly wide samples and sloping drift | Air is a line through both edges and must be nearly clear, and the mass must fall. 7 in 250, and 2 in 870 after the rest |
+| A time series is a scan whose stretches each fit, while the whole does not | 9 of 10 shuffled lists, and 8 of 10 in the wrong unit, were called time series | The stage must turn steadily, and each stretch must show the sample from all sides |
+| Any change of mass by 15% is a changing sample | 2 of 10 dense samples, through beam hardening | What repeats every half turn does not count |
+| Noise is photon noise, or the median flicker of the flats | 3 of 20 empty scans in a flickering beam were refused | The flats' upper quartile, and disorder needs two rows |
+| The sample's width is the RMS width of its mass | No phantom failed, but single rows at the real pin's tip were refused. Uneven air made the variance negative, and the tolerance nil | The width of its shadow. A changing mass says nothing about angles |
+| A loop over the axes for the mirror test | 25 ms a row for the whole fit at 256 columns | Three matrix products, and 5 to 7 ms |
+
+I expected the centre of mass to show angles that are 10% too large. On half a turn it mostly cannot: the sinusoid absorbs the error by
+moving `c`, by 1.7 pixels in the median, and 20 of 30 such scans are not named. Nine of those get `wrong_center`, with advice that is itself wrong.
+A lower limit would catch more, but the real tooth's own residual is half of the present one, and a fit with a free scale can absorb slow drift too,
+which would refuse good scans. Second moments are the next thing to try.
+
+I also expected the last fits to vanish in the tail. They do when the link is the limit. On two busy one-core workers with four checked
+rows each, they added about 0.15 s to 0.82 s.
+
+## Doubts about a centre
+
+A doubt travels as a note, and is known by its last sentence. A field of the settings would be tidier, but scans that 0.4.0 stored
+have their doubts only as notes, and this way they keep them too.

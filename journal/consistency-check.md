@@ -48,5 +48,9 @@ rows each, they added about 0.15 s to 0.82 s.
 
 ## Doubts about a centre
 
+With the last four of 360 projections left out, the search is 0.8 columns off and has no doubt. Doubting any gap of over 3.5 steps also
+doubted a sound scan that stops three degrees short, so that was undone. The fit of the centre of mass is right there, but its last bits
+depend on the CPU, so it cannot choose a slice's centre.
+
 A doubt travels as a note, and is known by its last sentence. A field of the settings would be tidier, but scans that 0.4.0 stored
 have their doubts only as notes, and this way they keep them too.

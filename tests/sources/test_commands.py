@@ -161,13 +161,6 @@ def test_a_scan_without_beam_is_finite_and_warned_of(tmp_path, local):
     assert "No centre was found" in said
 
 
-def test_a_gap_in_a_turn_about_an_axis_off_the_middle_is_in_the_recipe(scan, local, tmp_path, cluster_file):
-    flags = "--angle-range", 0, 330, "--center", 24, "--trust-angles"
-    assert "a gap of 30 degrees" in " ".join(local(scan, *flags)[1]["warnings"])
-    sent = slicefarm("submit", scan, "--cluster", cluster_file, "--scan", "files/gap", *flags)
-    assert "a gap of 30 degrees" in sent.stderr
-
-
 def test_a_full_turn_about_an_axis_near_the_edge_is_refused_by_name(scan, tmp_path, cluster_file):
     flags = "--angle-range", 0, 356, "--center", 6, "--trust-angles"
     here = refusal("reconstruct", scan, "--out", tmp_path / "out.npy", *flags)

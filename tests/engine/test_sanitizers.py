@@ -13,7 +13,7 @@ import slicefarm
 
 FLAGS = ["-O1", "-g1", "-ffp-contract=off", "-Wno-psabi", "-fno-sanitize-recover=all", "-shared", "-fPIC"]
 SANITIZERS = "-fsanitize=address,undefined,float-cast-overflow"
-MOSTLY_NUMPY = ("test_center.py", "test_rings.py")
+MOSTLY_NUMPY = ("test_center.py", "test_check.py", "test_partial_turns.py", "test_rings.py")
 """Slow under the sanitizers, and they reach no native code that the others do not."""
 
 

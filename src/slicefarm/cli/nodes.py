@@ -113,6 +113,7 @@ def store(config: ConfigFile, name: NodeName) -> None:
     cluster = _prepare(config, name, "store")
     from slicefarm.store.node import run_store
 
+    gc.set_threshold(20_000, 0)  # With the usual one, collecting took a twelfth of a busy store's time.
     _run(name, run_store(cluster, name))
 
 

@@ -151,6 +151,19 @@ class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     written_bytes: int = 0
     writing_s: float = 0
     """Totals since the store started, for large blobs only."""
+    cpu_s: float = 0
+    loop_cpu_s: float = 0
+    """Totals as well, like the next six. This one is the event loop's, which can have only one core."""
+    disk_bytes: int = 0
+    disk_busy_s: float = 0
+    """For all writes. A disk can be busy all the time and still take more, in larger appends."""
+    frames: int = 0
+    frame_bytes: int = 0
+    """What it took from detectors, before packing."""
+    held_back_s: float = 0
+    """For how long frames or slices had to wait for their turn. Meanwhile the stores were the limit."""
+    deferred: int = 0
+    """Frames that it refused after such a wait."""
     saved: list[tuple[str, str, Record]] = []
     """Scan id, slot and record of frames just seen in the ledger."""
     to_repair: list[str] = []

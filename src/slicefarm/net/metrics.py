@@ -1,6 +1,7 @@
 """A node's figures, for Prometheus. Labels name routes and never paths, so no request can add one."""
 
 import asyncio
+import functools
 import time
 
 import prometheus_client as prometheus
@@ -33,6 +34,8 @@ class Meter:
             buckets=_BUCKETS_S,
             registry=registry,
         )
+        self._labelled = functools.cache(lambda metric, *labels: metric.labels(*labels))
+        """Looking up labels costs more than counting."""
 
     async def measure(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         began, status, resource = time.monotonic(), 500, request.match_info.route.resource
@@ -40,15 +43,15 @@ class Meter:
         try:
             response = await handler(request)
             status = response.status
-            self._sent.labels(route).inc(response.content_length or 0)
+            self._labelled(self._sent, route).inc(response.content_length or 0)
             return response
         except asyncio.CancelledError:
             status = CALLER_LEFT
             raise
         finally:
-            self._requests.labels(route, status).inc()
-            self._received.labels(route).inc(request.content.total_bytes if request.body_exists else 0)
-            self._seconds.labels(route).observe(time.monotonic() - began)
+            self._labelled(self._requests, route, status).inc()
+            self._labelled(self._received, route).inc(request.content.total_bytes if request.body_exists else 0)
+            self._labelled(self._seconds, route).observe(time.monotonic() - began)
 
     async def report(self, _: web.Request) -> web.Response:
         headers = {"Content-Type": "text/plain; version=0.0.4; charset=utf-8"}

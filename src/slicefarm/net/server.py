@@ -101,6 +101,9 @@ async def read_body(request: web.Request, size_bytes: int, exactly: bool = False
 
     if request.content_length is not None:
         check(request.content_length, whole=True)
+    if request.content.is_eof():  # A small body comes with its headers, and needs no timer.
+        check(len(body := request.content.read_nowait()), whole=True)
+        return body
     arrived, length = [], 0
     try:
         async with asyncio.timeout(_BODY_SILENCE_S) as silence:

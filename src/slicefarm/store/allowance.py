@@ -6,7 +6,6 @@ is kept for owners who hold nothing, so that even many slow ones cannot shut ano
 """
 
 import contextlib
-from collections import Counter
 from collections.abc import Iterator
 
 from slicefarm.model.errors import unavailable
@@ -22,11 +21,11 @@ class Allowance:
 
     def __init__(self, limit_bytes: int = LIMIT_BYTES) -> None:
         self._limit_bytes = limit_bytes
-        self._held: Counter[str] = Counter()
+        self._held: dict[str, int] = {}
 
     def admits(self, owner: str, size_bytes: int, ratio: float = USUAL_RATIO) -> bool:
         """As memory fills, requests with a lower `ratio` are refused first."""
-        held_bytes = self._held.total()
+        held_bytes = sum(self._held.values())
         if owner not in self._held:
             return held_bytes < self._limit_bytes
         return self._held[owner] + size_bytes <= ratio * (_SHARED_PART * self._limit_bytes - held_bytes - size_bytes)
@@ -36,8 +35,9 @@ class Allowance:
         """Raises a 503 unless the request is admitted. Its bytes must be let go of by the end of the block."""
         if not self.admits(owner, size_bytes, ratio):
             raise unavailable(f"This store has too many requests of {owner} under way.")
-        self._held += Counter({owner: size_bytes})
+        self._held[owner] = self._held.get(owner, 0) + size_bytes
         try:
             yield
         finally:
-            self._held -= Counter({owner: size_bytes})
+            if left_bytes := self._held.pop(owner, 0) - size_bytes:
+                self._held[owner] = left_bytes

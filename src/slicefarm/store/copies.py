@@ -29,6 +29,7 @@ class CopyWriter:
         self._hedger = Hedger(is_down=stores.is_down)
         self._large_writes, self._counted_until = 0, 0.0
         self.written_bytes, self.writing_s = 0, 0.0
+        self.disk_bytes, self.disk_busy = 0, pool.busy
 
     async def write_here(self, scan_id: str, parcel: Parcel) -> None:
         with self._measuring(len(parcel.body)) if len(parcel.body) >= _LARGE_BYTES else contextlib.nullcontext():
@@ -37,6 +38,7 @@ class CopyWriter:
                     self.recent.keep(scan_id, await self._pool.run(lambda: self._write_or_keep(scan_id, parcel)))
             except TimeoutError as error:
                 raise unavailable("The disk does not answer.") from error
+        self.disk_bytes += len(parcel.body)
 
     async def write_two(self, scan_id: str, parcel: Parcel) -> tuple[str, ...]:
         """Returns the two stores that synced all of it. This one is among them unless its disk is full or slow."""

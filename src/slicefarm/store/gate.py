@@ -14,6 +14,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from slicefarm.model.errors import unavailable
+from slicefarm.store.tally import Tally
 from slicefarm.store.urgency import LAST, Urgency
 
 REQUEST_BYTES = 1 << 15
@@ -77,17 +78,15 @@ class _Waiter(NamedTuple):
     scan_id: str
     size_bytes: int
     give_up_s: float
-    turn: asyncio.Future[Turn]
+    turn: asyncio.Future[Turn | None]
 
 
 class Gate:
-    def __init__(self, urgency: Urgency, clock: Callable[[], float] = time.monotonic) -> None:
-        self._urgency, self._clock, self._window = urgency, clock, Window()
+    def __init__(self, urgency: Urgency, tally: Tally, clock: Callable[[], float] = time.monotonic) -> None:
+        self._urgency, self._tally, self._clock, self._window = urgency, tally, clock, Window()
         self._waiting: list[_Waiter] = []
         self._numbers = itertools.count()
         self._first_rank, self._first_seen_s, self._later_admitted_s = LAST, -math.inf, -math.inf
-        self.deferred = 0
-        """How many requests it has refused."""
 
     async def enter(self, scan_id: str, size_bytes: int, due_s: float = 0, patience_s: float = math.inf) -> Turn:
         """Raises a 503 after `patience_s`. Until `due_s` all others go first. The turn must be given to `leave`."""
@@ -95,21 +94,30 @@ class Gate:
         rank = self._rank(scan_id, due_s, now_s)
         if not self._waiting and self._window.has_room(now_s):
             return self._admit(rank, size_bytes, now_s)
-        turn: asyncio.Future[Turn] = asyncio.get_running_loop().create_future()
+        turn: asyncio.Future[Turn | None] = asyncio.get_running_loop().create_future()
         number = next(self._numbers)
         heapq.heappush(self._waiting, _Waiter(rank, due_s, number, scan_id, size_bytes, now_s + patience_s, turn))
+        self._tally.held_back.set_running(True)
         try:
-            return await turn
+            given = await turn
         except asyncio.CancelledError:
-            if not turn.cancelled() and not turn.exception():
-                self.leave(turn.result())
+            if not turn.cancelled() and (given := turn.result()):
+                self.leave(given)
             raise
+        if not given:  # An exception in the future would form a cycle, and keep the frame's bytes until a collection.
+            raise unavailable("This store is busy with more urgent frames. Send this one again.")
+        return given
 
     def leave(self, turn: Turn) -> None:
         now_s = self._clock()
         target_s = _TARGET_S if now_s - self._later_admitted_s < _RANK_LASTS_S else _FIRST_SCAN_TARGET_S
         self._window.end(turn.size_bytes, turn.began_s, now_s, target_s)
         self._admit_waiters(now_s)
+
+    def is_first(self, scan_id: str, due_s: float) -> bool:
+        """Whether nothing more urgent has come lately."""
+        now_s = self._clock()
+        return self._rank(scan_id, due_s, now_s) <= self._first_rank or now_s - self._first_seen_s > _RANK_LASTS_S
 
     def note(self, scan_id: str) -> None:
         """A peer is saving for this scan."""
@@ -125,10 +133,11 @@ class Gate:
         now_s, waiting = self._clock(), list[_Waiter]()
         for waiter in (waiter for waiter in self._waiting if not waiter.turn.done()):
             if waiter.give_up_s < now_s:
-                self.deferred += 1
-                waiter.turn.set_exception(unavailable("This store is busy with earlier frames. Send this one again."))
+                self._tally.deferred += 1
+                waiter.turn.set_result(None)
             else:
-                waiting.append(waiter._replace(rank=self._rank(waiter.scan_id, waiter.due_s, now_s)))
+                rank = self._rank(waiter.scan_id, waiter.due_s, now_s)
+                waiting.append(waiter if rank == waiter.rank else waiter._replace(rank=rank))
         self._waiting = sorted(waiting)
         self._admit_waiters(now_s)
 
@@ -139,6 +148,7 @@ class Gate:
         while self._waiting and self._window.has_room(now_s):
             if not (waiter := heapq.heappop(self._waiting)).turn.done():
                 waiter.turn.set_result(self._admit(waiter.rank, waiter.size_bytes, now_s))
+        self._tally.held_back.set_running(bool(self._waiting))
 
     def _admit(self, rank: int, size_bytes: int, now_s: float) -> Turn:
         self._see(rank, now_s)

@@ -14,6 +14,7 @@ from slicefarm.net.leader import LeaderLine
 from slicefarm.net.loops import Bell
 from slicefarm.store.copies import CopyWriter
 from slicefarm.store.disk import Disk
+from slicefarm.store.tally import Tally
 from slicefarm.store.urgency import Urgency
 
 _LEAST_GAP_S = 0.005
@@ -50,6 +51,7 @@ async def keep_reporting(
     writer: CopyWriter,
     stores: Stores,
     urgency: Urgency,
+    tally: Tally,
 ) -> None:
     boot = secrets.token_hex(8)
     while True:
@@ -60,6 +62,14 @@ async def keep_reporting(
             total_bytes=int(disk.total_bytes * node.disk_share),
             written_bytes=writer.written_bytes,
             writing_s=writer.writing_s,
+            cpu_s=time.process_time(),
+            loop_cpu_s=time.thread_time(),
+            disk_bytes=writer.disk_bytes,
+            disk_busy_s=writer.disk_busy.total_s,
+            frames=tally.frames,
+            frame_bytes=tally.frame_bytes,
+            held_back_s=tally.held_back.total_s,
+            deferred=tally.deferred,
             saved=[outbox.saved.popleft() for _ in range(len(outbox.saved))],
             to_repair=[outbox.to_repair.pop() for _ in range(len(outbox.to_repair))],
             to_tidy=outbox.take_quiet_scans(),

@@ -17,15 +17,18 @@ from slicefarm.model.errors import Problem, deleted_scan, invalid, unknown_scan
 from slicefarm.model.records import HEADERS_PREFIX, Header, ScanKeys, blob_name, digest_of
 from slicefarm.model.scan import ScanSettings
 from slicefarm.net.server import SCAN_PATH, json_response, parse, read_body, requested_scan
-from slicefarm.store.allowance import Allowance
+from slicefarm.store.allowance import USUAL_RATIO, Allowance
 from slicefarm.store.gate import Gate
 from slicefarm.store.saving import Frame, Saved, Saver
+from slicefarm.store.tally import Tally
 from slicefarm.store.threads import Threads
 from slicefarm.store.urgency import Pace, Urgency
 
 _REMEMBERED_SCANS = 256
 _TINY_BYTES = 1 << 18
 """Such a frame is packed sooner than it is handed to a thread."""
+_LATER_SCANS_RATIO = 0.5
+"""Their waiting frames must leave memory for the first scan's."""
 _PATIENCE_S = 1.0
 """A frame that has waited this long is refused, before its sender would give up and send it to a second store."""
 
@@ -38,11 +41,11 @@ class _Scan(NamedTuple):
 
 class Ingest:
     def __init__(
-        self, ledger: Ledger, saver: Saver, gate: Gate, urgency: Urgency, packers: Threads, stores: Stores
+        self, ledger: Ledger, saver: Saver, gate: Gate, urgency: Urgency, tally: Tally, packers: Threads, stores: Stores
     ) -> None:
         self._manifests = ManifestReader(stores)
         self._ledger, self._saver, self._gate, self._urgency, self._packers = ledger, saver, gate, urgency, packers
-        self._allowance = Allowance()
+        self._allowance, self._tally = Allowance(), tally
         self._scans: OrderedDict[str, _Scan] = OrderedDict()
 
     def routes(self) -> list[web.RouteDef]:
@@ -63,13 +66,14 @@ class Ingest:
             raise invalid(f"{name!r} is a re-run, and takes no frames.")
         index = parse(request.match_info["index"], int, "The frame's index")
         frame_slot = settings.frame_slot(request.match_info["kind"], index)
-        now_s = time.monotonic()
-        with self._allowance.holding(f"group {request.match_info['group']!r}", settings.frame_bytes):
+        due_s = pace.due_s(index, time.monotonic())
+        ratio = USUAL_RATIO if self._gate.is_first(header.id, due_s) else _LATER_SCANS_RATIO
+        with self._allowance.holding(f"group {request.match_info['group']!r}", settings.frame_bytes, ratio):
             pixels = await read_body(request, settings.frame_bytes, exactly=True)
             if header.ended:
                 digest, saving = digest_of(pixels), None
             else:
-                digest, saving = await self._send_off(header.id, frame_slot, pixels, settings, pace.due_s(index, now_s))
+                digest, saving = await self._send_off(header.id, frame_slot, pixels, settings, due_s)
             del pixels  # The disks and the ledger may be slow.
         saved = await asyncio.shield(saving) if saving else await self._saver.look_up(header.id, frame_slot)
         if isinstance(saved, Problem):
@@ -100,6 +104,8 @@ class Ingest:
         except BaseException:
             self._gate.leave(turn)
             raise
+        self._tally.frames += 1
+        self._tally.frame_bytes += len(pixels)
         saving = self._saver.save(scan_id, frame)
         saving.add_done_callback(lambda _: self._gate.leave(turn))
         return frame.digest, saving

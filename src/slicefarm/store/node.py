@@ -30,6 +30,7 @@ from slicefarm.store.peers import PeerService
 from slicefarm.store.readers import READER_THREADS, Previews, ReaderService
 from slicefarm.store.saving import Saver
 from slicefarm.store.shelf import NoCopyError
+from slicefarm.store.tally import Tally
 from slicefarm.store.threads import Threads
 from slicefarm.store.urgency import Urgency
 
@@ -65,9 +66,9 @@ async def run_store(config: ClusterConfig, name: str) -> None:
         ):
             stores = Stores(session, config, node.zone)
             writer = CopyWriter(node, disk, stores, write_pool)
-            saver, gate = Saver(ledger, writer, outbox), Gate(urgency := Urgency())
+            saver, gate = Saver(ledger, writer, outbox), Gate(urgency := Urgency(), tally := Tally())
             routes = [
-                *Ingest(ledger, saver, gate, urgency, packers, stores).routes(),
+                *Ingest(ledger, saver, gate, urgency, tally, packers, stores).routes(),
                 *PeerService(disk, writer, gate, previews, stores, archived).routes(),
                 *BandService(writer.recent, disk, band_pool, archived).routes(),
                 *ReaderService(config, disk, previews, read_pool, archived).routes(),
@@ -78,7 +79,7 @@ async def run_store(config: ClusterConfig, name: str) -> None:
                 contextlib.aclosing(LeaderLine(session, config, node.zone)) as leader,
             ):
                 await run_together(
-                    keep_reporting(node, leader, outbox, disk, writer, stores, urgency),
+                    keep_reporting(node, leader, outbox, disk, writer, stores, urgency, tally),
                     saver.run(),
                     gate.run(),
                     _keep_forgetting(disk),

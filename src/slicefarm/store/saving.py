@@ -78,7 +78,7 @@ class Saver:
             saved = await self._commit(scan_id, records)
         except Problem as problem:
             for _, outcome in waiting:
-                outcome.set_result(problem)
+                outcome.set_result(Problem(problem.status, problem.code, problem.detail))  # Without the traceback.
             return
         for frame, outcome in waiting:
             outcome.set_result(found := saved[frame.slot])

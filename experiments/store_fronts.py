@@ -1,4 +1,4 @@
-"""What a server spends on taking one body and answering, in four ways. Run it with `python -m experiments.store_fronts`.
+"""What a server spends on taking one body and answering, in four ways.
 
 `socket` is the floor: it receives straight into one reused buffer, and knows just enough HTTP for this sender.
 """

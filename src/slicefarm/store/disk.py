@@ -1,4 +1,4 @@
-"""A store's own copies, in a pack for each scan. Every method blocks, and any thread may call it.
+"""A store's own copies, in a pack for each scan. Any thread may call its methods, and they may block.
 
 A ledger may live on the same file system, and without it nothing can be read or deleted. So no write may eat into a
 reserve, whoever asks for it.
@@ -51,12 +51,12 @@ class Disk(Shelf):
         self._blobs.mkdir(exist_ok=True)
         remove_folder(folder / "incoming")  # Format 1 had its drafts there.
         self._damaged = {(mark.parent.name, mark.name) for mark in self._marks.glob("*/*")}
+        self._folders = {each.name for each in self._blobs.iterdir()}
+        self.last_free_bytes = self.total_bytes = 0
+        """As of the latest write, or call of `free_bytes`."""
+        self.free_bytes()
         sync_directory(folder)
         sync_directory(folder.parent)
-
-    @property
-    def total_bytes(self) -> int:
-        return shutil.disk_usage(self._blobs).total
 
     def free_bytes(self) -> int:
         """What may still be written."""
@@ -64,6 +64,7 @@ class Disk(Shelf):
 
     def write(self, scan_id: str, blobs: Mapping[str, Bytes]) -> None:
         """Returns once all the blobs would survive a power loss. A reader sees each whole or not at all."""
+        self._folders.add(scan_id)
         try:
             self._used_pack(scan_id).append(blobs, self._taking_room(sum(map(len, blobs.values()))))
             for name in blobs:
@@ -74,10 +75,10 @@ class Disk(Shelf):
         self._on_write(scan_id)
 
     def has(self, scan_id: str, name: str) -> bool:
-        """It reads no index. While that is not in memory, any scan that has a folder here is taken to have the blob."""
+        """It never blocks. While a scan's index is not in memory, its folder is taken to have every blob."""
         pack = self._packs.get(scan_id)
         held = pack.holds(name) if pack else None
-        return os.access(f"{self._blobs}/{scan_id}", os.F_OK) if held is None else held
+        return scan_id in self._folders if held is None else held
 
     def held(self, scan_id: str, names: Iterable[str]) -> list[str]:
         """Those of them that it has a copy of. None, if the disk fails."""
@@ -101,7 +102,9 @@ class Disk(Shelf):
 
     def scans(self) -> list[str]:
         """Those that it has any copy of."""
-        return [folder.name for folder in self._blobs.iterdir() if _has_files(folder)]
+        found = [folder.name for folder in self._blobs.iterdir() if _has_files(folder)]
+        self._folders.update(found)
+        return found
 
     def names(self, scan_id: str, reread: bool = False) -> set[str]:
         return self._pack(scan_id).names(reread)
@@ -131,6 +134,7 @@ class Disk(Shelf):
 
     def erase(self, scan_id: str) -> None:
         self._tickets.pop(scan_id, None)
+        self._folders.discard(scan_id)
         self._damaged.difference_update([key for key in self._damaged.copy() if key[0] == scan_id])
         try:
             self._pack(scan_id).erase(remove_folder)
@@ -181,9 +185,12 @@ class Disk(Shelf):
 
     def _above_reserve_bytes(self) -> int:
         space = os.statvfs(self._blobs)
+        self.total_bytes = space.f_blocks * space.f_frsize
+        above_bytes = space.f_bavail * space.f_frsize - reserve_bytes(self.total_bytes)
         if space.f_files and space.f_favail < _RESERVE_FILES:  # Some file systems have no limit, and give 0.
-            return -1
-        return space.f_bavail * space.f_frsize - reserve_bytes(space.f_blocks * space.f_frsize)
+            above_bytes = -1
+        self.last_free_bytes = max(0, above_bytes)
+        return above_bytes
 
     @contextlib.contextmanager
     def _taking_room(self, size_bytes: int) -> Iterator[None]:

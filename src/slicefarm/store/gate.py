@@ -33,20 +33,20 @@ class Window:
     def __init__(self) -> None:
         self.limit_bytes: float = _LEAST_BYTES
         self.used_bytes = self._count = 0
-        self._unqueued_s = 0.0
+        self._smallest_took_s = self._unqueued_s = 0.0
         """How long saving takes when the window is at its smallest. No smaller one would make it quicker."""
         self._round_s = self._ended_s = -math.inf
-        self._peak_bytes = self._peak_count = self._done_bytes = 0
+        self._peak_count = self._done_bytes = 0
         self._byte_seconds = 0.0
 
     def has_room(self, now_s: float) -> bool:
         if not self._count and now_s - self._ended_s > _RANK_LASTS_S:  # What was learnt is out of date.
-            self.limit_bytes = _LEAST_BYTES
+            self.limit_bytes, self._round_s = _LEAST_BYTES, now_s
         return self.used_bytes < self.limit_bytes or self._count < 2
 
     def begin(self, size_bytes: int) -> None:
         self.used_bytes, self._count = self.used_bytes + size_bytes, self._count + 1
-        self._peak_bytes, self._peak_count = max(self._peak_bytes, self.used_bytes), max(self._peak_count, self._count)
+        self._peak_count = max(self._peak_count, self._count)
 
     def end(self, size_bytes: int, began_s: float, now_s: float, target_s: float) -> None:
         self.used_bytes, self._count, self._ended_s = self.used_bytes - size_bytes, self._count - 1, now_s
@@ -54,16 +54,18 @@ class Window:
         self._byte_seconds += size_bytes * (now_s - began_s)
         if began_s < self._round_s or now_s - self._round_s < _LEAST_ROUND_S:
             return
-        took_s = max(self._byte_seconds / self._done_bytes, 1e-6)
-        if self._peak_count <= 2 or self.limit_bytes <= _LEAST_BYTES or took_s < self._unqueued_s:
-            self._unqueued_s = (self._unqueued_s + took_s) / 2
-        scale = max(target_s, self._unqueued_s + target_s / 2) / took_s
-        wanted_bytes = self._peak_bytes * min(max(scale, 0.5), 3)
-        if scale > 1:  # A lull is no reason to shut out the next burst.
-            wanted_bytes = max(wanted_bytes, 0.9 * self.limit_bytes)
+        took_s, bytes_per_s = self._byte_seconds / self._done_bytes, self._done_bytes / (now_s - self._round_s)
+        if self._peak_count <= 2 or self.limit_bytes <= _LEAST_BYTES:  # One such round may have met a stall.
+            self._unqueued_s, self._smallest_took_s = min(now_s - began_s, self._smallest_took_s), now_s - began_s
+        elif took_s < self._unqueued_s:
+            self._unqueued_s += (took_s - self._unqueued_s) / 4
+        elif took_s > 1.4 * self._unqueued_s:  # A lasting queue would hide that the path has become quicker.
+            self._unqueued_s *= 0.97
+        target_s = max(target_s, 1.5 * self._unqueued_s)
+        # By Little's law, this much on its way takes the target time. A lull is no reason to shut out the next burst.
+        wanted_bytes = max(bytes_per_s * target_s, (0.95 if took_s < target_s else 0.5) * self.limit_bytes)
         self.limit_bytes = min(max(wanted_bytes, _LEAST_BYTES), _MOST_BYTES)
-        self._round_s, self._done_bytes, self._byte_seconds = now_s, 0, 0.0
-        self._peak_bytes, self._peak_count = self.used_bytes, self._count
+        self._round_s, self._done_bytes, self._byte_seconds, self._peak_count = now_s, 0, 0.0, self._count
 
 
 class Turn(NamedTuple):

@@ -17,7 +17,7 @@ from slicefarm.store.disk import Disk
 from slicefarm.store.tally import Tally
 from slicefarm.store.urgency import Urgency
 
-_LEAST_GAP_S = 0.005
+_LEAST_GAP_S = 0.01
 _QUIET_S = 2.0
 
 
@@ -58,7 +58,7 @@ async def keep_reporting(
         report = StoreReport(
             name=node.name,
             boot=boot,
-            free_bytes=int(disk.free_bytes() * node.disk_share),
+            free_bytes=int(disk.last_free_bytes * node.disk_share),
             total_bytes=int(disk.total_bytes * node.disk_share),
             written_bytes=writer.written_bytes,
             writing_s=writer.writing_s,

@@ -47,6 +47,7 @@ class Ingest:
         self._ledger, self._saver, self._gate, self._urgency, self._packers = ledger, saver, gate, urgency, packers
         self._allowance, self._tally = Allowance(), tally
         self._scans: OrderedDict[str, _Scan] = OrderedDict()
+        self._meetings: dict[str, asyncio.Task[_Scan | Problem]] = {}
 
     def routes(self) -> list[web.RouteDef]:
         return [web.put(SCAN_PATH + "/{kind}/{index}", self._put_frame)]
@@ -61,7 +62,7 @@ class Ingest:
             raise
 
     async def _save(self, request: web.Request, name: str) -> web.Response:
-        header, settings, pace = self._scans.get(name) or await self._look_up(name)
+        header, settings, pace = self._scans.get(name) or await self._meet(name)
         if header.rerun_of:
             raise invalid(f"{name!r} is a re-run, and takes no frames.")
         index = parse(request.match_info["index"], int, "The frame's index")
@@ -109,6 +110,28 @@ class Ingest:
         saving = self._saver.save(scan_id, frame)
         saving.add_done_callback(lambda _: self._gate.leave(turn))
         return frame.digest, saving
+
+    async def _meet(self, name: str) -> _Scan:
+        """A scan's first frames come in hundreds, and share one look at its settings.
+
+        That look may have begun before the scan was opened, so each frame that it fails has one of its own.
+        """
+
+        async def meet() -> _Scan | Problem:
+            try:
+                return await self._look_up(name)
+            except Problem as problem:
+                return problem
+            finally:
+                del self._meetings[name]
+
+        if is_own := name not in self._meetings:
+            self._meetings[name] = asyncio.create_task(meet())
+        if isinstance(met := await asyncio.shield(self._meetings[name]), _Scan):
+            return met
+        if is_own or met.status == 503:
+            raise Problem(met.status, met.code, met.detail)
+        return await self._look_up(name)
 
     async def _look_up(self, name: str) -> _Scan:
         header, values = await self._read(name)

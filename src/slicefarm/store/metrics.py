@@ -14,5 +14,5 @@ class StoreFigures(Collector):
 
     def collect(self) -> Iterator[Metric]:
         yield GaugeMetricFamily(
-            "slicefarm_disk_free_bytes", "Free for this store, above the reserve", self._disk.free_bytes()
+            "slicefarm_disk_free_bytes", "Free for this store, above the reserve", self._disk.last_free_bytes
         )

@@ -1,9 +1,6 @@
 """Puts a store together and runs it."""
 
-import asyncio
 import contextlib
-import logging
-import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -14,7 +11,6 @@ from slicefarm.ledger.client import open_ledger
 from slicefarm.ledger.formats import claim_folder
 from slicefarm.model.config import ClusterConfig, node_named
 from slicefarm.net.calls import node_session
-from slicefarm.net.complaints import Complaints
 from slicefarm.net.leader import LeaderLine
 from slicefarm.net.loops import run_together
 from slicefarm.store.archive import ArchiveService
@@ -24,26 +20,20 @@ from slicefarm.store.copies import CopyWriter
 from slicefarm.store.disk import Disk
 from slicefarm.store.gate import Gate
 from slicefarm.store.heartbeat import Outbox, keep_reporting
+from slicefarm.store.housekeeping import keep_measuring, keep_scrubbing
 from slicefarm.store.ingest import Ingest
 from slicefarm.store.metrics import StoreFigures
 from slicefarm.store.peers import PeerService
 from slicefarm.store.readers import READER_THREADS, Previews, ReaderService
 from slicefarm.store.saving import Saver
-from slicefarm.store.shelf import NoCopyError
 from slicefarm.store.tally import Tally
 from slicefarm.store.threads import Threads
 from slicefarm.store.urgency import Urgency
-
-log = logging.getLogger(__name__)
 
 _WRITER_THREADS = 16
 _PACKER_THREADS = 16
 """They never touch the disk, so a store whose disk hangs still passes frames on."""
 _MAX_MESSAGE_BYTES = 16_000_000
-_SCRUB_BYTES_PER_S = 50e6
-_SCRUB_LEAST_BYTES = 100_000
-"""What opening a file counts as, or scrubbing tiny blobs would take most of a core."""
-_SCRUB_REST_S = 5.0
 
 
 async def run_store(config: ClusterConfig, name: str) -> None:
@@ -82,35 +72,8 @@ async def run_store(config: ClusterConfig, name: str) -> None:
                     keep_reporting(node, leader, outbox, disk, writer, stores, urgency, tally),
                     saver.run(),
                     gate.run(),
-                    _keep_forgetting(disk),
+                    keep_measuring(disk),
                     writer.recent.keep_expiring(),
-                    _keep_scrubbing(disk),
+                    keep_scrubbing(disk),
                     stores.keep_connected(node.zone),
                 )
-
-
-async def _keep_forgetting(disk: Disk) -> None:
-    complaints = Complaints(log)
-    while True:
-        await asyncio.sleep(_SCRUB_REST_S)
-        with complaints.noting("Cannot give back the space of dropped copies", OSError):
-            await asyncio.to_thread(disk.forget_idle_indexes)
-
-
-async def _keep_scrubbing(disk: Disk) -> None:
-    """Slowly reads every blob, so that damage is found while the other copy is still sound."""
-    complaints = Complaints(log)
-    while True:
-        began = time.monotonic()
-        with complaints.noting("Cannot list the scans to scrub", OSError):
-            for scan_id in await asyncio.to_thread(disk.scans):
-                with complaints.noting("Cannot scrub a scan", OSError):
-                    await _scrub(disk, scan_id)
-        await asyncio.sleep(max(_SCRUB_REST_S, time.monotonic() - began))
-
-
-async def _scrub(disk: Disk, scan_id: str) -> None:
-    for name in await asyncio.to_thread(disk.names, scan_id, reread=True):
-        with contextlib.suppress(NoCopyError):  # The disk has reported it.
-            size_bytes = len(await asyncio.to_thread(disk.read_whole, scan_id, name))
-            await asyncio.sleep(max(size_bytes, _SCRUB_LEAST_BYTES) / _SCRUB_BYTES_PER_S)

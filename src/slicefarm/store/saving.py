@@ -18,7 +18,7 @@ from slicefarm.model.records import OPEN, Record, ScanKeys, blob_name
 from slicefarm.store.copies import CopyWriter
 from slicefarm.store.heartbeat import Outbox
 
-_GAP_A_FRAME_S, _MOST_GAP_S = 0.001, 0.03
+_GAP_A_FRAME_S, _GAP_A_SCAN_S, _MOST_GAP_S = 0.002, 0.004, 0.04
 """The busier a store is, the longer it gathers. A sender that waits for each answer is not held up."""
 _PARCEL_BYTES = 4 << 20
 
@@ -68,7 +68,8 @@ class Saver:
                     most = min(MOST_BLOBS, _PARCEL_BYTES // max(len(frame.blob) for frame, _ in waiting))
                     for start in range(0, len(waiting), most):
                         self._tasks.create_task(self._save_together(scan_id, waiting[start : start + most]))
-                await asyncio.sleep(min(_GAP_A_FRAME_S * sum(map(len, gathered.values())), _MOST_GAP_S))
+                frames, scans = sum(map(len, gathered.values())), len(gathered)
+                await asyncio.sleep(min(_GAP_A_FRAME_S * frames + _GAP_A_SCAN_S * (scans - 1), _MOST_GAP_S))
 
     async def _save_together(self, scan_id: str, waiting: list[_Waiting]) -> None:
         try:

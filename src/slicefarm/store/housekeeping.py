@@ -1,0 +1,55 @@
+"""What a store does for its disk in the background. The event loop itself never touches the disk."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import Iterator
+
+from slicefarm.model.messages import HEARTBEAT_S
+from slicefarm.net.complaints import Complaints
+from slicefarm.store.disk import Disk
+from slicefarm.store.shelf import NoCopyError
+
+log = logging.getLogger(__name__)
+
+_SCRUB_BYTES_PER_S = 50e6
+_SCRUB_LEAST_BYTES = 100_000
+"""What reading a blob counts as, or scrubbing tiny ones would take most of a core."""
+_SCRUB_STEP_BYTES = 2_000_000
+_SCRUB_REST_S = 5.0
+
+
+async def keep_measuring(disk: Disk) -> None:
+    complaints = Complaints(log)
+
+    def look() -> None:
+        disk.free_bytes()
+        with complaints.noting("Cannot give back the space of dropped copies", OSError):
+            disk.forget_idle_indexes()
+
+    while True:
+        await asyncio.sleep(HEARTBEAT_S)
+        await asyncio.to_thread(look)
+
+
+async def keep_scrubbing(disk: Disk) -> None:
+    """Slowly reads every blob, so that damage is found while the other copy is still sound."""
+    complaints = Complaints(log)
+    while True:
+        began = time.monotonic()
+        with complaints.noting("Cannot list the scans to scrub", OSError):
+            for scan_id in await asyncio.to_thread(disk.scans):
+                with complaints.noting("Cannot scrub a scan", OSError):
+                    names = iter(await asyncio.to_thread(disk.names, scan_id, reread=True))
+                    while size_bytes := await asyncio.to_thread(_scrub_some, disk, scan_id, names):
+                        await asyncio.sleep(size_bytes / _SCRUB_BYTES_PER_S)
+        await asyncio.sleep(max(_SCRUB_REST_S, time.monotonic() - began))
+
+
+def _scrub_some(disk: Disk, scan_id: str, names: Iterator[str]) -> int:
+    size_bytes = 0
+    while size_bytes < _SCRUB_STEP_BYTES and (name := next(names, None)):
+        with contextlib.suppress(NoCopyError):  # The disk has reported it.
+            size_bytes += max(len(disk.read_whole(scan_id, name)), _SCRUB_LEAST_BYTES)
+    return size_bytes

@@ -17,6 +17,7 @@ from slicefarm.store.archive_shelf import ArchiveShelf
 from slicefarm.store.disk import Disk
 from slicefarm.store.shelf import NoCopyError, Shelf
 from slicefarm.store.threads import Threads
+from slicefarm.store.urgency import Urgency
 
 BAND_THREADS = 8
 _RECENT_BYTES = 256 << 20
@@ -56,8 +57,10 @@ class RecentFrames:
 
 
 class BandService:
-    def __init__(self, recent: RecentFrames, disk: Disk, pool: Threads, archive: ArchiveShelf | None = None) -> None:
-        self._recent, self._disk, self._pool, self._archive = recent, disk, pool, archive
+    def __init__(
+        self, recent: RecentFrames, disk: Disk, pool: Threads, urgency: Urgency, archive: ArchiveShelf | None = None
+    ) -> None:
+        self._recent, self._disk, self._pool, self._urgency, self._archive = recent, disk, pool, urgency, archive
 
     def routes(self) -> list[web.RouteDef]:
         return [web.post("/bands", self._serve)]

@@ -60,7 +60,7 @@ async def run_store(config: ClusterConfig, name: str) -> None:
             routes = [
                 *Ingest(ledger, saver, gate, urgency, tally, packers, stores).routes(),
                 *PeerService(disk, writer, gate, previews, stores, archived).routes(),
-                *BandService(writer.recent, disk, band_pool, archived).routes(),
+                *BandService(writer.recent, disk, band_pool, urgency, archived).routes(),
                 *ReaderService(config, disk, previews, read_pool, archived).routes(),
                 *(ArchiveService(archive, disk).routes() if archive else ()),
             ]

@@ -95,6 +95,7 @@ def _measure_case(title: str, options: Bands) -> Iterator[str]:
             config, (here, there) = _config(folder), multiprocessing.Pipe()
             store = multiprocessing.get_context("fork").Process(target=_serve, args=(config, blobs, source, there))
             store.start()
+            there.close()
             store_s, worker_s = -here.recv(), -time.process_time()
             try:
                 worker_s += -uvloop.run(fetch_all(config)) + time.process_time()

@@ -17,3 +17,14 @@ def is_sound(name: str, shape: _Shape, first_row: int, rows: int, band: _Bytes, 
 def unpack(
     shape: _Shape, bands: list[_Bytes], skipped_rows: int, rows: int, pixels: NDArray[Any] | bytearray, /
 ) -> None: ...
+def read_bands(
+    path: bytes,
+    places: list[tuple[str, int, int]],
+    shape: _Shape,
+    first_row: int,
+    rows: int,
+    sizes: NDArray[Any],
+    bands: NDArray[Any],
+    /,
+) -> None:
+    """Fills `bands` end to end, and `sizes` as uint32. A place is a blob's name, offset and size in the file."""

@@ -1,5 +1,7 @@
 """Packing a frame, cutting a band of rows out of it, and turning bands back into pixels."""
 
+import itertools
+import os
 import struct
 from collections.abc import Sequence
 
@@ -51,6 +53,17 @@ def read_band(name: str, read_at: ReadAt, shape: RowShape, rows: range) -> Band 
     if index.shape is None:
         return _repacked(name, read_at, index, shape, rows)
     return blob_format.read_rows(name, read_at, index, shape, rows)
+
+
+def read_bands(path: str, places: list[tuple[str, int, int]], shape: RowShape, rows: range) -> list[Band | None]:
+    """From blobs in one file, each given by name, offset and size. It leaves Python only once, and checks every row.
+
+    None stands for any trouble at all. `read_band` can then tell what it was.
+    """
+    sizes, bands = np.empty(len(places), "<u4"), np.empty(len(places) * len(rows) * _native.room(shape), np.uint8)
+    _native.read_bands(os.fsencode(path), places, shape, rows.start, len(rows), sizes, bands)
+    view, ends = bands.data, itertools.accumulate(sizes.tolist(), initial=0)
+    return [view[start:stop] or None for start, stop in itertools.pairwise(ends)]
 
 
 def is_sound(name: str, shape: RowShape, rows: range, band: Band) -> bool:

@@ -26,12 +26,14 @@ class BandRequest(msgspec.Struct, frozen=True):
     scan_id: ScanId
     blobs: list[BlobName]
     shape: tuple[Annotated[int, msgspec.Meta(ge=1, le=MAX_SIDE)], int]
-    first_row: Annotated[int, msgspec.Meta(ge=0, lt=MAX_SIDE)]
-    row_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_SIDE)]
+    first_row: Annotated[int, msgspec.Meta(ge=0)]
+    row_count: Annotated[int, msgspec.Meta(ge=1)]
 
     def __post_init__(self) -> None:
         if self.shape[1] not in ROWS_MAGICS:
             raise ValueError(f"No pixel has {self.shape[1]} bytes")
+        if self.rows.stop > MAX_SIDE:
+            raise ValueError(f"No frame has {self.rows.stop} rows")
 
     @property
     def rows(self) -> range:

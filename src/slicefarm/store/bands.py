@@ -4,20 +4,23 @@ import asyncio
 import contextlib
 import time
 from collections import OrderedDict
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from typing import TypeVar
 
 from aiohttp import web
 
-from slicefarm.blobs.bands import Band, cut_band, read_band
+from slicefarm.blobs.bands import Band, cut_band, read_band, read_bands
 from slicefarm.blobs.format import Bytes
-from slicefarm.blobs.protocol import BandRequest, join_bands
+from slicefarm.blobs.protocol import BandRequest, BlobRequest, join_bands
 from slicefarm.model.scan import FRAME_KINDS
-from slicefarm.net.server import read_message
+from slicefarm.net.server import message_response, read_message
 from slicefarm.store.archive_shelf import ArchiveShelf
 from slicefarm.store.disk import Disk
 from slicefarm.store.shelf import NoCopyError, Shelf
 from slicefarm.store.threads import Threads
 from slicefarm.store.urgency import Urgency
+
+T = TypeVar("T")
 
 BAND_THREADS = 8
 _RECENT_BYTES = 256 << 20
@@ -63,26 +66,48 @@ class BandService:
         self._recent, self._disk, self._pool, self._urgency, self._archive = recent, disk, pool, urgency, archive
 
     def routes(self) -> list[web.RouteDef]:
-        return [web.post("/bands", self._serve)]
+        return [web.post("/bands", self._serve), web.post("/manifests", self._give_manifest)]
 
     async def _serve(self, request: web.Request) -> web.Response:
         asked = await read_message(request, BandRequest)
         bands = self._recent.bands(asked)
         if older := [name for name, band in zip(asked.blobs, bands, strict=True) if band is None]:
-            read = iter(await self._read(asked, older))
+            read = iter(await self._read(asked.scan_id, older[0], lambda shelf: _read_many(shelf, asked, older)))
             bands = [next(read) if band is None else band for band in bands]
         return web.Response(body=join_bands(bands))
 
-    async def _read(self, asked: BandRequest, names: list[str]) -> list[Band | None]:
-        # A scan is archived whole, so one blob tells for all.
-        if (archive := self._archive) and not self._disk.has(asked.scan_id, names[0]):
+    async def _give_manifest(self, request: web.Request) -> web.Response:
+        asked = await read_message(request, BlobRequest)
+
+        def read(shelf: Shelf) -> Bytes:
             with contextlib.suppress(NoCopyError):
-                if await archive.run(lambda: archive.has(asked.scan_id, names[0])):
-                    return await archive.run(lambda: [_read_one(archive, asked, name) for name in names])
-        return await self._pool.run(lambda: [_read_one(self._disk, asked, name) for name in names])
+                return shelf.read_whole(asked.scan_id, asked.blob)
+            return b""
+
+        return message_response(await self._read(asked.scan_id, asked.blob, read))
+
+    async def _read(self, scan_id: str, name: str, read: Callable[[Shelf], T]) -> T:
+        """From this disk, unless only the archive has that blob. Scans are archived whole, so one tells for all."""
+        rank = self._urgency.rank(scan_id)
+        if archive := self._archive:
+            here = await self._pool.run(lambda: [read(self._disk)] if self._disk.held(scan_id, [name]) else [], rank)
+            if here:
+                return here[0]
+            with contextlib.suppress(NoCopyError):
+                if await archive.run(lambda: archive.has(scan_id, name)):
+                    return await archive.run(lambda: read(archive))
+        return await self._pool.run(lambda: read(self._disk), rank)
+
+
+def _read_many(shelf: Shelf, asked: BandRequest, names: list[str]) -> list[Band | None]:
+    bands: list[Band | None] = [None] * len(names)
+    if isinstance(shelf, Disk):
+        bands = read_bands(*shelf.places(asked.scan_id, names), asked.shape, asked.rows)
+    return [band or _read_one(shelf, asked, name) for name, band in zip(names, bands, strict=True)]
 
 
 def _read_one(shelf: Shelf, asked: BandRequest, name: str) -> Band | None:
+    """This way is slower, but reads every layout and reports a bad copy, so that it is repaired."""
     with contextlib.suppress(NoCopyError), shelf.reading(asked.scan_id, name) as read_at:
         return read_band(name, read_at, asked.shape, asked.rows)
     return None

@@ -94,6 +94,10 @@ class Disk(Shelf):
         with self.reading(scan_id, name), contextlib.ExitStack() as stack:
             yield self._used_pack(scan_id).open(name, stack)
 
+    def places(self, scan_id: str, names: list[str]) -> tuple[str, list[tuple[str, int, int]]]:
+        """Like `Pack.places`, for a reader that checks what it finds there, and turns to `reading` if that fails."""
+        return self._used_pack(scan_id).places(names)
+
     def forget_idle_indexes(self) -> None:
         for scan_id, (pack, used_at) in self._in_use.copy().items():
             if time.monotonic() - used_at > _KEEP_INDEX_S:

@@ -59,7 +59,7 @@ async def run_store(config: ClusterConfig, name: str) -> None:
             saver, gate = Saver(ledger, writer, outbox), Gate(urgency := Urgency(), tally := Tally())
             routes = [
                 *Ingest(ledger, saver, gate, urgency, tally, packers, stores).routes(),
-                *PeerService(disk, writer, gate, previews, stores, archived).routes(),
+                *PeerService(disk, writer, gate, previews, stores).routes(),
                 *BandService(writer.recent, disk, band_pool, urgency, archived).routes(),
                 *ReaderService(config, disk, previews, read_pool, archived).routes(),
                 *(ArchiveService(archive, disk).routes() if archive else ()),

@@ -122,6 +122,14 @@ class Pack:
         descriptor = until.enter_context(_opened(f"{self._folder}/{name}", os.O_RDONLY))
         return Extent(descriptor, 0, os.fstat(descriptor).st_size)
 
+    def places(self, names: list[str]) -> tuple[str, list[tuple[str, int, int]]]:
+        """The pack's path, and each name with its offset and size, or zeros. Nothing holds the bytes in place."""
+        if self._version is None:
+            with contextlib.suppress(OSError):
+                self.names()
+        entries = [self._entries.get(name) for name in names]
+        return self._pack, [(n, e.offset, e.size) if e else (n, 0, 0) for n, e in zip(names, entries, strict=True)]
+
     def drop(self, names: list[str]) -> None:
         """It needs no free space."""
         with self._lock:

@@ -1,4 +1,4 @@
-"""What a store does for other nodes: take copies, give manifests, and help with repair."""
+"""What a store does for other nodes: take copies, and help with repair."""
 
 import asyncio
 import contextlib
@@ -12,7 +12,6 @@ from slicefarm.blobs.parcels import MOST_BLOBS, Parcel
 from slicefarm.blobs.protocol import (
     BLOB_PATTERN,
     SCAN_ID_PATTERN,
-    BlobRequest,
     CopyRequest,
     DropRequest,
     ScanRequest,
@@ -23,7 +22,6 @@ from slicefarm.model.roles import forbidden
 from slicefarm.net.server import ROLE, message_response, read_body, read_message
 from slicefarm.store.allowance import Allowance
 from slicefarm.store.archive import for_a_while
-from slicefarm.store.archive_shelf import ArchiveShelf
 from slicefarm.store.copies import CopyWriter
 from slicefarm.store.disk import Disk
 from slicefarm.store.gate import Gate
@@ -44,11 +42,10 @@ class PeerService:
         gate: Gate,
         previews: Previews,
         stores: Stores,
-        archive: ArchiveShelf | None = None,
     ) -> None:
         # Frames wait for their second copies, so with one allowance two busy stores could starve each other.
         self._disk, self._writer, self._allowance = disk, writer, Allowance()
-        self._gate, self._previews, self._stores, self._archive = gate, previews, stores, archive
+        self._gate, self._previews, self._stores = gate, previews, stores
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -56,7 +53,6 @@ class PeerService:
             web.put("/pairs" + _PARCEL_PATH, self._put_two_copies),
             web.put("/previews" + _PARCEL_PATH, self._put_preview),
             web.post("/greetings", _greet),
-            web.post("/manifests", self._read_manifest),
             web.post("/scans", self._list_scans),
             web.post("/summaries", self._summarise),
             web.post("/listings", self._list_blobs),
@@ -95,17 +91,6 @@ class PeerService:
             except DamagedError as error:
                 raise unavailable(f"Damaged on the way: {error}.") from error
             yield request.match_info["scan_id"], parcel
-
-    async def _read_manifest(self, request: web.Request) -> web.Response:
-        asked = await read_message(request, BlobRequest)
-        scan_id, name = asked.scan_id, asked.blob
-        archive = None if self._disk.has(scan_id, name) else self._archive
-        with contextlib.suppress(NoCopyError):
-            if archive is not None and await archive.run(lambda: archive.has(scan_id, name)):
-                return message_response(await archive.run(lambda: archive.read_whole(scan_id, name)))
-        with contextlib.suppress(NoCopyError):
-            return message_response(await asyncio.to_thread(self._disk.read_whole, scan_id, name))
-        return message_response(b"")
 
     async def _list_scans(self, _: web.Request) -> web.Response:
         return message_response(await asyncio.to_thread(self._disk.scans))

@@ -15,20 +15,35 @@ class Threads(ThreadPoolExecutor):
 
     def __init__(self, count: int) -> None:
         super().__init__(count)
-        self._idle, self._working = asyncio.Semaphore(count), 0
+        self._count = self._idle = count
         self.busy = Stopwatch()
+        self._waiting: dict[asyncio.Future[None], int] = {}
 
-    async def run(self, work: Callable[[], T]) -> T:
-        await self._idle.acquire()
-        self._count(1)
-        loop, running = asyncio.get_running_loop(), self.submit(work)
-        running.add_done_callback(lambda _: loop.call_soon_threadsafe(self._release))
+    async def run(self, work: Callable[[], T], rank: int = 0) -> T:
+        """When all the threads are busy, the lowest rank goes next, and among equals the first to come."""
+        loop = asyncio.get_running_loop()
+        if self._idle:
+            self._idle -= 1
+            self.busy.set_running(True)
+        else:
+            await self._wait(loop.create_future(), rank)
+        running = self.submit(work)
+        running.add_done_callback(lambda _: loop.call_soon_threadsafe(self._pass_on))
         return await asyncio.wrap_future(running)
 
-    def _release(self) -> None:
-        self._idle.release()
-        self._count(-1)
+    async def _wait(self, turn: asyncio.Future[None], rank: int) -> None:
+        self._waiting[turn] = rank
+        try:
+            await asyncio.shield(turn)
+        except asyncio.CancelledError:
+            if self._waiting.pop(turn, None) is None:  # Its turn had just come.
+                self._pass_on()
+            raise
 
-    def _count(self, change: int) -> None:
-        self._working += change
-        self.busy.set_running(self._working > 0)
+    def _pass_on(self) -> None:
+        if self._waiting:
+            del self._waiting[turn := min(self._waiting, key=self._waiting.__getitem__)]
+            turn.set_result(None)
+        else:
+            self._idle += 1
+            self.busy.set_running(self._idle < self._count)

@@ -1,7 +1,9 @@
 /* The Python face of the frames' codec, typed in _native.pyi. Whatever could move a pointer is checked here. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
+#include <fcntl.h>
 #include <string.h>
+#include <unistd.h>
 
 #include "rows.h"
 
@@ -109,11 +111,45 @@ static PyObject *unpack(PyObject *module, PyObject *arguments) {
     return fine ? Py_NewRef(Py_None) : NULL;
 }
 
+static PyObject *read_bands(PyObject *module, PyObject *arguments) {
+    const char *path;
+    PyObject *list;
+    Shape shape;
+    uint32_t first, rows;
+    Py_buffer sizes, bands;
+    if (!PyArg_ParseTuple(arguments, "yO!O&IIw*w*", &path, &PyList_Type, &list, to_shape, &shape, &first, &rows, &sizes,
+                          &bands))
+        return NULL;
+    const size_t count = PyList_Size(list);
+    Place *places = PyMem_Calloc(count, sizeof *places);
+    bool fine = (places || PyErr_NoMemory()) && require((uint64_t)first + rows <= MOST_ROWS, "No frame has those rows") &&
+                require((size_t)sizes.len == 4 * count && (size_t)bands.len >= count * rows * row_room(shape), "Wrong room");
+    for (size_t i = 0; fine && i < count; i++) {
+        PyObject *item = PyList_GetItem(list, i);
+        fine = item && PyArg_Parse(item, "(O&LL)", to_seed, &places[i].seed, &places[i].offset, &places[i].size);
+    }
+    if (fine) {
+        Py_BEGIN_ALLOW_THREADS;
+        const int file = open(path, O_RDONLY | O_CLOEXEC);
+        for (size_t i = 0, end = 0; i < count; i++) {
+            const uint32_t size = file < 0 ? 0 : read_band(file, places[i], shape, first, rows, (uint8_t *)bands.buf + end);
+            memcpy((uint8_t *)sizes.buf + i * sizeof size, &size, sizeof size);
+            end += size;
+        }
+        if (file >= 0) close(file);
+        Py_END_ALLOW_THREADS;
+    }
+    PyMem_Free(places);
+    PyBuffer_Release(&sizes), PyBuffer_Release(&bands);
+    return fine ? Py_NewRef(Py_None) : NULL;
+}
+
 static PyMethodDef methods[] = {
     {"room", room, METH_O},
     {"pack", pack, METH_VARARGS},
     {"is_sound", is_sound, METH_VARARGS},
     {"unpack", unpack, METH_VARARGS},
+    {"read_bands", read_bands, METH_VARARGS},
     {NULL},
 };
 

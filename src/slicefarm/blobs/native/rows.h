@@ -14,11 +14,17 @@
 #error "Frames are packed for little-endian machines only."
 #endif
 
-enum { MOST_COLUMNS = 1 << 16, CHECKSUM_BYTES = 4 };
+enum { MOST_ROWS = 8192, MOST_COLUMNS = 8192, CHECKSUM_BYTES = 4 };
 
 typedef struct {
     size_t columns, pixel_bytes;
 } Shape;
+
+/* A blob in a file. */
+typedef struct {
+    int64_t offset, size;
+    uint32_t seed;
+} Place;
 
 void prepare_checksums(void);
 uint32_t crc32c(uint32_t crc, const void *data, size_t size);
@@ -33,3 +39,5 @@ size_t row_size(Shape shape, const uint8_t *packed, size_t available);
 bool rows_are_sound(Shape shape, uint32_t seed, uint32_t first, uint32_t count, const uint8_t *packed, size_t size);
 /* Only for a row that has a size. It reads nothing from `end` on. */
 void unpack_row(Shape shape, const uint8_t *packed, const uint8_t *end, uint8_t *pixels);
+/* Reads and checks rows that end by MOST_ROWS, into count * row_room bytes. Returns their size, or 0 on any trouble. */
+size_t read_band(int file, Place blob, Shape shape, uint32_t first, uint32_t count, uint8_t *band);

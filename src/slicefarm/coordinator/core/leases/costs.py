@@ -3,7 +3,7 @@
 import math
 from dataclasses import dataclass
 
-from slicefarm.model.scan import BLOCK_ROWS, ScanSettings
+from slicefarm.model.scan import ScanSettings
 from slicefarm.model.speed import Speed
 
 _TASK_S = 0.5
@@ -11,9 +11,11 @@ _TASK_S = 0.5
 _LEAST_TASK_S, _LEAST_TASK_END_S = 0.25, 0.05
 """Each task reads a band of every frame. So it takes this long in all, or else this long after the last frame."""
 _MOST_BAND_BYTES = 1 << 18
+_GROUP_ROWS = 8
+"""The engine adds this many rows together for less than they would cost apart."""
 _ONE_WORKER_BYTES_PER_S = 150e6
 _FRAME_PACKING = 0.7
-_BAND_S, _SLICE_S = 30e-6, 300e-6
+_BAND_S, _SLICE_S = 10e-6, 300e-6
 """What one takes however small it is. Like the two above, these are guesses that only compare and size tasks."""
 
 
@@ -30,9 +32,7 @@ class Costs:
     bytes_per_s: float
 
     def fetching_s(self, rows: int, angles: float) -> float:
-        """Only whole blocks can be fetched."""
-        band_bytes = max(rows, min(BLOCK_ROWS, self.settings.rows)) * self.settings.row_bytes * _FRAME_PACKING
-        return angles * (_BAND_S + band_bytes / self.bytes_per_s)
+        return angles * (_BAND_S + rows * self.settings.row_bytes * _FRAME_PACKING / self.bytes_per_s)
 
     def summing_s(self, rows: int, angles: float) -> float:
         """Fetching and adding overlap."""
@@ -46,17 +46,16 @@ class Costs:
 
     def least_rows(self, left_s: float) -> int:
         """The unit in which a scan is shared out, if its last frame comes in `left_s`."""
-        angles, rows = self.settings.angles, BLOCK_ROWS
+        angles, rows = self.settings.angles, _GROUP_ROWS
         row_s = self.speed.adding_s(self.settings, 1, angles)
-        # Part of a block costs the whole block's fetching, which must hide behind the computing.
-        while rows > 1 and rows * row_s > max(_TASK_S, left_s / 4, 4 * self.fetching_s(rows, angles)):
+        while rows > 1 and rows * row_s > max(_TASK_S, left_s / 4):
             rows //= 2
         worth_a_task = min(_LEAST_TASK_S / row_s, _LEAST_TASK_END_S / self.returning_s)
-        return rows if worth_a_task < 2 * BLOCK_ROWS else BLOCK_ROWS * int(worth_a_task / BLOCK_ROWS)
+        return rows if worth_a_task < 2 * _GROUP_ROWS else _GROUP_ROWS * int(worth_a_task / _GROUP_ROWS)
 
     def most_rows(self, angles_at_once: int) -> int:
         """Of a task that finds this many projections waiting. Those that trickle in cost no time at the end."""
-        block_s = self.speed.adding_s(self.settings, BLOCK_ROWS, angles_at_once)
-        block_s += self.fetching_s(BLOCK_ROWS, angles_at_once)
-        by_time = _TASK_S / block_s if block_s else math.inf
-        return BLOCK_ROWS * max(1, int(min(by_time, _MOST_BAND_BYTES / BLOCK_ROWS / self.settings.row_bytes)))
+        group_s = self.speed.adding_s(self.settings, _GROUP_ROWS, angles_at_once)
+        group_s += self.fetching_s(_GROUP_ROWS, angles_at_once)
+        by_time = _TASK_S / group_s if group_s else math.inf
+        return _GROUP_ROWS * max(1, int(min(by_time, _MOST_BAND_BYTES / _GROUP_ROWS / self.settings.row_bytes)))

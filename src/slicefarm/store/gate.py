@@ -20,8 +20,9 @@ from slicefarm.store.urgency import LAST, Urgency
 REQUEST_BYTES = 1 << 15
 """What a request counts as, besides its bytes."""
 _LEAST_BYTES, _MOST_BYTES = 1 << 20, 512 << 20
-_TARGET_S, _FIRST_SCAN_TARGET_S = 0.12, 0.3
-"""A store that saves only for the most urgent scan bears a longer delay, so others that share its peers give way."""
+_TARGET_S = 0.12
+_FIRST_SCAN_WINDOWS = 3
+"""The most urgent scan may go on when the window is full. The delay that it adds makes all others give way."""
 _LEAST_ROUND_S = 0.02
 _RANK_LASTS_S = 1.0
 _LOOK_EVERY_S = 0.1
@@ -39,29 +40,30 @@ class Window:
         self._peak_count = self._done_bytes = 0
         self._byte_seconds = 0.0
 
-    def has_room(self, now_s: float) -> bool:
+    def has_room(self, now_s: float, windows: int) -> bool:
         if not self._count and now_s - self._ended_s > _RANK_LASTS_S:  # What was learnt is out of date.
             self.limit_bytes, self._round_s = _LEAST_BYTES, now_s
-        return self.used_bytes < self.limit_bytes or self._count < 2
+        return self.used_bytes < windows * self.limit_bytes or self._count < 2
 
     def begin(self, size_bytes: int) -> None:
         self.used_bytes, self._count = self.used_bytes + size_bytes, self._count + 1
         self._peak_count = max(self._peak_count, self._count)
 
-    def end(self, size_bytes: int, began_s: float, now_s: float, target_s: float) -> None:
+    def end(self, size_bytes: int, began_s: float, now_s: float) -> None:
         self.used_bytes, self._count, self._ended_s = self.used_bytes - size_bytes, self._count - 1, now_s
         self._done_bytes += size_bytes
         self._byte_seconds += size_bytes * (now_s - began_s)
         if began_s < self._round_s or now_s - self._round_s < _LEAST_ROUND_S:
             return
-        took_s, bytes_per_s = self._byte_seconds / self._done_bytes, self._done_bytes / (now_s - self._round_s)
+        took_s = self._byte_seconds / self._done_bytes
+        bytes_per_s = self._done_bytes / max(now_s - self._round_s, took_s)  # Answers come in bursts.
         if self._peak_count <= 2 or self.limit_bytes <= _LEAST_BYTES:  # One such round may have met a stall.
             self._unqueued_s, self._smallest_took_s = min(now_s - began_s, self._smallest_took_s), now_s - began_s
         elif took_s < self._unqueued_s:
             self._unqueued_s += (took_s - self._unqueued_s) / 4
         elif took_s > 1.4 * self._unqueued_s:  # A lasting queue would hide that the path has become quicker.
             self._unqueued_s *= 0.97
-        target_s = max(target_s, 1.5 * self._unqueued_s)
+        target_s = max(_TARGET_S, 1.5 * self._unqueued_s)
         # By Little's law, this much on its way takes the target time. A lull is no reason to shut out the next burst.
         wanted_bytes = max(bytes_per_s * target_s, (0.95 if took_s < target_s else 0.5) * self.limit_bytes)
         self.limit_bytes = min(max(wanted_bytes, _LEAST_BYTES), _MOST_BYTES)
@@ -88,13 +90,13 @@ class Gate:
         self._urgency, self._tally, self._clock, self._window = urgency, tally, clock, Window()
         self._waiting: list[_Waiter] = []
         self._numbers = itertools.count()
-        self._first_rank, self._first_seen_s, self._later_admitted_s = LAST, -math.inf, -math.inf
+        self._first_rank, self._first_seen_s = LAST, -math.inf
 
     async def enter(self, scan_id: str, size_bytes: int, due_s: float = 0, patience_s: float = math.inf) -> Turn:
         """Raises a 503 after `patience_s`. Until `due_s` all others go first. The turn must be given to `leave`."""
         now_s, size_bytes = self._clock(), size_bytes + REQUEST_BYTES
         rank = self._rank(scan_id, due_s, now_s)
-        if not self._waiting and self._window.has_room(now_s):
+        if (not self._waiting or rank < self._waiting[0].rank) and self._has_room(rank, now_s):
             return self._admit(rank, size_bytes, now_s)
         turn: asyncio.Future[Turn | None] = asyncio.get_running_loop().create_future()
         number = next(self._numbers)
@@ -112,14 +114,13 @@ class Gate:
 
     def leave(self, turn: Turn) -> None:
         now_s = self._clock()
-        target_s = _TARGET_S if now_s - self._later_admitted_s < _RANK_LASTS_S else _FIRST_SCAN_TARGET_S
-        self._window.end(turn.size_bytes, turn.began_s, now_s, target_s)
+        self._window.end(turn.size_bytes, turn.began_s, now_s)
         self._admit_waiters(now_s)
 
     def is_first(self, scan_id: str, due_s: float) -> bool:
         """Whether nothing more urgent has come lately."""
         now_s = self._clock()
-        return self._rank(scan_id, due_s, now_s) <= self._first_rank or now_s - self._first_seen_s > _RANK_LASTS_S
+        return self._is_first(self._rank(scan_id, due_s, now_s), now_s)
 
     def note(self, scan_id: str) -> None:
         """A peer is saving for this scan."""
@@ -147,18 +148,22 @@ class Gate:
         return self._urgency.rank(scan_id) if due_s <= now_s else LAST
 
     def _admit_waiters(self, now_s: float) -> None:
-        while self._waiting and self._window.has_room(now_s):
+        while self._waiting and self._has_room(self._waiting[0].rank, now_s):
             if not (waiter := heapq.heappop(self._waiting)).turn.done():
                 waiter.turn.set_result(self._admit(waiter.rank, waiter.size_bytes, now_s))
         self._tally.held_back.set_running(bool(self._waiting))
 
     def _admit(self, rank: int, size_bytes: int, now_s: float) -> Turn:
         self._see(rank, now_s)
-        if rank > self._first_rank:
-            self._later_admitted_s = now_s
         self._window.begin(size_bytes)
         return Turn(size_bytes, now_s)
 
+    def _has_room(self, rank: int, now_s: float) -> bool:
+        return self._window.has_room(now_s, _FIRST_SCAN_WINDOWS if self._is_first(rank, now_s) else 1)
+
+    def _is_first(self, rank: int, now_s: float) -> bool:
+        return rank <= self._first_rank or now_s - self._first_seen_s > _RANK_LASTS_S
+
     def _see(self, rank: int, now_s: float) -> None:
-        if rank <= self._first_rank or now_s - self._first_seen_s > _RANK_LASTS_S:
+        if self._is_first(rank, now_s):
             self._first_rank, self._first_seen_s = rank, now_s

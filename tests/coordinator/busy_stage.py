@@ -30,6 +30,12 @@ class BusyStage(Stage):
         self._streams[scan] = slots, self.farm.fleet.now_s, fps or settings.fps
         return scan
 
+    def again(self, name, source, **asked):
+        scan = self.rerun(name, source, **asked)
+        self._ended_s[scan] = self.farm.fleet.now_s
+        self.settle()
+        return scan
+
     def run(self, seconds):
         """Or until every scan is complete."""
         for _ in range(round(seconds / TICK_S)):

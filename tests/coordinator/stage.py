@@ -4,7 +4,7 @@ from slicefarm.blobs.manifests import pack_manifest
 from slicefarm.coordinator.core.catalog import Catalog, folded_values, take_batch
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
-from slicefarm.model.messages import Result, StoreReport, WorkerReport
+from slicefarm.model.messages import Rates, Result, StoreReport, WorkerReport
 from slicefarm.model.recipe import Rerun
 from slicefarm.model.records import ACTIVE_PREFIX, HEADERS_PREFIX, Record, ScanKeys, headers_in
 from slicefarm.model.scan import ScanSettings
@@ -78,12 +78,16 @@ def take_over(cluster, ledger, term):
 
 
 class Stage:
-    def __init__(self, workers=2, free_gb=1e4, **fields):
+    def __init__(self, workers=2, free_gb=1e4, measured=True, **fields):
         self.config, self.ledger, self.free_gb = config(**fields), {}, free_gb
         self.farm = take_over(self.config, self.ledger, "first")
         self.workers = {f"w{n}": {} for n in range(workers)}
         """Those that keep reporting, each with the fields of its report that differ from the usual."""
-        self.progress = {}
+        self.progress, self.stores = {}, {}
+        """The second has the fields of the stores' reports that differ from the usual."""
+        link = None if self.config.link_mb_s else 1e12
+        self.rates = Rates((link, link, 1e12, 100), False, self.config.link_mb_s) if measured else None
+        """By default, an earlier leader found the stores and any link that is not stated to be ample."""
         self.wait(1)
 
     def wait(self, seconds):
@@ -95,7 +99,8 @@ class Stage:
 
     def stores_report(self):
         for store in self.config.stores:
-            self.farm.store_reported(StoreReport(name=store.name, boot="1", free_bytes=int(self.free_gb * 1e9)))
+            fields = {"free_bytes": int(self.free_gb * 1e9), "rates": self.rates} | self.stores
+            self.farm.store_reported(StoreReport(name=store.name, boot="1", **fields))
 
     def report(self, name, tasks):
         report = worker_report(name, tasks=tasks, **self.workers.get(name, {}))

@@ -1,7 +1,6 @@
 import pytest
 
 from slicefarm.model.errors import Problem
-from slicefarm.model.messages import Usage
 from tests.coordinator.stage import Stage, kestrel, settings, worker_report
 
 
@@ -49,7 +48,7 @@ def test_refusals_end_when_the_backlog_does():
 
 def test_a_long_slow_scan_does_not_keep_short_ones_out():
     stage = Stage(workers=3)
-    stage.accept("g/slow", settings(rows=512, angles=30_000, fps=10))
+    stage.accept("g/slow", settings(rows=512, angles=30_000, fps=10, flats_last=False))
     assert stage.accept("g/b", settings(rows=128, angles=3000, fps=1000))
 
 
@@ -75,36 +74,11 @@ def test_no_worker_means_no_scan():
     assert refusal(Stage(workers=0), "g/a", settings())["resource"] == "compute"
 
 
-def test_a_measured_link_replaces_the_stated_one_for_a_while():
-    stage = Stage(workers=64, link_mb_s=1000)
-    for tick in range(70):
-        stage.workers = {
-            name: {"returning": True, "usage": Usage(returned_bytes=tick * 300_000)} for name in stage.workers
-        }
-        stage.wait(0.1)
-    assert refusal(stage, "g/a", kestrel())["resource"] == "link"
-    stage.workers = {name: {"usage": Usage(returned_bytes=69 * 300_000)} for name in stage.workers}
-    stage.wait(110)
-    assert refusal(stage, "g/a", kestrel())["resource"] == "link"
-    stage.wait(7)  # The first sample is then 122 s old.
-    assert stage.accept("g/a", kestrel())
-
-
 def test_tiny_slices_are_not_free():
     stage, many_slices = Stage(workers=2), settings(rows=8192, columns=2, angles=2)
     stage.accept("g/a", many_slices)
     assert refusal(stage, "g/b", many_slices)["waiting_may_help"]
     assert stage.accept("g/c", settings(rows=64, columns=64))
-
-
-@pytest.mark.parametrize("ticks", [35, 70], ids=["the low sample alone", "the low sample among three"])
-def test_the_first_seconds_of_returning_are_not_taken_for_a_slow_link(ticks):
-    stage = Stage(workers=64, link_mb_s=1000)
-    for tick in range(ticks):  # Each worker's slices arrive three together, after 2.2 s each time.
-        usage = Usage(returned_bytes=0 if tick < 15 else 3_000_000 if tick < 22 else tick // 22 * 35_000_000)
-        stage.workers = {name: {"returning": True, "usage": usage} for name in stage.workers}
-        stage.wait(0.1)
-    assert stage.accept("g/a", kestrel())
 
 
 def test_a_worker_that_has_just_left_is_counted_on_for_as_long_as_a_restart_takes():

@@ -127,13 +127,15 @@ def test_a_scan_whose_frames_cannot_be_read_says_so_and_lets_later_ones_pass():
     assert stage.farm.status(blocked).warnings == []
 
 
-def test_a_rerun_from_the_archive_keeps_its_place_but_only_keeps_its_like_waiting():
+def test_a_rerun_from_the_archive_only_keeps_its_like_waiting():
     stage = Stage()
     stage.finish(source := stage.accept("g/a", settings(angles=3000, deadline_s=600)))
     stage.farm.scan_archived(source)
     first, _ = (stage.rerun(name, source, deadline_s=600) for name in ("g/b", "g/c"))
     stage.settle()
-    stage.save(later := stage.accept("g/d", settings(deadline_s=600)))
+    stage.finish(other := stage.accept("g/d", settings(deadline_s=600)))
+    later = stage.rerun("g/e", other, deadline_s=600)
+    stage.settle()
     stage.wait(0.2)
     orders = stage.report("w0", [])
     assert [(news.scan_id, news.from_archive) for news in orders.scans] == [(first.id, True), (later.id, False)]

@@ -10,7 +10,7 @@ PATIENT = settings(rows=64, angles=3000, fps=1000, deadline_s=86_400)  # 16 s of
 def fill_queue(stage, group):
     for number in range(20):
         try:
-            stage.accept(f"{group}/{number}", PATIENT)
+            stage.save(stage.accept(f"{group}/{number}", PATIENT), ["flats/0"])
         except Problem as problem:
             return number, problem.extra["resource"]
     return 20, None

@@ -11,6 +11,7 @@ import msgspec
 
 from slicefarm.blobs.format import Bytes
 from slicefarm.blobs.parcels import Parcel
+from slicefarm.blobs.probing import noise
 from slicefarm.blobs.protocol import (
     ArchiveCheck,
     ArchiveRequest,
@@ -24,6 +25,7 @@ from slicefarm.blobs.protocol import (
     split_bands,
 )
 from slicefarm.model.config import ClusterConfig, Placement
+from slicefarm.model.messages import Probe, Probed
 from slicefarm.net.calls import KEEP_IDLE_S, call, exchange
 from slicefarm.net.complaints import Complaints
 
@@ -31,6 +33,7 @@ T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 _TIMEOUT_S = 5.0
+_PROBE_PATIENCE_S = 2.0
 _ARCHIVE_TIMEOUT_S = 30.0
 _SLOWEST_BYTES_PER_S = 20e3
 """Hedging deals with slow peers. Timeouts only end requests that nobody is left to hedge."""
@@ -84,6 +87,15 @@ class Stores:
     async def read_manifest(self, store: str, request: BlobRequest, size_bytes: int) -> bytes | None:
         """The whole blob, or None if this store has no sound copy."""
         return await self._call(store, "/manifests", request, bytes, _timeout_s(size_bytes)) or None
+
+    async def get_noise(self, store: str, size_bytes: int) -> None:
+        await self._call(store, "/noise", size_bytes, msgspec.Raw)
+
+    async def put_noise(self, store: str, size_bytes: int) -> None:
+        await self._put(store, "/noise", noise()[:size_bytes])
+
+    async def probe_disk(self, store: str, probe: Probe) -> Probed:
+        return await self._call(store, "/probes", probe, Probed, probe.seconds + _PROBE_PATIENCE_S)
 
     async def list_scans(self, store: str) -> list[str]:
         return await self._call(store, "/scans", None, list[str])

@@ -290,7 +290,7 @@ def simulate(
     simulation = Simulation(
         cluster=cluster,
         scan=scan,
-        settings=settings,
+        settings=replace(settings, flats_last=flats_last),
         seed=seed,
         flats_last=flats_last,
         hides_center=find_center,

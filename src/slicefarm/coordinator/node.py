@@ -23,6 +23,7 @@ from slicefarm.coordinator.auditor import Auditor
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.leadership import SILENCE_S, DeposedError, Fence, Standby
 from slicefarm.coordinator.loading import Loader
+from slicefarm.coordinator.prober import Prober
 from slicefarm.coordinator.term import IsolatedError, Term
 from slicefarm.ledger.client import Ledger, open_ledger
 from slicefarm.ledger.formats import claim_folder
@@ -102,6 +103,7 @@ class _Coordinator:
                 term.keep_waking_stalled_scans(),
                 term.keep_looking_at_stalled_scans(),
                 auditor.keep_auditing(),
+                Prober(term, stores).keep_probing(),
             )
         finally:
             self._term = None

@@ -64,7 +64,7 @@ def _lacking(config: ClusterConfig, access: Access, workers: list[str], repaired
     healthy |= {node.name for node in status.stores if node.healthy}
     absent = ", ".join(name for name in [*(store.name for store in config.stores), *workers] if name not in healthy)
     if not repaired:
-        return absent
+        return absent or ("the probes of its disks and link" if status.measuring else "")
     if status.lost_scans and not (absent or status.repairs_pending):
         detail = "Each one's status says what it lacks, and what to do."
         raise Problem(500, "data_lost", f"Data is LOST in {_named(status.lost_scans, status.some_lost)}. {detail}")

@@ -13,6 +13,7 @@ PREVIEW_WAIT_S = 1.5
 MAX_LISTED_SCANS = 1000
 
 ScanState = Literal["acquiring", "reconstructing", "complete", "stalled", "cancelled", "failed"]
+Resource = Literal["compute", "memory", "link", "disk", "stores"]
 ArchiveState = Literal["asked", "done"]
 
 
@@ -130,6 +131,16 @@ class StoreStatus(msgspec.Struct, frozen=True):
     """The names of up to three of those scans."""
 
 
+class ResourceStatus(msgspec.Struct, frozen=True):
+    share: float
+    """Of the capacity, from 0 to 1. Rates are those of the last four seconds."""
+    used: float
+    capacity: float
+    unit: str
+    measured: bool
+    """Otherwise the capacity is stated or assumed."""
+
+
 class ClusterStatus(msgspec.Struct, frozen=True):
     """The answer to `GET /v1/cluster`."""
 
@@ -146,7 +157,7 @@ class ClusterStatus(msgspec.Struct, frozen=True):
     counters: dict[str, int]
     """Since this leader took over: `duplicate_results`, `mismatched_results`, `expired_leases` and so on."""
     link_mb_s: float | None = None
-    """The link's capacity as admission takes it: measured, or else stated, or else None."""
+    """The link's capacity as admission takes it: measured, or else stated, or else assumed."""
     lost_scans: int = 0
     """Scans with a frame or slice that has no sound copy left."""
     unreachable_scans: int = 0
@@ -154,3 +165,8 @@ class ClusterStatus(msgspec.Struct, frozen=True):
     some_lost: list[str] = []
     some_unreachable: list[str] = []
     """The names of up to 100 of each."""
+    resources: dict[Resource, ResourceStatus] = {}
+    limit: Resource | None = None
+    """The resource of which the largest share is in use. None while the cluster is idle."""
+    measuring: bool = False
+    """The disks or the link are being probed, or are about to be."""

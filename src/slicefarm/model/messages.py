@@ -4,6 +4,8 @@ Reports and orders state what *is*, not what changed. So any of them may be lost
 learns everything from the next report.
 """
 
+import math
+
 import msgspec
 
 from slicefarm.model.recipe import CenterSearch, Origin
@@ -59,6 +61,35 @@ class Usage(msgspec.Struct, array_like=True):
     returned_bytes: int = 0
 
 
+class Probe(msgspec.Struct, frozen=True):
+    """A node moves bytes as fast as it can, until it reaches either limit."""
+
+    seconds: float
+    most_bytes: int
+
+
+class Probed(msgspec.Struct, frozen=True):
+    size_bytes: int
+    seconds: float
+
+
+class LinkProbe(msgspec.Struct, frozen=True):
+    id: str
+    probe: Probe
+    fetching: bool
+    returning: bool
+    stores: dict[str, str]
+    """Which store to use, by the boots of the workers that take part."""
+
+
+class Rates(msgspec.Struct, frozen=True, array_like=True):
+    """What a leader has measured. Stores keep it for the next one, who may find the cluster too busy to probe."""
+
+    measured: tuple[float | None, ...]
+    link_is_shared: bool
+    stated_link_mb_s: float | None
+
+
 class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
     name: str
     boot: str
@@ -66,7 +97,9 @@ class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
     engine: str
     cores: int
     memory_bytes: float
+    staging_bytes: float = math.inf
     speed: Speed
+    cpu_s: float = 0
     tasks: list[tuple[Task, int]] = []
     """Each with the number of projections added so far."""
     failures: list[Failure] = []
@@ -111,6 +144,7 @@ class WorkerOrders(msgspec.Struct, frozen=True):
     """To be tried last: the silent ones, and those being drained."""
     hold_s: float = HEARTBEAT_S
     """How long its next report will be held if there is no news."""
+    probe: LinkProbe | None = None
 
 
 class Result(msgspec.Struct, frozen=True):
@@ -148,12 +182,9 @@ class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     boot: str
     free_bytes: int
     total_bytes: int = 0
-    written_bytes: int = 0
-    writing_s: float = 0
-    """Totals since the store started, for large blobs only."""
     cpu_s: float = 0
     loop_cpu_s: float = 0
-    """Totals as well, like the next six. This one is the event loop's, which can have only one core."""
+    """Totals since it started, like the next six. This one is the event loop's, which can have only one core."""
     disk_bytes: int = 0
     disk_busy_s: float = 0
     """For all writes. A disk can be busy all the time and still take more, in larger appends."""
@@ -164,6 +195,9 @@ class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     """For how long frames or slices had to wait for their turn. Meanwhile the stores were the limit."""
     deferred: int = 0
     """Frames that it refused after such a wait."""
+    packed: list[tuple[str, bool, int, int]] = []
+    """A sample of what it has just saved: the scan's id, whether they are slices, how many, and their bytes."""
+    rates: Rates | None = None
     saved: list[tuple[str, str, Record]] = []
     """Scan id, slot and record of frames just seen in the ledger."""
     to_repair: list[str] = []
@@ -176,3 +210,4 @@ class StoreOrders(msgspec.Struct, frozen=True):
     stores_down: list[str]
     order: list[str] = []
     """The ids of the active scans, the most urgent first."""
+    rates: Rates | None = None

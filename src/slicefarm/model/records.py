@@ -57,6 +57,10 @@ ListName = Literal["list", "stored", "once"]
 Phase = Literal["active", "stalled", "complete", "cancelled", "failed", "deleted"]
 
 
+PATIENT_ORDER = 1 << 50
+"""The orders of patient scans are near this, and so behind all others."""
+
+
 class Header(msgspec.Struct, frozen=True):
     id: str
     """Random, and used wherever the scan's name is not shown to people."""
@@ -86,6 +90,11 @@ class Header(msgspec.Struct, frozen=True):
 
     def __post_init__(self) -> None:
         check_format(self.format)
+
+    @property
+    def is_patient(self) -> bool:
+        """It lets live scans pass for as long as it has the time."""
+        return self.order > PATIENT_ORDER // 2
 
     @property
     def ended(self) -> bool:

@@ -7,7 +7,7 @@ from slicefarm.model.errors import Problem
 Role = Literal["coordinator", "ledger", "store", "worker"]
 
 _ROUTES: dict[tuple[Role, Role], set[str]] = {
-    ("worker", "store"): {"greetings", "bands", "pairs", "previews"},
+    ("worker", "store"): {"greetings", "bands", "pairs", "previews", "noise"},
     ("worker", "coordinator"): {"line"},
     ("store", "store"): {"greetings", "copies", "manifests"},
     ("store", "coordinator"): {"line"},

@@ -65,6 +65,8 @@ class ScanSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     """Only this turn of a time series is used, counted from 0."""
     keep_bad_frames: bool = False
     """Use even the frames that the engine would leave out."""
+    flats_last: bool | None = None
+    """Whether any flat or dark follows the projections. Without this, admission allows for both."""
     fps: float = 100.0
     deadline_s: float = USUAL_DEADLINE_S
     pixel_size_um: float | None = None

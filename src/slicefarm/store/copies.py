@@ -2,8 +2,7 @@
 
 import asyncio
 import contextlib
-import time
-from collections.abc import Iterator
+from collections import deque
 
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.format import Bytes
@@ -16,8 +15,7 @@ from slicefarm.store.disk import Disk
 from slicefarm.store.shelf import NoCopyError
 from slicefarm.store.threads import Threads
 
-_LARGE_BYTES = 1 << 20
-"""Smaller writes measure the disk's latency and not its rate."""
+_SAMPLED_PARCELS = 16
 _DISK_SILENCE_S = 60.0
 """A shared parcel outlives its senders' requests, so it must end by itself."""
 
@@ -27,21 +25,23 @@ class CopyWriter:
         self._node, self._disk, self._stores, self._pool = node, disk, stores, pool
         self.recent = RecentFrames()
         self._hedger = Hedger(is_down=stores.is_down)
-        self._large_writes, self._counted_until = 0, 0.0
-        self.written_bytes, self.writing_s = 0, 0.0
+        self.packed: deque[tuple[str, bool, int, int]] = deque(maxlen=_SAMPLED_PARCELS)
+        """As in `StoreReport`."""
         self.disk_bytes, self.disk_busy = 0, pool.busy
 
     async def write_here(self, scan_id: str, parcel: Parcel) -> None:
-        with self._measuring(len(parcel.body)) if len(parcel.body) >= _LARGE_BYTES else contextlib.nullcontext():
-            try:
-                async with asyncio.timeout(_DISK_SILENCE_S):
-                    self.recent.keep(scan_id, await self._pool.run(lambda: self._write_or_keep(scan_id, parcel)))
-            except TimeoutError as error:
-                raise unavailable("The disk does not answer.") from error
+        try:
+            async with asyncio.timeout(_DISK_SILENCE_S):
+                self.recent.keep(scan_id, await self._pool.run(lambda: self._write_or_keep(scan_id, parcel)))
+        except TimeoutError as error:
+            raise unavailable("The disk does not answer.") from error
         self.disk_bytes += len(parcel.body)
 
     async def write_two(self, scan_id: str, parcel: Parcel) -> tuple[str, ...]:
         """Returns the two stores that synced all of it. This one is among them unless its disk is full or slow."""
+        for kind in ("projections", "slices"):
+            if sizes := [len(blob) for name, blob in parcel.blobs.items() if name.startswith(kind)]:
+                self.packed.append((scan_id, kind == "slices", len(sizes), sum(sizes)))
 
         async def write(store: str) -> None:
             if store == self._node.name:
@@ -64,18 +64,3 @@ class CopyWriter:
         stores = self._hedger.best_first(self._stores.in_zone(self._node.zone))
         stores.sort(key=lambda store: (self._hedger.suspects(store), store != self._node.name))
         return one_a_machine(stores, self._stores.nodes)
-
-    @contextlib.contextmanager
-    def _measuring(self, size_bytes: int) -> Iterator[None]:
-        """Counts the time for which any large write was running."""
-        if not self._large_writes:
-            self._counted_until = time.monotonic()
-        self._large_writes += 1
-        try:
-            yield
-            now = time.monotonic()
-            self.written_bytes += size_bytes
-            self.writing_s += now - self._counted_until
-            self._counted_until = now
-        finally:
-            self._large_writes -= 1

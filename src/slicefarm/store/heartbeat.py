@@ -53,15 +53,13 @@ async def keep_reporting(
     urgency: Urgency,
     tally: Tally,
 ) -> None:
-    boot = secrets.token_hex(8)
+    boot, rates = secrets.token_hex(8), None
     while True:
         report = StoreReport(
             name=node.name,
             boot=boot,
             free_bytes=int(disk.last_free_bytes * node.disk_share),
             total_bytes=int(disk.total_bytes * node.disk_share),
-            written_bytes=writer.written_bytes,
-            writing_s=writer.writing_s,
             cpu_s=time.process_time(),
             loop_cpu_s=time.thread_time(),
             disk_bytes=writer.disk_bytes,
@@ -70,12 +68,14 @@ async def keep_reporting(
             frame_bytes=tally.frame_bytes,
             held_back_s=tally.held_back.total_s,
             deferred=tally.deferred,
+            packed=[writer.packed.popleft() for _ in range(len(writer.packed))],
+            rates=rates,
             saved=[outbox.saved.popleft() for _ in range(len(outbox.saved))],
             to_repair=[outbox.to_repair.pop() for _ in range(len(outbox.to_repair))],
             to_tidy=outbox.take_quiet_scans(),
         )
         orders = await leader.call("/stores", report, StoreOrders)
-        stores.down = set(orders.stores_down)
+        stores.down, rates = set(orders.stores_down), orders.rates
         urgency.hear(orders.order)
         await asyncio.sleep(_LEAST_GAP_S)
         if not outbox.saved:

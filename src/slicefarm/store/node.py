@@ -24,6 +24,7 @@ from slicefarm.store.housekeeping import keep_measuring, keep_scrubbing
 from slicefarm.store.ingest import Ingest
 from slicefarm.store.metrics import StoreFigures
 from slicefarm.store.peers import PeerService
+from slicefarm.store.probes import ProbeService
 from slicefarm.store.readers import READER_THREADS, Previews, ReaderService
 from slicefarm.store.saving import Saver
 from slicefarm.store.tally import Tally
@@ -62,6 +63,7 @@ async def run_store(config: ClusterConfig, name: str) -> None:
                 *PeerService(disk, writer, gate, previews, stores).routes(),
                 *BandService(writer.recent, disk, band_pool, urgency, archived).routes(),
                 *ReaderService(config, disk, previews, read_pool, archived).routes(),
+                *ProbeService(Path(node.data_dir), disk).routes(),
                 *(ArchiveService(archive, disk).routes() if archive else ()),
             ]
             async with (

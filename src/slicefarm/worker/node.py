@@ -26,6 +26,7 @@ from slicefarm.model.config import ClusterConfig, WorkerSettings
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages import (
     Failure,
+    LinkProbe,
     Preview,
     Result,
     Searched,
@@ -45,6 +46,7 @@ from slicefarm.worker.computing import Computer
 from slicefarm.worker.conveyor import Conveyor, FetchChunk, Job
 from slicefarm.worker.fetching import Fetcher, Pixels
 from slicefarm.worker.memory import MemoryBudget, allowed_bytes
+from slicefarm.worker.probing import probe_link
 from slicefarm.worker.returning import MOST_AT_ONCE, Returner, pack
 from slicefarm.worker.searching import search
 
@@ -100,6 +102,8 @@ class _Worker:
         self._results: list[Result] = []
         self._complaints = Complaints(log)
         self._failures: list[Failure] = []
+        self._probe: LinkProbe | None = None
+        self._last_probe_id = ""
 
     async def run(self) -> None:
         await self._computer.calibrate()
@@ -114,6 +118,7 @@ class _Worker:
             self._keep_stepping(self._send_a_preview),
             self._keep_stepping(self._search_a_center),
             self._keep_sending_checks(),
+            self._keep_stepping(self._probe_the_link),
             self._keep_stepping(self._calibrate_if_idle),
         )
 
@@ -139,6 +144,7 @@ class _Worker:
                 self._conveyor.given_up.discard(failure.task)
             self._stores.down, self._leader.hold_s = set(orders.stores_down), orders.hold_s
             self._conveyor.orders_received(orders)
+            self._probe = orders.probe if orders.probe and self._boot in orders.probe.stores else None
             self._news.ring()
 
     async def _fetch_a_chunk(self, from_archive: bool) -> None:
@@ -239,6 +245,15 @@ class _Worker:
             if checks := await self._checker.early_answers(self._conveyor.jobs.values(), time.monotonic()):
                 await self._leader.call("/checks", checks, type(None))
 
+    async def _probe_the_link(self) -> None:
+        order = await self._news.until(
+            lambda: self._probe if self._probe and self._probe.id != self._last_probe_id else None
+        )
+        self._last_probe_id = order.id
+        with self._complaints.noting("Cannot probe the link"):
+            probed = await probe_link(order, self._boot, self._stores)
+            await self._leader.call("/probes", (order.id, self._boot, probed), type(None))
+
     async def _calibrate_if_idle(self) -> None:
         await asyncio.sleep(_CALIBRATE_EVERY_S)
         if not self._conveyor.jobs:
@@ -280,7 +295,9 @@ class _Worker:
             engine=self._engine,
             cores=self._cores,
             memory_bytes=self._memory.sums_bytes,
+            staging_bytes=self._memory.staging_bytes,
             speed=self._computer.speed,
+            cpu_s=time.process_time(),
             tasks=[(task, job.projections) for task, job in conveyor.jobs.items()],
             failures=self._failures.copy(),
             returning=self._queues_for_link(),

@@ -4,14 +4,15 @@ from collections.abc import Awaitable, Callable
 from typing import Any
 
 from slicefarm.coordinator.term import Term
-from slicefarm.model.messages import Preview, Result, Searched, StoreOrders, StoreReport, WorkerReport
+from slicefarm.model.messages import Preview, Probed, Result, Searched, StoreOrders, StoreReport, WorkerReport
 from slicefarm.model.report import RowCheck
 
 
 async def hear_store(term: Term, report: StoreReport) -> StoreOrders:
     term.farm.store_reported(report)
     term.act()
-    return StoreOrders(term.farm.fleet.stores_to_avoid, [scan.id for scan in term.farm.catalog.active()])
+    fleet = term.farm.fleet
+    return StoreOrders(fleet.stores_to_avoid, [scan.id for scan in term.farm.catalog.active()], fleet.meters.rates)
 
 
 async def hear_worker(term: Term, report: WorkerReport) -> object:
@@ -53,11 +54,20 @@ async def hear_preview(term: Term, preview: Preview) -> None:
     term.act()
 
 
+async def hear_probe(term: Term, answer: tuple[str, str, Probed]) -> None:
+    (probe_id, boot, probed), farm = answer, term.farm
+    if farm.fleet.link_probe and farm.fleet.link_probe.id == probe_id:
+        farm.probes.answers[boot] = probed
+        farm.changed.add(probe_id)
+        term.act()
+
+
 CALLS: dict[str, tuple[type, Callable[[Term, Any], Awaitable[object]]]] = {
     "/stores": (StoreReport, hear_store),
     "/workers": (WorkerReport, hear_worker),
     "/results": (list[Result], hear_results),
     "/searches": (Searched, hear_search),
     "/checks": (list[tuple[str, RowCheck]], hear_checks),
+    "/probes": (tuple[str, str, Probed], hear_probe),
     "/previews": (Preview, hear_preview),
 }

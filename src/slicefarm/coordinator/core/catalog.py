@@ -28,6 +28,7 @@ from slicefarm.model.records import (
     FORMAT_KEY,
     LOST_PREFIX,
     OPEN,
+    PATIENT_ORDER,
     Header,
     Phase,
     Record,
@@ -153,10 +154,10 @@ class Catalog:
                     self.change_header(scan)
         return scan
 
-    def accept(self, scan: Scan) -> None:
+    def accept(self, scan: Scan, patient: bool = False) -> None:
         """For a name that is not taken."""
-        order = self._next_order()
-        scan.header = replace(scan.header, order=order, number=order)
+        order = self.next_order()
+        scan.header = replace(scan.header, order=order + patient * PATIENT_ORDER, number=order)
         if scan.source:
             self.unsettled_reruns.add(scan.id)
             if scan.source.header.manifest:  # A takeover finds all that it needs in the ledger.
@@ -194,10 +195,10 @@ class Catalog:
                 self.writes.append(Write({prefix + place: msgspec.msgpack.encode(scan.records[place])}, keeps=[scan]))
 
     def change_phase(self, scan: Scan, phase: Phase, put: Mapping[str, bytes] = {}) -> None:
-        """A scan that turns active again queues behind all others."""
+        """A scan that turns active again queues behind all live ones."""
         if phase == "deleted":
             return self.delete(self._entry_of[scan])
-        order = self._next_order() if phase == "active" else scan.header.order
+        order = self.next_order() if phase == "active" else scan.header.order
         scan.header = replace(scan.header, phase=phase, order=order)
         return self._save_header(scan, put, [ScanKeys(scan.id).open] if scan.header.ended else [])
 
@@ -267,7 +268,7 @@ class Catalog:
         while records > _IDLE_RECORDS_IN_MEMORY or len(self._idle) > _IDLE_SCANS_IN_MEMORY:
             records -= _records(self._idle.popitem(last=False)[1])
 
-    def _next_order(self) -> int:
+    def next_order(self) -> int:
         self._last_order += 1
         return self._last_order
 

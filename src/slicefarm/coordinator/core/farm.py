@@ -5,18 +5,20 @@ ledger, `changed` topics to wake waiters on, `audits` to make and `notes` to log
 """
 
 import logging
-import math
 from collections import Counter
 from collections.abc import Mapping
 
 from msgspec.structs import replace
 
 from slicefarm.coordinator.core.admitting.admission import Admission
+from slicefarm.coordinator.core.admitting.queueing import take_place
 from slicefarm.coordinator.core.catalog import Catalog, Entry
 from slicefarm.coordinator.core.fleet import Fleet, Worker
 from slicefarm.coordinator.core.leases import blockage
 from slicefarm.coordinator.core.leases.leasing import Leasing
 from slicefarm.coordinator.core.leases.orders import orders_for
+from slicefarm.coordinator.core.measuring.probes import Probes
+from slicefarm.coordinator.core.measuring.usage import limit_among, resource_statuses
 from slicefarm.coordinator.core.notes import Notes, Topic
 from slicefarm.coordinator.core.previews import Previews
 from slicefarm.coordinator.core.reruns import plan_rerun
@@ -30,7 +32,7 @@ from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.messages import Preview, Result, StoreReport, WorkerOrders, WorkerReport
 from slicefarm.model.recipe import CenterSearch, Rerun
-from slicefarm.model.records import Header, Record
+from slicefarm.model.records import PATIENT_ORDER, Header, Record
 from slicefarm.model.scan import ScanSettings
 
 GRACE_S = 0.8
@@ -43,7 +45,8 @@ class Farm:
         self.config, self.catalog, self.fleet = config, catalog, Fleet(config, catalog.draining)
         self.changed: set[Topic] = set()
         self.audits = Audits()
-        self.admission = Admission(config, self.fleet)
+        self.probes = Probes(self.fleet, link_is_stated=config.link_mb_s is not None)
+        self.admission = Admission(config, self.fleet, self.probes)
         self.archive_troubles: dict[str, str] = {}
         """Why archiving gets no further, by the scan's id."""
         self.notes = Notes()
@@ -58,8 +61,15 @@ class Farm:
     def admitting(self) -> bool:
         return self.fleet.now_s >= GRACE_S
 
+    @property
+    def is_idle(self) -> bool:
+        """A probe would disturb no scan."""
+        return not any(scan.arrival.flowing or not scan.unsaved for scan in self._moving_scans())
+
     def time_passed(self, elapsed_s: float) -> None:
-        self.audits.sweep_due |= self.fleet.time_passed(elapsed_s)
+        held_up = any(scan.reads_archive or scan.blocked for scan in self.catalog.open.values())
+        self.audits.sweep_due |= self.fleet.time_passed(elapsed_s, held_up)
+        self.probes.time_passed()
         now_s = self.fleet.now_s
         for scan in self.catalog.active():
             silence_s = max(self.config.stall_after_s, 3 / scan.settings.fps)
@@ -75,6 +85,7 @@ class Farm:
         if blocked := self._blockage.blocked_scan(active := self.catalog.active(), self.fleet):
             blocked.blocked_at = len(blocked.publications)
             if blocked is not active[-1]:
+                self.catalog.change_header(blocked, order=PATIENT_ORDER + self.catalog.next_order())
                 self._let_pass(blocked, active[-1], begun_too=True)
         if self.admitting:
             self._leasing.grant()
@@ -177,6 +188,10 @@ class Farm:
         for scan_id in report.to_tidy:
             if scan_id not in self.catalog.open:
                 self.audits.add(scan_id)  # An active scan gets its audit when it ends or stalls.
+        for scan_id, are_slices, blobs, size_bytes in report.packed:
+            if scan := self.catalog.open.get(scan_id):
+                most_bytes = scan.settings.packed_slice_bytes if are_slices else scan.settings.frame_bytes
+                (scan.slice_packing if are_slices else scan.frame_packing).add(blobs, size_bytes / blobs / most_bytes)
         for scan_id, slot, record in report.saved:
             if scan := self.catalog.in_memory(scan_id):
                 self.frames_seen(scan, {slot: record})
@@ -242,9 +257,13 @@ class Farm:
         in_grace = self.audits.awaits_a_store and bool(self.fleet.excused_stores())
         repairs = max(self.audits.repairs_pending, self.losses.recomputing) + in_grace
         pending = repairs, max(repairs, self.audits.pending)
-        link = self.fleet.link_bytes_per_s()
+        resources = resource_statuses(self.fleet, self.catalog.leasable)
         status = ClusterStatus(
-            leader, self.admitting, *nodes, *pending, self.counters, link / 1e6 if link < math.inf else None
+            *(leader, self.admitting, *nodes, *pending, self.counters),
+            link_mb_s=self.fleet.link_bytes_per_s() / 1e6,
+            resources=resources,
+            limit=limit_among(resources),
+            measuring=self.probes.running or (bool(self.probes.wanted) and self.is_idle),
         )
         return self.losses.counted_in(status)
 
@@ -269,14 +288,13 @@ class Farm:
         try:
             stored_bytes, unix_s = self.catalog.stored_bytes(), scan.header.accepted_at or 0
             stalled = self.catalog.indexes.count("stalled", scan.group)
-            overtaken = self.admission.admit(scan, self._moving_scans(), stored_bytes, unix_s, stalled)
+            place = self.admission.admit(scan, self._moving_scans(), stored_bytes, unix_s, stalled)
         except Problem as refusal:
             self.notes.add("scan_refused", f"Scan {scan.name!r} is refused. {refusal}", scan=scan.name, **refusal.extra)
             self.counters["refused_scans"] += 1
             raise
         scan.last_frame_s = self.fleet.now_s
-        self.catalog.accept(scan)
-        for other in overtaken:
+        for other in take_place(scan, place, self.catalog):
             self._let_pass(other, scan)
         self.notes.add("scan_accepted", f"Accepting scan {scan.name!r}, with the id {scan.id}.", scan=scan.name)
         self._leasing.grant()
@@ -287,8 +305,7 @@ class Farm:
         self._release(scan)
 
     def _let_pass(self, scan: Scan, quicker: Scan, begun_too: bool = False) -> None:
-        """It goes to the back, and gives up its tasks' memory."""
-        self.catalog.change_phase(scan, "active")
+        """It has been moved back, and gives up its tasks' memory."""
         self._leasing.revoke(scan, begun_too)
         self.notes.add("scan_overtaken", f"Scan {scan.name!r} lets {quicker.name!r} pass.", scan=scan.name)
 
@@ -322,6 +339,7 @@ class Farm:
     def _release(self, scan: Scan) -> None:
         """The scan is no longer active."""
         self._leasing.revoke(scan)
+        self.fleet.meters.scan_ended(scan.frame_packing, scan.slice_packing)
         if scan.source:
             self.audits.add(scan.source.id)  # Its values may leave the ledger again.
         scan.previews, scan.source = Previews(), None

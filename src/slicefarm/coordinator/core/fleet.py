@@ -1,16 +1,15 @@
-"""Who is alive, and how fast things were measured to be."""
+"""Who is alive."""
 
-import math
 import zlib
-from collections import deque
 from collections.abc import Mapping, Set
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from slicefarm.coordinator.core.measuring.meters import Meters
 from slicefarm.model.api import LeaseStatus, StoreStatus, WorkerStatus
 from slicefarm.model.config import ClusterConfig, StoreNode
-from slicefarm.model.messages import HEARTBEAT_S, StoreReport, Task, WorkerReport
+from slicefarm.model.messages import HEARTBEAT_S, LinkProbe, StoreReport, Task, WorkerReport
 from slicefarm.model.speed import Speed
 
 LEASE_S = 2.5
@@ -23,31 +22,6 @@ _FORGET_WORKER_S = 120.0
 _REPORTS_PER_S = 1000
 _LONGEST_HOLD_S = 1.0
 """In a crowd, reports are held for longer, but well inside a lease."""
-
-
-class Gauge:
-    """A capacity: the best rate seen lately over a few busy seconds. Forgetting lets a bad reading heal itself."""
-
-    _SAMPLE_S, _MEMORY_S = 2.0, 120.0
-    _LEAST_SAMPLES = 3
-    """The first reads low, since transfers count only when they end."""
-
-    def __init__(self) -> None:
-        self._samples: deque[tuple[float, float]] = deque(maxlen=64)
-        self._amount = self._busy_s = 0.0
-
-    def add(self, now_s: float, amount: float, busy_s: float) -> None:
-        self._amount, self._busy_s = self._amount + amount, self._busy_s + busy_s
-        if self._busy_s >= self._SAMPLE_S and self._amount:
-            self._samples.append((now_s, self._amount / self._busy_s))
-            self.interrupt()
-
-    def interrupt(self) -> None:
-        self._amount = self._busy_s = 0.0
-
-    def rate(self, now_s: float) -> float | None:
-        rates = [rate for at_s, rate in self._samples if now_s - at_s < self._MEMORY_S]
-        return max(rates) if len(rates) >= self._LEAST_SAMPLES else None
 
 
 @dataclass(slots=True)
@@ -88,7 +62,6 @@ class Store:
     report: StoreReport | None = None
     heard_s: float = 0
     lost: bool = False
-    disk: Gauge = field(default_factory=Gauge)
     scans_to_move: list[str] | None = None
 
 
@@ -103,10 +76,9 @@ class Fleet:
         self.stores = {node.name: Store(node) for node in config.stores}
         self.stores_down: list[str] = []
         self.hold_s = HEARTBEAT_S
-        self._stated_link_bytes_per_s = config.link_mb_s * 1e6 if config.link_mb_s else math.inf
-        self._link, self._returned_bytes = Gauge(), 0
+        self.meters = Meters(config)
+        self.link_probe: LinkProbe | None = None
         self._repair_after_s = config.repair_after_s
-        self._returns_cross_link = config.placement == "tier"
 
     def worker_reported(self, report: WorkerReport) -> Worker:
         if report.boot not in self.workers and not report.term:
@@ -117,7 +89,7 @@ class Fleet:
         worker.gone = report.leaving or worker.report.leaving
         if worker.gone:  # Its reports may overtake each other, and the last one stands.
             report, worker.leases, worker.has_news = replace(report, leaving=True), {}, True
-        self._returned_bytes += report.usage.returned_bytes - worker.report.usage.returned_bytes
+        self.meters.worker_reported(worker.report, report)
         worker.report, worker.heard_s = report, self.now_s
         return worker
 
@@ -125,19 +97,21 @@ class Fleet:
         """Returns whether its disk may have changed behind our back."""
         store = self.stores[report.name]
         before = store.report if store.report and store.report.boot == report.boot else None
-        if before:
-            store.disk.add(self.now_s, report.written_bytes - before.written_bytes, report.writing_s - before.writing_s)
+        if store.node.zone == "tier":
+            self.meters.store_reported(before, report)
         returned = store.lost or not before
         store.report, store.heard_s, store.lost = report, self.now_s, False
         return returned
 
-    def time_passed(self, elapsed_s: float) -> bool:
-        """Returns whether a store has just been given up on."""
+    def time_passed(self, elapsed_s: float, held_up: bool = False) -> bool:
+        """Returns whether a store has just been given up on. `held_up` says that some frames are hard to read."""
         self.now_s += elapsed_s
         self.workers = {boot: w for boot, w in self.workers.items() if self.now_s - w.heard_s < _FORGET_WORKER_S}
         self.stores_down = [name for name, store in self.stores.items() if self.now_s - store.heard_s > STORE_DOWN_S]
         self.hold_s = min(_LONGEST_HOLD_S, max(HEARTBEAT_S, len(self.healthy_workers()) / _REPORTS_PER_S))
-        self._measure_link(elapsed_s)
+        on_time = [worker.report for worker in self.healthy_workers() if not worker.late]
+        troubled = held_up or any(not self.stores[name].lost for name in self.stores_down)
+        self.meters.time_passed(elapsed_s, on_time, len(self.tier_in_use()), troubled)
         newly_lost = [s for s in self.stores.values() if not s.lost and self.now_s - s.heard_s > STORE_LOST_S]
         for store in newly_lost:
             store.lost = True
@@ -163,6 +137,10 @@ class Fleet:
         in_use = self.workers_in_use()
         return in_use + [left[name] for name in sorted(left.keys() - self.draining - {w.report.name for w in in_use})]
 
+    def tier_in_use(self) -> list[Store]:
+        stores = (store for name, store in self.stores.items() if name not in self.draining)
+        return [store for store in stores if store.report and not store.lost and store.node.zone == "tier"]
+
     @property
     def stores_to_avoid(self) -> list[str]:
         return self.stores_down + [name for name in self.draining if name in self.stores]
@@ -177,7 +155,7 @@ class Fleet:
         return {name for name in silent if self.now_s - self.stores[name].heard_s < self._repair_after_s}
 
     def link_bytes_per_s(self) -> float:
-        return self._link.rate(self.now_s) or self._stated_link_bytes_per_s
+        return min(self.meters.fetching.rate, self.meters.returning.rate)
 
     def worker_statuses(self, scan_names: Mapping[str, str]) -> list[WorkerStatus]:
         alive = {worker.report.name for worker in self.healthy_workers()}
@@ -217,13 +195,3 @@ class Fleet:
                 for task, lease in worker.leases.items()
             ],
         )
-
-    def _measure_link(self, elapsed_s: float) -> None:
-        """The link shows its capacity only while most workers are queueing for it."""
-        workers = self.healthy_workers()
-        queueing = sum(worker.report.returning and not worker.late for worker in workers)
-        if queueing and queueing >= 0.75 * len(workers) and self._returns_cross_link and not self.stores_down:
-            self._link.add(self.now_s, self._returned_bytes, elapsed_s)
-        else:
-            self._link.interrupt()
-        self._returned_bytes = 0

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from slicefarm.coordinator.core.arrival import Arrival
 from slicefarm.coordinator.core.checks import Checks
 from slicefarm.coordinator.core.leases.failures import Failures
+from slicefarm.coordinator.core.measuring.packing import Packing
 from slicefarm.coordinator.core.previews import Previews
 from slicefarm.model.api import Publication, ScanState, ScanStatus
 from slicefarm.model.messages import Task
@@ -56,6 +57,7 @@ class Scan:
         """Rows that readers wait for, and until when."""
         self.previews = Previews()
         self.failures = Failures()
+        self.frame_packing, self.slice_packing = Packing(), Packing()
         self._borrowed: dict[int, int] = {}
         """Positions here, by those in the source."""
         self._positions = self.unsaved.copy()
@@ -117,9 +119,18 @@ class Scan:
         """Computing cannot begin before its end: it lacks a centre, or its projections come before its flats."""
         references = self.settings.position("projections", 0)
         overtaking = self.settings.frames - len(self.unsaved) - references - self.settings.fps * _DISORDER_S
-        return self.settings.center is None or (
-            overtaking > 0 and next(iter(self.unsaved.values()), references) < references
-        )
+        flats_last = self.settings.flats_last or overtaking > 0
+        return self.settings.center is None or (flats_last and self._lacks_references)
+
+    @property
+    def may_turn_cold(self) -> bool:
+        """Neither its settings nor its frames have told when its flats come."""
+        return self.settings.flats_last is None and self._lacks_references
+
+    @property
+    def _lacks_references(self) -> bool:
+        references = self.settings.position("projections", 0)
+        return next(iter(self.unsaved.values()), references) < references
 
     def remember(self, place: str, record: Record) -> None:
         """Takes in a new record, or new holders for a known one."""

@@ -1,1 +1,1 @@
-"""Whether a scan is accepted: forecasts, and the groups' shares."""
+"""Whether a scan is accepted, and where in the queue: forecasts, and the groups' shares."""

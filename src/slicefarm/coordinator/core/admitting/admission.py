@@ -5,25 +5,19 @@ Once several groups use the cluster, a scan must also leave room for the others:
 
 import math
 from collections.abc import Mapping
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
-from slicefarm.coordinator.core.admitting.forecast import (
-    USABLE_DEADLINE,
-    Capacity,
-    Demand,
-    finish_times_s,
-    scarcest,
-    tail_s,
-)
-from slicefarm.coordinator.core.admitting.outlook import capacity_of, demands_of, room_bytes
-from slicefarm.coordinator.core.admitting.overtaking import scans_to_overtake
+from slicefarm.coordinator.core.admitting.outlook import Outlook, room_bytes, unwritten_bytes
+from slicefarm.coordinator.core.admitting.queueing import Place, places
 from slicefarm.coordinator.core.fleet import Fleet
+from slicefarm.coordinator.core.measuring.probes import Probes
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.engine import check_geometry, sum_bytes
 from slicefarm.model.api import Refusal
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem
-from slicefarm.model.scan import BLOCK_ROWS, MAX_DEADLINE_S, USUAL_DEADLINE_S, group_of
+from slicefarm.model.messages import WorkerReport
+from slicefarm.model.scan import USUAL_DEADLINE_S, group_of
 
 MAX_ACTIVE_SCANS = 200
 MAX_STALLED_SCANS = 1000
@@ -31,7 +25,9 @@ MAX_STALLED_SCANS = 1000
 _REFUSALS_KEPT = 200
 _WAITING_S = 120.0
 """A group counts as waiting for this long after it was refused for lack of room."""
-_FORECAST_KEPT_HOLDS = 4
+_KEPT_S_A_SCAN, _KEPT_S_A_WORKER = 0.005, 0.001
+"""Outlooks are reused for longer the more they cost, so that forecasting takes a small share of the leader's time."""
+_PROBE_WAIT_S = 5
 
 
 @dataclass(frozen=True)
@@ -41,12 +37,12 @@ class _Refused:
 
 
 class Admission:
-    def __init__(self, config: ClusterConfig, fleet: Fleet) -> None:
-        self._config, self._fleet = config, fleet
+    def __init__(self, config: ClusterConfig, fleet: Fleet, probes: Probes) -> None:
+        self._config, self._fleet, self._probes = config, fleet, probes
         self._refused: dict[str, _Refused] = {}
         """By name, the latest last."""
-        self._finish_s: dict[str, float] = {}
-        self._forecast_at_s = -math.inf
+        self._outlooks: dict[tuple[str, bool], Outlook] = {}
+        self._outlooks_at_s = -math.inf
 
     @property
     def refusals(self) -> list[Refusal]:
@@ -54,8 +50,8 @@ class Admission:
 
     def admit(
         self, scan: Scan, earlier: list[Scan], stored_bytes: Mapping[str, float], unix_s: float, stalled: int
-    ) -> list[Scan]:
-        """Returns the earlier scans that must go behind this one, or raises a 429 that names what is short.
+    ) -> Place:
+        """Returns its place among the earlier scans, or raises a 429 that names what is short.
 
         `stored_bytes` is by group, reservations included. `stalled` counts the stalled scans of its group.
         """
@@ -67,7 +63,7 @@ class Admission:
                     f"Group {scan.group!r} has {stalled} stalled scans. Cancel or delete those that were abandoned."
                 )
                 raise _refusal("scans", detail, idle=False)
-            overtaken = self._check(scan, earlier, stored_bytes)
+            return self._check(scan, earlier, stored_bytes, unix_s)
         except Problem as problem:
             waiting = problem.extra.get("waiting_may_help", False) and problem.extra["resource"] != "share"
             refusal = Refusal(scan.name, unix_s, problem.detail)
@@ -75,54 +71,88 @@ class Admission:
             if len(self._refused) > _REFUSALS_KEPT:
                 del self._refused[next(iter(self._refused))]
             raise
-        self._forecast_at_s = -math.inf
-        return overtaken
 
-    def time_left_s(self, scan: Scan, active: list[Scan]) -> float | None:
+    def time_left_s(self, scan: Scan, queue: list[Scan]) -> float | None:
         """As admission reckons it, so on the long side."""
-        fleet = self._fleet
-        if fleet.now_s - self._forecast_at_s > _FORECAST_KEPT_HOLDS * fleet.hold_s:
-            self._forecast_at_s, self._finish_s = fleet.now_s, {}
-            if active and (workers := [worker.report for worker in fleet.healthy_workers()]):
-                capacity = capacity_of(workers, fleet, self._config)
-                times_s = finish_times_s(demands_of(active, workers, fleet), capacity, MAX_DEADLINE_S)
-                self._finish_s = {s.id: fleet.now_s + left_s for s, left_s in zip(active, times_s, strict=True)}
-        finish_s = self._finish_s.get(scan.id, math.inf)
-        return round(max(0, finish_s - fleet.now_s), 1) if finish_s < math.inf else None
+        if scan not in queue or not (outlook := self._outlook(scan, queue, bad_data=False)):
+            return None
+        finish_s = self._outlooks_at_s + outlook.forecasts(queue[: queue.index(scan) + 1])[-1].finish_s
+        return round(max(0, finish_s - self._fleet.now_s), 1) if finish_s < math.inf else None
 
-    def _check(self, scan: Scan, earlier: list[Scan], stored_bytes: Mapping[str, float]) -> list[Scan]:
-        fleet, settings = self._fleet, scan.settings
-        workers = [w.report for w in fleet.workers_counted_on() if w.report.engine == scan.header.engine]
-        if not workers:
+    def _workers(self, scan: Scan) -> list[WorkerReport]:
+        return [w.report for w in self._fleet.workers_counted_on() if w.report.engine == scan.header.engine]
+
+    def _outlook(self, scan: Scan, queue: list[Scan], bad_data: bool) -> Outlook | None:
+        fleet, key = self._fleet, (scan.header.engine, bad_data)
+        if fleet.now_s - self._outlooks_at_s > _KEPT_S_A_SCAN * len(queue) + _KEPT_S_A_WORKER * len(fleet.workers):
+            self._outlooks, self._outlooks_at_s = {}, fleet.now_s
+        if key not in self._outlooks and (workers := self._workers(scan)):
+            self._outlooks[key] = Outlook(fleet, self._config, workers, bad_data)
+        return self._outlooks.get(key)
+
+    def _check(self, scan: Scan, queue: list[Scan], stored_bytes: Mapping[str, float], unix_s: float) -> Place:
+        if not (workers := self._workers(scan)):
             raise _refusal("compute", "No worker is running, or all are being drained.")
-        if len(earlier) >= MAX_ACTIVE_SCANS:
+        if len(_rivals(scan, queue)) >= MAX_ACTIVE_SCANS:
             raise _refusal("scans", f"{MAX_ACTIVE_SCANS} scans are running already.")
-        block_bytes = sum_bytes(settings, min(BLOCK_ROWS, settings.rows))
-        if not (workers := [worker for worker in workers if worker.memory_bytes >= block_bytes]):
-            detail = f"No worker has the {block_bytes / 1e6:.0f} MB that the least task needs."
-            raise _refusal("memory", detail, idle=False)
-        scans = [*earlier, scan]
-        demands = dict(zip(scans, demands_of(scans, workers, fleet), strict=True))
-        capacity, shared = capacity_of(workers, fleet, self._config), self._config.group_share < 1
-        spare_bytes = self._check_space(list(demands.values()))
-        overtaken = scans_to_overtake(scan, demands, capacity, fleet.now_s) if shared else []
-        _check_time([demand for other, demand in demands.items() if other not in overtaken], capacity)
-        if shared:
-            own = [demand for other, demand in demands.items() if other.group == scan.group]
-            self._check_shares(scan.group, own, capacity, stored_bytes, spare_bytes)
-        return overtaken
+        if (row_bytes := sum_bytes(scan.settings, 1)) > max(worker.memory_bytes for worker in workers):
+            raise _refusal("memory", f"No worker has the {row_bytes / 1e6:.0f} MB that one row needs.", idle=False)
+        spare_bytes = self._check_space([*queue, scan])
+        usual, unlucky = (self._outlook(scan, queue, bad_data) for bad_data in (False, True))
+        assert usual
+        assert unlucky
+        place = self._find_place(scan, queue, (usual, unlucky), unix_s)
+        if self._config.group_share < 1:
+            self._check_shares(scan, queue, place, usual, stored_bytes, spare_bytes)
+        return place
 
-    def _check_space(self, demands: list[Demand]) -> float:
+    def _find_place(self, scan: Scan, queue: list[Scan], outlooks: tuple[Outlook, Outlook], unix_s: float) -> Place:
+        """The first place at which it is quick, or else the first at which it meets its deadline."""
+        usual, tried, fitting = outlooks[0], list[Scan](), list[Place]()
+        for place in places(scan, queue, usual, self._fleet, unix_s):
+            tried = [*place.ahead, scan]
+            if all(outlook.late_s(tried) <= 0 for outlook in outlooks):
+                if scan.origin or usual.tail_s(tried) <= usual.usable * USUAL_DEADLINE_S:
+                    return place
+                fitting.append(place)
+        if fitting:
+            return fitting[0]
+        raise self._too_late(tried, outlooks)
+
+    def _too_late(self, scans: list[Scan], outlooks: tuple[Outlook, Outlook]) -> Problem:
+        scan = scans[-1]
+        missing = f"would miss its {scan.settings.deadline_s:g} s deadline for lack of"
+        if not (outlook := next((outlook for outlook in outlooks if outlook.late_s([scan]) > 0), None)):
+            outlook = next(outlook for outlook in outlooks if outlook.late_s(scans) > 0)
+            resource = outlook.scarcest(scans)
+            detail = f"Behind the scans already accepted, this one {missing} {resource}."
+            return _refusal(resource, detail, wait_s=min(outlook.late_s(scans), 30))
+        resource = outlook.scarcest([scan])
+        detail = f"Even alone, this scan {missing} {resource}. Lower fps, raise deadline_s or add machines."
+        if outlook.bad_data and scan.may_turn_cold and not scan.is_cold:
+            detail += " If all its flats come before its projections, declare flats_last: false."
+        if self._probes.doubt(resource):
+            detail += " That resource will be measured again as soon as the cluster is idle."
+            return _refusal(resource, detail, wait_s=_PROBE_WAIT_S)
+        return _refusal(resource, detail, idle=False)
+
+    def _check_space(self, scans: list[Scan]) -> float:
         """Returns the bytes that would be left."""
         if (free_bytes := room_bytes(self._fleet)) is None:
             raise _refusal("disk", "Two copies need stores on two machines, and fewer are running.")
-        if (needed_bytes := sum(demand.unwritten_bytes for demand in demands)) > free_bytes:
+        if (needed_bytes := sum(map(unwritten_bytes, scans))) > free_bytes:
             detail = f"The stores have room for {_size(free_bytes)}, and {_size(needed_bytes)} are needed."
             raise _refusal("disk", f"{detail} {self._to_free_space()}, or add stores.", wait_s=30)
         return free_bytes - needed_bytes
 
     def _check_shares(
-        self, group: str, own: list[Demand], capacity: Capacity, stored_bytes: Mapping[str, float], spare_bytes: float
+        self,
+        scan: Scan,
+        queue: list[Scan],
+        place: Place,
+        outlook: Outlook,
+        stored_bytes: Mapping[str, float],
+        spare_bytes: float,
     ) -> None:
         """A group that is alone may use everything.
 
@@ -130,22 +160,24 @@ class Admission:
         It is held to the usual deadline; and while another group is waiting, to that on its share of the cluster.
         A single long scan must fit its own deadline on that share, so that it has the time to let others pass.
         """
-        now_s, share = self._fleet.now_s, self._config.group_share
+        now_s, share, group = self._fleet.now_s, self._config.group_share, scan.group
         waiting = {group_of(name) for name, refused in self._refused.items() if refused.waits_until_s > now_s} - {group}
         if not waiting and not stored_bytes.keys() - {group}:
             return
-        held_bytes, new_bytes = stored_bytes.get(group, 0), own[-1].unwritten_bytes
+        held_bytes, new_bytes = stored_bytes.get(group, 0), unwritten_bytes(scan)
         allowed_bytes = share * (sum(stored_bytes.values()) + new_bytes + spare_bytes)
         if held_bytes and held_bytes + new_bytes > allowed_bytes:
             detail = f"Group {group!r} holds {_size(held_bytes)}, and its share is {_size(allowed_bytes)}."
             raise _refusal("share", f"{detail} {self._to_free_space()}.", wait_s=30)
-        if len(own) > max(1, share * MAX_ACTIVE_SCANS):
-            raise _refusal("share", f"Group {group!r} has {len(own) - 1} scans running, which is its share.")
-        if len(own) > 1 and tail_s(own, capacity.times(share if waiting else 1), USUAL_DEADLINE_S) > USUAL_DEADLINE_S:
+        running = sum(other.group == group for other in _rivals(scan, queue))
+        if running + 1 > max(1, share * MAX_ACTIVE_SCANS):
+            raise _refusal("share", f"Group {group!r} has {running} scans running, which is its share.")
+        own = [other for other in place.ahead if other.group == group]
+        if own and outlook.tail_s([*own, scan], share if waiting else 1) > USUAL_DEADLINE_S:
             detail = f"Group {group!r} has its share of the cluster in use, and other groups need the rest."
             raise _refusal("share", f"{detail} Wait for its earlier scans.", wait_s=5)
-        deadline_s = own[-1].settings.deadline_s
-        if deadline_s > USUAL_DEADLINE_S and tail_s(own[-1:], capacity.times(share), deadline_s) > deadline_s:
+        deadline_s = scan.settings.deadline_s
+        if deadline_s > USUAL_DEADLINE_S and outlook.tail_s([scan], share) > deadline_s:
             detail = (
                 f"Other groups use this cluster, and on its group's share this scan would take over {deadline_s:g} s."
             )
@@ -156,18 +188,9 @@ class Admission:
         return f"Delete scans, or archive them ({archive})"
 
 
-def _check_time(demands: list[Demand], capacity: Capacity) -> None:
-    deadline_s = demands[-1].settings.deadline_s
-    allowed_s = deadline_s * USABLE_DEADLINE
-    if (late_s := tail_s(demands, capacity, 2 * deadline_s) - allowed_s) <= 0:
-        return
-    for_memory = tail_s(demands, replace(capacity, memory=math.inf), allowed_s) <= allowed_s
-    resource = "memory" if for_memory else scarcest(demands, capacity)
-    if tail_s(demands[-1:], capacity, allowed_s) > allowed_s:
-        detail = f"Even alone, this scan would miss its {deadline_s:g} s deadline for lack of {resource}."
-        raise _refusal(resource, detail + " Lower fps, raise deadline_s or add machines.", idle=False)
-    detail = f"Behind the scans already accepted, this one would miss its {deadline_s:g} s deadline"
-    raise _refusal(resource, f"{detail} for lack of {resource}.", wait_s=min(late_s, 30))
+def _rivals(scan: Scan, queue: list[Scan]) -> list[Scan]:
+    """Those that count towards the limits on the number of scans. Re-runs cannot keep a live scan out."""
+    return queue if scan.origin else [other for other in queue if not other.origin]
 
 
 def _refusal(resource: str, detail: str, wait_s: float = 2, idle: bool = True) -> Problem:

@@ -1,144 +1,165 @@
 """When scans would finish.
 
-Work is a fluid that flows through four stages: save, fetch, compute, return. Each stage has a measured rate, less what
-the largest machine gives, and serves earlier scans first, as the cluster does.
+Work is a fluid that flows through four stages: save, fetch, compute, return. Each stage draws on some resources, and
+earlier scans go first, as in the cluster. So a scan's progress follows from what the earlier ones leave of each
+resource, by Lindley's formula for a queue, and one more scan costs a few array operations however many are before it.
 """
 
+import functools
 import math
-from collections.abc import Iterator
-from dataclasses import dataclass, replace
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import Literal, get_args
 
-from slicefarm.engine import sum_bytes
-from slicefarm.model.scan import ScanSettings
+import numpy as np
+from numpy.typing import NDArray
 
-USABLE_DEADLINE = 0.85
-"""The rest is for what a fluid does not show: last chunks, uneven shares, noticing a fault."""
-_STEPS_DURING = 100
-_LEAST_STEP_S = 0.3
-_STEP_GROWTH = 0.02
+from slicefarm.coordinator.core.leases.loads import LOOKAHEAD_S
+from slicefarm.model.api import Resource
+
+Supply = Literal["compute", "fetching", "returning", "disk", "stores"]
+Costs = Mapping[Supply, float]
+"""For a whole scan, in seconds of all that the cluster has of each."""
+Curve = NDArray[np.float64]
+"""A value for each of `_TIMES_S`."""
+
+_SUPPLIES: tuple[Supply, ...] = get_args(Supply)
+_RESOURCES: dict[Supply, Resource] = {
+    "compute": "compute",
+    "fetching": "link",
+    "returning": "link",
+    "disk": "disk",
+    "stores": "stores",
+}
+_TIMES_S: Curve = 5 * (1.03 ** np.arange(545) - 1)
+"""From now until the slowest scan that can be declared would end. Each step is 3% longer than the last."""
+_WHOLE = 1 - 1e-9
+_NO_COST_S = 1e-6
 
 
-@dataclass(frozen=True)
-class Capacity:
-    disk: float
-    """Bytes a second, of data that is then written twice."""
-    link: float
-    memory: float
-    returns_cross_link: bool
-    link_is_shared: bool
-    """Its two directions have that rate between them."""
-    compute: float = 1
-    """The part of the workers' time."""
-
-    def times(self, share: float) -> "Capacity":
-        return replace(self, disk=self.disk * share, link=self.link * share, compute=self.compute * share)
-
-
-@dataclass(frozen=True)
+@dataclass(frozen=True, kw_only=True)
 class Demand:
-    """A scan's remaining work. The shares are the parts of it that have passed each stage."""
+    """A scan's remaining work."""
 
-    settings: ScanSettings
-    compute_s: float
-    """For the whole scan, on the whole cluster."""
+    acquiring_s: float
     saved: float = 0
     computed: float = 0
     returned: float = 0
+    """These three are the shares of the scan that have passed each stage."""
+    saving: Costs
+    fetching: Costs
+    computing_s: float
+    returning: Costs
+    alone_s: float
+    """The computing takes no less than this, since a row has only one worker."""
+    early: float
+    """The share of the computing that can be done before the last frame."""
+    stageable: float = 1
+    """The share of the frames that can be fetched before then."""
+    search_s: float = 0
+    sums: float = 0
+    """The share of the workers' memory that all its rows would take."""
 
-    @property
-    def frames_bytes(self) -> float:
-        return self.settings.frames * self.settings.frame_bytes
-
-    @property
-    def slices_bytes(self) -> float:
-        return self.settings.rows * self.settings.packed_slice_bytes
-
-    @property
-    def unwritten_bytes(self) -> float:
-        return (1 - self.saved) * self.frames_bytes + (1 - self.returned) * self.slices_bytes
-
-    @property
-    def acquiring_s(self) -> float:
-        return (1 - self.saved) * self.settings.frames / self.settings.fps
-
-
-def finish_times_s(demands: list[Demand], capacity: Capacity, most_tail_s: float) -> list[float]:
-    """From now. Infinity for those that are unfinished this long after the last scan's last frame."""
-    flows = [_Flow(demand) for demand in demands]
-    for now_s, step_s in _steps(demands[-1].acquiring_s, most_tail_s):
-        budget, memory_bytes = _Budget(capacity, step_s), capacity.memory
-        if not (running := [flow for flow in flows if flow.returned < 1]):
-            break
-        for flow in running:
-            flow.advance(now_s, budget, resident=min(1, max(0, memory_bytes) / flow.sums_bytes))
-            memory_bytes -= flow.sums_bytes * (1 - flow.returned)
-    return [flow.finished_s for flow in flows]
+    @functools.cached_property
+    def work_s(self) -> NDArray[np.float64]:
+        """What it still needs of each supply."""
+        stages = (self.saving, self.saved), (self.fetching, self.computed), (self.returning, self.returned)
+        computing_s = {"compute": self.computing_s * (1 - self.computed)}
+        return np.array(
+            [computing_s.get(s, 0) + sum(costs.get(s, 0) * (1 - done) for costs, done in stages) for s in _SUPPLIES]
+        )
 
 
-def tail_s(demands: list[Demand], capacity: Capacity, most_s: float) -> float:
-    """The last scan's, or infinity if it is beyond `most_s`."""
-    return finish_times_s(demands, capacity, most_s)[-1] - demands[-1].acquiring_s
+@dataclass(frozen=True, eq=False)
+class Forecast:
+    """The cluster's future with some scans in it, and how the last of them fares."""
 
+    supplies_s: NDArray[np.float64]
+    """As (supply, time): how much is left over from now until then."""
+    free_memory: Curve
+    lends_until_s: float = 0
+    """Until then, some slow detector could still make its sums again."""
+    tail_s: float = 0
+    finish_s: float = 0
+    waits_s: Mapping[Resource, float] = field(default_factory=dict)
+    """What each resource adds to the tail."""
 
-def scarcest(demands: list[Demand], capacity: Capacity) -> str:
-    fetched = sum((1 - d.computed) * d.frames_bytes for d in demands)
-    returned = sum((1 - d.returned) * d.slices_bytes for d in demands) * capacity.returns_cross_link
-    seconds = {
-        "compute": sum((1 - d.computed) * d.compute_s for d in demands),
-        "link": (fetched + returned if capacity.link_is_shared else max(fetched, returned)) / capacity.link,
-        "disk": sum((1 - d.saved) * d.frames_bytes for d in demands) / capacity.disk,
-    }
-    return max(seconds, key=lambda resource: seconds[resource])
+    @classmethod
+    def idle(cls, share: float = 1) -> "Forecast":
+        return cls(np.tile(share * _TIMES_S, (len(_SUPPLIES), 1)), np.ones_like(_TIMES_S))
 
+    def then(self, demand: Demand) -> "Forecast":
+        """With one more scan, behind all others."""
+        end = _step_at(demand.acquiring_s)  # Rounded down, which only makes the frames come a little faster.
+        flow = _Flow(self.supplies_s.copy(), float(_TIMES_S[end]))
+        taken = np.minimum(1, demand.saved + (1 - demand.saved) * _TIMES_S / _TIMES_S[end]) if end else 1 + 0 * _TIMES_S
+        saved = flow.through(demand.saving, taken, demand.saved)
+        ended = _TIMES_S[_first_whole(saved)] < _TIMES_S
+        borrows = self.lends_until_s > demand.acquiring_s + 2 * (demand.alone_s + LOOKAHEAD_S)
+        fitting = np.clip(self.free_memory / max(demand.sums, 1e-12), 0, 1)
+        workable = np.where(ended, borrows | (fitting > 0), np.minimum(saved * fitting, demand.stageable))
+        fetched = flow.through(demand.fetching, workable, demand.computed)
+        begun = _TIMES_S[_first_whole(saved)] + demand.search_s < _TIMES_S
+        computable = np.maximum(fetched * np.where(begun, 1, demand.early), demand.computed)
+        if demand.alone_s > 1.01 * demand.computing_s:
+            computable = flow.queue("compute", _TIMES_S.copy(), demand.alone_s, computable, demand.computed)
+        computed = flow.through({"compute": demand.computing_s}, computable, demand.computed)
+        returned = flow.through(demand.returning, computed * begun, demand.returned)
+        tail_s = flow.finish_s - float(_TIMES_S[end])
+        return Forecast(
+            supplies_s=flow.supplies_s,
+            free_memory=self.free_memory - demand.sums * (1 - returned),
+            lends_until_s=max(self.lends_until_s, (demand.acquiring_s - 2 * demand.alone_s) * (demand.early > 0)),
+            tail_s=tail_s,
+            finish_s=demand.acquiring_s + tail_s,
+            waits_s=flow.waits_s,
+        )
 
-def _steps(end_s: float, most_tail_s: float) -> Iterator[tuple[float, float]]:
-    """Each step's end and length. They grow with the tail, so that a day takes a few hundred."""
-    if end_s:
-        yield from ((end_s * step / _STEPS_DURING, end_s / _STEPS_DURING) for step in range(1, _STEPS_DURING + 1))
-    after_s = 0.0
-    while after_s < most_tail_s:
-        after_s += (step_s := max(min(_LEAST_STEP_S, most_tail_s / _STEPS_DURING), _STEP_GROWTH * after_s))
-        yield end_s + after_s, step_s
-
-
-@dataclass
-class _Supply:
-    left: float
-
-    def move(self, share: float, limit: float, whole: float) -> float:
-        """Moves `share` of something that costs `whole` towards `limit`, as far as this supply lasts."""
-        cost = max(0, limit - share) * whole
-        moved = max(share, limit) if cost <= self.left else share + self.left / whole
-        self.left = max(0, self.left - cost)
-        return moved
-
-
-class _Budget:
-    def __init__(self, capacity: Capacity, step_s: float) -> None:
-        self.disk, self.compute = _Supply(capacity.disk * step_s), _Supply(capacity.compute * step_s)
-        self.fetches = _Supply(capacity.link * step_s)
-        link = self.fetches if capacity.link_is_shared else _Supply(capacity.link * step_s)
-        self.returns = link if capacity.returns_cross_link else _Supply(math.inf)
+    def can_spare(self, work_s: NDArray[np.float64], due_s: float) -> bool:
+        """Whether the last scan is still finished in `due_s` if this much other work goes before it."""
+        if self.finish_s >= due_s:
+            return False
+        spare_s = self.supplies_s[:, _step_at(due_s)] - self.supplies_s[:, _step_at(self.finish_s) + 1]
+        return bool((work_s / np.maximum(spare_s, _NO_COST_S)).sum() <= 1)
 
 
 class _Flow:
-    def __init__(self, demand: Demand) -> None:
-        settings, self._saved_at_first = demand.settings, demand.saved
-        self._duration_s = settings.frames / settings.fps
-        self._frames_bytes = demand.frames_bytes
-        self._compute_s, self._slices_bytes = demand.compute_s, demand.slices_bytes
-        self.sums_bytes = sum_bytes(settings, settings.rows)
-        self._saved, self._fetched, self._computed = demand.saved, demand.computed, demand.computed
-        self.returned, self.finished_s = demand.returned, math.inf
+    """One scan on its way through the stages. It uses up the supplies."""
 
-    def advance(self, now_s: float, budget: _Budget, resident: float) -> None:
-        """Until the scan ends, only the `resident` share of its rows, whose sums fit in memory, can be worked on."""
-        taken = min(1, self._saved_at_first + now_s / self._duration_s)
-        self._saved = budget.disk.move(self._saved, taken, self._frames_bytes)
-        workable = self._saved * resident if self._saved < 1 else math.ceil(resident)
-        self._fetched = budget.fetches.move(self._fetched, workable, self._frames_bytes)
-        self._computed = budget.compute.move(self._computed, self._fetched, self._compute_s)
-        finished = self._computed if self._saved >= 1 else 0
-        self.returned = budget.returns.move(self.returned, finished, self._slices_bytes)
-        if self.returned >= 1:
-            self.finished_s = now_s
+    def __init__(self, supplies_s: NDArray[np.float64], end_s: float) -> None:
+        self.supplies_s, self.finish_s = supplies_s, end_s
+        self.waits_s: dict[Resource, float] = {}
+
+    def through(self, costs: Costs, ready: Curve, done: float) -> Curve:
+        """Takes the share of the scan that is ready for a stage by each time, and returns the share that has passed."""
+        ready = np.maximum.accumulate(np.maximum(ready, done))
+        for supply, cost_s in costs.items():
+            ready = self.queue(_RESOURCES[supply], self.supplies_s[_SUPPLIES.index(supply)], cost_s, ready, done)
+        return ready
+
+    def queue(self, resource: Resource, supply_s: Curve, cost_s: float, ready: Curve, done: float) -> Curve:
+        cost_s = max(cost_s, _NO_COST_S)
+        excess_s = (ready - done) * cost_s - supply_s
+        passed: Curve = ready - (excess_s - np.minimum.accumulate(np.minimum(excess_s, 0))) / cost_s
+        if passed[-1] < _WHOLE:
+            self._note(resource, math.inf)
+        elif last := _first_whole(passed):
+            needed_s, given_s = (1 - passed[last - 1]) * cost_s, max(supply_s[last] - supply_s[last - 1], _NO_COST_S)
+            step_s = _TIMES_S[last] - _TIMES_S[last - 1]
+            self._note(resource, float(_TIMES_S[last - 1] + step_s * min(1, needed_s / given_s)))
+        supply_s -= (passed - done) * cost_s
+        return passed
+
+    def _note(self, resource: Resource, finish_s: float) -> None:
+        if finish_s > self.finish_s:
+            self.waits_s[resource] = self.waits_s.get(resource, 0) + finish_s - self.finish_s
+            self.finish_s = finish_s
+
+
+def _step_at(time_s: float) -> int:
+    return min(int(_TIMES_S.searchsorted(time_s, "right")), len(_TIMES_S) - 1) - 1
+
+
+def _first_whole(shares: Curve) -> int:
+    """The last step, if there is none."""
+    return int((shares >= _WHOLE).argmax()) if shares[-1] >= _WHOLE else -1

@@ -1,66 +1,148 @@
-"""What the cluster can do and has to do just now, in the forecast's terms."""
+"""What the cluster can do and has to do just now, in the forecast's terms.
+
+There are two outlooks, one for each kind of bad luck. In the first, the fastest worker and one store are lost, and
+scans are like those seen lately. In the second all machines run, but whatever is not known of a scan turns out badly:
+its flats come last, its data packs no better than it must, and a slow detector picks up its declared rate.
+"""
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from dataclasses import replace
+from weakref import WeakKeyDictionary
 
-from slicefarm.coordinator.core.admitting.forecast import Capacity, Demand
+from slicefarm.coordinator.core.admitting.forecast import Demand, Forecast, Supply
 from slicefarm.coordinator.core.fleet import Fleet
+from slicefarm.coordinator.core.measuring.meters import serving_s
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.engine import sum_bytes
+from slicefarm.model.api import Resource
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.messages import WorkerReport
-from slicefarm.model.scan import BLOCK_ROWS, ScanSettings
+from slicefarm.model.scan import ScanSettings
 
-_SAMPLED_SPEEDS = 64
+_SAMPLED_SPEEDS = 8
 """Evenly spaced from the slowest up, they stand for a larger crowd."""
+_SEARCH_S = 2.0
 
 
-def capacity_of(workers: list[WorkerReport], fleet: Fleet, config: ClusterConfig) -> Capacity:
-    """Without the largest worker and one store."""
-    disks = [store.disk.rate(fleet.now_s) for name, store in fleet.stores.items() if fleet.is_up(name)]
-    measured = [rate for rate in disks if rate]
-    memories = sorted(worker.memory_bytes for worker in workers)
-    return Capacity(
-        disk=sum(measured) / len(measured) * max(2, len(disks) - 1) / 2 if measured else math.inf,
-        link=fleet.link_bytes_per_s(),
-        memory=sum(memories[:-1] or memories),
-        returns_cross_link=config.placement == "tier",
-        link_is_shared=config.link_shared,
-    )
+class Outlook:
+    """It remembers its forecasts, so each further question about the same queue is cheap."""
+
+    def __init__(self, fleet: Fleet, config: ClusterConfig, workers: list[WorkerReport], bad_data: bool) -> None:
+        self.bad_data = bad_data
+        self.usable = 0.95 if bad_data else 0.85
+        """Of a deadline. The rest is for what a fluid does not show: last chunks, uneven shares, noticing a fault."""
+        self._meters, self._slices_reach_tier = fleet.meters, config.placement == "tier"
+        self._workers = sorted(workers, key=lambda worker: worker.speed.gups(columns=2048))
+        self._least_memory_bytes = min(worker.memory_bytes for worker in workers)
+        self._memory_bytes = sum(self._left_of(sorted(worker.memory_bytes for worker in workers)))
+        self._staging_bytes = sum(self._left_of(sorted(worker.staging_bytes for worker in workers)))
+        self._stores = max(2, len(fleet.tier_in_use()) - (not bad_data))
+        self._leases = defaultdict[str, list[tuple[range, int]]](list)
+        for worker in fleet.healthy_workers():
+            for task, lease in worker.leases.items() if not worker.late else ():
+                self._leases[task.scan_id].append((lease.rows, lease.projections))
+        self._demands = WeakKeyDictionary[Scan, Demand]()
+        self._idle: dict[float, Forecast] = {}
+        self._after = WeakKeyDictionary[Scan, dict[Forecast, Forecast]]()
+
+    def forecasts(self, scans: Iterable[Scan], share: float = 1) -> list[Forecast]:
+        """For each of these scans in this order, on this share of the cluster. The idle cluster's comes first."""
+        forecasts = [self._idle.get(share) or self._idle.setdefault(share, Forecast.idle(share))]
+        for scan in scans:
+            after, before = self._after.setdefault(scan, {}), forecasts[-1]
+            if before not in after:
+                after[before] = before.then(self.demand(scan))
+            forecasts.append(after[before])
+        return forecasts
+
+    def tail_s(self, scans: Iterable[Scan], share: float = 1) -> float:
+        """The last one's."""
+        return self.forecasts(scans, share)[-1].tail_s
+
+    def late_s(self, scans: list[Scan]) -> float:
+        return self.tail_s(scans) - self.usable * scans[-1].settings.deadline_s
+
+    def scarcest(self, scans: list[Scan]) -> Resource:
+        """What makes the last one late."""
+        *_, before, forecast = self.forecasts(scans)
+        roomy = replace(before, free_memory=before.free_memory + math.inf).then(self.demand(scans[-1]))
+        if roomy.tail_s <= self.usable * scans[-1].settings.deadline_s < forecast.tail_s:
+            return "memory"
+        return max(roomy.waits_s, key=lambda resource: roomy.waits_s[resource], default="compute")
+
+    def demand(self, scan: Scan) -> Demand:
+        if scan not in self._demands:
+            self._demands[scan] = self._demand(scan)
+        return self._demands[scan]
+
+    def _demand(self, scan: Scan) -> Demand:
+        settings, meters = scan.settings, self._meters
+        raw_bytes = settings.frames * settings.frame_bytes
+        frame_packing = (scan.source or scan).frame_packing.seen or (1 if self.bad_data else meters.frame_packing)
+        slice_packing = scan.slice_packing.seen or max(self.bad_data, meters.slice_packing)
+        frames_bytes = raw_bytes * frame_packing
+        slices_bytes = settings.rows * settings.packed_slice_bytes * slice_packing * self._slices_reach_tier
+        computing_s, alone_s, adding = self._computing(settings)
+        cold = scan.is_cold or (self.bad_data and scan.may_turn_cold)
+        added = sum(len(scan.unpublished.intersection(rows)) * count for rows, count in self._leases[scan.id])
+        returned = len(scan.publications) / settings.rows
+        # Frames that busy stores keep waiting look like a slow detector's, but will come as soon as they can.
+        as_declared = self.bad_data or meters.stores_are_busy
+        back: Supply = "fetching" if meters.link_is_shared else "returning"
+        return Demand(
+            acquiring_s=len(scan.unsaved) / settings.fps if as_declared else scan.arrival.left_s * bool(scan.unsaved),
+            saved=1 - len(scan.unsaved) / settings.frames,
+            computed=min(1, returned + adding * added / settings.angles / settings.rows),
+            returned=returned,
+            saving=self._writing(frames_bytes, settings.frames, raw_bytes),
+            fetching={"stores": self._serving_s(0, frames_bytes), "fetching": frames_bytes / meters.fetching.rate},
+            computing_s=computing_s,
+            returning={back: slices_bytes / meters.returning.rate, **self._writing(slices_bytes)},
+            alone_s=alone_s,
+            early=0 if cold else adding,
+            stageable=self._staging_bytes / frames_bytes if cold else 1,
+            search_s=_SEARCH_S * (settings.center is None),
+            sums=sum_bytes(settings, settings.rows) / self._memory_bytes,
+        )
+
+    def _writing(self, size_bytes: float, frames: int = 0, raw_bytes: float = 0) -> dict[Supply, float]:
+        return {
+            "stores": self._serving_s(frames, raw_bytes + 2 * size_bytes),
+            "disk": 2 * size_bytes / (self._stores * self._meters.disk.rate),
+        }
+
+    def _serving_s(self, frames: int, moved_bytes: float) -> float:
+        return serving_s(frames, moved_bytes) / (self._stores * self._meters.store.rate)
+
+    def _computing(self, settings: ScanSettings) -> tuple[float, float, float]:
+        """Its time on all workers, its time when rows are kept whole, and the share of it that is adding."""
+        able, row_bytes = self._workers, sum_bytes(settings, 1)
+        if row_bytes > self._least_memory_bytes:
+            able = [worker for worker in able if worker.memory_bytes >= row_bytes] or able
+        count = max(1, len(able) - (not self.bad_data))
+        sample = [worker.speed for worker in able[: count : math.ceil(count / _SAMPLED_SPEEDS)]]
+        one_worker_s = len(sample) / sum(1 / speed.whole_scan_s(settings) for speed in sample)
+        usual = sample[len(sample) // 2]
+        adding = usual.adding_s(settings, settings.rows, settings.angles) / usual.whole_scan_s(settings)
+        return one_worker_s / count, one_worker_s * math.ceil(settings.rows / count) / settings.rows, adding
+
+    def _left_of(self, ascending: list[float]) -> list[float]:
+        return ascending if self.bad_data else ascending[:-1] or ascending
 
 
-def demands_of(scans: list[Scan], workers: list[WorkerReport], fleet: Fleet) -> list[Demand]:
-    """On these workers, without the fastest."""
-    added: defaultdict[str, dict[int, int]] = defaultdict(dict)
-    for worker in fleet.healthy_workers():
-        for task, lease in worker.leases.items():
-            by_block = added[task.scan_id]
-            for block in lease.blocks:
-                by_block[block] = max(by_block.get(block, 0), lease.projections)
-    speeds = sorted((worker.speed for worker in workers), key=lambda speed: speed.gups(columns=2048))[:-1]
-    speeds = speeds or [workers[0].speed]
-    sample = speeds[:: math.ceil(len(speeds) / _SAMPLED_SPEEDS)]
-
-    def compute_s(settings: ScanSettings) -> float:
-        return len(sample) / len(speeds) / sum(1 / speed.whole_scan_s(settings) for speed in sample)
-
-    return [_demand(scan, compute_s(scan.settings), added[scan.id]) for scan in scans]
+def unwritten_bytes(scan: Scan) -> float:
+    """At most, of one copy."""
+    return len(scan.unsaved) * scan.settings.frame_bytes + len(scan.unpublished) * scan.settings.packed_slice_bytes
 
 
 def room_bytes(fleet: Fleet) -> float | None:
     """For data that needs two copies in the tier, with a machine to spare. None if two machines are not running."""
-    free_by_machine: defaultdict[str, float] = defaultdict(float)
-    for store in fleet.stores.values():
-        if store.report and not store.lost and store.node.zone == "tier" and store.node.name not in fleet.draining:
-            free_by_machine[store.node.failure_domain] += store.report.free_bytes
+    free_by_machine = Counter[str]()
+    for store in fleet.tier_in_use():
+        free_by_machine[store.node.failure_domain] += store.report.free_bytes if store.report else 0
     free = sorted(free_by_machine.values())
     if len(free) > 2 and free[-3] > free[-2] / 2:  # Unless the others are nearly full.
         free.pop()
     return min(sum(free) / 2, sum(free[:-1])) if len(free) > 1 else None
-
-
-def _demand(scan: Scan, compute_s: float, projections_by_block: dict[int, int]) -> Demand:
-    settings = scan.settings
-    added = sum(projections_by_block.get(row // BLOCK_ROWS, 0) for row in scan.unpublished)
-    returned = len(scan.publications) / settings.rows
-    computed = returned + added / settings.angles / settings.rows
-    return Demand(settings, compute_s, 1 - len(scan.unsaved) / settings.frames, min(1, computed), returned)

@@ -25,7 +25,7 @@ def orders_for(worker: Worker, open_scans: Mapping[str, Scan], fleet: Fleet, ter
     scans |= {scan.id: scan for scan in open_scans.values() if scan.searchers and _searches(worker, scan)}
     cursors = worker.report.cursors if worker.report.term == term else {}
     news = [_news(worker, scan, cursors.get(scan.id)) for scan in scans.values()]
-    return WorkerOrders(term, list(worker.leases), news, fleet.stores_to_avoid, fleet.hold_of(worker))
+    return WorkerOrders(term, list(worker.leases), news, fleet.stores_to_avoid, fleet.hold_of(worker), fleet.link_probe)
 
 
 def _work_s(worker: Worker, open_scans: Mapping[str, Scan], fleet: Fleet) -> dict[Scan, float]:

@@ -1,0 +1,81 @@
+"""Where in the queue a new scan may go. All that is scarce is then shared out in the queue's order.
+
+Scans go in the order of acceptance, except that a live scan passes re-runs. Nothing is passed unless it would still
+meet its deadline, or has not sent a frame.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from slicefarm.coordinator.core.admitting.outlook import Outlook
+from slicefarm.coordinator.core.catalog import Catalog
+from slicefarm.coordinator.core.fleet import Fleet
+from slicefarm.coordinator.core.scan import Scan
+from slicefarm.model.records import PATIENT_ORDER
+from slicefarm.model.scan import USUAL_DEADLINE_S
+
+
+@dataclass(frozen=True)
+class Place:
+    ahead: list[Scan]
+    behind: list[Scan]
+    """Both keep their order."""
+
+
+def places(new: Scan, queue: list[Scan], outlook: Outlook, fleet: Fleet, unix_s: float) -> Iterator[Place]:
+    """Its usual place, and then the furthest forward that it may go if that is too slow."""
+
+    def passing(patient: set[Scan], silent: set[Scan]) -> Place:
+        behind, work_s = set(silent), outlook.demand(new).work_s
+        for scan, forecast in reversed(list(zip(queue, outlook.forecasts(queue)[1:], strict=True))) if patient else ():
+            due_s = outlook.usable * scan.settings.deadline_s - _waited_s(scan, fleet.now_s, unix_s)
+            if scan in patient and forecast.can_spare(work_s, due_s):
+                behind.add(scan)
+            elif scan not in silent:
+                work_s = work_s + outlook.demand(scan).work_s
+        return Place([scan for scan in queue if scan not in behind], [scan for scan in queue if scan in behind])
+
+    saved = [
+        scan for scan in queue if not scan.unsaved
+    ]  # One that is acquiring keeps its place, since it holds memory.
+    patient = {scan for scan in saved if scan.origin or scan.header.is_patient}
+    yield Place(queue, []) if new.origin else passing(patient, set())
+    long_jobs = {scan for scan in saved if scan.group != new.group and scan.settings.deadline_s > USUAL_DEADLINE_S}
+    silent = set() if fleet.meters.stores_are_busy else set(_silent(new, queue))
+    if new.origin or long_jobs - patient or silent:
+        yield passing(patient | long_jobs, silent)
+
+
+def take_place(new: Scan, place: Place, catalog: Catalog) -> list[Scan]:
+    """Accepts the scan, and returns those that were newly moved back.
+
+    Patient scans have orders above all others, so passing any number of them needs no write to the ledger.
+    """
+    if new.origin and not place.behind:
+        catalog.accept(new, patient=True)
+        return []
+    for scan in place.ahead:
+        if scan.header.is_patient:
+            catalog.change_header(scan, order=catalog.next_order())
+    catalog.accept(new)
+    moved = [scan for scan in place.behind if not scan.header.is_patient]
+    first = min([PATIENT_ORDER, *(scan.header.order for scan in catalog.active() if scan.header.is_patient)])
+    for order, scan in enumerate(moved, first - len(moved)):
+        catalog.change_header(scan, order=order)
+    return moved
+
+
+def _waited_s(scan: Scan, now_s: float, unix_s: float) -> float:
+    """The leader's own clock starts again at a takeover."""
+    since_accepted_s = unix_s - scan.header.accepted_at if scan.origin and scan.header.accepted_at else 0
+    return max(now_s - scan.last_frame_s, since_accepted_s)
+
+
+def _silent(new: Scan, queue: list[Scan]) -> Iterator[Scan]:
+    """Other groups' scans with no frame: those that are overdue, and for a group with nothing running, all but one."""
+    groups, newcomer = set[str](), all(scan.group != new.group for scan in queue)
+    for scan in queue:
+        if scan.group != new.group and len(scan.unsaved) == scan.settings.frames:
+            if not scan.arrival.flowing or (newcomer and scan.group in groups):
+                yield scan
+            groups.add(scan.group)

@@ -1,0 +1,31 @@
+"""One resource's capacity."""
+
+import math
+from dataclasses import dataclass
+
+_SMOOTHING_S = 1.0
+
+
+@dataclass
+class Gauge:
+    """Traffic raises it to any rate that was really reached, and lowers it only while work queues for the resource.
+
+    Light traffic says nothing about a limit, so it changes nothing, however long it lasts.
+    """
+
+    rate: float
+    measured: bool = False
+    """Until then the rate is stated or assumed."""
+    settling_s: float = 0
+    """How long a queue must have lasted before the traffic is believed."""
+    _saturated_s: float = 0
+
+    def set(self, rate: float) -> None:
+        self.rate, self.measured = rate, True
+
+    def observe(self, rate: float, saturated: bool, elapsed_s: float) -> None:
+        self._saturated_s = self._saturated_s + elapsed_s if saturated else 0
+        is_limit = self._saturated_s > self.settling_s
+        if rate > self.rate or (is_limit and rate > 0):
+            self.rate *= (rate / self.rate) ** -math.expm1(-elapsed_s / _SMOOTHING_S)
+            self.measured |= is_limit

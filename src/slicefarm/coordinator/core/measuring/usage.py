@@ -1,0 +1,38 @@
+"""How much of each resource is in use, for the operator."""
+
+from collections.abc import Mapping
+
+from slicefarm.coordinator.core.fleet import Fleet
+from slicefarm.coordinator.core.scan import Scan
+from slicefarm.engine import sum_bytes
+from slicefarm.model.api import Resource, ResourceStatus
+
+_IDLE = 0.02
+
+
+def resource_statuses(fleet: Fleet, scans: Mapping[str, Scan]) -> dict[Resource, ResourceStatus]:
+    meters, workers, stores = fleet.meters, fleet.healthy_workers(), len(fleet.tier_in_use())
+    cores = sum(worker.report.cores for worker in workers)
+    row_bytes = {scan_id: sum_bytes(scan.settings, 1) for scan_id, scan in scans.items()}
+    held_bytes = sum(len(task.rows) * row_bytes[task.scan_id] for worker in workers for task in worker.leases)
+    link_flow, link = max(
+        zip(meters.link_flows, (meters.fetching, meters.returning), strict=True), key=lambda way: way[0] / way[1].rate
+    )
+    disk_flow, disk, store = meters.flow["disk_bytes"], meters.disk, meters.store
+    return {
+        "compute": _status(meters.flow["compute_s"] * cores / max(1, len(workers)), cores, "cores"),
+        "memory": _status(held_bytes / 1e9, sum(worker.report.memory_bytes for worker in workers) / 1e9, "GB"),
+        "link": _status(link_flow / 1e6, link.rate / 1e6, "MB/s", link.measured),
+        "disk": _status(disk_flow / 1e6, stores * disk.rate / 1e6, "MB/s", disk.measured),
+        "stores": _status(meters.serving_flow / store.rate, stores, "stores", store.measured),
+    }
+
+
+def limit_among(resources: Mapping[Resource, ResourceStatus]) -> Resource | None:
+    fullest = max(resources, key=lambda name: resources[name].share)
+    return fullest if resources[fullest].share > _IDLE else None
+
+
+def _status(used: float, capacity: float, unit: str, measured: bool = True) -> ResourceStatus:
+    share = min(1, used / capacity) if capacity else 0
+    return ResourceStatus(round(share, 3), round(used, 2), round(capacity, 2), unit, measured)

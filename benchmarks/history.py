@@ -23,7 +23,7 @@ from benchmarks.bare_cluster import BareCluster, bare_cluster
 from benchmarks.flags import chosen, flag, parser_for, run
 from checker.lab.copies import StoredCopy
 from slicefarm import engine
-from slicefarm.blobs.format import pack_slice
+from slicefarm.blobs.format import pack_blocks
 from slicefarm.blobs.manifests import pack_manifest
 from slicefarm.blobs.protocol import summary_of
 from slicefarm.client import AsyncClient
@@ -73,7 +73,7 @@ async def _fill(cluster: BareCluster, ledger: Ledger, history: History) -> None:
     originals = list[Path]()
     for place, record in records.items():
         originals.append(original := cluster.folder / blob_name(place, record.digest))
-        original.write_bytes(pack_slice(original.name, place.encode().ljust(64)))
+        original.write_bytes(pack_blocks(original.name, place.encode().ljust(64)))
     scan = Scan("", Header("", "complete", 0, engine.fingerprint(), accepted_at=time.time()), settings, records)
     indexes, puts, status, template = Indexes({}), dict(FORMAT_MARK), scan.status(), scan.header
     for number in range(total := history.archived + history.scans):

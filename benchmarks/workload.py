@@ -9,7 +9,7 @@ from benchmarks.flags import flag
 from slicefarm.client.asynchronous import scan_path
 from slicefarm.detector.schedule import last_due_s
 from slicefarm.model.errors import invalid
-from slicefarm.model.scan import PixelType, ScanSettings
+from slicefarm.model.scan import DEFAULT_TOLERANCE, PixelType, ScanSettings
 from slicefarm.sources.synthetic import synthetic_settings
 
 
@@ -49,9 +49,11 @@ class _Beamline:
     fps: float
     starts_s: tuple[float, ...]
 
-    def scans(self, name: str, seed: int, share_of_rows: float, deadline_s: float) -> list[Scan]:
+    def scans(self, name: str, seed: int, share_of_rows: float, deadline_s: float, tolerance: float) -> list[Scan]:
         shape = round(self.rows * share_of_rows), self.columns, self.angles
-        settings = replace(synthetic_settings(*shape, fps=self.fps, deadline_s=deadline_s), dtype=self.dtype)
+        settings = replace(
+            synthetic_settings(*shape, fps=self.fps, deadline_s=deadline_s), dtype=self.dtype, tolerance=tolerance
+        )
         return [Scan(f"{name}-{n}", seed + n, start_s, settings) for n, start_s in enumerate(self.starts_s)]
 
 
@@ -73,6 +75,7 @@ class Workload:
     flats: int = flag(20, "flats")
     darks: int = flag(10, "darks")
     fps: float = flag(100.0, "frames a second")
+    tolerance: float = flag(DEFAULT_TOLERANCE, "of the rounding of slices; 0 is none")
     seed: int = flag(0, "of the first scan; each later scan has the next")
     flats_last: bool = flag(False, "send the flats after the projections, which gives the cold tail")
     find_center: bool = flag(False, "give no centre, which also gives a cold tail")
@@ -94,7 +97,7 @@ class Workload:
     @functools.cached_property
     def settings(self) -> ScanSettings:
         shape = self.rows, self.columns, self.angles, self.flats, self.darks
-        return synthetic_settings(*shape, fps=self.fps, deadline_s=self.deadline_s)
+        return replace(synthetic_settings(*shape, fps=self.fps, deadline_s=self.deadline_s), tolerance=self.tolerance)
 
     @functools.cached_property
     def series(self) -> list[Scan]:
@@ -103,7 +106,7 @@ class Workload:
             scans: list[Scan] = []
             for number, (group, beamline) in enumerate(_BEAMLINES.items()):
                 name, seed = f"{group}/{self.name.partition('/')[2]}", self.seed + number * _SEEDS_A_BEAMLINE
-                scans += beamline.scans(name, seed, self.beamlines, self.deadline_s)
+                scans += beamline.scans(name, seed, self.beamlines, self.deadline_s, self.tolerance)
             return sorted(scans, key=lambda scan: scan.start_s)
         period_s = self.settings.frames / self.fps * 7 / 6 if self.period_s is None else self.period_s
         return [
@@ -130,6 +133,7 @@ class Workload:
             f"{self.scans} x ({self.angles} x {self.rows} x {self.columns}) at {self.fps:g} frames/s",
             f"{self.settings.frame_bytes * self.fps / 1e6:.0f} MB/s",
             "flats last" if self.flats_last else "flats first",
+            f"slices rounded to {self.tolerance:g}" if self.tolerance else "slices unrounded",
             *["no centre given"] * self.find_center,
         ]
         if self.scans > 1:

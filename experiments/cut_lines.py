@@ -17,7 +17,7 @@ def main() -> None:
     inside = np.hypot(x - SIDE / 2, y - SIDE / 2) < SIDE / 2
     image, file = (np.random.default_rng().normal(1e-3, 5e-4, inside.shape) * inside).astype("f4"), io.BytesIO()
     np.save(file, image)
-    read_at = blob_format.in_memory(blob_format.pack_slice("slice", file.getvalue()))
+    read_at = blob_format.in_memory(blob_format.pack_blocks("slice", file.getvalue()))
     index = blob_format.read_index("slice", read_at)
     header = (index.payload_bytes - image.nbytes) // 4
     wanted = header + np.concatenate([Y * SIDE + np.arange(SIDE), np.arange(SIDE) * SIDE + X])

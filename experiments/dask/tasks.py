@@ -20,12 +20,12 @@ from slicefarm.blobs.bands import Band, is_sound, unpack_bands
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.parcels import Parcel
 from slicefarm.blobs.protocol import BandRequest
+from slicefarm.blobs.slices import pack_slice
 from slicefarm.model.errors import unavailable
 from slicefarm.model.messages import Task
 from slicefarm.model.records import Record
 from slicefarm.model.scan import FrameKind, ScanSettings, slot
 from slicefarm.net.calls import node_session
-from slicefarm.worker.returning import pack
 
 T = TypeVar("T")
 
@@ -98,7 +98,7 @@ def reconstruct(task: Task, packed_frames: bytes) -> dict[int, np.ndarray]:
 
 
 def store(row: int, slices: Sum | dict[int, np.ndarray], scan_id: str) -> tuple[int, Record]:
-    toolbox, packed = _toolbox(), pack(slot("slices", row), slices[row])
+    toolbox, packed = _toolbox(), pack_slice(slot("slices", row), slices[row])
     stores, layout = toolbox.stores, toolbox.layout
     first = f"store-{layout.me}" if layout.placement == "nodes" else random.choice(stores.in_zone("tier"))
     holders = toolbox.begin(stores.put_two_copies(first, scan_id, Parcel.of({packed.name: packed.blob}))).result()

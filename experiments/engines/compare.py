@@ -21,7 +21,7 @@ from rich.table import Table
 
 from experiments.engines.image_space import LARGEST_FILTERED, ImageSum
 from experiments.engines.nufft import NufftSum
-from slicefarm.blobs.format import pack_slice
+from slicefarm.blobs.format import pack_blocks
 from slicefarm.engine import RunningSum, Threads, instruction_sets, sum_bytes
 from slicefarm.model.scan import ScanSettings
 from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
@@ -72,7 +72,7 @@ def faint_error(make, settings: ScanSettings) -> float:
 def packed_share(image: np.ndarray) -> float:
     file = io.BytesIO()
     np.save(file, image)
-    return len(pack_slice("slice", file.getbuffer())) / image.nbytes
+    return len(pack_blocks("slice", file.getbuffer())) / image.nbytes
 
 
 def main(

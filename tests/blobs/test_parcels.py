@@ -2,11 +2,11 @@ import random
 
 import pytest
 
-from slicefarm.blobs.format import DamagedError, pack_slice
+from slicefarm.blobs.format import DamagedError, pack_blocks
 from slicefarm.blobs.parcels import Parcel
 
 NAMES = [f"slices.{row}.abc" for row in range(3)]
-PARCEL = Parcel.of({name: pack_slice(name, random.Random(name).randbytes(40 * n + 4)) for n, name in enumerate(NAMES)})
+PARCEL = Parcel.of({name: pack_blocks(name, random.Random(name).randbytes(40 * n + 4)) for n, name in enumerate(NAMES)})
 
 
 def test_a_parcel_arrives_as_its_blobs():

@@ -12,11 +12,11 @@ def refusal(stage, name, scan_settings):
     return raised.value.extra
 
 
-def test_the_link_carries_two_kestrel_scans_at_once_but_not_three():
+def test_the_link_carries_two_unrounded_kestrel_scans_at_once_but_not_three():
     stage = Stage(workers=64, link_mb_s=1000)
-    stage.accept("g/a", kestrel())
-    stage.accept("g/b", kestrel())
-    assert refusal(stage, "g/c", kestrel())["resource"] == "link"
+    stage.accept("g/a", kestrel(tolerance=0))
+    stage.accept("g/b", kestrel(tolerance=0))
+    assert refusal(stage, "g/c", kestrel(tolerance=0))["resource"] == "link"
 
 
 def test_a_kestrel_scan_is_accepted_while_the_last_one_is_being_returned():

@@ -59,13 +59,15 @@ def test_a_group_keeps_at_most_its_share_of_the_disks_until_it_archives_or_delet
 def test_a_link_whose_directions_share_one_rate_carries_less():
     for shared in (False, True):
         stage = Stage(workers=64, link_mb_s=1000, link_shared=shared)
-        stage.accept("g/a", kestrel())
-        assert refusal(stage, "g/b", kestrel())["resource"] == "link" if shared else stage.accept("g/b", kestrel())
+        stage.accept("g/a", exact := kestrel(tolerance=0))
+        assert refusal(stage, "g/b", exact)["resource"] == "link" if shared else stage.accept("g/b", exact)
 
 
 def test_the_time_left_counts_the_frames_to_come_and_the_link():
     stage = Stage(workers=64, link_mb_s=1000)
-    assert 53 < stage.farm.status(stage.accept("g/a", kestrel())).time_left_s < 56
+    assert 53 < stage.farm.status(stage.accept("g/a", kestrel(tolerance=0))).time_left_s < 56
+    stage = Stage(workers=64, link_mb_s=1000)
+    assert 39 < stage.farm.status(stage.accept("g/a", kestrel())).time_left_s < 43
 
 
 def test_a_long_job_lets_another_groups_scans_pass_for_as_long_as_it_can_meet_its_deadline():

@@ -20,7 +20,7 @@ def scan(dtype="uint16", **changes):
         **{"rows": 1, "columns": 160, "beam": 20_000, "grains": 10, "angles_deg": turn(180, ANGLES)} | changes
     )
     frames = {kind: stack.astype(dtype) for kind, stack in frames_of(scene).items()}
-    return replace(scene.settings, center=scene.center, dtype=dtype), frames
+    return replace(scene.settings, center=scene.center, dtype=dtype, tolerance=0), frames
 
 
 def dimmed(frames, share):

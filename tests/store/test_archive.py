@@ -4,7 +4,7 @@ from types import SimpleNamespace
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
-from slicefarm.blobs.format import pack_slice
+from slicefarm.blobs.format import pack_blocks
 from slicefarm.blobs.protocol import ArchiveCheck, ArchiveRequest
 from slicefarm.net.calls import call, open_session
 from slicefarm.store.archive import ArchiveService
@@ -15,7 +15,7 @@ async def test_on_a_slow_file_system_a_batch_is_cut_short_and_what_was_done_coun
     monkeypatch.setattr("slicefarm.store.archive.time", SimpleNamespace(monotonic=itertools.count(step=2).__next__))
     names = [f"slices.{row}.ab" for row in range(5)]
     disk = Disk(tmp_path / "store", print, print)
-    disk.write("0a", {name: pack_slice(name, b"pixels!!") for name in names})
+    disk.write("0a", {name: pack_blocks(name, b"pixels!!") for name in names})
     (tmp_path / "archive").mkdir()
     app = web.Application()
     app.add_routes(ArchiveService(tmp_path / "archive", disk).routes())

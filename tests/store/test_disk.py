@@ -79,7 +79,7 @@ def restarted(tmp_path):
 
 def blobs_of(rows, size_bytes=250):
     names = (f"slices.{row}.abc" for row in rows)
-    return {name: blob_format.pack_slice(name, random.Random(name).randbytes(size_bytes)) for name in names}
+    return {name: blob_format.pack_blocks(name, random.Random(name).randbytes(size_bytes)) for name in names}
 
 
 def used_bytes(tmp_path):

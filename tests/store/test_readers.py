@@ -10,7 +10,7 @@ from aiohttp import web
 from aiohttp.test_utils import TestClient, TestServer
 
 from checker.lab.copies import StoredCopy
-from slicefarm.blobs.format import pack_slice
+from slicefarm.blobs.format import pack_blocks
 from slicefarm.blobs.pictures import reduced
 from slicefarm.blobs.protocol import Link
 from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
@@ -33,7 +33,7 @@ CONFIG = ClusterConfig(
 def disk(tmp_path):
     disk, file = Disk(tmp_path, lambda _: None, lambda _: None), io.BytesIO()
     np.save(file, IMAGE)
-    disk.write(SCAN, {BLOB: pack_slice(BLOB, file.getvalue())})
+    disk.write(SCAN, {BLOB: pack_blocks(BLOB, file.getvalue())})
     return disk
 
 

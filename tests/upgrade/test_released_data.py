@@ -52,7 +52,11 @@ def filled_in(farm, name, settings):
         return pixels.reshape(settings["rows"], settings["columns"])
 
     counts = {"darks": settings["darks"], "flats": settings["flats"], "projections": len(settings["angles_deg"])}
-    return Scan(name, settings, {kind: np.stack([frame(kind, i) for i in range(n)]) for kind, n in counts.items()})
+    return Scan(
+        name,
+        settings | {"tolerance": 0},
+        {kind: np.stack([frame(kind, i) for i in range(n)]) for kind, n in counts.items()},
+    )
 
 
 def assert_same_answers(farm, answers):
@@ -68,6 +72,7 @@ def assert_same_answers(farm, answers):
         assert_kept(farm, name, told)
         if "recipe" in told and told["publications"]:
             recipe = farm.get(f"{scan_path(name)}/recipe").json()
+            assert recipe["settings"]["tolerance"] == 0
             assert_holds(recipe, told["recipe"] | {"software": recipe["software"]})
 
 
@@ -98,12 +103,17 @@ def test_released_scans_keep_their_answers_leave_the_ledger_and_can_be_finished_
     with reopened(folder) as farm:
         assert_same_answers(farm, answers)
         for scan in (scans["g/stalled"], scans["g/acquiring"]):
+            for more, status in [({}, 200), ({"tolerance": 1e-4}, 200), ({"tolerance": 1e-3}, 409)]:
+                body = answers[scan.name]["settings"] | more
+                assert farm.ask("PUT", scan_path(scan.name), json=body).status_code == status
             farm.ingest = farm.declare(scan).json()["ingest"]
             farm.send(scan, scan.slots)
             farm.check(scan)
         for name in scans.keys() & {"g/complete", "g/archived"}:
             assert rerun(farm, scans[name], center=3).status_code == 201
             farm.check(as_if_sent(scans[name], center=3))
+            assert rerun(farm, scans[name], "rounded", center=3, tolerance=1e-4).status_code == 201
+            farm.check(as_if_sent(scans[name], "rounded", center=3, tolerance=1e-4))
 
         for scan in scans.values():
             assert archive(farm, scan).status_code == 200

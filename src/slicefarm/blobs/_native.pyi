@@ -1,11 +1,12 @@
-"""The frames' codec. native/rows.h describes a packed row. A shape is the columns and the bytes of one pixel."""
+"""The codecs' loops. native/rows.h describes a packed row of a frame, and native/strips.h a strip of a slice."""
 
 from typing import Any, TypeAlias
 
 from numpy.typing import NDArray
 
 _Bytes: TypeAlias = bytes | bytearray | memoryview
-_Shape: TypeAlias = tuple[int, int]
+_Shape: TypeAlias = tuple[int, int]  # The columns, and the bytes of one pixel.
+_Strip: TypeAlias = tuple[int, int, float, bytes]  # The rows, the columns, the step and the weights.
 
 def room(shape: _Shape, /) -> int:
     """What `pack` needs for each row."""
@@ -28,3 +29,8 @@ def read_bands(
     /,
 ) -> None:
     """Fills `bands` end to end, and `sizes` as uint32. A place is a blob's name, offset and size in the file."""
+
+def to_residuals(strip: _Strip, pixels: NDArray[Any], spans: NDArray[Any], planes: NDArray[Any], /) -> tuple[int, int]:
+    """Returns how many planes are used, and how many bytes of each."""
+
+def from_residuals(strip: _Strip, packed: _Bytes, pixels: NDArray[Any], /) -> None: ...

@@ -3,19 +3,21 @@
     header: magic, block count, unpacked size | end of each block | checksum of all that | block | block | ...
 
 The magic names the codec. A frame's blocks are its rows, as native/rows.h describes them. In other blobs a block is a
-checksum and a Blosc chunk. Either can be read, checked and unpacked alone. Each checksum is seeded with the blob's name
-and the block's place, so intact bytes in the wrong place fail too.
+checksum and a chunk: a strip of a rounded slice (strips.py), or else Blosc's. Each can be read, checked and unpacked
+alone. Each checksum is seeded with the blob's name and the block's place, so intact bytes in the wrong place fail too.
 """
 
+import contextlib
 import itertools
 import struct
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
+import numpy as np
 import xxhash
 from numcodecs import blosc
 
-from slicefarm.blobs import _native
+from slicefarm.blobs import _native, strips
 from slicefarm.model.scan import MAX_SIDE
 
 Bytes = bytes | bytearray | memoryview
@@ -28,9 +30,9 @@ MAX_BLOB_BYTES = 300_000_000
 HEADER = struct.Struct("<4sIQ")
 ROWS_MAGICS = {1: b"SFR1", 2: b"SFR2", 4: b"SFR4"}
 """By the bytes of one pixel."""
+BLOSC_MAGIC, STRIPS_MAGIC = b"SFB1", b"SFS1"
 
 _PIXEL_BYTES = {magic: size for size, magic in ROWS_MAGICS.items()}
-_MAGIC = b"SFB1"
 _CHECKSUM_BYTES = 8
 _MAX_BLOCKS = 1 << 16
 _PIECE_BYTES = 1 << 20
@@ -44,6 +46,7 @@ class DamagedError(Exception):
 
 @dataclass(frozen=True)
 class Index:
+    magic: bytes
     payload_bytes: int
     offsets: list[int]
     """Where each block starts, and where the last one ends."""
@@ -55,12 +58,20 @@ class Index:
         return len(self.offsets) - 1
 
 
-def pack_blocks(name: str, payload: Bytes, block_bytes: int, pixel_bytes: int) -> bytes:
+def pack_blocks(name: str, payload: Bytes, block_bytes: int = _PIECE_BYTES, pixel_bytes: int = 4) -> bytes:
     view = memoryview(payload)
     pieces = (view[start : start + block_bytes] for start in range(0, len(view), block_bytes))
-    chunks = [blosc.compress(piece, b"lz4", 9, blosc.BITSHUFFLE, 0, pixel_bytes) for piece in pieces]
+    return join_blocks(name, BLOSC_MAGIC, len(view), [blosc_chunk(piece, pixel_bytes) for piece in pieces])
+
+
+def blosc_chunk(piece: Bytes, pixel_bytes: int) -> bytes:
+    chunk: bytes = blosc.compress(piece, b"lz4", 9, blosc.BITSHUFFLE, 0, pixel_bytes)
+    return chunk
+
+
+def join_blocks(name: str, magic: bytes, payload_bytes: int, chunks: list[bytes]) -> bytes:
     ends = itertools.accumulate(_CHECKSUM_BYTES + len(chunk) for chunk in chunks)
-    index = pack_index(name, _MAGIC, len(view), struct.pack(f"<{len(chunks)}I", *ends))
+    index = pack_index(name, magic, payload_bytes, struct.pack(f"<{len(chunks)}I", *ends))
     blocks = (part for place, chunk in enumerate(chunks) for part in (_checksum(name, place, chunk), chunk))
     return b"".join([index, *blocks])
 
@@ -74,14 +85,10 @@ def index_bytes(blocks: int) -> int:
     return HEADER.size + 4 * blocks + _CHECKSUM_BYTES
 
 
-def pack_slice(name: str, npy: Bytes) -> bytes:
-    return pack_blocks(name, npy, _PIECE_BYTES, pixel_bytes=4)
-
-
 def read_index(name: str, read_at: ReadAt) -> Index:
     header = bytes(read_at(HEADER.size, 0))
     magic, blocks, payload_bytes = HEADER.unpack(header.ljust(HEADER.size))
-    if (magic != _MAGIC and magic not in _PIXEL_BYTES) or not 0 < blocks <= _MAX_BLOCKS:
+    if magic not in (BLOSC_MAGIC, STRIPS_MAGIC, *_PIXEL_BYTES) or not 0 < blocks <= _MAX_BLOCKS:
         raise DamagedError(f"{name} has no valid header")
     rest = bytes(read_at(4 * blocks + _CHECKSUM_BYTES, HEADER.size))
     ends, checksum = rest[: 4 * blocks], rest[4 * blocks :]
@@ -90,10 +97,10 @@ def read_index(name: str, read_at: ReadAt) -> Index:
     first = HEADER.size + len(rest)
     offsets = [first, *(first + end for end in struct.unpack(f"<{blocks}I", ends))]
     if not (pixel_bytes := _PIXEL_BYTES.get(magic)):
-        return Index(payload_bytes, offsets)
+        return Index(magic, payload_bytes, offsets)
     if not 0 < (columns := payload_bytes // (blocks * pixel_bytes)) <= MAX_SIDE:
         raise DamagedError(f"{name} has no valid header")
-    return Index(payload_bytes, offsets, (columns, pixel_bytes))
+    return Index(magic, payload_bytes, offsets, (columns, pixel_bytes))
 
 
 def read_blocks(name: str, read_at: ReadAt, index: Index, blocks: range) -> list[memoryview]:
@@ -129,17 +136,30 @@ def check_block(name: str, place: int, block: memoryview) -> None:
         raise DamagedError(f"{name} is damaged in block {place}")
 
 
+def chunk_of(block: memoryview) -> memoryview:
+    return block[_CHECKSUM_BYTES:]
+
+
 def unpack_block(block: memoryview) -> Bytes:
-    """Only for a block that was checked."""
-    unpacked: Bytes = blosc.decompress(block[_CHECKSUM_BYTES:])
+    """Only for a block of Blosc's that was checked."""
+    unpacked: Bytes = blosc.decompress(chunk_of(block))
     return unpacked
+
+
+@contextlib.contextmanager
+def decoding(name: str) -> Iterator[None]:
+    try:
+        yield
+    except ValueError as error:
+        raise DamagedError(f"{name} cannot be unpacked: {error}") from error
 
 
 def unpack(name: str, read_at: ReadAt, index: Index) -> Iterator[Bytes]:
     if index.shape:
         return _unpack_rows(name, read_at, index, index.shape)
     places = range(index.blocks)
-    return (unpack_block(read_blocks(name, read_at, index, places[place : place + 1])[0]) for place in places)
+    blocks = (read_blocks(name, read_at, index, places[place : place + 1])[0] for place in places)
+    return _unpack_strips(name, blocks) if index.magic == STRIPS_MAGIC else map(unpack_block, blocks)
 
 
 def in_memory(blob: Bytes) -> ReadAt:
@@ -153,6 +173,16 @@ def _unpack_rows(name: str, read_at: ReadAt, index: Index, shape: RowShape) -> I
         pixels = bytearray(len(rows) * row_bytes)
         _native.unpack(shape, [read_rows(name, read_at, index, shape, rows)], 0, len(rows), pixels)
         yield pixels
+
+
+def _unpack_strips(name: str, blocks: Iterator[memoryview]) -> Iterator[Bytes]:
+    """Yields the `.npy` file."""
+    for place, strip in enumerate(map(chunk_of, blocks)):
+        with decoding(name):
+            shape, own_shape = strips.shapes_of(strip)
+            strips.unpack_strip(strip, pixels := np.empty(own_shape, np.float32))
+        piece = pixels.data.cast("B")
+        yield piece if place else strips.npy_header(shape) + piece
 
 
 def _checksum(name: str, place: int, data: Bytes) -> bytes:

@@ -39,6 +39,7 @@ def scan_report(scan: str, status: ScanStatus, recipe: Recipe) -> str:
         ["Slices", f"{status.final_slices:,} of {status.rows:,} final, each {status.columns} x {status.columns}"],
         ["Centre", _center(recipe)],
         ["Filter", settings.filter + ", with ring removal" * settings.remove_rings],
+        ["Rounding", f"within {settings.tolerance:g} of a slice's RMS" if settings.tolerance else "none"],
     ]
     for kind in FRAME_KINDS:
         if len(used := settings.used(kind)) < settings.count(kind):

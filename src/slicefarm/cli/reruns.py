@@ -10,7 +10,7 @@ import typer
 
 from slicefarm.cli import selecting
 from slicefarm.cli.connecting import Cluster, Json, Scan, answer, with_client
-from slicefarm.cli.scans import Center, Filter, PatienceS, RemoveRings, Rows, row_range, warn
+from slicefarm.cli.scans import Center, Filter, PatienceS, RemoveRings, Rows, Tolerance, row_range, warn
 from slicefarm.model.api import ScanStatus
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import Rerun
@@ -31,6 +31,7 @@ def rerun(
     center: Center = None,
     window: Filter = None,
     remove_rings: RemoveRings = None,
+    tolerance: Tolerance = None,
     rows: Rows = None,
     incomplete: _Incomplete = False,
     skip_projections: selecting.SkipProjections = None,
@@ -51,6 +52,7 @@ def rerun(
             center=center,
             filter=window,
             remove_rings=remove_rings,
+            tolerance=tolerance,
             row_range=chosen,
             incomplete=incomplete,
             **selection,

@@ -35,6 +35,9 @@ ScanFile = Annotated[
 Center = Annotated[float | None, typer.Option(help="The rotation axis, as a column. The middle of column k is k.")]
 Filter = Annotated[FilterName | None, typer.Option("--filter", help="The ramp filter's window. Usually shepp.")]
 RemoveRings = Annotated[bool | None, typer.Option("--remove-rings/--keep-rings", help="Ring removal. Usually off.")]
+Tolerance = Annotated[
+    float | None, typer.Option(help="Rounding may change a slice by this share of its RMS. Usually 1e-4; 0 is none.")
+]
 Rows = Annotated[
     str | None, typer.Option(metavar="FIRST:STOP", help="Only these detector rows, from FIRST to before STOP.")
 ]
@@ -72,6 +75,7 @@ def reconstruct(
     center: Center = None,
     window: Filter = None,
     remove_rings: RemoveRings = None,
+    tolerance: Tolerance = None,
     rows: Rows = None,
     sweep: Annotated[
         int | None, _option(_SWEEP, "ROW", "Only this row, at many centres, with a picture of each.")
@@ -151,6 +155,7 @@ def submit(
     center: Center = None,
     window: Filter = None,
     remove_rings: RemoveRings = None,
+    tolerance: Tolerance = None,
     pixel_size_um: _PixelSize = None,
     patience_s: PatienceS = 60,
     center_from: Annotated[str | None, _option(_REUSE, "GROUP/NAME", "Use that scan's centre.")] = None,
@@ -258,6 +263,7 @@ def simulate(
     ] = False,
     window: Filter = None,
     remove_rings: RemoveRings = None,
+    tolerance: Tolerance = None,
     fps: Annotated[float, typer.Option(help="Frames a second.", rich_help_panel=_STREAMING)] = 100,
     flats_last: Annotated[bool, typer.Option(help="Flats follow the projections.", rich_help_panel=_STREAMING)] = False,
     deadline_s: Annotated[float, typer.Option(help="The tail to ask for.", rich_help_panel=_STREAMING)] = 60,
@@ -279,6 +285,7 @@ def simulate(
 
     settings = synthetic_settings(rows, columns, angles, flats, darks, fps, deadline_s)
     settings = replace(settings, filter=window or settings.filter, remove_rings=bool(remove_rings))
+    settings = settings if tolerance is None else replace(settings, tolerance=tolerance)
     if out is not None and cluster is None and scan is None:
         _write_synthetic(settings, seed, find_center, out)
         return

@@ -7,9 +7,9 @@ import xxhash
 
 from slicefarm.engine.running_sum import RunningSum
 from slicefarm.engine.threads import Threads
-from slicefarm.model.scan import FRAME_KINDS, FilterName, ScanSettings
+from slicefarm.model.scan import DEFAULT_TOLERANCE, FRAME_KINDS, FilterName, ScanSettings
 
-VERSION = "fourier-4"
+VERSION = "fourier-5"
 """Change it with anything that changes a slice's bytes."""
 
 ROWS, COLUMNS, ANGLES = 5, 101, 21
@@ -36,6 +36,7 @@ def fingerprint(instruction_set: str | None = None) -> str:
                 flats=3,
                 filter=name,
                 remove_rings=name == "hann",
+                tolerance=DEFAULT_TOLERANCE if name == "parzen" else 0,
             )
             running = RunningSum(settings, ROWS, threads)
             for kind in FRAME_KINDS:

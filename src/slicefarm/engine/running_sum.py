@@ -14,6 +14,7 @@ from slicefarm.engine.grid import floats_per_sum
 from slicefarm.engine.plan import Plan, plan_for
 from slicefarm.engine.ramp import response
 from slicefarm.engine.rings import Stripes
+from slicefarm.engine.rounding import Rounded, rounded
 from slicefarm.engine.saturation import clipped_pixels
 from slicefarm.engine.threads import Threads
 from slicefarm.engine.unseen_rays import UnseenRays
@@ -103,14 +104,17 @@ class _Sums:
 
     def slice(self, row: int) -> np.ndarray:
         """The final slice once every projection is in. Until then a preview, which waits for a running `add`."""
-        self._check_row(row)
         if self.projections == self._declared.angles:
-            return self._invert(row)
-        with self._changing:
-            return self._invert(row)
+            return self.final(row).image
+        return rounded(self.preview(row)[0], self._settings.tolerance).image
+
+    def final(self, row: int) -> Rounded:
+        """The slice with its step, once every projection is in."""
+        self._check_row(row)
+        return rounded(self._invert(row), self._settings.tolerance)
 
     def preview(self, row: int) -> tuple[np.ndarray, int]:
-        """The slice so far, and the number of projections in it."""
+        """The slice so far, unrounded, and the number of projections in it."""
         self._check_row(row)
         with self._changing:
             return self._invert(row), self.projections

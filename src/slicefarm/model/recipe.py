@@ -113,6 +113,7 @@ class Rerun(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbi
     center: float | None = None
     filter: FilterName | None = None
     remove_rings: bool | None = None
+    tolerance: float | None = None
     skip_darks: tuple[int, ...] | None = None
     skip_flats: tuple[int, ...] | None = None
     skip_projections: tuple[int, ...] | None = None

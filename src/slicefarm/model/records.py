@@ -87,6 +87,8 @@ class Header(msgspec.Struct, frozen=True):
     """The archive was seen to hold two copies of it. Release 0.4.0 wrote one."""
     layout: str | None = None
     """A digest of what each store held of it, when an audit last found it whole."""
+    predates_rounding: bool = True
+    """It was accepted by 0.4.0 or earlier. Its stored settings name no tolerance, and that means 0."""
 
     def __post_init__(self) -> None:
         check_format(self.format)
@@ -172,8 +174,12 @@ def encode_manifest(records: Mapping[str, Record]) -> bytes:
     return zlib.compress(msgspec.msgpack.encode(records, order="deterministic"), 1)
 
 
-def digest_of(payload: bytes | bytearray | memoryview) -> str:
-    return xxhash.xxh3_128_hexdigest(payload)
+def digest_of(*parts: bytes | bytearray | memoryview) -> str:
+    """Of the parts end to end."""
+    digest = xxhash.xxh3_128()
+    for part in parts:
+        digest.update(part)
+    return digest.hexdigest()
 
 
 def inputs_digest(frames: Iterable[Record]) -> str:

@@ -28,9 +28,12 @@ MAX_ANGLES = 30_000
 MAX_REFERENCE_FRAMES = 500
 MAX_NAME_LENGTH = 100
 USUAL_DEADLINE_S = 60.0
+DEFAULT_TOLERANCE = 1e-4
 MAX_DEADLINE_S = 86_400
 MAX_NOTES = 50
 MAX_NOTE_LENGTH = 1000
+_FINEST_PACKED_TOLERANCE = 3e-6
+"""Below this, many slices have too many steps to be rounded at all."""
 
 SELECTION = ("skip_darks", "skip_flats", "skip_projections", "pick_projections", "turn", "keep_bad_frames")
 """The settings that say which frames are used. Re-runs and flags have the same names."""
@@ -55,6 +58,8 @@ class ScanSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     """The count at which the detector clips, if that is below its type's maximum."""
     filter: FilterName = "shepp"
     remove_rings: bool = False
+    tolerance: float = DEFAULT_TOLERANCE
+    """Rounding changes a slice by at most this share of its RMS, and no pixel by more than twice that. 0 is none."""
     skip_darks: tuple[int, ...] = ()
     skip_flats: tuple[int, ...] = ()
     skip_projections: tuple[int, ...] = ()
@@ -82,6 +87,7 @@ class ScanSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
         _require_within("flats", self.flats, 0, MAX_REFERENCE_FRAMES)
         _require_within("darks", self.darks, 0, MAX_REFERENCE_FRAMES)
         _require_within("center", self.center or 0, 0, self.columns - 1)
+        _require_within("tolerance", self.tolerance, 0, 1)
         _require_within("fps", self.fps, 0.001, 1e6)
         _require_within("deadline_s", self.deadline_s, 1, MAX_DEADLINE_S)
         _require_within("lost_frames", self.lost_frames, 0, 1e9)
@@ -191,8 +197,10 @@ class ScanSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
 
     @property
     def packed_slice_bytes(self) -> float:
-        """At most. The corners are zero, and even pure noise packs a little."""
-        return 0.7 * self.slice_bytes
+        """At most. The corners are zero, and in the circle pure noise takes log2(1 / tolerance) bits a pixel."""
+        if self.tolerance < _FINEST_PACKED_TOLERANCE:
+            return 0.7 * self.slice_bytes
+        return math.pi / 4 * max(2, 0.3 - math.log2(self.tolerance)) / 32 * self.slice_bytes
 
     @property
     def blocks(self) -> int:

@@ -6,7 +6,7 @@ from pathlib import Path
 import h5py
 import msgspec
 
-from slicefarm.model.scan import FRAME_KINDS, FilterName, FrameKind, ScanSettings
+from slicefarm.model.scan import DEFAULT_TOLERANCE, FRAME_KINDS, FilterName, FrameKind, ScanSettings
 from slicefarm.sources.output import whole_file
 from slicefarm.sources.source import Source, read_frame
 
@@ -27,6 +27,7 @@ class Recorded(msgspec.Struct, frozen=True, kw_only=True):
     center: float | None = None
     filter: FilterName = "shepp"
     remove_rings: bool = False
+    tolerance: float = DEFAULT_TOLERANCE
     saturation_value: float | None = None
     skip_darks: tuple[int, ...] = ()
     skip_flats: tuple[int, ...] = ()

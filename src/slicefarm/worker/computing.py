@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from slicefarm.blobs.bands import unpack_bands
 from slicefarm.engine import RunningSum, SweepSum, Threads
+from slicefarm.engine.rounding import Rounded
 from slicefarm.model.messages import Usage
 from slicefarm.model.recipe import Flaws
 from slicefarm.model.scan import ScanSettings
@@ -59,9 +60,9 @@ class Computer:
             weight = min(_MOST_WEIGHT, elapsed_s / _SPEED_MEMORY_S)
             self.speed = self.speed.times(1 + weight * (expected_s / elapsed_s - 1))
 
-    def final_slice(self, job: Job[Pixels], row: int) -> NDArray[np.float32]:
+    def final_slice(self, job: Job[Pixels], row: int) -> Rounded:
         """Any thread may call this, once the job is summed."""
-        return self._sums[job].slice(row - job.task.start)
+        return self._sums[job].final(row - job.task.start)
 
     def flaws(self, job: Job[Pixels], row: int) -> Flaws:
         return self._sums[job].flaws(row - job.task.start)

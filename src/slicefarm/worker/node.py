@@ -22,6 +22,8 @@ from slicefarm.blobs.client import Stores
 from slicefarm.blobs.heap import keep_freed_memory
 from slicefarm.blobs.parcels import SMALL_BYTES
 from slicefarm.blobs.pictures import reduced
+from slicefarm.blobs.slices import pack_slice
+from slicefarm.engine.rounding import rounded
 from slicefarm.model.config import ClusterConfig, WorkerSettings
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages import (
@@ -47,7 +49,7 @@ from slicefarm.worker.conveyor import Conveyor, FetchChunk, Job
 from slicefarm.worker.fetching import Fetcher, Pixels
 from slicefarm.worker.memory import MemoryBudget, allowed_bytes
 from slicefarm.worker.probing import probe_link
-from slicefarm.worker.returning import MOST_AT_ONCE, Returner, pack
+from slicefarm.worker.returning import MOST_AT_ONCE, Returner
 from slicefarm.worker.searching import search
 
 log = logging.getLogger(__name__)
@@ -190,7 +192,8 @@ class _Worker:
     async def _return(self, job: Job[Pixels], rows: list[int]) -> None:
         scan = job.scan
         slices = await asyncio.get_running_loop().run_in_executor(
-            self._packers, lambda: [pack(slot("slices", row), self._computer.final_slice(job, row)) for row in rows]
+            self._packers,
+            lambda: [pack_slice(slot("slices", row), *self._computer.final_slice(job, row)) for row in rows],
         )
         while True:
             try:
@@ -220,7 +223,9 @@ class _Worker:
     async def _preview(self, job: Job[Pixels], row: int, size: int) -> None:
         image, projections = await self._computer.preview(job, row)
         began, scan_id = time.monotonic(), job.task.scan_id
-        packed = await asyncio.to_thread(lambda: pack(slot("previews", row), reduced(image, size)))
+        packed = await asyncio.to_thread(
+            lambda: pack_slice(slot("previews", row), *rounded(reduced(image, size), job.scan.settings.tolerance))
+        )
         rest_s = _PREVIEW_REST_FACTOR * (time.monotonic() - began)
         with self._complaints.noting("Cannot store a preview"):
             store = await self._returner.store_preview(scan_id, packed)

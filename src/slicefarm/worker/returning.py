@@ -1,19 +1,14 @@
 """The third stage: packing slices and previews, and putting them on stores."""
 
-import io
 import time
 from collections.abc import Sequence
-from dataclasses import dataclass
-
-import numpy as np
-from numpy.typing import NDArray
 
 from slicefarm.blobs.client import Stores
-from slicefarm.blobs.format import pack_slice
 from slicefarm.blobs.parcels import Parcel
+from slicefarm.blobs.slices import Packed
 from slicefarm.model.config import Placement
 from slicefarm.model.messages import Usage
-from slicefarm.model.records import Record, blob_name, digest_of
+from slicefarm.model.records import Record
 from slicefarm.net.hedging import Hedger
 
 MOST_AT_ONCE = 8
@@ -21,23 +16,6 @@ _LEAST_AT_ONCE = 2
 _FIRST_GUESS_BYTES_PER_S = {"tier": 1e6, "nodes": 5e6}
 """A slice's share of the link may be thin, and a hedge would only make it thinner."""
 _QUICK_S, _QUEUEING_S = 0.8, 2.0
-
-
-@dataclass(frozen=True)
-class Packed:
-    name: str
-    digest: str
-    blob: bytes
-
-
-def pack(slot: str, image: NDArray[np.float32]) -> Packed:
-    """A slice is stored as the `.npy` file that readers get."""
-    header = io.BytesIO()  # `np.save` would copy the pixels twice, holding the GIL.
-    np.lib.format.write_array_header_1_0(header, np.lib.format.header_data_from_array_1_0(image))
-    file = np.concatenate([np.frombuffer(header.getvalue(), np.uint8), image.reshape(-1).view(np.uint8)]).data
-    digest = digest_of(file)
-    name = blob_name(slot, digest)
-    return Packed(name, digest, pack_slice(name, file))
 
 
 class Returner:

@@ -1,4 +1,4 @@
-/* The Python face of the frames' codec, typed in _native.pyi. Whatever could move a pointer is checked here. */
+/* The Python face of the codecs, typed in _native.pyi. Whatever could move a pointer is checked here. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 #include <fcntl.h>
@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include "rows.h"
+#include "strips.h"
 
 /* Less than this is done sooner than the GIL comes back. */
 enum { LONG_WORK_BYTES = 1 << 18 };
@@ -144,12 +145,71 @@ static PyObject *read_bands(PyObject *module, PyObject *arguments) {
     return fine ? Py_NewRef(Py_None) : NULL;
 }
 
+static int to_strip(PyObject *fields, void *result) {
+    Strip *strip = result;
+    int rows, columns;
+    const char *weights;
+    Py_ssize_t size;
+    if (!PyArg_Parse(fields, "(iify#)", &rows, &columns, &strip->step, &weights, &size)) return 0;
+    const bool fits = rows > 0 && columns > 0 && columns <= UINT16_MAX && size == sizeof strip->weights;
+    if (fits) strip->rows = rows, strip->columns = columns, memcpy(strip->weights, weights, size);
+    return require(fits, "No strip has that shape");
+}
+
+static bool holds(const Py_buffer *buffer, size_t count, size_t item_bytes) {
+    return require((size_t)buffer->len == count * item_bytes && (uintptr_t)buffer->buf % item_bytes == 0, "Wrong room");
+}
+
+static void *new_scratch(const Strip *strip) {
+    void *scratch = PyMem_Calloc(1, strip_scratch_bytes(strip->columns));
+    return scratch ? scratch : PyErr_NoMemory();
+}
+
+static PyObject *pack_strip(PyObject *module, PyObject *arguments) {
+    Strip strip;
+    Py_buffer pixels, spans, planes;
+    if (!PyArg_ParseTuple(arguments, "O&y*w*w*", to_strip, &strip, &pixels, &spans, &planes)) return NULL;
+    size_t count = strip.rows * strip.columns;
+    const bool fits = holds(&pixels, count, sizeof(float)) && holds(&spans, 2 * strip.rows, sizeof(uint16_t)) &&
+                      holds(&planes, MOST_PLANES * count, 1);
+    void *scratch = fits ? new_scratch(&strip) : NULL;
+    int used = 0;
+    if (scratch) {
+        PyThreadState *state = leave_python(pixels.len);
+        used = to_residuals(&strip, pixels.buf, spans.buf, planes.buf, &count, scratch);
+        enter_python(state);
+        require(used, "The pixels are not multiples of the step");
+    }
+    PyMem_Free(scratch);
+    PyBuffer_Release(&pixels), PyBuffer_Release(&spans), PyBuffer_Release(&planes);
+    return used ? Py_BuildValue("in", used, (Py_ssize_t)count) : NULL;
+}
+
+static PyObject *unpack_strip(PyObject *module, PyObject *arguments) {
+    Strip strip;
+    Py_buffer packed, pixels;
+    if (!PyArg_ParseTuple(arguments, "O&y*w*", to_strip, &strip, &packed, &pixels)) return NULL;
+    void *scratch = holds(&pixels, strip.rows * strip.columns, sizeof(float)) ? new_scratch(&strip) : NULL;
+    bool fine = false;
+    if (scratch) {
+        PyThreadState *state = leave_python(pixels.len);
+        fine = from_residuals(&strip, packed.buf, packed.len, pixels.buf, scratch);
+        enter_python(state);
+        require(fine, "The residuals do not fit their spans");
+    }
+    PyMem_Free(scratch);
+    PyBuffer_Release(&packed), PyBuffer_Release(&pixels);
+    return fine ? Py_NewRef(Py_None) : NULL;
+}
+
 static PyMethodDef methods[] = {
     {"room", room, METH_O},
     {"pack", pack, METH_VARARGS},
     {"is_sound", is_sound, METH_VARARGS},
     {"unpack", unpack, METH_VARARGS},
     {"read_bands", read_bands, METH_VARARGS},
+    {"to_residuals", pack_strip, METH_VARARGS},
+    {"from_residuals", unpack_strip, METH_VARARGS},
     {NULL},
 };
 

@@ -7,7 +7,6 @@ import secrets
 import time
 
 from aiohttp import web
-from msgspec.structs import replace
 
 from slicefarm.coordinator.api.listing import list_scans
 from slicefarm.coordinator.api.reading import get_frame, get_preview, get_slice
@@ -26,7 +25,7 @@ async def put_scan(term: Term, request: web.Request) -> web.Response:
     farm, name, settings = term.farm, requested_scan(request), await read_json(request, ScanSettings)
     if new := not await term.entry(name):
         farm.scan_requested(name, settings, secrets.token_hex(8), time.time())
-    elif (scan := await term.scan(name)).origin or replace(scan.declared, flats_last=settings.flats_last) != settings:
+    elif (scan := await term.scan(name)).origin or not scan.was_declared_as(settings):
         raise _name_taken(name)
     tier = [store for store in farm.config.stores if store.zone == "tier" and store.name not in farm.fleet.draining]
     tier.sort(key=lambda store: not farm.fleet.is_up(store.name))

@@ -140,6 +140,7 @@ class Catalog:
         if not (scan := self.in_memory(header.id)):
             keys = ScanKeys(header.id)
             settings = msgspec.msgpack.decode(values[keys.settings], type=ScanSettings)
+            settings = replace(settings, tolerance=0.0) if header.predates_rounding else settings
             scan = Scan(name, header, settings, keys.records_in(values), _decoded(values.get(keys.origin), Origin))
             scan.folded = header.ended and header.summary is not None
             scan.search = _decoded(values.get(keys.search), CenterSearch)
@@ -157,7 +158,7 @@ class Catalog:
     def accept(self, scan: Scan, patient: bool = False) -> None:
         """For a name that is not taken."""
         order = self.next_order()
-        scan.header = replace(scan.header, order=order + patient * PATIENT_ORDER, number=order)
+        scan.header = replace(scan.header, order=order + patient * PATIENT_ORDER, number=order, predates_rounding=False)
         if scan.source:
             self.unsettled_reruns.add(scan.id)
             if scan.source.header.manifest:  # A takeover finds all that it needs in the ledger.

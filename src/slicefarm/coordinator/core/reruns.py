@@ -18,7 +18,9 @@ def plan_rerun(source: Scan, asked: Rerun, lost: Collection[str] = ()) -> tuple[
     if missing:
         _require_lost_for_good(source, asked)
         settings = _without(settings, missing)
-    changes = {field: getattr(asked, field) for field in ("center", "filter", "remove_rings", "deadline_s")}
+    changes = {
+        field: getattr(asked, field) for field in ("center", "filter", "remove_rings", "tolerance", "deadline_s")
+    }
     settings = replace(settings, **{field: value for field, value in changes.items() if value is not None})
     if asked.sweep:
         settings = _swept(settings, asked)

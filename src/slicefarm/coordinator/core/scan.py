@@ -14,7 +14,7 @@ from slicefarm.model.messages import Task
 from slicefarm.model.recipe import SOFTWARE, CenterSearch, Flaws, Origin, Recipe, warnings_about
 from slicefarm.model.records import MANIFEST_SLOT, Header, Record, inputs_digest
 from slicefarm.model.report import Report
-from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings, group_of, slot
+from slicefarm.model.scan import DEFAULT_TOLERANCE, FRAME_KINDS, FrameKind, ScanSettings, group_of, slot
 
 _DISORDER_S = 0.3
 """Frames are often saved this far out of order."""
@@ -146,6 +146,12 @@ class Scan:
             self.publications.append(Publication(record.seq, row, record.digest))
             if record.flaws:
                 self.flaws = Flaws.total([self.flaws, record.flaws])
+
+    def was_declared_as(self, settings: ScanSettings) -> bool:
+        """`flats_last` is only a hint. A sender that began before slices were rounded now has another default."""
+        if self.header.predates_rounding and settings.tolerance == DEFAULT_TOLERANCE:
+            settings = replace(settings, tolerance=0.0)
+        return replace(self.declared, flats_last=settings.flats_last) == settings
 
     def borrow_frames(self, source: "Scan") -> None:
         assert self.origin

@@ -168,3 +168,12 @@ typedef struct Team Team;
 Team *team_new(int threads);
 void team_free(Team *team);
 bool team_add(Team *team, const Kernels *kernels, Chunk chunk);
+
+/* What rounding did, in steps: the sum of the squared changes, the largest change, and the largest value. */
+typedef struct {
+    double squares;
+    float most, most_steps;
+} Change;
+
+double sum_of_squares(const float *values, size_t count);
+Change round_to_step(const float *values, size_t count, float step, float *rounded);

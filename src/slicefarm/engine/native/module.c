@@ -285,6 +285,31 @@ static PyObject *invert(PyObject *module, PyObject *arguments) {
     return fits ? Py_NewRef(Py_None) : NULL;
 }
 
+static PyObject *squares(PyObject *module, PyObject *arguments) {
+    Py_buffer values;
+    if (!PyArg_ParseTuple(arguments, "y*", &values)) return NULL;
+    const size_t count = values.len / sizeof(float);
+    const bool fits = require(holds_floats(&values, count), "These are not floats");
+    PyThreadState *state = PyEval_SaveThread();
+    const double sum = fits ? sum_of_squares(values.buf, count) : 0;
+    PyEval_RestoreThread(state);
+    PyBuffer_Release(&values);
+    return fits ? PyFloat_FromDouble(sum) : NULL;
+}
+
+static PyObject *round_values(PyObject *module, PyObject *arguments) {
+    Py_buffer values, rounded;
+    float step;
+    if (!PyArg_ParseTuple(arguments, "y*fw*", &values, &step, &rounded)) return NULL;
+    const size_t count = values.len / sizeof(float);
+    const bool fits = require(holds_floats(&values, count) && holds_floats(&rounded, count), "The sizes must agree");
+    PyThreadState *state = PyEval_SaveThread();
+    const Change change = round_to_step(values.buf, fits ? count : 0, step, rounded.buf);
+    PyEval_RestoreThread(state);
+    release((Py_buffer *[]){&values, &rounded, NULL});
+    return fits ? Py_BuildValue("dff", change.squares, change.most, change.most_steps) : NULL;
+}
+
 static PyMethodDef functions[] = {
     {"instruction_sets", instruction_sets, METH_NOARGS, NULL},
     {"new_team", new_team, METH_VARARGS, NULL},
@@ -294,6 +319,8 @@ static PyMethodDef functions[] = {
     {"add", add, METH_VARARGS, NULL},
     {"judge_opening", judge_first_lines, METH_VARARGS, NULL},
     {"invert", invert, METH_VARARGS, NULL},
+    {"sum_of_squares", squares, METH_VARARGS, NULL},
+    {"round_to_step", round_values, METH_VARARGS, NULL},
     {0},
 };
 

@@ -96,6 +96,7 @@ def write_record(file: h5py.File, record: Record) -> None:
         "angles_deg": settings.angles_deg,
         "filter": settings.filter,
         "remove_rings": settings.remove_rings,
+        "tolerance": settings.tolerance,
         "flats": settings.flats,
         "darks": settings.darks,
         "pixel_size_um": settings.pixel_size_um,

@@ -133,6 +133,7 @@ def assemble(
         saturation_value=own.saturation_value,
         filter=choices.filter or own.filter,
         remove_rings=own.remove_rings if choices.remove_rings is None else choices.remove_rings,
+        tolerance=own.tolerance if choices.tolerance is None else choices.tolerance,
         pixel_size_um=pixel_size_um,
     )
     reading = choose(readings, lambda candidates: _supported(candidates, settings, frames))

@@ -16,6 +16,7 @@ class Choices:
     center: float | None = None
     filter: FilterName | None = None
     remove_rings: bool | None = None
+    tolerance: float | None = None
     pixel_size_um: float | None = None
     entry: str | None = None
     projections: str | None = None

@@ -1,0 +1,26 @@
+/* A strip of a rounded slice as residuals, which are what a linear prediction of each pixel misses, in whole steps.
+ *
+ * A pixel is predicted from the REACH pixels to its left, and from those up to REACH to each side in the REACH rows above.
+ * Pixels outside the strip count as 0. The arithmetic is in 32-bit integers that wrap, so any weights are lossless.
+ *
+ *     spans:  for each row, its first pixel that is not 0 and the one after its last. Only those have residuals.
+ *     planes: the residuals' lowest bytes, then their next bytes, and so on. The sign is the lowest bit.
+ */
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+enum { REACH = 3, ACROSS = 2 * REACH + 1, WEIGHTS = REACH * ACROSS + REACH, WEIGHT_BITS = 8, MOST_PLANES = 4 };
+
+typedef struct {
+    size_t rows, columns;
+    float step;
+    int16_t weights[WEIGHTS]; /* In reading order. */
+} Strip;
+
+/* The scratch memory of both functions, which must be zeros. */
+size_t strip_scratch_bytes(size_t columns);
+/* Each plane has room for every pixel. Returns how many planes are used, or 0 if a pixel is no multiple of the step. */
+int to_residuals(const Strip *strip, const float *pixels, uint16_t *spans, uint8_t *planes, size_t *count, void *scratch);
+/* Here the planes follow the spans without gaps. False if they do not fit each other. */
+bool from_residuals(const Strip *strip, const uint8_t *packed, size_t size, float *pixels, void *scratch);

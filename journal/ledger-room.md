@@ -43,5 +43,7 @@ largest value seen, and does not leak from one folder into the next. A page that
 
 ## What is still slow
 
-A restart of all members loads the whole copy into a new cluster, through JSON. That took 139 s with ten years of scans,
-on a machine with twice as many busy processes as cores.
+A restart of all members loads the whole copy into a new cluster, through JSON. That takes 115 s with ten years of scans,
+on a machine with nearly twice as many busy processes as cores. A rejoin takes 26 to 31 s there. etcd rebuilds its index in 11 s,
+and the check takes 9 s with eight pages at once. `GOGC=300` saved 2.7 s of the first and none of the second, for 4.5 GB of memory
+instead of 2.4, and is not set.

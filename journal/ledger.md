@@ -18,7 +18,8 @@ must come back by itself after a power loss.
 Callers could have spoken to etcd directly. They go through the node's process instead, because a new cluster starts
 with one voter and must not serve until it has two. That also gave both back ends one protocol, and needs no third port.
 
-The price is that a member cannot restart while another is down, even on an intact disk.
+The price is that a member cannot restart while another voter is down, even on an intact disk. So a member that stays
+away [loses its vote](ledger-voters.md).
 
 ## What measuring changed
 

@@ -5,6 +5,7 @@ import signal
 
 import pytest
 
+from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE
 from tests.ledger.rig import ALL, eventually, everything, nothing_lost_under_load, running_rig, write_records
 from tests.ledger.test_etcd_disks import assert_every_member_has, assert_not_served, befall
 
@@ -79,6 +80,15 @@ async def test_of_five_members_a_second_may_restart_while_the_first_rejoins(tmp_
             rig.kill(1)
             rig.start(1)
         assert (await rig.status(2)).cluster == cluster
+
+
+async def test_a_member_that_died_just_before_a_second_restart_can_be_written_off(etcd):
+    async with etcd.caller() as ledger:
+        records = await write_records(ledger, "k", 3)
+        etcd.kill(1, 2)
+        (etcd.data_dir(1) / ACCEPT_LOSS_FILE).write_text("ledger-2")
+        etcd.start(1)
+        assert await everything(ledger) == records
 
 
 async def test_the_oldest_etcd_founds_the_cluster_although_its_disk_is_blank(etcd):

@@ -128,6 +128,8 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     """Empty unless this node's etcd is a voter, and so can let others in."""
     invitation: Invitation | None = None
     """Set while this node founds a cluster."""
+    gave_up_joining: bool = False
+    """It cannot join, and the operator has written a member off. Members without a quorum should stop."""
     etcd_release: tuple[int, int] = (0, 0)
     """Such as (3, 5)."""
     sync_s: float | None = None

@@ -54,7 +54,7 @@ class Launcher:
         self._seat: Seat | None = None
         self._tenure: Tenure | None = None
         self._report: DiskReport | None = None
-        self._has_served = False
+        self._has_served = self._gave_up_joining = False
         self._survey_again_at = self._keep_room_at = 0.0
         self._back_off_until = 0.0
         self._reason = "Starting."
@@ -71,6 +71,7 @@ class Launcher:
             seat_id=self._seat.id if self._seat else None,
             seats=await tenure.current_seats() if tenure else [],
             invitation=tenure.invitation if tenure else None,
+            gave_up_joining=self._gave_up_joining,
             etcd_release=self._spawner.release,
             sync_s=tenure.sync_s if tenure else None,
             disk=self._report,
@@ -136,6 +137,7 @@ class Launcher:
             self._keep_room_at = time.monotonic() + _KEEP_ROOM_EVERY_S
 
     async def _survey_disk(self) -> None:
+        self._gave_up_joining = False
         self._report = msgspec.structs.replace(await salvage(self._disk, self._spawner), watched=self._has_served)
         self._survey_again_at = time.monotonic() + _SALVAGE_AGAIN_S
         self._keep_room_at = time.monotonic() + _BRIEF_WAIT_S
@@ -163,7 +165,7 @@ class Launcher:
         assert status.cluster
         self._cluster = status.cluster
         self._seat, seats = await self._take_new_seat(peers, sponsor, status.seats)
-        self._report = None
+        self._report, self._gave_up_joining = None, False
         self._explain("Catching up.")
         log.info("Joining etcd through %s.", sponsor)
         if self._spawner.release < status.etcd_release:
@@ -202,6 +204,7 @@ class Launcher:
             except Problem as problem:
                 failure = problem.detail
                 await asyncio.sleep(_LOOK_AGAIN_S)
+        self._gave_up_joining = bool(self._disk.written_off())
         raise unavailable(f"Cannot join etcd yet, which needs every other voter. {failure}")
 
     async def _start_afresh(self, fallback: Contents) -> None:

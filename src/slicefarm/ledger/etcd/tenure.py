@@ -144,7 +144,7 @@ class Tenure:
             await asyncio.sleep(_WATCH_S)
 
     async def _call_the_roll(self) -> None:
-        """Takes their seats from members that stay away. Ends if etcd wants a new cluster."""
+        """Takes their seats from members that stay away. Ends if only a new cluster can help."""
         away_s, last = dict[int, float](), time.monotonic()
         while True:
             await asyncio.sleep(_ROLL_CALL_S)
@@ -157,6 +157,9 @@ class Tenure:
                     seat for seat in self._seats if health.leader and self._peers.knows(self._owners[seat.peer_url])
                 ]
                 peers = await self._peers.statuses()
+                if not health.leader and any(peer.gave_up_joining for peer in peers.values()):
+                    log.warning("There is no quorum, and the operator has written a member off.")
+                    return
                 passed_s, last = min(time.monotonic() - last, _LONGEST_ROLL_CALL_S), time.monotonic()
                 away_s = rules.away_s(away_s, passed_s, others, self._owners, peers)
                 async with asyncio.timeout(_CHANGE_TIMEOUT_S):

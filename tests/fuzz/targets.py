@@ -17,6 +17,7 @@ import numpy as np
 from benchmarks.live_detectors import area_detector_bytes, hdf5_chunk, stream2_array, stream2_message
 from slicefarm.access import tokens
 from slicefarm.blobs import format as blob_format
+from slicefarm.blobs.bands import cut_band, pack_frame, read_band
 from slicefarm.blobs.parcels import Parcel
 from slicefarm.blobs.protocol import Link
 from slicefarm.bridges.assembly import Assembly, Frame, Geometry
@@ -78,6 +79,17 @@ def blob_with_a_resealed_index(data):
         assert PIXELS.tobytes().startswith(
             b"".join(blob_format.unpack(name, read_at, blob_format.verify(name, read_at)))
         )
+
+
+FRAME = bytes(pack_frame("flats.0.a", np.arange(120, dtype="<u2").tobytes(), (40, 2)))
+
+
+@target(FRAME)
+def frame_with_a_resealed_index(data):
+    name, end = "flats.0.a", 16 + 4 * int.from_bytes(data[4:8], "little")
+    read_at = blob_format.in_memory(data[:end] + blob_format._checksum(name, -1, data[:end]) + data[end + 8 :])
+    with contextlib.suppress(blob_format.DamagedError):
+        assert read_band(name, read_at, (40, 2), range(1, 3)) in (None, cut_band(memoryview(FRAME), range(1, 3)))
 
 
 @target(b"\0\0{name}", "\0\0größe/..%2F")

@@ -1,0 +1,141 @@
+"""A worker fetches from real stores, whose frames are in memory, on disk, damaged or out of reach."""
+
+import asyncio
+import contextlib
+import threading
+from types import SimpleNamespace
+
+import aiohttp
+import numpy as np
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer
+from msgspec.structs import replace
+
+from checker.lab.copies import StoredCopy
+from slicefarm.blobs.bands import pack_frame, row_shape, unpack_bands
+from slicefarm.blobs.client import Stores
+from slicefarm.model.messages import Usage
+from slicefarm.model.records import Record, blob_name
+from slicefarm.store import bands
+from slicefarm.store.bands import BandService, RecentFrames
+from slicefarm.store.disk import Disk
+from slicefarm.store.threads import Threads
+from slicefarm.store.urgency import Urgency
+from slicefarm.worker.conveyor import KnownScan
+from slicefarm.worker.fetching import Fetcher
+from tests.coordinator.stage import config, settings
+
+SETTINGS = settings(rows=11, columns=50, angles=20)
+FRAMES = np.random.default_rng(0).poisson(900, (SETTINGS.frames, 11, 50)).astype(np.uint16)
+NAMES = [blob_name(slot, "abc") for slot in SETTINGS.frame_slots()]
+BLOBS = {name: pack_frame(name, frame.data, row_shape(SETTINGS)) for name, frame in zip(NAMES, FRAMES, strict=True)}
+ROWS = range(9, 11)
+
+
+@pytest.fixture
+async def stores(tmp_path):
+    """Two stores, each with every frame on its disk."""
+    made = {}
+    async with contextlib.AsyncExitStack() as stack:
+        for name in ("s0", "s1"):
+            store = made[name] = SimpleNamespace(recent=RecentFrames(), bad=[], urgency=Urgency())
+            Disk(tmp_path / name, print, print).write("5c", BLOBS)
+            store.disk, store.pool = Disk(tmp_path / name, print, store.bad.append), stack.enter_context(Threads(1))
+            app = web.Application()
+            app.add_routes(BandService(store.recent, store.disk, store.pool, store.urgency).routes())
+            store.port = (await stack.enter_async_context(TestServer(app))).port
+        yield made
+
+
+@pytest.fixture
+async def fetch(stores):
+    async def fetch(holders=("s0",), rows=ROWS, scan_id="5c"):
+        """The positions that came, all with the right pixels."""
+        scan = KnownScan(scan_id, SETTINGS)
+        scan.frames = dict.fromkeys(range(len(FRAMES)), Record("abc", holders))
+        got = await fetcher.fetch(scan, rows, list(scan.frames))
+        pixels = unpack_bands(list(got.values()), range(len(rows)), SETTINGS)
+        assert pixels.tobytes() == FRAMES[list(got), rows.start : rows.stop].tobytes()
+        return set(got)
+
+    nodes = [replace(node, host="127.0.0.1", port=stores[node.name].port) for node in config().stores[:2]]
+    async with aiohttp.ClientSession() as session:
+        fetcher = Fetcher(Stores(session, replace(config(), stores=nodes), "tier"), Usage())
+        yield fetch
+
+
+@contextlib.asynccontextmanager
+async def hung(pool):
+    woken = threading.Event()
+    hanging = asyncio.create_task(pool.run(woken.wait))
+    await asyncio.sleep(0)
+    try:
+        yield
+    finally:
+        woken.set()
+        await hanging
+
+
+EVERY = set(range(len(FRAMES)))
+
+
+async def test_one_answer_takes_frames_from_memory_and_from_disk(stores, fetch):
+    stores["s0"].recent.keep("5c", {name: BLOBS[name] for name in NAMES[::3]})
+    assert await fetch() == await fetch(rows=range(1)) == await fetch(rows=range(11)) == EVERY
+    assert not stores["s0"].bad
+
+
+async def test_a_hung_disk_holds_up_neither_recent_frames_nor_those_with_another_copy(stores, fetch):
+    async with hung(stores["s0"].pool):
+        for _ in range(4):
+            assert await fetch(("s0", "s1")) == EVERY
+        stores["s0"].recent.keep("5c", BLOBS)
+        assert await fetch() == EVERY
+
+
+async def test_a_damaged_copy_is_reported_and_the_other_is_used(stores, fetch, tmp_path):
+    copy = StoredCopy(tmp_path / "s0/blobs/5c", NAMES[4])
+    copy.write_bytes(copy.read_bytes()[:-3] + b"rot")
+    assert await fetch(rows=range(9)) == EVERY and not stores["s0"].bad
+    assert await fetch() == EVERY - {4}
+    assert stores["s0"].bad and stores["s0"].disk.listing("5c").damaged == {NAMES[4]}
+    assert await fetch(("s0", "s1")) == EVERY
+
+
+async def test_the_worker_refuses_what_was_damaged_in_a_stores_memory(stores, fetch):
+    stores["s0"].recent.keep("5c", {NAMES[4]: bytes(BLOBS[NAMES[4]][:-3]) + b"rot", NAMES[5]: BLOBS[NAMES[6]]})
+    assert await fetch() == EVERY - {4, 5}
+    assert await fetch(("s0", "s1")) == EVERY
+
+
+async def test_rows_that_a_frame_lacks_are_no_sign_of_damage(stores, fetch):
+    stores["s0"].recent.keep("5c", {NAMES[0]: BLOBS[NAMES[0]]})
+    assert await fetch(rows=range(9, 12)) == set() and not stores["s0"].bad
+
+
+async def test_a_busy_disk_reads_for_the_earlier_scan_first(stores, fetch, monkeypatch):
+    store, read = stores["s0"], []
+    store.disk.write("6d", BLOBS)
+    store.urgency.hear(["6d", "5c"])
+    places = store.disk.places
+    monkeypatch.setattr(store.disk, "places", lambda scan_id, names: read.append(scan_id) or places(scan_id, names))
+    async with hung(store.pool):
+        fetches = []
+        for scan_id in ("5c", "5c", "6d"):
+            fetches.append(asyncio.create_task(fetch(scan_id=scan_id)))
+            while len(store.pool._waiting) < len(fetches):
+                await asyncio.sleep(0.001)
+    assert await asyncio.gather(*fetches) == [EVERY] * 3 and read == ["6d", "5c", "5c"]
+
+
+def test_memory_holds_only_the_newest_frames_and_only_for_a_while(monkeypatch):
+    recent, clock = RecentFrames(most_bytes=10_000), SimpleNamespace(monotonic=lambda: 0)
+    monkeypatch.setattr(bands, "time", clock)
+    asked = bands.BandRequest("5c", NAMES, row_shape(SETTINGS), 0, 1)
+    recent.keep("5c", {**BLOBS, "slices.0.abc": bytes(9000)})
+    kept = [name for name, band in zip(NAMES, recent.bands(asked), strict=True) if band]
+    assert kept == NAMES[-len(kept) :] and 3000 < sum(len(BLOBS[name]) for name in kept) < 10_000
+    clock.monotonic = lambda: 60
+    recent.keep("6d", {})
+    assert not any(recent.bands(asked))

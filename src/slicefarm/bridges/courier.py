@@ -139,8 +139,7 @@ class Courier:
             if (packed := await holding.get(serial)) is None:
                 scan.lose(NOT_HELD, kind, index)
             elif kind not in scan.lenders:
-                pixels = await _unpack(packed)
-                await self._persist(lambda: self._client.put_frame(scan.name, kind, index, pixels))
+                await self._put(scan.name, kind, index, packed)
         except UnusableError as error:
             self._report.refused(str(error))
             scan.lose(DAMAGED, kind, index)
@@ -150,6 +149,18 @@ class Courier:
             scan.lose("differ from what another sender saved", kind, index)
         scan.placed[kind][index] = None
         holding.release(serial)
+
+    async def _put(self, name: str, kind: FrameKind, index: int, packed: Packed) -> None:
+        """Stores unpack Dectris's usual codec. If they refuse a frame, unpacking it here shows any damage."""
+        if packed.codec == "bslz4hdf5":
+            try:
+                await self._persist(lambda: self._client.put_bslz4_frame(name, kind, index, packed.data))
+                return
+            except Problem as problem:
+                if problem.status != 422:
+                    raise
+        pixels = await _unpack(packed)
+        await self._persist(lambda: self._client.put_frame(name, kind, index, pixels))
 
     async def _strike_saved_from_lost(self, scan: LiveScan, settings: ScanSettings) -> None:
         """The cluster may have acknowledged frames after the state was last written."""

@@ -7,15 +7,10 @@ from typing import Any
 import imagecodecs
 import msgspec
 import numpy as np
-from dectris.compression import decompress
 from numpy.typing import NDArray
 
+from slicefarm.blobs.chunks import unpack_bare_bslz4, unpack_bslz4, unpack_lz4
 from slicefarm.model.scan import MAX_SIDE, PIXEL_BYTES, PixelType
-
-_HDF5_HEADER = struct.Struct(">QI")
-"""The unpacked size, and the size of a block."""
-_BITSHUFFLE_BLOCK_BYTES = 8192
-_SPARE_BLOCK_BYTES = 1 << 24
 
 
 class UnusableError(Exception):
@@ -63,18 +58,6 @@ class Packed(msgspec.Struct, frozen=True, array_like=True):
         return np.frombuffer(pixels, little_endian).reshape(self.shape.rows, self.shape.columns)
 
 
-def _hdf5_framed(algorithm: str, data: memoryview, shape: Shape) -> bytes:
-    size, block_size = _HDF5_HEADER.unpack_from(data)
-    if size != shape.size or (algorithm == "bslz4" and block_size > size + _SPARE_BLOCK_BYTES):
-        raise ValueError(f"its header claims {size} bytes in blocks of {block_size}, for a frame of {shape}")
-    pixels: bytes = decompress(data, algorithm, elem_size=PIXEL_BYTES[shape.dtype])
-    return pixels
-
-
-def _bare_bslz4(data: memoryview, shape: Shape) -> bytes:
-    return _hdf5_framed("bslz4", memoryview(_HDF5_HEADER.pack(shape.size, _BITSHUFFLE_BLOCK_BYTES) + data), shape)
-
-
 def _blosc(data: Any, shape: Shape) -> bytes | bytearray:
     if struct.unpack_from("<12xI", data) != (len(data),):  # Blosc reads as far as its header says.
         raise ValueError("its header claims another length")
@@ -87,7 +70,7 @@ _DECODERS: dict[str, Callable[[Any, Shape], Any]] = {
     "zlib": lambda data, shape: imagecodecs.zlib_decode(data, out=shape.size),
     "blosc": _blosc,
     "lz4": lambda data, shape: imagecodecs.lz4_decode(data, out=shape.size),
-    "lz4hdf5": lambda data, shape: _hdf5_framed("lz4", data, shape),
-    "bslz4": _bare_bslz4,
-    "bslz4hdf5": lambda data, shape: _hdf5_framed("bslz4", data, shape),
+    "lz4hdf5": lambda data, shape: unpack_lz4(data, shape.size),
+    "bslz4": lambda data, shape: unpack_bare_bslz4(data, shape.size, PIXEL_BYTES[shape.dtype]),
+    "bslz4hdf5": lambda data, shape: unpack_bslz4(data, shape.size, PIXEL_BYTES[shape.dtype]),
 }

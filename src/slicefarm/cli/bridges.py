@@ -22,7 +22,7 @@ if TYPE_CHECKING:
 
 _RECIPE, _HOLDING = "Reconstruction", "Holding frames"
 _FOR_NEW_SCANS = ("group", "prefix", "scans", "silence_s")
-_EXTRA_MODULES = ("cbor2", "dectris", "p4p", "zmq")
+_EXTRA_MODULES = ("cbor2", "p4p", "zmq")
 
 Mode = Literal["start", "end", "both", "none"]
 RotationStart = Annotated[float | None, typer.Option(help="The first projection's angle, in degrees.")]

@@ -99,10 +99,13 @@ class AsyncClient:
 
     async def put_frame(self, scan: str, kind: FrameKind, index: int, pixels: NDArray[Any]) -> None:
         """Returns once the frame, (row, column), is synced on two machines. Leave `pixels` unchanged until then."""
-        if (opened := self._open_scans.get(scan)) is None:
-            raise invalid(f"Open {scan!r} with this client before you send it frames.")
-        path = f"{scan_path(scan)}/{slot(kind, index)}"
-        await self._ingest.put(opened.ingest_urls, path, _frame_bytes(pixels, opened.settings))
+        opened, path = self._opened(scan), f"{scan_path(scan)}/{slot(kind, index)}"
+        await self._ingest.put(opened.ingest_urls, path, _frame_bytes(pixels, opened.settings), {})
+
+    async def put_bslz4_frame(self, scan: str, kind: FrameKind, index: int, chunk: bytes | memoryview) -> None:
+        """Like `put_frame`, for pixels that are packed as Dectris sends them, or as HDF5's bitshuffle filter does."""
+        opened, path = self._opened(scan), f"{scan_path(scan)}/{slot(kind, index)}"
+        await self._ingest.put(opened.ingest_urls, path, memoryview(chunk).cast("B"), {"Content-Encoding": "bslz4"})
 
     async def frame(self, scan: str, kind: FrameKind, index: int, settings: ScanSettings) -> NDArray[Any]:
         """A saved frame, (row, column). `settings` are those of the scan's recipe. Raises 409 `not_saved`."""
@@ -202,6 +205,11 @@ class AsyncClient:
 
     async def _link(self, path: str) -> str:
         return (await self._endpoints.ask("GET", path, allow_redirects=False)).headers["Location"]
+
+    def _opened(self, scan: str) -> _OpenScan:
+        if (opened := self._open_scans.get(scan)) is None:
+            raise invalid(f"Open {scan!r} with this client before you send it frames.")
+        return opened
 
     async def _ask(self, answer: type[T], method: str, path: str, **options: Any) -> T:
         return _decoded((await self._endpoints.ask(method, path, **options)).body, answer, f"{method} {path}")

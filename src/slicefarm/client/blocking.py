@@ -64,6 +64,7 @@ class Client:
 
     open = _blocking(AsyncClient.open)
     put_frame = _blocking(AsyncClient.put_frame)
+    put_bslz4_frame = _blocking(AsyncClient.put_bslz4_frame)
     rerun = _blocking(AsyncClient.rerun)
     frame = _blocking(AsyncClient.frame)
     scans = _blocking(AsyncClient.scans)

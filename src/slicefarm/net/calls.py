@@ -79,7 +79,7 @@ async def exchange(
     piece_bytes = TLS_PIECE_BYTES if str(url).startswith("https:") else _PIECE_BYTES
     if isinstance(body := options.get("data"), bytes | bytearray | memoryview) and len(body) > piece_bytes:
         options["data"] = pieces(memoryview(body), piece_bytes)
-        options["headers"] = options.get("headers", {}) | {"Content-Length": str(len(body))}
+        options["headers"] = {**options.get("headers", {}), "Content-Length": str(len(body))}
     try:
         async with session.request(method, url, timeout=aiohttp.ClientTimeout(timeout_s), **options) as response:
             if response.status >= 400:

@@ -16,8 +16,9 @@ from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem, deleted_scan, invalid, unknown_scan
 from slicefarm.model.records import HEADERS_PREFIX, Header, ScanKeys, blob_name, digest_of
 from slicefarm.model.scan import ScanSettings
-from slicefarm.net.server import SCAN_PATH, json_response, parse, read_body, requested_scan
+from slicefarm.net.server import SCAN_PATH, json_response, parse, requested_scan
 from slicefarm.store.allowance import USUAL_RATIO, Allowance
+from slicefarm.store.bodies import read_pixels
 from slicefarm.store.gate import Gate
 from slicefarm.store.saving import Frame, Saved, Saver
 from slicefarm.store.tally import Tally
@@ -70,7 +71,7 @@ class Ingest:
         due_s = pace.due_s(index, time.monotonic())
         ratio = USUAL_RATIO if self._gate.is_first(header.id, due_s) else _LATER_SCANS_RATIO
         with self._allowance.holding(f"group {request.match_info['group']!r}", settings.frame_bytes, ratio):
-            pixels = await read_body(request, settings.frame_bytes, exactly=True)
+            pixels = await read_pixels(request, settings, self._packers)
             if header.ended:
                 digest, saving = digest_of(pixels), None
             else:

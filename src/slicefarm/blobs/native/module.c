@@ -5,6 +5,7 @@
 #include <string.h>
 #include <unistd.h>
 
+#include "lz4.h"
 #include "rows.h"
 #include "strips.h"
 
@@ -202,6 +203,18 @@ static PyObject *unpack_strip(PyObject *module, PyObject *arguments) {
     return fine ? Py_NewRef(Py_None) : NULL;
 }
 
+static PyObject *inflate(PyObject *module, PyObject *arguments) {
+    Py_buffer blocks, out;
+    uint32_t block_bytes;
+    int may_be_plain;
+    if (!PyArg_ParseTuple(arguments, "y*Ipw*", &blocks, &block_bytes, &may_be_plain, &out)) return NULL;
+    PyThreadState *state = leave_python(out.len);
+    const bool whole = inflate_blocks(blocks.buf, blocks.len, block_bytes, may_be_plain, out.buf, out.len);
+    enter_python(state);
+    PyBuffer_Release(&blocks), PyBuffer_Release(&out);
+    return require(whole, "its blocks are damaged, too few or too many") ? Py_NewRef(Py_None) : NULL;
+}
+
 static PyMethodDef methods[] = {
     {"room", room, METH_O},
     {"pack", pack, METH_VARARGS},
@@ -210,6 +223,7 @@ static PyMethodDef methods[] = {
     {"read_bands", read_bands, METH_VARARGS},
     {"to_residuals", pack_strip, METH_VARARGS},
     {"from_residuals", unpack_strip, METH_VARARGS},
+    {"inflate", inflate, METH_VARARGS},
     {NULL},
 };
 

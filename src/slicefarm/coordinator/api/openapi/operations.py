@@ -114,14 +114,15 @@ OPERATIONS = [
     Operation(
         "put_frame",
         f"PUT {_FRAME}",
-        "Saves rows x columns little-endian pixels on two machines. Send it to any of the scan's `ingest` URLs",
+        "Saves rows x columns little-endian pixels on two machines. Send it to any of the scan's `ingest` URLs. "
+        "With `Content-Encoding: bslz4` the body is a chunk of HDF5's bitshuffle-LZ4 filter",
         FrameSaved,
         f"{_GONE} conflict cancelled method_not_allowed",
         body=bytes,
         creates=True,
         at=("stores",),
     ),
-    Operation("get_frame", f"GET {_FRAME}", "A frame, as it was sent", bytes, f"{_GONE} not_saved", redirects=True),
+    Operation("get_frame", f"GET {_FRAME}", "A frame's pixels", bytes, f"{_GONE} not_saved", redirects=True),
     Operation("get_status", f"GET {_S}", "The scan's status. `wait` is for its end", ScanStatus, _GONE, query="wait"),
     Operation(
         "get_slice",

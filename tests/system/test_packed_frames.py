@@ -1,0 +1,39 @@
+"""Frames that a detector has packed are saved as their pixels."""
+
+import numpy as np
+import pytest
+
+from benchmarks.live_detectors import hdf5_chunk
+from slicefarm.model.records import digest_of
+from tests.system.farm import problem_code, scan_path
+from tests.system.scans import random_scan
+
+
+def put_packed(farm, scan, kind, index, chunk):
+    path = f"{scan_path(scan.name)}/{kind}/{index}"
+    return farm.ask("PUT", path, farm.ingest, data=chunk, headers={"Content-Encoding": "bslz4"})
+
+
+@pytest.mark.parametrize("size", [{}, {"rows": 300, "columns": 251, "angles": 4}], ids=["small", "large"])
+def test_packed_frames_are_the_same_frames(farm, size):
+    farm.open(scan := random_scan(**size))
+    for kind, index in scan.slots:
+        pixels = scan.frames[kind][index]
+        reply = put_packed(farm, scan, kind, index, hdf5_chunk(pixels, "bslz4"))
+        assert (reply.status_code, reply.json()["digest"]) == (201, digest_of(pixels.tobytes()))
+    assert farm.put(scan, *scan.slots[0]).status_code == 200
+    assert farm.get(f"{scan_path(scan.name)}/{kind}/{index}").content == pixels.tobytes()
+    farm.wait(scan)
+    assert farm.slice(scan.name, 1).tobytes() == scan.reference[1].tobytes()
+
+
+def test_a_body_that_is_not_one_packed_frame_is_refused_and_spoils_nothing(farm):
+    farm.open(scan := random_scan())
+    pixels = scan.frames["projections"][0]
+    chunk = hdf5_chunk(pixels, "bslz4")
+    taller = hdf5_chunk(np.vstack([pixels, pixels[:1]]), "bslz4")
+    for body in (b"", chunk[:12], chunk[:-1], chunk + b"\0", taller, chunk[:12] + taller[12:], pixels.tobytes()):
+        reply = put_packed(farm, scan, "projections", 0, body)
+        assert problem_code(reply, 422) == "invalid"
+    farm.send(scan, scan.slots)
+    farm.check(scan)

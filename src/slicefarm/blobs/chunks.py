@@ -34,12 +34,12 @@ def unpack_bare_bslz4(blocks: memoryview, size_bytes: int, pixel_bytes: int, blo
         raise ValueError(f"blocks of {block_bytes} bytes do not hold whole eights of pixels")
     shuffled_bytes = size_bytes - (plain_bytes := size_bytes % (8 * pixel_bytes))
     end = max(0, len(blocks) - plain_bytes)
-    shuffled = np.empty(shuffled_bytes, np.uint8)
+    shuffled = bytearray(shuffled_bytes)
     _native.inflate(blocks[:end], block_bytes, False, shuffled)
     if len(blocks) < plain_bytes:
         raise ValueError("its last pixels are missing")
     block_pixels = min(block_bytes, shuffled_bytes) // pixel_bytes
-    pixels = imagecodecs.bitshuffle_decode(shuffled.data, itemsize=pixel_bytes, blocksize=block_pixels) if end else b""
+    pixels = imagecodecs.bitshuffle_decode(shuffled, itemsize=pixel_bytes, blocksize=block_pixels) if end else b""
     return b"".join([pixels, blocks[end:]]) if plain_bytes else bytes(pixels)
 
 

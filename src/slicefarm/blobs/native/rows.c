@@ -5,15 +5,18 @@
 #define INLINE static inline __attribute__((always_inline))
 
 /* Bits are moved eight bytes at a time, so up to OVERRUN bytes past a group's end are touched. */
-enum { GROUP = 32, EIGHTS = GROUP / 8, OVERRUN = 8 };
+enum { GROUP = 32, EIGHTS = GROUP / 8, OVERRUN = 8, PLANE_HEADER_BYTES = 3 };
 
 typedef uint16_t U16 __attribute__((vector_size(16)));
 typedef uint32_t U32 __attribute__((vector_size(16)));
 typedef uint64_t U64 __attribute__((vector_size(16)));
-typedef union {
-    uint16_t value[GROUP];
-    U16 eight[EIGHTS];
-} Group;
+typedef int16_t I16 __attribute__((vector_size(16)));
+
+#ifdef __clang__
+#define SHUFFLE(eight, ...) __builtin_shufflevector(eight, eight, __VA_ARGS__)
+#else
+#define SHUFFLE(eight, ...) __builtin_shuffle(eight, (U16){__VA_ARGS__})
+#endif
 
 INLINE uint64_t load(const uint8_t *from) {
     uint64_t word;
@@ -62,6 +65,12 @@ static uint32_t checksum(uint32_t seed, uint32_t row, const uint8_t *packed, siz
     return crc32c(seed + row, packed + CHECKSUM_BYTES, size - CHECKSUM_BYTES);
 }
 
+INLINE U16 eight_at(const uint16_t *values) {
+    U16 eight;
+    memcpy(&eight, values, sizeof eight);
+    return eight;
+}
+
 INLINE uint16_t value_at(const uint8_t *pixels, size_t column, size_t pixel_bytes) {
     uint16_t value;
     if (pixel_bytes == 1) return pixels[column];
@@ -69,46 +78,42 @@ INLINE uint16_t value_at(const uint8_t *pixels, size_t column, size_t pixel_byte
     return value;
 }
 
-/* A short group is filled up with its first value, which leaves its range as it is. */
-INLINE uint8_t *pack_group(const uint8_t *pixels, size_t count, size_t pixel_bytes, int shift, uint8_t *width_at,
-                           uint8_t *base_at, uint8_t *bits) {
-    Group group;
-    for (size_t i = 0; i < GROUP; i++) group.value[i] = value_at(pixels, i < count ? i : 0, pixel_bytes);
-    int16_t least = INT16_MAX, most = INT16_MIN; /* Every x86-64 compares signed vectors, but not unsigned ones. */
-#pragma GCC unroll 1
-    for (size_t i = 0; i < GROUP; i++) {
-        const int16_t value = group.value[i] ^ 0x8000;
-        least = value < least ? value : least;
-        most = value > most ? value : most;
+/* It reads the value before the group too. */
+INLINE uint8_t *pack_group(const uint16_t *values, size_t eights, uint8_t *width_at, uint8_t *bits) {
+    U16 numbers[EIGHTS], all = {0};
+    for (size_t i = 0; i < EIGHTS; i++) {
+        const U16 differences = eight_at(values + 8 * i) - eight_at(values + 8 * i - 1);
+        all |= numbers[i] = differences << 1 ^ (U16)((I16)differences >> 15);
     }
-    const uint16_t base = least ^ 0x8000;
-    const int width = 31 - __builtin_clz((most - least) >> shift << 1 | 1), spare = width % 2 * 4;
-    *width_at = width;
-    memcpy(base_at, &base, sizeof base);
-    for (size_t i = 0; i < (count + 7) / 8; i++, bits += width) {
-        const U32 pairs = (U32)((group.eight[i] - base) >> shift);
-        const U64 quads = (U64)((pairs & 0xFFFF) | pairs >> 16 << width);
-        const U64 halves = (quads & 0xFFFFFFFF) | quads >> 32 << 2 * width;
-        store(bits, halves[0]);
-        store(bits + width / 2, halves[1] << spare | halves[0] >> width / 2 * 4 >> width / 2 * 4);
+    uint64_t used = ((U64)all)[0] | ((U64)all)[1];
+    used |= used >> 32;
+    const int width = *width_at = 31 - __builtin_clz((uint16_t)(used | used >> 16) << 1 | 1);
+    for (size_t i = 0; i < eights; i++, bits += width) {
+        const U64 pairs = (U64)(((U32)numbers[i] & 0xFFFF) | (U32)numbers[i] >> 16 << width);
+        const U64 fours = (pairs & 0xFFFFFFFF) | pairs >> 32 << 2 * width;
+        store(bits, fours[0]);
+        store(bits + width / 2, fours[1] << width % 2 * 4 | fours[0] >> width / 2 * 4 >> width / 2 * 4);
     }
     return bits;
 }
 
 INLINE uint8_t *pack_plane(const uint8_t *pixels, size_t columns, size_t pixel_bytes, uint8_t *packed) {
     const size_t groups = groups_in(columns), whole = columns / GROUP;
-    uint8_t *widths = packed + 1, *bases = widths + groups, *bits = bases + 2 * groups;
-    uint16_t used = 0x8000; /* Some cameras leave their lowest bits at zero, and so do whole numbers in floats. */
-    for (size_t column = 0; column < columns && !(used & 1); column++) used |= value_at(pixels, column, pixel_bytes);
+    uint16_t padded[8 + MOST_COLUMNS + GROUP], *values = padded + 8, used = 0x8000;
+    for (size_t column = 0; column < columns; column++) used |= values[column] = value_at(pixels, column, pixel_bytes);
+    /* Some cameras leave their lowest bits at zero, and so do whole numbers in floats. */
     const int shift = *packed = __builtin_ctz(used);
-    for (size_t g = 0; g < whole; g++, pixels += GROUP * pixel_bytes)
-        bits = pack_group(pixels, GROUP, pixel_bytes, shift, widths + g, bases + 2 * g, bits);
-    if (whole < groups) bits = pack_group(pixels, columns % GROUP, pixel_bytes, shift, widths + whole, bases + 2 * whole, bits);
-    return bits;
+    for (size_t column = 0; shift && column < columns; column++) values[column] >>= shift;
+    values[-1] = value_at(pixels, 0, pixel_bytes) >> shift;
+    for (size_t column = columns; column < groups * GROUP; column++) values[column] = values[columns - 1];
+    memcpy(packed + 1, values, sizeof *values);
+    uint8_t *widths = packed + PLANE_HEADER_BYTES, *bits = widths + groups;
+    for (size_t g = 0; g < whole; g++) bits = pack_group(values + g * GROUP, EIGHTS, widths + g, bits);
+    return whole < groups ? pack_group(values + whole * GROUP, (columns % GROUP + 7) / 8, widths + whole, bits) : bits;
 }
 
 size_t row_room(Shape shape) {
-    return CHECKSUM_BYTES + planes_in(shape) * (1 + groups_in(shape.columns) * (3 + 2 * GROUP)) + OVERRUN;
+    return CHECKSUM_BYTES + planes_in(shape) * (PLANE_HEADER_BYTES + groups_in(shape.columns) * (1 + 2 * GROUP)) + OVERRUN;
 }
 
 size_t pack_row(Shape shape, uint32_t seed, uint32_t row, const uint8_t *pixels, uint8_t *packed) {
@@ -128,8 +133,8 @@ size_t row_size(Shape shape, const uint8_t *packed, size_t available) {
     const size_t groups = groups_in(shape.columns), absent_eights = groups * EIGHTS - (shape.columns + 7) / 8;
     size_t size = CHECKSUM_BYTES;
     for (size_t plane = 0; plane < planes_in(shape); plane++) {
-        if (size + 1 + 3 * groups > available || packed[size] > 15) return 0;
-        const uint8_t *widths = packed + size + 1;
+        if (size + PLANE_HEADER_BYTES + groups > available || packed[size] > 15) return 0;
+        const uint8_t *widths = packed + size + PLANE_HEADER_BYTES;
         uint32_t total = 0;
         uint8_t widest = 0;
         for (size_t g = 0; g < groups; g++) {
@@ -137,7 +142,7 @@ size_t row_size(Shape shape, const uint8_t *packed, size_t available) {
             widest = widths[g] > widest ? widths[g] : widest;
         }
         if (widest > 16) return 0;
-        size += 1 + 3 * groups + total * EIGHTS - widths[groups - 1] * absent_eights;
+        size += PLANE_HEADER_BYTES + groups + total * EIGHTS - widths[groups - 1] * absent_eights;
     }
     return size <= available ? size : 0;
 }
@@ -153,36 +158,43 @@ bool rows_are_sound(Shape shape, uint32_t seed, uint32_t first, uint32_t count, 
     return !left;
 }
 
-INLINE const uint8_t *unpack_group(const uint8_t *bits, const uint8_t *end, int width, const uint8_t *base_at, int shift,
-                                   size_t count, size_t pixel_bytes, uint8_t *pixels) {
-    const size_t eights = (count + 7) / 8, size = eights * width;
+/* `last` has the value before the group in every lane, and is moved on. */
+INLINE const uint8_t *unpack_group(const uint8_t *bits, const uint8_t *end, int width, size_t eights, U16 *last,
+                                   uint16_t *values) {
+    const size_t size = eights * width;
     uint8_t padded[2 * GROUP + OVERRUN];
     const uint8_t *from = bits;
     if ((size_t)(end - bits) < size + OVERRUN) from = memcpy(memset(padded, 0, sizeof padded), bits, size);
-    const uint64_t two_values = (1ull << 2 * width) - 1;
-    const uint32_t one_value = (1u << width) - 1;
-    const uint16_t base = value_at(base_at, 0, 2);
-    Group group;
+    const uint64_t two_numbers = (1ull << 2 * width) - 1;
+    const uint32_t one_number = (1u << width) - 1;
     for (size_t i = 0; i < eights; i++, from += width) {
-        const U64 halves = {load(from), load(from + width / 2) >> width % 2 * 4};
-        const U32 quads = (U32)((halves & two_values) | (halves >> 2 * width & two_values) << 32);
-        group.eight[i] = ((U16)((quads & one_value) | quads >> width << 16) << shift) + base;
+        const U64 fours = {load(from), load(from + width / 2) >> width % 2 * 4};
+        const U32 pairs = (U32)((fours & two_numbers) | (fours >> 2 * width & two_numbers) << 32);
+        const U16 numbers = (U16)((pairs & one_number) | pairs >> width << 16);
+        U16 sums = numbers >> 1 ^ -(numbers & 1);
+        sums += (U16)((U64)sums << 16);
+        sums += (U16)((U64)sums << 32);
+        const U16 totals = SHUFFLE(sums, 3, 3, 3, 3, 7, 7, 7, 7);
+        const U16 eight = *last + sums + (U16)(U64){0, ((U64)totals)[0]};
+        memcpy(values + 8 * i, &eight, sizeof eight);
+        *last += totals + SHUFFLE(totals, 4, 5, 6, 7, 0, 1, 2, 3);
     }
-    if (pixel_bytes == 2) memcpy(pixels, group.value, 2 * count);
-    for (size_t i = 0; i < count && pixel_bytes != 2; i++)
-        memcpy(pixels + i * pixel_bytes, &group.value[i], pixel_bytes == 1 ? 1 : 2);
     return bits + size;
 }
 
 INLINE const uint8_t *unpack_plane(const uint8_t *packed, const uint8_t *end, size_t columns, size_t pixel_bytes,
                                    uint8_t *pixels) {
     const size_t groups = groups_in(columns), whole = columns / GROUP;
-    const uint8_t *widths = packed + 1, *bases = widths + groups, *bits = bases + 2 * groups;
+    const uint8_t *widths = packed + PLANE_HEADER_BYTES, *bits = widths + groups;
     const int shift = *packed;
-    for (size_t g = 0; g < whole; g++, pixels += GROUP * pixel_bytes)
-        bits = unpack_group(bits, end, widths[g], bases + 2 * g, shift, GROUP, pixel_bytes, pixels);
-    if (whole < groups)
-        bits = unpack_group(bits, end, widths[whole], bases + 2 * whole, shift, columns % GROUP, pixel_bytes, pixels);
+    uint16_t values[MOST_COLUMNS];
+    U16 last = (U16){0} + value_at(packed + 1, 0, 2);
+    for (size_t g = 0; g < whole; g++) bits = unpack_group(bits, end, widths[g], EIGHTS, &last, values + g * GROUP);
+    if (whole < groups) bits = unpack_group(bits, end, widths[whole], (columns % GROUP + 7) / 8, &last, values + whole * GROUP);
+    for (size_t column = 0; column < columns; column++) {
+        const uint16_t pixel = values[column] << shift;
+        memcpy(pixels + column * pixel_bytes, &pixel, pixel_bytes == 1 ? 1 : 2);
+    }
     return bits;
 }
 

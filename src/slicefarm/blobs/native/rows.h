@@ -1,10 +1,13 @@
 /* One packed row of a frame, which can be checked and unpacked alone.
  *
  *     row:   CRC-32C | plane | plane (only for pixels of four bytes, whose high halves it holds)
- *     plane: shift | width of each group | base of each group | the groups' bits
+ *     plane: shift | first value | width of each group | the groups' bits
  *
- * A group is 32 neighbouring pixels. Each is kept as (pixel - base) >> shift in `width` bits, so eight of them take
- * `width` bytes. Photon noise leaves nothing for a dictionary coder to find, and this drops the bits above the noise.
+ * A value is a pixel without the `shift` low bits that are zero in the whole row. Each is kept as its difference from
+ * the one before, modulo 2^16, with 0, -1, 1, -2 ... numbered 0, 1, 2, 3. A group is 32 differences of `width` bits, so
+ * eight of them take `width` bytes. The last group ends with the eight that holds the last pixel.
+ *
+ * Photon noise leaves nothing for a dictionary coder to find. This only drops the bits above the noise.
  */
 #include <stdbool.h>
 #include <stddef.h>

@@ -6,7 +6,7 @@ import hashlib
 import math
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TypeVar
 from weakref import WeakKeyDictionary
 
@@ -43,6 +43,8 @@ class Computer:
         self._threads = stack.enter_context(Threads(cores))
         self._burners = stack.enter_context(ThreadPoolExecutor(cores))
         self._thread = stack.enter_context(ThreadPoolExecutor(1))
+        self._unpacker = stack.enter_context(ThreadPoolExecutor(1))
+        """It unpacks the next chunk meanwhile, or the engine's other cores would wait for that."""
         self._sums: WeakKeyDictionary[Job[Pixels], RunningSum | SweepSum] = WeakKeyDictionary()
         self.speed = Speed(math.inf, self._cap)
 
@@ -51,7 +53,8 @@ class Computer:
         job = chunk.job
         work = len(job.task.rows), len(chunk.frames) * (chunk.kind == "projections")
         updates = job.scan.settings.updates(*work)
-        elapsed_s = await self._run(lambda: self._add(chunk, updates))
+        frames = self._unpacker.submit(unpack_bands, chunk.frames, range(len(job.detector_rows)), job.scan.settings)
+        elapsed_s = await self._run(lambda: self._add(chunk, frames, updates))
         self._usage.updates += updates
         self._usage.compute_s += elapsed_s
         large = math.prod(work) * job.scan.settings.columns >= _LARGE_STEP_SAMPLES
@@ -80,13 +83,12 @@ class Computer:
             return SweepSum(job.scan.settings, sweep.centers[job.task.start : job.task.stop], self._threads)
         return RunningSum(job.scan.settings, len(job.task.rows), self._threads)
 
-    def _add(self, chunk: ComputeChunk[Pixels], updates: float) -> float:
+    def _add(self, chunk: ComputeChunk[Pixels], frames: Future[NDArray[np.generic]], updates: float) -> float:
         """Returns how long it took."""
         if chunk.job not in self._sums:
             self._sums[chunk.job] = self._new_sum(chunk.job)
         began = time.monotonic()
-        frames = unpack_bands(chunk.frames, range(len(chunk.job.detector_rows)), chunk.job.scan.settings)
-        self._sums[chunk.job].add(chunk.kind, frames)
+        self._sums[chunk.job].add(chunk.kind, frames.result())
         if self._cap < math.inf:
             list(self._burners.map(_burn_until, [began + updates / self._cap] * self._cores))
         return time.monotonic() - began

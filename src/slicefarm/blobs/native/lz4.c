@@ -40,7 +40,8 @@ static bool inflate_block(const uint8_t *from, const uint8_t *end, uint8_t *out,
     return false;
 }
 
-bool inflate_blocks(const uint8_t *from, size_t available, size_t block_bytes, bool may_be_plain, uint8_t *out, size_t size) {
+bool inflate_blocks(const uint8_t *from, size_t available, size_t block_bytes, bool may_be_plain, uint8_t *out,
+                    size_t size) {
     while (size) {
         const size_t wanted = size < block_bytes ? size : block_bytes;
         if (!wanted || available < 4) return false;

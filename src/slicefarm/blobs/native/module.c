@@ -79,7 +79,8 @@ static bool unpack_band(Shape shape, const Py_buffer *band, size_t skipped, size
     for (size_t row = 0; row < skipped + rows; row++) {
         const size_t size = row_size(shape, packed, end - packed);
         if (!size) return false;
-        if (row >= skipped) unpack_row(shape, packed, end, pixels + (row - skipped) * shape.columns * shape.pixel_bytes);
+        if (row >= skipped)
+            unpack_row(shape, packed, end, pixels + (row - skipped) * shape.columns * shape.pixel_bytes);
         packed += size;
     }
     return true;
@@ -124,8 +125,10 @@ static PyObject *read_bands(PyObject *module, PyObject *arguments) {
         return NULL;
     const size_t count = PyList_Size(list);
     Place *places = PyMem_Calloc(count, sizeof *places);
-    bool fine = (places || PyErr_NoMemory()) && require((uint64_t)first + rows <= MOST_ROWS, "No frame has those rows") &&
-                require((size_t)sizes.len == 4 * count && (size_t)bands.len >= count * rows * row_room(shape), "Wrong room");
+    bool fine = (places || PyErr_NoMemory()) &&
+                require((uint64_t)first + rows <= MOST_ROWS, "No frame has those rows") &&
+                require((size_t)sizes.len == 4 * count, "Wrong room") &&
+                require((size_t)bands.len >= count * rows * row_room(shape), "Wrong room");
     for (size_t i = 0; fine && i < count; i++) {
         PyObject *item = PyList_GetItem(list, i);
         fine = item && PyArg_Parse(item, "(O&LL)", to_seed, &places[i].seed, &places[i].offset, &places[i].size);
@@ -134,7 +137,8 @@ static PyObject *read_bands(PyObject *module, PyObject *arguments) {
         Py_BEGIN_ALLOW_THREADS;
         const int file = open(path, O_RDONLY | O_CLOEXEC);
         for (size_t i = 0, end = 0; i < count; i++) {
-            const uint32_t size = file < 0 ? 0 : read_band(file, places[i], shape, first, rows, (uint8_t *)bands.buf + end);
+            uint8_t *band = (uint8_t *)bands.buf + end;
+            const uint32_t size = file < 0 ? 0 : read_band(file, places[i], shape, first, rows, band);
             memcpy((uint8_t *)sizes.buf + i * sizeof size, &size, sizeof size);
             end += size;
         }

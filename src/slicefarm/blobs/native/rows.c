@@ -113,7 +113,8 @@ INLINE uint8_t *pack_plane(const uint8_t *pixels, size_t columns, size_t pixel_b
 }
 
 size_t row_room(Shape shape) {
-    return CHECKSUM_BYTES + planes_in(shape) * (PLANE_HEADER_BYTES + groups_in(shape.columns) * (1 + 2 * GROUP)) + OVERRUN;
+    const size_t plane_bytes = PLANE_HEADER_BYTES + groups_in(shape.columns) * (1 + 2 * GROUP);
+    return CHECKSUM_BYTES + planes_in(shape) * plane_bytes + OVERRUN;
 }
 
 size_t pack_row(Shape shape, uint32_t seed, uint32_t row, const uint8_t *pixels, uint8_t *packed) {
@@ -190,7 +191,8 @@ INLINE const uint8_t *unpack_plane(const uint8_t *packed, const uint8_t *end, si
     uint16_t values[MOST_COLUMNS];
     U16 last = (U16){0} + value_at(packed + 1, 0, 2);
     for (size_t g = 0; g < whole; g++) bits = unpack_group(bits, end, widths[g], EIGHTS, &last, values + g * GROUP);
-    if (whole < groups) bits = unpack_group(bits, end, widths[whole], (columns % GROUP + 7) / 8, &last, values + whole * GROUP);
+    if (whole < groups)
+        bits = unpack_group(bits, end, widths[whole], (columns % GROUP + 7) / 8, &last, values + whole * GROUP);
     for (size_t column = 0; column < columns; column++) {
         const uint16_t pixel = values[column] << shift;
         memcpy(pixels + column * pixel_bytes, &pixel, pixel_bytes == 1 ? 1 : 2);

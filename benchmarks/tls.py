@@ -21,7 +21,8 @@ from slicefarm.model.credentials import Credentials
 from slicefarm.net.calls import exchange, open_session
 from slicefarm.net.certificates import authority_pem
 from slicefarm.net.keys import server_keys
-from slicefarm.net.server import read_body, serving
+from slicefarm.net.server import serving
+from slicefarm.store.bodies import read_body
 
 NewLoop = Callable[[], asyncio.AbstractEventLoop]
 

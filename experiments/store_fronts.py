@@ -1,4 +1,4 @@
-"""What a server spends on taking one body and answering, in four ways.
+"""What a server spends on taking one body and answering, in three ways.
 
 `socket` is the floor: it receives straight into one reused buffer, and knows just enough HTTP for this sender.
 """
@@ -8,13 +8,12 @@ import multiprocessing
 import socket
 import time
 
-import numpy as np
 import psutil
 import uvloop
 from aiohttp import web
 
 from slicefarm.blobs.heap import keep_freed_memory
-from slicefarm.net.server import read_body
+from slicefarm.store.bodies import read_body
 
 _CONNECTIONS = 32
 _LOADS = {10_000: 20_000, 8 << 20: 256}
@@ -42,14 +41,6 @@ async def joined(request: web.Request) -> web.Response:
     return web.Response()
 
 
-async def in_place(request: web.Request) -> web.Response:
-    body, length = np.empty(request.content_length or 0, np.uint8).data, 0
-    async for piece, _ in request.content.iter_chunks():
-        body[length : length + len(piece)] = piece
-        length += len(piece)
-    return web.Response()
-
-
 async def ours(request: web.Request) -> web.Response:
     await read_body(request, 9 << 20)
     return web.Response()
@@ -61,7 +52,7 @@ def serve(way: str, listener: socket.socket) -> None:
             await asyncio.get_running_loop().create_server(Bare, sock=listener)
         else:
             app = web.Application()
-            app.router.add_put("/", {"joined": joined, "in_place": in_place, "read_body": ours}[way])
+            app.router.add_put("/", {"joined": joined, "read_body": ours}[way])
             await (runner := web.AppRunner(app, access_log=None, read_bufsize=1 << 20)).setup()
             await web.SockSite(runner, listener).start()
         await asyncio.Event().wait()
@@ -85,7 +76,7 @@ async def send(port: int, size: int, count: int) -> None:
 
 
 if __name__ == "__main__":
-    for way in ("joined", "in_place", "read_body", "socket") * 2:
+    for way in ("joined", "read_body", "socket") * 2:
         with socket.create_server(("127.0.0.1", 0)) as listener:
             (server := multiprocessing.get_context("fork").Process(target=serve, args=(way, listener))).start()
             time.sleep(0.3)

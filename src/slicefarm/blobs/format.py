@@ -10,7 +10,7 @@ alone. Each checksum is seeded with the blob's name and the block's place, so in
 import contextlib
 import itertools
 import struct
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -48,7 +48,7 @@ class DamagedError(Exception):
 class Index:
     magic: bytes
     payload_bytes: int
-    offsets: list[int]
+    offsets: Sequence[int]
     """Where each block starts, and where the last one ends."""
     shape: RowShape | None = None
     """If the blocks are a frame's rows."""
@@ -95,7 +95,7 @@ def read_index(name: str, read_at: ReadAt) -> Index:
     if checksum != _checksum(name, -1, header + ends):
         raise DamagedError(f"{name} has a damaged index")
     first = HEADER.size + len(rest)
-    offsets = [first, *(first + end for end in struct.unpack(f"<{blocks}I", ends))]
+    offsets = (np.frombuffer(bytes(4) + ends, "<u4").astype(np.int64) + first).data
     if not (pixel_bytes := _PIXEL_BYTES.get(magic)):
         return Index(magic, payload_bytes, offsets)
     if not 0 < (columns := payload_bytes // (blocks * pixel_bytes)) <= MAX_SIDE:

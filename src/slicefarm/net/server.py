@@ -1,6 +1,5 @@
 """Serving HTTP: the token check, errors as problem documents, and bodies as msgspec structs."""
 
-import asyncio
 import contextlib
 import functools
 import hmac
@@ -14,7 +13,7 @@ from aiohttp.typedefs import Handler
 
 from slicefarm.model.config import Node
 from slicefarm.model.credentials import Keys
-from slicefarm.model.errors import Problem, invalid, unavailable
+from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.roles import Role, require_route
 from slicefarm.model.scan import scan_name
 from slicefarm.net.browsers import admit_browsers
@@ -32,7 +31,6 @@ ROLE = web.RequestKey[Role]("role")
 """That of the node which is calling."""
 
 CALLER_LEFT = 499
-_BODY_SILENCE_S = 20
 _ROUTING_CODES = {404: "not_found", 405: "method_not_allowed", 413: "request_entity_too_large"}
 """For aiohttp's own refusals. `HTTPStatus` names them differently from one Python to the next."""
 _NO_VALID_TOKEN = (
@@ -89,33 +87,6 @@ def parse(text: str, kind: Any, what: str) -> Any:
         return msgspec.convert(text, kind, strict=False)
     except msgspec.ValidationError as error:
         raise invalid(f"{what} cannot be {text[:40]!r}: {error}.") from error
-
-
-async def read_body(request: web.Request, size_bytes: int, exactly: bool = False) -> bytes:
-    """A large body of at most, or exactly, this size. A wrong size is refused as soon as it shows."""
-
-    def check(length: int, whole: bool) -> None:
-        if length > size_bytes or (exactly and whole and length < size_bytes):
-            limit = "exactly" if exactly else "at most"
-            raise invalid(f"The body has {'' if whole else 'over '}{length} bytes, but must have {limit} {size_bytes}.")
-
-    if request.content_length is not None:
-        check(request.content_length, whole=True)
-    if request.content.is_eof():  # A small body comes with its headers, and needs no timer.
-        check(len(body := request.content.read_nowait()), whole=True)
-        return body
-    arrived, length = [], 0
-    try:
-        async with asyncio.timeout(_BODY_SILENCE_S) as silence:
-            while not request.content.at_eof():  # aiohttp's `iter_chunks` can spin for ever on an empty body.
-                piece, _ = await request.content.readchunk()
-                silence.reschedule(asyncio.get_running_loop().time() + _BODY_SILENCE_S)
-                arrived.append(piece)
-                check(length := length + len(piece), whole=False)
-    except TimeoutError as error:
-        raise unavailable("The body stopped arriving.") from error
-    check(length, whole=True)
-    return b"".join(arrived)
 
 
 async def read_json(request: web.Request, kind: type[T]) -> T:

@@ -19,9 +19,10 @@ from slicefarm.blobs.protocol import (
 )
 from slicefarm.model.errors import unavailable
 from slicefarm.model.roles import forbidden
-from slicefarm.net.server import ROLE, message_response, read_body, read_message
+from slicefarm.net.server import ROLE, message_response, read_message
 from slicefarm.store.allowance import Allowance
 from slicefarm.store.archive import for_a_while
+from slicefarm.store.bodies import read_body
 from slicefarm.store.copies import CopyWriter
 from slicefarm.store.disk import Disk
 from slicefarm.store.gate import Gate

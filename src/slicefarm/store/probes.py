@@ -10,7 +10,8 @@ from aiohttp import web
 from slicefarm.blobs.probing import MOST_PIECE_BYTES, noise, timed
 from slicefarm.model.errors import unavailable
 from slicefarm.model.messages import Probe
-from slicefarm.net.server import message_response, read_body, read_message
+from slicefarm.net.server import message_response, read_message
+from slicefarm.store.bodies import read_body
 from slicefarm.store.disk import Disk
 
 _MOST_OF_FREE_SPACE = 0.01

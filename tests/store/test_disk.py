@@ -168,6 +168,15 @@ def test_loose_files_of_format_1_are_read_replaced_and_dropped(tmp_path):
     assert {file.name for file in folder.iterdir()} == {"pack", "index", "slices.2.abc"}
 
 
+def test_a_file_that_is_put_back_mends_a_damaged_copy_in_the_pack(disk, tmp_path):
+    StoredCopy(tmp_path / "blobs/5c", NAME).write_bytes(b"rot")
+    with pytest.raises(NoCopyError):
+        disk.read_whole("5c", NAME)
+    (tmp_path / "blobs/5c" / NAME).write_bytes(BLOB)
+    assert disk.names("5c", reread=True) == {NAME}
+    assert disk.read_whole("5c", NAME) == BLOB and disk.listing("5c").sound == {NAME}
+
+
 def test_threads_that_write_drop_and_read_one_scan_never_see_damage(disk, tmp_path):
     def work(row):
         disk.write("5c", blobs := blobs_of([row, 1000 + row % 3], 5000))

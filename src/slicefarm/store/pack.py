@@ -109,6 +109,10 @@ class Pack:
         if not self.holds(name):
             with self._lock:
                 self._refresh()
+        if name in self._loose:  # It goes first, since an operator may have put it in the place of a damaged copy.
+            with contextlib.suppress(FileNotFoundError):
+                descriptor = until.enter_context(_opened(f"{self._folder}/{name}", os.O_RDONLY))
+                return Extent(descriptor, 0, os.fstat(descriptor).st_size)
         while entry := self._entries.get(name):
             self._being_read.append(entry)
             until.callback(self._being_read.remove, entry)
@@ -119,8 +123,7 @@ class Pack:
                 raise
             if self._entries.get(name) == entry:
                 return Extent(descriptor, entry.offset, entry.size)
-        descriptor = until.enter_context(_opened(f"{self._folder}/{name}", os.O_RDONLY))
-        return Extent(descriptor, 0, os.fstat(descriptor).st_size)
+        raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), name)
 
     def places(self, names: list[str]) -> tuple[str, list[tuple[str, int, int]]]:
         """The pack's path, and each name with its offset and size, or zeros. Nothing holds the bytes in place."""

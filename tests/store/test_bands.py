@@ -18,6 +18,7 @@ from slicefarm.blobs.client import Stores
 from slicefarm.model.messages import Usage
 from slicefarm.model.records import Record, blob_name
 from slicefarm.store import bands
+from slicefarm.store.archive_shelf import ArchiveShelf
 from slicefarm.store.bands import BandService, RecentFrames
 from slicefarm.store.disk import Disk
 from slicefarm.store.threads import Threads
@@ -42,8 +43,9 @@ async def stores(tmp_path):
             store = made[name] = SimpleNamespace(recent=RecentFrames(), bad=[], urgency=Urgency())
             Disk(tmp_path / name, print, print).write("5c", BLOBS)
             store.disk, store.pool = Disk(tmp_path / name, print, store.bad.append), stack.enter_context(Threads(1))
+            store.archive = ArchiveShelf(tmp_path / "archive", store.bad.append)
             app = web.Application()
-            app.add_routes(BandService(store.recent, store.disk, store.pool, store.urgency).routes())
+            app.add_routes(BandService(store.recent, store.disk, store.pool, store.urgency, store.archive).routes())
             store.port = (await stack.enter_async_context(TestServer(app))).port
         yield made
 
@@ -118,8 +120,8 @@ async def test_a_busy_disk_reads_for_the_earlier_scan_first(stores, fetch, monke
     store, read = stores["s0"], []
     store.disk.write("6d", BLOBS)
     store.urgency.hear(["6d", "5c"])
-    places = store.disk.places
-    monkeypatch.setattr(store.disk, "places", lambda scan_id, names: read.append(scan_id) or places(scan_id, names))
+    read_bands = store.disk.read_bands
+    monkeypatch.setattr(store.disk, "read_bands", lambda *asked: read.append(asked[0]) or read_bands(*asked))
     async with hung(store.pool):
         fetches = []
         for scan_id in ("5c", "5c", "6d"):
@@ -127,6 +129,19 @@ async def test_a_busy_disk_reads_for_the_earlier_scan_first(stores, fetch, monke
             while len(store.pool._waiting) < len(fetches):
                 await asyncio.sleep(0.001)
     assert await asyncio.gather(*fetches) == [EVERY] * 3 and read == ["6d", "5c", "5c"]
+
+
+async def test_stores_share_the_reading_of_archived_frames_and_use_either_copy(stores, fetch, tmp_path, monkeypatch):
+    for folder in ("archive/7e", "archive/second-copies/7e"):
+        (tmp_path / folder).mkdir(parents=True)
+        for name, blob in BLOBS.items():
+            (tmp_path / folder / name).write_bytes(blob)
+    asked = []
+    read_bands = ArchiveShelf.read_bands
+    monkeypatch.setattr(ArchiveShelf, "read_bands", lambda *some: asked.append(some[0]) or read_bands(*some))
+    assert await fetch((), scan_id="7e") == EVERY and set(asked) == {store.archive for store in stores.values()}
+    (tmp_path / "archive/7e" / NAMES[2]).unlink()
+    assert await fetch((), scan_id="7e") == EVERY and any(store.bad for store in stores.values())
 
 
 def test_memory_holds_only_the_newest_frames_and_only_for_a_while(monkeypatch):

@@ -15,6 +15,8 @@ from slicefarm.model.scan import PIXEL_BYTES, ScanSettings
 
 Band = Bytes
 """Consecutive rows of one frame, packed."""
+Place = tuple[str, int, int]
+"""A blob's name, and its offset and size in a file."""
 
 _END = struct.Struct("<I")
 _ROWS_IN_AN_OLD_BLOCK = 8
@@ -55,8 +57,8 @@ def read_band(name: str, read_at: ReadAt, shape: RowShape, rows: range) -> Band 
     return blob_format.read_rows(name, read_at, index, shape, rows)
 
 
-def read_bands(path: str, places: list[tuple[str, int, int]], shape: RowShape, rows: range) -> list[Band | None]:
-    """From blobs in one file, each given by name, offset and size. It leaves Python only once, and checks every row.
+def read_bands(path: str, places: list[Place], shape: RowShape, rows: range) -> list[Band | None]:
+    """From blobs in one file. It leaves Python only once, and checks every row.
 
     None stands for any trouble at all. `read_band` can then tell what it was.
     """

@@ -11,7 +11,7 @@ import msgspec
 from slicefarm.model.recipe import CenterSearch, Origin
 from slicefarm.model.records import Record
 from slicefarm.model.report import RowCheck
-from slicefarm.model.scan import ScanSettings, blocks_of
+from slicefarm.model.scan import ScanSettings
 from slicefarm.model.speed import Speed
 
 HEARTBEAT_S = 0.25
@@ -36,10 +36,6 @@ class Task(msgspec.Struct, frozen=True, array_like=True):
     @property
     def rows(self) -> range:
         return range(self.start, self.stop)
-
-    @property
-    def blocks(self) -> range:
-        return blocks_of(self.rows)
 
 
 class Failure(msgspec.Struct, frozen=True):

@@ -39,7 +39,7 @@ SELECTION = ("skip_darks", "skip_flats", "skip_projections", "pick_projections",
 """The settings that say which frames are used. Re-runs and flags have the same names."""
 
 BLOCK_ROWS = 8
-"""Frames are packed, checked, fetched and leased in blocks of this many rows."""
+"""The search for a centre averages blocks of this many rows."""
 
 
 class ScanSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dict=True):
@@ -242,10 +242,6 @@ def scan_name(group: str, name: str) -> str:
                 "characters, with no slash or backslash and no dot at the start."
             )
     return f"{group}/{name}"
-
-
-def blocks_of(rows: range) -> range:
-    return range(rows.start // BLOCK_ROWS, -(-rows.stop // BLOCK_ROWS))
 
 
 def group_of(name: str) -> str:

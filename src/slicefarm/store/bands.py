@@ -1,4 +1,4 @@
-"""Serving bands of rows to workers: from memory while the frames are recent, and otherwise from a disk."""
+"""Serving bands of rows to workers, from memory while the frames are recent, and manifests to other nodes."""
 
 import asyncio
 import contextlib
@@ -9,7 +9,7 @@ from typing import TypeVar
 
 from aiohttp import web
 
-from slicefarm.blobs.bands import Band, cut_band, read_band, read_bands
+from slicefarm.blobs.bands import Band, cut_band
 from slicefarm.blobs.format import Bytes
 from slicefarm.blobs.protocol import BandRequest, BlobRequest, join_bands
 from slicefarm.model.scan import FRAME_KINDS
@@ -72,8 +72,12 @@ class BandService:
         asked = await read_message(request, BandRequest)
         bands = self._recent.bands(asked)
         if older := [name for name, band in zip(asked.blobs, bands, strict=True) if band is None]:
-            read = iter(await self._read(asked.scan_id, older[0], lambda shelf: _read_many(shelf, asked, older)))
-            bands = [next(read) if band is None else band for band in bands]
+
+            def read(shelf: Shelf) -> list[Band | None]:
+                return shelf.read_bands(asked.scan_id, older, asked.shape, asked.rows)
+
+            found = iter(await self._read(asked.scan_id, older[0], read))
+            bands = [next(found) if band is None else band for band in bands]
         return web.Response(body=join_bands(bands))
 
     async def _give_manifest(self, request: web.Request) -> web.Response:
@@ -97,17 +101,3 @@ class BandService:
                 if await archive.run(lambda: archive.has(scan_id, name)):
                     return await archive.run(lambda: read(archive))
         return await self._pool.run(lambda: read(self._disk), rank)
-
-
-def _read_many(shelf: Shelf, asked: BandRequest, names: list[str]) -> list[Band | None]:
-    bands: list[Band | None] = [None] * len(names)
-    if isinstance(shelf, Disk):
-        bands = read_bands(*shelf.places(asked.scan_id, names), asked.shape, asked.rows)
-    return [band or _read_one(shelf, asked, name) for name, band in zip(names, bands, strict=True)]
-
-
-def _read_one(shelf: Shelf, asked: BandRequest, name: str) -> Band | None:
-    """This way is slower, but reads every layout and reports a bad copy, so that it is repaired."""
-    with contextlib.suppress(NoCopyError), shelf.reading(asked.scan_id, name) as read_at:
-        return read_band(name, read_at, asked.shape, asked.rows)
-    return None

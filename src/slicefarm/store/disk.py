@@ -16,6 +16,7 @@ import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
 
+from slicefarm.blobs.bands import Place
 from slicefarm.blobs.format import Bytes, ReadAt
 from slicefarm.blobs.protocol import Listing, summary_of
 from slicefarm.ledger.files import sync_directory
@@ -94,10 +95,6 @@ class Disk(Shelf):
         with self.reading(scan_id, name), contextlib.ExitStack() as stack:
             yield self._used_pack(scan_id).open(name, stack)
 
-    def places(self, scan_id: str, names: list[str]) -> tuple[str, list[tuple[str, int, int]]]:
-        """Like `Pack.places`, for a reader that checks what it finds there, and turns to `reading` if that fails."""
-        return self._used_pack(scan_id).places(names)
-
     def forget_idle_indexes(self) -> None:
         for scan_id, (pack, used_at) in self._in_use.copy().items():
             if time.monotonic() - used_at > _KEEP_INDEX_S:
@@ -145,6 +142,9 @@ class Disk(Shelf):
             remove_folder(self._marks / scan_id)
         except OSError as error:
             raise unavailable(f"Cannot erase {self._blobs / scan_id}: {error.strerror}.") from error
+
+    def _places(self, scan_id: str, names: list[str]) -> list[tuple[str, list[Place]]]:
+        return [self._used_pack(scan_id).places(names)]
 
     def _pack(self, scan_id: str) -> Pack:
         with self._packs_lock:

@@ -17,6 +17,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
+from slicefarm.blobs.bands import Place
 from slicefarm.blobs.format import Bytes
 from slicefarm.ledger.files import sync_directory
 
@@ -125,8 +126,8 @@ class Pack:
                 return Extent(descriptor, entry.offset, entry.size)
         raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), name)
 
-    def places(self, names: list[str]) -> tuple[str, list[tuple[str, int, int]]]:
-        """The pack's path, and each name with its offset and size, or zeros. Nothing holds the bytes in place."""
+    def places(self, names: list[str]) -> tuple[str, list[Place]]:
+        """The pack's path, and where each blob is, or zeros. Nothing holds the bytes in place."""
         if self._version is None:
             with contextlib.suppress(OSError):
                 self.names()

@@ -8,8 +8,10 @@ import os
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
+from slicefarm.blobs import bands
 from slicefarm.blobs import format as blob_format
-from slicefarm.blobs.format import Bytes, DamagedError, ReadAt
+from slicefarm.blobs.bands import Band, Place
+from slicefarm.blobs.format import Bytes, DamagedError, ReadAt, RowShape
 from slicefarm.net.complaints import Complaints
 
 log = logging.getLogger(__name__)
@@ -51,12 +53,27 @@ class Shelf:
     def has(self, scan_id: str, name: str) -> bool:
         return os.access(f"{self._blobs}/{scan_id}/{name}", os.F_OK)
 
+    def read_bands(self, scan_id: str, names: list[str], shape: RowShape, rows: range) -> list[Band | None]:
+        """Checked. None where it has no sound copy of those rows."""
+        found = [band for file in self._places(scan_id, names) for band in bands.read_bands(*file, shape, rows)]
+        return [band or self._read_band(scan_id, name, shape, rows) for name, band in zip(names, found, strict=True)]
+
     def read_whole(self, scan_id: str, name: str) -> Bytes:
         with self.reading(scan_id, name) as read_at:
             blob = read_at(blob_format.read_index(name, read_at).offsets[-1], 0)
             blob_format.verify(name, blob_format.in_memory(blob))
             self._note_sound(scan_id, name)  # The error has passed, or the operator has put the file back.
             return blob
+
+    def _places(self, scan_id: str, names: list[str]) -> list[tuple[str, list[Place]]]:
+        """The files that the blobs are probably in, in their order."""
+        return [(f"{self._blobs}/{scan_id}/{name}", [(name, 0, blob_format.MAX_BLOB_BYTES)]) for name in names]
+
+    def _read_band(self, scan_id: str, name: str, shape: RowShape, rows: range) -> Band | None:
+        """This way is slower, but it reads every layout, and reports a bad copy so that it is repaired."""
+        with contextlib.suppress(NoCopyError), self.reading(scan_id, name) as read_at:
+            return bands.read_band(name, read_at, shape, rows)
+        return None
 
     def _note_damaged(self, scan_id: str, name: str) -> None:
         self._damaged.add((scan_id, name))

@@ -18,7 +18,7 @@ from slicefarm.model.config import WorkerSettings
 from slicefarm.model.messages import CHUNK_BYTES, HEARTBEAT_S, LONGEST_CHUNK_WAIT_S, ScanNews, Task, WorkerOrders
 from slicefarm.model.recipe import Origin, Sweep
 from slicefarm.model.records import Record, inputs_digest
-from slicefarm.model.scan import BLOCK_ROWS, FRAME_KINDS, FrameKind, ScanSettings
+from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
 from slicefarm.model.speed import Speed
 
 Pixels = TypeVar("Pixels")
@@ -285,6 +285,6 @@ class Conveyor(Generic[Pixels]):
 
     def _new_job(self, task: Task) -> Job[Pixels]:
         scan = self.scans[task.scan_id]
-        by_size = CHUNK_BYTES // (len(task.blocks) * BLOCK_ROWS * scan.settings.row_bytes)
+        by_size = CHUNK_BYTES // (len(task.rows) * scan.settings.row_bytes)
         chunk_angles = self._settings.chunk_angles or min(_MOST_CHUNK_ANGLES, max(_LEAST_CHUNK_ANGLES, by_size))
         return Job(task, scan, chunk_angles, unfetched=sorted(scan.frames))

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import random
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
@@ -21,6 +22,7 @@ log = logging.getLogger(__name__)
 Pixels = Band
 """A job's rows of one frame. They stay packed until they are used."""
 
+_LEAST_FROM_THE_ARCHIVE = 8
 _OTHER_HOLDERS = ""
 """Stands in a hedge for the second holders of a request's frames, which may be several stores."""
 
@@ -69,10 +71,6 @@ class Fetcher:
             elif band:
                 self._complaints.add(f"Frames from {store} are damaged on the way", name)
 
-    def _holders(self, named: tuple[str, ...]) -> list[str]:
-        """Any store of the tier can read an archived frame. A record may name one that has left the configuration."""
-        return [store for store in named if store in self._stores.nodes] if named else self._tier
-
     def _by_store(self, scan: KnownScan, positions: Iterable[int], avoiding: str | None) -> dict[str, list[int]]:
         """Picks a holder for each frame, preferring those that hold many, to keep the requests few.
 
@@ -81,17 +79,24 @@ class Fetcher:
         by_holders: defaultdict[tuple[str, ...], list[int]] = defaultdict(list)
         for position in positions:
             by_holders[scan.frames[position].holders].append(position)
-        left = [
-            ([store for store in self._holders(named) if store != avoiding], some) for named, some in by_holders.items()
-        ]
-        groups: dict[str, list[int]] = {}
-        while left := [(stores, some) for stores, some in left if stores and groups.keys().isdisjoint(stores)]:
+        groups = self._share_archived(by_holders.pop((), []), avoiding)
+        usable = self._stores.nodes.keys() - {avoiding}  # A record may name one that has left the configuration.
+        left = [(stores, some) for holders, some in by_holders.items() if (stores := usable.intersection(holders))]
+        while left:
             held = Counter[str]()
             for stores, some in left:
                 held.update(dict.fromkeys(stores, len(some)))
             best = min(held, key=lambda store: (self._hedger.suspects(store), -held[store] * random.uniform(1, 1.5)))
-            groups[best] = [position for stores, some in left if best in stores for position in some]
+            groups.setdefault(best, []).extend(position for stores, some in left if best in stores for position in some)
+            left = [(stores, some) for stores, some in left if best not in stores]
         return groups
+
+    def _share_archived(self, positions: list[int], avoiding: str | None) -> dict[str, list[int]]:
+        """Any store of the tier can read these frames. The archive may be slow, so several read it at once."""
+        stores = [store for store in self._tier if store != avoiding] if positions else []
+        stores = [store for store in stores if not self._hedger.suspects(store)] or stores
+        chosen = random.sample(stores, min(len(stores), math.ceil(len(positions) / _LEAST_FROM_THE_ARCHIVE)))
+        return {store: positions[turn :: len(chosen)] for turn, store in enumerate(chosen)}
 
 
 def _size_bytes(scan: KnownScan, rows: range, positions: list[int]) -> int:

@@ -35,7 +35,7 @@ class Lease:
     """The task's, kept because every tick needs them."""
 
     def __post_init__(self) -> None:
-        self.rows, self.blocks = self.task.rows, self.task.blocks
+        self.rows = self.task.rows
 
 
 @dataclass(eq=False)

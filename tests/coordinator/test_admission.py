@@ -1,6 +1,8 @@
 import pytest
 
 from slicefarm.model.errors import Problem
+from tests.coordinator.busy_stage import BusyStage
+from tests.coordinator.shift import play_shift
 from tests.coordinator.stage import Stage, kestrel, settings, worker_report
 
 
@@ -75,7 +77,7 @@ def test_no_worker_means_no_scan():
 
 
 def test_tiny_slices_are_not_free():
-    stage, many_slices = Stage(workers=2), settings(rows=8192, columns=2, angles=2)
+    stage, many_slices = Stage(workers=2), settings(rows=8192, columns=2, angles=2, deadline_s=25)
     stage.accept("g/a", many_slices)
     assert refusal(stage, "g/b", many_slices)["waiting_may_help"]
     assert stage.accept("g/c", settings(rows=64, columns=64))
@@ -90,3 +92,64 @@ def test_a_worker_that_has_just_left_is_counted_on_for_as_long_as_a_restart_take
     stage.wait(1)
     with pytest.raises(Problem, match="No worker is running"):
         stage.accept("g/b", settings())
+
+
+SLOW = {"rows": 512, "angles": 3000, "fps": 30}  # 43 s of computing on three workers, and 100 s of frames
+HEAVY = SLOW | {"rows": 1024}
+
+
+@pytest.mark.parametrize("unknown", [{"center": None, "flats_last": False}, {"flats_last": True}, {}], ids=str)
+def test_work_that_may_not_begin_before_the_end_must_fit_after_it(unknown):
+    assert refusal(Stage(workers=4), "g/a", settings(**HEAVY, **unknown))["resource"] == "compute"
+    assert Stage(workers=4).accept("g/a", settings(**SLOW, **unknown))
+
+
+@pytest.mark.parametrize("known", [{"flats_last": False}, {"flats": 0, "flat_value": 1000}], ids=str)
+def test_a_scan_whose_flats_come_first_only_needs_the_cores_to_keep_up(known):
+    assert Stage(workers=4).accept("g/a", settings(**HEAVY, **known))
+
+
+def test_more_workers_do_not_speed_up_one_row():
+    stage, thin = Stage(workers=64), settings(rows=1, columns=8192, angles=30_000, fps=30_000, deadline_s=30)
+    assert refusal(stage, "g/a", thin)["resource"] == "compute"
+
+
+def test_a_scan_is_not_accepted_if_its_detector_would_have_to_hold_its_frames_for_long():
+    stage, burst = Stage(workers=8), {"rows": 256, "columns": 256, "angles": 3000, "fps": 3000}
+    stage.farm.fleet.meters.disks_probed(15e6)
+    assert refusal(stage, "g/a", settings(**burst))["resource"] == "disk"
+    assert stage.accept("g/a", settings(**burst, deadline_s=600))
+
+
+def test_a_slow_detectors_sums_do_not_keep_a_small_scan_out():
+    stage = BusyStage(2, gups=50, memory_gb=0.3)
+    stage.stream("g/slow", settings(rows=128, columns=1024, angles=200), fps=2)
+    stage.run(10)
+    stage.stream("other/quick", settings(rows=8, columns=1024, angles=60))
+    stage.run(10)
+    assert stage.tails_s["other/quick"] < 3
+
+
+@pytest.mark.parametrize("shared", [False, True])
+def test_a_series_of_ten_kestrel_scans_is_accepted(shared):
+    stage = Stage(workers=64, link_mb_s=1000 * (1 + shared), link_shared=shared)
+    for number in range(10):  # Each is declared before the one before has returned a slice.
+        stage.save(scan := stage.accept(f"g/{number}", kestrel()))
+        for earlier in stage.farm.catalog.active()[:-1]:
+            stage.farm.scan_cancelled(earlier)
+        stage.progress = dict.fromkeys(stage.workers, 3000)
+        stage.wait(0.2)
+        assert scan.state == "reconstructing"
+
+
+def test_a_kestrel_scan_fits_on_sixteen_workers():
+    assert Stage(workers=16, link_mb_s=1000).accept("g/a", kestrel())
+
+
+@pytest.mark.parametrize("scarce", ["compute", "link"])
+def test_a_shift_is_refused_nothing_at_60_percent_and_misses_no_deadline_at_200(scarce):
+    assert play_shift(0, 0.6, scarce)[1] == []
+    stage, refused = play_shift(0, 2, scarce)
+    assert set(refused) == {scarce}
+    assert not stage.farm.catalog.active()
+    assert max(stage.tails_s.values()) <= 20

@@ -6,8 +6,8 @@ import msgspec
 
 from slicefarm.model.scan import ScanSettings
 
-_LEAST_SLICE_S = 0.005
-"""However small, a slice takes a worker's time for its requests and two syncs."""
+_LEAST_SLICE_S = 0.002
+"""However small, a slice takes a worker's time to pack, check and send."""
 _WITH_RING_REMOVAL = 1.9
 
 

@@ -45,7 +45,7 @@ class Farm:
         self.config, self.catalog, self.fleet = config, catalog, Fleet(config, catalog.draining)
         self.changed: set[Topic] = set()
         self.audits = Audits()
-        self.probes = Probes(self.fleet, link_is_stated=config.link_mb_s is not None)
+        self.probes = Probes(self.fleet, config)
         self.admission = Admission(config, self.fleet, self.probes)
         self.archive_troubles: dict[str, str] = {}
         """Why archiving gets no further, by the scan's id."""

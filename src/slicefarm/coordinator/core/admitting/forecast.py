@@ -83,6 +83,8 @@ class Forecast:
     finish_s: float = 0
     waits_s: Mapping[Resource, float] = field(default_factory=dict)
     """What each resource adds to the tail."""
+    saving_waits_s: Mapping[Resource, float] = field(default_factory=dict)
+    """The part of that which passes before the last frame is saved."""
 
     @classmethod
     def idle(cls, share: float = 1) -> "Forecast":
@@ -94,12 +96,12 @@ class Forecast:
         flow = _Flow(self.supplies_s.copy(), float(_TIMES_S[end]))
         taken = np.minimum(1, demand.saved + (1 - demand.saved) * _TIMES_S / _TIMES_S[end]) if end else 1 + 0 * _TIMES_S
         saved = flow.through(demand.saving, taken, demand.saved)
-        ended = _TIMES_S[_first_whole(saved)] < _TIMES_S
+        saving_waits_s, saved_s = flow.waits_s.copy(), _TIMES_S[_first_whole(saved)]
         borrows = self.lends_until_s > demand.acquiring_s + 2 * (demand.alone_s + LOOKAHEAD_S)
         fitting = np.clip(self.free_memory / max(demand.sums, 1e-12), 0, 1)
-        workable = np.where(ended, borrows | (fitting > 0), np.minimum(saved * fitting, demand.stageable))
+        workable = np.where(saved_s < _TIMES_S, borrows | (fitting > 0), np.minimum(saved * fitting, demand.stageable))
         fetched = flow.through(demand.fetching, workable, demand.computed)
-        begun = _TIMES_S[_first_whole(saved)] + demand.search_s < _TIMES_S
+        begun = saved_s + demand.search_s < _TIMES_S
         computable = np.maximum(fetched * np.where(begun, 1, demand.early), demand.computed)
         if demand.alone_s > 1.01 * demand.computing_s:
             computable = flow.queue("compute", _TIMES_S.copy(), demand.alone_s, computable, demand.computed)
@@ -113,6 +115,7 @@ class Forecast:
             tail_s=tail_s,
             finish_s=demand.acquiring_s + tail_s,
             waits_s=flow.waits_s,
+            saving_waits_s=saving_waits_s,
         )
 
     def can_spare(self, work_s: NDArray[np.float64], due_s: float) -> bool:

@@ -24,6 +24,8 @@ from slicefarm.model.scan import ScanSettings
 _SAMPLED_SPEEDS = 8
 """Evenly spaced from the slowest up, they stand for a larger crowd."""
 _SEARCH_S = 2.0
+_SAVING = 0.2
+"""The share of its deadline for which a detector may have to hold frames. Much longer, and the scan would stall."""
 
 
 class Outlook:
@@ -62,15 +64,22 @@ class Outlook:
         return self.forecasts(scans, share)[-1].tail_s
 
     def late_s(self, scans: list[Scan]) -> float:
-        return self.tail_s(scans) - self.usable * scans[-1].settings.deadline_s
+        """By how much the last one would be too late, with its slices or with saving its frames."""
+        forecast, deadline_s = self.forecasts(scans)[-1], scans[-1].settings.deadline_s
+        return max(forecast.tail_s - self.usable * deadline_s, self._unsaved_s(forecast, deadline_s))
 
     def scarcest(self, scans: list[Scan]) -> Resource:
         """What makes the last one late."""
-        *_, before, forecast = self.forecasts(scans)
-        roomy = replace(before, free_memory=before.free_memory + math.inf).then(self.demand(scans[-1]))
-        if roomy.tail_s <= self.usable * scans[-1].settings.deadline_s < forecast.tail_s:
-            return "memory"
-        return max(roomy.waits_s, key=lambda resource: roomy.waits_s[resource], default="compute")
+        (*_, before, forecast), deadline_s = self.forecasts(scans), scans[-1].settings.deadline_s
+        waits_s = forecast.saving_waits_s
+        if self._unsaved_s(forecast, deadline_s) <= 0:
+            roomy = replace(before, free_memory=before.free_memory + math.inf).then(self.demand(scans[-1]))
+            waits_s = roomy.waits_s if roomy.tail_s > self.usable * deadline_s else {"memory": forecast.tail_s}
+        return max(waits_s, key=lambda resource: waits_s[resource])
+
+    def _unsaved_s(self, forecast: Forecast, deadline_s: float) -> float:
+        """A lost machine may keep frames waiting for longer."""
+        return sum(forecast.saving_waits_s.values()) - _SAVING * deadline_s if self.bad_data else -math.inf
 
     def demand(self, scan: Scan) -> Demand:
         if scan not in self._demands:

@@ -122,7 +122,7 @@ class Meters:
         queueing = held_back > _ALWAYS and not troubled
         for_disk = queueing and writing > _ALWAYS and serving < _OFTEN
         self.disk.observe(self.flow["disk_bytes"] / stores, for_disk, elapsed_s)
-        self.store.observe(self.serving_flow / stores, serving > _ALWAYS or (queueing and serving >= _OFTEN), elapsed_s)
+        self.store.observe(self.serving_flow / stores, serving > _ALWAYS or (queueing and not for_disk), elapsed_s)
 
     def _observe_link(self, elapsed_s: float, workers: Sequence[WorkerReport], troubled: bool) -> None:
         """The link is to blame only if most workers wait, and neither they nor the stores are busy."""

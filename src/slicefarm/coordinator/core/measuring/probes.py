@@ -6,6 +6,7 @@ from collections.abc import Collection
 from typing import Literal
 
 from slicefarm.coordinator.core.fleet import Fleet
+from slicefarm.model.config import ClusterConfig
 from slicefarm.model.messages import Probe, Probed
 
 Subject = Literal["disk", "link"]
@@ -27,8 +28,10 @@ def joint_rate(results: Collection[Probed]) -> float:
 
 
 class Probes:
-    def __init__(self, fleet: Fleet, link_is_stated: bool) -> None:
-        self._fleet, self._link_is_stated = fleet, link_is_stated
+    def __init__(self, fleet: Fleet, config: ClusterConfig) -> None:
+        self._fleet, self._link_is_stated = fleet, config.link_mb_s is not None
+        self._is_spread = len({store.host for store in config.stores}) > 1
+        """Its disks and link may be too fast for a short probe, so a thorough one follows."""
         self._nodes: tuple[set[str], int] = set(), 0
         """The boots of the tier's stores, and the number of workers."""
         self._changed_s = 0.0
@@ -64,7 +67,8 @@ class Probes:
     def next(self) -> tuple[Subject, Probe] | None:
         if self._fleet.now_s - self._changed_s < _STEADY_S or not (wanted := self.wanted):
             return None
-        return wanted[0], _THOROUGH if wanted[0] in self._doubted else _SHORT
+        subject = min(wanted, key=self._doubted.__contains__)
+        return subject, _THOROUGH if subject in self._doubted else _SHORT
 
     def begun(self, subject: Subject) -> None:
         """One that fails is not repeated until a refusal casts doubt, so nodes that cannot answer hold up nobody."""
@@ -86,6 +90,8 @@ class Probes:
         if probe == _THOROUGH:
             self._doubted.discard(subject)
             self._thorough_at_s[subject] = self._fleet.now_s
+        elif self._is_spread:
+            self._doubted.add(subject)
 
     def _present(self) -> tuple[set[str], int]:
         fleet = self._fleet

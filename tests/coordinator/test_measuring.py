@@ -1,0 +1,146 @@
+"""What the leader believes of the link, the disks and the stores."""
+
+import pytest
+
+from slicefarm.coordinator.core.measuring.probes import joint_rate
+from slicefarm.model.messages import Probed, StoreReport, Usage
+from tests.coordinator.stage import Stage, kestrel, settings
+from tests.coordinator.test_admission import refusal
+
+
+def workers_return(stage, seconds, bytes_at, **fields):
+    for tick in range(round(10 * seconds)):
+        usage = Usage(returned_bytes=bytes_at(tick))
+        stage.workers = {name: {"returning": True, "usage": usage} | fields for name in stage.workers}
+        stage.wait(0.1)
+    stage.workers = {name: {"usage": usage} for name in stage.workers}
+
+
+def stores_work(stage, seconds, **each_second):
+    for _ in range(round(10 * seconds)):
+        stage.stores = stage.stores | {key: stage.stores.get(key, 0) + rate / 10 for key, rate in each_second.items()}
+        stage.wait(0.1)
+
+
+def test_what_was_not_measured_is_not_unlimited():
+    stage = Stage(workers=64, measured=False)
+    assert refusal(stage, "g/a", kestrel())["resource"] == "link"
+    stage.farm.fleet.meters.link_probed(1e9, 1e9, 2e9)
+    stage.wait(0.2)
+    assert refusal(stage, "g/a", kestrel())["resource"] == "disk"
+    stage.farm.fleet.meters.disks_probed(1e9)
+    stage.wait(0.2)
+    assert stage.accept("g/a", kestrel())
+
+
+@pytest.mark.parametrize(("both", "shared"), [(1.9e9, False), (1.1e9, True)])
+def test_a_probe_of_both_directions_shows_a_half_duplex_link(both, shared):
+    meters = Stage(measured=False).farm.fleet.meters
+    meters.link_probed(1e9, 1e9, both)
+    assert meters.link_is_shared == shared
+
+
+def test_a_node_that_was_held_up_does_not_spoil_a_probe():
+    assert joint_rate([Probed(100, 1), Probed(100, 1), Probed(10, 30)]) == 210
+
+
+def test_a_slow_link_replaces_the_stated_one_and_outlasts_time_and_a_takeover():
+    stage = Stage(workers=8, link_mb_s=1000)
+    workers_return(stage, 12, lambda tick: tick * 1_000_000)
+    stage.wait(130)
+    assert stage.farm.fleet.link_bytes_per_s() == pytest.approx(80e6, rel=0.1)
+    stage.rates = stage.farm.fleet.meters.rates
+    stage.fail_over()
+    stage.wait(1)
+    assert stage.farm.fleet.link_bytes_per_s() == pytest.approx(80e6, rel=0.1)
+    assert not stage.farm.probes.wanted
+
+
+def test_a_newly_stated_link_overrules_an_earlier_leaders_measure():
+    stage, earlier = Stage(link_mb_s=1000, measured=False), Stage()
+    stage.rates = earlier.farm.fleet.meters.rates
+    stage.fail_over()
+    stage.wait(1)
+    assert (stage.farm.fleet.link_bytes_per_s(), stage.farm.fleet.meters.disk.rate) == (1e9, 1e12)
+
+
+@pytest.mark.parametrize("seconds", [3.5, 7])
+def test_the_first_seconds_of_returning_are_not_taken_for_a_slow_link(seconds):
+    stage = Stage(workers=64, link_mb_s=1000)
+    # Each worker's slices arrive three together, after 2.2 s each time.
+    workers_return(stage, seconds, lambda tick: 0 if tick < 15 else 3_000_000 if tick < 22 else tick // 22 * 35_000_000)
+    assert stage.accept("g/a", kestrel())
+
+
+def test_the_link_is_not_blamed_for_busy_stores():
+    stage = Stage(workers=4, link_mb_s=1000)
+    for tick in range(100):
+        stage.workers = {
+            name: {"returning": True, "usage": Usage(returned_bytes=tick * 1000)} for name in stage.workers
+        }
+        stores_work(stage, 0.1, held_back_s=1, disk_busy_s=1, disk_bytes=1e4)
+    assert stage.farm.fleet.link_bytes_per_s() == 1e9
+
+
+def test_a_disk_is_judged_only_while_frames_wait_for_it_and_traffic_raises_it_again():
+    stage, fast = Stage(workers=8), settings(rows=256, columns=256, angles=6000, fps=400)
+    stores_work(stage, 15, disk_busy_s=1, disk_bytes=5e6)
+    stage.farm.scan_cancelled(stage.accept("g/a", fast))
+    stores_work(stage, 15, disk_busy_s=1, disk_bytes=5e6, held_back_s=1)
+    assert refusal(stage, "g/b", fast)["resource"] == "disk"
+    status = stage.farm.cluster_status("leader")
+    assert (status.limit, status.resources["disk"].used) == ("disk", pytest.approx(15, rel=0.05))
+    stores_work(stage, 10, disk_bytes=100e6)
+    assert stage.accept("g/b", fast)
+
+
+def test_stores_take_only_so_many_small_frames_a_second():
+    stage, flood = Stage(workers=8), settings(rows=8, columns=64, angles=30_000, fps=3000)
+    stage.farm.scan_cancelled(stage.accept("g/a", flood))
+    stores_work(stage, 15, frames=400, loop_cpu_s=1)
+    assert stage.farm.cluster_status("leader").limit == "stores"
+    assert refusal(stage, "g/b", flood)["resource"] == "stores"
+
+
+def test_an_idle_cluster_has_no_limit():
+    status = Stage().farm.cluster_status("leader")
+    assert (status.limit, set(status.resources)) == (None, {"compute", "memory", "link", "disk", "stores"})
+
+
+def test_forecasts_go_by_the_packing_that_stores_have_seen():
+    def time_left_s(share):
+        stage = Stage(workers=64, link_mb_s=500)
+        for scan in (stage.accept("g/a", kestrel(deadline_s=600)), stage.accept("g/b", kestrel(deadline_s=600))):
+            stage.save(scan)
+            sizes = [(False, scan.settings.frame_bytes), (True, scan.settings.packed_slice_bytes)]
+            packed = [(scan.id, are_slices, 8, int(8 * share * most)) for are_slices, most in sizes]
+            stage.farm.store_reported(StoreReport(name="s0", boot="1", free_bytes=10**13, packed=packed))
+        stage.wait(0.2)
+        return stage.farm.status(scan).time_left_s
+
+    assert time_left_s(0.25) == pytest.approx(time_left_s(1) / 4, rel=0.2)
+
+
+def test_probes_wait_for_an_idle_cluster_and_come_again_for_new_nodes_or_a_doubtful_refusal():
+    stage = Stage(workers=4, measured=False)
+    probes = stage.farm.probes
+
+    def probed():
+        done = []
+        while stage.farm.is_idle and (due := probes.next()):
+            probes.begun(due[0])
+            probes.ended(*due)
+            done.append((due[0], due[1].seconds))
+        return done
+
+    assert probed() == [("disk", 0.3), ("link", 0.3)]
+    stage.save(scan := stage.accept("g/a", settings()))
+    stage.workers |= {"w4": {}, "w5": {}}
+    stage.wait(0.5)
+    assert probed() == []
+    stage.finish(scan)
+    assert probed() == [("link", 0.3)]
+    assert refusal(stage, "g/b", kestrel())["waiting_may_help"]
+    assert probed() == [("link", 1)]
+    assert not refusal(stage, "g/b", kestrel())["waiting_may_help"]
+    assert probed() == []

@@ -1,0 +1,90 @@
+"""Where a new scan goes in the queue."""
+
+from slicefarm.coordinator.core.admitting.forecast import Forecast
+from slicefarm.model.errors import Problem
+from tests.coordinator.busy_stage import BusyStage
+from tests.coordinator.stage import Stage, settings
+from tests.coordinator.test_admission import refusal
+
+JOB = settings(rows=64, angles=3000, fps=1000)  # 16 s of computing on one worker
+
+
+def names(stage):
+    return [scan.name for scan in stage.farm.catalog.active()]
+
+
+def with_source(stage):
+    stage.finish(source := stage.accept("g/source", JOB))
+    stage.farm.catalog.fold(source)
+    return source
+
+
+def test_live_scans_of_any_group_pass_a_backlog_of_reruns_without_rewriting_it():
+    stage = Stage(workers=3)
+    source = with_source(stage)
+    backlog = [stage.rerun(f"g/r{n}", source, deadline_s=86_400).name for n in range(200)]
+    stage.settle()
+    stage.accept("g/live", JOB)
+    stage.accept("other/live", JOB)
+    assert len(stage.farm.catalog.writes) == 2
+    stage.settle()
+    stage.fail_over()
+    stage.wait(1)
+    stage.accept("other/later", JOB)
+    assert names(stage) == ["g/live", "other/live", "other/later", *backlog]
+
+
+def test_an_urgent_rerun_passes_patient_ones_and_is_passed_in_turn():
+    stage = Stage(workers=3)
+    source = with_source(stage)
+    backlog = [stage.rerun(f"g/r{n}", source, deadline_s=86_400).name for n in range(20)]
+    stage.rerun("g/urgent", source)
+    stage.accept("g/live", JOB)
+    assert names(stage) == ["g/live", "g/urgent", *backlog]
+
+
+def test_a_rerun_meets_its_deadline_however_many_live_scans_come():
+    stage, live = BusyStage(3, gups=50), settings(rows=32, angles=3000, fps=3000)
+    stage.again("g/again", source := with_source(stage), deadline_s=30)
+    stage.again("g/patient", source, deadline_s=3600)
+    for number in range(20):
+        try:
+            stage.stream(f"g/live{number}", live)
+        except Problem:
+            break
+        stage.run(1)
+    stage.run(200)
+    assert stage.tails_s["g/live0"] < 5 < stage.tails_s["g/again"] <= 30
+    assert max(stage.tails_s, key=stage.tails_s.get) == "g/patient"
+    assert sorted(stage.tails_s.values())[-2] <= 60
+
+
+def test_scans_that_were_only_declared_do_not_shut_out_another_group():
+    stage = Stage(workers=3)
+    for number in range(6):
+        stage.accept(f"hog/{number}", JOB)
+    assert refusal(stage, "hog/more", JOB)["resource"] == "compute"
+    stage.accept("other/a", JOB)
+    assert names(stage)[:3] == ["hog/0", "other/a", "hog/1"]
+
+
+def test_a_silent_scan_is_passed_only_once_it_is_overdue_and_never_after_its_first_frame():
+    for sends in (False, True):
+        stage = Stage(workers=3)
+        large = stage.accept("hog/large", settings(rows=384, angles=3000, fps=1000))
+        assert refusal(stage, "other/a", JOB)["resource"] == "compute"
+        stage.save(large, ["flats/0"] * sends)
+        stage.wait(2)
+        assert refusal(stage, "other/a", JOB) if sends else stage.accept("other/a", JOB)
+
+
+def test_a_storm_of_refusals_forecasts_the_queue_only_once(monkeypatch):
+    stage = Stage(workers=3)
+    for number in range(100):
+        stage.accept(f"g/{number}", settings(rows=64, angles=3000, fps=1000, deadline_s=86_400))
+    stage.wait(1)
+    forecasts, then = [], Forecast.then
+    monkeypatch.setattr(Forecast, "then", lambda *arguments: forecasts.append(1) or then(*arguments))
+    for number in range(50):
+        refusal(stage, f"g/more{number}", JOB)
+    assert len(forecasts) <= 2 * 100 + 5 * 50

@@ -22,13 +22,15 @@ def stores_work(stage, seconds, **each_second):
         stage.wait(0.1)
 
 
-def test_what_was_not_measured_is_not_unlimited():
+@pytest.mark.parametrize("unmeasured", ["disk", "link"])
+def test_what_was_not_measured_is_not_unlimited(unmeasured):
     stage = Stage(workers=64, measured=False)
-    assert refusal(stage, "g/a", kestrel())["resource"] == "link"
-    stage.farm.fleet.meters.link_probed(1e9, 1e9, 2e9)
-    stage.wait(0.2)
-    assert refusal(stage, "g/a", kestrel())["resource"] == "disk"
-    stage.farm.fleet.meters.disks_probed(1e9)
+    meters = stage.farm.fleet.meters
+    probes = {"disk": lambda: meters.disks_probed(1e9), "link": lambda: meters.link_probed(1e9, 1e9, 2e9)}
+    last = probes.pop(unmeasured)
+    probes.popitem()[1]()
+    assert refusal(stage, "g/a", kestrel())["resource"] == unmeasured
+    last()
     stage.wait(0.2)
     assert stage.accept("g/a", kestrel())
 
@@ -133,13 +135,15 @@ def test_probes_wait_for_an_idle_cluster_and_come_again_for_new_nodes_or_a_doubt
             done.append((due[0], due[1].seconds))
         return done
 
-    assert probed() == [("disk", 0.3), ("link", 0.3)]
+    assert probed() == [("disk", 0.5), ("link", 0.5)]
     stage.save(scan := stage.accept("g/a", settings()))
     stage.workers |= {"w4": {}, "w5": {}}
     stage.wait(0.5)
     assert probed() == []
     stage.finish(scan)
-    assert probed() == [("link", 0.3)]
+    assert probed() == [("link", 0.5)]
+    stage.farm.fleet.meters.disks_probed(1e9)
+    stage.wait(0.2)
     assert refusal(stage, "g/b", kestrel())["waiting_may_help"]
     assert probed() == [("link", 1)]
     assert not refusal(stage, "g/b", kestrel())["waiting_may_help"]

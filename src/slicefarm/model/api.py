@@ -133,7 +133,7 @@ class StoreStatus(msgspec.Struct, frozen=True):
 
 class ResourceStatus(msgspec.Struct, frozen=True):
     share: float
-    """Of the capacity, from 0 to 1. Rates are those of the last four seconds."""
+    """Of the capacity, from 0 to 1. Rates are those of the last few seconds."""
     used: float
     capacity: float
     unit: str

@@ -31,6 +31,8 @@ _RESOURCES: dict[Supply, Resource] = {
     "disk": "disk",
     "stores": "stores",
 }
+_MOST_UNEVEN: dict[Supply, float] = {"compute": math.inf, "fetching": 4, "returning": 4}
+"""A worker has its own cores and an equal share of the link. But seldom do all others use their shares for long."""
 _TIMES_S: Curve = 5 * (1.03 ** np.arange(545) - 1)
 """From now until the slowest scan that can be declared would end. Each step is 3% longer than the last."""
 _WHOLE = 1 - 1e-9
@@ -50,8 +52,8 @@ class Demand:
     fetching: Costs
     computing_s: float
     returning: Costs
-    alone_s: float
-    """The computing takes no less than this, since a row has only one worker."""
+    unevenness: float = 1
+    """Its busiest worker's rows over an even share, since a row has only one worker."""
     early: float
     """The share of the computing that can be done before the last frame."""
     stageable: float = 1
@@ -93,25 +95,24 @@ class Forecast:
     def then(self, demand: Demand) -> "Forecast":
         """With one more scan, behind all others."""
         end = _step_at(demand.acquiring_s)  # Rounded down, which only makes the frames come a little faster.
-        flow = _Flow(self.supplies_s.copy(), float(_TIMES_S[end]))
+        flow = _Flow(self.supplies_s.copy(), float(_TIMES_S[end]), demand.unevenness)
         taken = np.minimum(1, demand.saved + (1 - demand.saved) * _TIMES_S / _TIMES_S[end]) if end else 1 + 0 * _TIMES_S
         saved = flow.through(demand.saving, taken, demand.saved)
         saving_waits_s, saved_s = flow.waits_s.copy(), _TIMES_S[_first_whole(saved)]
-        borrows = self.lends_until_s > demand.acquiring_s + 2 * (demand.alone_s + LOOKAHEAD_S)
+        alone_s = demand.computing_s * demand.unevenness
+        borrows = self.lends_until_s > demand.acquiring_s + 2 * (alone_s + LOOKAHEAD_S)
         fitting = np.clip(self.free_memory / max(demand.sums, 1e-12), 0, 1)
         workable = np.where(saved_s < _TIMES_S, borrows | (fitting > 0), np.minimum(saved * fitting, demand.stageable))
         fetched = flow.through(demand.fetching, workable, demand.computed)
         begun = saved_s + demand.search_s < _TIMES_S
-        computable = np.maximum(fetched * np.where(begun, 1, demand.early), demand.computed)
-        if demand.alone_s > 1.01 * demand.computing_s:
-            computable = flow.queue("compute", _TIMES_S.copy(), demand.alone_s, computable, demand.computed)
+        computable = fetched * np.where(begun, 1, demand.early)
         computed = flow.through({"compute": demand.computing_s}, computable, demand.computed)
         returned = flow.through(demand.returning, computed * begun, demand.returned)
         tail_s = flow.finish_s - float(_TIMES_S[end])
         return Forecast(
             supplies_s=flow.supplies_s,
             free_memory=self.free_memory - demand.sums * (1 - returned),
-            lends_until_s=max(self.lends_until_s, (demand.acquiring_s - 2 * demand.alone_s) * (demand.early > 0)),
+            lends_until_s=max(self.lends_until_s, (demand.acquiring_s - 2 * alone_s) * (demand.early > 0)),
             tail_s=tail_s,
             finish_s=demand.acquiring_s + tail_s,
             waits_s=flow.waits_s,
@@ -129,18 +130,20 @@ class Forecast:
 class _Flow:
     """One scan on its way through the stages. It uses up the supplies."""
 
-    def __init__(self, supplies_s: NDArray[np.float64], end_s: float) -> None:
-        self.supplies_s, self.finish_s = supplies_s, end_s
+    def __init__(self, supplies_s: NDArray[np.float64], end_s: float, unevenness: float) -> None:
+        self.supplies_s, self.finish_s, self._unevenness = supplies_s, end_s, unevenness
         self.waits_s: dict[Resource, float] = {}
 
     def through(self, costs: Costs, ready: Curve, done: float) -> Curve:
         """Takes the share of the scan that is ready for a stage by each time, and returns the share that has passed."""
         ready = np.maximum.accumulate(np.maximum(ready, done))
         for supply, cost_s in costs.items():
-            ready = self.queue(_RESOURCES[supply], self.supplies_s[_SUPPLIES.index(supply)], cost_s, ready, done)
+            if (unevenness := min(self._unevenness, _MOST_UNEVEN.get(supply, 1))) > 1.01:
+                ready = self._queue(_RESOURCES[supply], _TIMES_S.copy(), cost_s * unevenness, ready, done)
+            ready = self._queue(_RESOURCES[supply], self.supplies_s[_SUPPLIES.index(supply)], cost_s, ready, done)
         return ready
 
-    def queue(self, resource: Resource, supply_s: Curve, cost_s: float, ready: Curve, done: float) -> Curve:
+    def _queue(self, resource: Resource, supply_s: Curve, cost_s: float, ready: Curve, done: float) -> Curve:
         cost_s = max(cost_s, _NO_COST_S)
         excess_s = (ready - done) * cost_s - supply_s
         passed: Curve = ready - (excess_s - np.minimum.accumulate(np.minimum(excess_s, 0))) / cost_s

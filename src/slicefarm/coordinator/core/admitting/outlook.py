@@ -93,7 +93,7 @@ class Outlook:
         slice_packing = scan.slice_packing.seen or max(self.bad_data, meters.slice_packing)
         frames_bytes = raw_bytes * frame_packing
         slices_bytes = settings.rows * settings.packed_slice_bytes * slice_packing * self._slices_reach_tier
-        computing_s, alone_s, adding = self._computing(settings)
+        computing_s, unevenness, adding = self._computing(settings)
         cold = scan.is_cold or (self.bad_data and scan.may_turn_cold)
         added = sum(len(scan.unpublished.intersection(rows)) * count for rows, count in self._leases[scan.id])
         returned = len(scan.publications) / settings.rows
@@ -109,7 +109,7 @@ class Outlook:
             fetching={"stores": self._serving_s(0, frames_bytes), "fetching": frames_bytes / meters.fetching.rate},
             computing_s=computing_s,
             returning={back: slices_bytes / meters.returning.rate, **self._writing(slices_bytes)},
-            alone_s=alone_s,
+            unevenness=unevenness,
             early=0 if cold else adding,
             stageable=self._staging_bytes / frames_bytes if cold else 1,
             search_s=_SEARCH_S * (settings.center is None),
@@ -126,7 +126,7 @@ class Outlook:
         return serving_s(frames, moved_bytes) / (self._stores * self._meters.store.rate)
 
     def _computing(self, settings: ScanSettings) -> tuple[float, float, float]:
-        """Its time on all workers, its time when rows are kept whole, and the share of it that is adding."""
+        """Its time on all workers, how unevenly its rows go to them, and the share of it that is adding."""
         able, row_bytes = self._workers, sum_bytes(settings, 1)
         if row_bytes > self._least_memory_bytes:
             able = [worker for worker in able if worker.memory_bytes >= row_bytes] or able
@@ -135,7 +135,7 @@ class Outlook:
         one_worker_s = len(sample) / sum(1 / speed.whole_scan_s(settings) for speed in sample)
         usual = sample[len(sample) // 2]
         adding = usual.adding_s(settings, settings.rows, settings.angles) / usual.whole_scan_s(settings)
-        return one_worker_s / count, one_worker_s * math.ceil(settings.rows / count) / settings.rows, adding
+        return one_worker_s / count, count * math.ceil(settings.rows / count) / settings.rows, adding
 
     def _left_of(self, ascending: list[float]) -> list[float]:
         return ascending if self.bad_data else ascending[:-1] or ascending

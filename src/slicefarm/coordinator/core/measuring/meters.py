@@ -1,8 +1,8 @@
 """The cluster's traffic over the last few seconds, and the capacities that it and the probes show."""
 
-from collections import defaultdict, deque
 from collections.abc import Sequence
 
+from slicefarm.coordinator.core.measuring.flows import Flows
 from slicefarm.coordinator.core.measuring.gauge import Gauge
 from slicefarm.coordinator.core.measuring.packing import Packing
 from slicefarm.model.config import ClusterConfig
@@ -11,7 +11,7 @@ from slicefarm.model.messages import Rates, StoreReport, WorkerReport
 _ASSUMED_LINK_BYTES_PER_S, _ASSUMED_DISK_BYTES_PER_S = 125e6, 100e6
 """Gigabit Ethernet and a spinning disk."""
 _FRAME_S, _BYTE_S = 250e-6, 0.5e-9
-_WINDOW_S = 4.0
+_WORKERS_WINDOW_S, _STORES_WINDOW_S = 4.0, 2.0
 _LINK_SETTLING_S = 2.0
 """Transfers count only when they end, so a queue's first seconds read low."""
 _ALWAYS, _MOSTLY, _OFTEN = 0.9, 0.75, 0.5
@@ -40,11 +40,8 @@ class Meters:
         """The rates are an earlier leader's."""
         self.frame_packing, self.slice_packing = 0.7, 1.0
         """Of the last few scans."""
-        self.flow: defaultdict[str, float] = defaultdict(float)
-        """What the nodes' totals have lately grown by in a second."""
+        self.workers, self.stores = Flows(_WORKERS_WINDOW_S), Flows(_STORES_WINDOW_S)
         self.stores_are_busy = False
-        self._totals: defaultdict[str, float] = defaultdict(float)
-        self._earlier: deque[tuple[float, dict[str, float]]] = deque([(0, {})])
 
     @property
     def rates(self) -> Rates:
@@ -52,15 +49,14 @@ class Meters:
         return Rates(tuple(rates), self.link_is_shared, self._config.link_mb_s)
 
     def worker_reported(self, before: WorkerReport, report: WorkerReport) -> None:
-        for name in ("compute_s", "starved_s", "fetched_bytes", "returned_bytes"):
-            self._totals[name] += getattr(report.usage, name) - getattr(before.usage, name)
-        self._totals["workers_cpu_s"] += report.cpu_s - before.cpu_s
+        self.workers.add_growth(before.usage, report.usage, "compute_s", "starved_s", "fetched_bytes", "returned_bytes")
+        self.workers.add_growth(before, report, "cpu_s")
 
     def store_reported(self, before: StoreReport | None, report: StoreReport) -> None:
         """For a store of the tier. `before` is the last report of the same process."""
         if before:
-            for name in ("loop_cpu_s", "disk_bytes", "disk_busy_s", "frames", "frame_bytes", "held_back_s"):
-                self._totals[name] += getattr(report, name) - getattr(before, name)
+            self.stores.add_growth(before, report, "frames", "frame_bytes", "disk_bytes")
+            self.stores.add_growth(before, report, "loop_cpu_s", "disk_busy_s", "held_back_s")
         elif report.rates and not any(gauge.measured for gauge in self._gauges):
             self._inherit(report.rates)
 
@@ -81,23 +77,20 @@ class Meters:
     @property
     def link_flows(self) -> tuple[float, float]:
         """What counts against `fetching` and against `returning`."""
-        fetched, returned = self.flow["fetched_bytes"], self.flow["returned_bytes"] * (self._config.placement == "tier")
+        fetched, returned = self.workers["fetched_bytes"], self.workers["returned_bytes"]
+        returned *= self._config.placement == "tier"
         return (fetched + returned, fetched + returned) if self.link_is_shared else (fetched, returned)
 
     @property
     def serving_flow(self) -> float:
-        flow = self.flow
-        return serving_s(flow["frames"], flow["frame_bytes"] + flow["disk_bytes"] + flow["fetched_bytes"])
+        moved_bytes = self.stores["frame_bytes"] + self.stores["disk_bytes"] + self.workers["fetched_bytes"]
+        return serving_s(self.stores["frames"], moved_bytes)
 
     def time_passed(self, elapsed_s: float, workers: Sequence[WorkerReport], stores: int, troubled: bool) -> None:
         """`troubled` says that transfers may be slow for a passing reason, such as a silent store or the archive."""
-        self._totals["queueing_s"] += elapsed_s * sum(worker.returning for worker in workers)
-        self._earlier.append((now_s := self._earlier[-1][0] + elapsed_s, dict(self._totals)))
-        while now_s - self._earlier[1][0] >= _WINDOW_S:
-            self._earlier.popleft()
-        since_s, then = self._earlier[0]
-        for name, total in self._totals.items():
-            self.flow[name] = max(0, total - then.get(name, 0)) / max(_WINDOW_S, now_s - since_s)
+        self.workers.add("queueing_s", elapsed_s * sum(worker.returning for worker in workers))
+        self.workers.time_passed(elapsed_s)
+        self.stores.time_passed(elapsed_s)
         if stores:
             self._observe_stores(elapsed_s, stores, troubled)
         if workers:
@@ -117,17 +110,17 @@ class Meters:
         self.link_is_shared |= rates.link_is_shared and self.fetching.measured
 
     def _observe_stores(self, elapsed_s: float, stores: int, troubled: bool) -> None:
-        held_back, writing, serving = (self.flow[s] / stores for s in ("held_back_s", "disk_busy_s", "loop_cpu_s"))
+        held_back, writing, serving = (self.stores[s] / stores for s in ("held_back_s", "disk_busy_s", "loop_cpu_s"))
         self.stores_are_busy = held_back > _OFTEN or serving > _MOSTLY
-        queueing = held_back > _ALWAYS and not troubled
-        for_disk = queueing and writing > _ALWAYS and serving < _OFTEN
-        self.disk.observe(self.flow["disk_bytes"] / stores, for_disk, elapsed_s)
+        queueing = held_back > _MOSTLY and not troubled
+        for_disk = queueing and writing > _MOSTLY and serving < _OFTEN
+        self.disk.observe(self.stores["disk_bytes"] / stores, for_disk, elapsed_s)
         self.store.observe(self.serving_flow / stores, serving > _ALWAYS or (queueing and not for_disk), elapsed_s)
 
     def _observe_link(self, elapsed_s: float, workers: Sequence[WorkerReport], troubled: bool) -> None:
         """The link is to blame only if most workers wait, and neither they nor the stores are busy."""
-        flow, most = self.flow, _MOSTLY * len(workers)
-        idle = flow["workers_cpu_s"] < _OFTEN * sum(worker.cores for worker in workers)
+        flow, most = self.workers, _MOSTLY * len(workers)
+        idle = flow["cpu_s"] < _OFTEN * sum(worker.cores for worker in workers)
         to_blame = idle and not troubled and not self.stores_are_busy
         starved = to_blame and flow["starved_s"] >= _ALWAYS * len(workers)
         queueing = to_blame and min(flow["queueing_s"], sum(worker.returning for worker in workers)) >= most

@@ -11,7 +11,7 @@ from slicefarm.model.messages import Probe, Probed
 
 Subject = Literal["disk", "link"]
 
-_SHORT = Probe(seconds=0.3, most_bytes=16 << 20)
+_SHORT = Probe(seconds=0.5, most_bytes=16 << 20)
 _THOROUGH = Probe(seconds=1.0, most_bytes=256 << 20)
 _STEADY_S = 0.25
 """Nodes that start together are probed together."""

@@ -18,9 +18,9 @@ def resource_statuses(fleet: Fleet, scans: Mapping[str, Scan]) -> dict[Resource,
     link_flow, link = max(
         zip(meters.link_flows, (meters.fetching, meters.returning), strict=True), key=lambda way: way[0] / way[1].rate
     )
-    disk_flow, disk, store = meters.flow["disk_bytes"], meters.disk, meters.store
+    disk_flow, disk, store = meters.stores["disk_bytes"], meters.disk, meters.store
     return {
-        "compute": _status(meters.flow["compute_s"] * cores / max(1, len(workers)), cores, "cores"),
+        "compute": _status(meters.workers["compute_s"] * cores / max(1, len(workers)), cores, "cores"),
         "memory": _status(held_bytes / 1e9, sum(worker.report.memory_bytes for worker in workers) / 1e9, "GB"),
         "link": _status(link_flow / 1e6, link.rate / 1e6, "MB/s", link.measured),
         "disk": _status(disk_flow / 1e6, stores * disk.rate / 1e6, "MB/s", disk.measured),

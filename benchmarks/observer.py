@@ -32,7 +32,7 @@ _TIME_FOR_VERIFIERS_S = 2.0
 class Watching:
     look_row: int | None = flag(None, "the slice that a reader waits for (default: a seventh of the way down)", int)
     readers: int = flag(0, "readers who keep looking at the newest scan, mostly near its middle")
-    read_volume: bool = flag(False, "also time one reader who takes every slice as it is published")
+    read_volume: bool = flag(False, "also time one reader who gathers the slices in memory, with Client.volume")
     delete: bool = flag(False, "delete each scan once that reader has checked its slices against their digests")
     read_every: int = flag(1, "readers take only every Nth slice, to save time")
     gups: float | None = flag(None, "each worker's cap, in 10^9 updates a second", float)
@@ -141,9 +141,12 @@ class _Observer:
         await asyncio.sleep(start_at + scan.start_s - OPENING_LEAD_S - time.time())
         await client.open(scan.name, scan.declared)
         self._newest = scan.name
-        events: list[Awaitable[object]] = [client.wait(scan.name), client.slice_file(scan.name, self._look_row, np.inf)]
+        events: list[Awaitable[object]] = [client.wait(scan.name), client.slice(scan.name, self._look_row, np.inf)]
+        rows = range(0, settings.rows, watching.read_every)
         if watching.read_volume or watching.delete:
-            events.append(read_slices(client, scan.name, range(0, settings.rows, watching.read_every)))
+            events.append(
+                client.volume(scan.name, rows) if watching.read_volume else read_slices(client, scan.name, rows)
+            )
         tail, *reads = (asyncio.create_task(seconds_until(event)) for event in events)
         try:
             async with asyncio.timeout(last_due_at + watching.timeout_s - time.time()):

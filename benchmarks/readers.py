@@ -1,48 +1,37 @@
 """People and programs that read slices while a benchmark runs."""
 
 import asyncio
+import contextlib
+import functools
 import random
 import time
 from collections.abc import Callable
 
-import xxhash
-
+from slicefarm.blobs.format import Bytes
 from slicefarm.client import AsyncClient, Problem
-from slicefarm.model.api import Publication
+from slicefarm.client.packed import checked_slice
+from slicefarm.client.volumes import require_hope
 
-_STREAMS = 12
-_POLL_S = 0.1
 _THINKING_S = 0.5
 
 
 async def read_slices(client: AsyncClient, scan: str, rows: range) -> dict[int, str]:
-    """Reads each of `rows` as soon as it is published. Returns the digests of the bytes that came, by row.
+    """Reads each of `rows` as soon as it is published, and keeps none. Returns the digests of the slices, by row.
 
     Raises if they are not what the publication says.
     """
-    published: asyncio.Queue[Publication | None] = asyncio.Queue()
-    digests: dict[int, str] = {}
+    settings, digests = (await client.recipe(scan)).settings, {}
 
-    async def follow_feed() -> None:
-        after, expected = 0, len(rows)
-        while expected > 0:
-            for publication in await client.publications(scan, after):
-                after = publication.seq
-                if publication.row in rows:
-                    published.put_nowait(publication)
-                    expected -= 1
-            await client.wait(scan, _POLL_S)
-        for _ in range(_STREAMS):
-            published.put_nowait(None)
+    def note(row: int, name: str, blob: Bytes) -> None:
+        checked_slice(name, blob)
+        digests[row] = name.rpartition(".")[2]
 
-    async def read() -> None:
-        while publication := await published.get():
-            digest = xxhash.xxh3_128_hexdigest(await client.slice_file(scan, publication.row))
-            if digest != publication.digest or publication.row in digests:
-                raise Problem(500, "wrong_slice", f"Slice {publication.row} of {scan} contradicts its publication.")
-            digests[publication.row] = digest
-
-    await asyncio.gather(follow_feed(), *(read() for _ in range(_STREAMS)))
+    with contextlib.closing(client.slice_reader(scan, settings.slice_bytes)) as reader:
+        async for news in reader.follow(rows, functools.partial(require_hope, scan)):
+            await reader.fetcher.fetch(news, note)
+    feed = [(publication.row, publication.digest) for publication in await client.publications(scan)]
+    if sorted(entry for entry in feed if entry[0] in rows) != sorted(digests.items()):
+        raise Problem(500, "wrong_slice", f"The slices of {scan} contradict their publications.")
     return digests
 
 

@@ -133,6 +133,8 @@ def _use_scans(farm):
         "?wait=0.5",
         "/slices/0?wait=1&size=8",
         "/previews/0?size=8",
+        "/packed/slices/0,1?wait=1",
+        "/packed/flats/1,0",
         "/flats/1",
         "/recipe",
         "/report",
@@ -145,7 +147,7 @@ def _use_scans(farm):
     farm.ask("PUT", f"{part}/reruns/early", json={})
     farm.ask("POST", f"{part}/cancel")
     farm.put(unfinished, *unfinished.slots[-1])
-    for path in ("/slices/0", "/previews/0", "/projections/11"):
+    for path in ("/slices/0", "/previews/0", "/projections/11", "/packed/slices/0", "/packed/projections/11"):
         farm.ask("GET", part + path)
     farm.ask("PUT", f"{part}/reruns/sweep", json={"incomplete": True, "sweep": {"row": 1, "centers": [11, 12]}})
     farm.get("/v1/scans/g/sweep/recipe")

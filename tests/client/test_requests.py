@@ -9,6 +9,9 @@ import pytest
 from aiohttp import web
 
 from slicefarm import AsyncClient, Client, Problem, ScanSettings
+from slicefarm.blobs.format import pack_blocks
+from slicefarm.blobs.parcels import LABEL_HEADER
+from slicefarm.client.packed import slice_digest
 from tests.client.fakes import problem, status
 
 IMAGE = np.arange(16, dtype=np.float32).reshape(4, 4)
@@ -18,6 +21,11 @@ def npy(image):
     file = io.BytesIO()
     np.save(file, image)
     return file.getvalue()
+
+
+def packed(image):
+    name = f"slices.0.{slice_digest(image)}"
+    return web.Response(body=pack_blocks(name, npy(image), 1 << 20, 4), headers={LABEL_HEADER: name})
 
 
 async def test_it_moves_past_dead_refusing_and_paused_endpoints_and_stays_with_the_good_one(fakes):
@@ -89,13 +97,13 @@ async def test_wait_lasts_until_the_scan_is_complete_or_cancelled_or_time_is_up(
 
 async def test_a_slice_is_asked_for_again_when_its_store_falls_silent_half_way(fakes):
     async def half(request):
-        response = web.StreamResponse(headers={"Content-Length": str(len(npy(IMAGE)))})
+        response = web.StreamResponse(headers={"Content-Length": str(len(packed(IMAGE).body))})
         await response.prepare(request)
-        await response.write(npy(IMAGE)[:100])
+        await response.write(packed(IMAGE).body[:40])
         await asyncio.Event().wait()
 
     async def whole(_):
-        return web.Response(body=npy(IMAGE))
+        return packed(IMAGE)
 
     node, stores = await fakes.coordinator(), [await fakes.node(half), await fakes.node(whole)]
     node.script = [web.Response(status=307, headers={"Location": store.url}) for store in stores]
@@ -106,7 +114,7 @@ async def test_a_slice_is_asked_for_again_when_its_store_falls_silent_half_way(f
 async def test_waiting_for_a_slice_ends_when_it_is_final_or_the_scan_is_cancelled(fakes):
     node = await fakes.coordinator()
     async with AsyncClient([node.url], "t") as client:
-        node.script = [problem(409, "not_final"), status("acquiring"), web.Response(body=npy(IMAGE))]
+        node.script = [problem(409, "not_final"), status("acquiring"), packed(IMAGE)]
         assert (await client.slice("g/s", 0, wait_s=60) == IMAGE).all()
         node.script = [problem(409, "not_final"), status("cancelled")]
         with pytest.raises(Problem, match="cancelled"):

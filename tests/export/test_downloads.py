@@ -1,96 +1,114 @@
-"""Large slices come straight from a store, and by the client's own request if that goes wrong."""
+"""Exports and `Client.volume` keep only what came whole and unaltered, and ask again for the rest."""
 
 import asyncio
 import contextlib
+import functools
 import socket
 import threading
 import time
 import tracemalloc
 
+import aiohttp
 import numpy as np
-import psutil
 import pyfive
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer as Server
 
-from slicefarm import AsyncClient
+from slicefarm import AsyncClient, Problem
+from slicefarm.blobs.format import pack_blocks
+from slicefarm.blobs.parcels import LABEL_HEADER
+from slicefarm.client.access import load_access
 from slicefarm.export import export_frames_async, export_slices, export_slices_async
-from slicefarm.export.downloads import BrokenDownloadError, Downloads
 from slicefarm.export.formats import volume
 from slicefarm.model.credentials import Credentials
 from slicefarm.net.certificates import authority_pem
+from tests.client.test_requests import npy
 from tests.export.readers import OUTS, assert_holds, snapshot
 from tests.system.commands import succeeds
 
-FAULTS = [None, "altered", "altered at the end", "cut short", "too long", "refused", "silent"]
+FAULTS = [None, "altered", "altered at the end", "cut short", "too long", "refused", "silent", "unnamed"]
 
 
 @contextlib.asynccontextmanager
-async def flawed_store(content, fault, flawed):
-    """Gives the link to `content(number)`, which has the fault for the number `flawed`."""
+async def through_proxy(cluster_file, answer_packed):
+    """A client whose requests for packed blobs are answered by `answer_packed(request, label, body)`."""
+    access = load_access(cluster_file)
 
     async def serve(request):
-        file = await content(number := int(request.match_info["number"]))
-        flaw = fault if number == flawed else None
-        response = web.StreamResponse(status=503 if flaw == "refused" else 200)
-        response.content_length = len(file) + (flaw == "too long")
-        if flaw != "silent":
-            response.force_close()
-        await response.prepare(request)
-        bodies = {
-            "altered": file[:200] + bytes([file[200] ^ 1]) + file[201:],
-            "altered at the end": file[:-1] + bytes([file[-1] ^ 1]),
-            "cut short": file[:-9],
-            "too long": file + b"\0",
-            "refused": b"",
-            "silent": file[: len(file) // 2],
-        }
-        with contextlib.suppress(ConnectionError):  # One flaw ends every download of its slab.
-            await response.write(bodies.get(flaw, file))
-        return response
-
-    async def link(*call):
-        return str(store.make_url(f"/{call[-1]}"))
+        async with session.get(access.endpoints[0] + request.path_qs) as reply:
+            body, label = await reply.read(), reply.headers.get(LABEL_HEADER)
+        return await answer_packed(request, label, body) if label else web.Response(status=reply.status, body=body)
 
     app = web.Application()
-    app.router.add_get("/{number}", serve)
-    async with Server(app) as store:
-        yield link
+    app.router.add_get("/{path:.*}", serve)
+    async with (
+        aiohttp.ClientSession(headers={"Authorization": f"Bearer {access.token}"}) as session,
+        Server(app) as proxy,
+        AsyncClient([str(proxy.make_url(""))], access.token) as client,
+    ):
+        yield client
+
+
+async def flawed_once(fault, blob, sent, request, label, body):
+    """The first answer with that blob has the fault. `sent` gets the names in every answer."""
+    flaw = fault if blob in label and not any(blob in name for name in sent) else None
+    sent += label.split(",")
+    response = web.StreamResponse(status=503 if flaw == "refused" else 200)
+    response.content_length = len(body) + (flaw == "too long")
+    if flaw != "unnamed":
+        response.headers[LABEL_HEADER] = label
+    if flaw != "silent":
+        response.force_close()
+    await response.prepare(request)
+    bodies = {
+        "altered": body[:200] + bytes([body[200] ^ 1]) + body[201:],
+        "altered at the end": body[:-1] + bytes([body[-1] ^ 1]),
+        "cut short": body[:-9],
+        "too long": body + b"\0",
+        "refused": b"",
+        "silent": body[: len(body) // 2],
+    }
+    await response.write(bodies.get(flaw, body))
+    return response
 
 
 @pytest.mark.parametrize("fault", FAULTS)
-@pytest.mark.parametrize("name", OUTS)
-async def test_only_a_sound_download_is_kept(finished, cluster_file, tmp_path, monkeypatch, name, fault):
-    monkeypatch.setattr(volume, "_BAND_BYTES", 300_000)  # Some bands are on disk before the fault shows.
-    scan, asked_again = finished(rows=10, columns=520), []
-    async with AsyncClient.from_file(cluster_file) as client:
-        slice_file = client.slice_file
-        async with flawed_store(lambda row: slice_file(scan.name, row), fault, flawed=1) as client.slice_link:
-            client.slice_file = lambda name, row: asked_again.append(row) or slice_file(name, row)
+@pytest.mark.parametrize("name", [*OUTS, "array"])
+async def test_only_a_sound_download_is_kept(finished, cluster_file, tmp_path, name, fault):
+    scan, sent = finished(rows=10, columns=520), []
+    async with through_proxy(cluster_file, functools.partial(flawed_once, fault, "slices.1.", sent)) as client:
+        if name == "array":
+            assert (await client.volume(scan.name)).tobytes() == scan.reference.tobytes()
+        else:
             await export_slices_async(client, scan.name, tmp_path / name)
-    slab = list(range(8)) if name == "volume.zarr" else [1]
-    assert sorted(asked_again) == (slab if fault else [])
-    record = assert_holds(tmp_path / name, scan.reference)
-    assert record["value_range"] == [scan.reference.min(), scan.reference.max()]
+            record = assert_holds(tmp_path / name, scan.reference)
+            assert record["value_range"] == [scan.reference.min(), scan.reference.max()]
+    assert sum("slices.1." in each for each in sent) == (2 if fault else 1)
+    assert fault or len(sent) == scan.rows
 
 
-@pytest.mark.parametrize("fault", [fault for fault in FAULTS if "altered" not in str(fault)])  # They have no digest.
-async def test_only_a_whole_frame_is_kept(finished, cluster_file, tmp_path, monkeypatch, fault):
-    monkeypatch.setattr("slicefarm.export.frames._THREADED_BYTES", 0)
-    scan, asked_again = finished(flats=0, darks=0, flat_value=60_000), []
-    frames = scan.frames["projections"]
-
-    async def content(index):
-        return frames[index].tobytes()
-
-    async with AsyncClient.from_file(cluster_file) as client, flawed_store(content, fault, 3) as client.frame_link:
-        frame = client.frame
-        client.frame = lambda *call: asked_again.append(call[2]) or frame(*call)
+@pytest.mark.parametrize("fault", FAULTS)
+async def test_only_a_whole_frame_is_kept(finished, cluster_file, tmp_path, fault):
+    scan, sent = finished(flats=0, darks=0, flat_value=60_000), []
+    async with through_proxy(cluster_file, functools.partial(flawed_once, fault, "projections.3.", sent)) as client:
         await export_frames_async(client, scan.name, tmp_path / "raw.h5")
-    assert asked_again == ([3] if fault else [])
+    assert sum("projections.3." in each for each in sent) == (2 if fault else 1)
     with pyfive.File(str(tmp_path / "raw.h5")) as file:
-        assert file["exchange/data"][:].tobytes() == frames.tobytes()
+        assert file["exchange/data"][:].tobytes() == scan.frames["projections"].tobytes()
+
+
+async def test_a_sound_blob_with_other_pixels_than_were_published_is_refused(finished, cluster_file):
+    scan = finished(rows=1)
+
+    async def other_pixels(_, label, __):
+        blob = pack_blocks(label, npy(scan.reference[0] + 1), 1 << 20, 4)
+        return web.Response(body=blob, headers={LABEL_HEADER: label})
+
+    async with through_proxy(cluster_file, other_pixels) as client:
+        for read in (client.volume, functools.partial(client.slice, row=0)):
+            with pytest.raises(Problem, match=r"Slice 0 .* differed from its published digest"):
+                await read(scan.name)
 
 
 async def test_a_cancelled_export_does_not_wait_for_a_trickling_store(finished, cluster_file, tmp_path):
@@ -107,12 +125,11 @@ async def test_a_cancelled_export_does_not_wait_for_a_trickling_store(finished, 
         released.set()
 
     async def link(*_):
-        return f"http://127.0.0.1:{server.getsockname()[1]}/0"
+        return web.Response(status=307, headers={"Location": f"http://127.0.0.1:{server.getsockname()[1]}/0"})
 
     with socket.create_server(("127.0.0.1", 0)) as server:
         store = asyncio.ensure_future(asyncio.to_thread(trickle, server))
-        async with AsyncClient.from_file(cluster_file) as client:
-            client.slice_link = link
+        async with through_proxy(cluster_file, link) as client:
             export = asyncio.ensure_future(export_slices_async(client, scan.name, tmp_path / "stack"))
             await asyncio.to_thread(trickling.wait, 60)
             export.cancel()
@@ -132,10 +149,9 @@ async def test_large_frames_come_straight_from_the_stores(finished, cluster_file
 
 @pytest.mark.parametrize("bits", [16, 32])
 @pytest.mark.parametrize("name", OUTS)
-def test_streamed_slices_give_the_same_files_as_whole_ones(finished, client, tmp_path, monkeypatch, name, bits):
+def test_bands_give_the_same_files_as_whole_slices(finished, client, tmp_path, monkeypatch, name, bits):
     scan = finished(rows=3, columns=1541)
     export_slices(client, scan.name, tmp_path / "streamed" / name, bits)
-    monkeypatch.setattr("slicefarm.export.feed._THREADED_BYTES", 1 << 40)
     monkeypatch.setattr(volume, "_BAND_BYTES", 1 << 40)
     export_slices(client, scan.name, tmp_path / "whole" / name, bits)
     streamed, whole = (
@@ -145,12 +161,13 @@ def test_streamed_slices_give_the_same_files_as_whole_ones(finished, client, tmp
     assert streamed and streamed == whole
 
 
-def test_a_wide_slice_is_never_whole_in_memory(finished, client, tmp_path):
-    scan = finished(rows=1, columns=3001)
+def test_memory_does_not_grow_with_the_rows(finished, client, tmp_path, monkeypatch):
+    monkeypatch.setattr("slicefarm.export.feed._HELD_BYTES", 0)
+    scan = finished(rows=48, columns=520)
     tracemalloc.start()
     try:
         export_slices(client, scan.name, tmp_path / "volume.h5")
-        assert tracemalloc.get_traced_memory()[1] < scan.reference.nbytes / 2
+        assert tracemalloc.get_traced_memory()[1] < scan.reference.nbytes / 3
     finally:
         tracemalloc.stop()
     assert_holds(tmp_path / "volume.h5", scan.reference)
@@ -161,14 +178,12 @@ async def test_an_export_trusts_the_clusters_own_authority(start_cluster, tmp_pa
     succeeds("simulate", "--cluster", cluster, "--scan", "g/tls", "--rows", 2, "--columns", 520, "--angles", 9)
     async with AsyncClient.from_file(cluster) as client:
         expected = np.stack([await client.slice("g/tls", row) for row in range(2)])
-        assert (await client.slice_link("g/tls", 0)).startswith("https://")
-        client.slice_file, others = None, psutil.Process().children()  # Only the tunnels are left to read with.
         await export_slices_async(client, "g/tls", tmp_path / "stack")
-        assert psutil.Process().children() == others
-        link = await client.slice_link("g/tls", 0)
+        assert (await client.frame_link("g/tls", "flats", 0)).startswith("https://")
     assert_holds(tmp_path / "stack", expected)
 
-    stranger = authority_pem(Credentials("another cluster's secret" * 2)).decode()
-    for authority, url in [(stranger, link), (None, link), (client.authority, link.replace("127.0.0.1", "127.1"))]:
-        with contextlib.closing(Downloads(authority)) as downloads, pytest.raises(BrokenDownloadError):
-            downloads.start([url]).__enter__()
+    access, stranger = load_access(cluster), authority_pem(Credentials("another cluster's secret" * 2)).decode()
+    for authority in (stranger, None):
+        async with AsyncClient(access.endpoints, access.token, 0, authority) as client:
+            with pytest.raises(Problem, match="verified"):
+                await client.volume("g/tls")

@@ -1,5 +1,7 @@
 """Interruptions, faults, and things that are in the way."""
 
+import dataclasses
+import math
 import os
 import resource
 import shutil
@@ -14,7 +16,10 @@ from concurrent.futures import ThreadPoolExecutor
 import h5py
 import pytest
 
-from slicefarm import AsyncClient, Client, Problem
+from slicefarm import Client, Problem
+from slicefarm.blobs.parcels import LABEL_HEADER, Parcel
+from slicefarm.client.endpoints import Endpoints
+from slicefarm.client.volumes import SliceReader
 from slicefarm.export import export_frames, export_slices, feed, slices
 from tests.export.readers import OUTS, assert_holds, snapshot
 from tests.system.commands import refusal, slicefarm
@@ -46,8 +51,8 @@ def killed(cluster, scan, out, when, bits=32):
 
 @pytest.fixture
 def rows_read(monkeypatch):
-    rows, slice_file = [], AsyncClient.slice_file
-    monkeypatch.setattr(AsyncClient, "slice_file", lambda *call: rows.append(call[2]) or slice_file(*call))
+    rows, read = [], SliceReader.read
+    monkeypatch.setattr(SliceReader, "read", lambda reader, images: rows.extend(images) or read(reader, images))
     return rows
 
 
@@ -224,18 +229,26 @@ def test_a_name_that_is_too_long_is_refused(finished, farm, tmp_path, suffix):
 
 
 def test_altered_bytes_are_never_written(finished, client, tmp_path, monkeypatch):
-    scan, slice_file, flips = finished(), AsyncClient.slice_file, [1, 1, 1, 1]
+    scan, ask, flips = finished(), Endpoints.ask, {"left": math.inf}
 
-    async def flipping(client, name, row):
-        file = await slice_file(client, name, row)
-        return file[:-1] + bytes([file[-1] ^ flips.pop()]) if row == 5 and flips else file
+    async def flipping(*call, **options):
+        answer = await ask(*call, **options)
+        names = answer.headers.get(LABEL_HEADER, "")
+        if "slices.5." not in names or not flips["left"]:
+            return answer
+        flips["left"] -= 1
+        blobs = Parcel.checked(names, answer.body).blobs.items()
+        pieces = [bytes(blob[:-1]) + bytes([blob[-1] ^ name.startswith("slices.5.")]) for name, blob in blobs]
+        return dataclasses.replace(answer, pieces=pieces)
 
-    monkeypatch.setattr(AsyncClient, "slice_file", flipping)
+    monkeypatch.setattr(Endpoints, "ask", flipping)
     with pytest.raises(Problem, match=r"Slice 5 .* differed from its published digest"):
         export_slices(client, scan.name, tmp_path / "stack")
     assert not (tmp_path / "stack").exists()
+    flips["left"] = 1
     export_slices(client, scan.name, tmp_path / "stack")
     assert_holds(tmp_path / "stack", scan.reference)
+    assert not flips["left"]
 
 
 def test_exports_follow_a_running_scan_and_keep_out_of_each_others_way(farm, client, tmp_path):

@@ -5,6 +5,7 @@ import shutil
 from pathlib import Path
 
 from checker.lab.copies import copies_in
+from slicefarm import Client
 from slicefarm.blobs.format import pack_blocks
 from slicefarm.model.records import blob_name
 from tests.system.farm import problem_code, scan_path
@@ -35,6 +36,8 @@ def test_an_archived_scan_frees_the_stores_and_stays_readable_and_rerunnable(sta
     farm.check(scan)
     publications = farm.publications(scan)
     archived(farm, scan)
+    with Client.from_file(farm.file) as client:
+        assert client.volume(scan.name).tobytes() == scan.reference.tobytes()
 
     farm.kill("store-0")
     farm.kill("coordinator-0")

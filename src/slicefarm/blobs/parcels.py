@@ -10,6 +10,10 @@ MOST_BLOBS = 64
 """Their names must fit in a request's path."""
 SMALL_BYTES = 1 << 19
 """Below this, a request and its syncs cost more than the bytes do."""
+LABEL_HEADER = "Slicefarm-Blobs"
+"""Names the blobs of a parcel that goes to a reader."""
+READ_BYTES = 1 << 23
+"""What the blobs of such a parcel may unpack to, unless there is only one."""
 
 
 @dataclass(frozen=True)
@@ -36,6 +40,10 @@ class Parcel:
     @property
     def label(self) -> str:
         return ",".join(self.blobs)
+
+
+def blobs_a_read(unpacked_bytes: int) -> int:
+    return min(MOST_BLOBS, max(1, READ_BYTES // unpacked_bytes))
 
 
 def slices_a_parcel(slice_bytes: int) -> int:

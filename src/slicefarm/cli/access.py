@@ -10,7 +10,7 @@ import msgspec
 import typer
 
 from slicefarm.cli.nodes import ConfigFile
-from slicefarm.model.config import load_config
+from slicefarm.model.config import CLUSTER_VARIABLE, load_config
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.paths import exists, is_dir
@@ -22,7 +22,9 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 
 Group = Annotated[str, typer.Argument(metavar="GROUP", help="The first part of its scans' names.")]
-OperatorFile = Annotated[Path, typer.Option(metavar="FILE", help="The operator's cluster.json.")]
+OperatorFile = Annotated[
+    Path, typer.Option(metavar="FILE", envvar=CLUSTER_VARIABLE, help="The operator's cluster.json.")
+]
 
 
 def token(

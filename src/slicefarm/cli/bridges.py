@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Annotated, Any, Literal, cast
 
 import typer
 
+from slicefarm.cli.connecting import Cluster
 from slicefarm.model.errors import invalid
 from slicefarm.model.scan import FRAME_KINDS, MAX_ANGLES, MAX_REFERENCE_FRAMES, FilterName, FrameKind
 
@@ -40,7 +41,7 @@ def _lender(text: str) -> Any:
 
 def _run(
     connect: "Connect",
-    cluster: Annotated[Path, typer.Option(metavar="FILE", help="The cluster.json of a cluster.")],
+    cluster: Cluster,
     group: Annotated[str | None, typer.Option(help="The group that gets the scans.")],
     prefix: Annotated[str, typer.Option(help="Scans are named PREFIX-DATE-TIME-ID.")] = "scan",
     scans: Annotated[int | None, typer.Option(min=1, help="Stop after this many scans.")] = None,

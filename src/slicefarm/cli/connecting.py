@@ -7,13 +7,17 @@ from typing import TYPE_CHECKING, Annotated, TypeVar
 import msgspec
 import typer
 
+from slicefarm.model.config import CLUSTER_VARIABLE
+
 if TYPE_CHECKING:
     from slicefarm.client import AsyncClient
 
 T = TypeVar("T")
 
 Scan = Annotated[str, typer.Argument(metavar="GROUP/NAME", help="The scan.")]
-Cluster = Annotated[Path, typer.Option(metavar="FILE", help="The cluster.json of a running cluster.")]
+Cluster = Annotated[
+    Path, typer.Option(metavar="FILE", envvar=CLUSTER_VARIABLE, help="A running cluster's cluster.json.")
+]
 Json = Annotated[bool, typer.Option("--json", help="Print JSON, for programs.")]
 
 

@@ -11,6 +11,8 @@ import typer
 from msgspec.structs import replace
 
 from slicefarm.cli import selecting
+from slicefarm.cli.connecting import Cluster
+from slicefarm.model.config import CLUSTER_VARIABLE
 from slicefarm.model.errors import invalid
 from slicefarm.model.paths import is_file
 from slicefarm.model.recipe import CenterSearch, Recipe, Sweep
@@ -150,7 +152,7 @@ def reconstruct(
 
 def submit(
     file: ScanFile,
-    cluster: Annotated[Path, typer.Option(metavar="FILE", help="The cluster.json of a running cluster.")],
+    cluster: Cluster,
     scan: Annotated[str, typer.Option(metavar="GROUP/NAME", help="The name for the scan.")],
     center: Center = None,
     window: Filter = None,
@@ -289,6 +291,7 @@ def simulate(
     if out is not None and cluster is None and scan is None:
         _write_synthetic(settings, seed, find_center, out)
         return
+    cluster = cluster or (Path(named) if (named := os.environ.get(CLUSTER_VARIABLE)) else None)
     if out is not None or cluster is None or scan is None:
         raise invalid("Give either --out FILE to write the scan, or --cluster FILE --scan GROUP/NAME to stream it.")
     if sender is not None and start_at is None:

@@ -1,11 +1,12 @@
 """The part of `cluster.json` that a client needs."""
 
+import os
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
 
-from slicefarm.model.config import ClusterConfig
+from slicefarm.model.config import CLUSTER_VARIABLE, ClusterConfig
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import invalid
 from slicefarm.net.tls import authorities
@@ -25,9 +26,11 @@ def operator_access(config: ClusterConfig) -> Access:
     return Access(endpoints, Credentials(config.secret).operator_token, authorities(config))
 
 
-def load_access(path: Path) -> Access:
+def load_access(path: Path | str | None) -> Access:
+    if path is None and not (path := os.environ.get(CLUSTER_VARIABLE)):
+        raise invalid(f"Give the path of a cluster.json, or set {CLUSTER_VARIABLE} to it.")
     try:
-        return msgspec.json.decode(path.read_text("utf-8-sig"), type=Access)
+        return msgspec.json.decode(Path(path).read_text("utf-8-sig"), type=Access)
     except FileNotFoundError as error:
         advice = "`slicefarm up` writes its cluster.json once it is ready, and removes it when it stops."
         raise invalid(f"Cannot use {path}, which does not exist. {advice}") from error

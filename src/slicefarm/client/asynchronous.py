@@ -1,29 +1,36 @@
 """The client for asyncio programs."""
 
+import contextlib
+import functools
 import io
 import math
+import operator
+import os
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Self, TypeVar
+from typing import Any, Literal, Self, TypeVar
 from urllib.parse import quote, urlencode
 
 import msgspec
 import numpy as np
-import xxhash
 from numpy.typing import NDArray
 
 from slicefarm.client.access import load_access
-from slicefarm.client.endpoints import Endpoints
+from slicefarm.client.endpoints import Answer, Endpoints
 from slicefarm.client.ingest import Ingest
+from slicefarm.client.packed import Fetcher, checked_slice, slice_digest
 from slicefarm.client.patience import Patience
+from slicefarm.client.volumes import SliceReader, require_hope
 from slicefarm.model.api import PREVIEW_WAIT_S, Accepted, ClusterStatus, Publication, Publications, ScanList, ScanStatus
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.recipe import Recipe, Rerun
 from slicefarm.model.report import Report
 from slicefarm.model.scan import FrameKind, ScanSettings, scan_name, slot
 from slicefarm.net.calls import open_session
+
+__all__ = ["PATIENCE_S", "AsyncClient", "Preview", "scan_path", "slice_digest"]
 
 T = TypeVar("T")
 
@@ -59,15 +66,16 @@ class AsyncClient:
     ) -> None:
         if not endpoints or isinstance(endpoints, str):
             raise invalid("Give a list of at least one endpoint URL.")
-        self.authority, self._session = authority, open_session(token, authority=authority)
+        self._session = open_session(token, authority=authority)
         patience = Patience(patience_s)
         self._endpoints = Endpoints(self._session, endpoints, patience)
         self._ingest = Ingest(self._session, patience)
         self._open_scans: dict[str, _OpenScan] = {}
 
     @classmethod
-    def from_file(cls, cluster_json: Path | str, patience_s: float = PATIENCE_S) -> Self:
-        access = load_access(Path(cluster_json))
+    def from_file(cls, cluster_json: Path | str | None = None, patience_s: float = PATIENCE_S) -> Self:
+        """The file defaults to the one that `SLICEFARM_CLUSTER` names."""
+        access = load_access(cluster_json)
         return cls(access.endpoints, access.token, patience_s, access.authority)
 
     async def __aenter__(self) -> Self:
@@ -130,38 +138,61 @@ class AsyncClient:
     async def wait(self, scan: str, wait_s: float = math.inf) -> ScanStatus:
         """The status as soon as the scan is complete, or after `wait_s`. Raises a 409 if it never will be."""
         for held_s in _short_waits(wait_s):
-            status = await self._ask(ScanStatus, "GET", f"{scan_path(scan)}?wait={held_s}", held_s=held_s)
-            if what := {"cancelled": "was cancelled", "failed": "has failed"}.get(status.state):
-                raise Problem(409, status.state, " ".join([f"Scan {scan!r} {what}.", *status.warnings[:1]]))
+            require_hope(scan, status := await self._held_status(scan, held_s))
             if status.state == "complete":
                 break
         return status
 
     async def slice(self, scan: str, row: int, wait_s: float = 0.0) -> NDArray[np.float32]:
         """The final slice, (y, x). Raises 409 `not_final` if there is none within `wait_s`."""
-        return _image(await self.slice_file(scan, row, wait_s))
+        images, ask = [], functools.partial(self._when_final, scan, wait_s=wait_s)
+        with contextlib.closing(Fetcher(ask, scan, "slices", 1)) as fetcher:
+            await fetcher.fetch([row], lambda _, name, blob: images.append(checked_slice(name, blob)))
+        return images[0]
 
     async def slice_file(self, scan: str, row: int, wait_s: float = 0.0) -> bytes:
         """Like `slice`, as the `.npy` file whose digest is in the publication."""
-        for held_s in _short_waits(wait_s):
-            asked_at = time.monotonic()
-            try:
-                return (await self._endpoints.ask("GET", f"{scan_path(scan)}/slices/{row}?wait={held_s}", held_s)).body
-            except Problem as problem:
-                if problem.code != "not_final":
-                    raise
-                refusal = problem
-            if time.monotonic() - asked_at < held_s / 2:
-                await self.wait(scan, 0)  # An early refusal means that the scan has ended, and this raises that.
-        raise refusal
+        return (await self._when_final(scan, f"slices/{row}", wait_s)).body
 
-    async def slice_link(self, scan: str, row: int) -> str:
-        """A URL at a store that serves the final slice, and needs no token. Raises 409 `not_final`."""
-        return await self._link(f"{scan_path(scan)}/slices/{row}")
+    async def volume(
+        self,
+        scan: str,
+        rows: Iterable[int] | None = None,
+        wait_s: float = math.inf,
+        out: NDArray[np.float32] | None = None,
+    ) -> NDArray[np.float32]:
+        """All slices, or those of `rows`, as one (row, y, x) array. Each is fetched as soon as it is final.
+
+        Raises a 409 if one never will be, or is not within `wait_s`. It fills and returns `out`, if that is given.
+        """
+        deadline, status = time.monotonic() + wait_s, await self.status(scan)
+        chosen = range(status.rows) if rows is None else list(map(operator.index, rows))
+        if len(set(chosen).intersection(range(status.rows))) < len(chosen):
+            raise invalid(f"The rows of {scan!r} are 0 to {status.rows - 1}. Give only those, and each at most once.")
+
+        def check(status: ScanStatus) -> None:
+            require_hope(scan, status)
+            if time.monotonic() >= deadline:
+                final = f"{status.final_slices:,} of {status.rows:,} slices of {scan!r} are final"
+                raise Problem(409, "not_final", f"After {wait_s:g} s, {final}: the scan is {status.state}.")
+
+        volume = _room_for_volume((len(chosen), status.columns, status.columns), out)
+        with contextlib.closing(self.slice_reader(scan, 4 * status.columns**2)) as reader:
+            await reader.fill(volume, chosen, check, fresh=out is None and status.state != "complete")
+        return volume
+
+    def slice_reader(self, scan: str, slice_bytes: int) -> SliceReader:
+        """What `volume` and exports read with."""
+        status, feed = functools.partial(self._held_status, scan), functools.partial(self.publications, scan)
+        return SliceReader(self.fetcher(scan, "slices", slice_bytes), status, feed)
+
+    def fetcher(self, scan: str, kind: FrameKind | Literal["slices"], unpacked_bytes: int) -> Fetcher:
+        return Fetcher(lambda what: self._endpoints.ask("GET", f"{scan_path(scan)}/{what}"), scan, kind, unpacked_bytes)
 
     async def frame_link(self, scan: str, kind: FrameKind, index: int) -> str:
-        """Likewise for a saved frame. Raises 409 `not_saved`."""
-        return await self._link(f"{scan_path(scan)}/{slot(kind, index)}")
+        """A URL at a store that serves a saved frame, and needs no token. Raises 409 `not_saved`."""
+        path = f"{scan_path(scan)}/{slot(kind, index)}"
+        return (await self._endpoints.ask("GET", path, allow_redirects=False)).headers["Location"]
 
     async def preview(self, scan: str, row: int) -> Preview:
         """The slice so far. Raises 409 `no_preview` if computing has not begun on that row."""
@@ -203,8 +234,21 @@ class AsyncClient:
     async def cluster(self) -> ClusterStatus:
         return await self._ask(ClusterStatus, "GET", "/v1/cluster")
 
-    async def _link(self, path: str) -> str:
-        return (await self._endpoints.ask("GET", path, allow_redirects=False)).headers["Location"]
+    async def _held_status(self, scan: str, held_s: float) -> ScanStatus:
+        return await self._ask(ScanStatus, "GET", f"{scan_path(scan)}?wait={held_s}", held_s=held_s)
+
+    async def _when_final(self, scan: str, what: str, wait_s: float) -> Answer:
+        for held_s in _short_waits(wait_s):
+            asked_at = time.monotonic()
+            try:
+                return await self._endpoints.ask("GET", f"{scan_path(scan)}/{what}?wait={held_s}", held_s)
+            except Problem as problem:
+                if problem.code != "not_final":
+                    raise
+                refusal = problem
+            if time.monotonic() - asked_at < held_s / 2:
+                await self.wait(scan, 0)  # An early refusal means that the scan has ended, and this raises that.
+        raise refusal
 
     def _opened(self, scan: str) -> _OpenScan:
         if (opened := self._open_scans.get(scan)) is None:
@@ -223,11 +267,15 @@ def scan_path(scan: str) -> str:
     return f"/v1/scans/{quote(scan_name(group, name))}"
 
 
-def slice_digest(image: NDArray[np.float32]) -> str:
-    """What the publication of this slice must say."""
-    file = io.BytesIO()
-    np.save(file, image)
-    return xxhash.xxh3_128_hexdigest(file.getbuffer())
+def _room_for_volume(shape: tuple[int, int, int], out: NDArray[np.float32] | None) -> NDArray[np.float32]:
+    if out is None:
+        if (size := 4 * math.prod(shape)) > (memory := os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")):
+            advice = "Ask for fewer `rows`, give a memory-mapped file as `out`, or export the scan."
+            raise invalid(f"The volume has {size / 1e9:,.1f} GB, and this machine {memory / 1e9:,.1f} GB. {advice}")
+        return np.empty(shape, np.float32)
+    if not (out.shape == shape and out.dtype == "<f4" and out.flags.c_contiguous and out.flags.writeable):
+        raise invalid(f"`out` must be a writable, C-contiguous float32 array of shape {shape}.")
+    return out
 
 
 def _decoded(body: bytes, answer: type[T], request: str) -> T:

@@ -46,8 +46,8 @@ class Client:
             raise
 
     @classmethod
-    def from_file(cls, cluster_json: Path | str, patience_s: float = PATIENCE_S) -> Self:
-        access = load_access(Path(cluster_json))
+    def from_file(cls, cluster_json: Path | str | None = None, patience_s: float = PATIENCE_S) -> Self:
+        access = load_access(cluster_json)
         return cls(access.endpoints, access.token, patience_s, access.authority)
 
     def __enter__(self) -> Self:
@@ -74,6 +74,7 @@ class Client:
     wait = _blocking(AsyncClient.wait)
     slice = _blocking(AsyncClient.slice)
     slice_file = _blocking(AsyncClient.slice_file)
+    volume = _blocking(AsyncClient.volume)
     preview = _blocking(AsyncClient.preview)
     publications = _blocking(AsyncClient.publications)
     cancel = _blocking(AsyncClient.cancel)

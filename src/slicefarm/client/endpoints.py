@@ -22,7 +22,12 @@ _LONGEST_ANSWER_S = 3600.0
 class Answer:
     status: int
     headers: Mapping[str, str]
-    body: bytes
+    pieces: list[bytes]
+    """As they came, so that a large body can be joined in another thread."""
+
+    @property
+    def body(self) -> bytes:
+        return b"".join(self.pieces)
 
 
 class Endpoints:
@@ -78,7 +83,7 @@ class Endpoints:
             async for piece in response.content.iter_any():
                 pieces.append(piece)
                 silence.reschedule(loop.time() + silence_s)
-            return Answer(response.status, response.headers, b"".join(pieces))
+            return Answer(response.status, response.headers, pieces)
 
 
 def _fails_verification(url: str, problem: Problem) -> bool:

@@ -3,6 +3,9 @@
 The leader replaces that key's *beat* in every write, on condition that it still holds its previous one. That fences a
 deposed leader, tells whether a timed-out write landed, and keeps a delayed write from landing after later ones. A
 standby takes over when the beat has stood still for a while. Time decides when to try; the ledger decides who leads.
+
+No standby replaces a beat until it has seen it stand for `_AFTER_STALL_S`. So each write also gives the leader a short
+*read lease*, as in Raft, during which it knows that it leads without asking the ledger.
 """
 
 import asyncio
@@ -10,6 +13,7 @@ import logging
 import math
 import secrets
 import time
+from time import CLOCK_BOOTTIME, clock_gettime
 from typing import Protocol
 
 import msgspec
@@ -27,6 +31,8 @@ SILENCE_S = 1.2
 """A standby takes over after this long without a beat."""
 _AFTER_STALL_S = 0.4
 """When the ledger itself has stalled, the leader gets only this long to write again: its machine may be the cause."""
+READ_LEASE_S = 0.9 * _AFTER_STALL_S
+"""The rest allows for clocks that run at different rates."""
 _BEATS_OF_PROOF = 3
 """After a stall, the first may be from before it, and the second a write whose answer the leader never hears."""
 _POLL_S = 0.1
@@ -60,6 +66,11 @@ class Fence:
         self.proven_at = claimed_at
         """When the last write that landed was sent. No other coordinator had taken over by then."""
         self.coordinator, self.term = beat.coordinator, beat.term
+        self._leased_until = -math.inf
+
+    @property
+    def holds_read_lease(self) -> bool:
+        return _lease_clock() < self._leased_until
 
     @property
     def probably_leads(self) -> bool:
@@ -70,6 +81,7 @@ class Fence:
         """Returns once the write has landed, however long that takes, or raises `DeposedError`."""
         following = msgspec.structs.replace(self._beat, count=self._beat.count + 1)
         old, new = msgspec.msgpack.encode(self._beat), msgspec.msgpack.encode(following)
+        leased_until = _lease_clock() + READ_LEASE_S  # From the first attempt, which may be the one that lands.
         while True:
             began = time.monotonic()
             try:
@@ -87,8 +99,13 @@ class Fence:
                 continue
             if outcome.values.get(LEADER_KEY) != new:
                 raise DeposedError("another coordinator has taken over")
-            self._beat, self.proven_at = following, began
+            self._beat, self.proven_at, self._leased_until = following, began, leased_until
             return
+
+
+def _lease_clock() -> float:
+    """Unlike the monotonic clock, it runs on while the machine is suspended."""
+    return clock_gettime(CLOCK_BOOTTIME)
 
 
 class Standby:

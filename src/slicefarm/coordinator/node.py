@@ -18,6 +18,7 @@ from slicefarm.access.door import serving_clients
 from slicefarm.blobs.client import Stores
 from slicefarm.coordinator.api import internal, openapi, public
 from slicefarm.coordinator.api.metrics import ClusterFigures
+from slicefarm.coordinator.api.reading import RESTS_ON
 from slicefarm.coordinator.api.requests import wait_s
 from slicefarm.coordinator.auditor import Auditor
 from slicefarm.coordinator.core.farm import Farm
@@ -125,7 +126,8 @@ class _Coordinator:
                 if problem.status != 503:
                     await term.settle()
                 raise
-            await term.settle()
+            if RESTS_ON not in response or not term.vouches_for(response[RESTS_ON]):
+                await term.settle()
             return response
 
         return handle

@@ -4,12 +4,12 @@ import asyncio
 import logging
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Set
 from weakref import WeakKeyDictionary, WeakValueDictionary
 
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.manifests import MANIFEST_MISSING, ManifestReader
-from slicefarm.coordinator.core.catalog import Entry, take_batch
+from slicefarm.coordinator.core.catalog import Entry, Write, take_batch
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.core.fleet import STORE_LOST_S
 from slicefarm.coordinator.core.notes import Topic
@@ -54,6 +54,7 @@ class Term:
         self._over = False
         self._write_due = asyncio.Event()
         self._next_write = asyncio.Event()
+        self._being_written: list[Write] = []
         self._waiters = Waiters()
         self._finding: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._loading: dict[str, asyncio.Task[Scan | Problem]] = {}
@@ -83,6 +84,11 @@ class Term:
                 await self._next_write.wait()
         except TimeoutError:
             raise unavailable("This coordinator cannot prove that it still leads.") from None
+
+    def vouches_for(self, keys: Set[str]) -> bool:
+        """Whether these keys are in the ledger as the farm has them, and no other coordinator can have deleted them."""
+        unlanded = (*self._being_written, *self.farm.catalog.writes)
+        return not self._over and self.fence.holds_read_lease and all(keys.isdisjoint(w.put) for w in unlanded)
 
     async def changed(self, topic: Topic, timeout_s: float) -> None:
         self.act()
@@ -181,10 +187,12 @@ class Term:
             self._write_due.clear()
             written, self._next_write = self._next_write, asyncio.Event()
             pending, reruns = writes.copy(), self.farm.catalog.unsettled_reruns.copy()
+            self._being_written = list(writes)
             writes.clear()
             await self.fence.commit(take_batch(pending))
             while pending:
                 await self.fence.commit(take_batch(pending))
+            self._being_written = []
             written.set()
             self.farm.reruns_settled(reruns)
             self.act()

@@ -1,19 +1,17 @@
 """A *slab* is a run of consecutive slices that is written, and resumed, as one. It passes in *bands* of lines."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from typing import Any
 
-import numpy as np
 from numpy.typing import NDArray
 
 Band = NDArray[Any]
-"""The same lines of each slice of a slab, (slice, line, column). The next band may overwrite it."""
+"""The same lines of each slice of a slab, (slice, line, column)."""
 Bands = Iterator[Band]
 
 
-def bands_of(images: Sequence[NDArray[Any]], lines: int) -> Bands:
-    for first in range(0, len(images[0]), lines):
-        yield np.stack([image[first : first + lines] for image in images])
+def bands_of(slab: NDArray[Any], lines: int) -> Bands:
+    return (slab[:, first : first + lines] for first in range(0, slab.shape[1], lines))
 
 
 def raw(lines: NDArray[Any]) -> memoryview:

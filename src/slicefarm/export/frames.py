@@ -2,21 +2,19 @@
 
 import asyncio
 import contextlib
+import functools
 import itertools
-from dataclasses import dataclass
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
 
 import h5py
 import msgspec
-import numpy as np
-from numpy.typing import NDArray
 
+from slicefarm.blobs import format as blob_format
+from slicefarm.blobs.format import Bytes
 from slicefarm.client import AsyncClient
-from slicefarm.export.bands import raw
-from slicefarm.export.downloads import BrokenDownloadError, Downloads
+from slicefarm.client.volumes import POLL_S
 from slicefarm.export.draft import Draft, drafting
-from slicefarm.export.feed import POLL_S, most_held
 from slicefarm.export.formats import format_of
 from slicefarm.export.formats.hdf5 import Hdf5, write_record
 from slicefarm.export.pieces import Piece, write_piece
@@ -29,12 +27,9 @@ from slicefarm.export.record import (
     record_of,
     unwatched,
 )
-from slicefarm.export.tasks import all_of
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.scan import FRAME_KINDS, MAX_NOTES, FrameKind, ScanSettings
 from slicefarm.sources.dxchange import lay_out_dxchange
-
-_THREADED_BYTES = 1 << 21
 
 
 async def export_frames_async(
@@ -71,25 +66,17 @@ async def export_frames_async(
         lost_frames=lost,
         notes=tuple(dict.fromkeys([*marks, *recipe.center_doubts, *recipe.settings.notes]))[:MAX_NOTES],
     )
-    with drafting(Path(out), request, Hdf5) as draft, contextlib.closing(Downloads(client.authority)) as downloads:
+    rows = slice(first_row(recipe), first_row(recipe) + settings.rows)
+    done = itertools.count(1)
+    with drafting(Path(out), request, Hdf5) as draft, ThreadPoolExecutor(1) as thread:
         if isinstance(draft, Record):
             return draft
-        offsets = await downloads.in_thread(_lay_out, draft, settings, record)
-        rows = slice(first_row(recipe), first_row(recipe) + settings.rows)
-        copier, done = _Copier(client, downloads, owner, whole, rows, draft.root), itertools.count(1)
-        places = (
-            (kind, index, offset + place * settings.frame_bytes)
-            for kind, offset in offsets.items()
-            for place, index in enumerate(saved[kind])
-        )
-
-        async def copy_some() -> None:
-            for place in places:
-                await copier.copy(*place)
-                on_progress(next(done), settings.frames)
-
-        await all_of(copy_some() for _ in range(most_held(2 * whole.frame_bytes)))
-        await downloads.in_thread(draft.finish)
+        for kind, start in (await asyncio.wrap_future(thread.submit(_lay_out, draft, settings, record))).items():
+            offsets = {index: start + place * settings.frame_bytes for place, index in enumerate(saved[kind])}
+            with contextlib.closing(client.fetcher(owner, kind, whole.frame_bytes)) as fetcher:
+                write = functools.partial(_write, draft.root, whole, rows, offsets)
+                await fetcher.fetch(offsets, write, lambda: on_progress(next(done), settings.frames))
+        await asyncio.wrap_future(thread.submit(draft.finish))
     return record
 
 
@@ -102,30 +89,9 @@ def _lay_out(draft: Draft, settings: ScanSettings, record: Record) -> dict[Frame
         return {kind: frames.id.get_offset() for kind, frames in lay_out_dxchange(file, settings).items()}
 
 
-@dataclass(frozen=True)
-class _Copier:
-    client: AsyncClient
-    downloads: Downloads
-    owner: str
-    whole: ScanSettings
-    rows: slice
-    file: Path
-
-    async def copy(self, kind: FrameKind, index: int, offset: int) -> None:
-        if self.whole.frame_bytes >= _THREADED_BYTES:
-            link = await self.client.frame_link(self.owner, kind, index)
-            with contextlib.suppress(BrokenDownloadError):  # The client tries every copy, and raises the cause.
-                return await self.downloads.in_thread(self._download, link, offset)
-        frame = await self.client.frame(self.owner, kind, index, self.whole)
-        return await self.downloads.in_thread(self._write, frame, offset)
-
-    def _download(self, link: str, offset: int) -> None:
-        frame = np.empty((self.whole.rows, self.whole.columns), self.whole.dtype)
-        with self.downloads.start([link]) as [download]:
-            if download.size != frame.nbytes:
-                raise BrokenDownloadError
-            download.fill(raw(frame))
-        self._write(frame, offset)
-
-    def _write(self, frame: NDArray[Any], offset: int) -> None:
-        write_piece(self.file, Piece("", [raw(frame[self.rows])], offset))
+def _write(
+    file: Path, whole: ScanSettings, rows: slice, offsets: dict[int, int], index: int, name: str, blob: Bytes
+) -> None:
+    read_at, row_bytes = blob_format.in_memory(blob), whole.frame_bytes // whole.rows
+    pixels = memoryview(b"".join(blob_format.unpack(name, read_at, blob_format.read_index(name, read_at))))
+    write_piece(file, Piece("", [pixels[rows.start * row_bytes : rows.stop * row_bytes]], offsets[index]))

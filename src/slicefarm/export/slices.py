@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from slicefarm.client import AsyncClient
+from slicefarm.client.tasks import all_of
 from slicefarm.export import grey
 from slicefarm.export.bands import Band, Bands
 from slicefarm.export.draft import Draft, Slab, drafting
@@ -25,7 +26,6 @@ from slicefarm.export.record import (
     record_of,
     unwatched,
 )
-from slicefarm.export.tasks import all_of
 from slicefarm.model.errors import invalid
 from slicefarm.model.paths import exists
 from slicefarm.model.recipe import Recipe

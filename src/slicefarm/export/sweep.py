@@ -10,10 +10,10 @@ from numpy.typing import NDArray
 from PIL import Image
 
 from slicefarm.client import AsyncClient
+from slicefarm.client.tasks import all_of
 from slicefarm.export.draft import contents, in_the_way, writing_to
 from slicefarm.export.feed import Feed
 from slicefarm.export.record import OnProgress
-from slicefarm.export.tasks import all_of
 from slicefarm.model.errors import invalid
 from slicefarm.model.paths import exists
 from slicefarm.model.recipe import MAX_SWEEP_CENTERS, Sweep

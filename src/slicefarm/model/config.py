@@ -21,6 +21,8 @@ Count = Annotated[int, msgspec.Meta(ge=1)]
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 Text = Annotated[str, msgspec.Meta(min_length=1)]
 
+CLUSTER_VARIABLE = "SLICEFARM_CLUSTER"
+"""Names the cluster.json of clients that are given none."""
 GROUP_SHARE = 0.5
 
 

@@ -1,12 +1,14 @@
 """Serving slices and previews to readers who follow a signed link.
 
 Readers have two threads of their own, and each holds one block at a time, so neither many nor slow ones hold up a scan.
+A reader who asks for packed blobs gets the stored bytes, checked, and does the unpacking itself.
 Pictures are reduced one at a time, which leaves the other thread to those who read whole slices.
 """
 
 import asyncio
 import contextlib
 import io
+import itertools
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -18,16 +20,19 @@ from aiohttp import web
 
 from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.format import Bytes, Index, ReadAt
+from slicefarm.blobs.parcels import LABEL_HEADER, READ_BYTES
 from slicefarm.blobs.pictures import reduced
 from slicefarm.blobs.protocol import Link
 from slicefarm.model.config import ClusterConfig, node_named
 from slicefarm.model.credentials import Credentials, LinkKey
 from slicefarm.model.errors import unavailable
+from slicefarm.net.calls import pieces
 from slicefarm.net.server import GROUP, LINK_PATH
+from slicefarm.net.tls import TLS_PIECE_BYTES
 from slicefarm.store.allowance import Allowance
 from slicefarm.store.archive_shelf import ArchiveShelf
 from slicefarm.store.disk import Disk
-from slicefarm.store.shelf import NoCopyError
+from slicefarm.store.shelf import NoCopyError, Shelf
 
 T = TypeVar("T")
 
@@ -69,6 +74,7 @@ class _Run(Protocol):
 
 class _Reading(NamedTuple):
     link: Link
+    shelf: Shelf
     read_at: ReadAt
     run: _Run
     """Gives a thread in which `read_at` may be called."""
@@ -96,36 +102,41 @@ class ReaderService:
         link = Link.from_text(request.match_info["link"])
         owner = request.get(GROUP) or link.scan_id  # The operator reads for every group.
         size_bytes = max(2 * _PIECE_BYTES, 4 * (link.size or 0) ** 2)  # A reduced picture is held whole.
+        size_bytes += READ_BYTES if link.packed_with else 0  # So are small blobs.
         if not self._allowance.admits(owner, size_bytes):
             return self._send_elsewhere(link)
         with self._allowance.holding(owner, size_bytes):
             response = web.StreamResponse(headers={"Content-Type": "application/octet-stream", **link.headers})
-            opening, run = self._source(link)
+            shelf, opening, run = self._source(link)
             try:
                 with opening as read_at, contextlib.suppress(ConnectionError):
-                    await self._stream(request, response, _Reading(link, read_at, run))
+                    await self._stream(request, response, _Reading(link, shelf, read_at, run))
             except NoCopyError as error:
                 if not response.prepared:
                     return self._send_elsewhere(link, self._archive_fault(link, error))
                 response.force_close()  # The reader gets too few bytes, never wrong ones.
             return response
 
-    def _source(self, link: Link) -> tuple[contextlib.AbstractContextManager[ReadAt], _Run]:
+    def _source(self, link: Link) -> tuple[Shelf, contextlib.AbstractContextManager[ReadAt], _Run]:
         if preview := self._previews.get(link.scan_id, link.blob):
-            return contextlib.nullcontext(blob_format.in_memory(preview)), self._in_thread
+            return self._disk, contextlib.nullcontext(blob_format.in_memory(preview)), self._in_thread
         looks_in_archive = link.archived or len(link.holders) == 1
         if self._archive and looks_in_archive and not self._disk.has(link.scan_id, link.blob):
-            return self._archive.reading(link.scan_id, link.blob), self._archive.run
-        return self._disk.reading(link.scan_id, link.blob), self._in_thread
+            return self._archive, self._archive.reading(link.scan_id, link.blob), self._archive.run
+        return self._disk, self._disk.reading(link.scan_id, link.blob), self._in_thread
 
     async def _stream(self, request: web.Request, response: web.StreamResponse, reading: _Reading) -> None:
-        left_bytes, block, others = await self._content(reading)
+        if reading.link.packed_with is None:
+            left_bytes, block, others = await self._content(reading)
+        else:
+            response.headers[LABEL_HEADER], left_bytes, block, others = await reading.run(lambda: _parcel(reading))
         response.content_length = left_bytes
         await response.prepare(request)
         while request.method == "GET" and block:
             try:
                 async with asyncio.timeout(_READER_SILENCE_S):
-                    await response.write(block)
+                    async for piece in pieces(memoryview(block), TLS_PIECE_BYTES if request.secure else len(block)):
+                        await response.write(piece)
             except TimeoutError:
                 return response.force_close()
             left_bytes -= len(block)
@@ -134,23 +145,23 @@ class ReaderService:
 
     async def _content(self, reading: _Reading) -> tuple[int, Bytes, Iterator[Bytes]]:
         """The size in bytes, the first piece and the others. Damage shows here, while the reader can go elsewhere."""
-        link, read_at, run = reading
+        link, _, read_at, run = reading
 
         def begin() -> tuple[int, Bytes, Iterator[Bytes]]:
             index = blob_format.verify(link.blob, read_at)
-            pieces = blob_format.unpack(link.blob, read_at, index)
-            return index.payload_bytes, next(pieces), pieces
+            blocks = blob_format.unpack(link.blob, read_at, index)
+            return index.payload_bytes, next(blocks), blocks
 
         if link.size:
             index = await run(lambda: blob_format.read_index(link.blob, read_at))
             if index.payload_bytes > _NPY_HEADER_BYTES + 4 * link.size**2:
-                file = memoryview(await self._reduction(reading, link.size, index))
-                pieces = (file[start : start + _PIECE_BYTES] for start in range(0, len(file), _PIECE_BYTES))
-                return len(file), next(pieces), pieces
+                file = await self._reduction(reading, link.size, index)
+                blocks = _in_pieces(blob_format.in_memory(file), len(file))
+                return len(file), next(blocks), blocks
         return await run(begin)
 
     async def _reduction(self, reading: _Reading, size: int, index: Index) -> Bytes:
-        link, read_at, run = reading
+        link, _, read_at, run = reading
 
         def reduce() -> bytes:
             whole, small = io.BytesIO(b"".join(blob_format.unpack(link.blob, read_at, index))), io.BytesIO()
@@ -184,6 +195,22 @@ class ReaderService:
             raise unavailable(f"No store could serve this just now.{cause}")
         url = self._config.url(node_named(self._config.stores, onward.holders[0]), "tier")
         return web.Response(status=307, headers={"Location": url + onward.path(self._links)})
+
+
+def _parcel(reading: _Reading) -> tuple[str, int, Bytes, Iterator[Bytes]]:
+    """The label, the size in bytes, the first piece and the others. Only the link's own blob has to be there."""
+    link, shelf, read_at, _ = reading
+    size_bytes, beside = blob_format.verify(link.blob, read_at).offsets[-1], {}
+    for name in link.packed_with or ():
+        with contextlib.suppress(NoCopyError):  # The reader asks for it again.
+            if shelf.has(link.scan_id, name):
+                beside[name] = shelf.read_whole(link.scan_id, name)
+    blocks = itertools.chain(_in_pieces(read_at, size_bytes), beside.values())
+    return ",".join([link.blob, *beside]), size_bytes + sum(map(len, beside.values())), _next_piece(blocks), blocks
+
+
+def _in_pieces(read_at: ReadAt, size_bytes: int) -> Iterator[Bytes]:
+    return (read_at(min(_PIECE_BYTES, size_bytes - start), start) for start in range(0, size_bytes, _PIECE_BYTES))
 
 
 def _next_piece(blocks: Iterator[Bytes]) -> Bytes:

@@ -9,7 +9,7 @@ import time
 from aiohttp import web
 
 from slicefarm.coordinator.api.listing import list_scans
-from slicefarm.coordinator.api.reading import get_frame, get_preview, get_slice
+from slicefarm.coordinator.api.reading import get_frame, get_packed, get_preview, get_slice
 from slicefarm.coordinator.api.requests import count, scan_of, wait_s
 from slicefarm.coordinator.term import STATUS_LAG_S, Term
 from slicefarm.model.api import Accepted, Publications
@@ -118,6 +118,7 @@ ROUTES = [
     ("GET", SCAN_PATH + "/recipe", get_recipe),
     ("GET", SCAN_PATH + "/report", get_report),
     ("GET", SCAN_PATH + "/slices/{row}", get_slice),
+    ("GET", SCAN_PATH + "/packed/{content:slices|projections|flats|darks}/{numbers}", get_packed),
     ("GET", SCAN_PATH + "/previews/{row}", get_preview),
     ("GET", SCAN_PATH + "/{kind:projections|flats|darks}/{index}", get_frame),
     ("GET", SCAN_PATH + "/publications", get_publications),

@@ -1,11 +1,14 @@
 """Sending readers to the store that has a slice, a preview or a frame."""
 
 import random
+from collections import Counter
+from collections.abc import Mapping
 from typing import Annotated
 
 import msgspec
 from aiohttp import web
 
+from slicefarm.blobs.parcels import blobs_a_read
 from slicefarm.blobs.protocol import Link
 from slicefarm.coordinator.api.requests import scan_of, wait_s
 from slicefarm.coordinator.core.scan import Scan
@@ -13,22 +16,34 @@ from slicefarm.coordinator.term import Term
 from slicefarm.model.api import PREVIEW_WAIT_S
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, invalid, unavailable
-from slicefarm.model.records import Record, blob_name
+from slicefarm.model.records import Record, ScanKeys, blob_name
 from slicefarm.model.scan import slot
 from slicefarm.net.server import parse
+
+RESTS_ON = web.ResponseKey[set[str]]("rests_on")
+"""The ledger keys of the publications that an answer gives. They never change, so nothing else has to be settled."""
 
 _Side = Annotated[int, msgspec.Meta(ge=1)]
 
 
 async def get_slice(term: Term, request: web.Request) -> web.Response:
     scan, row, size = await _picture(term, request)
-    if wait_s(request) and not scan.published(row):
-        term.farm.reader_waits(scan, row, wait_s(request))
-        await term.until((scan.id, row), lambda: scan.published(row) or scan.header.ended, wait_s(request))
-        scan = await scan_of(term, request)
-    if not (record := scan.published(row)):
-        raise Problem(409, "not_final", f"Slice {row} is not final: the scan is {scan.state}.")
-    return _redirect(term, scan, slot("slices", row), record, {}, size)
+    scan = await _with_slice(term, request, scan, row)
+    return _redirect(term, scan, slot("slices", row), scan.records[slot("slices", row)], size=size)
+
+
+async def get_packed(term: Term, request: web.Request) -> web.Response:
+    """The first of the slices or frames, as it is stored, with those of the others that the same store holds."""
+    scan, kind = await scan_of(term, request), request.match_info["content"]
+    numbers = list(dict.fromkeys(parse(text, int, "A number") for text in request.match_info["numbers"].split(",")))
+    if kind == "slices":
+        places = [slot("slices", _checked_row(scan, row)) for row in numbers]
+        scan, each_bytes = await _with_slice(term, request, scan, numbers[0]), scan.settings.slice_bytes
+    else:
+        places = [scan.settings.frame_slot(kind, index) for index in numbers]
+        scan, each_bytes = await _with_frame(term, request, scan, places[0]), scan.settings.frame_bytes
+    others = {place: scan.records[place] for place in places[1 : blobs_a_read(each_bytes)] if place in scan.records}
+    return _redirect(term, scan, places[0], scan.records[places[0]], packed_with=others)
 
 
 async def get_preview(term: Term, request: web.Request) -> web.Response:
@@ -42,47 +57,81 @@ async def get_preview(term: Term, request: web.Request) -> web.Response:
         await term.until((scan.id, row), ready, PREVIEW_WAIT_S)
         scan = await scan_of(term, request)
     if record := scan.published(row):
-        return _redirect(term, scan, slot("slices", row), record, _marks(False, scan.settings.angles), size)
+        return _redirect(term, scan, slot("slices", row), record, _marks(False, scan.settings.angles), size=size)
     if preview := farm.preview(scan, row, side, fresh=False):
         record = Record(preview.digest, (preview.store,))
-        return _redirect(term, scan, slot("previews", row), record, _marks(True, preview.projections), size)
+        return _redirect(term, scan, slot("previews", row), record, _marks(True, preview.projections), size=size)
     raise Problem(409, "no_preview", f"No worker has a running sum for slice {row} just now.")
 
 
 async def get_frame(term: Term, request: web.Request) -> web.Response:
-    scan = await scan_of(term, request)
+    scan, index = await scan_of(term, request), parse(request.match_info["index"], int, "The index")
+    scan = await _with_frame(term, request, scan, place := scan.settings.frame_slot(request.match_info["kind"], index))
+    return _redirect(term, scan, place, scan.records[place])
+
+
+async def _with_slice(term: Term, request: web.Request, scan: Scan, row: int) -> Scan:
+    """The scan, once this slice is published."""
+    if wait_s(request) and not scan.published(row):
+        term.farm.reader_waits(scan, row, wait_s(request))
+        await term.until((scan.id, row), lambda: scan.published(row) or scan.header.ended, wait_s(request))
+        scan = await scan_of(term, request)
+    if not scan.published(row):
+        raise Problem(409, "not_final", f"Slice {row} is not final: the scan is {scan.state}.")
+    return scan
+
+
+async def _with_frame(term: Term, request: web.Request, scan: Scan, place: str) -> Scan:
+    """The scan, once it knows of this frame."""
     if scan.origin:
         raise invalid(f"{scan.name!r} is a re-run. Its frames are those of {scan.origin.scan!r}.")
-    place = scan.settings.frame_slot(request.match_info["kind"], parse(request.match_info["index"], int, "The index"))
     if place in scan.unsaved:
         await term.look_for_frames(scan)
         scan = await scan_of(term, request)
     if place in scan.unsaved:
         raise Problem(409, "not_saved", f"{place} of {scan.name!r} is not saved.")
-    return _redirect(term, scan, place, scan.records[place], {}, None)
+    return scan
 
 
 async def _picture(term: Term, request: web.Request) -> tuple[Scan, int, int | None]:
     """The scan, the row and the size to reduce to."""
-    scan, row = await scan_of(term, request), parse(request.match_info["row"], int, "The row")
-    if not 0 <= row < scan.settings.rows:
-        raise invalid(f"The scan has {scan.settings.rows} rows, counted from 0, so {row} is out of range.")
+    scan = await scan_of(term, request)
+    row = _checked_row(scan, parse(request.match_info["row"], int, "The row"))
     size = parse(request.query.get("size", str(scan.settings.columns)), _Side, "size")
     return scan, row, size if size < scan.settings.columns else None
 
 
+def _checked_row(scan: Scan, row: int) -> int:
+    if not 0 <= row < scan.settings.rows:
+        raise invalid(f"The scan has {scan.settings.rows} rows, counted from 0, so {row} is out of range.")
+    return row
+
+
 def _redirect(
-    term: Term, scan: Scan, place: str, record: Record, headers: dict[str, str], size: int | None
+    term: Term,
+    scan: Scan,
+    place: str,
+    record: Record,
+    headers: Mapping[str, str] = {},
+    *,
+    size: int | None = None,
+    packed_with: dict[str, Record] | None = None,
 ) -> web.Response:
-    config, fleet = term.farm.config, term.farm.fleet
+    config, fleet, others = term.farm.config, term.farm.fleet, packed_with or {}
     term.farm.losses.check_readable(scan.name, place)
     holders = [store for store in record.holders if fleet.is_up(store)] if record.holders else term.running_tier()[:2]
     if not holders:
         raise unavailable("No store that holds this was heard from just now.")
-    holders.sort(key=lambda store: (fleet.stores[store].node.zone != "tier", random.random()))
-    link = Link(scan.id, blob_name(place, record.digest), holders, headers, size, archived=not record.holders)
-    url = config.url(fleet.stores[holders[0]].node, "tier")
-    return web.Response(status=307, headers={"Location": url + link.path(Credentials(config.secret).links), **headers})
+    held = Counter(store for other in others.values() for store in other.holders)
+    holders.sort(key=lambda store: (fleet.stores[store].node.zone != "tier", -held[store], random.random()))
+    beside = [blob_name(p, r.digest) for p, r in others.items() if holders[0] in r.holders or not r.holders]
+    name, archived = blob_name(place, record.digest), not record.holders
+    link = Link(scan.id, name, holders, dict(headers), size, archived, None if packed_with is None else beside)
+    url = config.url(fleet.stores[holders[0]].node, "tier") + link.path(Credentials(config.secret).links)
+    response = web.Response(status=307, headers={"Location": url, **headers})
+    if record.seq:
+        response[RESTS_ON] = {ScanKeys(scan.id).records + each for each in (place, *others)}
+    return response
 
 
 def _marks(partial: bool, projections: int) -> dict[str, str]:

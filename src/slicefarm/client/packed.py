@@ -1,0 +1,104 @@
+"""Fetching slices or frames as the stores keep them, many to a request, and unpacking them in threads.
+
+The event loop only receives, so TLS has one thread to itself. Several threads that read TLS would spend their time
+queueing for the interpreter's lock, which is given up for every 16 kB.
+"""
+
+import asyncio
+import logging
+import os
+from collections.abc import Awaitable, Callable, Collection
+from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
+
+import numpy as np
+
+from slicefarm.blobs.format import Bytes, DamagedError
+from slicefarm.blobs.parcels import LABEL_HEADER, Parcel, blobs_a_read
+from slicefarm.blobs.slices import unpack_slice
+from slicefarm.blobs.strips import Image, npy_header
+from slicefarm.client.endpoints import Answer
+from slicefarm.client.tasks import all_of
+from slicefarm.model.errors import Problem
+from slicefarm.model.records import blob_slot, digest_of
+
+T = TypeVar("T")
+Unpack = Callable[[int, str, Bytes], object]
+"""Takes a row or an index, with the name and the bytes of its blob, in a thread. It may raise `DamagedError`."""
+
+log = logging.getLogger(__name__)
+
+STREAMS = 16
+_TRIES = 3
+
+
+class Fetcher:
+    """For one kind of blob of one scan. Close it before using what it unpacked into."""
+
+    def __init__(self, ask: Callable[[str], Awaitable[Answer]], scan: str, kind: str, unpacked_bytes: int) -> None:
+        """`ask` gets what is at a path below the scan's."""
+        self._ask, self._scan, self._kind = ask, scan, kind
+        self._a_request, self._streams = blobs_a_read(unpacked_bytes), asyncio.Semaphore(STREAMS)
+        self.threads = min(STREAMS, len(os.sched_getaffinity(0)))
+        self._pool = ThreadPoolExecutor(self.threads, "slicefarm-unpack")
+
+    def close(self) -> None:
+        """Returns once no thread is at work, so that nothing is written afterwards."""
+        self._pool.shutdown(cancel_futures=True)
+
+    async def in_thread(self, work: Callable[..., T], *arguments: object) -> T:
+        return await asyncio.get_running_loop().run_in_executor(self._pool, work, *arguments)
+
+    async def fetch(
+        self, numbers: Collection[int], unpack: Unpack, after_each: Callable[[], object] = lambda: None
+    ) -> None:
+        """They must all be final, or saved."""
+
+        async def fetch_few(wanted: list[int]) -> None:
+            async with self._streams:
+                while wanted:  # A store sends the first, and those of the others that it has.
+                    for number in await self._fetch_some(wanted, unpack):
+                        wanted.remove(number)
+                        after_each()
+
+        ordered, step = sorted(numbers), self._a_request
+        await all_of(fetch_few(ordered[first : first + step]) for first in range(0, len(ordered), step))
+
+    async def _fetch_some(self, wanted: list[int], unpack: Unpack) -> list[int]:
+        for _ in range(_TRIES):
+            answer = await self._ask(f"packed/{self._kind}/{','.join(map(str, wanted))}")
+            try:
+                return await self.in_thread(self._unpack_answer, answer, wanted, unpack)
+            except DamagedError as error:
+                log.warning("An answer about %s came with other bytes than were stored: %s.", self._scan, error)
+                wanted = wanted[:1]  # So the blame falls on the right one.
+        one = f"{self._kind[:-1].capitalize()} {wanted[0]} of {self._scan}"
+        detail = f"{one} differed from its published digest {_TRIES} times, and was not kept."
+        code = "wrong_slice" if self._kind == "slices" else "wrong_frame"
+        raise Problem(502, code, f"{detail} Something between the stores and this machine alters data.")
+
+    def _unpack_answer(self, answer: Answer, wanted: list[int], unpack: Unpack) -> list[int]:
+        blobs = Parcel.checked(answer.headers.get(LABEL_HEADER, ""), answer.body).blobs
+        names = {blob_slot(name): name for name in blobs}
+        came = {number: name for number in wanted if (name := names.get(f"{self._kind}/{number}"))}
+        if not came:
+            raise DamagedError("It has nothing that was asked for")
+        for number, name in came.items():
+            unpack(number, name, blobs[name])
+        return list(came)
+
+
+def checked_slice(name: str, blob: Bytes, out: Image | None = None, digest: str | None = None) -> Image:
+    """The digest defaults to the one in the blob's name."""
+    try:
+        image = unpack_slice(name, blob, out)
+    except ValueError as error:
+        raise DamagedError(f"{name} has another shape than the scan's slices") from error
+    if slice_digest(image) != (digest or name.rpartition(".")[2]):
+        raise DamagedError(f"{name} is not the published slice")
+    return image
+
+
+def slice_digest(image: Image) -> str:
+    """What the publication of this slice must say."""
+    return digest_of(npy_header(image.shape), np.ascontiguousarray(image).reshape(-1).data)

@@ -49,3 +49,7 @@ each, for reports that were lost. Its records can be 300 kB, so a group may have
   3 MB a minute, and the standby, which holds no scan, 2 at first. Garbage was collected only every 100,000 objects, and a closed TLS
   connection is a few objects with 256 kB buffers. Collecting by the clock left the standby level, and the leader at 1.2 MB a minute.
 - The day's ledger disks grew too, by 64 MB every four minutes. That was etcd's ring of five log files filling, not the data.
+- The rest of the leader's growth was no leak: its heap in use stayed at 31 to 35 MB. glibc kept what bursts had freed, and
+  `malloc_trim` ended it. Stores keep freed memory on purpose, so bursts on an overloaded machine still raise theirs, from 122 to 147 MB.
+- etcd compacted every minute, and took three to reach its full size of about 115 MB. At 15 s it stays at 90. The price is a
+  shorter stretch in which the check of a disk sees every change.

@@ -41,7 +41,7 @@ _MEMBER_FLAGS = (
     "--heartbeat-interval=50",
     "--election-timeout=500",
     "--pre-vote=true",
-    "--auto-compaction-retention=1m",
+    "--auto-compaction-retention=15s",
     # The check makes a joiner wait 5 s, and `rules.may_remove` stands in for it.
     "--strict-reconfig-check=false",
     "--peer-client-cert-auth=true",

@@ -23,7 +23,12 @@ _FAULTS = {
     for fault in ("kill", "pause")
     for victim in ("worker", "store", "coordinator")
 } | {"slow-worker": "--fault slow --fault-at-s -3"}
-_DASK_FAULTS = {"": "", "-pause": "--fault pause --worker-ttl-s 2", "-pause-default": "--fault pause --timeout-s 700"}
+_DASK_VARIANTS = {
+    "": "",
+    "-unrounded": "--tolerance 0",
+    "-pause": "--fault pause --worker-ttl-s 2",
+    "-pause-default": "--fault pause --timeout-s 700",
+}
 
 
 def _cases() -> dict[str, str]:
@@ -37,9 +42,10 @@ def _cases() -> dict[str, str]:
     }
     for placement in ("tier", "nodes"):
         ours, dask = f"{_OURS} --placement {placement}", f"{_DASK} --placement {placement}"
+        cases |= {f"{placement}-unrounded": f"{ours} --tolerance 0"}
         cases |= {placement: ours, f"{placement}-volume": f"{ours} --read-volume --read-every 1"}
         cases |= {f"{placement}-{name}": f"{ours} {flags}" for name, flags in _FAULTS.items()}
-        for mode, (suffix, flags) in itertools.product(("during", "after"), _DASK_FAULTS.items()):
+        for mode, (suffix, flags) in itertools.product(("during", "after"), _DASK_VARIANTS.items()):
             cases[f"dask-{placement}-{mode}{suffix}"] = f"{dask} --mode {mode} {flags}"
     return cases
 

@@ -24,6 +24,7 @@ from slicefarm.model.records import HEADERS_PREFIX, Header, ScanKeys
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.speed import Speed
 from slicefarm.net.calls import node_session
+from slicefarm.net.keys import for_role
 from slicefarm.net.leader import LeaderLine
 from slicefarm.net.loops import run_together
 
@@ -41,7 +42,7 @@ async def run_driver(layout: DaskLayout) -> None:
     config, me = layout.config(None), Node(name=DRIVER, port=0, data_dir=str(layout.data_dir))
     async with (
         Client(layout.scheduler_address, timeout=_START_PATIENCE_S, asynchronous=True) as client,
-        node_session(config) as session,
+        node_session(for_role(config, "worker")) as session,
         open_ledger(config, me) as ledger,
         contextlib.aclosing(LeaderLine(session, config, "tier")) as leader,
     ):

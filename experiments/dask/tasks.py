@@ -9,7 +9,6 @@ from concurrent.futures import Future
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
-import numpy as np
 import uvloop
 from distributed import Worker, WorkerPlugin, get_worker
 
@@ -21,6 +20,7 @@ from slicefarm.blobs.client import Stores
 from slicefarm.blobs.parcels import Parcel
 from slicefarm.blobs.protocol import BandRequest
 from slicefarm.blobs.slices import pack_slice
+from slicefarm.engine.rounding import Rounded
 from slicefarm.model.errors import unavailable
 from slicefarm.model.messages import Task
 from slicefarm.model.records import Record
@@ -66,8 +66,8 @@ class Sum:
     def __sizeof__(self) -> int:
         return engine.sum_bytes(self.settings, len(self.task.rows))
 
-    def __getitem__(self, row: int) -> np.ndarray:
-        return self.running.slice(row - self.task.start)
+    def __getitem__(self, row: int) -> Rounded:
+        return self.running.final(row - self.task.start)
 
 
 def begin_sum(task: Task, settings: ScanSettings) -> Sum:
@@ -84,7 +84,7 @@ def add(total: Sum, kind: FrameKind, bands: list[Band]) -> Sum:
     return total
 
 
-def reconstruct(task: Task, packed_frames: bytes) -> dict[int, np.ndarray]:
+def reconstruct(task: Task, packed_frames: bytes) -> dict[int, Rounded]:
     """A whole band in one task, which any worker may run. It fetches each chunk while it adds the one before."""
     frames, toolbox = SavedFrames.unpacked(packed_frames), _toolbox()
     angles = max(1, _CHUNK_BYTES // (len(task.rows) * frames.settings.row_bytes))
@@ -97,8 +97,8 @@ def reconstruct(task: Task, packed_frames: bytes) -> dict[int, np.ndarray]:
     return {row: total[row] for row in task.rows}
 
 
-def store(row: int, slices: Sum | dict[int, np.ndarray], scan_id: str) -> tuple[int, Record]:
-    toolbox, packed = _toolbox(), pack_slice(slot("slices", row), slices[row])
+def store(row: int, slices: Sum | dict[int, Rounded], scan_id: str) -> tuple[int, Record]:
+    toolbox, packed = _toolbox(), pack_slice(slot("slices", row), *slices[row])
     stores, layout = toolbox.stores, toolbox.layout
     first = f"store-{layout.me}" if layout.placement == "nodes" else random.choice(stores.in_zone("tier"))
     holders = toolbox.begin(stores.put_two_copies(first, scan_id, Parcel.of({packed.name: packed.blob}))).result()

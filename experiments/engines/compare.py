@@ -34,7 +34,7 @@ FAINT_DEPTH = 1e-3
 
 class PackageSum:
     def __init__(self, settings: ScanSettings, rows: int, instruction_set: str) -> None:
-        self._running = RunningSum(settings, rows, Threads(1, instruction_set))
+        self._running = RunningSum(replace(settings, tolerance=0), rows, Threads(1, instruction_set))
         self.slice, self.held_bytes = self._running.slice, sum_bytes(settings, rows)
 
     def add(self, frames: np.ndarray) -> None:

@@ -7,6 +7,7 @@ import numpy as np
 from experiments.engines.image_space import LARGEST_FILTERED, ImageSum
 from slicefarm.engine import Threads
 from slicefarm.engine.flat_field import Exposures, flat_field
+from slicefarm.engine.rounding import Rounded, rounded
 from slicefarm.model.recipe import Flaws
 from slicefarm.model.scan import FrameKind, ScanSettings
 
@@ -18,7 +19,6 @@ class RivalSum:
         self._settings, self.projections = settings, 0
         self._exposures = {kind: Exposures(rows, settings.columns) for kind in ("darks", "flats")}
         self._sum = ImageSum(settings, rows, threads.instruction_set, _LARGEST[os.environ["RIVAL_ENGINE"]])
-        self.slice = self._sum.slice
 
     def add(self, kind: FrameKind, frames: np.ndarray) -> None:
         if kind != "projections":
@@ -28,6 +28,12 @@ class RivalSum:
             self._sum.field = flat_field(self._settings, **self._exposures)
         self._sum.add(frames)
         self.projections += len(frames)
+
+    def final(self, row: int) -> Rounded:
+        return rounded(self._sum.slice(row), self._settings.tolerance)
+
+    def slice(self, row: int) -> np.ndarray:
+        return self.final(row).image
 
     def flaws(self, row: int) -> Flaws:
         return Flaws()

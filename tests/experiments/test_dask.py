@@ -31,7 +31,7 @@ def rehearse(tmp_path):
 @pytest.mark.parametrize(
     "flags",
     [
-        ["--mode=after"],
+        ["--mode=after", "--tolerance=0"],
         ["--mode=during", "--flats-last"],
         ["--mode=during", "--fault=pause", "--fault-at-s=-0.5", "--worker-ttl-s=1"],
     ],

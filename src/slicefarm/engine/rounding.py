@@ -13,6 +13,10 @@ _STEPS = (3.85, 3.4, 1.9)
 the whole square the second, and any at all the third."""
 _MOST_STEPS = 1 << 21
 """Beyond this a step is hardly coarser than float32's own."""
+_ROUGH, _FINEST_SHARE = 1e-2, 0.1
+"""A slice whose noise is less than the first, as a share of its RMS, uses that much less of its tolerance. So the
+default is lost in the noise, a hundred times over, or else it is below the engine's own error."""
+_PIXELS_A_SAMPLE, _MOST_SAMPLES = 8, 1000
 _MARGIN = 0.999
 """The bounds hold even for somebody who checks them in single precision."""
 _SMALLEST_STEP, _LARGEST_STEP = 2.0**-100, 2.0**100
@@ -30,7 +34,9 @@ def rounded(image: NDArray[np.float32], tolerance: float) -> Rounded:
     if not tolerance:
         return Rounded(image, 0)
     image = np.ascontiguousarray(image, np.float32)
-    allowed = tolerance * math.sqrt(_native.sum_of_squares(image) / image.size)
+    if not 0 < (rms := math.sqrt(_native.sum_of_squares(image) / image.size)) < math.inf:
+        return Rounded(image, 0)
+    allowed = tolerance * min(rms, max(_FINEST_SHARE * rms, noise_of(image) / _ROUGH))
     result = np.empty_like(image)
     for factor in _STEPS:
         if not _SMALLEST_STEP < factor * allowed < _LARGEST_STEP:
@@ -42,3 +48,14 @@ def rounded(image: NDArray[np.float32], tolerance: float) -> Rounded:
         if max(math.sqrt(squares / image.size), most / 2) * step <= _MARGIN * allowed:
             return Rounded(result, step)
     return Rounded(image, 0)
+
+
+def noise_of(image: NDArray[np.float32]) -> float:
+    """The deviation of white noise that is as rough, by the median second difference at some pixels in the circle."""
+    pixels = image.reshape(-1)
+    if not (count := min(_MOST_SAMPLES, pixels.size // _PIXELS_A_SAMPLE)):
+        return 0
+    places = np.arange(count) * 2_654_435_761 % (pixels.size - 2)  # A large prime scatters them.
+    left, middle, right = (pixels[places + shift].astype(float) for shift in range(3))
+    bends = np.sort(np.abs(left - middle - middle + right)[middle != 0])
+    return 0.605 * float(bends[len(bends) // 2]) if len(bends) else 0

@@ -197,10 +197,10 @@ class ScanSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
 
     @property
     def packed_slice_bytes(self) -> float:
-        """At most. The corners are zero, and in the circle pure noise takes log2(1 / tolerance) bits a pixel."""
+        """About the most. The corners are zero, and elsewhere noise takes a bit more than log2(1 / tolerance) bits."""
         if self.tolerance < _FINEST_PACKED_TOLERANCE:
             return 0.7 * self.slice_bytes
-        return math.pi / 4 * max(2, 0.3 - math.log2(self.tolerance)) / 32 * self.slice_bytes
+        return math.pi / 4 * max(2, 1.1 - math.log2(self.tolerance)) / 32 * self.slice_bytes
 
     @property
     def blocks(self) -> int:

@@ -69,7 +69,8 @@ class _Flow:
 
 
 def ideal_finishes_s(offers: list[Offer], machines: Machines) -> dict[str, float]:
-    """`offers` are those that were accepted, in order."""
+    """`offers` are those that were accepted, in order. Re-runs give way to live scans."""
+    offers = sorted(offers, key=lambda offer: bool(offer.rerun_of))
     flows, finishes_s, now_s = [_Flow(offer, machines) for offer in offers], {}, 0.0
     while flows:
         now_s += _STEP_S

@@ -72,7 +72,7 @@ def test_a_sum_holds_the_memory_that_sum_bytes_states(columns, threads):
         held, _ = tracemalloc.get_traced_memory()
     finally:
         tracemalloc.stop()
-    assert held == pytest.approx(sum_bytes(settings, 8), abs=20_000)
+    assert held + threads.memory.mapped_bytes == pytest.approx(sum_bytes(settings, 8), abs=20_000)
 
 
 def test_no_frames_are_kept(threads):

@@ -2,7 +2,7 @@
 
 import itertools
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 
 import numpy as np
 
@@ -69,7 +69,7 @@ class _Sums:
         }
         self._continued = np.zeros(count, int)
         self._screen = Screen(settings, self._plans * rows)
-        self._sums = _aligned(np.zeros, count * floats_per_sum(settings.columns)).reshape(count, -1)
+        self._sums = threads.memory.zeros(count * floats_per_sum(settings.columns)).reshape(count, -1)
         self._changing = threading.Lock()
 
     @property
@@ -123,7 +123,7 @@ class _Sums:
         shape, plan = (self._settings.columns, self._settings.columns), self._plans[row % len(self._plans)]
         if not self._summed:
             return np.zeros(shape, np.float32)
-        image, workspace = np.empty(shape, np.float32), _aligned(np.empty, _native.workspace_floats(plan.native))
+        image, workspace = np.empty(shape, np.float32), _aligned(_native.workspace_floats(plan.native))
         scale = plan.scale(self._summed, self._screen.lost_weight(row))
         _native.invert(self._threads.instruction_set, plan.native, self._sums[row], scale, image, workspace)
         return image
@@ -269,8 +269,8 @@ def check_centers(settings: ScanSettings, centers: Sequence[float]) -> None:
         raise invalid(f"A sweep needs one or more centres, each from 0 to {settings.columns - 1}.")
 
 
-def _aligned(allocate: Callable[[int, type], np.ndarray], count: int) -> np.ndarray:
+def _aligned(count: int) -> np.ndarray:
     """Vectors that straddle two cache lines are slower to load and store."""
-    floats = allocate(count + CACHE_LINE_FLOATS, np.float32)
+    floats = np.empty(count + CACHE_LINE_FLOATS, np.float32)
     start = -floats.ctypes.data // floats.itemsize % CACHE_LINE_FLOATS
     return floats[start : start + count]

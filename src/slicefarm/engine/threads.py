@@ -3,6 +3,7 @@
 from typing import Self
 
 from slicefarm.engine import _native
+from slicefarm.engine.sums_memory import SumsMemory
 from slicefarm.model.errors import invalid
 
 MAX_THREADS = 4096
@@ -14,7 +15,7 @@ def instruction_sets() -> list[str]:
 
 
 class Threads:
-    """A pool of native threads and their scratch memory. Calls to `RunningSum.add` take turns on it.
+    """A pool of native threads and the memory that they work in. Calls to `RunningSum.add` take turns on it.
 
     The thread that calls `add` is one of the `count`.
     """
@@ -27,6 +28,7 @@ class Threads:
         self.instruction_set = instruction_set or available[0]
         if self.instruction_set not in available:
             raise invalid(f"This CPU cannot run {instruction_set!r}. Use one of {', '.join(available)}.")
+        self.memory = SumsMemory()
         self._team: _native.Team | None = _native.new_team(count)
 
     @property

@@ -16,7 +16,7 @@ from slicefarm.model.speed import Speed
 
 HEARTBEAT_S = 0.25
 CHUNK_BYTES = 1 << 22
-"""A worker fetches and adds about this much at a time."""
+"""A worker fetches and adds about this much at a time, or less behind a thin link."""
 LONGEST_CHUNK_WAIT_S = 1.0
 """It waits no longer than this for a detector to fill a chunk."""
 
@@ -100,6 +100,8 @@ class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
     """Each with the number of projections added so far."""
     failures: list[Failure] = []
     """Repeated until a report with them is answered."""
+    waiting_bytes: dict[str, tuple[float, float]] = {}
+    """By scan: about how much is ready to be fetched, and to be returned."""
     returning: bool = False
     """Large slices are waiting for the network."""
     leaving: bool = False
@@ -129,6 +131,9 @@ class ScanNews(msgspec.Struct, frozen=True):
     """This worker should find the centre."""
     from_archive: bool = False
     """Its frames may come at any speed."""
+    chunk_bytes: int = CHUNK_BYTES
+    held: tuple[bool, bool] = False, False
+    """Whether its fetching, and its returning, must wait for other workers' more urgent scans."""
 
 
 class WorkerOrders(msgspec.Struct, frozen=True):

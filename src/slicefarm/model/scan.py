@@ -38,6 +38,9 @@ _FINEST_PACKED_TOLERANCE = 3e-6
 SELECTION = ("skip_darks", "skip_flats", "skip_projections", "pick_projections", "turn", "keep_bad_frames")
 """The settings that say which frames are used. Re-runs and flags have the same names."""
 
+FRAME_PACKING = 0.7
+"""About what is left of a noisy frame once it is packed."""
+
 BLOCK_ROWS = 8
 """The search for a centre averages blocks of this many rows."""
 

@@ -76,6 +76,7 @@ class Computer:
 
     async def calibrate(self) -> None:
         """Measures the speed on a made-up chunk, when there is no real work to go by."""
+        self._threads.memory.lend()
         self.speed = Speed(await self._run(self._probe_samples_per_s), self._cap)
 
     def _new_sum(self, job: Job[Pixels]) -> RunningSum | SweepSum:

@@ -18,13 +18,13 @@ from slicefarm.model.config import WorkerSettings
 from slicefarm.model.messages import CHUNK_BYTES, HEARTBEAT_S, LONGEST_CHUNK_WAIT_S, ScanNews, Task, WorkerOrders
 from slicefarm.model.recipe import Origin, Sweep
 from slicefarm.model.records import Record, inputs_digest
-from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
+from slicefarm.model.scan import FRAME_KINDS, FRAME_PACKING, FrameKind, ScanSettings
 from slicefarm.model.speed import Speed
 
 Pixels = TypeVar("Pixels")
 
 _CHUNKS_AHEAD = 3
-_LEAST_CHUNK_ANGLES, _MOST_CHUNK_ANGLES = 32, 512
+_LEAST_CHUNK_ANGLES, _MOST_CHUNK_ANGLES = 16, 512
 _LONGEST_STEP_S = 0.15
 """A more urgent job waits for at most two such steps: the one that runs, and the one queued behind it."""
 
@@ -43,7 +43,8 @@ class KnownScan:
         """Under earlier leaders. A new one hears of a reader only when it asks again."""
         self.to_preview: dict[int, int] = {}
         self.to_search, self.search_tries = False, 0
-        self.from_archive = False
+        self.from_archive, self.chunk_bytes = False, CHUNK_BYTES
+        self.fetching_held = self.returning_held = False
 
     @property
     def sweep(self) -> Sweep | None:
@@ -119,8 +120,12 @@ class Job(Generic[Pixels]):
         return [first, *others]
 
     def has_a_chunk(self, now_s: float) -> bool:
-        """Towards the scan's end it waits ever less for a whole one, since what is left then is part of the tail."""
+        """Towards the scan's end it waits ever less for a whole one, since what is left then is part of the tail.
+
+        It hardly waits for the first projections, which give the first preview.
+        """
         left_s = (self.scan.settings.frames - len(self.scan.frames)) / self.scan.settings.fps
+        left_s = left_s if self.projections or self.staged else min(left_s, HEARTBEAT_S)
         waited_s = max(0, now_s - self.fetched_at_s) + HEARTBEAT_S / 2
         return len(self.unfetched) >= self.chunk_angles or waited_s >= min(LONGEST_CHUNK_WAIT_S, left_s / 2)
 
@@ -175,12 +180,12 @@ class Conveyor(Generic[Pixels]):
         """
         depth = self._settings.prefetch_chunks
         ahead = _CHUNKS_AHEAD if depth is None else depth
-        room = depth is None and sum(job.held_bytes for job in self.jobs.values()) < self._settings.staging_mb * 1e6
+        room = depth is None and self._room_bytes() > 0
         chunks_lined_up = 0.0
         for job in (job for job in self.jobs.values() if job.scan.from_archive == from_archive):
             chunk, window = job.chunk_angles, job.chunk_angles * (1 + ahead)
             chunks_lined_up += job.lined_up(window) / chunk if job.computable and not room else 0
-            if not job.unfetched or now_s < job.rests_until_s:
+            if not job.unfetched or now_s < job.rests_until_s or job.scan.fetching_held:
                 continue
             needed_soon = job.computable and chunks_lined_up <= ahead and job.unfetched[0] < job.position + window
             if (needed_soon or room) and job.has_a_chunk(now_s):
@@ -231,7 +236,8 @@ class Conveyor(Generic[Pixels]):
             job, row = choice
             return scan_ids.index(job.task.scan_id), row not in job.scan.awaited, abs(2 * row - job.scan.settings.rows)
 
-        choice = min(self.returnable(), key=urgency, default=None)
+        free = ((job, row) for job, row in self.returnable() if not job.scan.returning_held or row in job.scan.awaited)
+        choice = min(free, key=urgency, default=None)
         awaited_only |= any(map(self._awaited_and_nearly_summed, self.jobs.values()))
         if not choice or (awaited_only and choice[1] not in choice[0].scan.awaited):
             return None
@@ -241,11 +247,23 @@ class Conveyor(Generic[Pixels]):
     def returnable(self) -> Iterator[tuple[Job[Pixels], int]]:
         return ((job, row) for job in self.jobs.values() for row in job.rows_to_return())
 
+    def waiting_bytes(self) -> dict[str, tuple[float, float]]:
+        """By scan: what could cross the link now, each way. Frames that have no room or did not come do not count."""
+        waiting, room_bytes = dict.fromkeys(self.scans, (0.0, 0.0)), max(0, self._room_bytes())
+        for job in self.jobs.values():
+            settings, (fetching, returning) = job.scan.settings, waiting[job.scan.id]
+            if not (job.scan.from_archive or job.rests_until_s > max(0, job.fetched_at_s)):
+                fetching += (
+                    min(room_bytes, len(job.unfetched) * len(job.task.rows) * settings.row_bytes) * FRAME_PACKING
+                )
+            waiting[job.scan.id] = fetching, returning + len(job.rows_to_return()) * settings.packed_slice_bytes
+        return waiting
+
     def next_preview(self) -> tuple[Job[Pixels], int, int] | None:
         """With its row and size."""
         for job in self.jobs.values():
             for row in job.scan.to_preview:
-                if row in job.task.rows and job.projections and not job.summed:
+                if row in job.task.rows and job.projections and row not in job.started_rows:
                     return job, row, job.scan.to_preview.pop(row)
         return None
 
@@ -258,6 +276,9 @@ class Conveyor(Generic[Pixels]):
 
     def searches(self, scan: KnownScan) -> bool:
         return self.scans.get(scan.id) is scan and scan.to_search and scan.all_rows not in self.given_up
+
+    def _room_bytes(self) -> float:
+        return self._settings.staging_mb * 1e6 - sum(job.held_bytes for job in self.jobs.values())
 
     def _awaited_and_nearly_summed(self, job: Job[Pixels]) -> bool:
         """Slices that set out now would be in the awaited one's way a moment later."""
@@ -279,12 +300,13 @@ class Conveyor(Generic[Pixels]):
         if scan.settings.center is None and news.center is not None:
             scan.settings = replace(scan.settings, center=news.center)
         scan.cursor, scan.to_preview, scan.to_search = news.cursor, dict(news.to_preview), news.to_search
-        scan.from_archive = news.from_archive
+        scan.from_archive, scan.chunk_bytes = news.from_archive, news.chunk_bytes
+        scan.fetching_held, scan.returning_held = news.held
         scan.published, scan.awaited = set(news.published), {*news.awaited, *scan.awaited_earlier}
         return scan
 
     def _new_job(self, task: Task) -> Job[Pixels]:
         scan = self.scans[task.scan_id]
-        by_size = CHUNK_BYTES // (len(task.rows) * scan.settings.row_bytes)
+        by_size = scan.chunk_bytes // (len(task.rows) * scan.settings.row_bytes)
         chunk_angles = self._settings.chunk_angles or min(_MOST_CHUNK_ANGLES, max(_LEAST_CHUNK_ANGLES, by_size))
         return Job(task, scan, chunk_angles, unfetched=sorted(scan.frames))

@@ -305,6 +305,7 @@ class _Worker:
             cpu_s=time.process_time(),
             tasks=[(task, job.projections) for task, job in conveyor.jobs.items()],
             failures=self._failures.copy(),
+            waiting_bytes=conveyor.waiting_bytes(),
             returning=self._queues_for_link(),
             term=conveyor.term,
             cursors={scan_id: scan.cursor for scan_id, scan in conveyor.scans.items()},

@@ -51,7 +51,7 @@ class Farm:
         """Why archiving gets no further, by the scan's id."""
         self.notes = Notes()
         self.counters = Counter(duplicate_results=0, mismatched_results=0, expired_leases=0, backup_leases=0)
-        self._leasing = Leasing(catalog, self.fleet, config.task_rows, self.changed, self.notes, self.counters)
+        self._leasing = Leasing(catalog, self.fleet, config, self.changed, self.notes, self.counters)
         self.losses = Losses(catalog, self.notes)
         self.restoring = Restoring(catalog, self._leasing, self.losses, self.counters, engine)
         self._blockage = blockage.Blockage(self._leasing.lateness)

@@ -20,7 +20,7 @@ class Blockage:
 
     def blocked_scan(self, active: list[Scan], fleet: Fleet) -> Scan | None:
         """Ask at every tick."""
-        first = next((scan for scan in active if not scan.waits), None)
+        first = next((scan for scan in active if not scan.waits and not scan.held_on_link[0]), None)
         all_leases = (lease for worker in fleet.workers.values() for lease in worker.leases.values())
         leases = [lease for lease in all_leases if lease.task.scan_id == first.id] if first else []
         if not first or not (fetching := [lease for lease in leases if lease.projections < first.settings.angles]):

@@ -3,7 +3,7 @@
 import math
 from dataclasses import dataclass
 
-from slicefarm.model.scan import ScanSettings
+from slicefarm.model.scan import FRAME_PACKING, ScanSettings
 from slicefarm.model.speed import Speed
 
 _TASK_S = 0.5
@@ -14,9 +14,8 @@ _MOST_BAND_BYTES = 1 << 18
 _GROUP_ROWS = 8
 """The engine adds this many rows together for less than they would cost apart."""
 _ONE_WORKER_BYTES_PER_S = 150e6
-_FRAME_PACKING = 0.7
 _BAND_S, _SLICE_S = 10e-6, 300e-6
-"""What one takes however small it is. Like the two above, these are guesses that only compare and size tasks."""
+"""What one takes however small it is. Like the rate above, these are guesses that only compare and size tasks."""
 
 
 def link_share(link_bytes_per_s: float, users: int) -> float:
@@ -32,7 +31,7 @@ class Costs:
     bytes_per_s: float
 
     def fetching_s(self, rows: int, angles: float) -> float:
-        return angles * (_BAND_S + rows * self.settings.row_bytes * _FRAME_PACKING / self.bytes_per_s)
+        return angles * (_BAND_S + rows * self.settings.row_bytes * FRAME_PACKING / self.bytes_per_s)
 
     def summing_s(self, rows: int, angles: float) -> float:
         """Fetching and adding overlap."""

@@ -57,7 +57,9 @@ class Lateness:
         """The newest frames of a live scan do not count, since workers wait for a whole chunk of them."""
         scan = self._scan_of(lease.task.scan_id)
         gathering = scan.settings.fps * (LONGEST_CHUNK_WAIT_S + self._fleet.hold_s)
-        return not scan.waits or lease.projections < scan.ready_angles - gathering
+        if lease.projections == scan.settings.angles:
+            return not scan.held_on_link[1]
+        return not scan.held_on_link[0] and (not scan.waits or lease.projections < scan.ready_angles - gathering)
 
     def _costs(self, lease: Lease) -> Costs:
         return Costs(self._scan_of(lease.task.scan_id).settings, lease.speed, self._bytes_per_s)

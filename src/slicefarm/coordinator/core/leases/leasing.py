@@ -8,10 +8,12 @@ from collections.abc import Iterable
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
 from slicefarm.coordinator.core.leases.lateness import Lateness
+from slicefarm.coordinator.core.leases.link_order import holds_on_link
 from slicefarm.coordinator.core.leases.scheduling import schedule
 from slicefarm.coordinator.core.leases.searches import next_searcher
 from slicefarm.coordinator.core.notes import Notes, Topic
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.model.config import ClusterConfig
 from slicefarm.model.messages import Failure, Task, WorkerReport
 
 
@@ -20,18 +22,23 @@ class Leasing:
         self,
         catalog: Catalog,
         fleet: Fleet,
-        task_rows: int | None,
+        config: ClusterConfig,
         changed: set[Topic],
         notes: Notes,
         counters: Counter[str],
     ) -> None:
-        self._catalog, self._fleet, self._task_rows = catalog, fleet, task_rows
+        self._catalog, self._fleet, self._task_rows = catalog, fleet, config.task_rows
+        self._returns_cross_link = config.placement == "tier"
         self._changed, self._notes, self._counters = changed, notes, counters
         self.lateness = Lateness(fleet, lambda scan_id: catalog.leasable[scan_id])
 
     def time_passed(self, elapsed_s: float) -> None:
         self._expire()
         self.lateness.time_passed(elapsed_s)
+        for scan, held in holds_on_link(self._catalog.active(), self._fleet, self._returns_cross_link).items():
+            if held != scan.held_on_link:
+                scan.held_on_link = held
+                self.wake_holders(scan)
 
     def _expire(self) -> None:
         """Ends the leases of silent workers, and those with nothing left to do."""

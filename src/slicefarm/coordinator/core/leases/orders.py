@@ -6,7 +6,10 @@ from slicefarm.coordinator.core.fleet import Fleet, Worker
 from slicefarm.coordinator.core.leases.costs import Costs, link_share
 from slicefarm.coordinator.core.leases.urgency import in_order
 from slicefarm.coordinator.core.scan import Scan
-from slicefarm.model.messages import ScanNews, Task, WorkerOrders
+from slicefarm.model.messages import CHUNK_BYTES, ScanNews, Task, WorkerOrders
+
+_CHUNK_ON_LINK_S = 0.3
+"""A chunk that has set out cannot give way to a more urgent one, so a thin link gets small chunks."""
 
 
 def orders_for(worker: Worker, open_scans: Mapping[str, Scan], fleet: Fleet, term: str) -> WorkerOrders:
@@ -24,7 +27,8 @@ def orders_for(worker: Worker, open_scans: Mapping[str, Scan], fleet: Fleet, ter
     scans = {task.scan_id: open_scans[task.scan_id] for task in worker.leases}
     scans |= {scan.id: scan for scan in open_scans.values() if scan.searchers and _searches(worker, scan)}
     cursors = worker.report.cursors if worker.report.term == term else {}
-    news = [_news(worker, scan, cursors.get(scan.id)) for scan in scans.values()]
+    share = link_share(fleet.link_bytes_per_s(), len(fleet.workers))
+    news = [_news(worker, scan, cursors.get(scan.id), share) for scan in scans.values()]
     return WorkerOrders(term, list(worker.leases), news, fleet.stores_to_avoid, fleet.hold_of(worker), fleet.link_probe)
 
 
@@ -44,7 +48,7 @@ def _searches(worker: Worker, scan: Scan) -> bool:
     return worker.report.boot in scan.searchers and scan.settings.center is None
 
 
-def _news(worker: Worker, scan: Scan, cursor: int | None) -> ScanNews:
+def _news(worker: Worker, scan: Scan, cursor: int | None, bytes_per_s: float) -> ScanNews:
     rows = {row for task, lease in worker.leases.items() if task.scan_id == scan.id for row in lease.rows}
     frames, next_cursor = scan.frames_after(cursor or 0)
     return ScanNews(
@@ -59,4 +63,6 @@ def _news(worker: Worker, scan: Scan, cursor: int | None) -> ScanNews:
         center=scan.settings.center,
         to_search=_searches(worker, scan),
         from_archive=scan.reads_archive,
+        chunk_bytes=min(CHUNK_BYTES, int(bytes_per_s * _CHUNK_ON_LINK_S)),
+        held=scan.held_on_link,
     )

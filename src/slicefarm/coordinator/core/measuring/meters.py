@@ -7,6 +7,7 @@ from slicefarm.coordinator.core.measuring.gauge import Gauge
 from slicefarm.coordinator.core.measuring.packing import Packing
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.messages import Rates, StoreReport, WorkerReport
+from slicefarm.model.scan import FRAME_PACKING
 
 _ASSUMED_LINK_BYTES_PER_S, _ASSUMED_DISK_BYTES_PER_S = 125e6, 100e6
 """Gigabit Ethernet and a spinning disk."""
@@ -38,7 +39,7 @@ class Meters:
         """How many seconds of `serving_s` that store does in a second."""
         self.inherited = False
         """The rates are an earlier leader's."""
-        self.frame_packing, self.slice_packing = 0.7, 1.0
+        self.frame_packing, self.slice_packing = FRAME_PACKING, 1.0
         """Of the last few scans."""
         self.workers, self.stores = Flows(_WORKERS_WINDOW_S), Flows(_STORES_WINDOW_S)
         self.stores_are_busy = False

@@ -1,0 +1,40 @@
+"""Earlier scans go first on the link too.
+
+A worker serves its own scans in order, but the network shares the link evenly among workers. So while it is full, and
+earlier scans have enough waiting to keep it so, later scans' transfers are held. Each direction is judged alone.
+"""
+
+from collections import defaultdict
+from collections.abc import Sequence
+
+from slicefarm.coordinator.core.fleet import Fleet, Worker
+from slicefarm.coordinator.core.leases.costs import link_share
+from slicefarm.coordinator.core.scan import Scan
+
+_ENOUGH_S = 0.6
+"""Longer than it takes for a report to come and for the next orders to take effect."""
+_FULL = 0.5
+"""Below this share of its rate, something else is slow, and holding transfers would gain nothing."""
+
+
+def holds_on_link(scans: Sequence[Scan], fleet: Fleet, returns_cross_link: bool) -> dict[Scan, tuple[bool, bool]]:
+    """For each of these scans, which are in order: whether its fetching, and its returning, must wait."""
+    workers, link = [worker for worker in fleet.healthy_workers() if not worker.late], fleet.link_bytes_per_s()
+    fetching, returning = (
+        _beyond(scans, workers, way, link) if flow > _FULL * link else set()
+        for way, flow in enumerate(fleet.meters.link_flows)
+    )
+    return {scan: (scan in fetching, returns_cross_link and scan in returning) for scan in scans}
+
+
+def _beyond(scans: Sequence[Scan], workers: list[Worker], way: int, link_bytes_per_s: float) -> set[Scan]:
+    """The scans after those that have enough waiting to fill the link."""
+    waiting_bytes, most_bytes = defaultdict[str, float](float), _ENOUGH_S * link_share(link_bytes_per_s, 1)
+    for worker in workers:
+        for scan_id, sizes in worker.report.waiting_bytes.items():
+            waiting_bytes[scan_id] += min(sizes[way], most_bytes)
+    room_bytes = _ENOUGH_S * link_bytes_per_s
+    for place, scan in enumerate(scans, 1):
+        if (room_bytes := room_bytes - waiting_bytes[scan.id]) <= 0:
+            return set(scans[place:])
+    return set()

@@ -1,0 +1,49 @@
+"""Memory for running sums that stays mapped from one task to the next.
+
+A fresh page costs a fault, and in a virtual machine often the host's fault too. Clearing a used one is much cheaper.
+"""
+
+import mmap
+import threading
+import weakref
+
+import numpy as np
+
+
+class SumsMemory:
+    """It never holds more than the sums needed at one time. A mapping is free once its array is gone."""
+
+    def __init__(self) -> None:
+        self._users: dict[mmap.mmap, weakref.ref[np.ndarray]] = {}
+        self._lock = threading.Lock()
+
+    @property
+    def mapped_bytes(self) -> int:
+        return sum(map(len, self._users))
+
+    def zeros(self, floats: int) -> np.ndarray:
+        """Aligned to a page."""
+        size_bytes = 4 * floats
+        with self._lock:
+            free = sorted(self._free(), key=lambda mapping: -abs(len(mapping) - size_bytes))
+            used_bytes = min(size_bytes, len(free[-1])) if free else 0
+            mapping = free.pop() if free else mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE)
+            growth_bytes = size_bytes - used_bytes
+            while free and growth_bytes > 0:
+                growth_bytes -= len(other := free.pop())
+                del self._users[other]
+            mapping.resize(size_bytes)
+            mapping.madvise(mmap.MADV_HUGEPAGE)
+            self._users[mapping] = weakref.ref(sums := np.frombuffer(mapping, np.float32))
+        # A mapping that shrank and grew again may have old bytes up to the end of its page.
+        sums[: (used_bytes + mmap.PAGESIZE) // 4] = 0
+        return sums
+
+    def lend(self) -> None:
+        """Lets the operating system take the free mappings' pages, should it run short."""
+        with self._lock:
+            for mapping in self._free():
+                mapping.madvise(mmap.MADV_FREE)
+
+    def _free(self) -> list[mmap.mmap]:
+        return [mapping for mapping, user in self._users.items() if user() is None]

@@ -1,0 +1,31 @@
+import psutil
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from slicefarm.engine.sums_memory import SumsMemory
+
+
+@settings(deadline=None)
+@given(st.lists(st.tuples(st.integers(1, 5000), st.integers(0, 3), st.booleans()), max_size=30))
+def test_sums_start_at_zero_and_never_share_memory(steps):
+    memory, held = SumsMemory(), {}
+    for mark, (floats, place, lends) in enumerate(steps, 1):
+        held.pop(place, None)
+        if lends:
+            memory.lend()
+        sums = memory.zeros(floats)
+        assert len(sums) == floats and not sums.any()
+        sums[:] = mark
+        held[place] = sums[floats // 2 :], mark  # A view keeps it in use.
+        del sums
+        assert all((view == own).all() for view, own in held.values())
+
+
+def test_memory_is_used_again_and_does_not_pile_up():
+    memory, before = SumsMemory(), psutil.Process().memory_info().rss
+    for count in (4, 1, 8, 2, 1):
+        held = [memory.zeros(25_000_000 // count) for _ in range(count)]
+        for sums in held:
+            sums[:] = 1
+        del held, sums
+    assert 90e6 < psutil.Process().memory_info().rss - before < 140e6

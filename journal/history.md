@@ -51,5 +51,5 @@ each, for reports that were lost. Its records can be 300 kB, so a group may have
 - The day's ledger disks grew too, by 64 MB every four minutes. That was etcd's ring of five log files filling, not the data.
 - The rest of the leader's growth was no leak: its heap in use stayed at 31 to 35 MB. glibc kept what bursts had freed, and
   `malloc_trim` ended it. Stores keep freed memory on purpose, so bursts on an overloaded machine still raise theirs, from 122 to 147 MB.
-- etcd compacted every minute, and took three to reach its full size of about 115 MB. At 15 s it stays at 90. The price is a
+- etcd compacted every minute, and took three to reach its full size of about 115 MB. At 15 s it took 90 at the same load. The price is a
   shorter stretch in which the check of a disk sees every change.

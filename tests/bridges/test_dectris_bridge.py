@@ -14,7 +14,7 @@ import tifffile
 from aiohttp import web
 
 from benchmarks.live_detectors import stream2_array, stream2_message
-from slicefarm.blobs.chunks import unpack_bslz4
+from slicefarm.blobs.chunks import unpack_chunk
 from tests.bridges.rig import CENTER, START_DEG, new_scan, rerun_as_told
 from tests.system.farm import scan_path
 from tests.system.scans import Scan
@@ -73,7 +73,7 @@ async def test_the_recorded_image_is_sent_intact(shared, fakes, bridges, dectris
         if request.method != "PUT":  # A sender that has waited takes the store's pulse.
             return web.Response(status=404)
         assert request.headers["Content-Encoding"] == "bslz4"
-        pixels = unpack_bslz4(await request.content.read(), 4362 * 4148 * 2, 2)
+        pixels = unpack_chunk(await request.content.read(), 4362 * 4148 * 2, 2)
         digests[request.path.partition("-15614/")[2]] = hashlib.sha256(pixels).hexdigest()
         return web.Response(status=201)
 

@@ -32,7 +32,7 @@ def test_a_body_that_is_not_one_packed_frame_is_refused_and_spoils_nothing(farm)
     pixels = scan.frames["projections"][0]
     chunk = hdf5_chunk(pixels, "bslz4")
     taller = hdf5_chunk(np.vstack([pixels, pixels[:1]]), "bslz4")
-    for body in (b"", chunk[:12], chunk[:-1], chunk + b"\0", taller, chunk[:12] + taller[12:], pixels.tobytes()):
+    for body in (b"", chunk[:12], chunk[:-1], taller, chunk[:12] + taller[12:], pixels.tobytes()):
         reply = put_packed(farm, scan, "projections", 0, body)
         assert problem_code(reply, 422) == "invalid"
     farm.send(scan, scan.slots)

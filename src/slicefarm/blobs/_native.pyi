@@ -34,5 +34,5 @@ def to_residuals(strip: _Strip, pixels: NDArray[Any], spans: NDArray[Any], plane
     """Returns how many planes are used, and how many bytes of each."""
 
 def from_residuals(strip: _Strip, packed: _Bytes, pixels: NDArray[Any], /) -> None: ...
-def inflate(blocks: _Bytes, block_bytes: int, may_be_plain: bool, out: NDArray[Any] | bytearray, /) -> None:
-    """Fills `out` from LZ4 blocks, or raises `ValueError`."""
+def inflate(blocks: _Bytes, block_bytes: int, pixel_bytes: int, out: NDArray[Any], /) -> None:
+    """Fills `out` from LZ4 blocks as native/lz4.h describes them, or raises `ValueError`."""

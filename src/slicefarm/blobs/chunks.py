@@ -2,12 +2,12 @@
 
     unpacked size, size of a block | size of a packed block, its bytes | ...
 
-Each function raises `ValueError` unless the data unpacks to exactly `size_bytes`, and allocates by that size alone.
+Each function raises `ValueError` unless the blocks make `size_bytes`, and allocates by that size alone. Like other
+readers of this format, it ignores any padding after the last block.
 """
 
 import struct
 
-import imagecodecs
 import numpy as np
 
 from slicefarm.blobs import _native
@@ -16,35 +16,16 @@ from slicefarm.blobs.format import Bytes
 _HEADER = struct.Struct(">QI")
 
 
-def unpack_lz4(chunk: Bytes, size_bytes: int) -> Bytes:
-    pixels = np.empty(size_bytes, np.uint8)
-    _native.inflate(memoryview(chunk)[_HEADER.size :], _block_bytes(chunk, size_bytes), True, pixels)
-    return pixels.data
-
-
-def unpack_bslz4(chunk: Bytes, size_bytes: int, pixel_bytes: int) -> Bytes:
-    return unpack_bare_bslz4(
-        memoryview(chunk)[_HEADER.size :], size_bytes, pixel_bytes, _block_bytes(chunk, size_bytes)
-    )
-
-
-def unpack_bare_bslz4(blocks: memoryview, size_bytes: int, pixel_bytes: int, block_bytes: int = 8192) -> Bytes:
-    """Without the header. Pixels are shuffled in eights, and any that are left over follow as they are."""
-    if block_bytes % (8 * pixel_bytes):
-        raise ValueError(f"blocks of {block_bytes} bytes do not hold whole eights of pixels")
-    shuffled_bytes = size_bytes - (plain_bytes := size_bytes % (8 * pixel_bytes))
-    end = max(0, len(blocks) - plain_bytes)
-    shuffled = bytearray(shuffled_bytes)
-    _native.inflate(blocks[:end], block_bytes, False, shuffled)
-    if len(blocks) < plain_bytes:
-        raise ValueError("its last pixels are missing")
-    block_pixels = min(block_bytes, shuffled_bytes) // pixel_bytes
-    pixels = imagecodecs.bitshuffle_decode(shuffled, itemsize=pixel_bytes, blocksize=block_pixels) if end else b""
-    return b"".join([pixels, blocks[end:]]) if plain_bytes else bytes(pixels)
-
-
-def _block_bytes(chunk: Bytes, size_bytes: int) -> int:
+def unpack_chunk(chunk: Bytes, size_bytes: int, shuffled_pixel_bytes: int = 0) -> Bytes:
+    """Without the size of a pixel, the bits are taken as not shuffled."""
     claimed_bytes, block_bytes = _HEADER.unpack(bytes(chunk[: _HEADER.size]).ljust(_HEADER.size, b"\0"))
-    if claimed_bytes != size_bytes or not block_bytes:
-        raise ValueError(f"its header claims {claimed_bytes} bytes in blocks of {block_bytes}, for {size_bytes}")
-    return int(block_bytes)
+    if claimed_bytes != size_bytes:
+        raise ValueError(f"its header claims {claimed_bytes} bytes, and a frame has {size_bytes}")
+    return unpack_blocks(memoryview(chunk)[_HEADER.size :], size_bytes, shuffled_pixel_bytes, block_bytes)
+
+
+def unpack_blocks(blocks: Bytes, size_bytes: int, shuffled_pixel_bytes: int, block_bytes: int = 8192) -> Bytes:
+    """A chunk without its header, as areaDetector sends it."""
+    pixels = np.empty(size_bytes, np.uint8)
+    _native.inflate(blocks, block_bytes, shuffled_pixel_bytes, pixels)
+    return pixels.data

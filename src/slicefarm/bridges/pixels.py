@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from slicefarm.blobs.chunks import unpack_bare_bslz4, unpack_bslz4, unpack_lz4
+from slicefarm.blobs.chunks import unpack_blocks, unpack_chunk
 from slicefarm.model.scan import MAX_SIDE, PIXEL_BYTES, PixelType
 
 
@@ -70,7 +70,7 @@ _DECODERS: dict[str, Callable[[Any, Shape], Any]] = {
     "zlib": lambda data, shape: imagecodecs.zlib_decode(data, out=shape.size),
     "blosc": _blosc,
     "lz4": lambda data, shape: imagecodecs.lz4_decode(data, out=shape.size),
-    "lz4hdf5": lambda data, shape: unpack_lz4(data, shape.size),
-    "bslz4": lambda data, shape: unpack_bare_bslz4(data, shape.size, PIXEL_BYTES[shape.dtype]),
-    "bslz4hdf5": lambda data, shape: unpack_bslz4(data, shape.size, PIXEL_BYTES[shape.dtype]),
+    "lz4hdf5": lambda data, shape: unpack_chunk(data, shape.size),
+    "bslz4": lambda data, shape: unpack_blocks(data, shape.size, PIXEL_BYTES[shape.dtype]),
+    "bslz4hdf5": lambda data, shape: unpack_chunk(data, shape.size, PIXEL_BYTES[shape.dtype]),
 }

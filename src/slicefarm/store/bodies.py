@@ -5,7 +5,7 @@ import asyncio
 import numpy as np
 from aiohttp import web
 
-from slicefarm.blobs.chunks import unpack_bslz4
+from slicefarm.blobs.chunks import unpack_chunk
 from slicefarm.blobs.format import Bytes
 from slicefarm.model.errors import invalid, unavailable
 from slicefarm.model.scan import PIXEL_BYTES, ScanSettings
@@ -23,7 +23,7 @@ async def read_pixels(request: web.Request, settings: ScanSettings, threads: Thr
 
     def unpack() -> Bytes:
         try:
-            return unpack_bslz4(chunk, size_bytes, PIXEL_BYTES[settings.dtype])
+            return unpack_chunk(chunk, size_bytes, PIXEL_BYTES[settings.dtype])
         except ValueError as error:
             raise invalid(f"The body is not this scan's frame in bslz4: {error}.") from error
 

@@ -209,14 +209,20 @@ static PyObject *unpack_strip(PyObject *module, PyObject *arguments) {
 
 static PyObject *inflate(PyObject *module, PyObject *arguments) {
     Py_buffer blocks, out;
-    uint32_t block_bytes;
-    int may_be_plain;
-    if (!PyArg_ParseTuple(arguments, "y*Ipw*", &blocks, &block_bytes, &may_be_plain, &out)) return NULL;
-    PyThreadState *state = leave_python(out.len);
-    const bool whole = inflate_blocks(blocks.buf, blocks.len, block_bytes, may_be_plain, out.buf, out.len);
-    enter_python(state);
+    uint32_t block_bytes, pixel_bytes;
+    if (!PyArg_ParseTuple(arguments, "y*IIw*", &blocks, &block_bytes, &pixel_bytes, &out)) return NULL;
+    uint8_t *scratch = PyMem_Malloc(block_bytes < out.len ? block_bytes : out.len);
+    bool fine = (scratch || PyErr_NoMemory()) &&
+                require(pixel_bytes <= 2 || pixel_bytes == 4, "No pixel has that size");
+    if (fine) {
+        PyThreadState *state = leave_python(out.len);
+        fine = inflate_blocks(blocks.buf, blocks.len, block_bytes, pixel_bytes, scratch, out.buf, out.len);
+        enter_python(state);
+        require(fine, "its blocks are damaged or too few");
+    }
+    PyMem_Free(scratch);
     PyBuffer_Release(&blocks), PyBuffer_Release(&out);
-    return require(whole, "its blocks are damaged, too few or too many") ? Py_NewRef(Py_None) : NULL;
+    return fine ? Py_NewRef(Py_None) : NULL;
 }
 
 static PyMethodDef methods[] = {

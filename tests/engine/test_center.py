@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from benchmarks.scenes import AWKWARD, HALF_ACQUISITIONS, HOPELESS, Scene, turn
 from slicefarm.engine import Threads, check_geometry, find_center, reconstruct
+from slicefarm.engine.check import check_scan, report_of
 from slicefarm.model.errors import Problem
 from slicefarm.model.scan import BLOCK_ROWS, FRAME_KINDS, PIXEL_BYTES, ScanSettings
 from tests.engine.scans import frames_of, outside_circle, reader, scan_of, slices_of, true_slice
@@ -37,7 +38,7 @@ def test_with_nothing_to_go_by_the_middle_is_used_and_said_so(name):
     ("changes", "complaint"),
     [
         ({"tilt": 6, "rows": 128}, "tilted"),
-        ({"angles_deg": turn(172, 300)}, "9 degrees from being opposite"),
+        ({"angles_deg": turn(172, 300), "radius": 0.52}, "9 degrees from being opposite"),
         ({"attenuation": 0.01}, "noise"),
     ],
 )
@@ -46,6 +47,22 @@ def test_a_shaky_centre_comes_with_the_reason(changes, complaint):
     search = search_in(scene)
     assert search.center == pytest.approx(scene.center, abs=3)
     assert complaint in search.doubt
+
+
+@pytest.mark.parametrize("short_deg", [2, 4, 12])
+@pytest.mark.parametrize("seed", range(3))
+def test_a_half_turn_that_stops_short_gets_the_centre_that_the_check_reports(short_deg, seed):
+    scene = Scene(seed, 8, 200, turn(180 - short_deg, 180), radius=0.15, off_axis=0.2, grains=seed * 5, beam=30_000)
+    search = search_in(scene)
+    assert (search.center, search.doubt) == (pytest.approx(scene.center, abs=0.15), None)
+    checked = report_of(check_scan(scene.settings, scene.read_band), 8, search.center)
+    assert (checked.center, checked.findings) == (pytest.approx(search.center, abs=0.15), [])
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_wide_sample_is_followed_across_a_few_missing_degrees(seed):
+    scene = Scene(seed, 8, 200, turn(177, 177), radius=0.9, grains=120, beam=30_000)
+    assert search_in(scene).center == pytest.approx(scene.center, abs=0.5)
 
 
 def test_a_sample_between_the_first_rows_searched_is_still_found():

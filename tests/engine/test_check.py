@@ -31,7 +31,9 @@ def test_a_good_scan_has_no_finding(kind):
     assert report(GOOD[kind](SCAN)).findings == []
 
 
-@pytest.mark.parametrize("fault", [fault for fault in FAULTY if "10%" not in fault and "wide: interl" not in fault])
+@pytest.mark.parametrize(
+    "fault", [fault for fault in FAULTY if fault != "wide: angles 10% too large" and "wide: interl" not in fault]
+)
 def test_a_fault_is_named(fault):
     spoil, right = FAULTY[fault]
     assert not right.isdisjoint(codes(report(spoil(random_scan(2)))))

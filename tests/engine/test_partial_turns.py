@@ -21,10 +21,15 @@ TURNS = {
 }
 
 
-def outcome(angles_deg, **changes):
+def dimming(frames, fall):
+    beam = np.linspace(1, 1 - fall, len(frames["projections"]))[:, None, None]
+    return frames | {"projections": np.rint(100 + (frames["projections"] - 100.0) * beam).astype(np.uint16)}
+
+
+def outcome(angles_deg, fall=0, **changes):
     scene = Scene(rows=1, columns=COLUMNS, angles_deg=angles_deg, beam=40_000, **changes)
     settings = replace(scene.settings, center=scene.center)
-    [image], [flaws] = result(settings, frames_of(scene))
+    [image], [flaws] = result(settings, dimming(frames_of(scene), fall))
     truth, inside = true_slice(scene), np.hypot(*grid(COLUMNS)) < 0.44 * COLUMNS
     error = np.linalg.norm(gaussian_filter(image - truth, 1)[inside]) / np.linalg.norm(truth[inside])
     return error, warnings_about(settings, None, Flaws.total([flaws]), 1)
@@ -53,6 +58,13 @@ def test_a_change_of_the_beam_or_the_gains_is_not_taken_for_the_sample(changes):
     assert outcome(TURNS["265 degrees"], axis=0.3, radius=0.2, off_axis=0.05, **changes)[1] == []
 
 
+@pytest.mark.parametrize("angles_deg", [*TURNS.values(), turn(360, 601)], ids=[*TURNS, "a whole turn"])
+@pytest.mark.parametrize("sample", [{"radius": 0.2, "off_axis": 0.05}, {"radius": 0.44, "off_axis": 0.03}], ids=str)
+def test_a_beam_that_dims_does_no_harm(angles_deg, sample):
+    steady, dimmed = (outcome(angles_deg, fall, axis=0.3, **sample)[0] for fall in (0, 0.4))
+    assert dimmed < steady + 0.003
+
+
 def test_rays_that_were_estimated_are_named():
     [warning] = outcome(TURNS["265 degrees"], axis=0.3, radius=0.44, off_axis=0.03)[1]
     assert "estimated in 35.8% of the projections' rows" in warning  # 95 of 265 degrees have no opposite.
@@ -62,6 +74,7 @@ def test_rays_that_were_estimated_are_named():
 def test_the_bytes_depend_on_no_task_chunk_thread_or_cpu(remove_rings):
     scene = Scene(rows=5, columns=64, angles_deg=turn(265, 150), axis=0.3, radius=0.4, height=(0.3, 1))
     settings, frames = replace(scene.settings, center=scene.center, remove_rings=remove_rings), frames_of(scene)
+    frames["projections"][:, 1:4] = dimming(frames, 0.2)["projections"][:, 1:4]
     frames["projections"][[10, 70, 71], 2] = 0
     other = slices_of(settings, frames, task_rows=2, chunk=7, threads=3, instruction_set=instruction_sets()[-1])
     assert other.tobytes() == slices_of(settings, frames).tobytes()

@@ -35,3 +35,9 @@ def test_radians_over_several_turns_are_not_taken_as_degrees(h5, degrees, dtype)
 )
 def test_degrees_need_no_units(h5, degrees):
     assert Read(unitless(h5, degrees)).settings.angles_deg == tuple(degrees)
+
+
+@pytest.mark.parametrize("step_deg", [67.123, 23.456, 101.77])
+def test_radians_in_odd_steps_are_not_taken_for_degrees_when_the_frames_cannot_tell(h5, step_deg):
+    with pytest.raises(Problem, match="--angle-units"):
+        Read(unitless(h5, np.radians(np.arange(300) * step_deg)))

@@ -1,6 +1,7 @@
 """Slices that grow as frames arrive."""
 
 import itertools
+import math
 import threading
 from collections.abc import Sequence
 
@@ -8,6 +9,7 @@ import numpy as np
 
 from slicefarm.engine import _native
 from slicefarm.engine.bad_projections import Screen
+from slicefarm.engine.drift import Drift
 from slicefarm.engine.flat_field import Exposures, FlatField, readable, screened_flat_field
 from slicefarm.engine.full_turn import column_shares, is_one_sided
 from slicefarm.engine.grid import floats_per_sum
@@ -17,7 +19,7 @@ from slicefarm.engine.rings import Stripes
 from slicefarm.engine.rounding import Rounded, rounded
 from slicefarm.engine.saturation import clipped_pixels
 from slicefarm.engine.threads import Threads
-from slicefarm.engine.unseen_rays import UnseenRays
+from slicefarm.engine.unseen_rays import STEP_PIXELS, UnseenRays
 from slicefarm.engine.verdicts import GOOD, READING, listed
 from slicefarm.model.errors import invalid
 from slicefarm.model.recipe import Flaws
@@ -62,6 +64,9 @@ class _Sums:
         self._clipped = np.zeros((settings.angles, rows), np.uint16)
         self._stripes = Stripes(settings, rows) if settings.remove_rings else None
         count = rows * len(centers)
+        self._drifts = {
+            k: Drift(plan, self._shares[k], rows) for k, plan in enumerate(self._plans) if plan.period_deg == 360
+        }
         self._unseen = {
             k: UnseenRays(settings, self._centers[k], plan, self._shares[k], rows)
             for k, plan in enumerate(self._plans)
@@ -163,8 +168,7 @@ class _Sums:
         screen.note(frames, self._spread(frames, self._summed, field, histories=screen.histories))
         clipped = clipped_pixels(self._summed, frames, field.ceiling[: self._rows])
         self._clipped[self._summed :][: len(frames)] = clipped
-        for center, unseen in self._unseen.items():
-            unseen.watch(self._summed, frames, self._field_about(center, field))
+        self._watch_off_middle(frames, field)
         self._summed += len(frames)
         if screen.opening_lacks:
             return field
@@ -180,12 +184,32 @@ class _Sums:
         if self._summed == self._settings.angles:
             for angle, frame, weights in screen.stand_ins():
                 self._spread(frame[None], angle, field, weights[None])
+            self._level(field)
             while self._unseen:
                 self._add_unseen(*self._unseen.popitem())
         return field
 
     def _field_about(self, center: int, field: FlatField) -> FlatField:
         return FlatField(*(table[center * self._rows :][: self._rows] for table in field))
+
+    def _watch_off_middle(self, frames: np.ndarray, field: FlatField) -> None:
+        step = max(1, STEP_PIXELS // (self._rows * self._settings.columns))
+        for (center, drift), start in itertools.product(self._drifts.items(), range(0, len(frames), step)):
+            lines = -self._field_about(center, field).logarithms(frames[start : start + step])
+            angles = slice(self._summed + start, self._summed + start + len(lines))
+            drift.watch(angles, lines)
+            if center in self._unseen:
+                self._unseen[center].watch(angles, lines)
+
+    def _level(self, field: FlatField) -> None:
+        """Takes each projection's excess away again, as so many times a line of p = 1."""
+        excesses = np.zeros(self._screen.verdicts.shape if self._drifts else 0)
+        while self._drifts:
+            center, drift = self._drifts.popitem()
+            sums = slice(center * self._rows, (center + 1) * self._rows)
+            excesses[:, sums] = drift.excesses(self._screen.good[:, sums])
+        if excesses.any():
+            self._spread_gain(np.full_like(field.gain, 1 / math.e), field, -excesses)
 
     def _add_unseen(self, center: int, unseen: UnseenRays) -> None:
         sums, ones = (
@@ -200,11 +224,14 @@ class _Sums:
     def _cancel(self, factors: np.ndarray, field: FlatField) -> FlatField:
         """Multiplies every projection by `factors`: those to come through the gain, and those that are already in the
         sum by adding, at each of their angles, a projection of the factors alone."""
-        ones = np.broadcast_to(np.ones(self._settings.columns, np.uint8), (self._summed, *factors.shape))
-        gain, no_ceiling = np.where(np.isnan(field.gain), field.gain, factors), np.full_like(field.ceiling, np.inf)
-        self._spread(ones, 0, FlatField(np.zeros_like(factors), gain, no_ceiling), self._screen.good)
+        self._spread_gain(np.where(np.isnan(field.gain), field.gain, factors), field, self._screen.good)
         with np.errstate(over="ignore"):
             return field._replace(gain=field.gain * factors)
+
+    def _spread_gain(self, gain: np.ndarray, field: FlatField, weights: np.ndarray) -> None:
+        """Adds a projection with these transmissions at each angle so far."""
+        ones = np.broadcast_to(np.ones(self._settings.columns, np.uint8), (self._summed, *gain.shape))
+        self._spread(ones, 0, FlatField(np.zeros_like(gain), gain, np.full_like(field.ceiling, np.inf)), weights)
 
     def _spread(
         self,

@@ -12,19 +12,18 @@ from collections.abc import Iterator
 import numpy as np
 
 from slicefarm.engine.angles import between
-from slicefarm.engine.flat_field import FlatField
-from slicefarm.engine.medians import scatter
+from slicefarm.engine.drift import total
+from slicefarm.engine.medians import middle, scatter
 from slicefarm.engine.plan import Plan, plan_for
 from slicefarm.engine.rings import exp
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.selection import runs_of
 
-MOST_AIR = 0.1
-"""In p. Up to this, what the far edge reads is taken for a change of the beam. More is the sample."""
+MOST_AIR, LEVEL_AIR = 0.1, 0.003
+"""In p. What the far edge reads is taken for a change of the beam: all of it if the edge is level, or else so much."""
 LEAST_SHADOW, SHADOW_SIGMAS, EDGE_COLUMNS = 0.02, 4, 6
 """The sample crosses the near edge if each of so many columns there is this far above the far edge."""
 STEP_PIXELS = 1 << 18
-_UNIT = 1 << 16
 
 
 class UnseenRays:
@@ -39,24 +38,25 @@ class UnseenRays:
         self.opposite = plan_for(columns, tuple((plan.directions_deg[self._alone] + 180).tolist()))
         """The plan of the projections that are added."""
         self._edges, self._shadows, self._totals, self._shared = np.zeros((4, settings.angles, rows))
+        self._far_edges, self._far_slopes = np.zeros((2, settings.angles, rows))
         self.continued = np.zeros(rows, int)
         """How many projections of each row were continued."""
 
-    def watch(self, first: int, frames: np.ndarray, field: FlatField) -> None:
-        step, columns = max(1, STEP_PIXELS // field.gain.size), len(self._shares)
-        far = np.s_[..., : max(1, columns // 32)] if self._near else np.s_[..., -max(1, columns // 32) :]
-        near = np.s_[..., -EDGE_COLUMNS:] if self._near else np.s_[..., :EDGE_COLUMNS]
-        for start in range(0, len(frames), step):
-            lines = -field.logarithms(frames[start : start + step])
-            angles = slice(first + start, first + start + len(lines))
-            far_edge = _total(lines[far]) / lines[far].shape[2]
-            air, self._shadows[angles] = np.minimum(far_edge, MOST_AIR), lines[near].min(axis=2) - far_edge
-            self._edges[angles] = lines[..., self._near] - air
-            self._totals[angles] = _total(lines) - air * columns
-            self._shared[angles] = _total(lines * self._shares) - air * _total(self._shares)
+    def watch(self, angles: slice, lines: np.ndarray) -> None:
+        from_far, strip = lines if self._near else lines[..., ::-1], max(1, len(self._shares) // 32)
+        self._far_edges[angles] = far_edge = total(from_far[..., :strip]) / strip
+        self._far_slopes[angles] = total(from_far[..., strip : 2 * strip]) / strip - far_edge
+        self._shadows[angles] = from_far[..., -EDGE_COLUMNS:].min(axis=2) - far_edge
+        self._edges[angles], self._totals[angles] = from_far[..., -1], total(lines)
+        self._shared[angles] = total(lines * self._shares)
 
     def projections(self, good: np.ndarray) -> Iterator[tuple[int, np.ndarray, np.ndarray]]:
         """Once all are watched, runs of what to add: the first's place in `opposite`, transmissions, and factors."""
+        is_level = middle(self._far_slopes.T).T < LEVEL_AIR
+        air = np.where(is_level, self._far_edges, np.minimum(self._far_edges, MOST_AIR))
+        self._edges -= air
+        self._totals -= air * len(self._shares)
+        self._shared -= air * total(self._shares)
         edges, alone, plan = self._edges[self._alone], self._alone, self._plan
         noise = scatter(np.diff(self._edges[plan.by_direction].T)).T
         crossing = good[alone] & (self._shadows[alone] > np.maximum(LEAST_SHADOW, SHADOW_SIGMAS * noise))
@@ -86,8 +86,3 @@ class UnseenRays:
         level = np.clip(3 * areas / room - 2, 0, 1)[..., None]
         ends = np.clip(1.5 * areas, 1, room)[..., None]
         return np.asarray(level + (1 - level) * np.sqrt(np.maximum(1 - self._beyond / ends, 0)))
-
-
-def _total(lines: np.ndarray) -> np.ndarray:
-    """Along the last axis. Integers add up to the same in any order."""
-    return np.asarray((lines * _UNIT).astype(np.int32).sum(axis=-1, dtype=np.int64) / _UNIT)

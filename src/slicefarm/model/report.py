@@ -20,7 +20,7 @@ Code = Literal[
 ]
 Symptom = Literal[
     "inverted", "bright", "turns", "short_arc", "scale", "disorder", "off_path",
-    "mass", "shifts", "jump", "unmirrored", "leaves",
+    "mass", "stretch", "shifts", "jump", "unmirrored", "leaves",
 ]  # fmt: skip
 Runs = tuple[Run, ...]
 

@@ -1,4 +1,7 @@
-"""Reads a few projections in blocks of rows over the detector's height, and matches their opposite views."""
+"""Reads a few projections in blocks of rows over the detector's height, and matches their opposite views.
+
+Where a half turn stops short, the views have to be extrapolated. The centre of mass then decides, if it can.
+"""
 
 import functools
 import math
@@ -9,6 +12,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from slicefarm.engine.center.looks import Looks
+from slicefarm.engine.center.mass import mass_match
 from slicefarm.engine.center.mirror import Match, mirror_match
 from slicefarm.engine.center.verdict import no_verdict, verdict
 from slicefarm.engine.center.views import Opposites, meeting_directions
@@ -29,7 +33,7 @@ TYPICAL_FRAMES, MOST_RESTARTS = 5, 4
 MOST_EXPOSURES: dict[FrameKind, int] = {"darks": 5, "flats": 10}
 FRAMES_IN_A_VIEW, MOST_FRAMES = (2, 8, 32), 96
 ROW_EVIDENCE, JOINT_EVIDENCE = 14, 11
-WIDEST_GAP_DEG = 30
+WIDEST_GAP_DEG, USUAL_GAP_STEPS, WEIGHED_FRAMES = 30, 1.5, 32
 LOPSIDED = 0.05
 """In ln T: the least difference between the detector's two edges that is taken for a sample."""
 
@@ -63,19 +67,26 @@ def _search(settings: ScanSettings, read_band: ReadBand, screening: bool) -> Cen
     more = _spread_over(sorted(set(range(settings.blocks)) - set(first)), MORE_BLOCKS)
     seen: list[Views] = []
     rows: dict[int, Match] = {}
+    by_mass: dict[int, Match] = {}
+    weighed = _spread_over(range(settings.angles), WEIGHED_FRAMES * (gap_deg > USUAL_GAP_STEPS * 180 / settings.angles))
     looks = Looks(_spread_over(range(settings.angles), TYPICAL_FRAMES))
+    read = functools.partial(_read_views, settings, read_band, choices, looks, weighed)
     with ThreadPoolExecutor(READERS) as readers:
         for blocks in (first, more):
             if len(rows) >= ENOUGH_ROWS:
                 break
-            for block in readers.map(functools.partial(_read_views, settings, read_band, choices, looks), blocks):
-                seen += block.values()
-                rows |= {row: match for row, views in block.items() if (match := best_match(views, ROW_EVIDENCE))}
+            for block in readers.map(read, blocks):
+                for row, (views, own_mass) in block.items():
+                    seen.append(views)
+                    for matches, match in ((rows, best_match(views, ROW_EVIDENCE)), (by_mass, own_mass)):
+                        matches.update({row: match} if match else {})
             if screening and (bad := looks.bad_frames()) and len(set(np.delete(settings.angles_deg, bad))) > 1:
                 raise _BadFramesError(bad)
 
     together = {choice: np.concatenate([views[choice] for views in seen], axis=1) for choice in choices}
-    if rows:
+    if 2 * len(by_mass) > len(rows):
+        search = verdict(list(by_mass.values()), by_mass, 0, settings.columns)
+    elif rows:
         search = verdict(list(rows.values()), rows, gap_deg, settings.columns)
     elif joint := best_match(together, JOINT_EVIDENCE):
         search = verdict([joint], rows, gap_deg, settings.columns)
@@ -95,23 +106,25 @@ def view_choices(angles_deg: Sequence[float], directions: list[float], columns: 
 
 
 def _read_views(
-    settings: ScanSettings, read_band: ReadBand, choices: list[Opposites], looks: Looks, block: int
-) -> dict[int, Views]:
+    settings: ScanSettings, read_band: ReadBand, choices: list[Opposites], looks: Looks, weighed: list[int], block: int
+) -> dict[int, tuple[Views, Match | None]]:
     """Neighbouring rows are averaged against noise, and the middle one stands for them."""
     rows = range(settings.rows)[block * BLOCK_ROWS :][:BLOCK_ROWS]
     exposures = {kind: Exposures(len(rows), settings.columns) for kind in MOST_EXPOSURES}
     for kind, most in MOST_EXPOSURES.items():
         if settings.count(kind):
             exposures[kind].add(read_band(kind, _spread_over(range(settings.count(kind)), most), rows))
-    frames = sorted({frame for choice in choices for frame in choice.frames}.union(looks.typical))
+    screened = sorted({frame for choice in choices for frame in choice.frames}.union(looks.typical))
+    frames = sorted({*screened, *weighed})
     lines = flat_field(settings, *exposures.values()).logarithms(read_band("projections", frames, rows))
     found = {}
     for group in np.array_split(np.arange(len(rows)), math.ceil(len(rows) / math.ceil(settings.rows / 4))):
         # The median drops narrow stripes, each of which is its own mirror image.
         averages = running_median(_mean(lines[:, row] for row in group), min(2, settings.columns // 32))
         by_frame = dict(zip(frames, averages.astype(np.float64), strict=True))
-        looks.add(frames, averages)
-        found[rows[group[len(group) // 2]]] = {choice: choice.views(by_frame) for choice in choices}
+        looks.add(screened, averages[np.searchsorted(frames, screened)])
+        by_mass = mass_match(np.take(settings.angles_deg, weighed), averages[np.searchsorted(frames, weighed)])
+        found[rows[group[len(group) // 2]]] = {choice: choice.views(by_frame) for choice in choices}, by_mass
     return found
 
 

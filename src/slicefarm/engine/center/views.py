@@ -49,7 +49,10 @@ class Opposites:
 def _fit(offsets_deg: np.ndarray, frames: int) -> tuple[dict[int, float], float]:
     """The weights that give a least-squares line's value at offset 0, by frame, and their reach."""
     offsets = np.mod(offsets_deg + 180, 360) - 180
-    nearest = np.argsort(np.abs(offsets), kind="stable")[:frames]
+    order = np.argsort(np.abs(offsets), kind="stable")
+    # To reach across a gap, the line needs a base as long as the way that it has to go.
+    base = int((np.abs(offsets) <= 2 * abs(offsets[order[0]])).sum())
+    nearest = order[:: max(1, (base - 1) // (frames - 1))][:frames]
     near = offsets[nearest]
     mean = math.fsum(near) / len(near)
     variation = math.fsum((near - mean) * (near - mean))

@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from slicefarm.engine.angles import between
 from slicefarm.engine.check.sinogram import binned
 from slicefarm.engine.medians import running_median
 from slicefarm.model.selection import turns as turns_of
@@ -22,6 +23,8 @@ _LEAST_VARIATION, _LEAST_OVER_NOISE = 0.015**2, 10
 _LEAST_CONTRAST = 0.01**2
 _LEAST_IN_A_TURN, _MOST_TURNS = 32, 64
 _JUMP_WINDOW = 7
+_BEAM_PATTERNS, _LEAST_MOVE = 2, 0.1
+"""So many patterns that stand still are put down to the beam, and a change must match a move by so many bins."""
 
 
 class Steps(NamedTuple):
@@ -100,7 +103,27 @@ class Views:
         near = steps.degrees <= np.median(steps.degrees)
         explained = 3 * (usual * min(1, steps.degrees[near].mean() / max(step_deg, 1e-3)) + self.noise)
         orderly = usual < self.variation / 5 + 3 * self.noise
-        return bool(orderly and steps.whole[near].mean() > explained + max(self.variation / 500, _LEAST_CONTRAST / 2))
+        plainly = steps.whole[near].mean() > explained + max(self.variation / 500, _LEAST_CONTRAST / 2)
+        others = {len(self.turns) // 2, len(self.turns) - 1}
+        return bool(orderly and (plainly or any(self._details_moved(self.turns[k], usual) for k in others)))
+
+    def _details_moved(self, turn: np.ndarray, usual_step: float) -> bool:
+        """Since the first turn. Unlike noise, such a difference lasts from one angle to the next, and unlike the
+        beam's stripes, it travels across the detector. A shift of the whole picture is judged elsewhere."""
+        first = self.turns[0]
+        sides = between(self.angles_deg[first], self.angles_deg[turn], 360)
+        if (close := np.minimum(sides.behind, sides.ahead) <= _WIDEST_STEP_DEG / 2).sum() < _LEAST_IN_A_TURN:
+            return False
+        forwards = sides.forwards[close, None]
+        before, after = (self.lines[first[side[close]]] for side in (sides.before, sides.after))
+        then = before + forwards * (after - before)
+        change, slope = _levelled(self.lines[turn[close]] - then), _levelled(np.gradient(then, axis=1))
+        others = np.linalg.eigh(change.T @ change)[1][:, :-_BEAM_PATTERNS]
+        change, slope = change @ others, slope @ others
+        change -= slope * (_mean_products(change, slope) / (_mean_products(slope, slope) + 1e-12))[:, None]
+        lasting, chance = (change[1:] * change[:-1]).mean(), change.var() / math.sqrt(change.size / 3)
+        blurred = usual_step * float((forwards * (1 - forwards)).mean())
+        return bool(lasting > 6 * chance + blurred + self.sharpness * (_LEAST_MOVE / self.bin) ** 2)
 
     def jumps(self, steps: Steps) -> np.ndarray:
         """The projections that differ from their neighbour far more than those around them do."""

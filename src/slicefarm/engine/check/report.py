@@ -60,6 +60,10 @@ _WORDS: dict[Symptom, tuple[Code, str]] = {
         "The attenuation in a row changes by {:.0%} during the scan, so the sample moved along the axis, as in a "
         "helical scan, or it changed. The slices blend different states of it.",
     ),
+    "stretch": (
+        "motion",
+        "The frames fit angles that are {:.3g} times as large, unless the sample changed its width. " + _CHECK_ANGLES,
+    ),
     "shifts": (
         "motion",
         "The sample is {:.1f} pixels (RMS) from where the angles put it. It was shifted or it moved, or the angles are "

@@ -7,10 +7,19 @@ import numpy as np
 
 from slicefarm.engine.center.search import ROW_EVIDENCE, best_match
 from slicefarm.engine.check.agreement import Views
-from slicefarm.engine.check.moments import Moments, best_scale, fit_path, mass_change, moments_of, tolerance
 from slicefarm.engine.check.sinogram import Sinogram
 from slicefarm.engine.full_turn import arc_deg, is_one_sided
 from slicefarm.engine.medians import running_median
+from slicefarm.engine.moments import (
+    Moments,
+    best_scale,
+    fit_path,
+    fit_stretch,
+    mass_change,
+    moments_of,
+    noise_of,
+    tolerance,
+)
 from slicefarm.model.report import Estimate, RowCheck, Symptom
 from slicefarm.model.selection import runs_of
 
@@ -21,6 +30,7 @@ _MOST_RUNS = 100
 _LEAST_RESIDUAL = 0.35
 """In columns. Good stages stay below it."""
 _LEAST_JOLT = 2
+_LEAST_STRETCH = 0.025
 _SHORT_ARC_DEG = 7
 """A full turn in radians is less."""
 
@@ -43,8 +53,7 @@ def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = N
     views = Views(angles, lines, sinogram.flat_lines)
     if not views.has_sample:
         return RowCheck(row=row, projections=sinogram.projections, blocked=runs)
-    fine = np.diff(lines[:: math.ceil(len(lines) / 64)], 3)
-    moments = moments_of(lines, math.sqrt(float(np.median(fine * fine)) / 0.455 / 20))
+    moments = moments_of(lines, noise_of(lines))
     by_mass = offset = by_mirror = None
     contained = moments and moments.contained.mean() > 0.9 and moments.contained.sum() >= LEAST_PROJECTIONS
     if moments and contained:
@@ -138,6 +147,8 @@ def _judge_moments(
             symptoms["off_path"] = path.residual * size
         else:
             symptoms["shifts"] = path.residual * size
+    if symptoms.keys() <= {"shifts"}:
+        symptoms |= _judge_stretch(np.radians(angles), position, moments.spread[seen])
     if symptoms.keys() - {"shifts"} or not 0 < path.center < bins:
         return symptoms, None, None
     slow = math.sqrt(path.residual**2 - path.jitter**2)
@@ -145,6 +156,22 @@ def _judge_moments(
     bias += moments.unseen**2 * moments.width
     estimate = Estimate(sinogram.column(path.center), noise * size, bias * size)
     return symptoms, estimate, (path.x * size, path.y * size)
+
+
+def _judge_stretch(radians: np.ndarray, position: np.ndarray, spread: np.ndarray) -> Symptoms:
+    """Over half a turn the path absorbs a slightly wrong scale, by moving the centre. The shadow's width cannot, as it
+    repeats every half turn. But a sample may also swell, so the angles are only refused if the path agrees."""
+    if np.ptp(radians) < 1.5:
+        return {}
+    width = fit_stretch(2 * radians, spread)
+    if abs(width.share) < max(_LEAST_STRETCH, 4 * width.error) or width.share < -0.5:
+        return {}
+    path = fit_stretch(radians, position)
+    if abs(path.share - width.share) > 2 * math.hypot(path.error, width.error) + abs(width.share) / 5:
+        return {}
+    if abs(path.share) > 3.5 * path.error:
+        return {"scale": 1 + min(path, width, key=lambda fit: fit.error).share}
+    return {"stretch": 1 + width.share} if abs(width.share) > 10 * width.error else {}
 
 
 def _judge_edges(moments: Moments, only_side: int | None) -> Symptoms:

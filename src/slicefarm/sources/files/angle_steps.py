@@ -13,7 +13,8 @@ TURN_RAD = 6.6
 """A turn and a little more."""
 _STILL = 0.05
 """A stage that moves by less than this share of a step stands still."""
-_GOLDEN_STEPS_RAD = np.outer([math.pi, 2 * math.pi], ((math.sqrt(5) - 1) / 2) ** np.array([1, 2]))
+_ENCODER_DEG = 0.1
+_GOLDEN_STEPS_DEG = np.outer([180, 360], ((math.sqrt(5) - 1) / 2) ** np.array([1, 2]))
 
 
 def are_usable(values: Degrees) -> bool:
@@ -28,12 +29,15 @@ def is_even(values: Degrees) -> bool:
 
 
 def may_be_radians(values: Degrees) -> bool:
-    """They span at most a turn in radians, or their steps are odd in degrees and would be usual in radians."""
+    """They span at most a turn in radians, or as degrees neither their steps nor their range are round."""
     span = np.ptp(values)
     if len(values) < 8 or span < TURN_RAD or _has_round_steps(values):
         return bool(len(values) >= 8 and span < TURN_RAD)
-    is_golden = np.abs(np.abs(np.diff(values)).mean() - _GOLDEN_STEPS_RAD).min() < 1e-5
-    return bool(span < 45 or is_golden or _has_round_steps(np.degrees(values)))
+    step = span / (len(values) - 1)
+    arcs = span + np.array([0, step])  # With the last end point, and without it.
+    is_round = np.abs(np.mod(arcs + 5, 10) - 5).min() < min(_ENCODER_DEG, step / 10)
+    is_golden = np.abs(np.abs(np.diff(values)).mean() - _GOLDEN_STEPS_DEG).min() < 1e-3
+    return bool(span < 45 or not (is_golden or is_round) or _has_round_steps(np.degrees(values)))
 
 
 def while_moving(values: Degrees) -> Indexes:

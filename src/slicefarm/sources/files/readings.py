@@ -75,8 +75,10 @@ def in_units(reading: Reading, angles: AngleList, certain: str | None) -> list[R
         return both[:1]
     if units in _DEGREES and span > TURN_RAD:
         return both
+    if not units:
+        both[0] = degrees.noting(f"{angles.name} has no units, so the angles are taken as degrees.")
     if not is_odd:
-        return [degrees.noting(f"{angles.name} has no units, so the angles are taken as degrees."), both[1]]
+        return both
     doubt = (
         f"{angles.name} {f'says {units}, but' if units else 'has no units and'} spans {span:.4g}, which looks like "
         f"{'degrees' if units in _RADIANS else 'radians'}. If the scan covers {np.degrees(span):.4g} degrees, give "

@@ -21,6 +21,8 @@ _LEVER = 1.5
 """In the sample's widths: how far from its centre an error of mass is taken to act."""
 _MASS_CHANGE = 0.07
 _MOST_FITTED = 256
+_GRID = 1 << 20
+"""Float64 lines that are rounded to such steps have exact sums, which the search for the centre relies on."""
 
 
 @dataclass(frozen=True)
@@ -35,6 +37,8 @@ class Moments:
     """The mean line integral, above the lower edge."""
     mass: np.ndarray
     position: np.ndarray
+    spread: np.ndarray
+    """The second moment about the centre of mass."""
     width: float
     """A quarter of the shadow's, which for a rod is its RMS width."""
     peak: float
@@ -42,24 +46,31 @@ class Moments:
     """The share of the peak below which the sample is taken for air."""
 
 
+def noise_of(lines: np.ndarray) -> float:
+    """Of one bin. It shows in the finest detail."""
+    fine = np.diff(lines[:: math.ceil(len(lines) / 64)], 3)
+    return math.sqrt(float(np.median(fine * fine)) / 0.455 / 20)
+
+
 def moments_of(lines: np.ndarray, noise: float) -> Moments | None:
     """None if no sample stands out from the air. `noise` is that of one bin."""
     bins = lines.shape[1]
-    edge, u = max(1, bins // 64), np.arange(bins, dtype=np.float32)
+    edge, u = max(1, bins // 64), np.arange(bins, dtype=lines.dtype)
     edges = np.stack([lines[:, :edge].mean(axis=1), lines[:, -edge:].mean(axis=1)])
     air = edges.min(axis=0)
     peak = float(np.median(lines.max(axis=1) - air)) - 2 * noise
     least = max(_FAINT_SHARE * peak, _NOISE_SIGMAS * noise * math.sqrt(1 / _SMOOTHING + 1 / edge))
     if least >= _NOISIEST * peak or np.quantile(np.abs(air), 0.05) > peak:
         return None
-    above = lines - edges.T @ np.stack([1 - u / (bins - 1), u / (bins - 1)])
+    ends = np.rint(np.stack([edges[0], (edges[1] - edges[0]) / (bins - 1)], axis=1) * _GRID) / _GRID
+    above = lines - ends @ np.stack([np.ones_like(u), u])
     shadow, margin = np.abs(above[:, :-2] + above[:, 1:-1] + above[:, 2:]) > least * _SMOOTHING, 1 + bins // 64
     first, last = shadow.argmax(axis=1) + 1 - margin, bins - 2 - shadow[:, ::-1].argmax(axis=1) + margin
     contained = (first >= edge) & (last < bins - edge) & (np.ptp(edges, axis=0) < _STEEPEST_AIR * peak)
     inside = ((u >= first[:, None]) & (u <= last[:, None])).astype(np.float32)
 
     # The air's level is the line through its means on the two sides, which takes out most of a beam's drift.
-    powers = np.stack([np.ones_like(u), u, u * u], axis=1)
+    powers = np.stack([np.ones_like(u), u, u * u, u * u * u], axis=1)
     left = (u < first[:, None]).astype(np.float32)
     sides = []
     for side in (left, 1 - inside - left):
@@ -68,15 +79,17 @@ def moments_of(lines: np.ndarray, noise: float) -> Moments | None:
     slope = contained * (sides[1][1] - sides[0][1]) / np.maximum(sides[1][0] - sides[0][0], 1)
     level = contained * (sides[0][1] - slope * sides[0][0])
     spans = (inside @ powers).astype(np.float64)
-    mass, moment = ((above * inside) @ powers[:, :2]).T - level * spans[:, :2].T - slope * spans[:, 1:].T
+    mass, *sums = ((above * inside) @ powers[:, :3]).T - level * spans[:, :3].T - slope * spans[:, 1:].T
     contained &= mass > 0
+    position, square = sums / np.where(contained, mass, 1)
     width = float(np.quantile(last - first, 0.9)) / 4
     return Moments(
         contained,
         edges,
         lines.mean(axis=1) - air,
         mass,
-        moment / np.where(contained, mass, 1),
+        position,
+        square - position * position,
         width,
         peak,
         least / peak,
@@ -122,6 +135,32 @@ def fit_path(angles_deg: np.ndarray, position: np.ndarray) -> Path:
 def tolerance(mass: np.ndarray, width: float) -> float:
     """The residual that the measurement's own errors explain."""
     return float(_LEVER * width * mass.std() / mass.mean())
+
+
+class Stretch(NamedTuple):
+    """How much larger the angles would have to be, as a share, for a sinusoid to fit best."""
+
+    share: float
+    error: float
+    """What the residual could account for."""
+
+
+def fit_stretch(radians: np.ndarray, values: np.ndarray) -> Stretch:
+    """By the Gauss-Newton method."""
+    radians, share = radians - radians.mean(), 0.0
+    for _ in range(6):
+        terms = np.stack([np.ones_like(radians), np.cos(radians * (1 + share)), np.sin(radians * (1 + share))])
+        solve = np.linalg.inv(terms @ terms.T + 1e-9 * np.eye(3)) @ terms
+        fitted = solve @ values
+        change = radians * (fitted[2] * terms[1] - fitted[1] * terms[2])
+        left, change = values - fitted @ terms, change - solve @ change @ terms
+        weight = change @ change + 1e-30
+        step = np.clip(left @ change / weight, -0.3, 0.3)
+        share, left = share + step, left - step * change
+        if abs(step) < 0.015:
+            break
+    slow, noise = max(left[1:] @ left[:-1], 0), left @ left / len(left)
+    return Stretch(float(share), math.sqrt((slow / 4 + noise) / weight))
 
 
 def best_scale(angles_deg: np.ndarray, position: np.ndarray) -> tuple[float, float]:

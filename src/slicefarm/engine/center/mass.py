@@ -1,0 +1,45 @@
+"""Finds the column about which a sample's centre of mass swings. It needs air on both sides, but no opposite views.
+
+The lines are rounded so that every sum over them is exact, which makes the answer the same on any CPU.
+"""
+
+import math
+
+import numpy as np
+
+from slicefarm.engine.angles import cos_sin
+from slicefarm.engine.center.mirror import FIXED_ONE, Match
+from slicefarm.engine.moments import moments_of, noise_of
+
+_LEAST_FRAMES, _LEAST_SHARE = 12, 0.7
+_ODD_MASS = 0.15
+"""A projection whose mass is this far from the usual one is blocked, or has no beam or no sample."""
+_WORST_ERROR = 0.4
+
+
+@np.errstate(all="ignore")
+def mass_match(angles_deg: np.ndarray, lines: np.ndarray) -> Match | None:
+    """`lines` is ln T, (frame, column), from all over the scan."""
+    lines = np.rint(lines.astype(np.float64) * -FIXED_ONE) / FIXED_ONE
+    if not (moments := len(lines) >= _LEAST_FRAMES and lines.shape[1] >= 24 and moments_of(lines, noise_of(lines))):
+        return None
+    used = moments.contained & (np.abs(moments.mass / np.median(moments.mass) - 1) < _ODD_MASS)
+    if (count := int(used.sum())) < max(_LEAST_FRAMES, _LEAST_SHARE * len(lines)):
+        return None
+    cos, sin = cos_sin(angles_deg[used])
+    sin = _without(sin, cos)
+    level, position = (_without(_without(values, cos), sin) for values in (np.ones(count), moments.position[used]))
+    left, weight = _without(position, level), _dot(level, level)
+    # Some of the residual is taken to be slow, so that more frames would not average it away.
+    error = np.sqrt(_dot(left, left) / (count - 3) * (1 + count / 8) / weight)
+    center = _dot(position, level) / weight
+    is_sure = error < _WORST_ERROR and 0 < center < lines.shape[1] - 1
+    return Match(float(center), math.inf, float(error)) if is_sure else None
+
+
+def _without(values: np.ndarray, term: np.ndarray) -> np.ndarray:
+    return np.asarray(values - term * (_dot(values, term) / _dot(term, term)))
+
+
+def _dot(one: np.ndarray, other: np.ndarray) -> np.float64:
+    return np.float64(math.fsum(one * other))

@@ -17,7 +17,7 @@ from slicefarm.store.disk import Disk
 from slicefarm.store.tally import Tally
 from slicefarm.store.urgency import Urgency
 
-_LEAST_GAP_S = 0.01
+_LEAST_GAP_S = 0.02
 _QUIET_S = 2.0
 
 

@@ -242,11 +242,11 @@ class Pack:
         self._folder_synced, self._version = False, version
         if cut_off or vanished:
             self._on_fault(cut_off)
-        if replaced:
-            self.sync()
-            self._retire(replaced)
-        if files != self._loose:
-            with contextlib.suppress(OSError):  # A disk that is read-only still serves its loose files.
+        with contextlib.suppress(OSError):  # A disk that is read-only still serves what it has.
+            if replaced:
+                self.sync()
+                self._retire(replaced)
+            if files != self._loose:
                 self._remove_if_empty()
 
 

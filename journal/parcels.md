@@ -2,6 +2,7 @@
 
 A scan of 37 x 3,001 x 33 had a tail of 5 s, in RAM as on disk. Each 4 KB slice cost two requests, four syncs and a ranking
 of every row that was left. The commit rule had to stay: two copies safe from a power loss before any record.
+Parcels have stayed. The file for each blob has since given way to [packs](packs.md).
 
 ## Syncing 64 small blobs
 

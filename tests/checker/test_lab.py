@@ -10,13 +10,17 @@ from pathlib import Path
 
 import pytest
 
+from checker.lab import copies
 from checker.lab.clock import Clock
 from checker.lab.disks import Folder
 from checker.lab.plan import DESTRUCTIVE, KINDS, TARGETS, draw_plan
 from checker.lab.system import PRIVATE, why_impossible
+from slicefarm.store.disk import Disk
 
 PRELUDE = """
 import errno, os, pathlib, socket, subprocess, sys, time
+from checker.lab import copies
+from slicefarm.store.disk import Disk
 from checker.lab.disks import Volume
 from checker.lab.network import Bridge
 root = pathlib.Path(sys.argv[1], "disk")
@@ -117,6 +121,15 @@ def test_a_disk_loses_one_bit_and_goes_back_in_time(tmp_path):
     (disk.data_dir / "newer").touch()
     disk.go_back()
     assert {file.name: file.read_bytes() for file in disk.data_dir.iterdir()} == {"blob": b"\xff" * 100}
+
+
+def test_bits_are_flipped_inside_the_copies_of_a_pack_and_each_copy_is_seen_as_it_lies(tmp_path):
+    blobs = {f"flats.{index}.abc": bytes([index]) * 100 for index in range(9)}
+    Disk(tmp_path, print, print).write("5c", blobs)
+    damaged = copies.flip_bits(tmp_path, random.Random(0), at_most=4)
+    found = dict(copies.contents_in(tmp_path))
+    flips = [(int.from_bytes(found[copy]) ^ int.from_bytes(blobs[copy.name])).bit_count() for copy in found]
+    assert sorted(flips) == [0] * 5 + [1] * 4 and len(damaged) == 4 and damaged.items() <= found.items()
 
 
 def test_a_seed_fixes_its_plan_and_200_seeds_put_every_fault_on_every_role():

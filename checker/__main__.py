@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 import typer
 
 from checker.campaign import HISTORY, RUN_WITHIN_S, SCRATCH, Tally, describe, run_campaign
@@ -22,10 +23,12 @@ from checker.judge.timing import longest_fetch_s, longest_silence_s
 from checker.lab.cluster import Cluster
 from checker.lab.layout import Layout
 from checker.lab.plan import KINDS, draw_plan
+from checker.lab.scarcity import short_of
 from checker.lab.system import why_impossible
 from checker.overload import WORKERS, overload_layout, run_overload
 from checker.run import run_against, run_in_lab
 from checker.shares import SHARES_LAYOUT, run_shares
+from checker.workload.client import Access, Client, connect
 
 
 class Ledger(enum.StrEnum):
@@ -36,6 +39,14 @@ class Ledger(enum.StrEnum):
     @property
     def is_etcd(self) -> bool | None:
         return None if self is Ledger.any else self is Ledger.etcd
+
+
+class Scarce(enum.StrEnum):
+    compute = enum.auto()
+    memory = enum.auto()
+    link = enum.auto()
+    disk = enum.auto()
+    stores = enum.auto()
 
 
 Out = Annotated[Path, typer.Option(help="Where histories and logs are kept.")]
@@ -83,14 +94,25 @@ def watch(
 @app.command()
 def overload(
     gups: Annotated[float, typer.Option(min=0.005, max=0.1, help="The cap of each of the four workers.")] = 0.015,
+    scarce: Annotated[Scarce, typer.Option(help="What is short. The disk and the stores need root.")] = Scarce.compute,
     out: Out = RESULTS / "overload",
 ) -> None:
     """Offer 1.7 times the work that a cluster can do, and judge its admissions. Takes about three minutes."""
-    with _recording(out) as history, _on_loopback(overload_layout(gups), out) as cluster:
-        asyncio.run(run_overload(cluster, gups, history))
-    spare_updates_per_s = (WORKERS - 1) * gups * 1e9
+
+    async def rush(connection: contextlib.AbstractAsyncContextManager[Client]) -> float:
+        async with connection as client:
+            return await run_overload(client, gups if scarce is Scarce.compute else None)
+
+    with _recording(out) as history:
+        if scarce is Scarce.compute:
+            with _on_loopback(overload_layout(gups), out) as cluster:
+                spare_updates_per_s = asyncio.run(rush(cluster.running(history)))
+        else:
+            with short_of(scarce, WORKERS, SCRATCH) as file:
+                access = msgspec.json.decode(file.read_bytes(), type=Access)
+                spare_updates_per_s = asyncio.run(rush(connect(access, history)))
     typer.echo(measure(history, spare_updates_per_s))
-    _conclude(history, judge_overload(history, spare_updates_per_s))
+    _conclude(history, judge_overload(history, spare_updates_per_s, saving=scarce in (Scarce.disk, Scarce.stores)))
 
 
 @app.command()

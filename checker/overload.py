@@ -1,14 +1,15 @@
-"""Offers a cluster 1.7 times the work that it can do. `--gups` makes its capacity known and small.
+"""Offers a cluster 1.7 times the work that it can do. One resource is capped, so that its capacity is small.
 
-The phases are: some scans alone; the same scans again with the rush behind them; then work that fits.
+The phases are: some scans alone; the same scans again with the rush behind them; then work that fits. Under `--gups`
+the capacity is known. Otherwise a batch of scans is timed first, and the rush is of many small scans
+at 1,000 frames a second.
 """
 
 import asyncio
 import dataclasses
 import random
 
-from checker.history import History, Reference
-from checker.lab.cluster import Cluster
+from checker.history import Reference
 from checker.lab.layout import Layout
 from checker.workload.client import Client
 from checker.workload.detector import Detector
@@ -19,6 +20,8 @@ WORKERS = 4
 OVERLOAD = 1.7
 LIGHT_LOAD = 0.5
 SHAPE = (100, 128, 128)
+FAST_SHAPE, FAST_SECONDS = (300, 64, 96), 0.3
+BATCH_SCANS = 8
 EARLY_SCANS = 3
 EARLY_SECONDS = 8.0
 RUSH_S = 100.0
@@ -31,14 +34,14 @@ def overload_layout(gups: float) -> Layout:
     return Layout(etcd=False, workers=WORKERS, gups=gups, stall_after_s=15)
 
 
-async def run_overload(cluster: Cluster, gups: float, history: History) -> None:
-    rng = random.Random(0)
-    template = noisy_scan("", seed=0, shape=SHAPE, seconds=2)
-    scan_s = template.updates / (WORKERS * gups * 1e9)
+async def run_overload(client: Client, gups: float | None) -> float:
+    """Returns the updates a second that the cluster can do without one of its machines."""
+    rng, history = random.Random(0), client.history
+    template = noisy_scan("", seed=0, shape=SHAPE if gups else FAST_SHAPE, seconds=2 if gups else FAST_SECONDS)
     slow = dataclasses.replace(template, fps=len(template.frames) / EARLY_SECONDS)
     accepted: list[Scan] = []
 
-    async def offer(client: Client, like: Scan, phase: str, count: int, every_s: float, from_s: float = 0) -> None:
+    async def offer(like: Scan, phase: str, count: int, every_s: float, from_s: float = 0) -> None:
         async def one(number: int) -> None:
             await asyncio.sleep(from_s + number * every_s)
             scan = dataclasses.replace(like, name=f"load/{phase}-{number}")
@@ -47,16 +50,23 @@ async def run_overload(cluster: Cluster, gups: float, history: History) -> None:
 
         await asyncio.gather(*(one(number) for number in range(count)))
 
-    async with cluster.running(history) as client, asyncio.timeout(RUN_WITHIN_S):
-        await offer(client, slow, "alone", EARLY_SCANS, every_s=0.2)
-        hot_reader = asyncio.create_task(browse(client, accepted, rng, per_s=200))
+    async with asyncio.timeout(RUN_WITHIN_S):
+        if gups:
+            scan_s, left = template.updates / (WORKERS * gups * 1e9), (WORKERS - 1) / WORKERS
+        else:
+            began_s = history.now_s()
+            await offer(template, "batch", BATCH_SCANS, every_s=0)
+            scan_s, left = (history.now_s() - began_s) / len(accepted), 2 / 3
+        await offer(slow, "alone", EARLY_SCANS, every_s=0.2)
+        hot_reader = asyncio.create_task(browse(client, accepted, rng, per_s=200 if gups else 20))
         await asyncio.gather(
-            offer(client, slow, "early", EARLY_SCANS, every_s=0.2),
-            offer(client, template, "rush", round(RUSH_S * OVERLOAD / scan_s), scan_s / OVERLOAD, from_s=1),
+            offer(slow, "early", EARLY_SCANS, every_s=0.2),
+            offer(template, "rush", round(RUSH_S * OVERLOAD / scan_s), scan_s / OVERLOAD, from_s=1),
         )
         hot_reader.cancel()
-        await offer(client, template, "after", round(AFTER_S * LIGHT_LOAD / scan_s) + 1, scan_s / LIGHT_LOAD)
+        await offer(template, "after", round(AFTER_S * LIGHT_LOAD / scan_s) + 1, scan_s / LIGHT_LOAD)
         await asyncio.gather(*(read_everything(client, scan) for scan in accepted))
     reference = await reconstruct(template, {})
     for scan in accepted:
         history.add(Reference(scan=scan.name, rows=reference.rows, center=reference.center))
+    return left * template.updates / scan_s

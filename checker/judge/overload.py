@@ -14,6 +14,8 @@ DEADLINE_S = 60.0
 DELAY_S = 2.0
 SURELY_FITS_S = DEADLINE_S / 2
 """A scan must be accepted if all unfinished work and its own would take less than this with one worker lost."""
+SURELY_SAVED_S = 6.0
+"""The same where saving is what is short. It is half the time for which a detector may have to hold its frames."""
 
 
 @dataclass(frozen=True)
@@ -65,17 +67,18 @@ def measure(history: History, spare_updates_per_s: float) -> Admissions:
     )
 
 
-def judge_overload(history: History, spare_updates_per_s: float) -> Verdict:
+def judge_overload(history: History, spare_updates_per_s: float, saving: bool = False) -> Verdict:
     # Here a refused detector does not ask again, so its scan is not expected to finish.
     accepted = {due.scan for due in history.all(Due)}
     verdict = judge(History(e for e in history.entries if not isinstance(e, Declared) or e.scan in accepted))
     breaches = [("explicit_refusal", breach) for story in stories(history) for breach in explicit_refusal(story)]
-    for promise, evidence in [*breaches, *_broken_admissions(measure(history, spare_updates_per_s))]:
+    broken = _broken_admissions(measure(history, spare_updates_per_s), SURELY_SAVED_S if saving else SURELY_FITS_S)
+    for promise, evidence in [*breaches, *broken]:
         verdict.setdefault(promise, []).append(evidence)
     return verdict
 
 
-def _broken_admissions(figures: Admissions) -> Iterator[tuple[str, str]]:
+def _broken_admissions(figures: Admissions, surely_fits_s: float) -> Iterator[tuple[str, str]]:
     if not figures.refusals_s:
         yield "quick_refusal", "the rush was never refused"
     if (slowest_s := max(figures.refusals_s, default=0)) > REFUSAL_S:
@@ -87,7 +90,7 @@ def _broken_admissions(figures: Admissions) -> Iterator[tuple[str, str]]:
         if delay_s > DELAY_S:
             yield "earlier_scans_undelayed", f"the twin of {name} took {delay_s:.2f} s longer in the rush"
     for refusal, backlog_s in figures.backlogs_s.items():
-        if backlog_s < SURELY_FITS_S:
+        if backlog_s < surely_fits_s:
             yield "fitting_work_accepted", f"{refusal} with at most {backlog_s:.1f} s of work to do"
     if not figures.accepted_after_rush:
         yield "admission_recovers", "nothing was accepted after the rush"

@@ -31,7 +31,7 @@ def refused(name, at_s, lasting_s=0.1, code="overloaded"):
     ]
 
 
-def verdict(**changes):
+def verdict(saving=False, **changes):
     scans = {
         "alone": accepted("alone-0", 0, tail_s=3),
         "early": accepted("early-0", 10, tail_s=4),
@@ -39,11 +39,18 @@ def verdict(**changes):
         "refusal": refused("rush-1", 12),
         "after": accepted("after-0", 100, tail_s=1),
     } | changes
-    return judge_overload(History(entry for scan in scans.values() for entry in scan), spare_updates_per_s=1)
+    return judge_overload(
+        History(entry for scan in scans.values() for entry in scan), spare_updates_per_s=1, saving=saving
+    )
 
 
 def test_refusing_only_the_excess_is_accepted():
     assert verdict() == {}
+
+
+@pytest.mark.parametrize(("updates", "broken"), [(10, []), (2, ["fitting_work_accepted"])])
+def test_a_shorter_backlog_justifies_a_refusal_where_saving_is_short(updates, broken):
+    assert list(verdict(saving=True, rush=accepted("rush-0", 11, tail_s=50, updates=updates))) == broken
 
 
 @pytest.mark.parametrize(

@@ -1,0 +1,28 @@
+"""The leader measures the disks and the link by itself."""
+
+import re
+
+from tests.system.farm import problem_code
+from tests.system.scans import random_scan
+from tests.waiting import eventually
+
+
+def test_a_cluster_that_is_ready_has_been_measured(farm):
+    resources = farm.cluster()["resources"]
+    assert [name for name, resource in resources.items() if not resource["measured"]] in ([], ["stores"])
+
+
+def test_a_link_that_nobody_stated_is_found_to_be_slow(start_farm):
+    farm = start_farm(link_mb_s=2)
+    config = farm.file.parent / "config.toml"
+    config.write_text(re.sub(r"(?m)^link_mb_s.*\n", "", config.read_text()))
+    farm.kill("coordinator-0")
+    farm.restart("coordinator-0")
+    eventually(lambda: farm.cluster()["resources"]["link"]["measured"])
+    assert 0.5 < farm.cluster()["link_mb_s"] < 3
+
+    scan = random_scan()
+    scan.settings |= {"rows": 512, "columns": 1024}
+    reply = farm.declare(scan)
+    assert (problem_code(reply, 429), reply.json()["resource"]) == ("overloaded", "link")
+    farm.run(random_scan())

@@ -1,7 +1,7 @@
 """Offers a cluster 1.7 times the work that it can do. One resource is capped, so that its capacity is small.
 
 The phases are: some scans alone; the same scans again with the rush behind them; then work that fits. Under `--gups`
-the capacity is known. Otherwise a batch of scans is timed first, and the rush is of many small scans
+the capacity is known. Otherwise two batches of scans are timed first, and the rush is of many small scans
 at 1,000 frames a second.
 """
 
@@ -21,7 +21,8 @@ OVERLOAD = 1.7
 LIGHT_LOAD = 0.5
 SHAPE = (100, 128, 128)
 FAST_SHAPE, FAST_SECONDS = (300, 64, 96), 0.3
-BATCH_SCANS = 8
+BATCHES = (1, 9)
+"""The difference of their times leaves out what a batch takes to begin and to end."""
 EARLY_SCANS = 3
 EARLY_SECONDS = 8.0
 RUSH_S = 100.0
@@ -50,13 +51,19 @@ async def run_overload(client: Client, gups: float | None) -> float:
 
         await asyncio.gather(*(one(number) for number in range(count)))
 
+    async def batch_s(count: int) -> float:
+        began_s, before = history.now_s(), len(accepted)
+        await offer(template, f"batch{count}", count, every_s=0)
+        if len(accepted) - before < count:
+            raise RuntimeError("The cluster refused some of a batch that should have shown its capacity")
+        return history.now_s() - began_s
+
     async with asyncio.timeout(RUN_WITHIN_S):
         if gups:
             scan_s, left = template.updates / (WORKERS * gups * 1e9), (WORKERS - 1) / WORKERS
         else:
-            began_s = history.now_s()
-            await offer(template, "batch", BATCH_SCANS, every_s=0)
-            scan_s, left = (history.now_s() - began_s) / len(accepted), 2 / 3
+            small_s, large_s = [await batch_s(count) for count in BATCHES]
+            scan_s, left = (large_s - small_s) / (BATCHES[1] - BATCHES[0]), 2 / 3
         await offer(slow, "alone", EARLY_SCANS, every_s=0.2)
         hot_reader = asyncio.create_task(browse(client, accepted, rng, per_s=200 if gups else 20))
         await asyncio.gather(

@@ -23,7 +23,7 @@ def stores_on_a_slow_disk(folder: Path, stores: int, bytes_per_s: float) -> Iter
         def mount(how: str, source: Path, target: Path) -> None:
             target.mkdir(parents=True)
             subprocess.run(["mount", "-o", how, source, target], check=True)
-            stack.callback(subprocess.run, ["umount", "--lazy", target], check=True)
+            stack.callback(lambda: subprocess.run(["umount", "--lazy", target], check=True))
 
         subprocess.run(["truncate", "--size", _SIZE, image], check=True)
         subprocess.run(["mkfs.ext4", "-q", "-m", "0", image], check=True)

@@ -96,12 +96,22 @@ def test_a_disk_is_judged_only_while_frames_wait_for_it_and_traffic_raises_it_ag
     assert stage.accept("g/b", fast)
 
 
-def test_stores_take_only_so_many_small_frames_a_second():
+@pytest.mark.parametrize("sign", ["loop_cpu_s", "lagging_s", "held_back_s"])
+def test_stores_take_only_so_many_small_frames_a_second(sign):
     stage, flood = Stage(workers=8), settings(rows=8, columns=64, angles=30_000, fps=3000)
     stage.farm.scan_cancelled(stage.accept("g/a", flood))
-    stores_work(stage, 15, frames=400, loop_cpu_s=1)
+    stores_work(stage, 15, frames=400, **{sign: 1})
     assert stage.farm.cluster_status("leader").limit == "stores"
     assert refusal(stage, "g/b", flood)["resource"] == "stores"
+
+
+def test_a_scan_whose_frames_busy_stores_may_be_holding_back_stalls_later():
+    stage = Stage()
+    scan = stage.accept("g/a", settings())
+    stores_work(stage, 20, held_back_s=1)
+    assert scan.state == "acquiring"
+    stage.wait(2)
+    assert scan.state == "stalled"
 
 
 def test_an_idle_cluster_has_no_limit():

@@ -196,6 +196,8 @@ class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     """For how long frames or slices had to wait for their turn. Meanwhile the stores were the limit."""
     deferred: int = 0
     """Frames that it refused after such a wait."""
+    lagging_s: float = 0
+    """For how long its event loop ran late. That also shows when it is given less than a core."""
     packed: list[tuple[str, bool, int, int]] = []
     """A sample of what it has just saved: the scan's id, whether they are slices, how many, and their bytes."""
     rates: Rates | None = None

@@ -67,6 +67,7 @@ async def keep_reporting(
             frames=tally.frames,
             frame_bytes=tally.frame_bytes,
             held_back_s=tally.held_back.total_s,
+            lagging_s=tally.lagging_s,
             deferred=tally.deferred,
             packed=[writer.packed.popleft() for _ in range(len(writer.packed))],
             rates=rates,

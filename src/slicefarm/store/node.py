@@ -74,6 +74,7 @@ async def run_store(config: ClusterConfig, name: str) -> None:
                     keep_reporting(node, leader, outbox, disk, writer, stores, urgency, tally),
                     saver.run(),
                     gate.run(),
+                    tally.keep_timing_the_loop(),
                     keep_measuring(disk),
                     writer.recent.keep_expiring(),
                     keep_scrubbing(disk),

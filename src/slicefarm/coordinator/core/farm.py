@@ -38,6 +38,8 @@ from slicefarm.model.scan import ScanSettings
 GRACE_S = 0.8
 """After a takeover, nodes get this long to report what they hold before anything is leased or admitted."""
 _READER_RETURNS_S = 1.0
+_BUSY_STORES_PATIENCE = 4
+"""They may be holding a scan's frames back. If it stalled, its work would drop out of the forecast."""
 
 
 class Farm:
@@ -73,6 +75,7 @@ class Farm:
         now_s = self.fleet.now_s
         for scan in self.catalog.active():
             silence_s = max(self.config.stall_after_s, 3 / scan.settings.fps)
+            silence_s *= _BUSY_STORES_PATIENCE if self.fleet.meters.stores_are_busy else 1
             if scan.unsaved and now_s - scan.last_frame_s > silence_s:
                 self.catalog.change_phase(scan, "stalled")
                 self._release(scan)

@@ -98,7 +98,7 @@ class Fleet:
         store = self.stores[report.name]
         before = store.report if store.report and store.report.boot == report.boot else None
         if store.node.zone == "tier":
-            self.meters.store_reported(before, report)
+            self.meters.store_reported(None if store.lost else before, report)
         returned = store.lost or not before
         store.report, store.heard_s, store.lost = report, self.now_s, False
         return returned

@@ -4,6 +4,8 @@ import math
 from dataclasses import dataclass
 
 _SMOOTHING_S = 1.0
+_STEEPEST_FALL = 1 / 3
+"""In that time, so that a moment's standstill does little harm."""
 
 
 @dataclass
@@ -27,5 +29,5 @@ class Gauge:
         self._saturated_s = self._saturated_s + elapsed_s if saturated else 0
         is_limit = self._saturated_s > self.settling_s
         if rate > self.rate or (is_limit and rate > 0):
-            self.rate *= (rate / self.rate) ** -math.expm1(-elapsed_s / _SMOOTHING_S)
+            self.rate *= max(rate / self.rate, _STEEPEST_FALL) ** -math.expm1(-elapsed_s / _SMOOTHING_S)
             self.measured |= is_limit

@@ -57,7 +57,7 @@ class Meters:
         """For a store of the tier. `before` is the last report of the same process."""
         if before:
             self.stores.add_growth(before, report, "frames", "frame_bytes", "disk_bytes")
-            self.stores.add_growth(before, report, "loop_cpu_s", "disk_busy_s", "held_back_s")
+            self.stores.add_growth(before, report, "loop_cpu_s", "lagging_s", "disk_busy_s", "held_back_s")
         elif report.rates and not any(gauge.measured for gauge in self._gauges):
             self._inherit(report.rates)
 
@@ -112,11 +112,14 @@ class Meters:
 
     def _observe_stores(self, elapsed_s: float, stores: int, troubled: bool) -> None:
         held_back, writing, serving = (self.stores[s] / stores for s in ("held_back_s", "disk_busy_s", "loop_cpu_s"))
-        self.stores_are_busy = held_back > _OFTEN or serving > _MOSTLY
+        lagging = self.stores["lagging_s"] > _MOSTLY * stores
+        self.stores_are_busy = held_back > _OFTEN or serving > _MOSTLY or lagging
         queueing = held_back > _MOSTLY and not troubled
-        for_disk = queueing and writing > _MOSTLY and serving < _OFTEN
+        for_disk = queueing and writing > _MOSTLY and serving < _OFTEN and not lagging
         self.disk.observe(self.stores["disk_bytes"] / stores, for_disk, elapsed_s)
-        self.store.observe(self.serving_flow / stores, serving > _ALWAYS or (queueing and not for_disk), elapsed_s)
+        self.store.observe(
+            self.serving_flow / stores, serving > _ALWAYS or lagging or (queueing and not for_disk), elapsed_s
+        )
 
     def _observe_link(self, elapsed_s: float, workers: Sequence[WorkerReport], troubled: bool) -> None:
         """The link is to blame only if most workers wait, and neither they nor the stores are busy."""

@@ -49,6 +49,9 @@ reading would heal. Now a refusal on an idle cluster asks for a longer probe ins
 | Disk, 92 | 120 | With a probe of 0.3 s. The throttle lets its first 0.1 s through at once, so the probe now has 0.5 s |
 | Loopback | 590 to 3,300 | The probe ends at 8 MB a worker, and reads low. Stores on several hosts therefore get a longer one |
 
+Pieces first grew with the average rate so far. By a reading of that rule, a disk of 100 MB/s whose sync takes 50 ms would have been found at
+only a few MB/s. They now grow with the last piece's time, and the small ones are not counted.
+
 On an idle cluster of four workers both probes had ended 0.7 s after the leader took over, inside its 0.8 s of grace.
 
 ## What the runs corrected
@@ -58,6 +61,10 @@ On an idle cluster of four workers both probes had ended 0.7 s after the leader 
   allows a thin scan only its workers' shares.
 - With only the tail to go by, a scan was accepted whose frames waited up to 20 s for a slow disk. A detector cannot hold that many, and a scan that
   stalls drops out of the forecast. Saving may now take a fifth of the deadline.
+- Three stores that shared 0.15 of a core showed neither a busy core nor a queue at their gates. 57 scans were accepted, none was refused, and scans
+  stalled 79 times, each time making room for more. Stores now report how long their event loops run late, and scans stall later while stores are busy.
+- On a disk of 8 MB/s a rush delayed earlier scans by 4.3 s. A store's smallest window of 1 MB was itself a queue of 0.25 s there, which holds a detector
+  with eight connections below its rate. With 256 kB the delay was 0.6 s.
 
 ## The order
 

@@ -19,7 +19,7 @@ from slicefarm.store.urgency import LAST, Urgency
 
 REQUEST_BYTES = 1 << 15
 """What a request counts as, besides its bytes."""
-_LEAST_BYTES, _MOST_BYTES = 1 << 20, 512 << 20
+_LEAST_BYTES, _MOST_BYTES = 1 << 18, 512 << 20
 _TARGET_S = 0.12
 _FIRST_SCAN_WINDOWS = 3
 """The most urgent scan may go on when the window is full. The delay that it adds makes all others give way."""

@@ -111,8 +111,9 @@ def test_delete_asks_a_person_first(finished, farm, answer, status):
 def test_rerun_ends_once_its_slices_are_final(finished, farm, says, refusal):
     scan = finished(rows=20)
     name, flags = f"{scan.name}-again", ["--center", 10.25, "--filter", "hann", "--remove-rings", "--rows", "13:"]
+    flags += "--tolerance", 0.01
     assert says("rerun", scan.name, name.partition("/")[2], *flags) == f"All 7 slices of {name} are final.\n"
-    expected = with_settings(scan, center=10.25, filter="hann", remove_rings=True).reference[13:]
+    expected = with_settings(scan, center=10.25, filter="hann", remove_rings=True, tolerance=0.01).reference[13:]
     assert np.stack([farm.slice(name, row) for row in range(7)]).tobytes() == expected.tobytes()
     assert json.loads(says("rerun", scan.name, name, *flags, "--json"))["state"] == "complete"
     assert "rows 13 to 19" in says("status", name)

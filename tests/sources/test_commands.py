@@ -115,13 +115,28 @@ def test_both_commands_take_the_same_choices_and_find_the_same_centre(scan, loca
     assert said.splitlines()[0] == said_there.splitlines()[0]
 
 
+def test_both_commands_round_alike_and_record_the_tolerance(scan, local, submit, reference):
+    exact, recipe, _ = local(scan, "--tolerance", 0)
+    assert (recipe["settings"]["tolerance"], exact.tobytes()) == (
+        0,
+        submit("exact", scan, "--tolerance", 0)[0].tobytes(),
+    )
+    coarse = submit("coarse", scan, "--tolerance", 0.01)[0]
+    assert coarse.tobytes() == local(scan, "--tolerance", 0.01)[0].tobytes()
+    for volume, tolerance in [(reference, 1e-4), (coarse, 0.01)]:
+        changes = np.linalg.norm(volume - exact, axis=(1, 2)) / np.linalg.norm(exact, axis=(1, 2))
+        assert tolerance / 2 < changes.min() <= changes.max() <= tolerance
+
+
 def test_a_simulation_may_keep_its_centre_secret_in_a_file_and_on_a_cluster(tmp_path, cluster_file, local):
     flags = ["--rows", 11, "--columns", 65, "--angles", 90, "--find-center", "--filter", "hann", "--remove-rings"]
+    flags += "--tolerance", 0.002
     succeeds("simulate", *flags, "--out", tmp_path / "scan.h5")
     succeeds("simulate", *flags, "--cluster", cluster_file, "--scan", "files/secret", "--fps", 1000)
     volume, recipe, _ = local(tmp_path / "scan.h5")
     assert recipe["search"]["center"] == pytest.approx(SETTINGS.center, abs=0.5)
     assert (recipe["settings"]["filter"], recipe["settings"]["remove_rings"]) == ("hann", True)
+    assert recipe["settings"]["tolerance"] == 0.002
     assert volume.tobytes() == volume_of(cluster_file, "files/secret").tobytes()
 
 

@@ -122,3 +122,16 @@ def test_released_scans_keep_their_answers_leave_the_ledger_and_can_be_finished_
         for name, told in answers.items():
             assert_kept(farm, name, told)
     assert not scans_with_values_in_the_ledger(folder)
+
+
+@pytest.mark.parametrize("folder", [2], indirect=True)
+def test_a_lost_slice_of_a_released_scan_is_recomputed_unrounded(folder):
+    told = json.loads((folder / "answers.json").read_text())["g/complete"]
+    lost = list(folder.glob(f"store-*/blobs/{told['recipe']['id']}/slices.1.*"))
+    assert len(lost) == 2
+    for file in lost:
+        file.unlink()
+    with reopened(folder) as farm:
+        eventually(lambda: farm.cluster()["counters"].get("recomputed_slices"))
+        eventually(lambda: farm.ask("GET", f"{scan_path('g/complete')}/slices/1").ok)
+        assert_kept(farm, "g/complete", told)

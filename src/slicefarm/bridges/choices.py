@@ -10,7 +10,7 @@ from slicefarm.bridges.assembly import LiveScan
 from slicefarm.client import AsyncClient, Problem, Reuse, ScanSettings
 from slicefarm.client.asynchronous import scan_path
 from slicefarm.model.errors import invalid
-from slicefarm.model.scan import MAX_NOTE_LENGTH, MAX_SIDE, FilterName, FrameKind
+from slicefarm.model.scan import DEFAULT_TOLERANCE, MAX_NOTE_LENGTH, MAX_SIDE, FilterName, FrameKind
 
 log = logging.getLogger(__name__)
 
@@ -27,6 +27,7 @@ class Choices:
     flat_value: float | None = None
     filter: FilterName = "shepp"
     remove_rings: bool = False
+    tolerance: float = DEFAULT_TOLERANCE
     deadline_s: float = 60.0
     fps: float | None = None
     pixel_size_um: float | None = None
@@ -86,6 +87,7 @@ class Choices:
             saturation_value=geometry.saturation_value,
             filter=self.filter,
             remove_rings=self.remove_rings,
+            tolerance=self.tolerance,
             fps=self.fps or min(max(geometry.fps or 100.0, 0.001), 1e6),
             deadline_s=self.deadline_s,
             pixel_size_um=self.pixel_size_um or _plausible(geometry.pixel_size_um),

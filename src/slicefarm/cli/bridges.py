@@ -14,7 +14,7 @@ import typer
 
 from slicefarm.cli.connecting import Cluster
 from slicefarm.model.errors import invalid
-from slicefarm.model.scan import FRAME_KINDS, MAX_ANGLES, MAX_REFERENCE_FRAMES, FilterName, FrameKind
+from slicefarm.model.scan import DEFAULT_TOLERANCE, FRAME_KINDS, MAX_ANGLES, MAX_REFERENCE_FRAMES, FilterName, FrameKind
 
 if TYPE_CHECKING:
     from slicefarm.bridges.bridge import Detector, Intake
@@ -54,6 +54,7 @@ def _run(
     remove_rings: Annotated[
         bool, _option(_RECIPE, "Remove stripes from the sinograms.", "--remove-rings/--keep-rings")
     ] = False,
+    tolerance: Annotated[float, _option(_RECIPE, "Of the rounding of slices. 0 is none.")] = DEFAULT_TOLERANCE,
     pixel_size_um: Annotated[float | None, _option(_RECIPE, "To record with the result.")] = None,
     fps: Annotated[float | None, _option(_RECIPE, "Frames a second. Default: as the detector shows.")] = None,
     deadline_s: Annotated[float, _option(_RECIPE, "The tail to ask for.")] = 60,

@@ -1,4 +1,4 @@
-"""The other tests of the engine, again, on a module built with the address and undefined-behaviour sanitizers."""
+"""The tests of the engine and of the slices' codec again, under the address and undefined-behaviour sanitizers."""
 
 import os
 import shutil
@@ -22,10 +22,10 @@ def test_the_native_code_is_clean_under_the_sanitizers(tmp_path):
     package = shutil.copytree(
         Path(slicefarm.__file__).parent, tmp_path / "slicefarm", ignore=shutil.ignore_patterns("*.so", "__pycache__")
     )
-    module, sources = package / "engine/_native.abi3.so", (package / "engine/native").glob("*.c")
-    subprocess.run(
-        ["gcc", *FLAGS, SANITIZERS, f"-I{sysconfig.get_path('include')}", *sources, "-o", module], check=True
-    )
+    for part in ("blobs", "engine"):
+        module, sources = package / part / "_native.abi3.so", (package / part / "native").glob("*.c")
+        include = f"-I{sysconfig.get_path('include')}"
+        subprocess.run(["gcc", *FLAGS, SANITIZERS, include, *sources, "-o", module], check=True)
     environment = os.environ | {
         "PYTHONPATH": str(tmp_path),
         "LD_PRELOAD": subprocess.check_output(["gcc", "-print-file-name=libasan.so"], text=True).strip(),
@@ -41,4 +41,4 @@ def test_the_native_code_is_clean_under_the_sanitizers(tmp_path):
     assert python("-c", "from slicefarm.engine import _native; print(_native.__file__)").strip() == str(module)
     here = Path(__file__)
     ignored = (f"--ignore={here.with_name(name)}" for name in (here.name, *MOSTLY_NUMPY))
-    python("-m", "pytest", "-qx", "--capture=sys", *ignored, here.parent)
+    python("-m", "pytest", "-qx", "--capture=sys", *ignored, here.parent, here.parents[1] / "blobs/test_slices.py")

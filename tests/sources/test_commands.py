@@ -115,7 +115,7 @@ def test_both_commands_take_the_same_choices_and_find_the_same_centre(scan, loca
     assert said.splitlines()[0] == said_there.splitlines()[0]
 
 
-def test_both_commands_round_alike_and_record_the_tolerance(scan, local, submit, reference):
+def test_both_commands_round_alike_and_record_the_tolerance(scan, local, submit):
     exact, recipe, _ = local(scan, "--tolerance", 0)
     assert (recipe["settings"]["tolerance"], exact.tobytes()) == (
         0,
@@ -123,7 +123,7 @@ def test_both_commands_round_alike_and_record_the_tolerance(scan, local, submit,
     )
     coarse = submit("coarse", scan, "--tolerance", 0.01)[0]
     assert coarse.tobytes() == local(scan, "--tolerance", 0.01)[0].tobytes()
-    for volume, tolerance in [(reference, 1e-4), (coarse, 0.01)]:
+    for volume, tolerance in [(local(scan)[0], 1e-4), (coarse, 0.01)]:
         changes = np.linalg.norm(volume - exact, axis=(1, 2)) / np.linalg.norm(exact, axis=(1, 2))
         assert tolerance / 2 < changes.min() <= changes.max() <= tolerance
 

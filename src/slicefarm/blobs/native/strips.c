@@ -65,7 +65,7 @@ INLINE int pack(const Strip *strip, const float *pixels, uint16_t *spans, uint8_
         while (stop && !steps[stop - 1]) stop--;
         while (first < stop && !steps[first]) first++;
         spans[2 * row] = first, spans[2 * row + 1] = stop;
-        uint32_t *restrict sums = sum_above(strip, scratch, row, first, stop);
+        uint32_t *sums = sum_above(strip, scratch, row, first, stop);
         for (ptrdiff_t x = first; x < stop; x++) {
             const int32_t sum = sums[x] + third * steps[x - 3] + second * steps[x - 2] + next * steps[x - 1];
             const uint32_t residual = steps[x] - (sum >> WEIGHT_BITS);
@@ -99,13 +99,13 @@ INLINE bool unpack(const Strip *strip, const uint8_t *packed, size_t size, float
     for (size_t row = 0; row < strip->rows; row++, lowest += span[1] - span[0]) {
         memcpy(span, packed + row * sizeof span, sizeof span);
         const ptrdiff_t first = span[0], stop = span[1];
-        uint32_t *restrict steps = memset(kept_row(strip, scratch, row), 0, columns * sizeof *steps);
+        uint32_t *steps = memset(kept_row(strip, scratch, row), 0, columns * sizeof *steps);
         for (size_t plane = 0; plane < planes; plane++) {
             const uint8_t *restrict bytes = lowest + plane * count;
             for (ptrdiff_t x = 0; x < stop - first; x++) steps[first + x] |= (uint32_t)bytes[x] << 8 * plane;
         }
         for (ptrdiff_t x = first; x < stop; x++) steps[x] = steps[x] >> 1 ^ -(steps[x] & 1);
-        const uint32_t *restrict sums = sum_above(strip, scratch, row, first, stop);
+        const uint32_t *sums = sum_above(strip, scratch, row, first, stop);
         uint32_t a = 0, b = 0, c = 0;
         for (ptrdiff_t x = first; x < stop; x++) {
             const int32_t sum = sums[x] + third * a + second * b + next * c;

@@ -20,9 +20,10 @@ from slicefarm.store.urgency import LAST, Urgency
 REQUEST_BYTES = 1 << 15
 """What a request counts as, besides its bytes."""
 _LEAST_BYTES, _MOST_BYTES = 1 << 18, 512 << 20
-_TARGET_S = 0.12
-_FIRST_SCAN_WINDOWS = 3
-"""The most urgent scan may go on when the window is full. The delay that it adds makes all others give way."""
+_TARGET_S = 0.25
+"""Parcels and syncs grow cheaper with the window. With a shorter target, a noisy machine lost throughput."""
+_FIRST_SCAN_WINDOWS = 2
+"""The most urgent scan may go on when others fill the window. The delay that it adds makes all others give way."""
 _LEAST_ROUND_S = 0.02
 _RANK_LASTS_S = 1.0
 _LOOK_EVERY_S = 0.1
@@ -90,7 +91,7 @@ class Gate:
         self._urgency, self._tally, self._clock, self._window = urgency, tally, clock, Window()
         self._waiting: list[_Waiter] = []
         self._numbers = itertools.count()
-        self._first_rank, self._first_seen_s = LAST, -math.inf
+        self._first_rank, self._first_seen_s, self._contested_s = LAST, -math.inf, -math.inf
 
     async def enter(self, scan_id: str, size_bytes: int, due_s: float = 0, patience_s: float = math.inf) -> Turn:
         """Raises a 503 after `patience_s`. Until `due_s` all others go first. The turn must be given to `leave`."""
@@ -159,11 +160,14 @@ class Gate:
         return Turn(size_bytes, now_s)
 
     def _has_room(self, rank: int, now_s: float) -> bool:
-        return self._window.has_room(now_s, _FIRST_SCAN_WINDOWS if self._is_first(rank, now_s) else 1)
+        contested = rank < self._first_rank or now_s - self._contested_s < _RANK_LASTS_S
+        return self._window.has_room(now_s, _FIRST_SCAN_WINDOWS if contested and self._is_first(rank, now_s) else 1)
 
     def _is_first(self, rank: int, now_s: float) -> bool:
         return rank <= self._first_rank or now_s - self._first_seen_s > _RANK_LASTS_S
 
     def _see(self, rank: int, now_s: float) -> None:
+        if rank != self._first_rank:
+            self._contested_s = now_s
         if self._is_first(rank, now_s):
             self._first_rank, self._first_seen_s = rank, now_s

@@ -32,7 +32,8 @@ def floats(*shape):
 
 def workspace(extra=0, misalignment=0):
     count = _native.workspace_floats(_native.new_plan(*PLAN.values())) + extra
-    return _aligned(np.zeros, count + misalignment)[misalignment:]
+    (floats := _aligned(count + misalignment)).fill(0)
+    return floats[misalignment:]
 
 
 def invert_arguments(**changes):

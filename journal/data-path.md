@@ -36,7 +36,7 @@ is likely and not shown: alone a band takes 27 microseconds, and the quiet machi
 | Byte shuffle, not bit shuffle | 6.9 ms, and 17% more bytes | No |
 | One thread for bands and one for packing, not 32 | Overloaded stores used 54 core-seconds against 64 | No: one thread would serialise a cold disk |
 
-The next thing to try is one native call that gathers all the bands of a request, and one that packs a whole frame.
+Native calls that [gather a request's bands](serving-bands.md) and [pack a whole frame](frame-codec.md) came later.
 
 ## Wrong guesses
 

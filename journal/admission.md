@@ -60,9 +60,12 @@ On an idle cluster of four workers both probes had ended 0.7 s after the leader 
   rows sat on two workers and took 30.9 s, against 6.5 s in the ideal schedule. Such a scan is now spread over more workers, and the forecast
   allows a thin scan only its workers' shares.
 - With only the tail to go by, a scan was accepted whose frames waited up to 20 s for a slow disk. A detector cannot hold that many, and a scan that
-  stalls drops out of the forecast. Saving may now take a fifth of the deadline.
+  stalls drops out of the forecast. Saving may now take a fifth of the deadline. With a deadline of 20 s that refused one scan of a shift at 60% of the disks,
+  so 8 s are always allowed.
 - Three stores that shared 0.15 of a core showed neither a busy core nor a queue at their gates. 57 scans were accepted, none was refused, and scans
   stalled 79 times, each time making room for more. Stores now report how long their event loops run late, and scans stall later while stores are busy.
+- With stores short of CPU, a rush still delayed earlier scans, by 2.2 s on half a core and 8.7 s on 0.15. A frame that is kept waiting has been read
+  already, and costs as much again when it is resent. So no queue for that resource is planned while an earlier scan is acquiring.
 - On a disk of 8 MB/s a rush delayed earlier scans by 4.3 s. A store's smallest window of 1 MB was itself a queue of 0.25 s there, which holds a detector
   with eight connections below its rate. With 256 kB the delay was 0.6 s.
 

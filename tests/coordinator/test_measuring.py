@@ -114,6 +114,16 @@ def test_a_scan_whose_frames_busy_stores_may_be_holding_back_stalls_later():
     assert scan.state == "stalled"
 
 
+def test_frames_may_queue_for_the_stores_cpu_only_if_no_earlier_scan_is_acquiring():
+    stage, burst = Stage(), settings(rows=8, columns=64, angles=3000, fps=30_000)
+    stage.farm.fleet.meters.store.set(0.1)
+    earlier = stage.accept("g/a", settings(rows=8, columns=64, angles=1000))
+    assert refusal(stage, "g/b", burst)["resource"] == "stores"
+    stage.save(earlier)
+    stage.wait(0.1)
+    assert stage.accept("g/b", burst)
+
+
 def test_an_idle_cluster_has_no_limit():
     status = Stage().farm.cluster_status("leader")
     assert (status.limit, set(status.resources)) == (None, {"compute", "memory", "link", "disk", "stores"})

@@ -19,13 +19,14 @@ from slicefarm.engine import sum_bytes
 from slicefarm.model.api import Resource
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.messages import WorkerReport
-from slicefarm.model.scan import ScanSettings
+from slicefarm.model.scan import USUAL_DEADLINE_S, ScanSettings
 
 _SAMPLED_SPEEDS = 8
 """Evenly spaced from the slowest up, they stand for a larger crowd."""
 _SEARCH_S = 2.0
-_SAVING = 0.2
-"""The share of its deadline for which a detector may have to hold frames. Much longer, and the scan would stall."""
+_BRIEF_S = 1.0
+_SAVING, _LEAST_SAVING_S = 0.2, 8.0
+"""A detector may have to hold frames for this share of its deadline, or for as long as an ordinary burst needs."""
 
 
 class Outlook:
@@ -66,20 +67,29 @@ class Outlook:
     def late_s(self, scans: list[Scan]) -> float:
         """By how much the last one would be too late, with its slices or with saving its frames."""
         forecast, deadline_s = self.forecasts(scans)[-1], scans[-1].settings.deadline_s
-        return max(forecast.tail_s - self.usable * deadline_s, self._unsaved_s(forecast, deadline_s))
+        return max(forecast.tail_s - self.usable * deadline_s, self._unsaved_s(scans, forecast))
 
     def scarcest(self, scans: list[Scan]) -> Resource:
         """What makes the last one late."""
         (*_, before, forecast), deadline_s = self.forecasts(scans), scans[-1].settings.deadline_s
         waits_s = forecast.saving_waits_s
-        if self._unsaved_s(forecast, deadline_s) <= 0:
+        if self._unsaved_s(scans, forecast) <= 0:
             roomy = replace(before, free_memory=before.free_memory + math.inf).then(self.demand(scans[-1]))
             waits_s = roomy.waits_s if roomy.tail_s > self.usable * deadline_s else {"memory": forecast.tail_s}
         return max(waits_s, key=lambda resource: waits_s[resource])
 
-    def _unsaved_s(self, forecast: Forecast, deadline_s: float) -> float:
-        """A lost machine may keep frames waiting for longer."""
-        return sum(forecast.saving_waits_s.values()) - _SAVING * deadline_s if self.bad_data else -math.inf
+    def _unsaved_s(self, scans: list[Scan], forecast: Forecast) -> float:
+        """By how much its frames would wait too long. With a machine lost, they may.
+
+        Even a frame that waits costs a store CPU. So a queue for that would hold up the earlier scans' frames too.
+        """
+        waits_s, deadline_s = forecast.saving_waits_s, scans[-1].settings.deadline_s
+        over_s = sum(waits_s.values()) - max(_LEAST_SAVING_S, _SAVING * deadline_s)
+        if any(
+            s.unsaved and s.arrival.left_s > _BRIEF_S and s.settings.deadline_s <= USUAL_DEADLINE_S for s in scans[:-1]
+        ):
+            over_s = max(over_s, waits_s.get("stores", 0) - _BRIEF_S)
+        return over_s if self.bad_data else -math.inf
 
     def demand(self, scan: Scan) -> Demand:
         if scan not in self._demands:

@@ -158,3 +158,14 @@ def test_a_full_turn_is_true_even_where_only_one_side_sees_the_sample(axis, angl
     image = slices_of(*scan_of(scene.line_integrals(range(len(angles_deg)), scene.center), angles_deg, scene.center))[0]
     truth, inside = true_slice(scene), ~outside_circle(200)
     assert np.linalg.norm((image - truth)[inside]) < error * np.linalg.norm(truth)
+
+
+@pytest.mark.parametrize(
+    ("degrees", "bad"), [(180, np.s_[:4]), (180, np.s_[:60]), (180, np.s_[::9]), (360, np.s_[-40:])], ids=str
+)
+@pytest.mark.parametrize("stand_in", ["darks", "flats"])
+def test_bad_projections_in_any_number_or_rhythm_do_not_move_the_centre(degrees, bad, stand_in):
+    scene = Scene(3, 8, 200, turn(degrees, 181), radius=0.15, off_axis=0.2, grains=8, beam=30_000)
+    frames = frames_of(scene)
+    frames["projections"][bad] = frames[stand_in][0]
+    assert find_center(scene.settings, reader(frames)).center == pytest.approx(scene.center, abs=0.2)

@@ -159,3 +159,21 @@ def test_any_frames_give_a_report_of_finite_numbers(columns, angles, count, valu
     assert found.projections == count
     assert np.isfinite([value or 0 for value in (found.center, found.tilt_deg, found.sample_offset)]).all()
     assert not any(word in finding.detail.split() for finding in found.findings for word in ("nan", "inf"))
+
+
+@pytest.mark.parametrize("factor", [0.93, 1.06, 1.1, 1.33, 2])
+@pytest.mark.parametrize("degrees", [180, 360])
+def test_a_wrong_scale_is_told_and_is_not_blamed_on_the_centre_or_on_turns(factor, degrees):
+    angles = np.arange(360) * degrees / 360
+    [finding] = report(Made(rows=4, angles=angles, declared=angles * factor)).findings
+    told = float(finding.detail.split("angles that are ")[1].split()[0])
+    assert (finding.code, told) == ("wrong_angles", pytest.approx(1 / factor, abs=0.015))
+
+
+def test_a_time_series_in_which_only_faint_details_move_is_named():
+    assert codes(report(FAULTY["time series"][0](random_scan(2004)))) == ["blended_turns"]
+
+
+def test_a_long_run_of_flats_at_the_start_is_named():
+    scan = Made(rows=4, spoil=lambda transmission: np.where(np.arange(360)[:, None] < 70, 1, transmission))
+    assert [finding.projections for finding in report(scan).findings] == [((0, 69),)]

@@ -78,3 +78,17 @@ def test_the_bytes_depend_on_no_task_chunk_thread_or_cpu(remove_rings):
     frames["projections"][[10, 70, 71], 2] = 0
     other = slices_of(settings, frames, task_rows=2, chunk=7, threads=3, instruction_set=instruction_sets()[-1])
     assert other.tobytes() == slices_of(settings, frames).tobytes()
+
+
+@pytest.mark.parametrize(
+    ("degrees", "bad", "advised"), [(360, np.s_[-80:], True), (360, np.s_[-8:], False), (180, np.s_[::9], False)]
+)
+def test_a_long_run_of_bad_projections_in_a_turn_gets_advice_that_works(degrees, bad, advised):
+    scene = Scene(rows=1, columns=COLUMNS, angles_deg=turn(degrees, 400), beam=40_000)
+    settings, frames = replace(scene.settings, center=scene.center), frames_of(scene)
+    frames["projections"][bad] = frames["darks"][0]
+    warnings = warnings_about(settings, None, Flaws.total(result(settings, frames)[1]), 1)
+    assert any("--skip-projections" in warning for warning in warnings) == advised
+    [image], _ = result(replace(settings, skip_projections=tuple(range(400)[bad])), frames)
+    truth = true_slice(scene)
+    assert np.linalg.norm(gaussian_filter(image - truth, 1)) < 0.04 * np.linalg.norm(truth)

@@ -112,3 +112,17 @@ def test_the_frames_tell_that_a_counter_began_again(tmp_path, choices):
     scan = Read(tmp_path, flat_value=9000, **choices)
     np.testing.assert_allclose(scan.settings.angles_deg, np.roll(HALF_TURN, 70))
     assert (scan.settings.lost_frames, "from the file after the jump" in scan.notes) == (0, True)
+
+
+@pytest.mark.parametrize(
+    "line", ["10:15:00,Projection,{k},position: {angle},monitor: {monitor}", "angle_index: {k} pos: {angle}"]
+)
+def test_a_counter_is_not_taken_when_the_angles_have_another_label(h5, tmp_path, line):
+    rows = [line.format(k=k, angle=angle, monitor=5000 + k**2 % 97) for k, angle in enumerate(HALF_TURN)]
+    (log := tmp_path / "log.txt").write_text("\n".join(rows))
+    np.testing.assert_allclose(read(h5, HALF_TURN, None, angles=str(log)).settings.angles_deg, HALF_TURN)
+
+
+def test_millidegrees_are_refused(h5):
+    with pytest.raises(Problem, match="in steps of 1500"):
+        read(h5, HALF_TURN, HALF_TURN * 1000)

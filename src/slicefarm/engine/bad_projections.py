@@ -17,12 +17,13 @@ from slicefarm.engine.medians import middle
 from slicefarm.engine.plan import Plan
 from slicefarm.engine.verdicts import FIRST_LIGHT, GOOD, HISTORY
 from slicefarm.model.scan import ScanSettings
+from slicefarm.model.wedges import WIDEST_FILLED_DEG
 
 OPENING = 64
 FEWEST_ANGLES = 3
 MOST_STAND_INS = 256
-WIDEST_GAP_DEG, WIDEST_GAP_STEPS = 25, 3
-"""The projections beside a wider gap would draw streaks. Its weight is shared among all instead."""
+WIDEST_GAP_STEPS = 3
+"""The weight of a gap that is wider than this and than `WIDEST_FILLED_DEG` is shared among all projections."""
 
 
 class Screen:
@@ -122,7 +123,7 @@ def _handed_over(plan: Plan, bad: np.ndarray, takers: np.ndarray) -> tuple[np.nd
     """What each projection gains when the bad ones' weight goes to the takers on both sides, and what finds none."""
     sides = between(plan.directions_deg[takers], plan.directions_deg[bad], plan.period_deg)
     step = plan.period_deg / len(plan.weights)
-    near = sides.behind + sides.ahead <= max(WIDEST_GAP_DEG, WIDEST_GAP_STEPS * step)
+    near = sides.behind + sides.ahead <= max(WIDEST_FILLED_DEG, WIDEST_GAP_STEPS * step)
     near |= np.minimum(sides.behind, sides.ahead) <= step / 2
     weights = plan.weights[bad] * near
     shares = np.r_[weights * sides.forwards, weights * (1 - sides.forwards)]

@@ -7,6 +7,7 @@ from slicefarm.model.scan import ScanSettings
 PILE_SHARE, LEAST_PILE = 0.02, 8
 """Noise does not put so many of a row's counts at their very highest value."""
 LEAST_CEILING = 255
+"""Flats that hold nothing but one lower value were made up, as for frames that are already normalised."""
 EVERY = 16
 FULL_SCALES = [2**bits - 1 for bits in range(8, 25)]
 
@@ -28,10 +29,10 @@ def ceilings(settings: ScanSettings, flats: np.ndarray, good: np.ndarray, noisy:
     tops = counts.max(axis=(0, 2))[:, None]
     piles = np.count_nonzero(counts == tops, axis=(0, 2))
     enough = piles >= np.maximum(PILE_SHARE * good.sum(axis=0) * flats.shape[2], LEAST_PILE)
-    for row in np.flatnonzero(enough & (tops[:, 0] >= LEAST_CEILING)):
+    for row in np.flatnonzero(enough & (tops[:, 0] > 0)):
         own, top = counts[:, row], tops[row, 0]
         below = own[own < top]
-        varies = noisy[row, 0] or top in FULL_SCALES
+        varies = (noisy[row, 0] and (top >= LEAST_CEILING or below.any())) or top in FULL_SCALES
         if varies and piles[row] > 2 * np.count_nonzero(below == below.max(initial=0)):
             found[row] = top
     return found

@@ -9,12 +9,13 @@ import msgspec
 from slicefarm.model.report import Report
 from slicefarm.model.scan import FRAME_KINDS, FilterName, FrameKind, ScanSettings, slot
 from slicefarm.model.selection import Run, runs, runs_of
-from slicefarm.model.wedges import missing_wedges
+from slicefarm.model.wedges import missing_wedges, widens_a_gap
 
 SOFTWARE = f"slicefarm {importlib.metadata.version('beamline-slice-dispatcher')}"
 MAX_SWEEP_CENTERS = 1000
 CHECK_THE_CENTER = "Check it with a sweep."
 """Every doubt about a centre ends so, and is known by it among the notes that carry it on."""
+_MANY_MENDED = 0.05
 _NO_BEAM_SHARE = 0.5
 
 Reason = Literal["fill", "no_beam", "no_sample", "lit", "sample"]
@@ -194,12 +195,17 @@ def warnings_about(
     """`flaws` are those of this many rows."""
     pixels, angles, found = rows * settings.columns, settings.chosen.angles, list[str]()
     gone = {k for some in flaws.left_out if some.kind == "projections" and 2 * some.rows >= rows for k in some.frames}
-    left = (settings.angles_deg[k] for k in settings.used("projections") if k not in gone) if gone else ()
-    if wedges := missing_wedges(list(left)) if gone else settings.wedges:
+    left = [settings.angles_deg[k] for k in settings.used("projections") if k not in gone] if gone else []
+    if wedges := missing_wedges(left) if gone else settings.wedges:
         missing = " and ".join(f"{end - start:.4g} degrees from {start:g} to {end:g}" for start, end in wedges)
         found.append(
             f"The angles do not cover a half turn. Modulo 180, they miss a wedge of {missing}. "
             "Expect streaks, smeared edges and wrong values."
+        )
+    elif gone and widens_a_gap(settings.chosen.angles_deg, left):
+        found.append(
+            "The projections that were left out make a wide gap in the turn, so expect streaks. Name them with "
+            "--skip-projections, and the views from the opposite side will be weighted to fill it."
         )
     if search and search.doubt:
         found.append(search.doubt)
@@ -220,8 +226,9 @@ def warnings_about(
     if flaws.bad_pixels:
         found.append(f"{flaws.bad_pixels:,} of {pixels:,} detector pixels are bad, and were filled from neighbours.")
     if flaws.mended_samples:
+        many = flaws.mended_samples > _MANY_MENDED * pixels * angles and not flaws.saturated_pixels
         found.append(
             f"{flaws.mended_samples:,} of {pixels * angles:,} counts were at or below the dark, saturated or "
-            "not finite, and were clamped or filled."
+            "not finite, and were clamped or filled." + " Were the darks taken with the beam on?" * many
         )
     return [*settings.notes, *found]

@@ -3,6 +3,8 @@
 import itertools
 from collections.abc import Sequence
 
+WIDEST_FILLED_DEG = 25
+"""The projections beside a wider gap would draw streaks if they took its weight."""
 _WEDGE_DEG, _WEDGE_RATIO = 10.0, 4.0
 _BY_CHANCE = 1e-4
 """Any gap over `_WEDGE_DEG` is also a wedge if random angles would leave it less often than this."""
@@ -33,3 +35,13 @@ def missing_wedges(angles_deg: Sequence[float]) -> list[tuple[float, float]]:
 
     wedges = itertools.takewhile(is_wedge, range(len(gaps)))
     return [(gaps[rank][0] / _PER_DEG, gaps[rank][1] / _PER_DEG) for rank in wedges]
+
+
+def widens_a_gap(planned_deg: Sequence[float], left_deg: Sequence[float]) -> bool:
+    """Whether those that are left miss more of the whole circle than planned, in gaps too wide for their edges."""
+    before, after = (missing_wedges([angle / 2 for angle in angles]) for angles in (planned_deg, left_deg))
+    return 2 * (_width(after) - _width(before)) > WIDEST_FILLED_DEG
+
+
+def _width(wedges: list[tuple[float, float]]) -> float:
+    return sum(end - start for start, end in wedges if 2 * (end - start) > WIDEST_FILLED_DEG)

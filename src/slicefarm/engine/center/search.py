@@ -29,11 +29,12 @@ Views = dict[Opposites, np.ndarray]
 FIRST_BLOCKS, MORE_BLOCKS, ENOUGH_ROWS = 16, 24, 3
 """More blocks are read only if too few rows of the first show anything."""
 READERS = 8
-TYPICAL_FRAMES, MOST_RESTARTS = 5, 4
+MOST_RESTARTS, EXACT_RESTARTS = 5, 3
 MOST_EXPOSURES: dict[FrameKind, int] = {"darks": 5, "flats": 10}
 FRAMES_IN_A_VIEW, MOST_FRAMES = (2, 8, 32), 96
 ROW_EVIDENCE, JOINT_EVIDENCE = 14, 11
-WIDEST_GAP_DEG, USUAL_GAP_STEPS, WEIGHED_FRAMES = 30, 1.5, 32
+WIDEST_GAP_DEG, WIDEST_WEIGHED_GAP_DEG = 30, 80
+USUAL_GAP_STEPS, WEIGHED_FRAMES = 1.5, 32
 LOPSIDED = 0.05
 """In ln T: the least difference between the detector's two edges that is taken for a sample."""
 
@@ -49,19 +50,20 @@ def find_center(settings: ScanSettings, read_band: ReadBand) -> CenterSearch:
     """`read_band(kind, frames, rows)` gives (frame, row, column). It is called from several threads at once, with
     ascending frames that need not be consecutive. Refuses a half acquisition, as `check_geometry` does."""
     settings, read_band = settings.chosen, reading_chosen(settings, read_band)
-    for _ in range(0 if settings.keep_bad_frames else MOST_RESTARTS):
+    for restarts in range(0 if settings.keep_bad_frames else MOST_RESTARTS):
         try:
-            return _search(settings, read_band, screening=True)
+            return _search(settings, read_band, screening=True, widely=restarts >= EXACT_RESTARTS)
         except _BadFramesError as error:
             fewer = replace(settings, skip_projections=error.frames)
             settings, read_band = fewer.chosen, reading_chosen(fewer, read_band)
     return _search(settings, read_band, screening=False)
 
 
-def _search(settings: ScanSettings, read_band: ReadBand, screening: bool) -> CenterSearch:
+def _search(settings: ScanSettings, read_band: ReadBand, screening: bool, widely: bool = False) -> CenterSearch:
     directions, gap_deg = meeting_directions(settings.angles_deg)
-    if gap_deg > WIDEST_GAP_DEG:
-        return no_verdict(settings.columns, f"the angles are {gap_deg:.0f} degrees short of half a turn")
+    too_short = no_verdict(settings.columns, f"the angles are {gap_deg:.0f} degrees short of half a turn")
+    if gap_deg > WIDEST_WEIGHED_GAP_DEG:
+        return too_short
     choices = view_choices(settings.angles_deg, directions, settings.columns)
     first = _spread_over(range(settings.blocks), FIRST_BLOCKS)
     more = _spread_over(sorted(set(range(settings.blocks)) - set(first)), MORE_BLOCKS)
@@ -69,11 +71,11 @@ def _search(settings: ScanSettings, read_band: ReadBand, screening: bool) -> Cen
     rows: dict[int, Match] = {}
     by_mass: dict[int, Match] = {}
     weighed = _spread_over(range(settings.angles), WEIGHED_FRAMES * (gap_deg > USUAL_GAP_STEPS * 180 / settings.angles))
-    looks = Looks(_spread_over(range(settings.angles), TYPICAL_FRAMES))
+    looks = Looks(settings.angles, widely)
     read = functools.partial(_read_views, settings, read_band, choices, looks, weighed)
     with ThreadPoolExecutor(READERS) as readers:
         for blocks in (first, more):
-            if len(rows) >= ENOUGH_ROWS:
+            if len(rows | by_mass) >= ENOUGH_ROWS:
                 break
             for block in readers.map(read, blocks):
                 for row, (views, own_mass) in block.items():
@@ -86,6 +88,8 @@ def _search(settings: ScanSettings, read_band: ReadBand, screening: bool) -> Cen
     together = {choice: np.concatenate([views[choice] for views in seen], axis=1) for choice in choices}
     if 2 * len(by_mass) > len(rows):
         search = verdict(list(by_mass.values()), by_mass, 0, settings.columns)
+    elif gap_deg > WIDEST_GAP_DEG:
+        return too_short
     elif rows:
         search = verdict(list(rows.values()), rows, gap_deg, settings.columns)
     elif joint := best_match(together, JOINT_EVIDENCE):
@@ -114,7 +118,7 @@ def _read_views(
     for kind, most in MOST_EXPOSURES.items():
         if settings.count(kind):
             exposures[kind].add(read_band(kind, _spread_over(range(settings.count(kind)), most), rows))
-    screened = sorted({frame for choice in choices for frame in choice.frames}.union(looks.typical))
+    screened = sorted({frame for choice in choices for frame in choice.frames}.union(looks.wanted))
     frames = sorted({*screened, *weighed})
     lines = flat_field(settings, *exposures.values()).logarithms(read_band("projections", frames, rows))
     found = {}

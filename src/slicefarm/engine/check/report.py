@@ -25,7 +25,7 @@ _WORDS: dict[Symptom, tuple[Code, str]] = {
     "inverted": (
         "not_transmission",
         "The frames do not look like transmissions: the sample is brighter than its surroundings. If they hold line "
-        "integrals, phases or emission, convert them to counts first.",
+        "integrals, phases or emission, convert them to counts first. If not, see whether the flats show the sample.",
     ),
     "bright": (
         "not_transmission",
@@ -62,7 +62,7 @@ _WORDS: dict[Symptom, tuple[Code, str]] = {
     ),
     "stretch": (
         "motion",
-        "The frames fit angles that are {:.3g} times as large, unless the sample changed its width. " + _CHECK_ANGLES,
+        "The frames fit angles that are {:.3g} times as large, unless the sample moved or changed. " + _CHECK_ANGLES,
     ),
     "shifts": (
         "motion",
@@ -76,7 +76,7 @@ _WORDS: dict[Symptom, tuple[Code, str]] = {
     "unmirrored": (
         "motion",
         "Projections from opposite sides are not mirror images. The angles are off, or the sample moved, as in a "
-        "helical scan, or it changed.",
+        "helical scan, or it changed, or the flats show it.",
     ),
     "leaves": (
         "leaves_view",
@@ -143,8 +143,8 @@ def refuse_wrong_angles(report: Report) -> None:
 
 def _blocked(projections: Runs) -> Finding:
     detail = (
-        f"The view is blocked, or the beam is weak, in projections {runs(_indexes(projections))}, counting from 0. "
-        "Expect streaks, unless you leave them out with --skip-projections."
+        f"The view is blocked, the beam is weak or the sample is missing in projections {runs(_indexes(projections))}, "
+        "counting from 0. Expect streaks, unless you leave them out with --skip-projections."
     )
     return Finding("blocked_views", detail, projections)
 
@@ -197,6 +197,12 @@ def _axis(
     lines = [_line(some, rows) for some in (by_mass, by_mirror) if 3 * len(some) > len(by_mass) + len(by_mirror)]
     if not lines:
         return None, None, []
+    if lines[1:] and abs(lines[0].center - lines[1].center) > _HARMLESS + _SIGMAS * (lines[0].error + lines[1].error):
+        detail = (
+            f"The centre of mass puts the axis at column {lines[0].center:.2f}, but opposite views put it at "
+            f"{lines[1].center:.2f}. The angles are off, or the sample moved."
+        )
+        return None, None, [Finding("motion", detail)]
     center, error, _, _ = min(lines, key=lambda line: line.error)
     _, _, slope, slope_error = min(lines, key=lambda line: line.slope_error)
     tilt_deg, findings = math.degrees(math.atan(slope)), []

@@ -30,7 +30,7 @@ _MOST_RUNS = 100
 _LEAST_RESIDUAL = 0.35
 """In columns. Good stages stay below it."""
 _LEAST_JOLT = 2
-_LEAST_STRETCH = 0.025
+_LEAST_STRETCH, _PLAIN_STRETCH = 0.025, 0.08
 _SHORT_ARC_DEG = 7
 """A full turn in radians is less."""
 
@@ -44,9 +44,9 @@ def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = N
     if symptoms := _unlike_transmissions(lines):
         return RowCheck(row=row, projections=len(lines), has_sample=True, symptoms=symptoms)
     planned = np.array(settings.angles_deg if angles_deg is None else angles_deg, np.float64)
-    blocked, blank = _odd_projections(lines)
-    runs = runs_of(sinogram.numbers[index] for index in np.flatnonzero(blocked).tolist())[:_MOST_RUNS]
-    used = np.flatnonzero(~(blocked | blank))
+    odd = _odd_projections(lines)
+    runs = runs_of(sinogram.numbers[index] for index in np.flatnonzero(odd).tolist())[:_MOST_RUNS]
+    used = np.flatnonzero(~odd)
     if len(used) < LEAST_PROJECTIONS:
         return RowCheck(row=row, projections=len(lines), blocked=runs)
     angles, lines = planned[used], lines[used] if len(used) < len(lines) else lines
@@ -66,7 +66,10 @@ def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = N
         off_middle = center is not None and is_one_sided(settings, center)
         symptoms = _judge_edges(moments, int(2 * (center or 0) < settings.columns) if off_middle else None)
     if views.varies:
-        symptoms = _judge_views(sinogram, views, used, arc_deg(planned.tolist())) | symptoms
+        of_views = _judge_views(sinogram, views, used, arc_deg(planned.tolist()))
+        if "scale" in symptoms:  # With the wrong scale, one turn looks like several that differ.
+            of_views.pop("turns", None)
+        symptoms = of_views | symptoms
     return RowCheck(
         row=row,
         projections=sinogram.projections,
@@ -85,13 +88,14 @@ def _unlike_transmissions(lines: np.ndarray) -> Symptoms:
     usual = np.median(lines[:: math.ceil(len(lines) / 32)], axis=0)
     edge = max(1, len(usual) // 32)
     sides, brightest = min(usual[:edge].mean(), usual[-edge:].mean()), float(np.quantile(usual, 0.1))
-    if (sides > 3 and sides - brightest > 2) or (sides > -0.1 and brightest < -0.25):
+    outshines = (sides > -0.1 and brightest < -0.25) or (sides > 0.5 and np.quantile(usual, 0.04) < -0.25)
+    if outshines or (sides > 3 and sides - brightest > 2):
         return {"inverted": 1}
     return {"bright": math.exp(-brightest)} if np.quantile(usual, 0.25) < -math.log(1.7) else {}
 
 
-def _odd_projections(lines: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    """Those that hold far more than the sample, and those that hold far less."""
+def _odd_projections(lines: np.ndarray) -> np.ndarray:
+    """Marks those that hold far more than the sample, or far less."""
     level = lines.mean(axis=1)
     usual = float(np.quantile(level, 0.4))
     scatter = float(np.quantile(np.abs(level - usual), 0.4))
@@ -101,7 +105,7 @@ def _odd_projections(lines: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     deeper = darkest > np.quantile(darkest, 0.4) + 0.3
     # A narrow pillar may hide only air, and be no darker than the sample.
     blocked = (level - usual > least) & (deeper | (level - usual > max(0.1, 2 * least)))
-    return blocked, usual - level > max(least, 0.6 * contrast)
+    return np.asarray(blocked | (usual - level > max(least, 0.6 * contrast)))
 
 
 def _settles(estimate: Estimate | None, given: float | None) -> bool:
@@ -135,13 +139,14 @@ def _judge_moments(
     if path.residual > allowed:
         turns = [turn[seen[turn]] for turn in views.turns if seen[turn].sum() > 3]
         within = [fit_path(views.angles_deg[turn], moments.position[turn]).residual for turn in turns]
-        if within and np.median(within) < path.residual / 3:
+        factor, residual = best_scale(angles, position)
+        is_scaled = not symptoms and residual < min(path.residual / 3, 1.5 * allowed) and abs(factor - 1) > 0.03
+        if within and np.median(within) < path.residual / 3 and not is_scaled:
             return symptoms | {"turns": len(turns)}, None, None
         if symptoms:  # The centre of a changing mass says nothing about the angles.
             return symptoms, None, None
-        factor, residual = best_scale(angles, position)
         glides = np.diff(position).std() < path.residual / 3 and np.median(np.abs(np.diff(angles))) > 15
-        if residual < min(path.residual / 3, 1.5 * allowed) and abs(factor - 1) > 0.03:
+        if is_scaled:
             symptoms["scale"] = factor
         elif path.residual > max(0.04 * bins * (not glides), 0.4 * position.std()):
             symptoms["off_path"] = path.residual * size
@@ -164,6 +169,9 @@ def _judge_stretch(radians: np.ndarray, position: np.ndarray, spread: np.ndarray
     if np.ptp(radians) < 1.5:
         return {}
     width = fit_stretch(2 * radians, spread)
+    if width.error > _PLAIN_STRETCH:  # The sample is round.
+        path = fit_stretch(radians, position)
+        return {"stretch": 1 + path.share} if 0.5 > abs(path.share) > max(_PLAIN_STRETCH, 7 * path.error) else {}
     if abs(width.share) < max(_LEAST_STRETCH, 4 * width.error) or width.share < -0.5:
         return {}
     path = fit_stretch(radians, position)
@@ -220,11 +228,12 @@ def _judge_opposites(views: Views, arc: float, jumps: bool) -> Symptoms:
     rim = views.sharpness * (views.lines.shape[1] / 2 * math.radians(missed.min())) ** 2
     if views.difference(0, int(missed.argmin())) < min(misfit / 3 - views.noise, 0.05 * views.variation + 2 * rim):
         return {"scale": 2} if misfit > 0.03 * views.variation + 2 * rim else {}
-    if misfit < 0.15 * views.variation + 3 * views.noise + 2 * rim:
+    if (unexplained := (misfit - 3 * views.noise - 2 * rim) / views.variation) < 0.01:
         return {}
     others = np.arange(len(apart))[:: math.ceil(len(apart) / 720)][::-1]
     misfits = views.mirror_misfits(0, others, 0.5)
     best = others[misfits.argmin()]
-    if misfits.min() < min(misfit / 5, 0.1 * views.variation) and missed[best] > 5 and apart[best] > 20:
-        return {"scale": 180 / apart[best]}
-    return {"unmirrored": 1}
+    is_better = misfits.min() < min(misfit / 5, 0.1 * views.variation) and missed[best] > 5 and apart[best] > 20
+    if unexplained > 0.15:
+        return {"scale": 180 / apart[best]} if is_better else {"unmirrored": 1}
+    return {"stretch": 180 / apart[best]} if is_better and abs(apart[best] - 180) < 70 else {}

@@ -22,6 +22,7 @@ _ANGLE = re.compile(r"angle|theta|θ|omega|tilt|(?<![a-z])(?:rot|phi|ang)", re.I
 _NUMBER = re.compile(r"([-+]?(?:(?:\d+(?:[.,]\d*)?|\.\d+)(?:e[-+]?\d+)?|nan|inf))\s*(?:°|deg\w*|rad\w*)?", re.I)
 _LABELLED = re.compile(r'\b(\w+(?:[(\[][\w°]+[)\]])?)"?\s*[:=] *"?((?:[^\s,;|"}]|(?<=\d),(?=\d+(?![\w.,:])))*)')
 _COUNTER = re.compile(r"(?:(?:index|idx|frame|image|img|proj\w*|counter|number|num|no|nr|id|[ink])[ _.]?){1,3}", re.I)
+_COUNTING = re.compile(r"(?:index|idx|count|counter|number|_num|_no|_nr|_id)$", re.I)
 _SLIP = re.compile(r"\W*\d+(?:[.,]\d+)?\W*|n/?a|#\S+", re.I)
 
 _Lines = dict[int, str]
@@ -46,7 +47,7 @@ def parse_angles(text: str, name: str) -> AngleList:
         raise invalid(f"{name} is not UTF-8 text. Save it as plain text or CSV, in UTF-8.")
     lines, comments = _lines(text)
     with reading(name, csv.Error):
-        found = [_parsed(column, name) for column in _labelled(lines) or _table(lines, comments, name)]
+        found = [_parsed(column, name) for column in _columns(lines, comments, name)]
     first, *others = [angles for angles in found if len(set(angles.values)) > 1] or found[:1]
     doubt = f"Cannot tell which column of {name} has the angles. Add a header line that calls just one 'angle'."
     if others and _counts(first.values) and (first.values[0] in (0, 1) or not _counts(others[0].values)):
@@ -67,14 +68,25 @@ def _lines(text: str) -> tuple[_Lines, _Lines]:
     return lines, comments
 
 
+def _columns(lines: _Lines, comments: _Lines, name: str) -> list[_Column]:
+    """Those that are labelled as angles. Or else the table's, and any other labelled numbers."""
+    labelled = [column for column in _labelled(lines) if not _COUNTING.search(column[0])]
+    if angles := [column for column in labelled if _ANGLE.search(column[0])]:
+        return angles
+    table = _table(lines, comments, name)
+    if any(_ANGLE.search(title) for title, _, _ in table):
+        return table
+    others = [one for one in labelled if one[0][0].isalpha() and all(_NUMBER.fullmatch(cell) for _, cell in one[2])]
+    return table + [one for one in others if all(one[2] != cells for _, _, cells in table)]
+
+
 def _labelled(lines: _Lines) -> list[_Column]:
     """A label counts if over a quarter of the lines have it, unlike a title's `first angle: 0`."""
     found: dict[str, list[tuple[int, str]]] = {}
     for number, line in lines.items():
         for label, cell in _LABELLED.findall(line):
             found.setdefault(label, []).append((number, cell))
-    common = [(label, label, cells) for label, cells in found.items() if len(cells) > max(2, len(lines) / 4)]
-    return [column for column in common if _ANGLE.search(column[0])]
+    return [(label, label, cells) for label, cells in found.items() if len(cells) > max(2, len(lines) / 4)]
 
 
 def _table(lines: _Lines, comments: _Lines, name: str) -> list[_Column]:

@@ -24,7 +24,7 @@ from slicefarm.model.scan import (
     ScanSettings,
 )
 from slicefarm.sources.dxchange import Recorded
-from slicefarm.sources.files.angle_steps import Degrees
+from slicefarm.sources.files.angle_steps import TURN_RAD, Degrees
 from slicefarm.sources.files.angles import Angles
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import READERS, AngleList, Contents, Flips, Frame, Frames, Stack, listed, runs
@@ -188,6 +188,10 @@ def _supported(candidates: list[Degrees], settings: ScanSettings, frames: Mappin
     scan = FileScan(settings, {**frames, "projections": frames["projections"][some]})
     best = supported_angles(settings, scan.read_band, lists, scan.packed)
     if len(best) == 1 and best != [0]:
+        # Degrees that are read as radians scatter so widely that a wide sample may fail to contradict them.
+        is_scattered = np.ptp(lists[best[0]]) > 50 * np.ptp(lists[0]) > 50 * TURN_RAD
+        if is_scattered and supported_angles(settings, scan.read_band, lists[:1], scan.packed):
+            return []
         checks = check_scan(replace(settings, angles_deg=lists[best[0]]), scan.read_band, packed=scan.packed)
         if any(
             finding.code in ("motion", "blended_turns") for finding in report_of(checks, settings.rows, None).findings

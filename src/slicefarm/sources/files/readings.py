@@ -75,6 +75,11 @@ def in_units(reading: Reading, angles: AngleList, certain: str | None) -> list[R
         return both[:1]
     if units in _DEGREES and span > TURN_RAD:
         return both
+    if not units and len(reading.degrees) > 2 and (step := np.median(np.abs(np.diff(reading.degrees)))) > 360:
+        doubt = (
+            f"{angles.name} has no units and goes in steps of {step:.4g}. Convert it, or give --angle-units degrees."
+        )
+        return [degrees.taken("", doubt)]
     if not units:
         both[0] = degrees.noting(f"{angles.name} has no units, so the angles are taken as degrees.")
     if not is_odd:

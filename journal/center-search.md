@@ -84,3 +84,21 @@ Refusing only axes in the outer quarters left a hole: with the axis at 30% of th
 whole came out 32% wrong (RMS). Weighting the columns brings that to 1.0%, for one multiplication a sample. The angles'
 weights still treat opposite projections as repeats, so with 8 of 800 frames lost it is 3.7%, and 5.8% at random angles.
 Stitching into a wider slice was left out, because every size in the system assumes N x N.
+
+## Half turns that stop short
+
+With four projections of 180 left out, the centre was 0.6 columns off, and for a bare rod far from the axis 4.2, with no doubt.
+The line through two neighbouring frames had too short a base to reach across the gap, so it was given no slope. A rigid sample's two
+unextrapolated views match perfectly about the wrong column, and that most precise match won. The frames of a fit are now spread over a base
+as long as the gap, and the centre of mass decides where it is precise. Worst error without a doubt, over five samples:
+
+| Sample | 2 degrees short, before and now | 4 degrees | 25 degrees, now |
+|---|---|---|---|
+| In view, with grains | 0.67, 0.07 | 1.14, 0.13 | 0.02, or a doubt |
+| A bare rod, far out | 2.28, 0.25 | 4.22, 0.25 | 0.06, or a doubt |
+| Wider than the view | 1.37, 0.31 | 2.72, 0.45 | A doubt |
+
+We had thought that the centre of mass could not choose a centre, because its last bits depend on the CPU. But lines that are rounded to
+2^-16 have exact sums in float64, in any order, so the search calls the check's own function. It is not used for whole half turns: on the tooth it
+gives 295.6, where the mirror gives 296.0 and the best slice 295.85, and it needs 32 more frames. Five evenly spaced frames used to stand for a
+typical one, and bad frames at every ninth place hit all five. They are now unevenly spaced.

@@ -38,19 +38,26 @@ that turns in an arc of under 7 degrees, or a residual of 4% of the width. Less 
 | The sample's width is the RMS width of its mass | No phantom failed, but single rows at the real pin's tip were refused. Uneven air made the variance negative, and the tolerance nil | The width of its shadow. A changing mass says nothing about angles |
 | A loop over the axes for the mirror test | 25 ms a row for the whole fit at 256 columns | Three matrix products, and 5 to 7 ms |
 
-I expected the centre of mass to show angles that are 10% too large. On half a turn it mostly cannot: the sinusoid absorbs the error by
-moving `c`, by 1.7 pixels in the median, and 20 of 30 such scans are not named. Nine of those get `wrong_center`, with advice that is itself wrong.
-A lower limit would catch more, but the real tooth's own residual is half of the present one, and a fit with a free scale can absorb slow drift too,
-which would refuse good scans. Second moments are the next thing to try.
+I expected the centre of mass to show angles that are 10% too large. On half a turn its residual mostly cannot: the sinusoid absorbs the error by
+moving `c`, by 1.7 pixels in the median. So 20 of 30 such scans were not named, and nine of those got a wrong `wrong_center`. A free scale in that fit
+alone is not safe: it reads 7% for the good pin, and absorbs slow drift. The second moment repeats every half turn and ignores shifts. It gave
+0.91 +- 0.003 for these scans, and was within 0.5% of 1 for dense samples and plates. Angles are refused only if both moments agree. A sample can swell
+or drift, so one alone is `motion`.
+
+Seven of 30 time series were missed, because their turns differed by only one to five times the noise, which a drifting beam does too. What lasts from one
+angle to the next is not noise, and what is left after the two strongest standing patterns is not the beam. Taking out a shift before those patterns
+smeared them, and gave 7 false alarms in 10 drifting scans. Taken out after them, it gave none.
+
+A warning about the scale once made a wide sample's degrees lose against the same numbers in radians, which scatter so widely that nothing contradicted
+them. Such a reading now wins only if the plain one is refuted.
 
 I also expected the last fits to vanish in the tail. They do when the link is the limit. On two busy one-core workers with four checked
 rows each, they added about 0.15 s to 0.82 s.
 
 ## Doubts about a centre
 
-With the last four of 360 projections left out, the search is 0.8 columns off and has no doubt. Doubting any gap of over 3.5 steps also
-doubted a sound scan that stops three degrees short, so that was undone. The fit of the centre of mass is right there, but its last bits
-depend on the CPU, so it cannot choose a slice's centre.
+Doubting any gap of over 3.5 steps also doubted a sound scan that stops three degrees short, so that was undone. The search
+[now handles such gaps](center-search.md#half-turns-that-stop-short).
 
 A doubt travels as a note, and is known by its last sentence. A field of the settings would be tidier, but scans that 0.4.0 stored
 have their doubts only as notes, and this way they keep them too.

@@ -30,3 +30,11 @@ were never measured. Ways to supply them, as the mean error over four samples of
 
 The blend was not worth keeping more projections. With errors this small nothing is refused, and the warning now follows from
 the frames: a sample that stays in view gets none. The worst seen is 8%, for a wide sample in a turn of 200 degrees.
+
+## A beam that dims
+
+A dimmer beam adds a constant to p, which the ramp filter ignores until the shares bend it into a step. A fall of 40% gave an error of 0.07
+for a sample in view and 0.14 for a wide one, in whole turns too. Taking the far edge for air would fail for wide samples. Opposite projections
+share the rays around the axis for any sample, so half their difference there is taken away afterwards, as a multiple of a constant line. The
+errors are then those of a steady beam (0.011 and 0.065). The continuation beyond the edge still gave 0.28, because it believed in at most 0.1 of air.
+It now believes a far edge that is level, and gives 0.037. For a sample wider than the view in a partial turn it still cannot tell (0.14 against 0.09).

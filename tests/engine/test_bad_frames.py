@@ -236,6 +236,13 @@ def test_a_detector_that_clips_below_its_types_maximum_is_named(ceiling, beam, d
     assert "saturates" in warnings_about(settings, None, flaws, 1)[0]
 
 
+@pytest.mark.parametrize(("dtype", "unit"), [("float32", 5000), ("uint8", 25)])
+def test_clipping_is_named_in_small_numbers_too(dtype, unit):
+    settings, frames = scan(beam=4200)
+    clipped = {kind: (np.minimum(stack, 4200) / unit).astype(dtype) for kind, stack in frames.items()}
+    assert result(replace(settings, dtype=dtype), clipped)[1][0].saturated_pixels > 0.4 * settings.columns
+
+
 def test_a_beam_that_rises_to_the_full_scale_after_the_flats_is_named():
     settings, frames = scan(beam=3400)
     frames["projections"][100:] = np.minimum(dimmed(frames["projections"][100:], 1.3), 4095)

@@ -25,6 +25,7 @@ def test_the_fingerprint_is_pinned(instruction_set):
 def without_cpu_features(program):
     plain = {
         "NPY_DISABLE_CPU_FEATURES": " ".join(__cpu_dispatch__),
+        "OPENBLAS_CORETYPE": "Nehalem",
         "GLIBC_TUNABLES": "glibc.cpu.hwcaps=-FMA,-AVX2,-AVX512F",
     }
     return subprocess.check_output([sys.executable, "-c", program], env=os.environ | plain, text=True).strip()
@@ -49,6 +50,23 @@ search.mirror_match = match
     exec(program, {})
     printed = capsys.readouterr().out.strip()
     assert printed.count("evidence") > 20
+    assert without_cpu_features(program) == printed
+
+
+def test_nor_does_any_bit_of_a_fit_of_the_centre_of_mass(capsys):
+    program = """
+import numpy as np
+from slicefarm.engine.angles import cos_sin
+from slicefarm.engine.center.mass import mass_match
+angles, columns = np.arange(32) * 5.3, np.arange(2048)
+for seed in range(5):
+    squares = 300**2 - (columns - 1000.3 - 200 * cos_sin(angles + seed)[0][:, None]) ** 2
+    lines = np.sqrt(squares.clip(0)) / -300 + np.random.default_rng(seed).random(squares.shape) / 50 - columns / 1e5
+    print(mass_match(angles, lines.astype(np.float32)))
+"""
+    exec(program, {})
+    printed = capsys.readouterr().out.strip()
+    assert printed.count("center=1000.") == 5
     assert without_cpu_features(program) == printed
 
 

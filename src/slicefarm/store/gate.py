@@ -19,7 +19,7 @@ from slicefarm.store.urgency import LAST, Urgency
 
 REQUEST_BYTES = 1 << 15
 """What a request counts as, besides its bytes."""
-_LEAST_BYTES, _MOST_BYTES = 1 << 18, 512 << 20
+_LEAST_BYTES, _FIRST_BYTES, _MOST_BYTES = 1 << 18, 4 << 20, 512 << 20
 _TARGET_S = 0.25
 """Parcels and syncs grow cheaper with the window. With a shorter target, a noisy machine lost throughput."""
 _FIRST_SCAN_WINDOWS = 2
@@ -33,7 +33,7 @@ class Window:
     """How many bytes may be on their way. It is pure, and changes once a round: when work begun in it has ended."""
 
     def __init__(self) -> None:
-        self.limit_bytes: float = _LEAST_BYTES
+        self.limit_bytes: float = _FIRST_BYTES
         self.used_bytes = self._count = 0
         self._smallest_took_s = self._unqueued_s = 0.0
         """How long saving takes when the window is at its smallest. No smaller one would make it quicker."""
@@ -43,7 +43,7 @@ class Window:
 
     def has_room(self, now_s: float, windows: int) -> bool:
         if not self._count and now_s - self._ended_s > _RANK_LASTS_S:  # What was learnt is out of date.
-            self.limit_bytes, self._round_s = _LEAST_BYTES, now_s
+            self.limit_bytes, self._round_s = _FIRST_BYTES, now_s
         return self.used_bytes < windows * self.limit_bytes or self._count < 2
 
     def begin(self, size_bytes: int) -> None:

@@ -31,7 +31,6 @@ from slicefarm.detector.start import CommonStart
 from slicefarm.local.cluster import LocalPlan, local_cluster
 
 _DIFFERENT_FRAMES = 16
-_CONNECTIONS = 384
 _GRACE_S = 20.0
 
 
@@ -40,6 +39,7 @@ class Load:
     scans: int = flag(4, "that are sent at once, each by a process of its own")
     fps: float = flag(1250.0, "of each scan")
     first_fps: float = flag(0.0, "of the scan that is accepted first, if it differs")
+    connections: int = flag(384, "the most that a scan uses")
     rows: int = flag(40, "of a frame")
     columns: int = flag(128, "of a frame")
     seconds: float = flag(8.0, "for which frames are sent")
@@ -122,7 +122,7 @@ def _send(cluster: Path, load: Load, scan: tuple[str, float, list[str]], agree_s
         await due.join()
 
     async def run_all() -> None:
-        connections = min(_CONNECTIONS, max(12, round(fps / 3)))
+        connections = min(load.connections, max(12, round(fps / 3)))
         senders = [asyncio.create_task(keep_sending(URL(ingest[n % len(ingest)]))) for n in range(connections)]
         tasks, limit_s = [asyncio.create_task(stream()), *senders], start_at + load.seconds + _GRACE_S - time.time()
         for ended in (await asyncio.wait(tasks, timeout=limit_s, return_when=asyncio.FIRST_COMPLETED))[0]:

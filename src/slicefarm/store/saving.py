@@ -5,6 +5,7 @@ transaction. A frame that has set out is saved even if its sender leaves, so tha
 """
 
 import asyncio
+import time
 from collections import defaultdict
 from typing import NamedTuple, NoReturn
 
@@ -20,6 +21,8 @@ from slicefarm.store.heartbeat import Outbox
 
 _GAP_A_FRAME_S, _GAP_A_SCAN_S, _MOST_GAP_S = 0.002, 0.004, 0.04
 """The busier a store is, the longer it gathers. A sender that waits for each answer is not held up."""
+_FEW_FRAMES, _FEW_FRAMES_GAPS = 8, 2.5
+"""A parcel costs as much as several frames. So a scan with fewer than that many waits for up to that many gaps."""
 _PARCEL_BYTES = 4 << 20
 
 
@@ -43,6 +46,7 @@ class Saver:
     def __init__(self, ledger: Ledger, writer: CopyWriter, outbox: Outbox) -> None:
         self._ledger, self._writer, self._outbox = ledger, writer, outbox
         self._gathered = defaultdict[str, list[_Waiting]](list)
+        self._since_s: dict[str, float] = {}
         self._wanted = asyncio.Event()
         self._tasks = asyncio.TaskGroup()
 
@@ -50,6 +54,7 @@ class Saver:
         outcome: asyncio.Future[Saved | Problem] = asyncio.get_running_loop().create_future()
         if len(frame.blob) < SMALL_BYTES:
             self._gathered[scan_id].append((frame, outcome))
+            self._since_s.setdefault(scan_id, time.monotonic())
             self._wanted.set()
         else:
             self._tasks.create_task(self._save_together(scan_id, [(frame, outcome)]))
@@ -62,14 +67,22 @@ class Saver:
         async with self._tasks:
             while True:
                 await self._wanted.wait()
-                self._wanted.clear()
-                gathered, self._gathered = self._gathered, defaultdict(list)
-                for scan_id, waiting in gathered.items():
-                    most = min(MOST_BLOBS, _PARCEL_BYTES // max(len(frame.blob) for frame, _ in waiting))
-                    for start in range(0, len(waiting), most):
-                        self._tasks.create_task(self._save_together(scan_id, waiting[start : start + most]))
-                frames, scans = sum(map(len, gathered.values())), len(gathered)
-                await asyncio.sleep(min(_GAP_A_FRAME_S * frames + _GAP_A_SCAN_S * (scans - 1), _MOST_GAP_S))
+                now_s, frames = time.monotonic(), sum(map(len, self._gathered.values()))
+                gap_s = min(_GAP_A_FRAME_S * (frames - 1) + _GAP_A_SCAN_S * (len(self._gathered) - 1), _MOST_GAP_S)
+                most_wait_s = _FEW_FRAMES_GAPS * gap_s if len(self._gathered) > 1 else 0
+                for scan_id, since_s in list(self._since_s.items()):
+                    if len(self._gathered[scan_id]) >= _FEW_FRAMES or now_s + gap_s - since_s >= most_wait_s:
+                        self._send_off(scan_id)
+                if not self._gathered:
+                    self._wanted.clear()
+                await asyncio.sleep(max(gap_s, _GAP_A_FRAME_S))
+
+    def _send_off(self, scan_id: str) -> None:
+        del self._since_s[scan_id]
+        waiting = self._gathered.pop(scan_id)
+        most = min(MOST_BLOBS, _PARCEL_BYTES // max(len(frame.blob) for frame, _ in waiting))
+        for start in range(0, len(waiting), most):
+            self._tasks.create_task(self._save_together(scan_id, waiting[start : start + most]))
 
     async def _save_together(self, scan_id: str, waiting: list[_Waiting]) -> None:
         try:

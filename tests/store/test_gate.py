@@ -83,6 +83,21 @@ async def test_frames_ahead_of_their_declared_rate_go_last_even_if_their_scan_is
     assert got["late"][0] > 0.46 and got["late"][1] < 0.4 and got["early"][0] > 0.45
 
 
+@pytest.mark.parametrize(("frames", "late_by_s", "yields"), [(20, 5, True), (20, 0, False), (3, 5, False)])
+async def test_later_scans_yield_to_one_that_is_behind_with_many_frames_under_way(frames, late_by_s, yields):
+    """With few under way, it is the detector that is slow."""
+    store = Bottleneck(1)
+    for _ in range(frames):
+        await store.gate.enter("early", (2 << 20) // frames, due_s=store.now_s - 1 - late_by_s)
+    later = asyncio.create_task(store.gate.enter("late", 1))
+    await asyncio.sleep(0)
+    assert later.done() != yields
+    store.now_s += 2
+    store.gate.review()
+    await asyncio.sleep(0)
+    assert later.done()
+
+
 async def test_a_sender_that_leaves_as_its_turn_comes_gives_it_to_the_next():
     gate = Bottleneck(1).gate
     first, _ = [await gate.enter("early", 1 << 30) for _ in range(2)]

@@ -10,6 +10,7 @@ import heapq
 import itertools
 import math
 import time
+from collections import Counter
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -24,6 +25,9 @@ _TARGET_S = 0.25
 """Parcels and syncs grow cheaper with the window. With a shorter target, a noisy machine lost throughput."""
 _FIRST_SCAN_WINDOWS = 2
 """The most urgent scan may go on when others fill the window. The delay that it adds makes all others give way."""
+_BEHIND_S, _BEHIND_FRAMES, _YIELDING_WINDOWS = 1.25, 16, 0.25
+"""A sender has only so many connections, so any delay caps its rate. If a scan's frames come this long after their
+`due_s` while this many of them are under way, later scans get only this much of the window."""
 _LEAST_ROUND_S = 0.02
 _RANK_LASTS_S = 1.0
 _LOOK_EVERY_S = 0.1
@@ -41,7 +45,7 @@ class Window:
         self._peak_count = self._done_bytes = 0
         self._byte_seconds = 0.0
 
-    def has_room(self, now_s: float, windows: int) -> bool:
+    def has_room(self, now_s: float, windows: float) -> bool:
         if not self._count and now_s - self._ended_s > _RANK_LASTS_S:  # What was learnt is out of date.
             self.limit_bytes, self._round_s = _FIRST_BYTES, now_s
         return self.used_bytes < windows * self.limit_bytes or self._count < 2
@@ -72,6 +76,7 @@ class Window:
 
 
 class Turn(NamedTuple):
+    scan_id: str
     size_bytes: int
     began_s: float
 
@@ -90,6 +95,8 @@ class Gate:
     def __init__(self, urgency: Urgency, tally: Tally, clock: Callable[[], float] = time.monotonic) -> None:
         self._urgency, self._tally, self._clock, self._window = urgency, tally, clock, Window()
         self._waiting: list[_Waiter] = []
+        self._under_way = Counter[str]()
+        self._behind_rank, self._behind_s = LAST, -math.inf
         self._numbers = itertools.count()
         self._first_rank, self._first_seen_s, self._contested_s = LAST, -math.inf, -math.inf
 
@@ -97,8 +104,11 @@ class Gate:
         """Raises a 503 after `patience_s`. Until `due_s` all others go first. The turn must be given to `leave`."""
         now_s, size_bytes = self._clock(), size_bytes + REQUEST_BYTES
         rank = self._rank(scan_id, due_s, now_s)
+        behind = 0 < due_s < now_s - _BEHIND_S and self._under_way[scan_id] >= _BEHIND_FRAMES
+        if behind and (rank <= self._behind_rank or now_s - self._behind_s > _RANK_LASTS_S):
+            self._behind_rank, self._behind_s = rank, now_s
         if (not self._waiting or rank < self._waiting[0].rank) and self._has_room(rank, now_s):
-            return self._admit(rank, size_bytes, now_s)
+            return self._admit(scan_id, rank, size_bytes, now_s)
         turn: asyncio.Future[Turn | None] = asyncio.get_running_loop().create_future()
         number = next(self._numbers)
         heapq.heappush(self._waiting, _Waiter(rank, due_s, number, scan_id, size_bytes, now_s + patience_s, turn))
@@ -115,6 +125,8 @@ class Gate:
 
     def leave(self, turn: Turn) -> None:
         now_s = self._clock()
+        if count := self._under_way.pop(turn.scan_id) - 1:
+            self._under_way[turn.scan_id] = count
         self._window.end(turn.size_bytes, turn.began_s, now_s)
         self._admit_waiters(now_s)
 
@@ -151,15 +163,18 @@ class Gate:
     def _admit_waiters(self, now_s: float) -> None:
         while self._waiting and self._has_room(self._waiting[0].rank, now_s):
             if not (waiter := heapq.heappop(self._waiting)).turn.done():
-                waiter.turn.set_result(self._admit(waiter.rank, waiter.size_bytes, now_s))
+                waiter.turn.set_result(self._admit(waiter.scan_id, waiter.rank, waiter.size_bytes, now_s))
         self._tally.held_back.set_running(bool(self._waiting))
 
-    def _admit(self, rank: int, size_bytes: int, now_s: float) -> Turn:
+    def _admit(self, scan_id: str, rank: int, size_bytes: int, now_s: float) -> Turn:
         self._see(rank, now_s)
         self._window.begin(size_bytes)
-        return Turn(size_bytes, now_s)
+        self._under_way[scan_id] += 1
+        return Turn(scan_id, size_bytes, now_s)
 
     def _has_room(self, rank: int, now_s: float) -> bool:
+        if rank > self._behind_rank and now_s - self._behind_s < _RANK_LASTS_S:
+            return self._window.has_room(now_s, _YIELDING_WINDOWS)
         contested = rank < self._first_rank or now_s - self._contested_s < _RANK_LASTS_S
         return self._window.has_room(now_s, _FIRST_SCAN_WINDOWS if contested and self._is_first(rank, now_s) else 1)
 

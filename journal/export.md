@@ -22,6 +22,8 @@ slab makes its own chunks of every level. Up to 2,048 columns the result is the 
 
 ## Reading
 
+This section and the next two are about 0.4.0. [Packed reading](packed-reading.md) has replaced its threads and tunnels.
+
 The first version took 2.3 to 3.3 s for TIFF, with its event loop busy for nine tenths of that.
 
 | Receiving | TIFF, s | HDF5, s | The loop's CPU, s |

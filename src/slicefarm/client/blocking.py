@@ -7,6 +7,8 @@ from collections.abc import Callable, Coroutine, Sequence
 from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
+import uvloop
+
 from slicefarm.client.access import load_access
 from slicefarm.client.asynchronous import PATIENCE_S, AsyncClient
 
@@ -36,7 +38,7 @@ class Client:
         async def connect() -> AsyncClient:
             return AsyncClient(endpoints, token, patience_s, authority)
 
-        self._loop = asyncio.new_event_loop()
+        self._loop = uvloop.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, name="slicefarm-client", daemon=True)
         self._thread.start()
         try:

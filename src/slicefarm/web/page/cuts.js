@@ -9,6 +9,7 @@ import { isRunning } from "./progress.js";
 import { COARSE_SIZE } from "./slice-panel.js";
 
 const MOST_ROWS = 256;
+const ROWS_AT_ONCE = 4; // A browser opens six connections to a host, and the rest of the page needs some.
 const PREVIEW_ROWS = 16;
 const PREVIEWS_FROM_SHARE = 0.25;
 const [TALLEST, WIDEST] = [0.5, 4]; // Beyond these shapes a cut is stretched, or it could not be seen.
@@ -104,11 +105,14 @@ export class Cuts {
   async #gather() {
     const watch = this.#watch;
     if (performance.now() < this.#nextAt) return this.#nextAt - performance.now();
-    const row = this.#rows.find((row) => watch.isFinal(row) && this.#volume.get(row)?.partial !== false);
-    if (row !== undefined) {
-      this.#rows.push(...this.#rows.splice(this.#rows.indexOf(row), 1)); // A row that fails holds up no other.
+    const lacking = this.#rows.filter((row) => watch.isFinal(row) && this.#volume.get(row)?.partial !== false);
+    const batch = lacking.slice(0, isRunning(watch.status) ? 1 : ROWS_AT_ONCE);
+    if (batch.length) {
+      this.#rows = [...this.#rows.filter((row) => !batch.includes(row)), ...batch]; // A row that fails holds up no other.
       this.#nextAt = performance.now() + (isRunning(watch.status) ? RUNNING_REST_MS : 0);
-      this.#keep(await watch.final(row, COARSE_SIZE));
+      const outcomes = await Promise.allSettled(batch.map(async (row) => this.#keep(await watch.final(row, COARSE_SIZE))));
+      const failure = outcomes.find(({ status }) => status === "rejected");
+      if (failure) throw failure.reason;
     } else if (this.#mayPreview()) {
       const few = this.#rows.slice(0, PREVIEW_ROWS - 1);
       this.#nextAt = performance.now() + watch.previewGapMs(COARSE_SIZE) / 2;

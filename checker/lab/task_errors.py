@@ -1,5 +1,6 @@
 """Errors inside a worker's tasks, which can be turned on and off while it runs."""
 
+import os
 from pathlib import Path
 
 STEPS = ("fetch", "add", "finish", "search")
@@ -8,7 +9,8 @@ STEPS = ("fetch", "add", "finish", "search")
 class TaskErrors:
     def __init__(self, file: Path) -> None:
         self._file = file
-        self.environment = {"PYTHONPATH": str(Path(__file__).with_name("errors")), "CHECKER_ERRORS": str(file)}
+        folders = [str(Path(__file__).with_name("errors")), *filter(None, [os.environ.get("PYTHONPATH")])]
+        self.environment = {"PYTHONPATH": os.pathsep.join(folders), "CHECKER_ERRORS": str(file)}
 
     def begin(self, step: str, columns: int | None = None) -> None:
         self._file.write_text(f"{step} {columns or ''}")

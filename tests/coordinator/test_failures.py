@@ -1,5 +1,7 @@
 import itertools
 
+import pytest
+
 from slicefarm.model.messages import Failure
 from tests.coordinator.stage import Stage, settings, worker_report
 
@@ -79,3 +81,14 @@ def test_errors_in_different_rows_do_not_add_up():
         stage.farm.worker_reported(worker_report(name, failures=[Failure(stage.tasks(name)[0], "OSError", name)]))
     stage.wait(1)
     assert scan.state == "reconstructing"
+
+
+@pytest.mark.parametrize(
+    ("workers", "warning"), [({}, "Waiting for workers"), ({"w0": {"engine": "newer"}}, "No worker runs")]
+)
+def test_a_scan_that_nobody_can_work_on_says_so(workers, warning):
+    stage = Stage(workers=1)
+    stage.save(scan := stage.accept("g/a", settings()))
+    stage.workers = workers
+    stage.wait(3)
+    assert stage.farm.status(scan).warnings[0].startswith(warning)

@@ -243,8 +243,9 @@ class Farm:
             return status
         if scan.blocked:
             return replace(status, warnings=[blockage.WARNING, *status.warnings])
-        if self._lacks_workers(scan):
-            warning = f"No worker runs this scan's engine, {scan.header.engine}. Start one, or re-run the scan."
+        if self.admitting and scan.header.engine not in (engines := self._engines()):
+            other = f"No worker runs this scan's engine, {scan.header.engine}. Start one, or re-run the scan."
+            warning = other if engines else "Waiting for workers: none is running."
             return replace(status, warnings=[warning, *status.warnings])
         return replace(status, time_left_s=self.admission.time_left_s(scan, self._moving_scans()))
 
@@ -320,7 +321,10 @@ class Farm:
         """It is from before an upgrade, and every worker is from after it."""
         if scan.header.engine == self._engine or not self.admitting:
             return False
-        return {worker.report.engine for worker in self.fleet.healthy_workers()} == {self._engine}
+        return self._engines() == {self._engine}
+
+    def _engines(self) -> set[str]:
+        return {worker.report.engine for worker in self.fleet.healthy_workers()}
 
     def _adopt_new_engine(self, scan: Scan) -> None:
         """One scan never mixes versions, so it can change only while it has no slice."""

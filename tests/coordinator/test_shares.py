@@ -80,6 +80,7 @@ def test_a_long_job_lets_another_groups_scans_pass_for_as_long_as_it_can_meet_it
     stage.save(job := stage.accept("hog/longer", kestrel(deadline_s=86_400)))
     passing = stage.accept("other/live", live)
     assert stage.farm.catalog.active() == [passing, job]
+    assert refusal(stage, "hog/more", kestrel(deadline_s=86_400))["resource"] == "share"
     stage.save(passing)
     stage.wait(0.1)
     assert stage.report("w0", []).tasks[0].scan_id == passing.id

@@ -36,7 +36,9 @@ class Problem(msgspec.Struct):
     code: str
     detail: str
     center: float | msgspec.UnsetType = msgspec.UNSET
-    resource: Literal["compute", "link", "memory", "disk", "scans", "share"] | msgspec.UnsetType = msgspec.UNSET
+    resource: Literal["compute", "link", "memory", "disk", "stores", "scans", "share"] | msgspec.UnsetType = (
+        msgspec.UNSET
+    )
     retry_after_s: int | msgspec.UnsetType = msgspec.UNSET
     waiting_may_help: bool | msgspec.UnsetType = msgspec.UNSET
 

@@ -38,7 +38,7 @@ def places(new: Scan, queue: list[Scan], outlook: Outlook, fleet: Fleet, unix_s:
     saved = [
         scan for scan in queue if not scan.unsaved
     ]  # One that is acquiring keeps its place, since it holds memory.
-    patient = {scan for scan in saved if scan.origin or scan.header.is_patient}
+    patient = {scan for scan in saved if scan.origin or (scan.header.is_patient and scan.group != new.group)}
     yield Place(queue, []) if new.origin else passing(patient, set())
     long_jobs = {scan for scan in saved if scan.group != new.group and scan.settings.deadline_s > USUAL_DEADLINE_S}
     silent = set() if fleet.meters.stores_are_busy else set(_silent(new, queue))

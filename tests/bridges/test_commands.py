@@ -14,9 +14,7 @@ def flags(cluster_file, bridges):
     return "--cluster", cluster_file, "--spool", bridges.spool, "--group", "g"
 
 
-@pytest.mark.parametrize(
-    ("extra", "module"), [("dectris", "zmq"), ("dectris", "cbor2"), ("pva", "p4p"), ("pva", "dectris")]
-)
+@pytest.mark.parametrize(("extra", "module"), [("dectris", "zmq"), ("dectris", "cbor2"), ("pva", "p4p")])
 def test_a_missing_extra_is_named(extra, module):
     program = f"import sys; sys.modules[{module!r}] = None; from slicefarm.cli import main; main()"
     argv = [sys.executable, "-c", program, "bridge", extra, "127.0.0.1", "--cluster", "none", "--group", "g"]

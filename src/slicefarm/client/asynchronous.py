@@ -18,6 +18,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from slicefarm.client.access import load_access
+from slicefarm.client.bulk import bulk_session
 from slicefarm.client.endpoints import Answer, Endpoints
 from slicefarm.client.ingest import Ingest
 from slicefarm.client.packed import Fetcher, checked_slice, slice_digest
@@ -35,6 +36,8 @@ __all__ = ["PATIENCE_S", "AsyncClient", "Preview", "scan_path", "slice_digest"]
 T = TypeVar("T")
 
 PATIENCE_S = 60.0
+_BULK_BYTES = 1 << 20
+"""Smaller slices and frames are not worth starting processes for."""
 _HELD_S = 0.5  # A long wait is many short ones, since a paused coordinator looks like one that is holding its answer.
 
 
@@ -69,6 +72,8 @@ class AsyncClient:
         self._session = open_session(token, authority=authority)
         patience = Patience(patience_s)
         self._endpoints = Endpoints(self._session, endpoints, patience)
+        self._bulk_session = bulk_session(token, authority)
+        self._bulk = Endpoints(self._bulk_session, endpoints, patience)
         self._ingest = Ingest(self._session, patience)
         self._open_scans: dict[str, _OpenScan] = {}
 
@@ -87,6 +92,7 @@ class AsyncClient:
     async def close(self) -> None:
         await self._ingest.close()
         await self._session.close()
+        await self._bulk_session.close()
 
     async def open(self, scan: str, settings: ScanSettings) -> bool:
         """Declares a scan, or joins one that has the same settings. A 429 carries `extra["retry_after_s"]`.
@@ -187,7 +193,8 @@ class AsyncClient:
         return SliceReader(self.fetcher(scan, "slices", slice_bytes), status, feed)
 
     def fetcher(self, scan: str, kind: FrameKind | Literal["slices"], unpacked_bytes: int) -> Fetcher:
-        return Fetcher(lambda what: self._endpoints.ask("GET", f"{scan_path(scan)}/{what}"), scan, kind, unpacked_bytes)
+        endpoints = self._bulk if unpacked_bytes >= _BULK_BYTES else self._endpoints
+        return Fetcher(lambda what: endpoints.ask("GET", f"{scan_path(scan)}/{what}"), scan, kind, unpacked_bytes)
 
     async def frame_link(self, scan: str, kind: FrameKind, index: int) -> str:
         """A URL at a store that serves a saved frame, and needs no token. Raises 409 `not_saved`."""

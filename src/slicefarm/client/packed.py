@@ -1,7 +1,6 @@
 """Fetching slices or frames as the stores keep them, many to a request, and unpacking them in threads.
 
-The event loop only receives, so TLS has one thread to itself. Several threads that read TLS would spend their time
-queueing for the interpreter's lock, which is given up for every 16 kB.
+The event loop only receives. Joining, checking and unpacking all give up the interpreter's lock.
 """
 
 import asyncio

@@ -170,6 +170,11 @@ def test_a_wrong_scale_is_told_and_is_not_blamed_on_the_centre_or_on_turns(facto
     assert (finding.code, told) == ("wrong_angles", pytest.approx(1 / factor, abs=0.015))
 
 
+@pytest.mark.parametrize(("kind", "seed"), [("a plate", 2022), ("faint, drifting beam", 2013)])
+def test_a_chance_match_of_mirror_images_is_not_taken_for_a_scale(kind, seed):
+    assert report(GOOD[kind](random_scan(seed))).findings == []
+
+
 def test_a_time_series_in_which_only_faint_details_move_is_named():
     assert codes(report(FAULTY["time series"][0](random_scan(2004)))) == ["blended_turns"]
 

@@ -12,7 +12,7 @@ import numpy as np
 from slicefarm.engine.angles import between
 from slicefarm.engine.plan import Plan
 
-HARMLESS = 0.002
+HARMLESS = 0.005
 """In p, as an RMS. Less is not worth a second pass over the angles."""
 _UNIT = 1 << 16
 

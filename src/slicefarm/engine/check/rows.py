@@ -69,6 +69,10 @@ def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = N
         of_views = _judge_views(sinogram, views, used, arc_deg(planned.tolist()))
         if "scale" in symptoms:  # With the wrong scale, one turn looks like several that differ.
             of_views.pop("turns", None)
+        if "stretch" in of_views and moments and contained:  # A plate's edge or a pin's tip mirrors badly.
+            width = fit_stretch(2 * np.radians(angles[moments.contained]), moments.spread[moments.contained])
+            if not abs(1 + width.share - of_views["stretch"]) / 5 < width.error < _PLAIN_STRETCH:
+                del of_views["stretch"]
         symptoms = of_views | symptoms
     return RowCheck(
         row=row,
@@ -236,4 +240,4 @@ def _judge_opposites(views: Views, arc: float, jumps: bool) -> Symptoms:
     is_better = misfits.min() < min(misfit / 5, 0.1 * views.variation) and missed[best] > 5 and apart[best] > 20
     if unexplained > 0.15:
         return {"scale": 180 / apart[best]} if is_better else {"unmirrored": 1}
-    return {"stretch": 180 / apart[best]} if is_better and abs(apart[best] - 180) < 70 else {}
+    return {"stretch": 180 / apart[best]} if is_better and abs(apart[best] - 180) < 40 else {}

@@ -9,7 +9,8 @@ from benchmarks.flags import flag
 from slicefarm.client.asynchronous import scan_path
 from slicefarm.detector.schedule import last_due_s
 from slicefarm.model.errors import invalid
-from slicefarm.model.scan import DEFAULT_TOLERANCE, PixelType, ScanSettings
+from slicefarm.model.processing import DEFAULT_TOLERANCE
+from slicefarm.model.scan import PixelType, ScanSettings
 from slicefarm.sources.synthetic import synthetic_settings
 
 

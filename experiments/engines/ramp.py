@@ -3,7 +3,7 @@
 import numpy as np
 
 from slicefarm.engine.ramp import _step_response, _window
-from slicefarm.model.scan import FilterName
+from slicefarm.model.processing import FilterName
 
 
 def filter_tables(name: FilterName, columns: int, first_column: int) -> tuple[bytes, bytes]:

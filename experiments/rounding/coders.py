@@ -19,7 +19,7 @@ from experiments.rounding.scans import rows
 from slicefarm.blobs.heap import keep_freed_memory
 from slicefarm.blobs.slices import pack_slice, unpack_slice
 from slicefarm.engine.rounding import rounded
-from slicefarm.model.scan import DEFAULT_TOLERANCE
+from slicefarm.model.processing import DEFAULT_TOLERANCE
 
 Coder = tuple[Callable[[np.ndarray], Any], Callable[[Any], Any]]
 

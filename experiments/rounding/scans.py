@@ -8,7 +8,8 @@ import numpy as np
 
 from benchmarks.scenes import Scene, turn
 from slicefarm.engine import RunningSum, Threads
-from slicefarm.model.scan import FRAME_KINDS, FilterName, ScanSettings
+from slicefarm.model.processing import FilterName
+from slicefarm.model.scan import FRAME_KINDS, ScanSettings
 from slicefarm.sources.files import Choices, open_scan
 from slicefarm.sources.source import Source
 from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings

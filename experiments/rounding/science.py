@@ -13,7 +13,7 @@ from scipy.signal.windows import parzen
 from experiments.rounding.scans import Row, rows
 from slicefarm.engine.angles import angle_weights
 from slicefarm.engine.rounding import noise_of, rounded
-from slicefarm.model.scan import DEFAULT_TOLERANCE
+from slicefarm.model.processing import DEFAULT_TOLERANCE
 
 _PIXELS, _PADDED, _FINER = 4000, 1 << 15, 4
 

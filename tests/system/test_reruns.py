@@ -189,3 +189,23 @@ def test_a_declaration_with_other_notes_is_another_scan(farm):
     assert farm.status(scan)["incomplete"]
     scan.settings["notes"] = ["From series 8."]
     assert problem_code(farm.declare(scan), 409) == "conflict"
+
+
+def test_a_rerun_of_a_rerun_starts_from_that_ones_settings_and_rows(farm):
+    farm.run(scan := random_scan(rows=12))
+    first = {"center": 9.25, "filter": "hann", "skip_projections": [2]}
+    rerun(farm, scan, **first, row_range=[3, 9])
+    farm.wait(again := as_if_sent(scan, rows=slice(3, 9), **first))
+    assert [rerun(farm, again, "b", tolerance=0.01).status_code for _ in range(2)] == [201, 200]
+    farm.check(as_if_sent(again, "b", tolerance=0.01))
+
+    rerun(farm, again, "swept", sweep={"row": 10, "centers": [8, 11]})
+    farm.wait(swept := as_if_sent(again, "swept"))
+    rerun(farm, swept, "picked", center=11)
+    farm.check(picked := as_if_sent(scan, "again-swept-picked", **first | {"center": 11}))
+    assert farm.slice(swept.name, 1).tobytes() == picked.reference[10].tobytes()
+    assert farm.status(picked)["rerun_of"] == scan.name
+
+    farm.ask("DELETE", scan_path(scan.name))
+    assert rerun(farm, again, "late").json()["code"] == "deleted"
+    assert farm.declare(scan).status_code != 201  # So no other scan's frames can be taken for the original's.

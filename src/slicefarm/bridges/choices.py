@@ -10,7 +10,8 @@ from slicefarm.bridges.assembly import LiveScan
 from slicefarm.client import AsyncClient, Problem, Reuse, ScanSettings
 from slicefarm.client.asynchronous import scan_path
 from slicefarm.model.errors import invalid
-from slicefarm.model.scan import DEFAULT_TOLERANCE, MAX_NOTE_LENGTH, MAX_SIDE, FilterName, FrameKind
+from slicefarm.model.processing import DEFAULT_TOLERANCE, FilterName
+from slicefarm.model.scan import MAX_NOTE_LENGTH, MAX_SIDE, FrameKind
 
 log = logging.getLogger(__name__)
 

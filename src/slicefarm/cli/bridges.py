@@ -14,7 +14,8 @@ import typer
 
 from slicefarm.cli.connecting import Cluster
 from slicefarm.model.errors import invalid
-from slicefarm.model.scan import DEFAULT_TOLERANCE, FRAME_KINDS, MAX_ANGLES, MAX_REFERENCE_FRAMES, FilterName, FrameKind
+from slicefarm.model.processing import DEFAULT_TOLERANCE, FilterName
+from slicefarm.model.scan import FRAME_KINDS, MAX_ANGLES, MAX_REFERENCE_FRAMES, FrameKind
 
 if TYPE_CHECKING:
     from slicefarm.bridges.bridge import Detector, Intake

@@ -3,14 +3,14 @@
 import asyncio
 import secrets
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Any
 
 import msgspec
 import typer
 
-from slicefarm.cli import selecting
 from slicefarm.cli.connecting import Cluster, Json, Scan, answer, with_client
-from slicefarm.cli.scans import Center, Filter, PatienceS, RemoveRings, Rows, Tolerance, row_range, warn
+from slicefarm.cli.processing import with_recipe_flags
+from slicefarm.cli.scans import PatienceS, Rows, row_range, warn
 from slicefarm.model.api import ScanStatus
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import Rerun
@@ -24,40 +24,22 @@ _TIDYING_S = 10.0
 _Incomplete = Annotated[bool, typer.Option("--incomplete", help="Do without frames that never came.")]
 
 
+@with_recipe_flags()
 def rerun(
+    recipe: dict[str, Any],
     scan: Scan,
     name: Annotated[str, typer.Argument(metavar="NAME", help="The name for the result, in the same group.")],
     cluster: Cluster,
-    center: Center = None,
-    window: Filter = None,
-    remove_rings: RemoveRings = None,
-    tolerance: Tolerance = None,
     rows: Rows = None,
     incomplete: _Incomplete = False,
-    skip_projections: selecting.SkipProjections = None,
-    skip_flats: selecting.SkipFlats = None,
-    skip_darks: selecting.SkipDarks = None,
-    pick_projections: selecting.PickProjections = None,
-    turn: selecting.Turn = None,
-    keep_bad_frames: selecting.KeepBadFrames = None,
     as_json: Json = False,
     patience_s: PatienceS = 60,
 ) -> None:
     """Reconstruct a saved scan again, and wait until every slice is final. What is not given stays as it was."""
-    selection = selecting.asked_by(locals())
 
     async def run(client: "AsyncClient") -> ScanStatus:
-        chosen = None if rows is None else row_range(rows, 0, (await client.status(scan)).rows)
-        changes = Rerun(
-            center=center,
-            filter=window,
-            remove_rings=remove_rings,
-            tolerance=tolerance,
-            row_range=chosen,
-            incomplete=incomplete,
-            **selection,
-        )
-        return await _run_again(client, scan, name, changes)
+        chosen = None if rows is None else row_range(rows, 0, (await client.recipe(scan)).detector.rows)
+        return await _run_again(client, scan, name, Rerun(**recipe, row_range=chosen, incomplete=incomplete))
 
     done = with_client(cluster, patience_s, run)
     warn(done.warnings)
@@ -87,7 +69,9 @@ def sweep(
 
     async def run(client: "AsyncClient") -> str:
         recipe, (group, _, own_name) = await client.recipe(scan), scan.partition("/")
-        planned = plan_sweep(recipe.settings, row, around, width, step)
+        middle = recipe.settings.rows // 2
+        middle = recipe.origin.detector_rows(range(middle, middle + 1))[0] if recipe.origin else middle
+        planned = plan_sweep(recipe.detector, middle if row is None else row, around, width, step)
         folder = out or Path(f"{own_name[:50]}-sweep-{planned.row}")
         pictures = Pictures(folder, f"{scan} ({recipe.id})", planned)
         name = keep_as or f"{group}/{own_name[:50]}-sweep-{secrets.token_hex(4)}"

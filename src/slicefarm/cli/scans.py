@@ -10,14 +10,15 @@ from typing import TYPE_CHECKING, Annotated, Any, Literal
 import typer
 from msgspec.structs import replace
 
-from slicefarm.cli import selecting
 from slicefarm.cli.connecting import Cluster
+from slicefarm.cli.processing import with_recipe_flags
 from slicefarm.model.config import CLUSTER_VARIABLE
 from slicefarm.model.errors import invalid
 from slicefarm.model.paths import is_file
+from slicefarm.model.processing import FRAMES, SETTINGS
 from slicefarm.model.recipe import CenterSearch, Recipe, Sweep
 from slicefarm.model.report import Report
-from slicefarm.model.scan import FilterName, ScanSettings
+from slicefarm.model.scan import ScanSettings
 
 if TYPE_CHECKING:
     from slicefarm.sources.files import Choices
@@ -34,17 +35,10 @@ def _option(panel: str, metavar: str | None, text: str) -> Any:
 ScanFile = Annotated[
     Path, typer.Argument(metavar="FILE", help="DXchange, NXtomo or other HDF5, a folder of TIFFs, or a TIFF stack.")
 ]
-Center = Annotated[float | None, typer.Option(help="The rotation axis, as a column. The middle of column k is k.")]
-Filter = Annotated[FilterName | None, typer.Option("--filter", help="The ramp filter's window. Usually shepp.")]
-RemoveRings = Annotated[bool | None, typer.Option("--remove-rings/--keep-rings", help="Ring removal. Usually off.")]
-Tolerance = Annotated[
-    float | None, typer.Option(help="Rounding may change a slice by this share of its RMS. Usually 1e-4; 0 is none.")
-]
 Rows = Annotated[
     str | None, typer.Option(metavar="FIRST:STOP", help="Only these detector rows, from FIRST to before STOP.")
 ]
 PatienceS = Annotated[float, typer.Option(min=0, help="Give up when the cluster is unavailable for this long.")]
-_PixelSize = Annotated[float | None, typer.Option(help="A pixel's size at the sample, to record with the result.")]
 _Entry = Annotated[str | None, _option(_PARTS, "NAME", "Which scan of a NeXus file that holds several.")]
 _Projections = Annotated[str | None, _option(_PARTS, "WHERE", "A /dataset or /group of FILE, or a 'pattern*' in it.")]
 _ImageKey = Annotated[str | None, _option(_PARTS, "/DATASET", "Labels its frames: 0 projection, 1 flat, 2 dark.")]
@@ -71,20 +65,17 @@ _AsStored = Annotated[
 ]
 
 
+@with_recipe_flags()
 def reconstruct(
+    recipe: dict[str, Any],
     file: ScanFile,
     out: Annotated[Path, typer.Option(metavar="OUT.npy", help="Gets the slices, as (row, y, x) float32.")],
-    center: Center = None,
-    window: Filter = None,
-    remove_rings: RemoveRings = None,
-    tolerance: Tolerance = None,
     rows: Rows = None,
     sweep: Annotated[
         int | None, _option(_SWEEP, "ROW", "Only this row, at many centres, with a picture of each.")
     ] = None,
     sweep_width: Annotated[float, _option(_SWEEP, None, "How far to go to each side of the centre, in columns.")] = 10,
     sweep_step: Annotated[float, _option(_SWEEP, None, "From one centre to the next.")] = 0.5,
-    pixel_size_um: _PixelSize = None,
     threads: Annotated[int | None, typer.Option(help="Default: every core. It never changes the result.")] = None,
     entry: _Entry = None,
     projections: _Projections = None,
@@ -99,12 +90,6 @@ def reconstruct(
     sinograms: _Sinograms = False,
     as_stored: _AsStored = False,
     trust_angles: _TrustAngles = False,
-    skip_projections: selecting.SkipProjections = None,
-    skip_flats: selecting.SkipFlats = None,
-    skip_darks: selecting.SkipDarks = None,
-    pick_projections: selecting.PickProjections = None,
-    turn: selecting.Turn = None,
-    keep_bad_frames: selecting.KeepBadFrames = None,
 ) -> None:
     """Reconstruct a file on this machine, with the same bytes as a cluster gives.
 
@@ -138,27 +123,24 @@ def reconstruct(
             settings, search, flaws, report = write_rows(source, chosen, pool, out, trust_angles)
         else:
             settings, search = with_center(source, out.parent)
-            part = plan_sweep(settings, sweep, center, sweep_width, sweep_step)
+            part = plan_sweep(settings, sweep, recipe.get("center"), sweep_width, sweep_step)
             pictures = Pictures(folder, printable(str(file.resolve())), part)
             flaws, report = write_sweep(source, settings, part, pool, out), Report()
     _tell_center(search)
-    recipe = write_recipe(file, settings, part, search, flaws, report, out)
-    warn(warning for warning in recipe.warnings if warning not in settings.notes)
-    typer.echo(f"Wrote {recipe.settings.rows} slices of {settings.columns} x {settings.columns} to {out}.")
+    made = write_recipe(file, settings, part, search, flaws, report, out)
+    warn(warning for warning in made.warnings if warning not in settings.notes)
+    typer.echo(f"Wrote {made.settings.rows} slices of {settings.columns} x {settings.columns} to {out}.")
     if pictures:
         save_pictures(out, pictures)
         typer.echo(f"{folder} has a picture for each centre. Pick the sharpest, and give its centre with --center.")
 
 
+@with_recipe_flags()
 def submit(
+    recipe: dict[str, Any],
     file: ScanFile,
     cluster: Cluster,
     scan: Annotated[str, typer.Option(metavar="GROUP/NAME", help="The name for the scan.")],
-    center: Center = None,
-    window: Filter = None,
-    remove_rings: RemoveRings = None,
-    tolerance: Tolerance = None,
-    pixel_size_um: _PixelSize = None,
     patience_s: PatienceS = 60,
     center_from: Annotated[str | None, _option(_REUSE, "GROUP/NAME", "Use that scan's centre.")] = None,
     flats_from: Annotated[str | None, _option(_REUSE, "GROUP/NAME", "Use that scan's flats.")] = None,
@@ -176,12 +158,6 @@ def submit(
     sinograms: _Sinograms = False,
     as_stored: _AsStored = False,
     trust_angles: _TrustAngles = False,
-    skip_projections: selecting.SkipProjections = None,
-    skip_flats: selecting.SkipFlats = None,
-    skip_darks: selecting.SkipDarks = None,
-    pick_projections: selecting.PickProjections = None,
-    turn: selecting.Turn = None,
-    keep_bad_frames: selecting.KeepBadFrames = None,
 ) -> None:
     """Send a file to a cluster, and wait until every slice is final. If it is interrupted, run it again.
 
@@ -194,7 +170,7 @@ def submit(
     from slicefarm.net.event_loop import run_loop
     from slicefarm.sources.files import FileScan, open_scan
 
-    if center is not None and center_from:
+    if "center" in recipe and center_from:
         raise invalid("Give only one of --center and --center-from.")
     reuse = Reuse(center_from=center_from, flats_from=flats_from, darks_from=darks_from)
 
@@ -210,9 +186,9 @@ def submit(
             return await client.recipe(scan)
 
     with open_scan(file, _choices(locals() | {"reused": frozenset(reuse.lenders)})) as source:
-        recipe = run_loop(run(source))
-    _tell_center(recipe.search)
-    warn(warning for warning in recipe.warnings if warning not in source.settings.notes)
+        made = run_loop(run(source))
+    _tell_center(made.search)
+    warn(warning for warning in made.warnings if warning not in source.settings.notes)
     typer.echo(f"All {source.settings.rows} slices of {scan} are final.")
 
 
@@ -246,11 +222,12 @@ def _choices(flags: dict[str, Any]) -> "Choices":
     from slicefarm.sources.files import Choices
 
     raise_open_file_limit()  # A virtual dataset may have a file for each frame.
-    flags = flags | {"selection": selecting.asked_by(flags)}
-    return Choices(filter=flags["window"], **{name: flags[name] for name in flags.keys() & Choices.__annotations__})
+    return Choices(**flags["recipe"], **{name: flags[name] for name in flags.keys() & Choices.__annotations__})
 
 
+@with_recipe_flags(without=["center", *(name for name, (_, about) in SETTINGS.items() if about.panel == FRAMES)])
 def simulate(
+    recipe: dict[str, Any],
     out: Annotated[Path | None, typer.Option(metavar="FILE", help="Write the scan as a DXchange file.")] = None,
     cluster: Annotated[Path | None, typer.Option(metavar="FILE", help="Stream it to this cluster.json.")] = None,
     scan: Annotated[str | None, typer.Option(metavar="GROUP/NAME", help="The name to stream it under.")] = None,
@@ -263,9 +240,6 @@ def simulate(
     find_center: Annotated[
         bool, typer.Option("--find-center", help="Keep the centre secret, so that it must be searched for.")
     ] = False,
-    window: Filter = None,
-    remove_rings: RemoveRings = None,
-    tolerance: Tolerance = None,
     fps: Annotated[float, typer.Option(help="Frames a second.", rich_help_panel=_STREAMING)] = 100,
     flats_last: Annotated[bool, typer.Option(help="Flats follow the projections.", rich_help_panel=_STREAMING)] = False,
     deadline_s: Annotated[float, typer.Option(help="The tail to ask for.", rich_help_panel=_STREAMING)] = 60,
@@ -285,9 +259,7 @@ def simulate(
     from slicefarm.detector.simulation import Simulation, run_senders
     from slicefarm.sources.synthetic import synthetic_settings
 
-    settings = synthetic_settings(rows, columns, angles, flats, darks, fps, deadline_s)
-    settings = replace(settings, filter=window or settings.filter, remove_rings=bool(remove_rings))
-    settings = settings if tolerance is None else replace(settings, tolerance=tolerance)
+    settings = synthetic_settings(rows, columns, angles, flats, darks, fps, deadline_s).changed(recipe)
     if out is not None and cluster is None and scan is None:
         _write_synthetic(settings, seed, find_center, out)
         return

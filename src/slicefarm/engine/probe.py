@@ -7,7 +7,8 @@ import xxhash
 
 from slicefarm.engine.running_sum import RunningSum
 from slicefarm.engine.threads import Threads
-from slicefarm.model.scan import DEFAULT_TOLERANCE, FRAME_KINDS, FilterName, ScanSettings
+from slicefarm.model.processing import DEFAULT_TOLERANCE, FilterName
+from slicefarm.model.scan import FRAME_KINDS, ScanSettings
 
 VERSION = "fourier-5"
 """Change it with anything that changes a slice's bytes."""

@@ -13,7 +13,7 @@ import numpy as np
 from slicefarm.engine.angles import cos_sin
 from slicefarm.engine.fourier import Complex, product, sinc, spectrum
 from slicefarm.engine.grid import points_for
-from slicefarm.model.scan import FilterName
+from slicefarm.model.processing import FilterName
 
 ROLL_OFF_FROM = 0.3
 """In cycles per pixel. From here, about as much noise passes as with linear interpolation."""

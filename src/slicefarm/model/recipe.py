@@ -6,8 +6,9 @@ from typing import Literal
 
 import msgspec
 
+from slicefarm.model.processing import Changes, given, merged
 from slicefarm.model.report import Report
-from slicefarm.model.scan import FRAME_KINDS, FilterName, FrameKind, ScanSettings, slot
+from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings, slot
 from slicefarm.model.selection import Run, runs, runs_of
 from slicefarm.model.wedges import missing_wedges, widens_a_gap
 
@@ -108,25 +109,30 @@ class Sweep(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     centers: tuple[float, ...]
 
 
-class Rerun(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
+class Rerun(Changes, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
     """The body of `PUT S/reruns/{name}`. Whatever is left out is as in the scan S."""
 
-    center: float | None = None
-    filter: FilterName | None = None
-    remove_rings: bool | None = None
-    tolerance: float | None = None
-    skip_darks: tuple[int, ...] | None = None
-    skip_flats: tuple[int, ...] | None = None
-    skip_projections: tuple[int, ...] | None = None
-    pick_projections: tuple[int, ...] | None = None
-    turn: int | None = None
-    keep_bad_frames: bool | None = None
     row_range: tuple[int, int] | None = None
     """The first detector row, and the one after the last. The result's slices count from 0."""
     sweep: Sweep | None = None
     incomplete: bool = False
     """Allows doing without frames that never came."""
     deadline_s: float | None = None
+
+    def then(self, later: "Rerun") -> "Rerun":
+        """What a re-run of this re-run asks of the original. Rows and frames keep the original's numbers."""
+        recipe, sweep, row_range = given(self), later.sweep, later.row_range
+        if later.sweep:
+            recipe.pop("center", None)
+        elif later.center is None and not later.row_range:
+            sweep = self.sweep
+        return Rerun(
+            **merged(recipe, given(later)),
+            row_range=row_range if sweep else row_range or self.row_range,
+            sweep=sweep,
+            incomplete=self.incomplete or later.incomplete,
+            deadline_s=later.deadline_s,
+        )
 
 
 class Origin(msgspec.Struct, frozen=True, kw_only=True):
@@ -176,6 +182,11 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True):
     """Both are of the slices that are final so far."""
     report: Report = msgspec.field(default_factory=Report)
     warnings: list[str] = []
+
+    @property
+    def detector(self) -> ScanSettings:
+        """The settings with all the rows of the frames."""
+        return msgspec.structs.replace(self.settings, rows=self.origin.rows) if self.origin else self.settings
 
     @property
     def center_doubts(self) -> list[str]:

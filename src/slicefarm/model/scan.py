@@ -9,16 +9,16 @@ import math
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import Any, Literal, get_args
 
-import msgspec
 from msgspec.structs import replace
 
 from slicefarm.model.errors import invalid
+from slicefarm.model.output import OutputGeometry
+from slicefarm.model.processing import Processing, merged, require_within
 from slicefarm.model.selection import turns
 from slicefarm.model.wedges import missing_wedges
 
 FrameKind = Literal["darks", "flats", "projections"]
 PixelType = Literal["uint8", "uint16", "uint32", "float32"]
-FilterName = Literal["ramlak", "shepp", "hann", "parzen"]
 
 FRAME_KINDS: tuple[FrameKind, ...] = get_args(FrameKind)
 PIXEL_BYTES: dict[PixelType, int] = {"uint8": 1, "uint16": 2, "uint32": 4, "float32": 4}
@@ -28,15 +28,9 @@ MAX_ANGLES = 30_000
 MAX_REFERENCE_FRAMES = 500
 MAX_NAME_LENGTH = 100
 USUAL_DEADLINE_S = 60.0
-DEFAULT_TOLERANCE = 1e-4
 MAX_DEADLINE_S = 86_400
 MAX_NOTES = 50
 MAX_NOTE_LENGTH = 1000
-_FINEST_PACKED_TOLERANCE = 3e-6
-"""Below this, many slices have too many steps to be rounded at all."""
-
-SELECTION = ("skip_darks", "skip_flats", "skip_projections", "pick_projections", "turn", "keep_bad_frames")
-"""The settings that say which frames are used. Re-runs and flags have the same names."""
 
 FRAME_PACKING = 0.7
 """About what is left of a noisy frame once it is packed."""
@@ -45,69 +39,53 @@ BLOCK_ROWS = 8
 """The search for a centre averages blocks of this many rows."""
 
 
-class ScanSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dict=True):
-    """What a detector declares before it sends frames: the body of `PUT /v1/scans/{group}/{name}`."""
+class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid_unknown_fields=True, dict=True):
+    """What a detector declares before it sends frames: the body of `PUT /v1/scans/{group}/{name}`.
+
+    The fields here say what was acquired. `Processing` has the recipe, and `OutputGeometry` what comes of the two.
+    """
 
     rows: int
     columns: int
     angles_deg: tuple[float, ...]
-    center: float | None = None
-    """Without one, the centre is searched for once every frame is there."""
     flats: int
     darks: int = 0
     dtype: PixelType = "uint16"
     flat_value: float | None = None
     saturation_value: float | None = None
     """The count at which the detector clips, if that is below its type's maximum."""
-    filter: FilterName = "shepp"
-    remove_rings: bool = False
-    tolerance: float = DEFAULT_TOLERANCE
-    """Rounding changes a slice by at most this share of its RMS, and no pixel by more than twice that. 0 is none."""
-    skip_darks: tuple[int, ...] = ()
-    skip_flats: tuple[int, ...] = ()
-    skip_projections: tuple[int, ...] = ()
-    """Frames that are sent and kept, but not used."""
-    pick_projections: tuple[int, ...] = ()
-    """If there are any, only these are used."""
-    turn: int | None = None
-    """Only this turn of a time series is used, counted from 0."""
-    keep_bad_frames: bool = False
-    """Use even the frames that the engine would leave out."""
     flats_last: bool | None = None
     """Whether any flat or dark follows the projections. Without this, admission allows for both."""
     fps: float = 100.0
     deadline_s: float = USUAL_DEADLINE_S
-    pixel_size_um: float | None = None
     lost_frames: int = 0
     """Frames that were lost and are left out of the above. Any marks the result as incomplete."""
     notes: tuple[str, ...] = ()
-    """What the sender assumed or reused. These three are only recorded with the result."""
+    """What the sender assumed or reused. These two are only recorded with the result."""
 
     def __post_init__(self) -> None:
-        _require_within("rows", self.rows, 1, MAX_SIDE)
-        _require_within("columns", self.columns, 2, MAX_SIDE)
-        _require_within("The number of angles", len(self.angles_deg), 1, MAX_ANGLES)
-        _require_within("flats", self.flats, 0, MAX_REFERENCE_FRAMES)
-        _require_within("darks", self.darks, 0, MAX_REFERENCE_FRAMES)
-        _require_within("center", self.center or 0, 0, self.columns - 1)
-        _require_within("tolerance", self.tolerance, 0, 1)
-        _require_within("fps", self.fps, 0.001, 1e6)
-        _require_within("deadline_s", self.deadline_s, 1, MAX_DEADLINE_S)
-        _require_within("lost_frames", self.lost_frames, 0, 1e9)
-        _require_within("The number of notes", len(self.notes), 0, MAX_NOTES)
-        _require_within("The length of a note", max(map(len, self.notes), default=0), 0, MAX_NOTE_LENGTH)
-        if self.pixel_size_um is not None:
-            _require_within("pixel_size_um", self.pixel_size_um, 1e-6, 1e6)
+        require_within("rows", self.rows, 1, MAX_SIDE)
+        require_within("columns", self.columns, 2, MAX_SIDE)
+        require_within("The number of angles", len(self.angles_deg), 1, MAX_ANGLES)
+        require_within("flats", self.flats, 0, MAX_REFERENCE_FRAMES)
+        require_within("darks", self.darks, 0, MAX_REFERENCE_FRAMES)
+        require_within("center", self.center or 0, 0, self.columns - 1)
+        require_within("fps", self.fps, 0.001, 1e6)
+        require_within("deadline_s", self.deadline_s, 1, MAX_DEADLINE_S)
+        require_within("lost_frames", self.lost_frames, 0, 1e9)
+        require_within("The number of notes", len(self.notes), 0, MAX_NOTES)
+        require_within("The length of a note", max(map(len, self.notes), default=0), 0, MAX_NOTE_LENGTH)
         for index, angle in enumerate(self.angles_deg):
-            _require_within(f"angles_deg[{index}]", angle, -1e6, 1e6)
+            require_within(f"angles_deg[{index}]", angle, -1e6, 1e6)
         if len(self.angles_deg) > 1 and len(set(self.angles_deg)) == 1:
             raise invalid(f"Every angle is {self.angles_deg[0]}. Give the angle of each projection, in degrees.")
         if (self.flats == 0) != (self.flat_value is not None):
             raise invalid("Give either flats or, with flats: 0, flat_value (the counts of the open beam).")
         if self.flat_value is not None:
-            _require_within("flat_value", self.flat_value, 1e-30, 1e30)
+            require_within("flat_value", self.flat_value, 1e-30, 1e30)
         if self.saturation_value is not None:
-            _require_within("saturation_value", self.saturation_value, 1e-30, 1e30)
+            require_within("saturation_value", self.saturation_value, 1e-30, 1e30)
+        self.check_processing()
         self._check_selection()
 
     def _check_selection(self) -> None:
@@ -160,12 +138,8 @@ class ScanSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
             **skips,
         )
 
-    def selecting(self, asked: Mapping[str, Any]) -> "ScanSettings":
-        """With those of `SELECTION` that are given. A turn and picked projections replace each other."""
-        given = {field: asked[field] for field in SELECTION if asked.get(field) is not None}
-        if given.keys() & {"turn", "pick_projections"}:
-            given = {"turn": None, "pick_projections": ()} | given
-        return replace(self, **given)
+    def changed(self, recipe: Mapping[str, Any]) -> "ScanSettings":
+        return replace(self, **merged({}, recipe))
 
     @property
     def known_center(self) -> float:
@@ -195,26 +169,11 @@ class ScanSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
         return self.rows * self.row_bytes
 
     @property
-    def slice_bytes(self) -> int:
-        return self.columns**2 * 4
-
-    @property
-    def packed_slice_bytes(self) -> float:
-        """About the most. The corners are zero, and elsewhere noise takes a bit more than log2(1 / tolerance) bits."""
-        if self.tolerance < _FINEST_PACKED_TOLERANCE:
-            return 0.7 * self.slice_bytes
-        return math.pi / 4 * max(2, 1.1 - math.log2(self.tolerance)) / 32 * self.slice_bytes
-
-    @property
     def blocks(self) -> int:
         return math.ceil(self.rows / BLOCK_ROWS)
 
     def count(self, kind: FrameKind) -> int:
         return {"darks": self.darks, "flats": self.flats, "projections": self.angles}[kind]
-
-    def updates(self, rows: float, angles: float) -> float:
-        """The usual unit of tomography's cost: one update adds one projection to one pixel of one slice."""
-        return rows * angles * self.columns**2
 
     def frame_slots(self) -> Iterator[str]:
         """Every frame's slot, in the order that the engine needs them. A frame's place here is its *position*."""
@@ -249,8 +208,3 @@ def scan_name(group: str, name: str) -> str:
 
 def group_of(name: str) -> str:
     return name.partition("/")[0]
-
-
-def _require_within(what: str, value: float, low: float, high: float) -> None:
-    if not low <= value <= high:  # Also refuses NaN.
-        raise invalid(f"{what} is {value}, but must be from {low:g} to {high:g}.")

@@ -6,7 +6,8 @@ from pathlib import Path
 import h5py
 import msgspec
 
-from slicefarm.model.scan import DEFAULT_TOLERANCE, FRAME_KINDS, FilterName, FrameKind, ScanSettings
+from slicefarm.model.processing import Processing
+from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
 from slicefarm.sources.output import whole_file
 from slicefarm.sources.source import Source, read_frame
 
@@ -21,21 +22,10 @@ RECORDED = "/process/slicefarm/settings"
 EXPORTED = "/process/export"
 
 
-class Recorded(msgspec.Struct, frozen=True, kw_only=True):
+class Recorded(Processing, frozen=True, kw_only=True):
     """The settings for which DXchange has no place. With them, a file that we wrote needs no flags."""
 
-    center: float | None = None
-    filter: FilterName = "shepp"
-    remove_rings: bool = False
-    tolerance: float = DEFAULT_TOLERANCE
     saturation_value: float | None = None
-    skip_darks: tuple[int, ...] = ()
-    skip_flats: tuple[int, ...] = ()
-    skip_projections: tuple[int, ...] = ()
-    pick_projections: tuple[int, ...] = ()
-    turn: int | None = None
-    keep_bad_frames: bool = False
-    pixel_size_um: float | None = None
     notes: tuple[str, ...] = ()
     lost_frames: int = 0
 

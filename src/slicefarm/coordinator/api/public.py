@@ -35,7 +35,10 @@ async def put_scan(term: Term, request: web.Request) -> web.Response:
 async def put_rerun(term: Term, request: web.Request) -> web.Response:
     farm, name = term.farm, scan_name(request.match_info["group"], request.match_info["rerun"])
     asked = await read_json(request, Rerun)
-    await term.look_for_frames(source := await scan_of(term, request))
+    source = await scan_of(term, request)
+    if origin := source.origin:
+        source, asked = await term.scan(origin.scan), origin.asked.then(asked)
+    await term.look_for_frames(source)
     new = not await term.entry(name)
     farm.catalog.header(source.name)  # It may have been deleted meanwhile.
     if new:

@@ -2,26 +2,23 @@
 
 from collections.abc import Collection
 
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.processing import given
 from slicefarm.model.recipe import MAX_SWEEP_CENTERS, Origin, Rerun, without_center_doubts
 from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings
 
 
 def plan_rerun(source: Scan, asked: Rerun, lost: Collection[str] = ()) -> tuple[ScanSettings, Origin]:
-    """`lost` are frames that were saved, and have no copy left."""
-    if source.origin:
-        raise invalid(f"{source.name!r} is a re-run and has no frames. Re-run {source.origin.scan!r} instead.")
-    settings, missing = source.settings.selecting(asdict(asked)), source.missing_frames(lost)
+    """`source` is the scan that has the frames. `lost` are frames that were saved, and have no copy left."""
+    settings, missing = source.settings.changed(given(asked)), source.missing_frames(lost)
     if missing:
         _require_lost_for_good(source, asked)
         settings = _without(settings, missing)
-    changes = {
-        field: getattr(asked, field) for field in ("center", "filter", "remove_rings", "tolerance", "deadline_s")
-    }
-    settings = replace(settings, **{field: value for field, value in changes.items() if value is not None})
+    if asked.deadline_s is not None:
+        settings = replace(settings, deadline_s=asked.deadline_s)
     if asked.sweep:
         settings = _swept(settings, asked)
     elif asked.row_range:

@@ -11,10 +11,11 @@ from slicefarm.coordinator.core.measuring.packing import Packing
 from slicefarm.coordinator.core.previews import Previews
 from slicefarm.model.api import Publication, ScanState, ScanStatus
 from slicefarm.model.messages import Task
+from slicefarm.model.processing import DEFAULT_TOLERANCE
 from slicefarm.model.recipe import SOFTWARE, CenterSearch, Flaws, Origin, Recipe, warnings_about
 from slicefarm.model.records import MANIFEST_SLOT, Header, Record, inputs_digest
 from slicefarm.model.report import Report
-from slicefarm.model.scan import DEFAULT_TOLERANCE, FRAME_KINDS, FrameKind, ScanSettings, group_of, slot
+from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings, group_of, slot
 
 _DISORDER_S = 0.3
 """Frames are often saved this far out of order."""

@@ -16,6 +16,7 @@ from slicefarm.export.bands import Bands, raw
 from slicefarm.export.formats.volume import VALUE_UNIT, Volume
 from slicefarm.export.pieces import Piece
 from slicefarm.export.record import Record, pretty_json
+from slicefarm.model.processing import given
 from slicefarm.sources.dxchange import EXPORTED, FRAMES, RECORDED, THETA
 
 _DATA = "/exchange/data"
@@ -92,14 +93,10 @@ def write_record(file: h5py.File, record: Record) -> None:
         "record": pretty_json(record).decode(),
         "scan": record.scan,
         "warnings": "\n".join(record.warnings).replace("\0", " "),  # HDF5's strings end at a NUL.
-        "center": settings.center,
         "angles_deg": settings.angles_deg,
-        "filter": settings.filter,
-        "remove_rings": settings.remove_rings,
-        "tolerance": settings.tolerance,
         "flats": settings.flats,
         "darks": settings.darks,
-        "pixel_size_um": settings.pixel_size_um,
         "software": record.recipe.software,
+        **given(settings),
     }
-    group.update({name: value for name, value in values.items() if value is not None})
+    group.update({name: value for name, value in values.items() if value != ()})

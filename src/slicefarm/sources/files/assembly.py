@@ -8,10 +8,11 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from slicefarm.engine.check import check_scan, report_of, supported_angles
 from slicefarm.model.errors import invalid
+from slicefarm.model.processing import given, merged
 from slicefarm.model.recipe import without_center_doubts
 from slicefarm.model.scan import (
     FRAME_KINDS,
@@ -131,9 +132,6 @@ def assemble(
         darks=len(frames["darks"]),
         dtype=pixel_type(frames, contents.notes),
         saturation_value=own.saturation_value,
-        filter=choices.filter or own.filter,
-        remove_rings=own.remove_rings if choices.remove_rings is None else choices.remove_rings,
-        tolerance=own.tolerance if choices.tolerance is None else choices.tolerance,
         pixel_size_um=pixel_size_um,
     )
     reading = choose(readings, lambda candidates: _supported(candidates, settings, frames))
@@ -151,7 +149,7 @@ def assemble(
         notes=tuple(dict.fromkeys(map(_printable, notes)))[:MAX_NOTES],
     )
     replaced = {f"skip_{kind}": () for kind in ("flats", "darks") if getattr(choices, kind) or not frames[kind]}
-    return FileScan(settings.selecting(asdict(own) | replaced).selecting(choices.selection), frames)
+    return FileScan(settings.changed(merged(given(own) | replaced, given(choices))), frames)
 
 
 def _picked(choices: Choices, count: int, notes: list[str]) -> dict[FrameKind, list[int]]:

@@ -1,23 +1,16 @@
 """What the user says about a file."""
 
-from collections.abc import Mapping
-from dataclasses import dataclass, field
-from typing import Any, Literal
+from typing import Literal
 
-from slicefarm.model.scan import FilterName, FrameKind
+from slicefarm.model.processing import Changes
+from slicefarm.model.scan import FrameKind
 
 AngleUnits = Literal["degrees", "radians"]
 
 
-@dataclass(frozen=True, kw_only=True)
-class Choices:
+class Choices(Changes, frozen=True, kw_only=True):
     """Each value that is given overrides the file's own. The names are those of the flags."""
 
-    center: float | None = None
-    filter: FilterName | None = None
-    remove_rings: bool | None = None
-    tolerance: float | None = None
-    pixel_size_um: float | None = None
     entry: str | None = None
     projections: str | None = None
     image_key: str | None = None
@@ -28,8 +21,6 @@ class Choices:
     angle_range: tuple[float, float] | None = None
     angle_units: AngleUnits | None = None
     stopped_early: bool = False
-    selection: Mapping[str, Any] = field(default_factory=dict)
-    """Which frames to use, as `ScanSettings.selecting` takes it."""
     sinograms: bool = False
     as_stored: bool = False
     reused: frozenset[FrameKind] = frozenset()

@@ -1,0 +1,85 @@
+"""The recipe: how frames become slices.
+
+A setting is declared here and nowhere else. That makes it a field of a scan's settings and of a re-run, a flag of the
+commands that reconstruct, and a part of what is recorded with results and exported frames.
+"""
+
+from collections.abc import Mapping
+from typing import TYPE_CHECKING, Annotated, Any, Literal, NamedTuple, get_args
+
+import msgspec
+
+from slicefarm.model.errors import invalid
+
+FilterName = Literal["ramlak", "shepp", "hann", "parzen"]
+
+DEFAULT_TOLERANCE = 1e-4
+RECIPE, FRAMES = "How to reconstruct", "Which frames to use, counted from 0"
+
+
+class About(NamedTuple):
+    """What a setting's type does not say."""
+
+    help: str
+    within: tuple[float, float] | None = None
+    off: str = ""
+    """The flag that turns a switch off, or the word for an empty list."""
+    metavar: str | None = None
+    panel: str = RECIPE
+
+
+Numbers = tuple[int, ...]
+
+
+class Processing(msgspec.Struct, frozen=True, kw_only=True):
+    center: Annotated[float | None, About("The rotation axis, as a column. The middle of column k is k.")] = None
+    """Without one, the centre is searched for once every frame is there."""
+    filter: Annotated[FilterName, About("The ramp filter's window. Usually shepp.")] = "shepp"
+    remove_rings: Annotated[bool, About("Ring removal. Usually off.", off="--keep-rings")] = False
+    tolerance: Annotated[
+        float, About("Rounding may change a slice by this share of its RMS. Usually 1e-4; 0 is none.", (0, 1))
+    ] = DEFAULT_TOLERANCE
+    """No pixel changes by more than twice that."""
+    pixel_size_um: Annotated[float | None, About("A pixel's size at the sample.", (1e-6, 1e6))] = None
+
+    skip_darks: Annotated[Numbers, About("Do without these darks.", off="none", panel=FRAMES)] = ()
+    skip_flats: Annotated[Numbers, About("Do without these flats.", off="none", panel=FRAMES)] = ()
+    skip_projections: Annotated[Numbers, About("Do without these projections.", off="none", panel=FRAMES)] = ()
+    """Skipped frames are sent and kept, but not used."""
+    pick_projections: Annotated[Numbers, About("Use only these projections.", off="all", panel=FRAMES)] = ()
+    turn: Annotated[int | None, About("Use only this turn of a time series.", panel=FRAMES)] = None
+    keep_bad_frames: Annotated[
+        bool, About("Usually bad frames are left out.", off="--leave-out-bad-frames", panel=FRAMES)
+    ] = False
+
+    def check_processing(self) -> None:
+        for name, (_, about) in SETTINGS.items():
+            if about.within and (value := getattr(self, name)) is not None:
+                require_within(name, value, *about.within)
+
+
+SETTINGS: dict[str, tuple[Any, About]] = {name: get_args(kind) for name, kind in Processing.__annotations__.items()}
+"""The type of each, and what else is known of it."""
+
+if TYPE_CHECKING:
+    Changes = Processing
+else:
+    Changes = msgspec.defstruct(
+        "Changes", [(name, kind | None, None) for name, (kind, _) in SETTINGS.items()], frozen=True, kw_only=True
+    )
+    """The same settings, of which each may be None, to leave it as it was."""
+
+
+def given(settings: Changes) -> dict[str, Any]:
+    return {name: value for name in SETTINGS if (value := getattr(settings, name)) is not None}
+
+
+def merged(earlier: Mapping[str, Any], later: Mapping[str, Any]) -> dict[str, Any]:
+    """A turn and picked projections replace each other."""
+    replaced = {"turn": None, "pick_projections": ()} if later.keys() & {"turn", "pick_projections"} else {}
+    return {**earlier, **replaced, **later}
+
+
+def require_within(what: str, value: float, low: float, high: float) -> None:
+    if not low <= value <= high:  # Also refuses NaN.
+        raise invalid(f"{what} is {value}, but must be from {low:g} to {high:g}.")

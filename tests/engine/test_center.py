@@ -21,8 +21,9 @@ def search_in(scene):
 
 @pytest.mark.parametrize("name", AWKWARD)
 def test_the_centre_is_found_within_half_a_column(name):
+    """The frames are made first, since a scene's noise would otherwise depend on which of them the search reads."""
     scene = Scene(seed=101, **AWKWARD[name])
-    search = search_in(scene)
+    search = find_center(scene.settings, reader(frames_of(scene)))
     assert search.center == pytest.approx(scene.center, abs=0.5)
     assert search.doubt is None or scene.columns < 32
 

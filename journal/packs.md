@@ -65,9 +65,9 @@ The stores' CPU time includes serving the workers. The new packing is part of th
 
 | Run | 0.4.0 | Now |
 |---|---|---|
-| 5,000 frames of 10 kB a second, 20 workers | 2,256 a second, p99 5.0 s, 879 µs a frame (in memory) | All 5,000, p99 0.57 s, 436 µs (on a disk). With 4 workers, p99 was 0.18 to 0.68 s |
+| 5,000 frames of 10 kB a second, 20 workers | 2,256 a second, p99 5.0 s, 879 µs a frame (in memory) | All 5,000, p99 0.37 and 0.57 s, 560 and 436 µs (on a disk). With 4 workers, p99 was 0.18 to 0.68 s |
 | Five scans that offer 16,100 such frames a second, 4 workers, in memory | Not run | 9,659 a second, 276 µs a frame |
-| `benchmarks.shift --scarce stores --seconds 25`, seed 0 | Not run | Stores use 48 to 54 core-seconds, and acknowledgements take 3.6 to 4.0 s at p99. That was before scans yielded to one that is behind |
+| `benchmarks.shift --scarce stores --seconds 25`, seed 0 | Not run | Stores use 48 to 54 core-seconds. Acknowledgements still take 3.6 to 4.0 s at p99, and the worst tail is 4.9 to 9.9 s |
 | 25 frames of 8 MB a second, in memory | 50 ms a frame, p99 0.62 s | 30 to 38 ms, p99 0.07 to 0.22 s |
 
 ## Wrong guesses, and what was not built

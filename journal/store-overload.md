@@ -57,3 +57,7 @@ A scan of 100 frames a second, and 3 s later one of 2,000, both of 160 x 256, on
 
 The order has a price. Later scans' frames also wait for earlier scans' slices, so on the slow disk the last scan's frames were all saved
 after 19 s, and not 12.
+
+It did not cure the shift with scarce stores. At 60% of a throttled disk, acknowledgements took 3.6 s at p99 before scans
+yielded to one that is behind, and 3.7 s after. The worst tail went from 4.9 to 9.9 s, in one run each on a busy machine.
+Whether the disk, the starved cores or the window is the limit at that peak has not been measured.

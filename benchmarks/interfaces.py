@@ -120,9 +120,12 @@ def _by_requests(trial: Trial, api: Client | PlainHttp, scan: str, wrong: list[s
         if (status := api.wait(name, _PATIENCE_S)).state != "complete":
             raise Problem(504, "timeout", f"Gave up on {status}.")
 
-    def read(row: int) -> None:
-        if not np.array_equal(api.slice(scan, row), trial.reference[row]):
-            wrong.append(f"{scan}/slices/{row}")
+    def read_all() -> None:
+        rows = range(settings.rows)
+        images = api.volume(scan) if isinstance(api, Client) else pool.map(lambda row: api.slice(scan, row), rows)
+        for row, image in zip(rows, images, strict=True):
+            if not np.array_equal(image, trial.reference[row]):
+                wrong.append(f"{scan}/slices/{row}")
 
     def rerun(suffix: str, changes: Rerun) -> None:
         api.rerun(scan, f"{scan.partition('/')[2]}-{suffix}", changes)
@@ -136,7 +139,7 @@ def _by_requests(trial: Trial, api: Client | PlainHttp, scan: str, wrong: list[s
         watch("open", api.open, scan, settings)
         watch("send", send, scan, trial.frames)
         watch("tail", complete, scan)
-        watch("read all", lambda: list(pool.map(read, range(settings.rows))))
+        watch("read all", read_all)
         watch("feed", api.publications, scan)
         watch("re-run", rerun, "again", Rerun(filter="hann"))
         watch("sweep", rerun, "sweep", Rerun(sweep=Sweep(row=settings.rows // 2, centers=tuple(centers.tolist()))))

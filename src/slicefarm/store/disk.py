@@ -89,12 +89,6 @@ class Disk(Shelf):
                 pack.names()
         return [name for name in names if pack.holds(name)]
 
-    @contextlib.contextmanager
-    def extent(self, scan_id: str, name: str) -> Iterator[Extent]:
-        """Where the blob's bytes are. Like `reading`, it raises `NoCopyError`."""
-        with self.reading(scan_id, name), contextlib.ExitStack() as stack:
-            yield self._used_pack(scan_id).open(name, stack)
-
     def forget_idle_indexes(self) -> None:
         for scan_id, (pack, used_at) in self._in_use.copy().items():
             if time.monotonic() - used_at > _KEEP_INDEX_S:

@@ -124,6 +124,17 @@ def test_frames_may_queue_for_the_stores_cpu_only_if_no_earlier_scan_is_acquirin
     assert stage.accept("g/b", burst)
 
 
+@pytest.mark.parametrize("frames_a_tick", [10, 4])
+def test_nothing_is_accepted_while_stores_without_cpu_hold_up_an_earlier_scan(frames_a_tick):
+    stage = Stage()
+    scan = stage.accept("g/a", settings(rows=8, columns=64, angles=1000))
+    for _ in range(40):
+        stage.save(scan, list(scan.unsaved)[:frames_a_tick])
+        stores_work(stage, 0.1, frames=2000, lagging_s=1)
+    small = settings(rows=8, columns=64)
+    assert stage.accept("g/b", small) if frames_a_tick == 10 else refusal(stage, "g/b", small)["resource"] == "stores"
+
+
 def test_an_idle_cluster_has_no_limit():
     status = Stage().farm.cluster_status("leader")
     assert (status.limit, set(status.resources)) == (None, {"compute", "memory", "link", "disk", "stores"})

@@ -28,6 +28,7 @@ _WAITING_S = 120.0
 _KEPT_S_A_SCAN, _KEPT_S_A_WORKER = 0.005, 0.001
 """Outlooks are reused for longer the more they cost, so that forecasting takes a small share of the leader's time."""
 _PROBE_WAIT_S = 5
+_HELD_UP = 1.2
 
 
 @dataclass(frozen=True)
@@ -97,6 +98,8 @@ class Admission:
             raise _refusal("scans", f"{MAX_ACTIVE_SCANS} scans are running already.")
         if (row_bytes := sum_bytes(scan.settings, 1)) > max(worker.memory_bytes for worker in workers):
             raise _refusal("memory", f"No worker has the {row_bytes / 1e6:.0f} MB that one row needs.", idle=False)
+        if self._fleet.meters.stores_lack_cpu and any(map(_is_held_up, queue)):  # Whatever the forecast says.
+            raise _refusal("stores", "The stores cannot keep up with the frames of the scans already accepted.")
         spare_bytes = self._check_space([*queue, scan])
         usual, unlucky = (self._outlook(scan, queue, bad_data) for bad_data in (False, True))
         assert usual
@@ -186,6 +189,12 @@ class Admission:
     def _to_free_space(self) -> str:
         archive = "`slicefarm archive`" if self._config.archive_dir else "after configuring an archive_dir"
         return f"Delete scans, or archive them ({archive})"
+
+
+def _is_held_up(scan: Scan) -> bool:
+    """Its frames are saved more slowly than it declared, and it has no time to spare for that."""
+    behind = scan.arrival.left_s > _HELD_UP * len(scan.unsaved) / scan.settings.fps
+    return bool(scan.unsaved) and behind and scan.settings.deadline_s <= USUAL_DEADLINE_S
 
 
 def _rivals(scan: Scan, queue: list[Scan]) -> list[Scan]:

@@ -42,7 +42,7 @@ class Meters:
         self.frame_packing, self.slice_packing = FRAME_PACKING, 1.0
         """Of the last few scans."""
         self.workers, self.stores = Flows(_WORKERS_WINDOW_S), Flows(_STORES_WINDOW_S)
-        self.stores_are_busy = False
+        self.stores_are_busy = self.stores_lack_cpu = False
 
     @property
     def rates(self) -> Rates:
@@ -113,12 +113,13 @@ class Meters:
     def _observe_stores(self, elapsed_s: float, stores: int, troubled: bool) -> None:
         held_back, writing, serving = (self.stores[s] / stores for s in ("held_back_s", "disk_busy_s", "loop_cpu_s"))
         lagging = self.stores["lagging_s"] > _MOSTLY * stores
+        self.stores_lack_cpu = serving > _ALWAYS or lagging
         self.stores_are_busy = held_back > _OFTEN or serving > _MOSTLY or lagging
         queueing = held_back > _MOSTLY and not troubled
         for_disk = queueing and writing > _MOSTLY and serving < _OFTEN and not lagging
         self.disk.observe(self.stores["disk_bytes"] / stores, for_disk, elapsed_s)
         self.store.observe(
-            self.serving_flow / stores, serving > _ALWAYS or lagging or (queueing and not for_disk), elapsed_s
+            self.serving_flow / stores, self.stores_lack_cpu or (queueing and not for_disk), elapsed_s
         )
 
     def _observe_link(self, elapsed_s: float, workers: Sequence[WorkerReport], troubled: bool) -> None:

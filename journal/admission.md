@@ -65,9 +65,11 @@ On an idle cluster of four workers both probes had ended 0.7 s after the leader 
 - Three stores that shared 0.15 of a core showed neither a busy core nor a queue at their gates. 57 scans were accepted, none was refused, and scans
   stalled 79 times, each time making room for more. Stores now report how long their event loops run late, and scans stall later while stores are busy.
 - With stores short of CPU, a rush still delayed earlier scans, by 2.2 s on half a core and 8.7 s on 0.15. A frame that is kept waiting has been read
-  already, and costs as much again when it is resent. So no queue for that resource is planned while an earlier scan is acquiring.
+  already, and costs as much again when it is resent. So no queue for that resource is planned while an earlier scan is acquiring, and nothing is accepted
+  while one is being held up. That is not a cure. On half a core the delay was then 1.3 and 3.3 s, and one refusal came with only 5.9 s of work to do. On 0.15
+  the delay went, but a first batch that was accepted at the assumed rate took 68 s.
 - On a disk of 8 MB/s a rush delayed earlier scans by 4.3 s. A store's smallest window of 1 MB was itself a queue of 0.25 s there, which holds a detector
-  with eight connections below its rate. With 256 kB the delay was 0.6 s.
+  with eight connections below its rate. With 256 kB the delay was 0.6 and 2.4 s in two runs.
 
 ## The order
 

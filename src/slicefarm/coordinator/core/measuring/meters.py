@@ -118,9 +118,7 @@ class Meters:
         queueing = held_back > _MOSTLY and not troubled
         for_disk = queueing and writing > _MOSTLY and serving < _OFTEN and not lagging
         self.disk.observe(self.stores["disk_bytes"] / stores, for_disk, elapsed_s)
-        self.store.observe(
-            self.serving_flow / stores, self.stores_lack_cpu or (queueing and not for_disk), elapsed_s
-        )
+        self.store.observe(self.serving_flow / stores, self.stores_lack_cpu or (queueing and not for_disk), elapsed_s)
 
     def _observe_link(self, elapsed_s: float, workers: Sequence[WorkerReport], troubled: bool) -> None:
         """The link is to blame only if most workers wait, and neither they nor the stores are busy."""

@@ -57,6 +57,10 @@ sockets and second tries are gone. Large, on 8 cores, into memory that was touch
 Times eight, that is 7 s of the loop and 60 of the 104 CPU-seconds that eight cores have in 13 s. The eight cores were not
 the reader's own, so the wall times do not show that the target is met.
 
+End to end, at an eighth of the size, `Client.volume` returned 0.23 s after a tail of 9.11 s. That was one run of `benchmarks.tail
+--data-in /dev/shm --columns 2048 --angles 3000 --read-volume --rows 256 --workers 8 --worker-cores 2 --stores 4 --link-mb-s 125`,
+without TLS. It asks an eighth of the full rate of the reader.
+
 ## Page faults
 
 Fresh memory cost between 0.3 and 10 CPU-seconds more for the same 4.3 GB, depending on whether the virtual machine's host had

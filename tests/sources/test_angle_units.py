@@ -37,6 +37,14 @@ def test_degrees_need_no_units(h5, degrees):
     assert Read(unitless(h5, degrees)).settings.angles_deg == tuple(degrees)
 
 
+@pytest.mark.parametrize("dtype", ["f4", "f8"])
+@pytest.mark.parametrize("lost", [[0], [-1], [5], [3, 4, 9, -2, -1]], ids=str)
+@pytest.mark.parametrize(("planned", "arc_deg"), [(13, 180), (39, 180), (77, -360), (1501, 180)])
+def test_degrees_need_no_units_when_projections_were_lost(h5, planned, arc_deg, lost, dtype):
+    degrees = np.delete(np.arange(planned) * arc_deg / planned, lost).astype(dtype)
+    np.testing.assert_allclose(Read(unitless(h5, degrees)).settings.angles_deg, degrees, atol=1e-4)
+
+
 @pytest.mark.parametrize("step_deg", [67.123, 23.456, 101.77])
 def test_radians_in_odd_steps_are_not_taken_for_degrees_when_the_frames_cannot_tell(h5, step_deg):
     with pytest.raises(Problem, match="--angle-units"):

@@ -37,7 +37,9 @@ def may_be_radians(values: Degrees) -> bool:
     arcs = span + np.array([0, step])  # With the last end point, and without it.
     is_round = np.abs(np.mod(arcs + 5, 10) - 5).min() < min(_ENCODER_DEG, step / 10)
     is_golden = np.abs(np.abs(np.diff(values)).mean() - _GOLDEN_STEPS_DEG).min() < 1e-3
-    return bool(span < 45 or not (is_golden or is_round) or _has_round_steps(np.degrees(values)))
+    return bool(
+        span < 45 or not (is_golden or is_round or _divides_a_turn(values)) or _has_round_steps(np.degrees(values))
+    )
 
 
 def while_moving(values: Degrees) -> Indexes:
@@ -53,6 +55,15 @@ def while_moving(values: Degrees) -> Indexes:
         if len(stops[-1]) > 1 and steps[stops[-1][0] - 1] > 1.5 * step:
             del stops[-1]
     return np.array([stop[-1] if stop[0] == 0 else stop[0] for stop in stops])
+
+
+def _divides_a_turn(degrees: Degrees) -> bool:
+    """Whether all lie on even steps of which a whole number make a turn. Some projections may have been lost."""
+    from_first = np.unique(degrees) - degrees.min()
+    gaps = np.diff(from_first)
+    steps_a_turn = 360 * np.rint(gaps / np.percentile(gaps, 25, method="lower")).sum() / from_first[-1]
+    places = from_first * round(steps_a_turn) / 360
+    return bool(abs(steps_a_turn - round(steps_a_turn)) < 1e-3 and np.abs(places - np.rint(places)).max() < 0.01)
 
 
 def _has_round_steps(degrees: Degrees) -> bool:

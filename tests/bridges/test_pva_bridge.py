@@ -147,6 +147,21 @@ def test_a_scan_whose_rest_may_be_live_view_is_not_finished(farm, bridges, start
     assert np.array_equal(frames_aside(bridges), scan.frames["projections"][11:])
 
 
+def test_a_doubt_that_comes_during_an_outage_survives_a_stop(start_farm, bridges, start_camera):
+    farm = start_farm(workers=1)
+    bridge = begin_and_break_off(farm, bridges, shooter := Shooter(start_camera()), scan := new_scan())
+    farm.kill("ledger-0")
+    shooter.time_s += 1
+    shooter.shoot("projections", scan.frames["projections"][9:])
+    bridge.says("break 3 projections before the end")
+    bridge.stops(3)
+    farm.restart("ledger-0")
+    bridges.start(farm, "deliver").exits(3)
+    eventually(lambda: farm.status(scan)["saved_frames"] == 15)
+    assert [farm.status(scan)[field] for field in ("frames", "final_slices")] == [16, 0]
+    assert np.array_equal(frames_aside(bridges), scan.frames["projections"][11:])
+
+
 def frames_aside(bridges):
     return [tifffile.imread(file) for file in sorted(bridges.spool.glob("aside/**/*.tiff"), key=lambda f: f.name)]
 

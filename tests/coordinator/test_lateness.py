@@ -1,7 +1,7 @@
 import pytest
 
 from tests.coordinator.busy_stage import BusyStage
-from tests.coordinator.stage import kestrel, settings
+from tests.coordinator.stage import Stage, kestrel, settings
 
 
 def kestrel_tail_s(trouble=None, at_s=0):
@@ -27,6 +27,7 @@ def calm_s():
         (("computing", 0), 10),
         (("computing", 0.02), 10),
         (("computing", 0), 29),
+        (("workers", {"gups": 2}), 10),
         (("returning", 0), 35),
         (("returning", 0.1), 0),
     ],
@@ -72,7 +73,7 @@ def test_a_deep_queue_of_healthy_workers_does_each_row_once_and_leaves_no_core_i
         stage.run(2)
     began_s = stage.farm.fleet.now_s - 24
     stage.run(60)
-    assert len(stage.tails_s) == 12 and stage.updates == pytest.approx(needed)
+    assert len(stage.tails_s) == 12 and stage.updates == pytest.approx(needed) and stage.backups == 0
     assert needed / 0.06e9 / (stage.farm.fleet.now_s - began_s) > 0.98
 
 
@@ -85,3 +86,51 @@ def test_a_late_worker_gets_rows_again_once_it_has_rested():
     stage.wait(10)
     stage.stream("g/b", settings(rows=32))
     assert "g/a" in stage.tails_s and len(stage.rows("w0")) == 16
+
+
+def test_a_worker_that_began_to_return_late_costs_little(calm_s):
+    stage = BusyStage(64, gups=200, link_mb_s=1000)
+    stage.stream("g/a", kestrel())
+    stage.returning["w7"] = 0
+    stage.run(32.5)
+    assert stage.backups == 0
+    stage.returning = {}
+    stage.run(120)
+    assert stage.tails_s["g/a"] < calm_s + 1
+
+
+def test_a_worker_with_a_thin_share_of_the_link_is_late_only_once_its_slices_should_have_crossed():
+    stage = BusyStage(64, gups=200, link_mb_s=250)
+    wide = stage.stream("g/wide", settings(512, 2048, 100, deadline_s=600))
+    stage.run(4)
+    stage.returning["w5"] = 0
+    stage.run(5)
+    assert stage.backups == 0
+    stage.run(4)
+    others = {row for name in stage.workers.keys() - {"w5"} for row in stage.rows(name)}
+    assert stage.backups > 0 and others >= wide.unpublished
+
+
+def test_of_two_workers_one_that_reports_but_never_finishes_is_backed_up():
+    stage = Stage()
+    stage.save(scan := stage.accept("g/a", settings(rows=32)))
+    stage.progress = {"w0": 100, "w1": 100}
+    for row in stage.rows("w0"):
+        stage.result("w0", scan, row)
+    stage.wait(4)
+    assert stage.rows("w0") == stage.rows("w1") == sorted(scan.unpublished) != []
+
+
+@pytest.mark.parametrize(("rows_a_tick", "most_backed_up"), [(100, 0), (5, 200)])
+def test_workers_that_publish_tiny_slices_steadily_are_hardly_backed_up(rows_a_tick, most_backed_up):
+    stage, doubled = Stage(), set()
+    stage.save(scan := stage.accept("g/a", settings(rows=4000, columns=24)))
+    stage.progress = {"w0": 100, "w1": 100}
+    own = {name: stage.rows(name) for name in stage.workers}
+    for first in range(0, max(map(len, own.values())), rows_a_tick):
+        for name, rows in own.items():
+            for row in rows[first : first + rows_a_tick]:
+                stage.result(name, scan, row)
+        stage.wait(0.1)
+        doubled |= scan.unpublished.intersection(stage.rows("w0"), stage.rows("w1"))
+    assert scan.status().state == "complete" and len(doubled) <= most_backed_up

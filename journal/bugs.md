@@ -9,7 +9,7 @@ Each bug found in the store, the coordinator or the worker, with the test that k
 - Found by: the system test that kills a coordinator, on 2,048 slices of 24 columns. The kill turned out to be irrelevant.
 - Cause: a lease's due time counted bytes, but tiny slices are bound by syncs and commits.
 - Fix: each publication restarts the due time, and a worker that publishes is judged by its pace.
-- Test: `coordinator/test_dealing.py::test_the_last_worker_is_not_backed_up_while_it_publishes_steadily`
+- Test: `coordinator/test_lateness.py::test_workers_that_publish_tiny_slices_steadily_are_hardly_backed_up`. A worker is now judged by its expected cost, so one that is left alone and returns only a few hundred tiny slices a second gets its last rows backed up
 
 ### Repair starved while frames came in
 - Symptom: 29 damaged files were not replaced in 60 s, with every node up.
@@ -31,7 +31,7 @@ Each bug found in the store, the coordinator or the worker, with the test that k
 - Cause: in a deep queue, leases looked late because they waited behind other work.
 - Fix: a worker is backed up for its speed only if it is much slower than the rest, and no lease is due while its worker
   is busy with earlier scans. The worst tail was then 37.3 s.
-- Test: `coordinator/test_dealing.py::test_a_deep_queue_of_healthy_workers_does_each_row_once`
+- Test: `coordinator/test_lateness.py::test_a_deep_queue_of_healthy_workers_does_each_row_once_and_leaves_no_core_idle`
 
 ### The next Kestrel scan was refused for lack of link
 - Symptom: in a series with one scan every 35 s, the second got 429 although the link had room.
@@ -96,6 +96,19 @@ Each bug found in the store, the coordinator or the worker, with the test that k
 - Cause: one free place in the window started a whole chunk.
 - Fix: the whole chunk must fit.
 - Test: `worker/test_conveyor.py::test_nothing_is_fetched_until_a_whole_chunk_fits_the_window`
+
+### Degrees with a lost projection were refused as radians
+- Symptom: `reconstruct` refused 38 of 39 even angles over 180 degrees, without units, when the frames were too small to decide.
+- Found by: `checker campaign`, seed 1004, which then had no reference for an incomplete re-run.
+- Cause: the range was tested for being round with the mean step, which a gap or a lost end spoils.
+- Fix: angles that all lie on steps which divide a turn are degrees.
+- Test: `sources/test_angle_units.py::test_degrees_need_no_units_when_projections_were_lost`
+
+### Two tests of a broken archive never read it
+- Symptom: with both copies of a frame ruined, the re-run still published slices, and the test passed.
+- Cause: stores serve the frames of the last 5 s from memory, and the tests archive a scan sooner than that.
+- Fix: they wait that long, and the one with the damaged frame asserts that the re-run is stuck.
+- Test: `system/test_archive_faults.py`
 
 ## Found by sending odd requests to a local cluster
 
@@ -246,7 +259,7 @@ Each was shown by its test before it was fixed. None was seen on a running clust
 - Fix: a worker says that it is leaving, and a new start under its name ends the old leases. The second alone is too
   late where starting takes as long as a lease. In turn with those runs, the worst tails were 0.09 to 0.30 s.
 - That fix made admission refuse two scans while all four were down, so it counts on a worker for 2.5 s after it left.
-- Test: the last three in `coordinator/test_dealing.py`, `system/test_faults.py`, `coordinator/test_admission.py`
+- Test: the last three in `coordinator/test_scheduling.py`, `system/test_faults.py`, `coordinator/test_admission.py`
 
 ### A Dask case joined the scheduler of the one before
 - Symptom: in a suite, the second case's workers lost their scheduler and never came back.

@@ -169,9 +169,12 @@ def test_frames_of_zeros_were_never_taken(h5):
     projections = np.zeros_like(PROJECTIONS)
     projections[KEPT] = PROJECTIONS[KEPT]
     read = Read(dxchange(h5, data=projections, data_white=np.concatenate([FLATS, 0 * FLATS])))
-    assert read.is_the_scan(KEPT)
+    assert (read.settings.used("projections"), read.settings.used("flats")) == (list(KEPT), [0, 1])
+    assert read.settings.angles_deg == tuple(ANGLES)
     assert "Incomplete: 3 of 12" in read.notes
-    assert "2 of 4 flats" in read.notes
+    assert "flats hold nothing but zeros, and are skipped: 2 to 3" in read.notes
+    theta = np.where(projections.any(axis=(1, 2)), ANGLES, np.nan), "degrees"
+    assert Read(dxchange(h5, data=projections, theta=theta)).is_the_scan(KEPT)
 
 
 def test_a_scan_of_nothing_but_zeros_is_kept_for_the_engine_to_warn_of(h5):

@@ -90,8 +90,9 @@ def test_frames_of_zeros_are_lost_however_they_are_stored(h5, tmp_path, storage,
     looked_at, is_blank = [], Frame.is_blank
     monkeypatch.setattr(Frame, "is_blank", lambda frame: looked_at.append(frame) or is_blank(frame))
     read = Read(path, flat_value=1000, angle_range=(0, 165))
-    assert np.array_equal(read.projections, frames[kept])
-    assert read.settings.angles_deg == tuple(15.0 * index for index in kept)
+    assert np.array_equal(read.projections, frames)
+    assert read.settings.used("projections") == kept
+    assert read.settings.chosen.angles_deg == tuple(15.0 * index for index in kept)
     assert "Incomplete: 4 of 12 projections were lost or never taken (counting from 0: 0, 4 to 5, 11)" in read.notes
     assert len(looked_at) == (12 if storage in ("none", "shared chunks") else 4)
 

@@ -14,6 +14,7 @@ from typing import Generic, TypeVar
 from msgspec.structs import replace
 
 from slicefarm.blobs.parcels import slices_a_parcel
+from slicefarm.model.blanks import blank_digest, skipping_blanks
 from slicefarm.model.config import WorkerSettings
 from slicefarm.model.messages import CHUNK_BYTES, HEARTBEAT_S, LONGEST_CHUNK_WAIT_S, ScanNews, Task, WorkerOrders
 from slicefarm.model.recipe import Origin, Sweep
@@ -36,6 +37,7 @@ class KnownScan:
         self.slots = list(origin.frame_slots(settings) if origin else settings.frame_slots())
         """By position. With `frames_id`, they say where the stores keep each frame."""
         self.frames: dict[int, Record] = {}
+        self._declared, self._blanks, self._has_new_blanks = settings, set[int](), False
         self.cursor = 0
         self.published: set[int] = set()
         self.awaited: set[int] = set()
@@ -58,6 +60,20 @@ class KnownScan:
     def inputs(self) -> str:
         """Once every frame is known."""
         return inputs_digest(self.frames[position] for position in range(self.settings.frames))
+
+    def take_frames(self, frames: list[tuple[int, Record]]) -> bool:
+        """Whether more frames of zeros are skipped now. That waits for the end of a run of them, to happen seldom."""
+        self.frames.update(frames)
+        zeros = blank_digest((self.origin or self.settings).rows, self.settings.row_bytes)
+        if blanks := {position for position, record in frames if record.digest == zeros} - self._blanks:
+            self._blanks, self._has_new_blanks = self._blanks | blanks, True
+        is_whole = len(self.frames) == self.settings.frames
+        if not self._has_new_blanks or not (is_whole or (frames and frames[-1][0] not in self._blanks)):
+            return False
+        before = self.settings
+        self.settings = skipping_blanks(replace(self._declared, center=before.center), self._blanks)
+        self._has_new_blanks = False
+        return self.settings != before
 
     def kind_at(self, position: int) -> tuple[FrameKind, int]:
         """The kind of this frame, and the position at which that kind ends."""
@@ -293,7 +309,8 @@ class Conveyor(Generic[Pixels]):
                 return None  # A delayed report told the coordinator that we know it. The next one puts that right.
             scan = KnownScan(news.scan_id, news.settings, news.origin)
         new_positions = {position for position, _ in news.frames} - scan.frames.keys()
-        scan.frames.update(news.frames)
+        if scan.take_frames(news.frames):  # The other frames' weights have changed, so its sums begin again.
+            self.jobs = {task: job for task, job in self.jobs.items() if job.scan is not scan}
         for job in self.jobs.values():
             for position in new_positions if job.scan is scan else ():
                 heapq.heappush(job.unfetched, position)

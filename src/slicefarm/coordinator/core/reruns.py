@@ -5,6 +5,7 @@ from collections.abc import Collection
 from msgspec.structs import replace
 
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.model.blanks import skipping_blanks
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.processing import given
 from slicefarm.model.recipe import MAX_SWEEP_CENTERS, Origin, Rerun, without_center_doubts
@@ -13,7 +14,8 @@ from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings
 
 def plan_rerun(source: Scan, asked: Rerun, lost: Collection[str] = ()) -> tuple[ScanSettings, Origin]:
     """`source` is the scan that has the frames. `lost` are frames that were saved, and have no copy left."""
-    settings, missing = source.settings.changed(given(asked)), source.missing_frames(lost)
+    settings = skipping_blanks(source.settings.changed(given(asked)), source.blanks)
+    missing = source.missing_frames(lost)
     if missing:
         _require_lost_for_good(source, asked)
         settings = _without(settings, missing)

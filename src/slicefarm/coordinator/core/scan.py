@@ -10,6 +10,7 @@ from slicefarm.coordinator.core.leases.failures import Failures
 from slicefarm.coordinator.core.measuring.packing import Packing
 from slicefarm.coordinator.core.previews import Previews
 from slicefarm.model.api import Publication, ScanState, ScanStatus
+from slicefarm.model.blanks import blank_digest, skipping_blanks
 from slicefarm.model.messages import Task
 from slicefarm.model.processing import DEFAULT_TOLERANCE
 from slicefarm.model.recipe import SOFTWARE, CenterSearch, Flaws, Origin, Recipe, warnings_about
@@ -31,8 +32,10 @@ class Scan:
         origin: Origin | None = None,
     ) -> None:
         self.name, self.header, self.origin = name, header, origin
-        self.declared = self.settings = settings
-        """They differ once a centre that was searched for is in the ledger."""
+        self.declared = self._settings = settings
+        self.blanks: set[int] = set()
+        """The positions of its own frames of zeros."""
+        self._has_new_blanks = False
         self.search: CenterSearch | None = None
         self.searchers: dict[str, float] = {}
         """When each worker, by its boot, was asked to find the centre."""
@@ -67,6 +70,14 @@ class Scan:
         for place, record in sorted(records.items(), key=lambda item: item[1].seq):
             self.remember(place, record)
         self.arrival = Arrival(settings.fps, len(self.unsaved))
+
+    @property
+    def settings(self) -> ScanSettings:
+        """As declared, but with a centre that was searched for and is in the ledger, and skipping frames of zeros."""
+        if self._has_new_blanks:
+            centered = replace(self.declared, center=self._settings.center)
+            self._settings, self._has_new_blanks = skipping_blanks(centered, self.blanks), False
+        return self._settings
 
     @property
     def id(self) -> str:
@@ -141,6 +152,9 @@ class Scan:
         self.records[place], self.folded = record, False
         if place in self._positions:
             self.feed.append((self._positions[place], record))
+            if not known and record.digest == blank_digest(self.declared.rows, self.declared.row_bytes):
+                self.blanks.add(self._positions[place])
+                self._has_new_blanks = not (self.header.predates_rounding and self.header.ended)  # 0.4.0 used them.
             if self.unsaved.pop(place, None) is not None and not self.unsaved:
                 self.inputs = inputs_digest(self.records[frame] for frame in self._positions)
         elif not known:
@@ -171,7 +185,7 @@ class Scan:
 
     def use_found_center(self) -> None:
         if self.search and self.settings.center is None:
-            self.settings = replace(self.declared, center=self.search.center)
+            self._settings = replace(self.settings, center=self.search.center)
 
     def published(self, row: int) -> Record | None:
         return self.records.get(slot("slices", row))

@@ -1,5 +1,6 @@
 """Makes a scan of what a file holds and what the user chose. Every format goes through here."""
 
+import contextlib
 import itertools
 import re
 from collections.abc import Mapping, Sequence
@@ -11,7 +12,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from slicefarm.engine.check import check_scan, report_of, supported_angles
-from slicefarm.model.errors import invalid
+from slicefarm.model.blanks import skipping_blanks
+from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.processing import given, merged
 from slicefarm.model.recipe import without_center_doubts
 from slicefarm.model.scan import (
@@ -90,7 +92,8 @@ def assemble(
     first = next(filter(None, stored)).stack
     if max(first.frame_shape) > MAX_SIDE:
         raise invalid(f"{first.name} has frames of {_size(first)}, but each side can be at most {MAX_SIDE}.")
-    written = present if recorded else _without_blanks(stored)
+    filled = _without_blanks(stored)
+    written = present if recorded else filled
     readings = Angles(contents, angles, np.array(written), is_projection, choices).readings()
     pixel_size_um = _pixel_size_um(contents, choices, own)
     if not choices.as_stored:
@@ -142,14 +145,25 @@ def assemble(
             f"Incomplete: {len(lost)} of {reading.planned} projections were lost or never taken "
             f"(counting from 0: {listed(runs(lost))}). The others keep their own angles."
         )
+    degrees, blank = reading.degrees, np.isin(present, filled, invert=True)
+    if len(written) < len(present) and len({frame.stack.frame_shape for frame in stored if frame}) == 1:
+        # Frames of zeros keep their numbers, as in a stream, unless the file has no angles for them.
+        with contextlib.suppress(Problem):
+            others = Angles(contents, angles, np.array(present), is_projection, choices).readings()
+            degrees = next((one.degrees for one in others if np.array_equal(one.degrees[~blank], degrees)), degrees)
+    blanks = [settings.position("flats", k) for k, flat in enumerate(frames["flats"]) if flat.is_blank()]
+    if len(degrees) == len(present):
+        frames["projections"] = viewed(list(filter(None, stored)), flips, unsigned)
+        blanks += (settings.position("projections", 0) + np.flatnonzero(blank)).tolist()
     settings = replace(
         settings,
-        angles_deg=tuple(reading.degrees.tolist()),
+        angles_deg=tuple(degrees.tolist()),
         lost_frames=own.lost_frames + len(lost),
         notes=tuple(dict.fromkeys(map(_printable, notes)))[:MAX_NOTES],
     )
     replaced = {f"skip_{kind}": () for kind in ("flats", "darks") if getattr(choices, kind) or not frames[kind]}
-    return FileScan(settings.changed(merged(given(own) | replaced, given(choices))), frames)
+    settings = settings.changed(merged(given(own) | replaced, given(choices)))
+    return FileScan(skipping_blanks(settings, blanks), frames)
 
 
 def _picked(choices: Choices, count: int, notes: list[str]) -> dict[FrameKind, list[int]]:
@@ -201,10 +215,11 @@ def _supported(candidates: list[Degrees], settings: ScanSettings, frames: Mappin
 def _without_blanks(stored: Frames) -> list[int]:
     """A projection of zeros is a place that was set aside and never filled. If all are so, there was no beam.
 
-    Zeros shrink to almost nothing, so a compressed frame is unpacked only if it is small.
+    Zeros shrink to almost nothing, so a compressed frame is unpacked only if it is small, or none is smaller.
     """
     present = {index: frame for index, frame in enumerate(stored) if frame}
-    small = max(1024, max(frame.packed_bytes for frame in present.values()) // 4)
+    sizes = [frame.packed_bytes for frame in present.values()]
+    small = max(1024, max(sizes) // 4, min(sizes))
     return [index for index, frame in present.items() if frame.packed_bytes > small or not frame.is_blank()] or [
         *present
     ]
@@ -214,7 +229,7 @@ def _references(kind: FrameKind, found: Frames, notes: list[str]) -> list[Frame]
     frames = list(filter(None, found))
     if len(frames) == 1 and frames[0].is_blank():  # A placeholder.
         return []
-    if kind == "flats":  # Darks of zeros are normal for a counting detector.
+    if kind == "flats" and len(frames) > MAX_REFERENCE_FRAMES:
         frames = [frame for frame in frames if not frame.is_blank()] or frames
     if 0 < len(frames) < len(found):
         notes.append(f"{len(found) - len(frames)} of {len(found)} {kind} were never written, and are left out.")

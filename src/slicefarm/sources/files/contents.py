@@ -52,7 +52,8 @@ class Frame(NamedTuple):
 
     def is_blank(self) -> bool:
         middle = self.stack.frame_shape[0] // 2
-        return not self.read(range(middle, middle + 1)).any() and not self.read().any()
+        parts = (self.read(rows) for rows in (range(middle, middle + 1), None))
+        return not any(part.any() or np.signbit(part).any() for part in parts)  # As in a digest, -0.0 is not 0.
 
 
 Frames = Sequence[Frame | None]

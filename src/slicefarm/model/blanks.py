@@ -1,0 +1,37 @@
+"""Flats and projections of nothing but zeros. They are places that were never filled, in a file or in a stream.
+
+A file's reader, the coordinator and the workers all skip them by this one rule, so every route gives the same bytes.
+Darks of zeros are normal for a counting detector.
+"""
+
+import contextlib
+import functools
+from collections.abc import Collection
+
+from msgspec.structs import replace
+
+from slicefarm.model.errors import Problem
+from slicefarm.model.records import digest_of
+from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings
+from slicefarm.model.selection import runs
+
+SKIPPED_KINDS: tuple[FrameKind, ...] = ("flats", "projections")
+
+
+@functools.lru_cache(maxsize=256)
+def blank_digest(rows: int, row_bytes: int) -> str:
+    """A saved frame is known to be blank by its record."""
+    return digest_of(*[bytes(row_bytes)] * rows)
+
+
+def skipping_blanks(settings: ScanSettings, positions: Collection[int]) -> ScanSettings:
+    """The frames at these positions are blank. If a kind cannot do without them, the engine warns of no beam."""
+    for kind in SKIPPED_KINDS:
+        first, field = settings.position(kind, 0), f"skip_{kind}"
+        blank = {position - first for position in positions if 0 <= position - first < settings.count(kind)}
+        if not blank <= set(skipped := getattr(settings, field)):
+            note = f"Counting from 0, these {kind} hold nothing but zeros, and are skipped: {runs(blank)}."
+            notes = tuple(dict.fromkeys([*settings.notes, note]))[:MAX_NOTES]
+            with contextlib.suppress(Problem):
+                settings = replace(settings, notes=notes, **{field: tuple(sorted({*skipped, *blank}))})
+    return settings

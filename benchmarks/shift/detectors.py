@@ -17,7 +17,7 @@ from slicefarm.model.errors import Problem
 from slicefarm.sources.synthetic import SyntheticScan
 
 OPENS_EARLY_S = 0.3
-_CONNECTIONS = 128
+_CONNECTIONS = 512
 """Of one detector. Frames that wait for one count as waiting for their acknowledgement."""
 
 

@@ -8,6 +8,7 @@ import logging
 import os
 import signal
 import socket
+import sys
 from collections.abc import Coroutine
 from pathlib import Path
 from typing import Annotated, Any
@@ -114,6 +115,7 @@ def store(config: ConfigFile, name: NodeName) -> None:
     from slicefarm.store.node import run_store
 
     gc.set_threshold(20_000, 0)  # With the usual one, collecting took a twelfth of a busy store's time.
+    sys.setswitchinterval(0.001)  # A write needs the interpreter back after each of its system calls.
     _run(name, run_store(cluster, name))
 
 

@@ -28,6 +28,8 @@ _FIRST_SCAN_WINDOWS = 2
 _BEHIND_S, _BEHIND_FRAMES, _YIELDING_WINDOWS = 1.25, 16, 0.25
 """A sender has only so many connections, so any delay caps its rate. If a scan's frames come this long after their
 `due_s` while this many of them are under way, later scans get only this much of the window."""
+_KEPT_A_TARGET = 0.95
+"""Of a window that is not in use, after each `_TARGET_S`."""
 _LEAST_ROUND_S = 0.02
 _RANK_LASTS_S = 1.0
 _LOOK_EVERY_S = 0.1
@@ -44,6 +46,8 @@ class Window:
         self._round_s = self._ended_s = -math.inf
         self._peak_count = self._done_bytes = 0
         self._byte_seconds = 0.0
+        self.has_a_queue = True
+        """Otherwise holding anything back would make nothing quicker."""
 
     def has_room(self, now_s: float, windows: float) -> bool:
         if not self._count and now_s - self._ended_s > _RANK_LASTS_S:  # What was learnt is out of date.
@@ -70,7 +74,9 @@ class Window:
             self._unqueued_s *= 0.97
         target_s = max(_TARGET_S, 1.5 * self._unqueued_s)
         # By Little's law, this much on its way takes the target time. A lull is no reason to shut out the next burst.
-        wanted_bytes = max(bytes_per_s * target_s, (0.95 if took_s < target_s else 0.5) * self.limit_bytes)
+        kept = _KEPT_A_TARGET ** ((now_s - self._round_s) / target_s) if took_s < target_s else 0.5
+        wanted_bytes = max(bytes_per_s * target_s, kept * self.limit_bytes)
+        self.has_a_queue = took_s > target_s / 2
         self.limit_bytes = min(max(wanted_bytes, _LEAST_BYTES), _MOST_BYTES)
         self._round_s, self._done_bytes, self._byte_seconds, self._peak_count = now_s, 0, 0.0, self._count
 
@@ -173,7 +179,7 @@ class Gate:
         return Turn(scan_id, size_bytes, now_s)
 
     def _has_room(self, rank: int, now_s: float) -> bool:
-        if rank > self._behind_rank and now_s - self._behind_s < _RANK_LASTS_S:
+        if self._window.has_a_queue and rank > self._behind_rank and now_s - self._behind_s < _RANK_LASTS_S:
             return self._window.has_room(now_s, _YIELDING_WINDOWS)
         contested = rank < self._first_rank or now_s - self._contested_s < _RANK_LASTS_S
         return self._window.has_room(now_s, _FIRST_SCAN_WINDOWS if contested and self._is_first(rank, now_s) else 1)

@@ -18,6 +18,7 @@ _SCRUB_LEAST_BYTES = 100_000
 """What reading a blob counts as, or scrubbing tiny ones would take most of a core."""
 _SCRUB_STEP_BYTES = 2_000_000
 _SCRUB_REST_S = 5.0
+_BUSY_SHARE, _MOST_RESTS = 0.25, 10
 
 
 async def keep_measuring(disk: Disk) -> None:
@@ -43,8 +44,17 @@ async def keep_scrubbing(disk: Disk) -> None:
                 with complaints.noting("Cannot scrub a scan", OSError):
                     names = iter(await asyncio.to_thread(disk.names, scan_id, reread=True))
                     while size_bytes := await asyncio.to_thread(_scrub_some, disk, scan_id, names):
-                        await asyncio.sleep(size_bytes / _SCRUB_BYTES_PER_S)
+                        await _rest(size_bytes / _SCRUB_BYTES_PER_S)
         await asyncio.sleep(max(_SCRUB_REST_S, time.monotonic() - began))
+
+
+async def _rest(seconds: float) -> None:
+    """For up to ten times as long while the event loop is busy, since scrubbing takes the interpreter from it."""
+    for _ in range(_MOST_RESTS):
+        before_s = time.thread_time()
+        await asyncio.sleep(seconds)
+        if time.thread_time() - before_s < _BUSY_SHARE * seconds:
+            return
 
 
 def _scrub_some(disk: Disk, scan_id: str, names: Iterator[str]) -> int:

@@ -1,0 +1,1 @@
+"""Two ways to shorten the tail across the link: returning tiles during the scan, and workers in the tier."""

@@ -77,6 +77,7 @@ class Workload:
     darks: int = flag(10, "darks")
     fps: float = flag(100.0, "frames a second")
     tolerance: float = flag(DEFAULT_TOLERANCE, "of the rounding of slices; 0 is none")
+    paganin: float = flag(0.0, "delta/beta for phase retrieval at 20 keV, 160 mm and 2 um; 500 has margins of 61 rows")
     seed: int = flag(0, "of the first scan; each later scan has the next")
     flats_last: bool = flag(False, "send the flats after the projections, which gives the cold tail")
     find_center: bool = flag(False, "give no centre, which also gives a cold tail")
@@ -98,7 +99,9 @@ class Workload:
     @functools.cached_property
     def settings(self) -> ScanSettings:
         shape = self.rows, self.columns, self.angles, self.flats, self.darks
-        return replace(synthetic_settings(*shape, fps=self.fps, deadline_s=self.deadline_s), tolerance=self.tolerance)
+        optics = {"paganin": self.paganin, "energy_kev": 20, "distance_mm": 160, "pixel_size_um": 2}
+        settings = synthetic_settings(*shape, fps=self.fps, deadline_s=self.deadline_s)
+        return settings.changed({"tolerance": self.tolerance} | (optics if self.paganin else {}))
 
     @functools.cached_property
     def series(self) -> list[Scan]:

@@ -21,6 +21,9 @@ from slicefarm.model.recipe import Rerun, Sweep
 
 SLICEFARM = [sys.executable, "-m", "slicefarm"]
 DATASETS = {"darks": "data_dark", "flats": "data_white", "projections": "data"}
+OPTICS = {"energy_kev": 20.0, "distance_mm": 160.0, "pixel_size_um": 2.0}
+DELTA_BETAS = (1, 20, 500)
+"""With those optics, phase retrieval needs 9, 17 and 61 rows on each side."""
 Pixels = npt.NDArray[Any]
 
 
@@ -39,6 +42,7 @@ class Scan:
     searched: bool = False
     """The centre is kept from the cluster."""
     deadline_s: float | None = None
+    paganin: float | None = None
 
     @property
     def rows(self) -> int:
@@ -62,6 +66,8 @@ class Scan:
             "darks": len(stack(self.frames, "darks")),
             "fps": self.fps,
             "center": None if self.searched else self.center,
+            "paganin": self.paganin,
+            **OPTICS,
         } | ({"deadline_s": self.deadline_s} if self.deadline_s else {})
 
     def declared(self, **marks: Any) -> Declared:
@@ -123,11 +129,15 @@ def noisy_scan(name: str, seed: int, shape: tuple[int, int, int], seconds: float
 def uneven_scan(name: str, rng: random.Random) -> Scan:
     shape = rng.randint(12, 90), rng.choice([1, 3, 7, 17, 33, 41]), rng.randint(17, 80)
     dtype = rng.choice(["uint16"] * 5 + ["uint8", "uint32", "float32"])
-    return noisy_scan(name, rng.getrandbits(32), shape, seconds=rng.uniform(1, 3), dtype=dtype)
+    scan = noisy_scan(name, seed := rng.getrandbits(32), shape, seconds=rng.uniform(1, 3), dtype=dtype)
+    return replace(scan, paganin=DELTA_BETAS[seed % 3] if seed % 4 == 0 else None)
 
 
 def some_remake(name: str, source: Scan, lacks: Sequence[str], rng: random.Random) -> Remake:
-    """One in four is a sweep. The others change any of the centre, the filter, the rings and the rows."""
+    """One in four is a sweep. The others change any of the centre, the filter, the rings and the rows.
+
+    Half of either kind turn phase retrieval on or off, or change it.
+    """
     row, centers = rng.randrange(source.rows), tuple(source.center + step / 2 for step in rng.sample(range(-5, 6), 2))
     changes: dict[str, Any] = {
         "center": centers[0],
@@ -138,6 +148,7 @@ def some_remake(name: str, source: Scan, lacks: Sequence[str], rng: random.Rando
     changes = {key: value for key, value in changes.items() if rng.random() < 0.5}
     if rng.random() < 0.25:
         changes = {"sweep": Sweep(row=row, centers=centers)}
+    changes |= {"paganin": random.Random(str(centers)).choice([0, *DELTA_BETAS, *[None] * 4])}
     return Remake(name, source, Rerun(**changes, incomplete=bool(lacks) or rng.random() < 0.2), lacks)
 
 
@@ -149,6 +160,7 @@ def rival(pixels: Pixels) -> Pixels:
 async def reconstruct_remake(remake: Remake, winners: dict[str, Pixels]) -> Reference:
     """From whole volumes, so that the choice of rows is not left to the product."""
     scan, asked = remake.source.without(remake.lacks), remake.asked
+    scan = scan if asked.paganin is None else replace(scan, paganin=asked.paganin)
     options = (["--filter", asked.filter] if asked.filter else []) + ["--remove-rings"] * bool(asked.remove_rings)
 
     async def at(center: float | None) -> Reference:
@@ -180,6 +192,8 @@ async def reconstruct(scan: Scan, winners: dict[str, Pixels], options: Sequence[
             file["exchange/theta"] = scan.angles_deg
         command = [*SLICEFARM, "reconstruct", str(source), "--out", str(out), "--threads", "1", *options]
         command += [] if scan.searched else ["--center", str(scan.center)]
+        phase = OPTICS | {"paganin": scan.paganin} if scan.paganin else {}
+        command += [f"--{name.replace('_', '-')}={value}" for name, value in phase.items()]
         environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}  # Its idle threads cost more than a small scan.
         process = await asyncio.create_subprocess_exec(
             *command, stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.STDOUT, env=environment

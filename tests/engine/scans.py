@@ -47,10 +47,11 @@ def slices_of(settings, frames, *, task_rows=None, chunk=None, threads=1, instru
     with Threads(threads, instruction_set) as pool:
         for first in range(0, settings.rows, task_rows):
             rows = min(task_rows, settings.rows - first)
-            running = RunningSum(settings, rows, pool)
+            band = settings.with_margins(range(first, first + rows))
+            running = RunningSum(settings, rows, pool, (first - band.start, band.stop - first - rows))
             for kind in FRAME_KINDS:
                 for start in range(0, settings.count(kind), chunk):
-                    running.add(kind, frames[kind][start : start + chunk, first : first + rows])
+                    running.add(kind, frames[kind][start : start + chunk, band.start : band.stop])
             slices += map(running.slice, range(rows))
     return np.stack(slices)
 

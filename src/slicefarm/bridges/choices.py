@@ -1,7 +1,9 @@
 """What the user chose for every scan of a bridge, and the settings that follow for one of them."""
 
 import logging
+from collections.abc import Mapping
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
@@ -10,7 +12,6 @@ from slicefarm.bridges.assembly import LiveScan
 from slicefarm.client import AsyncClient, Problem, Reuse, ScanSettings
 from slicefarm.client.asynchronous import scan_path
 from slicefarm.model.errors import invalid
-from slicefarm.model.processing import DEFAULT_TOLERANCE, FilterName
 from slicefarm.model.scan import MAX_NOTE_LENGTH, MAX_SIDE, FrameKind
 
 log = logging.getLogger(__name__)
@@ -21,21 +22,18 @@ PREVIOUS = "previous"
 
 @dataclass(frozen=True, kw_only=True)
 class Choices:
-    center: float | None = None
+    recipe: Mapping[str, Any]
+    """The settings that were given."""
     center_from: str | None = None
     flats_from: str | None = None
     darks_from: str | None = None
     flat_value: float | None = None
-    filter: FilterName = "shepp"
-    remove_rings: bool = False
-    tolerance: float = DEFAULT_TOLERANCE
     deadline_s: float = 60.0
     fps: float | None = None
-    pixel_size_um: float | None = None
 
     def __post_init__(self) -> None:
         """Whatever can be refused now is, since later there would be frames to lose."""
-        if self.center is not None and self.center_from:
+        if "center" in self.recipe and self.center_from:
             raise invalid("Give either --center or --center-from.")
         if self.flat_value is not None and self.flats_from:
             raise invalid("Give either --flat-value or --flats-from.")
@@ -45,12 +43,11 @@ class Choices:
             rows=1,
             columns=MAX_SIDE,
             angles_deg=(0,),
-            center=self.center,
             flats=int(self.flat_value is None),
             flat_value=self.flat_value,
             fps=1 if self.fps is None else self.fps,
             deadline_s=self.deadline_s,
-            pixel_size_um=self.pixel_size_um,
+            **self.recipe,
         )
 
     @property
@@ -86,18 +83,15 @@ class Choices:
             flats=flats,
             flat_value=None if flats else flat_value,
             saturation_value=geometry.saturation_value,
-            filter=self.filter,
-            remove_rings=self.remove_rings,
-            tolerance=self.tolerance,
             fps=self.fps or min(max(geometry.fps or 100.0, 0.001), 1e6),
             deadline_s=self.deadline_s,
-            pixel_size_um=self.pixel_size_um or _plausible(geometry.pixel_size_um),
+            pixel_size_um=_plausible(geometry.pixel_size_um),
             notes=tuple(note[:MAX_NOTE_LENGTH] for note in notes),
         )
-        own = await reuse.settings(client, own)
+        own = await reuse.settings(client, own.changed({**self.recipe, "center": None}))
         try:
             center_from = previous.get("center") if self.center_from == PREVIOUS else self.center_from
-            return await Reuse(center_from=center_from).settings(client, replace(own, center=self.center))
+            return await Reuse(center_from=center_from).settings(client, replace(own, center=self.recipe.get("center")))
         except Problem as problem:
             if problem.status == 503:
                 raise

@@ -13,8 +13,9 @@ from typing import TYPE_CHECKING, Annotated, Any, Literal, cast
 import typer
 
 from slicefarm.cli.connecting import Cluster
+from slicefarm.cli.processing import OF_ONE_SCAN, with_recipe_flags
 from slicefarm.model.errors import invalid
-from slicefarm.model.processing import DEFAULT_TOLERANCE, FilterName
+from slicefarm.model.processing import RECIPE
 from slicefarm.model.scan import FRAME_KINDS, MAX_ANGLES, MAX_REFERENCE_FRAMES, FrameKind
 
 if TYPE_CHECKING:
@@ -22,7 +23,7 @@ if TYPE_CHECKING:
 
     Connect = Callable[[Intake], Detector] | None
 
-_RECIPE, _HOLDING = "Reconstruction", "Holding frames"
+_HOLDING = "Holding frames"
 _FOR_NEW_SCANS = ("group", "prefix", "scans", "silence_s")
 _EXTRA_MODULES = ("cbor2", "p4p", "zmq")
 
@@ -37,28 +38,23 @@ def _option(panel: str, text: str, *names: str, **more: Any) -> Any:
 
 
 def _lender(text: str) -> Any:
-    return _option(_RECIPE, text, metavar="GROUP/NAME|previous")
+    return _option(RECIPE, text, metavar="GROUP/NAME|previous")
 
 
+@with_recipe_flags(without=OF_ONE_SCAN)
 def _run(
     connect: "Connect",
+    recipe: dict[str, Any],
     cluster: Cluster,
     group: Annotated[str | None, typer.Option(help="The group that gets the scans.")],
     prefix: Annotated[str, typer.Option(help="Scans are named PREFIX-DATE-TIME-ID.")] = "scan",
     scans: Annotated[int | None, typer.Option(min=1, help="Stop after this many scans.")] = None,
-    center: Annotated[float | None, _option(_RECIPE, "The rotation axis, as a column. Default: search.")] = None,
     center_from: Annotated[str | None, _lender("Reuse this scan's centre.")] = None,
     flats_from: Annotated[str | None, _lender("Use this scan's flats. `previous`: if a scan has none.")] = None,
     darks_from: Annotated[str | None, _lender("Use this scan's darks. `previous`: if a scan has none.")] = None,
-    flat_value: Annotated[float | None, _option(_RECIPE, "The open beam's counts, if a scan has no flats.")] = None,
-    filter: Annotated[FilterName, _option(_RECIPE, "The ramp filter's window.")] = "shepp",
-    remove_rings: Annotated[
-        bool, _option(_RECIPE, "Remove stripes from the sinograms.", "--remove-rings/--keep-rings")
-    ] = False,
-    tolerance: Annotated[float, _option(_RECIPE, "Of the rounding of slices. 0 is none.")] = DEFAULT_TOLERANCE,
-    pixel_size_um: Annotated[float | None, _option(_RECIPE, "To record with the result.")] = None,
-    fps: Annotated[float | None, _option(_RECIPE, "Frames a second. Default: as the detector shows.")] = None,
-    deadline_s: Annotated[float, _option(_RECIPE, "The tail to ask for.")] = 60,
+    flat_value: Annotated[float | None, _option(RECIPE, "The open beam's counts, if a scan has no flats.")] = None,
+    fps: Annotated[float | None, _option(RECIPE, "Frames a second. Default: as the detector shows.")] = None,
+    deadline_s: Annotated[float, _option(RECIPE, "The tail to ask for.")] = 60,
     spool: Annotated[Path, _option(_HOLDING, "Frames wait here.", metavar="FOLDER")] = Path("slicefarm-spool"),
     memory_mb: Annotated[int | None, _option(_HOLDING, "For frames. Default: half of what is free.", min=1)] = None,
     drain_s: Annotated[float, _option(_HOLDING, "After a signal, deliver for this long.", min=0, max=1e6)] = 10,
@@ -192,7 +188,7 @@ def _command(protocol: Callable[..., "Connect"]) -> Callable[..., None]:
     shared = [parameter for parameter in shared if own or parameter.name not in _FOR_NEW_SCANS]
 
     def command(**options: Any) -> None:
-        _run(protocol(**{name: options.pop(name) for name in own}), group=options.pop("group", None), **options)
+        _run(connect=protocol(**{name: options.pop(name) for name in own}), group=options.pop("group", None), **options)
 
     parameters = [parameter.replace(kind=parameter.KEYWORD_ONLY) for parameter in (*own.values(), *shared)]
     command.__dict__["__signature__"] = inspect.Signature(parameters)

@@ -7,10 +7,13 @@ from typing import Annotated, Any
 
 import typer
 
-from slicefarm.model.processing import SETTINGS, Numbers
+from slicefarm.model.processing import FRAMES, SETTINGS, Numbers
 from slicefarm.model.selection import numbers_in
 
 Command = Callable[..., None]
+
+OF_ONE_SCAN = [name for name, (_, about) in SETTINGS.items() if about.panel == FRAMES]
+"""They make no sense for frames that are yet to be taken."""
 
 
 def with_recipe_flags(without: Collection[str] = ()) -> Callable[[Command], Command]:

@@ -116,6 +116,7 @@ def save_pictures(sweep: Path, pictures: Pictures) -> None:
 def _by_bands(
     scan: FileScan, rows: range, folder: Path, spare_bytes: int = 0
 ) -> contextlib.AbstractContextManager[FileScan | Unpacked]:
+    rows = scan.settings.with_margins(rows)
     if not scan.packed or not is_dir(folder):
         return contextlib.nullcontext(scan)
     return unpacked_once(scan, rows, folder, scan.readers, spare_bytes)

@@ -5,7 +5,7 @@ import time
 from slicefarm.model.api import ClusterStatus, Refusal, ScanList, ScanStatus
 from slicefarm.model.recipe import Recipe
 from slicefarm.model.report import Report
-from slicefarm.model.scan import FRAME_KINDS
+from slicefarm.model.scan import FRAME_KINDS, ScanSettings
 from slicefarm.model.selection import runs_of
 
 _MOST_RUNS = 20
@@ -39,6 +39,7 @@ def scan_report(scan: str, status: ScanStatus, recipe: Recipe) -> str:
         ["Slices", f"{status.final_slices:,} of {status.rows:,} final, each {status.columns} x {status.columns}"],
         ["Centre", _center(recipe)],
         ["Filter", settings.filter + ", with ring removal" * settings.remove_rings],
+        ["Phase", _phase(settings) if settings.paganin else ""],
         ["Rounding", f"within {settings.tolerance:g} of a slice's RMS" if settings.tolerance else "none"],
     ]
     for kind in FRAME_KINDS:
@@ -55,6 +56,10 @@ def scan_report(scan: str, status: ScanStatus, recipe: Recipe) -> str:
         resend = "Send the missing frames, or use" if status.state == "stalled" else "Use"
         facts.append(["Next", f"{resend} the saved ones with `slicefarm rerun --incomplete`."])
     return "\n".join(_aligned([fact for fact in facts if fact[1]]))
+
+
+def _phase(settings: ScanSettings) -> str:
+    return f"Paganin, with delta/beta {settings.paganin:g}, {settings.energy_kev:g} keV and {settings.distance_mm:g} mm"
 
 
 def check_report(report: Report) -> str:

@@ -11,11 +11,10 @@ import typer
 from msgspec.structs import replace
 
 from slicefarm.cli.connecting import Cluster
-from slicefarm.cli.processing import with_recipe_flags
+from slicefarm.cli.processing import OF_ONE_SCAN, with_recipe_flags
 from slicefarm.model.config import CLUSTER_VARIABLE
 from slicefarm.model.errors import invalid
 from slicefarm.model.paths import is_file
-from slicefarm.model.processing import FRAMES, SETTINGS
 from slicefarm.model.recipe import CenterSearch, Recipe, Sweep
 from slicefarm.model.report import Report
 from slicefarm.model.scan import ScanSettings
@@ -225,7 +224,7 @@ def _choices(flags: dict[str, Any]) -> "Choices":
     return Choices(**flags["recipe"], **{name: flags[name] for name in flags.keys() & Choices.__annotations__})
 
 
-@with_recipe_flags(without=["center", *(name for name, (_, about) in SETTINGS.items() if about.panel == FRAMES)])
+@with_recipe_flags(without=["center", *OF_ONE_SCAN])
 def simulate(
     recipe: dict[str, Any],
     out: Annotated[Path | None, typer.Option(metavar="FILE", help="Write the scan as a DXchange file.")] = None,

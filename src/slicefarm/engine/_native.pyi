@@ -28,6 +28,20 @@ def correct(
     lines: np.ndarray,
     /,
 ) -> None: ...
+def retrieve(
+    instruction_set: str,
+    frames: np.ndarray,
+    dark: np.ndarray,
+    gain: np.ndarray,
+    ceiling: np.ndarray,
+    twiddles: bytes,
+    counts: bytes,
+    weights: bytes,
+    first_row: int,
+    readings: np.ndarray,
+    lines: np.ndarray,
+    /,
+) -> None: ...
 def add(
     team: Team,
     instruction_set: str,
@@ -43,6 +57,7 @@ def add(
     histories: np.ndarray,
     readings: np.ndarray,
     sums: np.ndarray,
+    measured: bool = False,
     /,
 ) -> None: ...
 def judge_opening(readings: np.ndarray, histories: np.ndarray, /) -> None: ...

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 from slicefarm.engine.full_turn import check_geometry
-from slicefarm.engine.running_sum import RunningSum, SweepSum, check_centers, sum_bytes
+from slicefarm.engine.running_sum import RunningSum, SweepSum, check_centers, margins_of, sum_bytes
 from slicefarm.engine.threads import Threads
 from slicefarm.model.errors import invalid
 from slicefarm.model.recipe import Flaws, Sweep
@@ -36,8 +36,8 @@ def reconstruct(
         raise invalid(f"Cannot reconstruct {rows}. Choose consecutive rows from 0 to {settings.rows - 1}.")
     check_geometry(settings)
     for band in _batches(settings, rows):
-        running = RunningSum(settings, len(band), threads)
-        _feed(running, settings, read_band, band)
+        running = RunningSum(settings, len(band), threads, margins_of(band, read := settings.with_margins(band)))
+        _feed(running, settings, read_band, read)
         yield from _slices(running, len(band), threads, on_flaws)
         del running  # Before the next one is allocated.
 
@@ -49,10 +49,11 @@ def reconstruct_sweep(
     if not 0 <= sweep.row < settings.rows:
         raise invalid(f"Cannot sweep row {sweep.row}. Choose a row from 0 to {settings.rows - 1}.")
     check_centers(settings, sweep.centers)
-    read_once = functools.cache(read_band)
+    band = settings.with_margins(row := range(sweep.row, sweep.row + 1))
+    read_once = read_band if settings.margin_rows else functools.cache(read_band)
     for batch in _batches(settings, range(len(sweep.centers))):
-        running = SweepSum(settings, sweep.centers[batch.start : batch.stop], threads)
-        _feed(running, settings, read_once, range(sweep.row, sweep.row + 1))
+        running = SweepSum(settings, sweep.centers[batch.start : batch.stop], threads, margins_of(row, band))
+        _feed(running, settings, read_once, band)
         yield from _slices(running, len(batch), threads, on_flaws)
         del running
 
@@ -78,7 +79,9 @@ def _slices(
 
 
 def _batches(settings: ScanSettings, slices: range) -> Iterator[range]:
-    return _pieces(slices, max(4, SUM_BYTES // sum_bytes(settings, 1) // 4 * 4))
+    """Each batch reads its margins anew, which is worth up to four times the memory."""
+    rows = max(4, SUM_BYTES // sum_bytes(settings, 1) // 4 * 4)
+    return _pieces(slices, max(rows, min(4 * rows, 4 * settings.margin_rows)))
 
 
 def _pieces(whole: range, size: int) -> Iterator[range]:

@@ -4,6 +4,7 @@ import itertools
 import math
 import threading
 from collections.abc import Sequence
+from typing import Any
 
 import numpy as np
 
@@ -13,6 +14,7 @@ from slicefarm.engine.drift import Drift
 from slicefarm.engine.flat_field import Exposures, FlatField, readable, screened_flat_field
 from slicefarm.engine.full_turn import column_shares, is_one_sided
 from slicefarm.engine.grid import floats_per_sum
+from slicefarm.engine.paganin import Retrieval
 from slicefarm.engine.plan import Plan, plan_for
 from slicefarm.engine.ramp import response
 from slicefarm.engine.rings import Stripes
@@ -30,6 +32,13 @@ PASS_PIXELS = 1 << 22
 CACHE_LINE_FLOATS = 16
 _NONE = np.empty((0, 0))
 
+Margins = tuple[int, int]
+"""How many rows the frames have above a sum's own, and below them. See `ScanSettings.with_margins`."""
+
+
+def margins_of(rows: range, band: range) -> Margins:
+    return rows.start - band.start, band.stop - rows.stop
+
 
 def sum_bytes(settings: ScanSettings, rows: int) -> int:
     """The memory that a `RunningSum` holds: each row's grid, dark, gain and verdicts, and the centre's tables."""
@@ -42,7 +51,13 @@ def sum_bytes(settings: ScanSettings, rows: int) -> int:
 class _Sums:
     """Sums of detector rows about centres. There is one row for all centres, or one centre for all rows."""
 
-    def __init__(self, settings: ScanSettings, rows: int, centers: Sequence[float], threads: Threads) -> None:
+    def __init__(
+        self, settings: ScanSettings, rows: int, centers: Sequence[float], threads: Threads, margins: Margins
+    ) -> None:
+        if not all(0 <= margin <= settings.margin_rows for margin in margins):
+            raise invalid(f"This scan's margins have up to {settings.margin_rows} rows, not {margins}.")
+        self._own, self._band_rows = slice(margins[0], margins[0] + rows), rows + sum(margins)
+        self._retrieval: Retrieval | None = None
         self._declared, self._given = settings, dict.fromkeys(FRAME_KINDS, 0)
         self._used = {kind: np.array(settings.used(kind), int) for kind in FRAME_KINDS}
         settings = settings.chosen  # Frames that are not used are dropped as they come in.
@@ -57,7 +72,7 @@ class _Sums:
         self._response = np.stack([response(settings.filter, settings.columns, center) for center in self._centers])
         self._shares = column_shares(settings, self._centers)
         self._summed = 0
-        self._exposures = {kind: Exposures(rows, settings.columns) for kind in ("darks", "flats")}
+        self._exposures = {kind: Exposures(self._band_rows, settings.columns) for kind in ("darks", "flats")}
         self._field: FlatField | None = None
         self._verdicts: dict[FrameKind, np.ndarray] = {}
         self._saturated = np.zeros(rows, int)
@@ -141,9 +156,9 @@ class _Sums:
         settings = self._declared
         if kind not in FRAME_KINDS:
             raise invalid(f"Frames are {', '.join(FRAME_KINDS)}, not {kind!r}.")
-        if frames.shape[1:] != (self._rows, settings.columns) or frames.dtype != settings.dtype:
+        if frames.shape[1:] != (self._band_rows, settings.columns) or frames.dtype != settings.dtype:
             raise invalid(
-                f"Expected {settings.dtype} frames shaped (frame, {self._rows}, {settings.columns}), "
+                f"Expected {settings.dtype} frames shaped (frame, {self._band_rows}, {settings.columns}), "
                 f"but got {frames.dtype} shaped {frames.shape}."
             )
         for earlier in FRAME_KINDS[: FRAME_KINDS.index(kind)]:
@@ -155,6 +170,10 @@ class _Sums:
     def _add_projections(self, frames: np.ndarray) -> None:
         if self._field is None:
             field, verdicts, saturated = screened_flat_field(self._settings, *self._exposures.values())
+            if self._settings.margin_rows:
+                self._retrieval = Retrieval(self._settings, field, self._own, self._threads)
+                field, saturated = self._retrieval.field, saturated[self._own]
+                verdicts = {kind: some[:, self._own] for kind, some in verdicts.items()}
             self._field = FlatField(*(np.repeat(table, len(self._centers), axis=0) for table in field))
             self._verdicts, self._saturated, self._exposures = verdicts, saturated, {}
         while len(frames):
@@ -165,8 +184,10 @@ class _Sums:
     def _add_stretch(self, frames: np.ndarray, field: FlatField) -> FlatField:
         """Returns the field for the projections to come."""
         screen, opening = self._screen, self._screen.opening_lacks
-        screen.note(frames, self._spread(frames, self._summed, field, histories=screen.histories))
-        clipped = clipped_pixels(self._summed, frames, field.ceiling[: self._rows])
+        ceiling = self._retrieval.ceiling if self._retrieval else field.ceiling[: self._rows]
+        clipped = clipped_pixels(self._summed, frames[:, self._own], ceiling)
+        frames, readings = self._retrieval.filtered(frames) if self._retrieval else (frames, _NONE)
+        screen.note(frames, self._spread(frames, self._summed, field, histories=screen.histories, measured=readings))
         self._clipped[self._summed :][: len(frames)] = clipped
         self._watch_off_middle(frames, field)
         self._summed += len(frames)
@@ -240,8 +261,12 @@ class _Sums:
         field: FlatField,
         weights: np.ndarray = _NONE,
         histories: np.ndarray = _NONE,
+        measured: np.ndarray = _NONE,
     ) -> np.ndarray:
-        """Returns each line's reading. With `histories`, bad lines are left out. `weights` are (frame, sum)."""
+        """Returns each line's reading. With `histories`, bad lines are left out. `weights` are (frame, sum).
+
+        Lines are judged by the readings `measured`, if there are any.
+        """
         step = max(16, PASS_PIXELS // field.gain.size)
         readings = np.empty((len(frames), len(self._sums)), READING)
         for start, sums in itertools.product(range(0, len(frames), step), self._alike):
@@ -255,6 +280,7 @@ class _Sums:
                 weights[angles, sums],
                 histories[sums],
                 self._sums[sums],
+                measured[angles],
             )
         return readings
 
@@ -267,9 +293,12 @@ class _Sums:
         weights: np.ndarray,
         histories: np.ndarray,
         sums: np.ndarray,
+        measured: np.ndarray = _NONE,
     ) -> np.ndarray:
         readings = np.empty(frames.shape[:2], READING)
-        arrays = frames, *tables, np.ascontiguousarray(weights, np.float32), histories, readings, sums
+        if given := measured.size > 0:
+            readings[:] = measured
+        arrays: Any = frames, *tables, np.ascontiguousarray(weights, np.float32), histories, readings, sums, given
         _native.add(self._threads.team, self._threads.instruction_set, plan.native, first_angle, *arrays)
         return readings
 
@@ -277,18 +306,20 @@ class _Sums:
 class RunningSum(_Sums):
     """The sums of `rows` consecutive detector rows. Feed it all darks, then all flats, then the projections."""
 
-    def __init__(self, settings: ScanSettings, rows: int, threads: Threads) -> None:
+    def __init__(self, settings: ScanSettings, rows: int, threads: Threads, margins: Margins = (0, 0)) -> None:
         if not 1 <= rows <= settings.rows:
             raise invalid(f"A sum of this scan holds 1 to {settings.rows} rows, not {rows}.")
-        super().__init__(settings, rows, [settings.known_center], threads)
+        super().__init__(settings, rows, [settings.known_center], threads, margins)
 
 
 class SweepSum(_Sums):
     """One detector row about many centres. Slice k has the bytes that a `RunningSum` gives with `centers[k]`."""
 
-    def __init__(self, settings: ScanSettings, centers: Sequence[float], threads: Threads) -> None:
+    def __init__(
+        self, settings: ScanSettings, centers: Sequence[float], threads: Threads, margins: Margins = (0, 0)
+    ) -> None:
         check_centers(settings, centers)
-        super().__init__(settings, 1, centers, threads)
+        super().__init__(settings, 1, centers, threads, margins)
 
 
 def check_centers(settings: ScanSettings, centers: Sequence[float]) -> None:

@@ -48,6 +48,8 @@ async def export_frames_async(
     origin = recipe.origin
     if origin and origin.asked.sweep:
         raise invalid(f"{scan} is a sweep, which has no one centre to record. Export the frames of {origin.scan}.")
+    if origin and recipe.settings.paganin and recipe.settings.rows < origin.rows:
+        raise invalid(f"{scan} has phase retrieval, which needs more rows than its own. Export those of {origin.scan}.")
     owner = origin.scan if origin else scan
     whole = (await client.recipe(owner)).settings
     missing = origin.missing_frames if origin else status.missing_frames

@@ -27,6 +27,9 @@ class About(NamedTuple):
     metavar: str | None = None
     panel: str = RECIPE
 
+    def allows(self, value: float) -> bool:
+        return not self.within or self.within[0] <= value <= self.within[1]
+
 
 Numbers = tuple[int, ...]
 
@@ -41,6 +44,13 @@ class Processing(msgspec.Struct, frozen=True, kw_only=True):
     ] = DEFAULT_TOLERANCE
     """No pixel changes by more than twice that."""
     pixel_size_um: Annotated[float | None, About("A pixel's size at the sample.", (1e-6, 1e6))] = None
+    paganin: Annotated[
+        float | None, About("Phase retrieval, with this delta/beta. 0 is none.", (0, 1e6), metavar="DELTA_BETA")
+    ] = None
+    energy_kev: Annotated[float | None, About("The beam's energy, for phase retrieval.", (0.01, 1e4))] = None
+    distance_mm: Annotated[
+        float | None, About("From the sample to the detector, for phase retrieval.", (1e-6, 1e6))
+    ] = None
 
     skip_darks: Annotated[Numbers, About("Do without these darks.", off="none", panel=FRAMES)] = ()
     skip_flats: Annotated[Numbers, About("Do without these flats.", off="none", panel=FRAMES)] = ()

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from slicefarm.model.errors import invalid
 from slicefarm.model.output import OutputGeometry
+from slicefarm.model.phase import decay_pixels, margin_rows
 from slicefarm.model.processing import Processing, merged, require_within
 from slicefarm.model.selection import turns
 from slicefarm.model.wedges import missing_wedges
@@ -86,6 +87,7 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
         if self.saturation_value is not None:
             require_within("saturation_value", self.saturation_value, 1e-30, 1e30)
         self.check_processing()
+        decay_pixels(self)
         self._check_selection()
 
     def _check_selection(self) -> None:
@@ -155,6 +157,19 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
     def wedges(self) -> list[tuple[float, float]]:
         """Those that the angles miss. They are kept, since every status tells them."""
         return missing_wedges(self.chosen.angles_deg)
+
+    @functools.cached_property
+    def margin_rows(self) -> int:
+        return margin_rows(self)
+
+    def band_rows(self, rows: float) -> float:
+        """About how many rows are read for so many slices."""
+        return rows + 2 * self.margin_rows
+
+    def with_margins(self, rows: range, detector_rows: int | None = None) -> range:
+        """The rows that the slices of these are made from. A re-run's frames may have more rows than it has."""
+        stop = min(detector_rows or self.rows, rows.stop + self.margin_rows)
+        return range(max(0, rows.start - self.margin_rows), stop)
 
     @property
     def frames(self) -> int:

@@ -9,6 +9,8 @@ from slicefarm.model.scan import ScanSettings
 _LEAST_SLICE_S = 0.002
 """However small, a slice takes a worker's time to pack, check and send."""
 _WITH_RING_REMOVAL = 1.9
+_RETRIEVING, _RETRIEVING_MARGIN = 0.5, 0.2
+"""Phase retrieval's cost for a task's own row and for one of its margins, as a share of that of adding a row."""
 
 
 class Speed(msgspec.Struct, frozen=True, array_like=True):
@@ -18,8 +20,10 @@ class Speed(msgspec.Struct, frozen=True, array_like=True):
     """Under a `gups` cap, which stands for an engine whose cost follows updates."""
 
     def adding_s(self, settings: ScanSettings, rows: float, angles: float) -> float:
-        by_engine_s = rows * angles * settings.columns / self.samples_per_s
-        by_engine_s *= _WITH_RING_REMOVAL if settings.remove_rings else 1
+        work = rows * (_WITH_RING_REMOVAL if settings.remove_rings else 1)
+        if settings.margin_rows:
+            work += rows * _RETRIEVING + 2 * settings.margin_rows * _RETRIEVING_MARGIN
+        by_engine_s = work * angles * settings.columns / self.samples_per_s
         return max(by_engine_s, settings.updates(rows, angles) / self.updates_per_s)
 
     def whole_scan_s(self, settings: ScanSettings) -> float:

@@ -40,7 +40,7 @@ class _Watch:
         self.projections = self.told = 0
         self.fed_at_s = 0.0
         self._settings = settings
-        self._places = [row - job.task.start for row in rows]
+        self._places = [row - job.task.start + job.detector_rows.start - job.band.start for row in rows]
         used = ((kind, index) for kind in FRAME_KINDS if rows for index in settings.used(kind))
         self._kinds = {settings.position(kind, index): kind for kind, index in used}
         self._to_come = sorted(self._kinds, reverse=True)

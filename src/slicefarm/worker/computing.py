@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 from slicefarm.blobs.bands import unpack_bands
 from slicefarm.engine import RunningSum, SweepSum, Threads
 from slicefarm.engine.rounding import Rounded
+from slicefarm.engine.running_sum import margins_of
 from slicefarm.model.messages import Usage
 from slicefarm.model.recipe import Flaws
 from slicefarm.model.scan import ScanSettings
@@ -53,7 +54,7 @@ class Computer:
         job = chunk.job
         work = len(job.task.rows), len(chunk.frames) * (chunk.kind == "projections")
         updates = job.scan.settings.updates(*work)
-        frames = self._unpacker.submit(unpack_bands, chunk.frames, range(len(job.detector_rows)), job.scan.settings)
+        frames = self._unpacker.submit(unpack_bands, chunk.frames, range(len(job.band)), job.scan.settings)
         elapsed_s = await self._run(lambda: self._add(chunk, frames, updates))
         self._usage.updates += updates
         self._usage.compute_s += elapsed_s
@@ -80,9 +81,10 @@ class Computer:
         self.speed = Speed(await self._run(self._probe_samples_per_s), self._cap)
 
     def _new_sum(self, job: Job[Pixels]) -> RunningSum | SweepSum:
+        margins = margins_of(job.detector_rows, job.band)
         if sweep := job.scan.sweep:
-            return SweepSum(job.scan.settings, sweep.centers[job.task.start : job.task.stop], self._threads)
-        return RunningSum(job.scan.settings, len(job.task.rows), self._threads)
+            return SweepSum(job.scan.settings, sweep.centers[job.task.start : job.task.stop], self._threads, margins)
+        return RunningSum(job.scan.settings, len(job.task.rows), self._threads, margins)
 
     def _add(self, chunk: ComputeChunk[Pixels], frames: Future[NDArray[np.generic]], updates: float) -> float:
         """Returns how long it took."""

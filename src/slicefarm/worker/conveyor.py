@@ -75,6 +75,13 @@ class KnownScan:
         self._has_new_blanks = False
         return self.settings != before
 
+    def detector_rows(self, task: Task) -> range:
+        return self.origin.detector_rows(task.rows) if self.origin else task.rows
+
+    def band(self, task: Task) -> range:
+        """The rows that are fetched for it."""
+        return self.settings.with_margins(self.detector_rows(task), self.origin.rows if self.origin else None)
+
     def kind_at(self, position: int) -> tuple[FrameKind, int]:
         """The kind of this frame, and the position at which that kind ends."""
         ends = ((kind, self.settings.position(kind, self.settings.count(kind))) for kind in FRAME_KINDS)
@@ -103,7 +110,11 @@ class Job(Generic[Pixels]):
 
     @property
     def detector_rows(self) -> range:
-        return self.scan.origin.detector_rows(self.task.rows) if self.scan.origin else self.task.rows
+        return self.scan.detector_rows(self.task)
+
+    @functools.cached_property
+    def band(self) -> range:
+        return self.scan.band(self.task)
 
     @property
     def computable(self) -> bool:
@@ -120,7 +131,7 @@ class Job(Generic[Pixels]):
 
     @property
     def held_bytes(self) -> int:
-        return (len(self.staged) + len(self.fetching)) * len(self.detector_rows) * self.scan.settings.row_bytes
+        return (len(self.staged) + len(self.fetching)) * len(self.band) * self.scan.settings.row_bytes
 
     def rows_to_return(self) -> list[int]:
         rows = self.task.rows if self.summed else ()
@@ -269,9 +280,7 @@ class Conveyor(Generic[Pixels]):
         for job in self.jobs.values():
             settings, (fetching, returning) = job.scan.settings, waiting[job.scan.id]
             if not (job.scan.from_archive or job.rests_until_s > max(0, job.fetched_at_s)):
-                fetching += (
-                    min(room_bytes, len(job.unfetched) * len(job.task.rows) * settings.row_bytes) * FRAME_PACKING
-                )
+                fetching += min(room_bytes, len(job.unfetched) * len(job.band) * settings.row_bytes) * FRAME_PACKING
             waiting[job.scan.id] = fetching, returning + len(job.rows_to_return()) * settings.packed_slice_bytes
         return waiting
 
@@ -324,6 +333,6 @@ class Conveyor(Generic[Pixels]):
 
     def _new_job(self, task: Task) -> Job[Pixels]:
         scan = self.scans[task.scan_id]
-        by_size = scan.chunk_bytes // (len(task.rows) * scan.settings.row_bytes)
+        by_size = scan.chunk_bytes // (max(len(task.rows), len(scan.band(task))) * scan.settings.row_bytes)
         chunk_angles = self._settings.chunk_angles or min(_MOST_CHUNK_ANGLES, max(_LEAST_CHUNK_ANGLES, by_size))
         return Job(task, scan, chunk_angles, unfetched=sorted(scan.frames))

@@ -155,7 +155,7 @@ class _Worker:
         await self._while_held(chunk.job, self._fetch(chunk))
 
     async def _fetch(self, chunk: FetchChunk[Pixels]) -> None:
-        frames = await self._fetcher.fetch(chunk.job.scan, chunk.job.detector_rows, chunk.positions)
+        frames = await self._fetcher.fetch(chunk.job.scan, chunk.job.band, chunk.positions)
         self._checker.staged(chunk.job, frames, time.monotonic())
         self._conveyor.chunk_fetched(chunk, frames, retry_at_s=time.monotonic() + _RETRY_S)
         if len(frames) < len(chunk.positions):

@@ -14,6 +14,8 @@ from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings
 
 def plan_rerun(source: Scan, asked: Rerun, lost: Collection[str] = ()) -> tuple[ScanSettings, Origin]:
     """`source` is the scan that has the frames. `lost` are frames that were saved, and have no copy left."""
+    if source.origin:
+        raise invalid(f"{source.name!r} is a re-run, and its frames are those of {source.origin.scan!r}.")
     settings = skipping_blanks(source.settings.changed(given(asked)), source.blanks)
     missing = source.missing_frames(lost)
     if missing:

@@ -118,7 +118,21 @@ typedef struct {
     Reading *readings;       /* One for each line. */
     Complex *spectra;        /* (line / lanes, sample, line % lanes), with line = angle * rows + row */
     float *sums;             /* (row, tile, down, across, 2) */
+    bool measured;           /* The readings are given, and are those of the lines before phase retrieval. */
 } Chunk;
+
+/* Frames on their way through Paganin's filter. Only `rows` of their rows come out, from `first_row` on. */
+typedef struct {
+    Frames frames;
+    int first_row, rows;
+    Fft fft;               /* For half a row and its padding. */
+    const int32_t *counts; /* For each frequency up to the highest: how many weights it has. The first has most. */
+    const float *weights;  /* (frequency, distance in rows) */
+    Reading *readings;
+    float *lines;
+    float *spectra, *padded;  /* Scratch: the frame's rows and then those that come out, and a line for each lane. */
+    float *re, *im, *counted; /* Scratch: a value for each row, with room for the widest sum on both sides. */
+} Retrieval;
 
 /* The same arithmetic, compiled for one instruction set. Workspaces are aligned to cache lines. */
 typedef struct {
@@ -127,6 +141,7 @@ typedef struct {
     void (*transform_lines)(const Chunk *chunk, size_t first_line, int lines, void *workspace);
     void (*spread)(const Chunk *chunk, int tile, int first_row, int rows);
     void (*invert)(const Plan *plan, const float *sum, float scale, float *slice, void *workspace);
+    void (*retrieve)(const Retrieval *task, int angle);
 } Kernels;
 
 extern const Kernels portable_kernels, avx2_kernels, avx512_kernels;
@@ -142,6 +157,10 @@ static inline size_t sum_floats(const Plan *plan) { return (size_t)plan->tile_co
 
 /* A corrected line with room on both sides. An odd number of cache lines spreads lines over the cache's sets. */
 static inline size_t line_floats(const Plan *plan) { return (round_up(plan->columns, MAX_LANES) + 2 * MAX_LANES) | 16; }
+
+static inline size_t padded_floats(const Retrieval *task) {
+    return (round_up(task->fft.size + task->frames.columns / 2, MAX_LANES) + 2 * MAX_LANES) | 16;
+}
 
 /* The FFT's points, then the corrected lines. */
 static inline size_t lines_workspace_bytes(const Plan *plan) {

@@ -9,6 +9,7 @@
 
 #include "invert.h"
 #include "lines.h"
+#include "paganin.h"
 #include "spread.h"
 
-const Kernels KERNELS = {LANES, correct_and_measure, transform_lines, spread, invert};
+const Kernels KERNELS = {LANES, correct_and_measure, transform_lines, spread, invert, retrieve};

@@ -3,7 +3,8 @@
 /* Writes ln T, with the edge values repeated on both sides. */
 TARGET static void read_line(const Chunk *chunk, ptrdiff_t angle, ptrdiff_t row, float *line) {
     const int columns = chunk->plan->columns;
-    chunk->readings[angle * chunk->frames.rows + row] = correct_and_measure(&chunk->frames, angle, row, line);
+    const Reading reading = correct_and_measure(&chunk->frames, angle, row, line);
+    if (!chunk->measured) chunk->readings[angle * chunk->frames.rows + row] = reading;
     const float *shares = chunk->shares + chunk->sweep * row * columns;
     const float unpaired = (float)chunk->plan->rays[chunk->first_angle + angle].unpaired;
     if (unpaired < 1)

@@ -212,17 +212,74 @@ static PyObject *correct(PyObject *module, PyObject *arguments) {
     return fits ? Py_NewRef(Py_None) : NULL;
 }
 
+static bool weights_fit(const Py_buffer *counts, const Py_buffer *weights, int size) {
+    if (!holds(counts, size / 2 + 1, sizeof(int32_t))) return false;
+    const int32_t *count = counts->buf;
+    size_t total = 0;
+    for (int k = 0; k <= size / 2; total += count[k++])
+        if (count[k] < 1 || count[k] > count[0] || count[k] > MAX_COLUMNS) return false;
+    return holds_floats(weights, total);
+}
+
+/* Returns false if there is no memory for the scratch. */
+static bool retrieve_all(const Kernels *kernels, Retrieval task) {
+    const size_t rows = round_up(task.frames.rows, MAX_LANES), side = round_up(task.counts[0], MAX_LANES) + MAX_LANES;
+    const size_t spectra = 2 * (rows + round_up(task.rows, MAX_LANES)) * (task.fft.size + 1);
+    const size_t padded = MAX_LANES * padded_floats(&task), across = rows + 2 * side;
+    task.spectra = aligned_alloc(CACHE_LINE, (spectra + padded + 3 * across + round_up(task.fft.size, MAX_LANES)) * 4);
+    if (!task.spectra) return false;
+    task.padded = task.spectra + spectra;
+    task.re = (float *)memset(task.padded + padded, 0, 3 * across * sizeof(float)) + side;
+    task.im = task.re + across, task.counted = task.im + across;
+    list_places(&task.fft, (int *)(task.padded + padded + 3 * across));
+    for (int angle = 0; angle < task.frames.angles; angle++) kernels->retrieve(&task, angle);
+    free(task.spectra);
+    return true;
+}
+
+static PyObject *retrieve(PyObject *module, PyObject *arguments) {
+    const Kernels *kernels;
+    Retrieval task = {0};
+    PyObject *array, *twiddles;
+    Py_buffer pixels = {0}, dark, gain, ceiling, counts, weights, readings, lines;
+    if (!PyArg_ParseTuple(arguments, "O&Oy*y*y*Sy*y*iw*w*", to_kernels, &kernels, &array, &dark, &gain, &ceiling,
+                          &twiddles, &counts, &weights, &task.first_row, &readings, &lines))
+        return NULL;
+    task.fft = (Fft){items_in(twiddles, sizeof(Complex)), (const Complex *)PyBytes_AsString(twiddles), NULL};
+    bool done = !PyObject_GetBuffer(array, &pixels, PyBUF_RECORDS_RO) &&
+                describe_frames(&pixels, &dark, &gain, &ceiling, &task.frames);
+    const size_t angles = task.frames.angles, rows = done ? readings.len / sizeof(Reading) / angles : 0;
+    done = done &&
+           require(suits_fft(task.fft.size, (task.frames.columns + 1) / 2) &&
+                       weights_fit(&counts, &weights, task.fft.size),
+                   "The filter's tables do not fit the columns") &&
+           require(rows >= 1 && task.first_row >= 0 && task.first_row + rows <= (size_t)task.frames.rows &&
+                       holds(&readings, angles * rows, sizeof(Reading)) &&
+                       holds_floats(&lines, angles * rows * task.frames.columns),
+                   "The readings and the lines must be of some of the frames' rows");
+    if (done) {
+        task.rows = (int)rows, task.counts = counts.buf, task.weights = weights.buf;
+        task.readings = readings.buf, task.lines = lines.buf;
+        PyThreadState *state = PyEval_SaveThread();
+        done = retrieve_all(kernels, task);
+        PyEval_RestoreThread(state);
+        if (!done) PyErr_NoMemory();
+    }
+    release((Py_buffer *[]){&pixels, &dark, &gain, &ceiling, &counts, &weights, &readings, &lines, NULL});
+    return done ? Py_NewRef(Py_None) : NULL;
+}
+
 static PyObject *add(PyObject *module, PyObject *arguments) {
     Team *team;
     const Kernels *kernels;
     const Plan *plan;
-    int first_angle;
+    int first_angle, measured = false;
     Frames frames;
     PyObject *array;
     Py_buffer pixels = {0}, dark, gain, ceiling, response, shares, weights, histories, readings, sums;
-    if (!PyArg_ParseTuple(arguments, "O&O&O&iOy*y*y*y*y*y*w*w*w*", to_team, &team, to_kernels, &kernels, to_plan, &plan,
+    if (!PyArg_ParseTuple(arguments, "O&O&O&iOy*y*y*y*y*y*w*w*w*|p", to_team, &team, to_kernels, &kernels, to_plan, &plan,
                           &first_angle, &array, &dark, &gain, &ceiling, &response, &shares, &weights, &histories,
-                          &readings, &sums))
+                          &readings, &sums, &measured))
         return NULL;
     const size_t centers = shares.len / sizeof(float) / plan->columns;
     bool done =
@@ -241,7 +298,7 @@ static PyObject *add(PyObject *module, PyObject *arguments) {
     if (done) {
         Chunk chunk = {plan, first_angle, frames, centers > 1, response.buf, shares.buf,
                        weights.len ? weights.buf : NULL, histories.len ? histories.buf : NULL, readings.buf, NULL,
-                       sums.buf};
+                       sums.buf, measured};
         PyThreadState *state = PyEval_SaveThread();
         done = team_add(team, kernels, chunk);
         PyEval_RestoreThread(state);
@@ -316,6 +373,7 @@ static PyMethodDef functions[] = {
     {"new_plan", new_plan, METH_VARARGS, NULL},
     {"workspace_floats", workspace_floats, METH_O, NULL},
     {"correct", correct, METH_VARARGS, NULL},
+    {"retrieve", retrieve, METH_VARARGS, NULL},
     {"add", add, METH_VARARGS, NULL},
     {"judge_opening", judge_first_lines, METH_VARARGS, NULL},
     {"invert", invert, METH_VARARGS, NULL},

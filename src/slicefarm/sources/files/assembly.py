@@ -162,7 +162,7 @@ def assemble(
         notes=tuple(dict.fromkeys(map(_printable, notes)))[:MAX_NOTES],
     )
     replaced = {f"skip_{kind}": () for kind in ("flats", "darks") if getattr(choices, kind) or not frames[kind]}
-    settings = settings.changed(merged(given(own) | replaced, given(choices)))
+    settings = settings.changed(contents.optics() | merged(given(own) | replaced, given(choices)))
     return FileScan(skipping_blanks(settings, blanks), frames)
 
 

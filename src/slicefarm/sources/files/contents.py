@@ -159,6 +159,10 @@ class Contents:
     def pixel_size_um(self) -> float | None:
         return None
 
+    def optics(self) -> dict[str, float]:
+        """`energy_kev` and `distance_mm`, as far as the file gives them with their units."""
+        return {}
+
     def own_center(self) -> float | None:
         """A centre that slicefarm recorded."""
         recorded = self.recorded()
@@ -181,12 +185,12 @@ def reading(name: object, *failures: type[Exception]) -> Iterator[None]:
         raise invalid(f"Cannot read {name}, which may be damaged or still being written: {error}") from error
 
 
-def in_micrometres(length: float, units: str) -> float | None:
-    """None if the units are unknown, or the length cannot be a pixel's."""
+def in_micrometres(length: float, units: str, most: float = 1e6) -> float | None:
+    """None if the units are unknown, or the length cannot be a pixel's, or whatever has this `most`."""
     units = units.strip().lower().removesuffix("s").replace("meter", "m").replace("metre", "m")
     for prefix, short in _PREFIXES.items():
         units = units.replace(prefix, short)
-    if units not in _UNITS_PER_UM or not 1e-6 <= length / _UNITS_PER_UM[units] <= 1e6:
+    if units not in _UNITS_PER_UM or not 1e-6 <= length / _UNITS_PER_UM[units] <= most:
         return None
     return float(f"{length / _UNITS_PER_UM[units]:.7g}")  # Without the noise of a float32.
 

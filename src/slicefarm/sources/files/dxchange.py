@@ -23,6 +23,8 @@ _PIXEL_SIZES = (  # The detector's plain pixel_size is the camera's, before the 
     "/measurement/instrument/detector/actual_pixel_size_x",
     "/measurement/instrument/detector/x_actual_pixel_size",
 )
+_ENERGIES = tuple(f"/measurement/instrument/{name}" for name in ("monochromator/energy", "source/beam_energy"))
+_DISTANCES = ("/measurement/instrument/sample/detector_distance",)  # A motor's position may count from anywhere.
 
 
 def is_dxchange(file: h5py.File) -> bool:
@@ -80,6 +82,9 @@ class Dxchange(Contents):
 
     def pixel_size_um(self) -> float | None:
         return hdf5.pixel_size_um(self._file, _PIXEL_SIZES, self.notes)
+
+    def optics(self) -> dict[str, float]:
+        return hdf5.optics(self._file, _ENERGIES, _DISTANCES)
 
     def own_center(self) -> float | None:
         return super().own_center() if self.recorded() else hdf5.number(self._file, _SIMULATED_CENTER)

@@ -15,12 +15,14 @@ import numpy as np
 
 from slicefarm.model.errors import invalid
 from slicefarm.model.paths import is_file
+from slicefarm.model.processing import SETTINGS
 from slicefarm.sources.files.contents import READERS, AngleList, in_micrometres, reading
 
 FAILURES = (RuntimeError, KeyError, ValueError, TypeError)
 """What h5py raises for a damaged file, beside OSError."""
 _MAX_LIST = 1 << 22
 _MAX_LINKS = 16
+_UNITS_PER_KEV = {"ev": 1000, "kev": 1}
 
 
 class Hdf5Files(contextlib.ExitStack):
@@ -161,6 +163,20 @@ def pixel_size_um(group: h5py.Group, names: tuple[str, ...], notes: list[str]) -
                 notes.append(f"{name} has no usable size and units. Give --pixel-size-um to record one.")
             return size_um
     return None
+
+
+def optics(group: h5py.Group, energies: tuple[str, ...], distances: tuple[str, ...]) -> dict[str, float]:
+    """From the first of each kind of field that has a value. One without known units is never guessed at."""
+
+    def first(names: tuple[str, ...]) -> tuple[float, str]:
+        return next(((value, units(group[name])) for name in names if (value := number(group, name))), (0, ""))
+
+    (energy, unit), (length, length_unit) = first(energies), first(distances)
+    found = {
+        "energy_kev": float(f"{energy / _UNITS_PER_KEV.get(unit.strip().lower(), np.inf):.7g}"),
+        "distance_mm": (in_micrometres(abs(length), length_unit, most=1e9) or 0) / 1000,  # Its sign is a direction.
+    }
+    return {name: value for name, value in found.items() if SETTINGS[name][1].allows(value)}
 
 
 def units(dataset: h5py.Dataset) -> str:

@@ -77,6 +77,10 @@ class KeyedFrames(Contents):
             self.notes.append(f"Pixels are {across:g} um wide and {down:g} um high. Only the width is recorded.")
         return across
 
+    def optics(self) -> dict[str, float]:
+        energies = "instrument/beam/incident_energy", "beam/incident_energy", "instrument/monochromator/energy"
+        return hdf5.optics(self._entry, energies, ("sample/propagation_distance", f"{_DETECTOR}/distance"))
+
     def flips(self) -> Flips:
         return nexus_geometry.flips(self._entry, self.notes)
 

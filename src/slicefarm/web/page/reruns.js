@@ -154,7 +154,7 @@ export class Reruns {
     for (let tries = 1; ; tries++) {
       const chosen = name.call ? name() : name;
       try {
-        const path = `${scanPath(this.#source)}/reruns/${encodeURIComponent(chosen)}`;
+        const path = `${scanPath(this.#watch.scan)}/reruns/${encodeURIComponent(chosen)}`;
         return await this.#context.api.change("PUT", path, this.#context.signal, body);
       } catch (problem) {
         if (!name.call || !["conflict", "deleted"].includes(problem.code) || tries === 10) throw problem;

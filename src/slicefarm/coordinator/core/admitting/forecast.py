@@ -31,7 +31,7 @@ _RESOURCES: dict[Supply, Resource] = {
     "disk": "disk",
     "stores": "stores",
 }
-_MOST_UNEVEN: dict[Supply, float] = {"compute": math.inf, "fetching": 4, "returning": 4}
+_MOST_UNEVEN: dict[Supply, float] = {"fetching": 4, "returning": 4}
 """A worker has its own cores and an equal share of the link. But seldom do all others use their shares for long."""
 _TIMES_S: Curve = 5 * (1.03 ** np.arange(545) - 1)
 """From now until the slowest scan that can be declared would end. Each step is 3% longer than the last."""
@@ -54,6 +54,8 @@ class Demand:
     returning: Costs
     unevenness: float = 1
     """Its busiest worker's rows over an even share, since a row has only one worker."""
+    crowding: float = 1
+    """The same for computing alone, where a few workers take all the rows and have the link to themselves."""
     early: float
     """The share of the computing that can be done before the last frame."""
     stageable: float = 1
@@ -95,11 +97,11 @@ class Forecast:
     def then(self, demand: Demand) -> "Forecast":
         """With one more scan, behind all others."""
         end = _step_at(demand.acquiring_s)  # Rounded down, which only makes the frames come a little faster.
-        flow = _Flow(self.supplies_s.copy(), float(_TIMES_S[end]), demand.unevenness)
+        flow = _Flow(self.supplies_s.copy(), float(_TIMES_S[end]), demand.unevenness, demand.crowding)
         taken = np.minimum(1, demand.saved + (1 - demand.saved) * _TIMES_S / _TIMES_S[end]) if end else 1 + 0 * _TIMES_S
         saved = flow.through(demand.saving, taken, demand.saved)
         saving_waits_s, saved_s = flow.waits_s.copy(), _TIMES_S[_first_whole(saved)]
-        alone_s = demand.computing_s * demand.unevenness
+        alone_s = demand.computing_s * max(demand.unevenness, demand.crowding)
         borrows = self.lends_until_s > demand.acquiring_s + 2 * (alone_s + LOOKAHEAD_S)
         fitting = np.clip(self.free_memory / max(demand.sums, 1e-12), 0, 1)
         workable = np.where(saved_s < _TIMES_S, borrows | (fitting > 0), np.minimum(saved * fitting, demand.stageable))
@@ -130,15 +132,17 @@ class Forecast:
 class _Flow:
     """One scan on its way through the stages. It uses up the supplies."""
 
-    def __init__(self, supplies_s: NDArray[np.float64], end_s: float, unevenness: float) -> None:
-        self.supplies_s, self.finish_s, self._unevenness = supplies_s, end_s, unevenness
+    def __init__(self, supplies_s: NDArray[np.float64], end_s: float, unevenness: float, crowding: float) -> None:
+        self.supplies_s, self.finish_s = supplies_s, end_s
+        self._unevenness = {s: min(unevenness, most) for s, most in _MOST_UNEVEN.items()}
+        self._unevenness["compute"] = max(unevenness, crowding)
         self.waits_s: dict[Resource, float] = {}
 
     def through(self, costs: Costs, ready: Curve, done: float) -> Curve:
         """Takes the share of the scan that is ready for a stage by each time, and returns the share that has passed."""
         ready = np.maximum.accumulate(np.maximum(ready, done))
         for supply, cost_s in costs.items():
-            if (unevenness := min(self._unevenness, _MOST_UNEVEN.get(supply, 1))) > 1.01:
+            if (unevenness := self._unevenness.get(supply, 1)) > 1.01:
                 ready = self._queue(_RESOURCES[supply], _TIMES_S.copy(), cost_s * unevenness, ready, done)
             ready = self._queue(_RESOURCES[supply], self.supplies_s[_SUPPLIES.index(supply)], cost_s, ready, done)
         return ready

@@ -13,6 +13,7 @@ from weakref import WeakKeyDictionary
 
 from slicefarm.coordinator.core.admitting.forecast import Demand, Forecast, Supply
 from slicefarm.coordinator.core.fleet import Fleet
+from slicefarm.coordinator.core.leases.heights import fitting_rows, task_height
 from slicefarm.coordinator.core.measuring.meters import serving_s
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.engine import sum_bytes
@@ -105,6 +106,8 @@ class Outlook:
         slices_bytes = settings.rows * settings.packed_slice_bytes * slice_packing * self._slices_reach_tier
         computing_s, unevenness, adding = self._computing(settings)
         cold = scan.is_cold or (self.bad_data and scan.may_turn_cold)
+        read, crowding, takers = self._with_margins(scan, computing_s) if settings.margin_rows else (1, 1, 1)
+        fetched_bytes = frames_bytes * read
         added = sum(len(scan.unpublished.intersection(rows)) * count for rows, count in self._leases[scan.id])
         returned = len(scan.publications) / settings.rows
         # Frames that busy stores keep waiting look like a slow detector's, but will come as soon as they can.
@@ -116,15 +119,26 @@ class Outlook:
             computed=min(1, returned + adding * added / settings.angles / settings.rows),
             returned=returned,
             saving=self._writing(frames_bytes, settings.frames, raw_bytes),
-            fetching={"stores": self._serving_s(0, frames_bytes), "fetching": frames_bytes / meters.fetching.rate},
+            fetching={"stores": self._serving_s(0, fetched_bytes), "fetching": fetched_bytes / meters.fetching.rate},
             computing_s=computing_s,
             returning={back: slices_bytes / meters.returning.rate, **self._writing(slices_bytes)},
             unevenness=unevenness,
+            crowding=crowding,
             early=0 if cold else adding,
-            stageable=self._staging_bytes / frames_bytes if cold else 1,
+            stageable=takers * self._staging_bytes / fetched_bytes if cold else 1,
             search_s=_SEARCH_S * (settings.center is None),
             sums=sum_bytes(settings, settings.rows) / self._memory_bytes,
         )
+
+    def _with_margins(self, scan: Scan, computing_s: float) -> tuple[float, float, float]:
+        """How many times over its tasks read the frames, their crowding, and the share of the workers that get one."""
+        settings, usual, workers = scan.settings, self._workers[len(self._workers) // 2], len(self._workers)
+        most, left_s = fitting_rows(settings, usual.memory_bytes), 0 if scan.is_cold else scan.arrival.left_s
+        height = task_height(settings, settings.rows, most, usual.speed, workers, self._meters.fetching.rate, left_s)
+        tasks, detector_rows = math.ceil(settings.rows / height), scan.origin.rows if scan.origin else settings.rows
+        read_rows = min(settings.band_rows(height), detector_rows)
+        longest_s = math.ceil(tasks / workers) * usual.speed.adding_s(settings, height, settings.angles)
+        return tasks * read_rows / settings.rows, max(1, longest_s / computing_s), min(1, tasks / workers)
 
     def _writing(self, size_bytes: float, frames: int = 0, raw_bytes: float = 0) -> dict[Supply, float]:
         return {

@@ -31,7 +31,9 @@ class Costs:
     bytes_per_s: float
 
     def fetching_s(self, rows: int, angles: float) -> float:
-        return angles * (_BAND_S + rows * self.settings.row_bytes * FRAME_PACKING / self.bytes_per_s)
+        return angles * (
+            _BAND_S + self.settings.band_rows(rows) * self.settings.row_bytes * FRAME_PACKING / self.bytes_per_s
+        )
 
     def summing_s(self, rows: int, angles: float) -> float:
         """Fetching and adding overlap."""

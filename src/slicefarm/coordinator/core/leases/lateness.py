@@ -49,7 +49,7 @@ class Lateness:
     def patience_s(self, lease: Lease) -> float:
         """How long a healthy worker may show no progress with it."""
         costs, rows = self._costs(lease), len(lease.rows)
-        angles = min(costs.settings.angles, CHUNK_BYTES / rows / costs.settings.row_bytes)
+        angles = min(costs.settings.angles, CHUNK_BYTES / costs.settings.band_rows(rows) / costs.settings.row_bytes)
         step_s = max(costs.returning_s, costs.fetching_s(rows, angles), costs.summing_s(rows, 1))
         return _PATIENCE_S + _STEPS_UNDER_WAY * step_s
 

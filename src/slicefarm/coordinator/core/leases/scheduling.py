@@ -16,6 +16,7 @@ from dataclasses import dataclass
 
 from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
 from slicefarm.coordinator.core.leases.costs import Costs, link_share
+from slicefarm.coordinator.core.leases.heights import cut, fitting_rows, task_height
 from slicefarm.coordinator.core.leases.loads import LOOKAHEAD_S, Load
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.engine import sum_bytes
@@ -47,11 +48,11 @@ def schedule(scans: list[Scan], fleet: Fleet, task_rows: int | None) -> list[Gra
         for task, lease in worker.leases.items():
             load.free_bytes -= len(lease.rows) * row_bytes.get(task.scan_id, 0)
             leases_by_scan[task.scan_id].append((load, lease))
-    bytes_per_s, grants = link_share(fleet.link_bytes_per_s(), len(workers)), list[Grant]()
+    link, grants = fleet.link_bytes_per_s(), list[Grant]()
     for scan in scans:
         able = scan.failures.least_failed(takers_by_engine[scan.header.engine], _name, fleet.now_s)
         takers = [load for load in able if not load.worker.late] or able
-        grants += _ScanRound(scan, takers, leases_by_scan[scan.id], bytes_per_s, task_rows).grants()
+        grants += _ScanRound(scan, takers, leases_by_scan[scan.id], link, len(workers), task_rows).grants()
     return grants
 
 
@@ -61,10 +62,16 @@ def _name(load: Load) -> str:
 
 class _ScanRound:
     def __init__(
-        self, scan: Scan, takers: list[Load], leases: list[tuple[Load, Lease]], bytes_per_s: float, fixed: int | None
+        self,
+        scan: Scan,
+        takers: list[Load],
+        leases: list[tuple[Load, Lease]],
+        link: float,
+        workers: int,
+        fixed: int | None,
     ) -> None:
         self._scan, self._takers, self._leases = scan, takers, leases
-        self._bytes_per_s, self._fixed_rows = bytes_per_s, fixed
+        self._link, self._bytes_per_s, self._fixed_rows = link, link_share(link, workers), fixed
         self._row_bytes, self._left_s = sum_bytes(scan.settings, 1), scan.arrival.left_s
         self._angles, self._ready_angles = scan.settings.angles, scan.ready_angles
         self._own_s, self._own_ready_s = defaultdict[Load, float](float), defaultdict[Load, float](float)
@@ -113,9 +120,11 @@ class _ScanRound:
             return
         by_speed = sorted(self._takers, key=lambda load: load.worker.report.speed.gups(scan.settings.columns))
         usual = self._costs(by_speed[len(by_speed) // 2])
-        fitting = max(1, int(max(load.worker.report.memory_bytes for load in self._takers) / self._row_bytes))
+        fitting = fitting_rows(scan.settings, max(load.worker.report.memory_bytes for load in self._takers))
         unit = min(usual.least_rows(self._left_s), self._fixed_rows or fitting, fitting)
         most = self._fixed_rows or usual.most_rows(self._angles if scan.is_cold else self._ready_angles)
+        if scan.settings.margin_rows:
+            unit = most = min(self._fixed_rows or self._height(len(waiting), fitting, usual), fitting)
         units_a_task = max(1, most // unit)
         pieces = self._most_urgent_first(waiting, unit, units_a_task)
         held = {row for _, lease in self._leases for row in lease.rows}
@@ -130,6 +139,17 @@ class _ScanRound:
             if quota:
                 self._count(load, quota * unit)
 
+    def _height(self, rows: int, fitting: int, usual: Costs) -> int:
+        """Within the memory that other scans leave, and with the share of the link that its own tasks leave."""
+        free_bytes = statistics.median_high(
+            load.free_bytes + self._own_rows[load] * self._row_bytes for load in self._takers
+        )
+        free = fitting_rows(self._scan.settings, free_bytes)
+        fetching = sum(len(lease.rows) for _, lease in self._leases if lease.projections < self._angles)
+        most, link = max(free, fitting // 4), self._link * rows / (rows + fetching)
+        left_s = 0 if self._scan.is_cold else self._left_s
+        return task_height(self._scan.settings, rows, most, usual.speed, len(self._takers), link, left_s)
+
     def _most_urgent_first(self, rows: set[int], unit: int, units_a_task: int) -> list[range]:
         """Rows that readers wait for, then from the middle outward, keeping whole tasks together."""
         pieces, task_rows = dict[int, range](), unit * units_a_task
@@ -140,7 +160,8 @@ class _ScanRound:
         def urgency(piece: range) -> tuple[bool, int]:
             return piece.start // task_rows not in awaited, abs(piece.start // task_rows - middle)
 
-        return sorted(pieces.values(), key=urgency)
+        margin = self._scan.settings.margin_rows
+        return sorted(cut(sorted(rows), unit, margin) if margin else pieces.values(), key=urgency)
 
     def _quotas(self, ahead_s: dict[Load, float], units: int, unit: int) -> Counter[Load]:
         quotas, unit_bytes = Counter[Load](), min(unit, self._scan.settings.rows) * self._row_bytes

@@ -1,0 +1,126 @@
+/* Paganin's filter on one frame, with one row in each lane. paganin.py makes the tables.
+ *
+ * The filter is real and even, so it keeps real and imaginary parts apart. A row's left half goes in the real parts and
+ * its right half in the imaginary parts, each padded with what lies beside it.
+ */
+
+/* For a line's ln T. With x = e ln 2 + r, this is 2^e times a short series in r. */
+TARGET static inline float exponential(float x) {
+    const int32_t biased = (int32_t)(x * 1.44269504f + 127.5f), bits = biased << 23;
+    const float e = (float)(biased - 127), r = x - e * .693359375f + e * 2.12194440e-4f;
+    float power;
+    memcpy(&power, &bits, sizeof power);
+    return power * (1 + r * (1 + r * (.5f + r * (1.f / 6 + r * (1.f / 24 + r * (1.f / 120 + r * (1.f / 720)))))));
+}
+
+static inline int clamped(int index, int count) { return index < 0 ? 0 : smaller(index, count - 1); }
+
+/* Rows are a cache line further apart than they must be, which spreads them over the cache's sets. */
+INLINE Point *group_of(const Retrieval *task, int row) {
+    return (Point *)task->spectra + (size_t)(row / LANES) * (task->fft.size + 1);
+}
+
+INLINE int padding_of(const Retrieval *task) { return (task->fft.size - (task->frames.columns + 1) / 2) / 2; }
+
+/* Writes T with its edge values repeated. A line of fill values becomes zeros, and leaves its own result as it is. */
+TARGET static void read_padded(const Retrieval *task, int angle, int row, float *restrict padded) {
+    const int columns = task->frames.columns, own = row - task->first_row;
+    float *line = padded + padding_of(task);
+    const Reading reading = correct_and_measure(&task->frames, angle, row, line);
+    for (int column = 0; column < columns; column++) line[column] = exponential(line[column]);
+    if (own >= 0 && own < task->rows) {
+        const size_t place = (size_t)angle * task->rows + own;
+        task->readings[place] = reading;
+        if (reading.blank == FILL) memcpy(task->lines + place * columns, line, columns * sizeof *line);
+    }
+    task->counted[row] = reading.blank != FILL;
+    if (!task->counted[row]) memset(line, 0, columns * sizeof *line);
+    const float left = line[0], right = line[columns - 1];
+    for (float *before = padded; before < line; before++) *before = left;
+    for (float *after = line + columns; after < padded + padded_floats(task); after++) *after = right;
+}
+
+TARGET static void transform_rows(const Retrieval *task, int angle, int first_row) {
+    const int rows = smaller(LANES, task->frames.rows - first_row), half = (task->frames.columns + 1) / 2;
+    const size_t stride = padded_floats(task);
+    for (int lane = 0; lane < rows; lane++) read_padded(task, angle, first_row + lane, task->padded + lane * stride);
+    Point *points = group_of(task, first_row);
+    for (int first = 0; first < task->fft.size; first += LANES) {
+        Floats re[LANES], im[LANES];
+        UNROLLED for (int lane = 0; lane < LANES; lane++) {
+            const float *from = task->padded + smaller(lane, rows - 1) * stride + first;
+            re[lane] = load(from), im[lane] = load(from + half);
+        }
+        transpose(re), transpose(im);
+        for (int next = 0; next < smaller(LANES, task->fft.size - first); next++)
+            points[first + next] = (Point){re[next], im[next]};
+    }
+    transform(&task->fft, points);
+}
+
+/* The weighted sum around each of a vector's rows, from the farthest inwards. */
+INLINE Floats around(const float *middle, const float *weights, int count) {
+    Floats sum = {0};
+    for (int distance = count - 1; distance > 0; distance--)
+        sum += (load(middle - distance) + load(middle + distance)) * weights[distance];
+    return sum + load(middle) * weights[0];
+}
+
+/* Repeats the band's first and last value, as far as these sums reach. */
+INLINE void repeat_edges(const Retrieval *task, float *values, int count) {
+    for (int row = task->first_row - count; row < 0; row++) values[row] = values[0];
+    for (int row = task->frames.rows; row < task->first_row + task->rows + count + LANES; row++)
+        values[row] = values[task->frames.rows - 1];
+}
+
+/* Filters one frequency across the rows. It is written to its mirror's place, so that a forward FFT leads back. */
+INLINE void filter_frequency(const Retrieval *task, int k, const float *weights, int count) {
+    const int size = task->fft.size, first = clamped(task->first_row - count, task->frames.rows) / LANES * LANES;
+    for (int row = first; row < smaller(task->first_row + task->rows + count, task->frames.rows); row += LANES) {
+        const Point *point = group_of(task, row) + task->fft.place[k];
+        store(task->re + row, point->re), store(task->im + row, point->im);
+    }
+    repeat_edges(task, task->re, count), repeat_edges(task, task->im, count);
+    for (int own = 0, row = task->first_row; own < task->rows; own += LANES, row += LANES)
+        group_of(task, (int)round_up(task->frames.rows, LANES) + own)[k ? size - k : 0] =
+            (Point){around(task->re + row, weights, count), around(task->im + row, weights, count)};
+}
+
+/* Dividing by the weight of the rows that counted makes up for those that did not. */
+TARGET static void restore_rows(const Retrieval *task, int angle, int first_own) {
+    const int columns = task->frames.columns, half = (columns + 1) / 2, row = task->first_row + first_own;
+    const int *place = task->fft.place + padding_of(task), rows = smaller(LANES, task->rows - first_own);
+    const Floats scale = 1 / (around(task->counted + row, task->weights, task->counts[0]) * (float)task->fft.size);
+    Point *points = group_of(task, (int)round_up(task->frames.rows, LANES) + first_own);
+    const size_t stride = padded_floats(task), right = round_up(half, LANES);
+    transform(&task->fft, points);
+    for (int first = 0; first < half; first += LANES) {
+        Floats re[LANES], im[LANES];
+        UNROLLED for (int next = 0; next < LANES; next++) {
+            const Point *point = points + place[smaller(first + next, half - 1)];
+            re[next] = point->re * scale, im[next] = point->im * scale;
+        }
+        transpose(re), transpose(im);
+        UNROLLED for (int lane = 0; lane < LANES; lane++) {
+            store(task->padded + lane * stride + first, re[lane]);
+            store(task->padded + lane * stride + right + first, im[lane]);
+        }
+    }
+    for (int lane = 0; lane < rows; lane++) {
+        if (!task->counted[row + lane]) continue;
+        float *line = task->lines + ((size_t)angle * task->rows + first_own + lane) * columns;
+        memcpy(line, task->padded + lane * stride, half * sizeof *line);
+        memcpy(line + half, task->padded + lane * stride + right, (columns - half) * sizeof *line);
+    }
+}
+
+TARGET static void retrieve(const Retrieval *task, int angle) {
+    for (int row = 0; row < task->frames.rows; row += LANES) transform_rows(task, angle, row);
+    const float *weights = task->weights;
+    for (int k = 0; 2 * k <= task->fft.size; weights += task->counts[k++]) {
+        filter_frequency(task, k, weights, task->counts[k]);
+        if (k && 2 * k < task->fft.size) filter_frequency(task, task->fft.size - k, weights, task->counts[k]);
+    }
+    repeat_edges(task, task->counted, task->counts[0]);
+    for (int own = 0; own < task->rows; own += LANES) restore_rows(task, angle, own);
+}

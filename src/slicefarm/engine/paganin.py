@@ -1,0 +1,87 @@
+"""Paganin's phase retrieval: a low-pass filter on each projection's transmission, before the logarithm.
+
+Along a row the filter is a product in the Fourier domain. Across rows it is a sum with fixed weights for each
+frequency, over the row's own margins and no further. So a row is the same whichever rows are filtered with it.
+"""
+
+import functools
+import math
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+
+from slicefarm.engine import _native
+from slicefarm.engine.angles import cos_sin
+from slicefarm.engine.flat_field import FlatField, readable
+from slicefarm.engine.fourier import fft_size, twiddles
+from slicefarm.engine.threads import Threads
+from slicefarm.engine.verdicts import READING
+from slicefarm.model.phase import LEAST_REACH, decay_pixels
+from slicefarm.model.scan import ScanSettings
+
+_WHOLE_DECAYS = 9
+"""Where no rows have to be fetched for it, the kernel is followed this far."""
+_LEAST_PADDING = 32
+
+
+def margins_bytes(settings: ScanSettings) -> int:
+    """The most that a sum holds for its margins: their darks and flats twice over, and the field's arithmetic."""
+    return (
+        2 * settings.margin_rows * (2 * (settings.darks + settings.flats) * settings.row_bytes + 64 * settings.columns)
+    )
+
+
+class Retrieval:
+    """Filters the rows `own` of a band that has their margins, except beyond the detector's edges."""
+
+    def __init__(self, settings: ScanSettings, field: FlatField, own: slice, threads: Threads) -> None:
+        self._tables = _tables(settings.columns, decay_pixels(settings), settings.margin_rows)
+        self._field, self._own, self._threads = field, own, threads
+        self.ceiling = field.ceiling[own]
+        gain = field.gain[own] * 0 + 1  # Bad pixels stay so.
+        self.field = FlatField(np.zeros_like(gain), gain, np.full_like(self.ceiling, np.inf))
+        """For the frames that `filtered` gives."""
+
+    def filtered(self, frames: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        """The transmissions of the own rows, and the readings of those lines before they were filtered."""
+        frames, shape = readable(frames), (len(frames), len(self.ceiling))
+        lines, readings = np.empty((*shape, frames.shape[2]), np.float32), np.empty(shape, READING)
+        step = math.ceil(len(frames) / self._threads.count)
+
+        def retrieve(first: int) -> None:
+            some, name = slice(first, first + step), self._threads.instruction_set
+            _native.retrieve(
+                name, frames[some], *self._field, *self._tables, self._own.start, readings[some], lines[some]
+            )
+
+        with ThreadPoolExecutor(self._threads.count) as pool:
+            list(pool.map(retrieve, range(0, len(frames), step)))
+        return lines, readings
+
+
+@functools.lru_cache(8)
+def _tables(columns: int, decay: float, margin: int) -> tuple[bytes, bytes, bytes]:
+    """The FFT's twiddles, how many weights each frequency has, and those weights by distance in rows."""
+    size = fft_size((columns + 1) // 2 + 2 * (math.ceil(_WHOLE_DECAYS * decay) + _LEAST_PADDING))
+    along = np.arange(size // 2 + 1) * (2 * math.pi * decay / size)
+    damping = 1 + along * along
+    reaches = np.minimum(margin, np.ceil(_WHOLE_DECAYS * decay / np.sqrt(damping)).astype(int) + LEAST_REACH)
+    # A higher frequency never reaches further, so this keeps their order.
+    weights = [_weights(damping[reaches == reach], decay, reach) for reach in np.unique(reaches)[::-1].tolist()]
+    flat = np.concatenate([some.ravel() / size for some in weights])
+    return twiddles(size).astype("f4").tobytes(), (reaches + 1).astype("i4").tobytes(), flat.astype("f4").tobytes()
+
+
+def _weights(damping: np.ndarray, decay: float, reach: int) -> np.ndarray:
+    """(frequency, distance): the inverse transform of 1 / (damping + (decay k)^2).
+
+    With these samples of k, it comes down to zero just beyond its reach. A cut would pass on the fringes that it meets.
+    """
+    count = reach + 1
+    cosines, distances = cos_sin(np.arange(4 * count) * (90 / count))[0], np.arange(count)
+    weights = np.zeros((len(damping), count))
+    for odd in range(1, 2 * count, 2):  # One by one, because numpy chooses its own order for a sum.
+        across = decay * odd * math.pi / (2 * count)
+        weights += cosines[odd * distances % (4 * count)] / (damping[:, None] + across * across)
+    totals = np.array([2 * math.fsum(row) - row[0] for row in weights.tolist()])
+    return np.asarray(weights / (totals * damping)[:, None])

@@ -1,0 +1,54 @@
+import pytest
+
+from slicefarm.coordinator.core.leases.heights import cut
+from slicefarm.engine import sum_bytes
+from slicefarm.model.errors import Problem
+from slicefarm.model.speed import Speed
+from tests.coordinator.stage import Stage, kestrel
+
+PHASE = {"paganin": 500, "energy_kev": 20, "distance_mm": 160, "pixel_size_um": 2}
+
+
+def cluster(memory_gb=4, **fields):
+    stage = Stage(workers=64, **fields)
+    stage.workers = {
+        name: {"speed": Speed(1.4e8), "memory_gb": memory_gb, "staging_bytes": 6e8} for name in stage.workers
+    }
+    stage.wait(0.1)
+    return stage
+
+
+def tasks(stage):
+    return [task.rows for name in stage.workers for task in stage.tasks(name)]
+
+
+def test_behind_a_link_tasks_are_so_tall_that_their_margins_cross_it_about_during_the_scan():
+    stage = cluster(link_mb_s=1000)
+    settings = stage.accept("g/a", kestrel(**PHASE)).settings
+    assert sorted(row for rows in tasks(stage) for row in rows) == list(range(2048))
+    assert sum(len(settings.with_margins(rows)) for rows in tasks(stage)) < 1.8 * 2048
+    assert max(sum_bytes(settings, len(stage.rows(name))) for name in stage.workers) < 4e9
+
+
+def test_with_an_ample_link_nearly_all_workers_share_the_scan():
+    stage = cluster()
+    stage.accept("g/a", kestrel(**PHASE))
+    assert sum(bool(stage.rows(name)) for name in stage.workers) == len(tasks(stage)) > 50
+
+
+def test_a_lost_workers_rows_are_leased_again():
+    stage = cluster(link_mb_s=1000)
+    stage.accept("g/a", kestrel(**PHASE))
+    del stage.workers[next(name for name in stage.workers if stage.rows(name))]
+    stage.wait(10)
+    assert sorted(row for rows in tasks(stage) for row in rows) == list(range(2048))
+
+
+def test_admission_counts_the_margins():
+    cluster(memory_gb=1, link_mb_s=1000).accept("g/plain", kestrel(deadline_s=35))
+    with pytest.raises(Problem, match="link"):
+        cluster(memory_gb=1, link_mb_s=1000).accept("g/a", kestrel(deadline_s=35, **PHASE))
+
+
+def test_pieces_start_where_the_rows_do_and_bridge_only_short_gaps():
+    assert cut([*range(5, 14), 16, 30], 6, 2) == [range(5, 11), range(11, 17), range(30, 31)]

@@ -48,8 +48,7 @@ class Costs:
     def least_rows(self, left_s: float) -> int:
         """The unit in which a scan is shared out, if its last frame comes in `left_s`."""
         angles, rows = self.settings.angles, _GROUP_ROWS
-        row_s = max(self.speed.adding_s(self.settings, 1, angles), self.fetching_s(1, angles) - angles * _BAND_S)
-        # A worker has only its share of the link, so a thin scan needs many workers even if it is quick to compute.
+        row_s = self.speed.adding_s(self.settings, 1, angles)
         while rows > 1 and (rows * row_s > max(_TASK_S, left_s / 4) or rows * self.returning_s > _TASK_S):
             rows //= 2
         worth_a_task = min(_LEAST_TASK_S / row_s, _LEAST_TASK_END_S / self.returning_s)

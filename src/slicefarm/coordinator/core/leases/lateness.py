@@ -58,7 +58,7 @@ class Lateness:
         scan = self._scan_of(lease.task.scan_id)
         gathering = scan.settings.fps * (LONGEST_CHUNK_WAIT_S + self._fleet.hold_s)
         if lease.projections == scan.settings.angles:
-            return not scan.held_on_link[1]
+            return not (scan.held_on_link[1] or self._fleet.meters.stores_are_busy)  # Earlier scans go first there.
         return not scan.held_on_link[0] and (not scan.waits or lease.projections < scan.ready_angles - gathering)
 
     def _costs(self, lease: Lease) -> Costs:

@@ -27,22 +27,29 @@ async def keep_sampling(programs: list[Program], start_at: float, samples: list[
         machine, cpu_s, resident_mb = psutil.cpu_times(), {}, {}
         for role, process in processes.items():
             with contextlib.suppress(psutil.Error):
-                cpu_s[role], resident_mb[role] = sum(process.cpu_times()[:2]), process.memory_info().rss // 10**6
+                family = [process, *process.children()] if role == "ledger" else [process]  # etcd is its child.
+                cpu_s[role] = sum(sum(member.cpu_times()[:2]) for member in family)
+                resident_mb[role] = process.memory_info().rss // 10**6
         busy_s = machine.user + machine.nice + machine.system + machine.irq + machine.softirq
         samples.append(Sample(time.time() - start_at, busy_s, cpu_s, resident_mb))
         await asyncio.sleep(_EVERY_S)
 
 
 def summary(samples_by_host: dict[str, list[Sample]]) -> list[str]:
-    """For each role: the CPU of its node and of its whole machine, as median and most, and its largest size."""
-    lines = []
-    for role in ("worker", "store", "coordinator"):
+    """For each role: the CPU of its node and of its whole machine, as median and most, and its largest size.
+
+    The last line has the CPU of all nodes together.
+    """
+    lines, totals = [], {}
+    for role in ("worker", "store", "coordinator", "ledger"):
         series = [kept for samples in samples_by_host.values() if (kept := [s for s in samples if role in s.cpu_s])]
         own = sorted(samples[-1].cpu_s[role] - samples[0].cpu_s[role] for samples in series)
         whole = sorted(samples[-1].machine_cpu_s - samples[0].machine_cpu_s for samples in series)
         largest = max(sample.resident_mb[role] for samples in series for sample in samples)
+        totals[role] = sum(own)
         lines.append(
             f"{role}: {own[len(own) // 2]:.0f} CPU s (most {own[-1]:.0f}) of its machine's "
             f"{whole[len(whole) // 2]:.0f} (most {whole[-1]:.0f}); at most {largest} MB resident"
         )
-    return lines
+    each = ", ".join(f"{role}s {seconds:.0f}" for role, seconds in totals.items())
+    return [*lines, f"All nodes: {sum(totals.values()):.0f} CPU s ({each})"]

@@ -27,6 +27,7 @@ class Layout:
     stores: tuple[str, ...] = flag(None, "hosts of the storage tier, separated by commas", _hosts)
     senders: tuple[str, ...] = flag(None, "hosts that play the detector", _hosts)
     workers: tuple[str, ...] = flag(None, "hosts on the far side of the link", _hosts)
+    workers_each: int = flag(1, "workers on each of those hosts; several get one core each")
     port: int = flag(7100, "the first of five ports")
     placement: Placement = flag("tier", "tier or nodes")
     link_mb_s: float | None = flag(None, "tells admission the link's rate; cap the link from outside", float)
@@ -43,7 +44,11 @@ class Layout:
     @property
     def worker_names(self) -> list[str]:
         """As the coordinator knows them."""
-        return list(self.workers)
+        return [host + suffix for host in self.workers for suffix in self._worker_suffixes]
+
+    @property
+    def _worker_suffixes(self) -> list[str]:
+        return ["", *(f"-{number}" for number in range(1, self.workers_each))]
 
     @property
     def cluster_file(self) -> Path:
@@ -77,12 +82,19 @@ class Layout:
         config_file.write_bytes(msgspec.toml.encode(config))
         self.cluster_file.write_bytes(msgspec.json.encode(operator_access(config)))
         roles = {node.name.partition("-")[0]: node.name for node in config.nodes if node.host == self.me}
-        roles |= {"worker": self.me} if self.me in self.workers else {}
+        suffixes = self._worker_suffixes if self.me in self.workers else []
+        roles |= {f"worker{suffix}": self.me + suffix for suffix in suffixes}
+        pins = {f"worker{suffix}": ["taskset", "-c", str(core)] for core, suffix in enumerate(suffixes) if suffixes[1:]}
         command, flags = [sys.executable, "-m", self.node_module], ["--config", str(config_file), "--name"]
         return [
-            Program(role, [*command, role, *flags, name], self.log_dir / f"{role}.log") for role, name in roles.items()
+            Program(
+                role,
+                [*pins.get(role, []), *command, role.partition("-")[0], *flags, name],
+                self.log_dir / f"{role}.log",
+            )
+            for role, name in roles.items()
         ]
 
     def __str__(self) -> str:
-        security = "no TLS" if self.plain else "TLS"
-        return f"{len(self.workers)} workers and {len(self.stores)} stores, placement {self.placement}, {security}"
+        workers, security = len(self.workers) * self.workers_each, "no TLS" if self.plain else "TLS"
+        return f"{workers} workers and {len(self.stores)} stores, placement {self.placement}, {security}"

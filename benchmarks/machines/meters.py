@@ -25,10 +25,11 @@ async def keep_sampling(programs: list[Program], start_at: float, samples: list[
     processes = {program.name: psutil.Process(program.pid) for program in programs}
     while True:
         machine, cpu_s, resident_mb = psutil.cpu_times(), {}, {}
-        for role, process in processes.items():
+        for name, process in processes.items():
+            role = name.partition("-")[0]  # A machine may have several workers.
             with contextlib.suppress(psutil.Error):
                 family = [process, *process.children()] if role == "ledger" else [process]  # etcd is its child.
-                cpu_s[role] = sum(sum(member.cpu_times()[:2]) for member in family)
+                cpu_s[role] = cpu_s.get(role, 0) + sum(sum(member.cpu_times()[:2]) for member in family)
                 resident_mb[role] = process.memory_info().rss // 10**6
         busy_s = machine.user + machine.nice + machine.system + machine.irq + machine.softirq
         samples.append(Sample(time.time() - start_at, busy_s, cpu_s, resident_mb))

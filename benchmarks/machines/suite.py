@@ -44,6 +44,7 @@ def _cases() -> dict[str, str]:
         ours, dask = f"{_OURS} --placement {placement}", f"{_DASK} --placement {placement}"
         cases |= {f"{placement}-unrounded": f"{ours} --tolerance 0"}
         cases |= {placement: ours, f"{placement}-volume": f"{ours} --read-volume --read-every 1"}
+        cases |= {f"{placement}-read": f"{ours} --delete --read-every 1"}  # For a reader with too little memory.
         cases |= {f"{placement}-{name}": f"{ours} {flags}" for name, flags in _FAULTS.items()}
         for mode, (suffix, flags) in itertools.product(("during", "after"), _DASK_VARIANTS.items()):
             cases[f"dask-{placement}-{mode}{suffix}"] = f"{dask} --mode {mode} {flags}"

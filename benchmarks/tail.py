@@ -39,6 +39,7 @@ class Cluster:
     data_in: Path = flag(Path(tempfile.gettempdir()), "where to keep the data meanwhile; /dev/shm is RAM", Path)
     workers: int = flag(4, "worker processes")
     worker_cores: int | None = flag(None, "cores of each worker (default: an even share)", int)
+    worker_memory_mb: float | None = flag(None, "for each worker's sums", float)
     stores: int = flag(LocalPlan.stores, "stores in the tier")
     coordinators: int = flag(LocalPlan.coordinators, "more than one needs etcd")
     placement: Placement = flag(LocalPlan.placement, "tier or nodes")
@@ -65,7 +66,9 @@ class Cluster:
             shared_link=self.shared_link,
             gups=gups,
             task_rows=self.task_rows,
-            worker_settings=WorkerSettings(chunk_angles=self.chunk_angles, prefetch_chunks=self.prefetch_chunks),
+            worker_settings=WorkerSettings(
+                memory_mb=self.worker_memory_mb, chunk_angles=self.chunk_angles, prefetch_chunks=self.prefetch_chunks
+            ),
         )
         with (
             tempfile.TemporaryDirectory(prefix="slicefarm-", dir=self.data_in) as folder,

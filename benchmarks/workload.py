@@ -77,7 +77,7 @@ class Workload:
     darks: int = flag(10, "darks")
     fps: float = flag(100.0, "frames a second")
     tolerance: float = flag(DEFAULT_TOLERANCE, "of the rounding of slices; 0 is none")
-    paganin: float = flag(0.0, "delta/beta for phase retrieval at 20 keV, 160 mm and 2 um; 500 has margins of 61 rows")
+    paganin: float = flag(0.0, "delta/beta for phase retrieval at 20 keV, 160 mm and 2 um; 500 has margins of 55 rows")
     seed: int = flag(0, "of the first scan; each later scan has the next")
     flats_last: bool = flag(False, "send the flats after the projections, which gives the cold tail")
     find_center: bool = flag(False, "give no centre, which also gives a cold tail")

@@ -23,7 +23,7 @@ SLICEFARM = [sys.executable, "-m", "slicefarm"]
 DATASETS = {"darks": "data_dark", "flats": "data_white", "projections": "data"}
 OPTICS = {"energy_kev": 20.0, "distance_mm": 160.0, "pixel_size_um": 2.0}
 DELTA_BETAS = (1, 20, 500)
-"""With those optics, phase retrieval needs 9, 17 and 61 rows on each side."""
+"""With those optics, phase retrieval needs 8, 14 and 55 rows on each side."""
 Pixels = npt.NDArray[Any]
 
 

@@ -13,7 +13,7 @@ from slicefarm.engine import RunningSum, Threads, fingerprint, instruction_sets,
 from slicefarm.model.scan import FRAME_KINDS, PIXEL_BYTES
 from tests.engine.scans import noisy_scan, slices_of
 
-FINGERPRINT = "fourier-5:8724abf27dfeba3a"
+FINGERPRINT = "fourier-5:6ea24934cbdc4989"
 """If a change alters this, it alters slices: give the engine a new version too."""
 
 

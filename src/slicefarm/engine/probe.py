@@ -27,7 +27,7 @@ def fingerprint(instruction_set: str | None = None) -> str:
     frames["projections"][[0, 9, 19], 3:], frames["darks"][1, 4] = 0, noise[2, 4] + 2000  # Some bad frames.
     digest = xxhash.xxh3_64()
     with Threads(1, instruction_set) as threads:
-        for name in get_args(FilterName):
+        for name, paganin in [*((name, 0) for name in get_args(FilterName)), ("shepp", 20)]:
             settings = ScanSettings(
                 rows=ROWS,
                 columns=COLUMNS,
@@ -37,6 +37,10 @@ def fingerprint(instruction_set: str | None = None) -> str:
                 flats=3,
                 filter=name,
                 remove_rings=name == "hann",
+                paganin=paganin,
+                energy_kev=20,
+                distance_mm=160,
+                pixel_size_um=2,
                 tolerance=DEFAULT_TOLERANCE if name == "parzen" else 0,
             )
             running = RunningSum(settings, ROWS, threads)

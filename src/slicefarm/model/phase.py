@@ -8,8 +8,10 @@ from slicefarm.model.processing import Processing, require_within
 _KEV_TIMES_METRES = 1.239841984e-9
 """A photon's energy times its wavelength."""
 _MOST_DECAY_PIXELS = 500
-_MARGIN_DECAYS, LEAST_REACH = 5.5, 6
-"""The kernel falls by a factor of e in each decay length. However short that is, it rings for a few pixels."""
+_MARGIN_DECAYS = 5.5
+"""The kernel falls by a factor of e in each decay length. Ending it here changes no frequency by a percent."""
+LEAST_REACH = 6
+"""However short the decay is, the kernel rings for a few pixels."""
 
 
 def decay_pixels(recipe: Processing) -> float:
@@ -30,4 +32,4 @@ def decay_pixels(recipe: Processing) -> float:
 def margin_rows(recipe: Processing) -> int:
     """A slice is made from its own row, and from this many above it and below it."""
     decay = decay_pixels(recipe)
-    return math.ceil(_MARGIN_DECAYS * decay) + LEAST_REACH if decay else 0
+    return math.ceil(max(_MARGIN_DECAYS * decay, 4 * decay + LEAST_REACH)) if decay else 0

@@ -82,7 +82,7 @@ def contrast_to_noise(volume: np.ndarray) -> float:
     side = volume.shape[1]
     image, (y, x) = volume[len(volume) // 2], np.mgrid[:side, :side] / side - 0.5
     inside, body = (image[np.hypot(x - at, y + 0.05) < 0.08] for at in (0.16, -0.22))
-    return abs(inside.mean() - body.mean()) / np.sqrt((inside.var() + body.var()) / 2)
+    return round(float(abs(inside.mean() - body.mean()) / np.sqrt((inside.var() + body.var()) / 2)), 2)
 
 
 def binned_margins(settings: ScanSettings, frames: dict[str, np.ndarray], near: int, size: int) -> np.ndarray:
@@ -132,7 +132,7 @@ def compare() -> None:
         true, ours = frames["projections"] / frames["flats"], slices(settings, frames)
         right = slices_of_filtered(settings, whole_frame(settings, true))
         ratios = [contrast_to_noise(volume) for volume in (slices(replace(settings, paganin=0), frames), ours)]
-        print(f"L {decay_pixels(settings):.1f}, margin {settings.margin_rows}, stripes {stripes:.0%}, CNR", ratios)
+        print(f"L {decay_pixels(settings):.1f}, margin {settings.margin_rows}, stripes {stripes:.0%}, CNR", *ratios)
         found = {"whole margins": ours}
         for near, size in [(8, 8), (8, 4), (16, 4)] if pixel_size_um == 2 else []:
             filtered = binned_margins(settings, frames, near, size)

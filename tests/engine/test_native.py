@@ -48,6 +48,23 @@ def invert_arguments(**changes):
     return (arguments | changes).values()
 
 
+def retrieve_arguments(**changes):
+    arguments = {
+        "instruction_set": "portable",
+        "frames": floats(2, 3, 16),
+        "dark": floats(3, 16),
+        "gain": floats(3, 16),
+        "ceiling": floats(3),
+        "twiddles": bytes(32 * 8),
+        "counts": np.full(17, 2, np.int32).tobytes(),
+        "weights": bytes(34 * 4),
+        "first_row": 1,
+        "readings": np.zeros((2, 2), READING),
+        "lines": floats(2, 2, 16),
+    }
+    return (arguments | changes).values()
+
+
 def add_arguments(**changes):
     arguments = {
         "team": _native.new_team(2),
@@ -176,3 +193,23 @@ def test_other_threads_run_during_a_native_call(function, arguments):
         noticed.set()
         calling.join()
         sys.setswitchinterval(interval)
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"twiddles": bytes(31 * 8)},
+        {"frames": floats(2, 3, 66), "dark": floats(3, 66), "gain": floats(3, 66), "lines": floats(2, 2, 66)},
+        {"counts": np.array([1, 3] + [2] * 15, np.int32).tobytes()},
+        {"counts": np.array([5, -1] + [2] * 15, np.int32).tobytes()},
+        {"weights": bytes(33 * 4)},
+        {"first_row": -1},
+        {"first_row": 2},
+        {"lines": floats(2, 1, 16)},
+        {"readings": np.zeros(5, READING)},
+    ],
+)
+def test_phase_is_only_retrieved_with_tables_and_buffers_that_fit(changes):
+    _native.retrieve(*retrieve_arguments())
+    with pytest.raises(ValueError, match=r"fit|must"):
+        _native.retrieve(*retrieve_arguments(**changes))

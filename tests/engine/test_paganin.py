@@ -63,13 +63,22 @@ def test_the_bytes_are_pinned_whatever_features_numpy_and_libm_use():
 
 
 def test_a_range_of_rows_and_a_sweep_have_the_bytes_of_the_whole():
-    settings, frames = noisy_scan(30, paganin=1, **OPTICS)
+    settings, frames = noisy_scan(30, paganin=1, remove_rings=True, **OPTICS)
     whole = slices_of(settings, frames)
     with engine.Threads(2) as threads:
         part = np.array(list(engine.reconstruct(settings, reader(frames), threads, range(12, 15))))
         swept = list(engine.reconstruct_sweep(settings, reader(frames), threads, Sweep(row=4, centers=(9, 21.15))))
     assert part.tobytes() == whole[12:15].tobytes()
     assert swept[1].tobytes() == slices_of(replace(settings, center=21.15), frames)[4].tobytes()
+
+
+def test_rings_are_removed_although_the_filter_blurs_their_stripes():
+    settings = phase.soft_settings(96, 80, pixel_size_um=3)
+    frames = phase.soft_frames(settings, beam=40_000)
+    clean = slices_of(settings, frames)
+    frames["projections"][..., [20, 31, 58, 82]] = frames["projections"][..., [20, 31, 58, 82]] * 0.97
+    assert phase.errors(slices_of(settings, frames), clean)[0] > 0.25
+    assert phase.errors(slices_of(replace(settings, remove_rings=True), frames), clean)[0] < 0.08
 
 
 def test_frames_are_judged_and_mended_as_without_it_and_lost_rows_leave_no_mark_on_others():

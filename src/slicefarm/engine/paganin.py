@@ -25,9 +25,9 @@ _LEAST_PADDING = 32
 
 
 def margins_bytes(settings: ScanSettings) -> int:
-    """The most that a sum holds for its margins: their darks and flats twice over, and the field's arithmetic."""
+    """The most that a sum holds for its margins: their darks and flats twice over, their field and their stripes."""
     return (
-        2 * settings.margin_rows * (2 * (settings.darks + settings.flats) * settings.row_bytes + 64 * settings.columns)
+        2 * settings.margin_rows * (2 * (settings.darks + settings.flats) * settings.row_bytes + 128 * settings.columns)
     )
 
 
@@ -36,7 +36,7 @@ class Retrieval:
 
     def __init__(self, settings: ScanSettings, field: FlatField, own: slice, threads: Threads) -> None:
         self._tables = _tables(settings.columns, decay_pixels(settings), settings.margin_rows)
-        self._field, self._own, self._threads = field, own, threads
+        self.raw_field, self._own, self._threads = field, own, threads
         self.ceiling = field.ceiling[own]
         gain = field.gain[own] * 0 + 1  # Bad pixels stay so.
         self.field = FlatField(np.zeros_like(gain), gain, np.full_like(self.ceiling, np.inf))
@@ -44,15 +44,22 @@ class Retrieval:
 
     def filtered(self, frames: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         """The transmissions of the own rows, and the readings of those lines before they were filtered."""
+        return self._filtered(frames, self.raw_field)
+
+    def blurred(self, factors: np.ndarray) -> np.ndarray:
+        """What factors near 1 on the band's pixels amount to after the filter. There may be several bands of them."""
+        ones = np.ones_like(self.raw_field.gain)
+        lines, _ = self._filtered(factors.reshape(-1, *ones.shape), FlatField(0 * ones, ones, np.inf * ones[:, :1]))
+        return lines.reshape(-1, ones.shape[1])
+
+    def _filtered(self, frames: np.ndarray, field: FlatField) -> tuple[np.ndarray, np.ndarray]:
         frames, shape = readable(frames), (len(frames), len(self.ceiling))
         lines, readings = np.empty((*shape, frames.shape[2]), np.float32), np.empty(shape, READING)
         step = math.ceil(len(frames) / self._threads.count)
 
         def retrieve(first: int) -> None:
             some, name = slice(first, first + step), self._threads.instruction_set
-            _native.retrieve(
-                name, frames[some], *self._field, *self._tables, self._own.start, readings[some], lines[some]
-            )
+            _native.retrieve(name, frames[some], *field, *self._tables, self._own.start, readings[some], lines[some])
 
         with ThreadPoolExecutor(self._threads.count) as pool:
             list(pool.map(retrieve, range(0, len(frames), step)))

@@ -77,7 +77,7 @@ class _Sums:
         self._verdicts: dict[FrameKind, np.ndarray] = {}
         self._saturated = np.zeros(rows, int)
         self._clipped = np.zeros((settings.angles, rows), np.uint16)
-        self._stripes = Stripes(settings, rows) if settings.remove_rings else None
+        self._stripes = Stripes(settings, self._band_rows) if settings.remove_rings else None
         count = rows * len(centers)
         self._drifts = {
             k: Drift(plan, self._shares[k], rows) for k, plan in enumerate(self._plans) if plan.period_deg == 360
@@ -186,6 +186,11 @@ class _Sums:
         screen, opening = self._screen, self._screen.opening_lacks
         ceiling = self._retrieval.ceiling if self._retrieval else field.ceiling[: self._rows]
         clipped = clipped_pixels(self._summed, frames[:, self._own], ceiling)
+        if (
+            self._stripes and self._retrieval
+        ):  # The filter would blur them. Margins have no verdicts, so all lines count.
+            every = np.ones((self._summed + len(frames), self._band_rows), bool)
+            self._stripes.watch(frames, self._retrieval.raw_field, every)
         frames, readings = self._retrieval.filtered(frames) if self._retrieval else (frames, _NONE)
         screen.note(frames, self._spread(frames, self._summed, field, histories=screen.histories, measured=readings))
         self._clipped[self._summed :][: len(frames)] = clipped
@@ -198,10 +203,11 @@ class _Sums:
             if not (good := screen.good).all():
                 self._sums[:] = 0
                 self._spread(frames, 0, field, good)
-        if self._stripes:
+        if self._stripes and not self._retrieval:
             self._stripes.watch(frames, self._field_about(0, field), screen.good[:, : self._rows])
-            if not self._stripes.wanted:
-                field, self._stripes = self._cancel(self._stripes.factors(self._centers), field), None
+        if self._stripes and not self._stripes.wanted:
+            factors, self._stripes = self._stripes.factors(self._centers), None
+            field = self._cancel(self._retrieval.blurred(factors) if self._retrieval else factors, field)
         if self._summed == self._settings.angles:
             for angle, frame, weights in screen.stand_ins():
                 self._spread(frame[None], angle, field, weights[None])

@@ -22,7 +22,9 @@ class Speed(msgspec.Struct, frozen=True, array_like=True):
     def adding_s(self, settings: ScanSettings, rows: float, angles: float) -> float:
         work = rows * (_WITH_RING_REMOVAL if settings.remove_rings else 1)
         if settings.margin_rows:
-            work += rows * _RETRIEVING + 2 * settings.margin_rows * _RETRIEVING_MARGIN
+            work += rows * _RETRIEVING + 2 * settings.margin_rows * (
+                _RETRIEVING_MARGIN + (_WITH_RING_REMOVAL - 1) * settings.remove_rings
+            )
         by_engine_s = work * angles * settings.columns / self.samples_per_s
         return max(by_engine_s, settings.updates(rows, angles) / self.updates_per_s)
 

@@ -1,0 +1,65 @@
+# Phase retrieval across leases
+
+Paganin's filter mixes rows, and a task holds only some. With a width of 9.9 pixels, a row needs 55 more on each side. A
+Kestrel task of 32 rows would fetch 4.4 times its share: about 77 GB, over a link that carries 30 GB during the scan. The
+bytes must not depend on the tasks, and the slices must be within 1% of a whole-frame filter.
+
+## Where the margins come from
+
+Errors are from `python -m experiments.phase`, on a soft phantom with Fresnel fringes. They are the RMS, and the largest error as
+a share of the largest value.
+
+| Design | Error | Link, for Kestrel | |
+|---|---|---|---|
+| 8 true rows beside each block, then a copy binned by 8 x 8 | 4.6%, 13% | About 1.7 times the frames | Built in numpy. Too wrong |
+| The same, binned by 4 x 4 | 1.3%, 6.0% | About 2.1 | Too wrong |
+| 16 true rows, then binned by 4 x 4 | 0.50%, 2.1% | About 2.5 | Still 2% off at edges, and more than the link carries |
+| Each frame filtered once, by a store | Exact | 2.9 as float32, unless it gets a codec of its own | Only costed: 6.9 ns a pixel is 3 cores on the stores, which are already the busiest nodes. Each would also need the whole flat field, and could do nothing until closing flats came |
+| Whole margins around tasks of 32 rows | 0.30%, 0.28% | 4.4 | Over 45 s of fetching after the scan |
+| **Whole margins around tall tasks** | 0.30%, 0.28% | 1.6, with 171 rows | Chosen |
+
+The link's figures for the designs that lost are worked out from their rows, with packed counts at 0.7 and bins as float32.
+
+We expected the binned margins to win, since the kernel is smooth far out. But the frames are not: the fringes are tens of times
+stronger than the contrast that the filter recovers, so what little of them folds into the bins outweighs the signal. We also
+guessed that a striped beam would ruin bins of raw counts. Stripes of 15% hardly changed the errors.
+
+Tall tasks are possible because the engine is cheap: two cores can sum five times a Kestrel share. The blocks need not be fixed. A
+row's result is defined by its own margins alone, so the scheduler picks the height that would end soonest, within the workers'
+memory. With an ample link it uses nearly every worker.
+
+## The filter
+
+A 2-D FFT of the band would round differently for each band. So each row has its own FFT, and rows are mixed by fixed weights for
+each frequency. At a frequency k along the row, the weights fall off as exp(-d sqrt(1 / L^2 + k^2)), so most frequencies need only
+a dozen. A margin's pixel costs 2.6 ns and a task's own about 7, beside 14.5 for summing it, on a busy machine.
+
+The weights come down to zero at the margin's end, since a cut would pass on the fringes that it met. Margins of 5.5 L + 6 rows gave
+0.18%, and 5.5 L give 0.30% for a tenth fewer rows. nabu's filter is within 0.005% of our float64 reference, so the same figures hold against it.
+
+Ring removal first ran on the filtered lines, which needed no new code. It took the error from stripes of 3% from 0.167 only to
+0.164, because the filter makes a stripe wider than the search looks. It now watches the raw band, and its factors are filtered. In
+a like test that took 0.159 to 0.018.
+
+## The tail
+
+No run was at full size. The first three rows keep Kestrel's 2,048 rows and 30 s, with an eighth of the columns and of the angles,
+a 64th of the link, and memory for 171 rows a worker. All are single runs on a busy machine, and every slice matched the reference.
+
+```sh
+python -m benchmarks.tail --data-in /dev/shm --rows 2048 --columns 256 --angles 375 --fps 12.5 --flats 3 --darks 1 \
+    --workers 24 --worker-cores 1 --stores 3 --link-mb-s 15.6 --worker-memory-mb 103 --paganin 500 --chunk-angles 2
+```
+
+| Run | Tail, s | First look, s | Fetched, returned, MB |
+|---|---|---|---|
+| Plain, with the usual chunks and with chunks of 4 angles | 8.8, 8.8 | 0.4, 0.4 | 280, 135 |
+| Margins of 61 rows, with the usual chunks | 12.4, 11.7 | 7.9, 7.0 | 480, 87 |
+| Margins of 55 rows, with chunks scaled like the angles | 6.0 | 0.5 | 457, 87 |
+| One worker's load at full width: 3000 x 171 x 2048 on two cores, with a twelfth of the link and no margins to fetch | 6.0 | 0.7 | 1343, 390 |
+
+Filtered slices pack to two thirds of plain ones, which is why the tail can be shorter. But the link is about full throughout the
+scan, so whatever it loses adds to the tail. The last run's worker computed for 74% of the time, and took 4.5 GB.
+
+Admission at first refused such a scan, with a forecast of 92 s. It took the few busy workers for an uneven share of the link, although they
+have all of it. It now forecasts 12 s, as for a plain scan, and about 36 s if the flats come last and the frames do not pack.

@@ -25,9 +25,10 @@ def fingerprint(instruction_set: str | None = None) -> str:
     frames = {"darks": noise[:2] // 16, "flats": noise[2:5] + 2000, "projections": noise.copy()}
     frames["projections"][::3, :, 40] = 65535
     frames["projections"][[0, 9, 19], 3:], frames["darks"][1, 4] = 0, noise[2, 4] + 2000  # Some bad frames.
+    recipes: list[tuple[FilterName, float]] = [*((name, 0) for name in get_args(FilterName)), ("shepp", 20)]
     digest = xxhash.xxh3_64()
     with Threads(1, instruction_set) as threads:
-        for name, paganin in [*((name, 0) for name in get_args(FilterName)), ("shepp", 20)]:
+        for name, paganin in recipes:
             settings = ScanSettings(
                 rows=ROWS,
                 columns=COLUMNS,

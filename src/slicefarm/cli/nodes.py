@@ -29,7 +29,7 @@ from slicefarm.net.keys import for_role
 
 log = logging.getLogger(__name__)
 
-ConfigFile = Annotated[Path, typer.Option(metavar="FILE", help="The cluster's TOML file.")]
+ConfigFile = Annotated[Path, typer.Option(metavar="FILE", help="The cluster's TOML file, or for a node its role's.")]
 NodeName = Annotated[str, typer.Option(help="This node's name in that file.")]
 Gups = Annotated[float | None, typer.Option(help="Cap a worker at this many 10^9 updates a second.")]
 
@@ -120,7 +120,7 @@ def store(config: ConfigFile, name: NodeName) -> None:
 
 
 def ledger(config: ConfigFile, name: NodeName) -> None:
-    """Run the SQLite ledger, or one of the three etcd members."""
+    """Run the SQLite ledger, or one member of an etcd ledger."""
     cluster = _prepare(config, name, "ledger")
     from slicefarm.ledger.node import run_ledger
 

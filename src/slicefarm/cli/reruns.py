@@ -21,7 +21,7 @@ if TYPE_CHECKING:
 
 _TIDYING_S = 10.0
 
-_Incomplete = Annotated[bool, typer.Option("--incomplete", help="Do without frames that never came.")]
+_Incomplete = Annotated[bool, typer.Option("--incomplete", help="Do without frames that never came or are lost.")]
 
 
 @with_recipe_flags()

@@ -1,1 +1,1 @@
-"""A small linearizable key-value store: SQLite on one machine, etcd on three. It knows nothing of scans."""
+"""A small linearizable key-value store: SQLite on one machine, etcd on several. It knows nothing of scans."""

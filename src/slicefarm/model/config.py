@@ -107,11 +107,11 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     workers: WorkerSettings = WorkerSettings()
     placement: Placement = "tier"
     link_mb_s: Positive | None = None
-    """What the link between the workers and the tier carries each way. Admission uses it until it has measured."""
+    """What the link between the workers and the tier carries each way. It takes the place of the first probe."""
     link_shared: bool = False
     """Whether the link's two directions share `link_mb_s`."""
     task_rows: Count | None = None
-    """Rows in a lease. By default they follow from the scan and the cluster."""
+    """The most rows in a lease. By default they follow from the scan and the cluster."""
     ledger_dead_after_s: Positive = 60.0
     """An etcd member that has been away for so long loses its vote, until it rejoins."""
     stall_after_s: Positive = 15.0

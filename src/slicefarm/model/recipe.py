@@ -116,7 +116,7 @@ class Rerun(Changes, frozen=True, kw_only=True, omit_defaults=True, forbid_unkno
     """The first detector row, and the one after the last. The result's slices count from 0."""
     sweep: Sweep | None = None
     incomplete: bool = False
-    """Allows doing without frames that never came."""
+    """Allows doing without frames that never came or are lost."""
     deadline_s: float | None = None
 
     def then(self, later: "Rerun") -> "Rerun":

@@ -35,12 +35,12 @@ class Shelf:
 
     @contextlib.contextmanager
     def reading(self, scan_id: str, name: str) -> Iterator[ReadAt]:
-        """Turns a missing file, or damage found inside the block, into `NoCopyError`."""
+        """Turns a missing copy, or damage found inside the block, into `NoCopyError`."""
         try:
             with self._opened(scan_id, name) as read_at:
                 yield read_at
         except (OSError, DamagedError) as error:
-            # The file is kept: its other blocks may be the only sound ones left.
+            # The copy is kept: its other blocks may be the only sound ones left.
             if isinstance(error, DamagedError) or error.errno in _FAULTS_OF_THE_FILE:
                 if (scan_id, name) not in self._damaged:
                     log.warning("Damaged copy in scan %s: %s", scan_id, error, extra={"event": "damaged_copy"})

@@ -1,1 +1,1 @@
-"""The ledger of a cluster on several machines: three etcd members, each behind a launcher that trusts no disk."""
+"""The ledger of a cluster on several machines: etcd members, each behind a launcher that trusts no disk."""

@@ -1,5 +1,7 @@
 # The baseline
 
+*Later:* [rounding](kestrel-tail.md#going-below-the-links-floor) took the tail below the floor that is described here.
+
 **b05c6ae** is the first commit that takes a streamed scan to final slices, through separate processes, sockets and disks. It
 already staged and computed during the scan, with the float back-projection. It has no benchmark of its own: copy
 `benchmarks/` from a later commit into its checkout. Every slice matched that commit's own reference in every run.

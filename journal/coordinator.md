@@ -1,5 +1,7 @@
 # How the coordinator stays right
 
+*Later:* a published slice is served under [a read lease](read-lease.md), and the manifest became [a blob](history.md) after all.
+
 ## The problem
 
 A paused leader does not know that it was replaced, a timed-out write may land later, and a new leader must not redo

@@ -1,5 +1,7 @@
 # Serving 1,000 workers
 
+*Later:* dealing by blocks of 8 rows gave way to [another scheduler](scheduling.md), and garbage is now [collected by the clock](history.md#wrong-guesses).
+
 `benchmarks.crowd` puts 1,000 stand-in workers and 8 scans on one coordinator. The first run never finished. Reports came
 4,000 times a second and a tick ran every 0.1 s, so the leader could not prove its lead in time. Every worker then retried
 every 0.1 s at both coordinators, and a client got no answer for 60 s.
@@ -85,3 +87,16 @@ Options that lost, each tried on a busy machine:
 Dealing only in scans where something changed was not built. A scan's deal depends on the load from every earlier scan and
 on the clock, and an acceptance needs all of that anyway. What is left is the acceptance itself: admission and a whole deal
 in one step.
+
+## The last comparison
+
+Five runs on a quiet machine, in turns with commit 5a4a4a9, whose figures are in brackets:
+
+| In ms | p50 | p99 |
+|---|---|---|
+| Lease request, beyond its hold | 1.2 to 1.3 (1.5 to 2.0) | 36, 38, 43, 43 and 47 (75 to 136). The longest took 85 |
+| From opening a scan to each of its grants | 45 to 49 (42 to 66) | 87 to 131 (67 to 119) |
+| A store's report, which is never held | 0.9 to 1.1 (0.9 to 1.3) | 13 to 15 (23 to 28) |
+| Publishing slices | 37 to 45 (38 to 53) | 120 to 186 (94 to 210) |
+
+The coordinator used 0.37 to 0.41 cores (0.46 to 0.53).

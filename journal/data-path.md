@@ -1,5 +1,7 @@
 # Where the CPU goes at 839 MB/s
 
+*Later:* `up` no longer sets a task's rows ([scheduling](scheduling.md)), and frames no longer use Blosc ([frame-codec](frame-codec.md)).
+
 One machine missed its 8 s tail, with up to 70% of all CPU time in the kernel. There were two separate causes.
 
 ## Fresh pages
@@ -48,3 +50,4 @@ reason that was not found. Neither run separates the gain from kept buffers, whi
 
 [The one-machine benchmark](../docs/scale.md#839-mbs-on-one-machine) had tails of 19.3, 16.8 and 17.2 s at commit 59bf8d9, before this work, and
 6.9, 7.0 and 6.6 s after it, in turn. The stores' core-seconds fell from 330 or more to about 195.
+The figures on that page are from commit 43a4f05.

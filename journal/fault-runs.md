@@ -74,6 +74,9 @@ Beside `python -m checker watch`, a group sent scans of 600 x 48 x 512 with `sub
 | Upkeep | A rolling restart; a store was added, and another drained and removed. `watch` stops starting scans before the end, so only the large scans were sent throughout |
 | Upgrade | A cluster of version 0.3.0 was upgraded machine by machine, ledgers first, while its clients stayed at 0.3.0. The leading machine was then cut off both ways. Then the tier lost power, and six bits were flipped in one ledger's database, which it noticed. The tier answered again after 7.6 s, of which it was off for about 3.5. A stored and an archived scan read back the same after the upgrade, and again after the faults |
 
+The packages were installed from files, on Debian 12. In the rolling restart, `ready` took up to 20 s after each node. A machine of
+the tier was then replaced while idle, and had its copies back in 8 s.
+
 Power loss dropped unsynced writes. No disk was filled, no store's bits were flipped, and no fault hit a half-upgraded cluster.
 Of 409 tails, as the checker saw them, five passed 6 s, and the longest was 10.3 s. Each spanned a fault or a restart, and the
 leader had logged each of those scans complete within 2.2 s.

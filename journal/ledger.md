@@ -1,5 +1,7 @@
 # An etcd member is never restarted
 
+*Later:* a member that stays away [loses its vote](ledger-voters.md), so a second may restart, and five members are allowed.
+
 ## The problem
 
 etcd trusts its disk. A member that comes back empty or old votes at once, and with one lagging peer it drops

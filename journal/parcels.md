@@ -34,4 +34,19 @@ written, for at most 20 ms. Each frame still gets its own record.
 
 Reading the 3,001 slices back was thought to be held up by three trips to a thread in the store. One trip saved a fifth of
 the stores' CPU and only 7% of the time: the reader's own two requests a slice are the limit. That needs a request for
-many slices, which was not built.
+many slices, which [came later](packed-reading.md).
+
+## Before and after
+
+`python -m benchmarks.interfaces --repeats 1 --shapes tall "one row"` ran in turn with commit 59bf8d9, on a quiet machine's
+disk. These are seconds, from the lowest to the highest of three runs.
+
+| | 59bf8d9 | With parcels |
+|---|---|---|
+| Tall: the client's tail | 5.0 to 5.5 | 1.6 to 2.1 |
+| Tall: `submit` | 7.3 to 7.7 | 3.0 to 3.7 |
+| Tall: reading every slice | 3.7 to 4.5 | 4.4 to 4.8, now with the comparison |
+| One row: `submit` | 4.2 to 4.4 | 2.5 to 3.2 |
+| One row: sending from eight threads | 4.3 to 4.9 | 4.1 to 5.2 |
+
+Eight threads leave few frames waiting, whereas `submit` keeps 64 under way.

@@ -1,5 +1,7 @@
 # Where slices are saved first
 
+*Later:* [rounding](kestrel-tail.md#going-below-the-links-floor) cut the time on the link to under two fifths. These figures are for unrounded slices.
+
 ## Problem
 
 No slice exists before the last frame, and the packed slices need 24.8 s of the link. That is nearly the whole tail

@@ -1,5 +1,7 @@
 # Repairing copies without ever dropping the wrong one
 
+*Later:* copies are kept in [packs](packs.md), a silent store has [a grace](full-disks.md#the-grace), and what has no copy left is [reported](losses.md).
+
 ## The problem
 
 Lost copies must be rebuilt, slices must move to the tier, and the leftovers of hedged and conflicting writes must go. The

@@ -1,5 +1,7 @@
 # Archiving, draining and shares
 
+*Later:* the archive got [a second copy](losses.md#a-second-copy-or-parity), and more scans may [pass others in the queue](admission.md#the-order).
+
 A day is 9 TB before second copies, and 14 groups share the stores. These choices were made on paper.
 
 ## What the archive holds

@@ -1,5 +1,7 @@
 # Acknowledgements in a series, a hidden straggler, and lost leases
 
+*Later:* [one judge of slowness](scheduling.md#one-judge-of-slowness) replaced the separate tests here, and [rounding](kestrel-tail.md#going-below-the-links-floor) shortened every tail.
+
 All figures are from the full-size scan on 64 two-core workers, one run each unless stated. The current ones are in
 `docs/performance.md`. Stores and workers ran with timers round each stage, and logged the median and longest every 5 s.
 

@@ -1,5 +1,7 @@
 # A known repair overtakes a sweep
 
+*Later:* a sweep audits [only the scans whose copies have changed](losses.md#finding-the-scans-that-need-an-audit).
+
 After a takeover every finished scan is queued as a possible repair. `benchmarks.history` removes one copy from the oldest
 of 5,000 scans during that sweep, and reads it. The store reported the loss at once, but the scan kept its place in the
 queue, and the copy was still missing after 150 s.

@@ -1,5 +1,7 @@
 # Rows a task, angles a chunk and prefetch depth
 
+*Later:* tasks became any range of rows, and chunks are now sized in bytes. See [scheduling](scheduling.md).
+
 ## Problem
 
 The design began with guesses: 32 rows, and 64 to 128 angles. Other systems choose their sizes to fill memory, and not

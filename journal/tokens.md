@@ -1,5 +1,7 @@
 # Groups' tokens
 
+*Later:* stores no longer hold the key that signs tokens, and know them by their hashes. See [roles](roles.md).
+
 ## Problem
 
 Stores must check a token without the coordinator, at 100 frames a second and more, and a revocation must hold on every

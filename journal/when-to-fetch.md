@@ -1,5 +1,7 @@
 # When workers fetch frames
 
+*Later:* [rounding](kestrel-tail.md#going-below-the-links-floor) lowered the floor of these tails. The choice stands.
+
 ## Problem
 
 Users report that CPUs are idle 40% of the time when workers fetch their rows after a scan has ended. The usual cure is

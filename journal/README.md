@@ -1,0 +1,82 @@
+# Journal
+
+Each entry records one decision: the problem, the options with their figures, the choice and the wrong guesses. An entry
+describes the code as it was then, and points to any later entry that reversed it. [The documents](../README.md#documents)
+describe it as it is.
+
+## Storing and moving data
+
+- [packs](packs.md): Why a store appends a scan's blobs to one file.
+- [parcels](parcels.md): Syncing small slices and frames together.
+- [frame-codec](frame-codec.md): How frames are packed, row by row.
+- [serving-bands](serving-bands.md): A frame's way from a store to the engine.
+- [data-path](data-path.md): Where the CPU went at 839 MB/s.
+- [store-overload](store-overload.md): How a busy store puts earlier scans first.
+- [store-memory](store-memory.md): Sharing a store's memory among groups.
+- [full-disks](full-disks.md): The reserve on each disk, and how long to wait for a silent store.
+- [repair](repair.md): Repairing copies without dropping the wrong one.
+- [losses](losses.md): Noticing lost data, and why the archive has two copies.
+- [sweep-order](sweep-order.md): Why a known repair overtakes a sweep.
+- [retention](retention.md): Archiving, draining and shares.
+- [packed-reading](packed-reading.md): Sending slices packed all the way to the reader.
+
+## The coordinator and the ledger
+
+- [coordinator](coordinator.md): How the coordinator stays right through pauses and takeovers.
+- [read-lease](read-lease.md): Serving a published slice without a ledger write.
+- [history](history.md): Keeping ten years of scans out of memory and out of the ledger.
+- [reruns](reruns.md): Why a re-run is a scan, and who searches for a centre.
+- [admission](admission.md): One measured model of every resource.
+- [scheduling](scheduling.md): Scheduling mixed traffic, and judging slow workers.
+- [failing-tasks](failing-tasks.md): What an error in a task does.
+- [crowd](crowd.md): Serving 1,000 workers.
+- [ledger](ledger.md): Why an etcd member is never restarted as it was.
+- [ledger-voters](ledger-voters.md): Taking the vote from a member that stays away.
+- [ledger-room](ledger-room.md): A ledger on a full disk, and one that has grown large.
+- [ledger-connections](ledger-connections.md): One connection to each ledger member.
+
+## The tail
+
+- [baseline](baseline.md): The first version that did the job.
+- [when-to-fetch](when-to-fetch.md): Why workers fetch and compute during the scan.
+- [task-and-chunk-sizes](task-and-chunk-sizes.md): Rows a task, angles a chunk and prefetch depth.
+- [placement](placement.md): Where slices are saved first.
+- [kestrel-tail](kestrel-tail.md): The first runs at full size, and why slices are rounded.
+- [series-and-stragglers](series-and-stragglers.md): Acknowledgements in a series, stragglers and lost leases.
+- [returning-early](returning-early.md): Returning results before the scan ends, which was not adopted.
+
+## Reconstruction
+
+- [engine-choice](engine-choice.md): Why the engine sums on a frequency grid.
+- [float-kernel](float-kernel.md): The back-projection that it replaced.
+- [center-search](center-search.md): Finding the rotation centre.
+- [full-turns](full-turns.md): Weighting a turn about an axis off the middle.
+- [bad-pixels](bad-pixels.md): Which pixels are mended, and how.
+- [bad-frames](bad-frames.md): Leaving out bad frames while the scan runs.
+- [rings](rings.md): Removing rings while the scan runs.
+- [phase-retrieval](phase-retrieval.md): Paganin's filter on tasks that hold only some rows.
+- [consistency-check](consistency-check.md): Checking a scan against its own frames.
+
+## Data in and out
+
+- [reading-files](reading-files.md): Reading awkward files, and letting the frames choose among readings.
+- [bridges](bridges.md): Giving a streamed frame its place, and holding it.
+- [synthetic-detector](synthetic-detector.md): How synthetic scans are made and sent.
+- [export](export.md): How exports are written and resumed.
+- [web-page](web-page.md): What the page asks of the cluster.
+
+## Access and running
+
+- [tokens](tokens.md): Groups' tokens, and revoking them.
+- [roles](roles.md): A credential for each role.
+- [tls](tls.md): Certificates that need no keeping, and what TLS costs.
+- [link-relay](link-relay.md): The capped link of a local cluster.
+- [local-ports](local-ports.md): Keeping a local cluster's ports its own.
+- [other-pythons](other-pythons.md): Running on conda-forge's Python and on 3.14.
+
+## Checking
+
+- [checker](checker.md): The outside checker, and what it found.
+- [fault-runs](fault-runs.md): Results of fault runs.
+- [bugs](bugs.md): Each bug that was found, with its test.
+- [assumptions](assumptions.md): What the code assumes about other systems.

@@ -70,7 +70,7 @@ def test_any_counts_dark_and_gain_give_the_same_bounded_lines_everywhere(data, a
 @given(st.data(), kernels, st.integers(1, 5), st.integers(1, 10), st.integers(2, 70), st.booleans())
 def test_any_frames_and_tables_can_be_added_and_inverted(data, name, angles, rows, columns, sweep):
     degrees = data.draw(st.lists(st.floats(-1e6, 1e6), min_size=angles, max_size=angles + 2))
-    plan, centers = Plan(columns, tuple(degrees)).native, rows if sweep else 1
+    plan, centers = Plan(columns, columns, tuple(degrees)).native, rows if sweep else 1
     readings, sums = np.zeros((angles, rows), READING), np.zeros((rows, grid.floats_per_sum(columns)), np.float32)
     tables = floats(rows, columns), floats(rows, columns), floats(rows), floats(centers, grid.points_for(columns), 4)
     buffers = map(data.draw, (frames(angles, rows, columns), *tables, floats(centers, columns), floats(angles, rows)))

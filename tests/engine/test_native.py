@@ -15,6 +15,7 @@ ONE = 1 << 32
 RAY = np.dtype("i8, i8, f4, f4, f8")
 PLAN = {
     "columns": 16,
+    "slice_columns": 16,
     "ray_origin": -2.5,
     "rays": np.array([(ONE // 2, 0, 1, 1, 0), (0, -ONE // 2, 1, 1, 1)], RAY).tobytes(),
     "tiles": np.array([-8, -32], np.int32).tobytes(),

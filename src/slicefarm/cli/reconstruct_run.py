@@ -59,8 +59,9 @@ def _own_recipe(path: Path) -> Recipe | None:
 def _describes(recipe: Recipe, out: Path) -> bool:
     """A recipe may have outlived its slices."""
     with contextlib.suppress(FileNotFoundError, ValueError):
-        slices, side = np.lib.format.open_memmap(out, "r"), recipe.settings.columns
-        return bool(slices.shape == (recipe.settings.rows, side, side) and slices.dtype == "<f4")
+        slices, settings = np.lib.format.open_memmap(out, "r"), recipe.settings
+        sides = settings.slice_columns, settings.columns  # Release 0.4.0 stitched nothing.
+        return bool(slices.shape in [(settings.rows, side, side) for side in sides] and slices.dtype == "<f4")
     return False
 
 
@@ -103,7 +104,7 @@ def write_sweep(scan: FileScan, settings: ScanSettings, sweep: Sweep, threads: e
 
 def _write(slices: Iterable[np.ndarray], count: int, settings: ScanSettings, out: Path) -> None:
     with progress_bars() as bars:
-        write_volume(bars.track(slices, count, description="Slices"), count, settings.columns, out)
+        write_volume(bars.track(slices, count, description="Slices"), count, settings.slice_columns, out)
 
 
 def save_pictures(sweep: Path, pictures: Pictures) -> None:

@@ -30,13 +30,14 @@ def refusal_line(refusal: Refusal) -> str:
 def scan_report(scan: str, status: ScanStatus, recipe: Recipe) -> str:
     settings = recipe.settings
     left = "" if status.time_left_s is None else f", about {_duration(status.time_left_s)} left"
+    size = f", each {status.slice_columns} x {status.slice_columns}" if status.slice_columns else ""
     facts = [
         ["Scan", scan],
         ["State", _state(status) + left],
         ["Accepted", _local_time(status.accepted_at)],
         ["Frames", f"{status.saved_frames:,} of {status.frames:,} saved"],
         *(["Missing", f"{kind} {runs(lost)}"] for kind, lost in status.missing_frames.items() if lost),
-        ["Slices", f"{status.final_slices:,} of {status.rows:,} final, each {status.columns} x {status.columns}"],
+        ["Slices", f"{status.final_slices:,} of {status.rows:,} final{size}"],
         ["Centre", _center(recipe)],
         ["Filter", settings.filter + ", with ring removal" * settings.remove_rings],
         ["Phase", _phase(settings) if settings.paganin else ""],

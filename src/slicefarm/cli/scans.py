@@ -123,12 +123,13 @@ def reconstruct(
         else:
             settings, search = with_center(source, out.parent)
             part = plan_sweep(settings, sweep, recipe.get("center"), sweep_width, sweep_step)
+            settings = part.about_its_middle(settings)
             pictures = Pictures(folder, printable(str(file.resolve())), part)
             flaws, report = write_sweep(source, settings, part, pool, out), Report()
     _tell_center(search)
     made = write_recipe(file, settings, part, search, flaws, report, out)
     warn(warning for warning in made.warnings if warning not in settings.notes)
-    typer.echo(f"Wrote {made.settings.rows} slices of {settings.columns} x {settings.columns} to {out}.")
+    typer.echo(f"Wrote {made.settings.rows} slices of {settings.slice_columns} x {settings.slice_columns} to {out}.")
     if pictures:
         save_pictures(out, pictures)
         typer.echo(f"{folder} has a picture for each centre. Pick the sharpest, and give its centre with --center.")

@@ -7,7 +7,7 @@ import math
 import operator
 import os
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Literal, Self, TypeVar
@@ -23,7 +23,7 @@ from slicefarm.client.endpoints import Answer, Endpoints
 from slicefarm.client.ingest import Ingest
 from slicefarm.client.packed import Fetcher, checked_slice, slice_digest
 from slicefarm.client.patience import Patience
-from slicefarm.client.volumes import SliceReader, require_hope
+from slicefarm.client.volumes import POLL_S, SliceReader, require_hope
 from slicefarm.model.api import PREVIEW_WAIT_S, Accepted, ClusterStatus, Publication, Publications, ScanList, ScanStatus
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.recipe import Recipe, Rerun
@@ -182,10 +182,18 @@ class AsyncClient:
                 final = f"{status.final_slices:,} of {status.rows:,} slices of {scan!r} are final"
                 raise Problem(409, "not_final", f"After {wait_s:g} s, {final}: the scan is {status.state}.")
 
-        volume = _room_for_volume((len(chosen), status.columns, status.columns), out)
-        with contextlib.closing(self.slice_reader(scan, 4 * status.columns**2)) as reader:
+        side = await self.slice_columns(scan, status, check)
+        volume = _room_for_volume((len(chosen), side, side), out)
+        with contextlib.closing(self.slice_reader(scan, 4 * side**2)) as reader:
             await reader.fill(volume, chosen, check, fresh=out is None and status.state != "complete")
         return volume
+
+    async def slice_columns(self, scan: str, status: ScanStatus, check: Callable[[ScanStatus], None]) -> int:
+        """Waits for it if the scan is a full turn whose centre is not found yet. `check` may raise to give up."""
+        while status.slice_columns is None:
+            check(status)
+            status = await self._held_status(scan, POLL_S)
+        return status.slice_columns
 
     def slice_reader(self, scan: str, slice_bytes: int) -> SliceReader:
         """What `volume` and exports read with."""

@@ -9,6 +9,7 @@ def instruction_sets() -> list[str]: ...
 def new_team(threads: int, /) -> Team: ...
 def new_plan(
     columns: int,
+    slice_columns: int,
     ray_origin: float,
     rays: bytes,
     tiles: bytes,

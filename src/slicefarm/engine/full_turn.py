@@ -8,20 +8,14 @@ import numpy as np
 from slicefarm.engine.angles import SAME_DIRECTION_DEG, angle_weights
 from slicefarm.model.errors import Problem
 from slicefarm.model.scan import ScanSettings
+from slicefarm.model.wedges import arc_deg
 
-HALF_ACQUISITION_WITHIN = 0.25
-"""Of the width, from either edge."""
-HALF_ACQUISITION_ARC_DEG = 270
+LEAST_MARGIN = 2
+"""In columns, from the axis to the nearer edge. The two halves of a turn are blended over twice that."""
 CENTRED_WITHIN = 0.02
 """Of the width, from the middle. What is seen only once is then the slice's outermost rim."""
 OVERLAP_FROM_ARC_DEG = 190
 HARMLESS_GAP_DEG, HARMLESS_GAP_STEPS = 5, 4
-
-
-def arc_deg(angles_deg: Sequence[float]) -> float:
-    """The circle without its widest gap."""
-    around = np.sort(np.mod(angles_deg, 360))
-    return float(360 - np.diff(around, append=around[0] + 360).max())
 
 
 def check_geometry(settings: ScanSettings) -> None:
@@ -31,18 +25,19 @@ def check_geometry(settings: ScanSettings) -> None:
 
 
 def check_axis(settings: ScanSettings, center: float) -> None:
-    if min(center, settings.columns - 1 - center) + 0.5 < HALF_ACQUISITION_WITHIN * settings.columns:
-        refuse_if_full_turn(settings, f"the axis is at column {center:g} of {settings.columns}, near an edge", center)
+    if min(center, settings.columns - 1 - center) + 0.5 < min(LEAST_MARGIN + 0.5, settings.columns / 4):
+        refuse_if_full_turn(
+            settings, f"the axis is at column {center:g} of {settings.columns}, at the very edge", center
+        )
 
 
 def refuse_if_full_turn(settings: ScanSettings, sign: str, center: float | None = None) -> None:
-    if arc_deg(settings.chosen.angles_deg) > HALF_ACQUISITION_ARC_DEG:
+    if settings.is_full_turn:
         raise Problem(
             422,
             "offset_axis",
-            f"This scan is taken for a half acquisition, which doubles the view: it turns by 360 degrees, and {sign}. "
-            "Such scans are not stitched here. Stitch its projections into a scan of 180 degrees first. If the axis "
-            "is really in the middle half of the detector, give its centre.",
+            f"This half acquisition cannot be stitched, because its two halves show no overlap: {sign}. Give a centre "
+            f"that is {LEAST_MARGIN} or more columns from the edge, or scan again with the axis farther in.",
             {"center": center},
         )
 

@@ -18,7 +18,9 @@ _NO_WEIGHT = 1e-12
 class Plan:
     """native/engine.h says how each table is laid out."""
 
-    def __init__(self, columns: int, angles_deg: tuple[float, ...], one_sided: bool = False) -> None:
+    def __init__(
+        self, columns: int, slice_columns: int, angles_deg: tuple[float, ...], one_sided: bool = False
+    ) -> None:
         degrees = np.array(angles_deg, np.float64)
         weights, unpaired = redundancy_weights(degrees) if one_sided else (angle_weights(degrees), 0 * degrees)
         self.weights, self.unpaired = weights, unpaired
@@ -26,13 +28,14 @@ class Plan:
         """Projections this far apart can stand in for each other."""
         self.directions_deg = degrees - self.period_deg * np.floor(degrees / self.period_deg)
         self.by_direction = np.argsort(self.directions_deg, kind="stable")
-        cells, points = grid.cells_for(columns), grid.points_for(columns)
-        floats = twiddles(points), twiddles(cells), grid.kernel(), grid.unblur(columns)
+        cells, points = grid.cells_for(slice_columns), grid.points_for(slice_columns)
+        floats = twiddles(points), twiddles(cells), grid.kernel(), grid.unblur(slice_columns)
         self.native = _native.new_plan(
             columns,
+            slice_columns,
             grid.RAY_ORIGIN,
             _rays(degrees, weights, unpaired if one_sided else 1 + unpaired, cells / (2 * points)).tobytes(),
-            np.array(grid.tiles(columns), np.int32).tobytes(),
+            np.array(grid.tiles(slice_columns), np.int32).tobytes(),
             *(table.astype(np.float32).tobytes() for table in floats),
         )
         self._weight_so_far: list[float] = list(accumulate(weights.tolist()))

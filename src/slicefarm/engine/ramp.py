@@ -20,11 +20,11 @@ ROLL_OFF_FROM = 0.3
 
 
 @functools.lru_cache(maxsize=16)
-def response(name: FilterName, columns: int, center: float) -> np.ndarray:
+def response(name: FilterName, slice_columns: int, center: float) -> np.ndarray:
     """Two complex factors for each frequency below 1/2. Lines are padded to twice as many samples as there are."""
-    points = points_for(columns)
+    points = points_for(slice_columns)
     # The lags that lead from any column to the circle's shadow, which overhangs the detector if the axis is off centre.
-    ramp = _ramp(points, math.floor(center - columns / 2) + 1 - points)
+    ramp = _ramp(points, math.floor(center - slice_columns / 2) + 1 - points)
     frequency, gain, (turn_cos, turn_sin) = _shared_by_centers(name, points)
     cos, sin = cos_sin(360 * center * frequency)
     filtering = product(ramp, (gain * cos, gain * sin))

@@ -49,6 +49,7 @@ def reconstruct_sweep(
     if not 0 <= sweep.row < settings.rows:
         raise invalid(f"Cannot sweep row {sweep.row}. Choose a row from 0 to {settings.rows - 1}.")
     check_centers(settings, sweep.centers)
+    settings = sweep.about_its_middle(settings)
     band = settings.with_margins(row := range(sweep.row, sweep.row + 1))
     read_once = read_band if settings.margin_rows else functools.cache(read_band)
     for batch in _batches(settings, range(len(sweep.centers))):

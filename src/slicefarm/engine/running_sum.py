@@ -43,8 +43,8 @@ def margins_of(rows: range, band: range) -> Margins:
 def sum_bytes(settings: ScanSettings, rows: int) -> int:
     """The memory that a `RunningSum` holds: each row's grid, dark, gain and verdicts, and the centre's tables."""
     return (
-        rows * (4 * floats_per_sum(settings.columns) + 8 * settings.columns + 6 * settings.angles)
-        + 20 * settings.columns
+        rows * (4 * floats_per_sum(settings.slice_columns) + 8 * settings.columns + 6 * settings.angles)
+        + 20 * settings.slice_columns
     )
 
 
@@ -64,12 +64,13 @@ class _Sums:
         self._settings, self._rows, self._threads = settings, rows, threads
         self._centers = list(map(float, centers))  # A numpy float32 would round differently.
         self._plans = [
-            plan_for(settings.columns, settings.angles_deg, is_one_sided(settings, c)) for c in self._centers
+            plan_for(settings.columns, settings.slice_columns, settings.angles_deg, is_one_sided(settings, c))
+            for c in self._centers
         ]
         firsts = [k for k, plan in enumerate(self._plans) if k == 0 or plan is not self._plans[k - 1]]
         self._alike = [slice(first, stop) for first, stop in itertools.zip_longest(firsts, firsts[1:])]
         """Sums of one plan."""
-        self._response = np.stack([response(settings.filter, settings.columns, center) for center in self._centers])
+        self._response = np.stack([response(settings.filter, settings.slice_columns, c) for c in self._centers])
         self._shares = column_shares(settings, self._centers)
         self._summed = 0
         self._exposures = {kind: Exposures(self._band_rows, settings.columns) for kind in ("darks", "flats")}
@@ -89,7 +90,7 @@ class _Sums:
         }
         self._continued = np.zeros(count, int)
         self._screen = Screen(settings, self._plans * rows)
-        self._sums = threads.memory.zeros(count * floats_per_sum(settings.columns)).reshape(count, -1)
+        self._sums = threads.memory.zeros(count * floats_per_sum(settings.slice_columns)).reshape(count, -1)
         self._changing = threading.Lock()
 
     @property
@@ -140,7 +141,7 @@ class _Sums:
             return self._invert(row), self.projections
 
     def _invert(self, row: int) -> np.ndarray:
-        shape, plan = (self._settings.columns, self._settings.columns), self._plans[row % len(self._plans)]
+        shape, plan = (self._settings.slice_columns,) * 2, self._plans[row % len(self._plans)]
         if not self._summed:
             return np.zeros(shape, np.float32)
         image, workspace = np.empty(shape, np.float32), _aligned(_native.workspace_floats(plan.native))
@@ -319,7 +320,10 @@ class RunningSum(_Sums):
 
 
 class SweepSum(_Sums):
-    """One detector row about many centres. Slice k has the bytes that a `RunningSum` gives with `centers[k]`."""
+    """One detector row about many centres. Slice k has the bytes that a `RunningSum` gives with `centers[k]`.
+
+    All are as wide as the settings say, so give it those of `Sweep.about_its_middle`.
+    """
 
     def __init__(
         self, settings: ScanSettings, centers: Sequence[float], threads: Threads, margins: Margins = (0, 0)

@@ -35,7 +35,8 @@ class UnseenRays:
         self._beyond = np.maximum((np.arange(columns) - 2 * center + self._near) * (-1 if self._near else 1), 0)
         """How far each column, seen from the opposite side, is beyond the near edge."""
         self._alone = np.flatnonzero(plan.unpaired)
-        self.opposite = plan_for(columns, tuple((plan.directions_deg[self._alone] + 180).tolist()))
+        opposites_deg = tuple((plan.directions_deg[self._alone] + 180).tolist())
+        self.opposite = plan_for(columns, settings.slice_columns, opposites_deg)
         """The plan of the projections that are added."""
         self._edges, self._shadows, self._totals, self._shared = np.zeros((4, settings.angles, rows))
         self._far_edges, self._far_slopes = np.zeros((2, settings.angles, rows))

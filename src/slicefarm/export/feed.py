@@ -17,6 +17,7 @@ from slicefarm.client.packed import STREAMS
 from slicefarm.export.bands import Bands, bands_of
 from slicefarm.model.api import ScanStatus
 from slicefarm.model.errors import Problem
+from slicefarm.model.recipe import Recipe
 from slicefarm.model.scan import ScanSettings
 
 T = TypeVar("T")
@@ -29,7 +30,7 @@ class Feed:
         self._scan, self._band_lines = scan, band_lines
         self._reader = client.slice_reader(scan, settings.slice_bytes)
         self._published = [asyncio.Event() for _ in range(settings.rows)]
-        self._slab_shape = slab_rows, settings.columns, settings.columns
+        self._slab_shape = slab_rows, settings.slice_columns, settings.slice_columns
         self._room = asyncio.Semaphore(min(max(_HELD_BYTES // (slab_rows * settings.slice_bytes), 2), STREAMS))
         self._idle: list[Image] = []
         self._writers = ThreadPoolExecutor(STREAMS)
@@ -58,6 +59,13 @@ class Feed:
             outcome = await asyncio.wrap_future(self._writers.submit(work, bands_of(slab, self._band_lines)))
             self._idle.append(buffer)
             return outcome
+
+
+async def sized_recipe(client: AsyncClient, scan: str) -> Recipe:
+    """Waits until the slices' width is known. Raises if they never will all be there."""
+    require_slices_to_come(scan, status := await client.status(scan))
+    await client.slice_columns(scan, status, functools.partial(require_slices_to_come, scan))
+    return await client.recipe(scan)
 
 
 def require_slices_to_come(scan: str, status: ScanStatus) -> None:

@@ -14,7 +14,7 @@ from slicefarm.client.tasks import all_of
 from slicefarm.export import grey
 from slicefarm.export.bands import Band, Bands
 from slicefarm.export.draft import Draft, Slab, drafting
-from slicefarm.export.feed import Feed, require_slices_to_come
+from slicefarm.export.feed import Feed, sized_recipe
 from slicefarm.export.formats import format_of
 from slicefarm.export.formats.volume import Volume
 from slicefarm.export.pieces import is_intact, write_piece
@@ -53,8 +53,7 @@ async def export_slices_async(
     if grey_range is not None and bits != 16:
         raise invalid("A grey range is for 16-bit output. Ask for 16 bits too, or leave it out.")
     kind, asked_range = format_of(Path(out)), None if grey_range is None else grey.checked(grey_range)
-    require_slices_to_come(scan, await client.status(scan))
-    recipe = await client.recipe(scan)
+    recipe = await sized_recipe(client, scan)
     request = Request(
         scan=scan,
         scan_id=recipe.id,

@@ -79,7 +79,7 @@ class Pictures:
             await feed.take(range(index, index + 1), lambda bands: self.save(index, next(bands)[0]))
             on_progress(next(done), settings.rows)
 
-        with contextlib.closing(Feed(client, swept, settings, slab_rows=1, band_lines=settings.columns)) as feed:
+        with contextlib.closing(Feed(client, swept, settings, slab_rows=1, band_lines=settings.slice_columns)) as feed:
             await feed.follow()
             await save(middle)
             await all_of(save(index) for index in range(settings.rows) if index != middle)

@@ -46,6 +46,8 @@ class ScanStatus(msgspec.Struct, frozen=True):
     """Unix time, by the clock of the coordinator that accepted it."""
     center: float | None = None
     """None until it is found."""
+    slice_columns: int | None = None
+    """A slice's side, which exceeds `columns` for a half acquisition. For a full turn, None until `center` is found."""
     rerun_of: str | None = None
     is_sweep: bool = False
     incomplete: bool = False

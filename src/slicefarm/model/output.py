@@ -2,6 +2,9 @@
 
 import math
 
+MAX_SIDE = 8192
+STITCHED_FROM = 0.1
+"""Of the detector's width: how far from the middle the axis of a half acquisition is, at the least."""
 _FINEST_PACKED_TOLERANCE = 3e-6
 """Below this, many slices have too many steps to be rounded at all."""
 
@@ -11,12 +14,31 @@ class OutputGeometry:
 
     __slots__ = ()
     columns: int
+    center: float | None
+    slice_width: int | None
     tolerance: float
 
     @property
-    def slice_columns(self) -> int:
-        """The side of a slice."""
+    def is_full_turn(self) -> bool:
+        raise NotImplementedError
+
+    @property
+    def view_columns(self) -> int:
+        """The detector's width, or for a half acquisition that of the circle which its far edge sweeps."""
+        off_middle = self.columns / 2 if self.center is None else abs(self.center - (self.columns - 1) / 2)
+        if off_middle > STITCHED_FROM * self.columns and self.is_full_turn:
+            return 2 * math.ceil(self.columns / 2 + off_middle)
         return self.columns
+
+    @property
+    def slice_columns(self) -> int:
+        """The side of a slice. Until that is known, this is the most that it can be, and so are the sizes below."""
+        return self.slice_width or min(self.view_columns, MAX_SIDE)
+
+    @property
+    def knows_slice_columns(self) -> bool:
+        """That of a full turn depends on its centre."""
+        return self.center is not None or self.slice_width is not None or not self.is_full_turn
 
     @property
     def slice_bytes(self) -> int:

@@ -43,6 +43,9 @@ class Processing(msgspec.Struct, frozen=True, kw_only=True):
         float, About("Rounding may change a slice by this share of its RMS. Usually 1e-4; 0 is none.", (0, 1))
     ] = DEFAULT_TOLERANCE
     """No pixel changes by more than twice that."""
+    slice_width: Annotated[
+        int | None, About("A slice's side, from the detector's width to twice that. Usually what the turn shows.")
+    ] = None
     pixel_size_um: Annotated[float | None, About("A pixel's size at the sample.", (1e-6, 1e6))] = None
     paganin: Annotated[
         float | None, About("Phase retrieval, with this delta/beta. 0 is none.", (0, 1e6), metavar="DELTA_BETA")

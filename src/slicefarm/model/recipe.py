@@ -8,7 +8,7 @@ import msgspec
 
 from slicefarm.model.processing import Changes, given, merged
 from slicefarm.model.report import Report
-from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings, slot
+from slicefarm.model.scan import FRAME_KINDS, MAX_SIDE, FrameKind, ScanSettings, slot
 from slicefarm.model.selection import Run, runs, runs_of
 from slicefarm.model.wedges import missing_wedges, widens_a_gap
 
@@ -107,6 +107,10 @@ class Sweep(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
 
     row: int
     centers: tuple[float, ...]
+
+    def about_its_middle(self, settings: ScanSettings) -> ScanSettings:
+        """The middle centre decides the width of all its slices."""
+        return msgspec.structs.replace(settings, center=self.centers[len(self.centers) // 2])
 
 
 class Rerun(Changes, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -220,6 +224,8 @@ def warnings_about(
         )
     if search and search.doubt:
         found.append(search.doubt)
+    if settings.center is not None and settings.slice_width is None and settings.view_columns > MAX_SIDE:
+        found.append(f"The turn shows {settings.view_columns:,} columns, but slices hold only the inner {MAX_SIDE:,}.")
     if flaws.bad_pixels + flaws.mended_samples / angles - flaws.saturated_pixels > _NO_BEAM_SHARE * pixels:
         found.append("Most of the detector measured nothing. Was the beam on, and are flats and darks the right ones?")
     found += (some.sentence(rows, origin) for some in flaws.left_out)

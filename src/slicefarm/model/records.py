@@ -88,7 +88,7 @@ class Header(msgspec.Struct, frozen=True):
     layout: str | None = None
     """A digest of what each store held of it, when an audit last found it whole."""
     predates_rounding: bool = True
-    """It was accepted by 0.4.0 or earlier. Its stored settings name no tolerance, and that means 0."""
+    """It was accepted by 0.4.0 or earlier. Its slices are neither rounded nor stitched, whatever its settings imply."""
 
     def __post_init__(self) -> None:
         check_format(self.format)

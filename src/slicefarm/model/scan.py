@@ -12,11 +12,12 @@ from typing import Any, Literal, get_args
 from msgspec.structs import replace
 
 from slicefarm.model.errors import invalid
+from slicefarm.model.output import MAX_SIDE as MAX_SIDE
 from slicefarm.model.output import OutputGeometry
 from slicefarm.model.phase import decay_pixels, margin_rows
 from slicefarm.model.processing import Processing, merged, require_within
 from slicefarm.model.selection import turns
-from slicefarm.model.wedges import missing_wedges
+from slicefarm.model.wedges import arc_deg, missing_wedges
 
 FrameKind = Literal["darks", "flats", "projections"]
 PixelType = Literal["uint8", "uint16", "uint32", "float32"]
@@ -24,7 +25,6 @@ PixelType = Literal["uint8", "uint16", "uint32", "float32"]
 FRAME_KINDS: tuple[FrameKind, ...] = get_args(FrameKind)
 PIXEL_BYTES: dict[PixelType, int] = {"uint8": 1, "uint16": 2, "uint32": 4, "float32": 4}
 
-MAX_SIDE = 8192
 MAX_ANGLES = 30_000
 MAX_REFERENCE_FRAMES = 500
 MAX_NAME_LENGTH = 100
@@ -32,6 +32,7 @@ USUAL_DEADLINE_S = 60.0
 MAX_DEADLINE_S = 86_400
 MAX_NOTES = 50
 MAX_NOTE_LENGTH = 1000
+FULL_TURN_FROM_DEG = 270
 
 FRAME_PACKING = 0.7
 """About what is left of a noisy frame once it is packed."""
@@ -86,6 +87,8 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
             require_within("flat_value", self.flat_value, 1e-30, 1e30)
         if self.saturation_value is not None:
             require_within("saturation_value", self.saturation_value, 1e-30, 1e30)
+        if self.slice_width is not None:
+            require_within("slice_width", self.slice_width, self.columns, min(2 * self.columns, MAX_SIDE))
         self.check_processing()
         decay_pixels(self)
         self._check_selection()
@@ -170,6 +173,10 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
         """The rows that the slices of these are made from. A re-run's frames may have more rows than it has."""
         stop = min(detector_rows or self.rows, rows.stop + self.margin_rows)
         return range(max(0, rows.start - self.margin_rows), stop)
+
+    @functools.cached_property
+    def is_full_turn(self) -> bool:
+        return arc_deg(self.chosen.angles_deg) > FULL_TURN_FROM_DEG
 
     @property
     def frames(self) -> int:

@@ -25,12 +25,13 @@ class Speed(msgspec.Struct, frozen=True, array_like=True):
             work += rows * _RETRIEVING + 2 * settings.margin_rows * (
                 _RETRIEVING_MARGIN + (_WITH_RING_REMOVAL - 1) * settings.remove_rings
             )
-        by_engine_s = work * angles * settings.columns / self.samples_per_s
+        by_engine_s = work * angles * settings.slice_columns / self.samples_per_s
         return max(by_engine_s, settings.updates(rows, angles) / self.updates_per_s)
 
     def whole_scan_s(self, settings: ScanSettings) -> float:
         """Finishing, packing and sending a pixel of a slice costs about as much as adding a sample."""
-        with_finishing_s = settings.rows * (settings.angles + settings.columns) * settings.columns / self.samples_per_s
+        side = settings.slice_columns
+        with_finishing_s = settings.rows * (settings.angles + side) * side / self.samples_per_s
         return max(
             with_finishing_s, settings.rows * _LEAST_SLICE_S, self.adding_s(settings, settings.rows, settings.angles)
         )

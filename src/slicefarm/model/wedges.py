@@ -14,6 +14,12 @@ _PER_DEG = 10
 _HALF_TURN = 180 * _PER_DEG
 
 
+def arc_deg(angles_deg: Sequence[float]) -> float:
+    """The circle without its widest gap."""
+    around = sorted(angle % 360 for angle in angles_deg)
+    return 360 - max(later - earlier for earlier, later in itertools.pairwise([*around, around[0] + 360]))
+
+
 def stands_out(widest_deg: float, next_deg: float) -> bool:
     """Whether the widest gap between directions is a wedge. Slices' bytes depend on this rule."""
     return widest_deg > max(_WEDGE_DEG, _WEDGE_RATIO * next_deg)

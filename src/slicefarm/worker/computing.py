@@ -58,7 +58,7 @@ class Computer:
         elapsed_s = await self._run(lambda: self._add(chunk, frames, updates))
         self._usage.updates += updates
         self._usage.compute_s += elapsed_s
-        large = math.prod(work) * job.scan.settings.columns >= _LARGE_STEP_SAMPLES
+        large = math.prod(work) * job.scan.settings.slice_columns >= _LARGE_STEP_SAMPLES
         if (large or (updates and elapsed_s >= _LEAST_MEASURED_S)) and not job.scan.sweep:
             expected_s = self.speed.adding_s(job.scan.settings, *work)
             weight = min(_MOST_WEIGHT, elapsed_s / _SPEED_MEMORY_S)

@@ -48,7 +48,7 @@ async def get_packed(term: Term, request: web.Request) -> web.Response:
 
 async def get_preview(term: Term, request: web.Request) -> web.Response:
     farm, (scan, row, size) = term.farm, await _picture(term, request)
-    side = size or scan.settings.columns
+    side = size or scan.settings.slice_columns
 
     def ready() -> object:
         return scan.published(row) or scan.header.ended or farm.preview(scan, row, side, fresh=True)
@@ -97,8 +97,8 @@ async def _picture(term: Term, request: web.Request) -> tuple[Scan, int, int | N
     """The scan, the row and the size to reduce to."""
     scan = await scan_of(term, request)
     row = _checked_row(scan, parse(request.match_info["row"], int, "The row"))
-    size = parse(request.query.get("size", str(scan.settings.columns)), _Side, "size")
-    return scan, row, size if size < scan.settings.columns else None
+    size = parse(request.query.get("size", str(scan.settings.slice_columns)), _Side, "size")
+    return scan, row, size if size < scan.settings.slice_columns else None
 
 
 def _checked_row(scan: Scan, row: int) -> int:

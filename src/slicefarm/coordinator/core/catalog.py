@@ -140,10 +140,11 @@ class Catalog:
         if not (scan := self.in_memory(header.id)):
             keys = ScanKeys(header.id)
             settings = msgspec.msgpack.decode(values[keys.settings], type=ScanSettings)
-            settings = replace(settings, tolerance=0.0) if header.predates_rounding else settings
+            search = _decoded(values.get(keys.search), CenterSearch)
+            settings = _as_released(settings, search, header) if header.predates_rounding else settings
             scan = Scan(name, header, settings, keys.records_in(values), _decoded(values.get(keys.origin), Origin))
             scan.folded = header.ended and header.summary is not None
-            scan.search = _decoded(values.get(keys.search), CenterSearch)
+            scan.search = search
             scan.use_found_center()
             self._entry_of[scan] = entry
             scan.checks = Checks(_decoded(values.get(keys.checks), list[RowCheck]) or ())
@@ -277,6 +278,14 @@ class Catalog:
 def folded_values(scan: Scan) -> dict[str, bytes]:
     """All that `Catalog.load` needs of a folded scan."""
     return _description(scan) | {ScanKeys(scan.id).manifest: encode_manifest(scan.records)}
+
+
+def _as_released(settings: ScanSettings, search: CenterSearch | None, header: Header) -> ScanSettings:
+    """Release 0.4.0 neither rounded slices nor made any wider than the detector."""
+    centered = replace(settings, center=search.center) if search else settings
+    never_sliced = header.ended and centered.center is None
+    narrowed = centered.slice_columns > settings.columns and not never_sliced
+    return replace(settings, tolerance=0.0, slice_width=settings.columns if narrowed else None)
 
 
 def _description(scan: Scan) -> dict[str, bytes]:

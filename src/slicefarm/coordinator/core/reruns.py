@@ -16,7 +16,8 @@ def plan_rerun(source: Scan, asked: Rerun, lost: Collection[str] = ()) -> tuple[
     """`source` is the scan that has the frames. `lost` are frames that were saved, and have no copy left."""
     if source.origin:
         raise invalid(f"{source.name!r} is a re-run, and its frames are those of {source.origin.scan!r}.")
-    settings = skipping_blanks(source.settings.changed(given(asked)), source.blanks)
+    unpinned = {"slice_width": None} if source.header.predates_rounding else {}
+    settings = skipping_blanks(source.settings.changed(unpinned | given(asked)), source.blanks)
     missing = source.missing_frames(lost)
     if missing:
         _require_lost_for_good(source, asked)
@@ -66,7 +67,7 @@ def _swept(settings: ScanSettings, asked: Rerun) -> ScanSettings:
         raise invalid(f"A sweep has 1 to {MAX_SWEEP_CENTERS} centres, not {len(sweep.centers)}.")
     if not all(0 <= center <= settings.columns - 1 for center in sweep.centers):
         raise invalid(f"Every centre of a sweep must be from 0 to {settings.columns - 1}.")
-    return replace(settings, rows=len(sweep.centers), center=sweep.centers[len(sweep.centers) // 2])
+    return replace(sweep.about_its_middle(settings), rows=len(sweep.centers))
 
 
 def _noting(settings: ScanSettings, note: str) -> ScanSettings:

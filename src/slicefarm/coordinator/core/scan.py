@@ -168,6 +168,8 @@ class Scan:
         """`flats_last` is only a hint. A sender that began before slices were rounded now has another default."""
         if self.header.predates_rounding and settings.tolerance == DEFAULT_TOLERANCE:
             settings = replace(settings, tolerance=0.0)
+        if self.header.predates_rounding and settings.slice_width is None:
+            settings = replace(settings, slice_width=self.declared.slice_width)
         return replace(self.declared, flats_last=settings.flats_last) == settings
 
     def borrow_frames(self, source: "Scan") -> None:
@@ -226,6 +228,7 @@ class Scan:
             name=self.name,
             accepted_at=self.header.accepted_at,
             center=settings.center,
+            slice_columns=settings.slice_columns if settings.knows_slice_columns else None,
             rerun_of=self.header.rerun_of,
             is_sweep=bool(origin and origin.asked.sweep),
             incomplete=settings.lost_frames > 0,

@@ -48,7 +48,7 @@ class _BadFramesError(Exception):
 
 def find_center(settings: ScanSettings, read_band: ReadBand) -> CenterSearch:
     """`read_band(kind, frames, rows)` gives (frame, row, column). It is called from several threads at once, with
-    ascending frames that need not be consecutive. Refuses a half acquisition, as `check_geometry` does."""
+    ascending frames that need not be consecutive. Refuses a half acquisition whose halves show no overlap."""
     settings, read_band = settings.chosen, reading_chosen(settings, read_band)
     for restarts in range(0 if settings.keep_bad_frames else MOST_RESTARTS):
         try:
@@ -97,7 +97,8 @@ def _search(settings: ScanSettings, read_band: ReadBand, screening: bool, widely
     else:
         search = no_verdict(settings.columns, "no row shows a sample that looks the same from opposite sides")
     check_axis(settings, search.center)
-    if not rows and _is_lopsided(together[choices[-1]]):
+    is_stitched = replace(settings, center=search.center).view_columns > settings.columns
+    if not rows and not is_stitched and _is_lopsided(together[choices[-1]]):
         refuse_if_full_turn(settings, "at every angle the sample runs off one side of the detector only")
     return search
 

@@ -8,7 +8,7 @@ import numpy as np
 from slicefarm.engine.center.search import ROW_EVIDENCE, best_match
 from slicefarm.engine.check.agreement import Views
 from slicefarm.engine.check.sinogram import Sinogram
-from slicefarm.engine.full_turn import arc_deg, is_one_sided
+from slicefarm.engine.full_turn import is_one_sided
 from slicefarm.engine.medians import running_median
 from slicefarm.engine.moments import (
     Moments,
@@ -22,6 +22,7 @@ from slicefarm.engine.moments import (
 )
 from slicefarm.model.report import Estimate, RowCheck, Symptom
 from slicefarm.model.selection import runs_of
+from slicefarm.model.wedges import arc_deg
 
 Symptoms = dict[Symptom, float]
 

@@ -61,6 +61,7 @@ typedef struct {
 /* Everything that follows from a scan's width and angles. plan.py makes the tables, and they never change. */
 typedef struct {
     int columns, angles, tile_count;
+    int slice_columns;  /* More than the detector's for a half acquisition. */
     int samples;        /* On a ray: a whole number of bunches. */
     int64_t ray_origin; /* On both axes. Rounding a sample's position down then gives the first cell that it reaches. */
     Fft line_fft, grid_fft;
@@ -175,7 +176,7 @@ static inline size_t cells_across(const Plan *plan) {
 /* The FFT's points, then the grid after its first transform. */
 static inline size_t invert_workspace_bytes(const Plan *plan) {
     return sizeof(Complex) *
-           (MAX_LANES * plan->grid_fft.size + cells_across(plan) * round_up(plan->columns, 2 * MAX_LANES));
+           (MAX_LANES * plan->grid_fft.size + cells_across(plan) * round_up(plan->slice_columns, 2 * MAX_LANES));
 }
 
 /* judge.c */

@@ -24,7 +24,7 @@ TARGET static void gather_strip(const Plan *plan, const float *sum, int across, 
 
 /* Moves the strip's cells out of the lanes, and 2 * LANES columns of the slice into them. */
 TARGET static void turn_strip(const Plan *plan, const Point *points, int first_column, Pair *pairs) {
-    const int columns = plan->columns, size = plan->grid_fft.size;
+    const int columns = plan->slice_columns, size = plan->grid_fft.size;
     for (int part = 0; part < 4; part++) {
         Floats square[LANES];
         UNROLLED for (int lane = 0; lane < LANES; lane++) {
@@ -51,8 +51,8 @@ TARGET static void complete_columns(const Plan *plan, const Pair *pairs, Point *
 static inline bool in_circle(int columns, int x, int y) { return 4 * (x * x + y * y) <= columns * columns; }
 
 TARGET static void write_columns(const Plan *plan, const Point *points, int first_column, float scale, float *slice) {
-    const int columns = plan->columns, size = plan->grid_fft.size, count = smaller(2 * LANES, columns - first_column);
-    const int x = first_column - columns / 2;
+    const int columns = plan->slice_columns, size = plan->grid_fft.size;
+    const int x = first_column - columns / 2, count = smaller(2 * LANES, columns - first_column);
     for (int row = 0; row < columns; row++) {
         int y = columns / 2 - 1 - row;
         Point point = scaled(points[plan->grid_fft.place[y > 0 ? size - y : -y]], scale * plan->unblur[abs(y)]);
@@ -73,10 +73,10 @@ TARGET static void invert(const Plan *plan, const float *sum, float scale, float
     for (int cell = 0; cell < cells; cell += LANES) {
         gather_strip(plan, sum, cell - WINDOW, points);
         transform(&plan->grid_fft, points);
-        for (int column = 0; column < plan->columns; column += 2 * LANES)
+        for (int column = 0; column < plan->slice_columns; column += 2 * LANES)
             turn_strip(plan, points, column, pairs + column / (2 * LANES) * cells + cell);
     }
-    for (int column = 0; column < plan->columns; column += 2 * LANES, pairs += cells) {
+    for (int column = 0; column < plan->slice_columns; column += 2 * LANES, pairs += cells) {
         complete_columns(plan, pairs, points);
         transform(&plan->grid_fft, points);
         write_columns(plan, points, column, scale, slice);

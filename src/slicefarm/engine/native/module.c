@@ -108,14 +108,15 @@ static void drop_plan(PyObject *capsule) {
 
 /* The plan keeps its arguments. The tables are bytes objects, so nothing can change them after the checks. */
 static PyObject *new_plan(PyObject *module, PyObject *arguments) {
-    int columns;
+    int columns, slice_columns;
     double origin;
     PyObject *rays, *tiles, *line_twiddles, *grid_twiddles, *kernel, *unblur;
-    if (!PyArg_ParseTuple(arguments, "idSSSSSS", &columns, &origin, &rays, &tiles, &line_twiddles, &grid_twiddles,
-                          &kernel, &unblur))
+    if (!PyArg_ParseTuple(arguments, "iidSSSSSS", &columns, &slice_columns, &origin, &rays, &tiles, &line_twiddles,
+                          &grid_twiddles, &kernel, &unblur))
         return NULL;
     Plan draft = {
         .columns = columns,
+        .slice_columns = slice_columns,
         .angles = items_in(rays, sizeof(Ray)),
         .tile_count = items_in(tiles, sizeof(Tile)),
         .line_fft = {items_in(line_twiddles, sizeof(Complex)), (const Complex *)PyBytes_AsString(line_twiddles), NULL},
@@ -126,14 +127,15 @@ static PyObject *new_plan(PyObject *module, PyObject *arguments) {
         .unblur = (const float *)PyBytes_AsString(unblur),
     };
     const int line_size = draft.line_fft.size, grid_size = draft.grid_fft.size;
-    if (!require(columns >= 2 && columns <= MAX_COLUMNS, "The number of columns is out of range") ||
+    if (!require(columns >= 2 && columns <= slice_columns && slice_columns <= MAX_COLUMNS,
+                 "The number of columns is out of range") ||
         !require(origin >= -WINDOW && origin <= 0, "The rays must start within a window of the axis") ||
         !require(draft.angles >= 1 && steps_fit(&draft), "Each angle needs a ray with short steps") ||
-        !require(suits_fft(line_size, columns), "The line's table does not fit the columns") ||
-        !require(suits_fft(grid_size, columns) && cells_across(&draft) <= (size_t)grid_size + WINDOW &&
+        !require(suits_fft(line_size, slice_columns), "The line's table does not fit the columns") ||
+        !require(suits_fft(grid_size, slice_columns) && cells_across(&draft) <= (size_t)grid_size + WINDOW &&
                      draft.tile_count >= 1 && tiles_fit(&draft) &&
                      items_in(kernel, 2 * WINDOW * sizeof(float)) == OFFSET_CELLS * PHASES + 1 &&
-                     items_in(unblur, sizeof(float)) == columns / 2 + 2,
+                     items_in(unblur, sizeof(float)) == slice_columns / 2 + 2,
                  "The grid's tables do not fit the columns"))
         return NULL;
     draft.samples = (int)round_up(line_size, BUNCH);
@@ -329,7 +331,8 @@ static PyObject *invert(PyObject *module, PyObject *arguments) {
     if (!PyArg_ParseTuple(arguments, "O&O&y*fw*w*", to_kernels, &kernels, to_plan, &plan, &sum, &scale, &slice,
                           &workspace))
         return NULL;
-    bool fits = require(holds_floats(&sum, sum_floats(plan)) && holds_floats(&slice, plan->columns * plan->columns) &&
+    bool fits = require(holds_floats(&sum, sum_floats(plan)) &&
+                            holds_floats(&slice, plan->slice_columns * plan->slice_columns) &&
                             (size_t)workspace.len == invert_workspace_bytes(plan) &&
                             (uintptr_t)workspace.buf % CACHE_LINE == 0,
                         "The sum, the slice and the aligned workspace must fit the plan");

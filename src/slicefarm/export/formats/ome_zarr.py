@@ -90,13 +90,13 @@ class OmeZarr(Volume):
     @property
     def _levels(self) -> int:
         """Down to a side of at most 256, and two even for a small volume."""
-        return max(2, ((self.settings.columns - 1) // _SMALLEST_SIDE).bit_length())
+        return max(2, ((self.settings.slice_columns - 1) // _SMALLEST_SIDE).bit_length())
 
     def _factors(self, level: int) -> list[int]:
         return [min(2**level, self.slab_rows), 2**level, 2**level]
 
     def _side(self, level: int) -> int:
-        return math.ceil(self.settings.columns / (1 << level))
+        return math.ceil(self.settings.slice_columns / (1 << level))
 
     def _tile(self, level: int) -> int:
         return min(_TILE, self._side(level))

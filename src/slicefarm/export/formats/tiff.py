@@ -25,7 +25,7 @@ class TiffStack(Volume):
     def pieces(self, slab: range, bands: Bands) -> Iterator[Piece]:
         parts = (raw(lines) for band in bands for lines in band)
         for index in slab:
-            pixels = itertools.islice(parts, math.ceil(self.settings.columns / self.band_lines))
+            pixels = itertools.islice(parts, math.ceil(self.settings.slice_columns / self.band_lines))
             yield Piece(_file_name(self, index), itertools.chain([self._header], pixels))
 
     def describe(self, root: Path, record: Record) -> None:

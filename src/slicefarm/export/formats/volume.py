@@ -24,9 +24,9 @@ class Volume(abc.ABC):
 
     def __init__(self, request: Request, recipe: Recipe, grey: GreyRange | None) -> None:
         self.request, self.recipe, self.settings, self.grey = request, recipe, recipe.settings, grey
-        self.shape = (self.settings.rows, self.settings.columns, self.settings.columns)
+        self.shape = (self.settings.rows, self.settings.slice_columns, self.settings.slice_columns)
         self.dtype = np.dtype("<u2" if grey else "<f4")
-        self.slice_bytes = self.settings.columns**2 * self.dtype.itemsize
+        self.slice_bytes = self.settings.slice_columns**2 * self.dtype.itemsize
 
     @property
     def slab_rows(self) -> int:
@@ -35,7 +35,7 @@ class Volume(abc.ABC):
     @property
     def band_lines(self) -> int:
         """A slab of several slices is one band, so their bytes come in the order of a file."""
-        return min(_BAND_BYTES * self.settings.columns // self.settings.slice_bytes, self.settings.columns)
+        return min(_BAND_BYTES * self.shape[1] // self.settings.slice_bytes, self.shape[1])
 
     def slabs(self) -> list[range]:
         rows = range(self.settings.rows)

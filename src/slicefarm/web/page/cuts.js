@@ -55,10 +55,10 @@ export class Cuts {
     this.#slice = slice;
     this.#lineRows = rowsOfLines(watch.status.rows);
     this.#rows = coarseFirst(this.#lineRows);
-    ui.cuts.style.setProperty("--aspect", clamp(watch.status.columns / watch.status.rows, TALLEST, WIDEST));
+    ui.cuts.style.setProperty("--aspect", clamp(watch.side / watch.status.rows, TALLEST, WIDEST));
     this.#cuts = [this.#addCut("x", "y"), this.#addCut("y", "x")];
     this.#loop = new Loop(signal, LEAST_REST_MS, () => this.#gather());
-    this.#moveTo({ x: watch.status.columns / 2, y: watch.status.columns / 2 });
+    this.#moveTo({ x: watch.side / 2, y: watch.side / 2 });
     slice.viewport.addEventListener("pick", ({ detail }) => this.#moveTo(detail));
     slice.addEventListener("row", () => this.#markRow());
     contrast.addEventListener("change", () => this.#draw());
@@ -72,7 +72,7 @@ export class Cuts {
 
   /** A cut runs `along` one axis of the slices, at a `fixed` place on the other. */
   #addCut(along, fixed) {
-    const { columns } = this.#watch.status;
+    const columns = this.#watch.side;
     const ui = fromTemplate("cut");
     ui.root.dataset.along = along;
     ui.canvas.ariaLabel = `The cut along ${along}`;
@@ -90,7 +90,7 @@ export class Cuts {
   }
 
   #moveTo({ x, y }) {
-    const inside = (place) => clamp(Math.floor(place), 0, this.#watch.status.columns - 1);
+    const inside = (place) => clamp(Math.floor(place), 0, this.#watch.side - 1);
     this.#place = { x: inside(x), y: inside(y) };
     for (const { ui, fixed } of this.#cuts) ui.slider.value = this.#place[fixed];
     this.#slice.viewport.markCuts(this.#place);
@@ -148,7 +148,7 @@ export class Cuts {
   }
 
   #cutThrough(slices, width, fixed) {
-    const { columns } = this.#watch.status;
+    const columns = this.#watch.side;
     const values = new Float32Array(width * slices.length).fill(NaN);
     slices.forEach((slice, line) => {
       if (!slice) return;
@@ -160,13 +160,13 @@ export class Cuts {
   }
 
   #draw() {
-    const { status } = this.#watch;
+    const { status, side } = this.#watch;
     const slices = [...this.#volume.values()];
     const isPartial = status.state !== "complete" || slices.some((slice) => slice.partial);
-    const reduction = slices.length ? reductionOf(slices[0], status.columns) : 1;
+    const reduction = slices.length ? reductionOf(slices[0], side) : 1;
     for (const { ui, along, fixed } of this.#cuts) {
       const place = this.#place[fixed];
-      const where = reduction > 1 ? `mean of ${fixed} = ${blockAt(place, slices[0], status.columns).span}` : `at ${fixed} = ${place}`;
+      const where = reduction > 1 ? `mean of ${fixed} = ${blockAt(place, slices[0], side).span}` : `at ${fixed} = ${place}`;
       setText(ui.place, `Along ${along}, ${where}`);
       ui.absent.hidden = slices.length > 0;
       ui.rowLine.hidden = !slices.length;

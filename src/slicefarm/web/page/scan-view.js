@@ -18,10 +18,15 @@ export function showScan(context, scan) {
   let panels = new AbortController();
   let redraw = null;
   let goneCode = null;
+  let side = null;
   document.title = `${scan} · slicefarm`;
   main.replaceChildren();
   watch.addEventListener("change", () => {
     goneCode = null;
+    if (watch.side !== side) {
+      panels.abort(); // A half acquisition's slices widen once its centre is found.
+      [panels, redraw, side] = [new AbortController(), null, watch.side];
+    }
     redraw ??= build(watch, { ...context, signal: AbortSignal.any([signal, panels.signal]) });
     redraw();
   });
@@ -92,7 +97,7 @@ function facts(status, { settings, search, origin, software }) {
     ["Centre", !status.is_sweep && (status.center == null ? "still to be found" : column(status.center) + found)],
     ["Projections", `${count(angles.length)}, ${least}° to ${most}°`],
     ["Flats, darks", `${settings.flats}, ${settings.darks}`],
-    ["Slices", `${count(settings.columns)} × ${count(settings.columns)}`],
+    ["Slices", status.slice_columns && `${count(status.slice_columns)} × ${count(status.slice_columns)}`],
     ["Detector rows", range && `${range[0]} to ${range[1] - 1}`],
     ["Pixel", settings.pixel_size_um && `${significant(settings.pixel_size_um, 4)} µm`],
     ["Filter", settings.filter + (settings.remove_rings ? ", rings removed" : "")],

@@ -35,7 +35,7 @@ export class SlicePanel extends EventTarget {
     this.#watch = watch;
     this.#contrast = contrast;
     this.#centers = watch.recipe.origin?.asked.sweep?.centers;
-    this.viewport = new Viewport(ui, watch.recipe.settings, signal);
+    this.viewport = new Viewport(ui, watch.side, watch.recipe.settings.pixel_size_um, signal);
     this.#loop = new Loop(signal, LEAST_REST_MS, () => this.#load());
 
     ui.rowSlider.max = watch.status.rows - 1;
@@ -102,7 +102,7 @@ export class SlicePanel extends EventTarget {
 
   /** The size to ask for. Reductions are powers of two, so that pages share what a store has already made. */
   #size(round) {
-    const { columns } = this.#watch.status;
+    const columns = this.#watch.side;
     return Math.ceil(columns / 2 ** Math.max(0, round(Math.log2(columns / this.viewport.spanPx))));
   }
 
@@ -167,7 +167,7 @@ export class SlicePanel extends EventTarget {
     ui.incompleteMark.hidden = !(picture && status.incomplete);
     setText(ui.sliceTitle, this.#title(row) + (picture ? (picture.partial ? ", partial" : ", final") : ""));
     if (!picture) return setText(ui.resolution, "");
-    const reduction = reductionOf(picture, status.columns);
+    const reduction = reductionOf(picture, this.#watch.side);
     setText(ui.resolution, reduction > 1 ? `reduced ${reduction}×` : "full resolution");
     setText(ui.partialDetail, `${count(picture.projections)} of ${count(recipe.settings.angles_deg.length)} projections`);
   }

@@ -22,11 +22,11 @@ export class Viewport extends EventTarget {
   #middle;
   #pointer = null;
 
-  constructor(ui, { columns, pixel_size_um }, signal) {
+  constructor(ui, columns, pixelUm, signal) {
     super();
     this.#ui = ui;
     this.#columns = columns;
-    this.#pixelUm = pixel_size_um;
+    this.#pixelUm = pixelUm;
     this.#middle = { x: columns / 2, y: columns / 2 };
     const resizes = new ResizeObserver(() => this.#zoomBy(1));
     resizes.observe(ui.canvas);

@@ -44,6 +44,11 @@ export class Watch extends EventTarget {
     return this.status.state === "complete" || this.#finalRows.has(row);
   }
 
+  /** Of a slice. The detector's width stands in while a full turn's centre is still to be found. */
+  get side() {
+    return this.status.slice_columns ?? this.status.columns;
+  }
+
   get projectionsSaved() {
     const { flats, darks } = this.recipe.settings;
     return Math.max(0, this.status.saved_frames - flats - darks);
@@ -93,7 +98,7 @@ export class Watch extends EventTarget {
   }
 
   async #picture(kind, row, size) {
-    const query = size < this.status.columns ? `?size=${size}` : "";
+    const query = size < this.side ? `?size=${size}` : "";
     const picture = await this.#api.picture(`${scanPath(this.scan)}/${kind}/${row}${query}`, this.#signal);
     return { ...picture, row, size };
   }

@@ -134,6 +134,8 @@ class Admission:
         detail = f"Even alone, this scan {missing} {resource}. Lower fps, raise deadline_s or add machines."
         if outlook.bad_data and scan.may_turn_cold and not scan.is_cold:
             detail += " If all its flats come before its projections, declare flats_last: false."
+        if not scan.settings.knows_slice_columns:
+            detail += " A full turn without a centre may be a half acquisition, so give center or slice_width."
         if self._probes.doubt(resource):
             detail += " That resource will be measured again as soon as the cluster is idle."
             return _refusal(resource, detail, wait_s=_PROBE_WAIT_S)

@@ -42,7 +42,7 @@ class Costs:
     @property
     def returning_s(self) -> float:
         """For one slice. Inverting and packing a pixel costs about as much as adding a sample."""
-        computing_s = self.settings.columns**2 / self.speed.samples_per_s
+        computing_s = self.settings.slice_columns**2 / self.speed.samples_per_s
         return _SLICE_S + max(computing_s, self.settings.packed_slice_bytes / self.bytes_per_s)
 
     def least_rows(self, left_s: float) -> int:

@@ -118,7 +118,7 @@ class _ScanRound:
             for load in self._takers:
                 self._count(load, -(-len(waiting) // len(self._takers)))
             return
-        by_speed = sorted(self._takers, key=lambda load: load.worker.report.speed.gups(scan.settings.columns))
+        by_speed = sorted(self._takers, key=lambda load: load.worker.report.speed.gups(scan.settings.slice_columns))
         usual = self._costs(by_speed[len(by_speed) // 2])
         fitting = fitting_rows(scan.settings, max(load.worker.report.memory_bytes for load in self._takers))
         unit = min(usual.least_rows(self._left_s), self._fixed_rows or fitting, fitting)

@@ -65,13 +65,13 @@ def frames_of(scene):
     return {kind: scene.read_band(kind, range(scene.settings.count(kind)), rows) for kind in FRAME_KINDS}
 
 
-def true_slice(scene):
+def true_slice(scene, side=None):
     """Without noise, stripes or a detector's edges in the way."""
-    wide = replace(scene, columns=3 * scene.columns)
-    wide.rods, middle = scene.rods, np.s_[scene.columns : 2 * scene.columns]
+    wide, side = replace(scene, columns=3 * scene.columns), side or scene.columns
+    wide.rods, middle = scene.rods, slice(first := wide.columns // 2 - side // 2, first + side)
     sinogram = wide.line_integrals(range(scene.settings.angles), 1.5 * scene.columns)
     image = slices_of(*scan_of(sinogram, scene.angles_deg, 1.5 * scene.columns))[0][middle, middle]
-    return np.where(outside_circle(scene.columns), 0, image)
+    return np.where(outside_circle(side), 0, image)
 
 
 def grid(columns):

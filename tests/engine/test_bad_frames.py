@@ -171,7 +171,7 @@ def test_the_bytes_depend_on_no_task_chunk_thread_or_cpu(angles_deg, remove_ring
 
 def test_a_sweep_leaves_out_the_same_frames():
     settings, frames = spoilt_in_many_ways(angles_deg=turn(300, ANGLES))
-    centers = [24.0, 31.5, 40.0]
+    settings, centers = replace(settings, slice_width=80), [24.0, 31.5, 40.0]
     with Threads(2) as threads:
         sweep = SweepSum(settings, centers, threads)
         for kind in FRAME_KINDS:

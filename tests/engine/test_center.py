@@ -4,12 +4,12 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from benchmarks.scenes import AWKWARD, HALF_ACQUISITIONS, HOPELESS, Scene, turn
-from slicefarm.engine import Threads, check_geometry, find_center, reconstruct
+from benchmarks.scenes import AWKWARD, HOPELESS, Scene, turn
+from slicefarm.engine import check_geometry, find_center
 from slicefarm.engine.check import check_scan, report_of
 from slicefarm.model.errors import Problem
 from slicefarm.model.scan import BLOCK_ROWS, FRAME_KINDS, PIXEL_BYTES, ScanSettings
-from tests.engine.scans import frames_of, outside_circle, reader, scan_of, slices_of, true_slice
+from tests.engine.scans import frames_of, grid, reader, scan_of, slices_of, true_slice
 
 GAPPY = tuple(np.delete(turn(360, 800), [*range(100, 104), *np.random.default_rng(0).choice(800, 40)]).tolist())
 UNEVEN = tuple(np.random.default_rng(0).uniform(0, 360, 1200).tolist())
@@ -123,23 +123,7 @@ def test_any_scan_gets_a_centre_on_the_detector_or_a_refusal(data):
         assert 0 <= search.center <= scan.columns - 1
 
 
-@pytest.mark.parametrize("name", HALF_ACQUISITIONS)
-def test_a_half_acquisition_is_refused_by_name_whether_its_centre_is_given_or_found(name):
-    scene = Scene(seed=101, **HALF_ACQUISITIONS[name])
-    given = replace(scene.settings, center=scene.center)
-    check_geometry(scene.settings)
-    for attempt in (
-        lambda: search_in(scene),
-        lambda: check_geometry(given),
-        lambda: next(reconstruct(given, scene.read_band, Threads(1))),
-    ):
-        with pytest.raises(Problem, match="half acquisition") as refusal:
-            attempt()
-        assert (refusal.value.status, refusal.value.code) == (422, "offset_axis")
-        assert refusal.value.extra["center"] == pytest.approx(scene.center, abs=0.5)
-
-
-def test_a_half_acquisition_with_no_overlap_to_match_is_refused_too():
+def test_a_half_acquisition_with_no_overlap_to_match_is_refused():
     with pytest.raises(Problem, match="one side of the detector only"):
         search_in(Scene(angles_deg=turn(360, 600), axis=0, radius=0.8, grains=0, off_axis=0))
 
@@ -157,7 +141,7 @@ def test_half_a_turn_may_have_its_axis_anywhere():
 def test_a_full_turn_is_true_even_where_only_one_side_sees_the_sample(axis, angles_deg, error):
     scene = Scene(rows=1, columns=200, angles_deg=angles_deg, axis=axis, radius=0.44, off_axis=0.03)
     image = slices_of(*scan_of(scene.line_integrals(range(len(angles_deg)), scene.center), angles_deg, scene.center))[0]
-    truth, inside = true_slice(scene), ~outside_circle(200)
+    truth, inside = true_slice(scene, len(image)), np.hypot(*grid(len(image))) <= 100
     assert np.linalg.norm((image - truth)[inside]) < error * np.linalg.norm(truth)
 
 

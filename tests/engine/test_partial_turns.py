@@ -30,7 +30,7 @@ def outcome(angles_deg, fall=0, **changes):
     scene = Scene(rows=1, columns=COLUMNS, angles_deg=angles_deg, beam=40_000, **changes)
     settings = replace(scene.settings, center=scene.center)
     [image], [flaws] = result(settings, dimming(frames_of(scene), fall))
-    truth, inside = true_slice(scene), np.hypot(*grid(COLUMNS)) < 0.44 * COLUMNS
+    truth, inside = true_slice(scene, len(image)), np.hypot(*grid(len(image))) < 0.44 * COLUMNS
     error = np.linalg.norm(gaussian_filter(image - truth, 1)[inside]) / np.linalg.norm(truth[inside])
     return error, warnings_about(settings, None, Flaws.total([flaws]), 1)
 

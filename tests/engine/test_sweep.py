@@ -19,7 +19,7 @@ def one_by_one(settings, frames, row):
 @pytest.mark.parametrize("remove_rings", [False, True])
 @pytest.mark.parametrize("angles", [37, 300], ids=["sparse", "full turn"])
 def test_each_slice_of_a_sweep_has_the_bytes_of_an_ordinary_slice(instruction_set, remove_rings, angles):
-    settings, frames = noisy_scan(1, 70, angles, remove_rings=remove_rings, center=None)
+    settings, frames = noisy_scan(1, 70, angles, remove_rings=remove_rings, center=None, slice_width=96)
     frames["flats"][..., 9], frames["projections"][:4, :, 20] = 0, 0
     with Threads(3, instruction_set) as threads:
         sweep = SweepSum(settings, CENTERS, threads)
@@ -32,7 +32,7 @@ def test_each_slice_of_a_sweep_has_the_bytes_of_an_ordinary_slice(instruction_se
 
 
 def test_a_long_sweep_runs_in_batches_and_reads_its_row_once(monkeypatch):
-    settings, frames = noisy_scan(3, 70)
+    settings, frames = noisy_scan(3, 70, slice_width=70)
     monkeypatch.setattr(reference, "SUM_BYTES", sum_bytes(settings, 5))
     reads, flaws = [], []
 

@@ -111,9 +111,9 @@ def test_the_cluster_finds_the_centre_that_one_machine_finds(farm):
     farm.check(dataclasses.replace(scan, settings=scan.settings | {"center": found.center}))
 
 
-def test_half_acquisition_is_refused_by_name_whether_the_centre_is_given_or_found(farm):
-    scan = sample(center=12, turn_deg=360)
-    assert problem_code(farm.declare(as_if_sent(scan, center=12)), 422) == "offset_axis"
+def test_a_half_acquisition_with_no_overlap_is_refused_by_name_whether_the_centre_is_given_or_searched_for(farm):
+    scan = sample(center=0, turn_deg=360)
+    assert problem_code(farm.declare(as_if_sent(scan, center=0)), 422) == "offset_axis"
     farm.open(scan)
     farm.send(scan, scan.slots)
     farm.wait(scan, "failed")

@@ -42,6 +42,11 @@ def refuse_if_full_turn(settings: ScanSettings, sign: str, center: float | None 
         )
 
 
+def is_stitched(settings: ScanSettings, center: float) -> bool:
+    """Whether the scan is a half acquisition if this is its centre."""
+    return settings.view_columns_about(center) > settings.columns
+
+
 def is_one_sided(settings: ScanSettings, center: float) -> bool:
     """Whether opposite projections have different shares, so that neither can stand in for the other."""
     off_centre = abs((settings.columns - 1) / 2 - center) > CENTRED_WITHIN * settings.columns

@@ -22,10 +22,9 @@ class OutputGeometry:
     def is_full_turn(self) -> bool:
         raise NotImplementedError
 
-    @property
-    def view_columns(self) -> int:
+    def view_columns_about(self, center: float | None) -> int:
         """The detector's width, or for a half acquisition that of the circle which its far edge sweeps."""
-        off_middle = self.columns / 2 if self.center is None else abs(self.center - (self.columns - 1) / 2)
+        off_middle = self.columns / 2 if center is None else abs(center - (self.columns - 1) / 2)
         if off_middle > STITCHED_FROM * self.columns and self.is_full_turn:
             return 2 * math.ceil(self.columns / 2 + off_middle)
         return self.columns
@@ -33,7 +32,7 @@ class OutputGeometry:
     @property
     def slice_columns(self) -> int:
         """The side of a slice. Until that is known, this is the most that it can be, and so are the sizes below."""
-        return self.slice_width or min(self.view_columns, MAX_SIDE)
+        return self.slice_width or min(self.view_columns_about(self.center), MAX_SIDE)
 
     @property
     def knows_slice_columns(self) -> bool:

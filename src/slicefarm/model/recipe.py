@@ -224,8 +224,9 @@ def warnings_about(
         )
     if search and search.doubt:
         found.append(search.doubt)
-    if settings.center is not None and settings.slice_width is None and settings.view_columns > MAX_SIDE:
-        found.append(f"The turn shows {settings.view_columns:,} columns, but slices hold only the inner {MAX_SIDE:,}.")
+    view = settings.view_columns_about(settings.center)
+    if view > MAX_SIDE and settings.center is not None and settings.slice_width is None:
+        found.append(f"The turn shows {view:,} columns, but slices hold only the inner {MAX_SIDE:,}.")
     if flaws.bad_pixels + flaws.mended_samples / angles - flaws.saturated_pixels > _NO_BEAM_SHARE * pixels:
         found.append("Most of the detector measured nothing. Was the beam on, and are flats and darks the right ones?")
     found += (some.sentence(rows, origin) for some in flaws.left_out)

@@ -25,6 +25,7 @@ class Match:
     """The logarithm of how unlikely so good a match is by chance."""
     error: float
     """The standard error that the mismatch implies, in columns."""
+    correlation: float = 0
 
 
 def mirror_match(lines: np.ndarray, blur: int) -> Match | None:
@@ -46,7 +47,7 @@ def mirror_match(lines: np.ndarray, blur: int) -> Match | None:
     curvature = (top - before) + (top - after)
     error = math.sqrt(2 * (1 - explained[peak]) / (curvature * top * samples[peak])) / 2
     lost = lines.shape[-1] - slopes.shape[-1]
-    return Match((peak + (after - before) / (2 * curvature) + lost) / 2, float(evidence[peak]), error)
+    return Match((peak + (after - before) / (2 * curvature) + lost) / 2, float(evidence[peak]), error, top)
 
 
 def _slopes(lines: np.ndarray, blur: int) -> np.ndarray:

@@ -1,5 +1,6 @@
 """Reads a few projections in blocks of rows over the detector's height, and matches their opposite views.
 
+A full turn whose halves may overlap only a little is searched again, from many more directions.
 Where a half turn stops short, the views have to be extrapolated. The centre of mass then decides, if it can.
 """
 
@@ -18,7 +19,7 @@ from slicefarm.engine.center.verdict import no_verdict, verdict
 from slicefarm.engine.center.views import Opposites, meeting_directions
 from slicefarm.engine.chosen import reading_chosen
 from slicefarm.engine.flat_field import Exposures, flat_field
-from slicefarm.engine.full_turn import check_axis, refuse_if_full_turn
+from slicefarm.engine.full_turn import check_axis, is_stitched, refuse_if_full_turn
 from slicefarm.engine.medians import middle, running_median, scatter
 from slicefarm.model.recipe import CenterSearch
 from slicefarm.model.scan import BLOCK_ROWS, FrameKind, ScanSettings
@@ -32,6 +33,7 @@ READERS = 8
 MOST_RESTARTS, EXACT_RESTARTS = 5, 3
 MOST_EXPOSURES: dict[FrameKind, int] = {"darks": 5, "flats": 10}
 FRAMES_IN_A_VIEW, MOST_FRAMES = (2, 8, 32), 96
+FEW_DIRECTIONS, MANY_DIRECTIONS = 4, 48
 ROW_EVIDENCE, JOINT_EVIDENCE = 14, 11
 WIDEST_GAP_DEG, WIDEST_WEIGHED_GAP_DEG = 30, 80
 USUAL_GAP_STEPS, WEIGHED_FRAMES = 1.5, 32
@@ -50,20 +52,34 @@ def find_center(settings: ScanSettings, read_band: ReadBand) -> CenterSearch:
     """`read_band(kind, frames, rows)` gives (frame, row, column). It is called from several threads at once, with
     ascending frames that need not be consecutive. Refuses a half acquisition whose halves show no overlap."""
     settings, read_band = settings.chosen, reading_chosen(settings, read_band)
+    search, lopsided = _screened_search(settings, read_band, FEW_DIRECTIONS)
+    if settings.is_full_turn and (lopsided or is_stitched(settings, search.center)):
+        search, lopsided = _screened_search(settings, read_band, MANY_DIRECTIONS)
+    check_axis(settings, search.center)
+    if lopsided and not search.by_row and not is_stitched(settings, search.center):
+        refuse_if_full_turn(settings, "at every angle the sample runs off one side of the detector only")
+    return search
+
+
+def _screened_search(settings: ScanSettings, read_band: ReadBand, most_directions: int) -> tuple[CenterSearch, bool]:
     for restarts in range(0 if settings.keep_bad_frames else MOST_RESTARTS):
         try:
-            return _search(settings, read_band, screening=True, widely=restarts >= EXACT_RESTARTS)
+            return _search(settings, read_band, most_directions, screening=True, widely=restarts >= EXACT_RESTARTS)
         except _BadFramesError as error:
             fewer = replace(settings, skip_projections=error.frames)
             settings, read_band = fewer.chosen, reading_chosen(fewer, read_band)
-    return _search(settings, read_band, screening=False)
+    return _search(settings, read_band, most_directions, screening=False)
 
 
-def _search(settings: ScanSettings, read_band: ReadBand, screening: bool, widely: bool = False) -> CenterSearch:
-    directions, gap_deg = meeting_directions(settings.angles_deg)
+def _search(
+    settings: ScanSettings, read_band: ReadBand, most_directions: int, screening: bool, widely: bool = False
+) -> tuple[CenterSearch, bool]:
+    """Also tells whether the sample runs off one side of the detector only."""
+    directions, gap_deg = meeting_directions(settings.angles_deg, most_directions)
+    match_of = best_match if most_directions == FEW_DIRECTIONS else clearest_match
     too_short = no_verdict(settings.columns, f"the angles are {gap_deg:.0f} degrees short of half a turn")
     if gap_deg > WIDEST_WEIGHED_GAP_DEG:
-        return too_short
+        return too_short, False
     choices = view_choices(settings.angles_deg, directions, settings.columns)
     first = _spread_over(range(settings.blocks), FIRST_BLOCKS)
     more = _spread_over(sorted(set(range(settings.blocks)) - set(first)), MORE_BLOCKS)
@@ -80,7 +96,7 @@ def _search(settings: ScanSettings, read_band: ReadBand, screening: bool, widely
             for block in readers.map(read, blocks):
                 for row, (views, own_mass) in block.items():
                     seen.append(views)
-                    for matches, match in ((rows, best_match(views, ROW_EVIDENCE)), (by_mass, own_mass)):
+                    for matches, match in ((rows, match_of(views, ROW_EVIDENCE)), (by_mass, own_mass)):
                         matches.update({row: match} if match else {})
             if screening and (bad := looks.bad_frames()) and len(set(np.delete(settings.angles_deg, bad))) > 1:
                 raise _BadFramesError(bad)
@@ -89,23 +105,19 @@ def _search(settings: ScanSettings, read_band: ReadBand, screening: bool, widely
     if 2 * len(by_mass) > len(rows):
         search = verdict(list(by_mass.values()), by_mass, 0, settings.columns)
     elif gap_deg > WIDEST_GAP_DEG:
-        return too_short
+        return too_short, False
     elif rows:
         search = verdict(list(rows.values()), rows, gap_deg, settings.columns)
-    elif joint := best_match(together, JOINT_EVIDENCE):
+    elif joint := match_of(together, JOINT_EVIDENCE):
         search = verdict([joint], rows, gap_deg, settings.columns)
     else:
         search = no_verdict(settings.columns, "no row shows a sample that looks the same from opposite sides")
-    check_axis(settings, search.center)
-    is_stitched = replace(settings, center=search.center).view_columns > settings.columns
-    if not rows and not is_stitched and _is_lopsided(together[choices[-1]]):
-        refuse_if_full_turn(settings, "at every angle the sample runs off one side of the detector only")
-    return search
+    return search, _is_lopsided(together[choices[-1]])
 
 
 def view_choices(angles_deg: Sequence[float], directions: list[float], columns: int) -> list[Opposites]:
     """Views fitted through few projections, and through more where the steps are fine enough."""
-    counts = [count for count in FRAMES_IN_A_VIEW if 2 * count * len(directions) <= MOST_FRAMES]
+    counts = [count for count in FRAMES_IN_A_VIEW if 2 * count * len(directions) <= MOST_FRAMES] or [2]
     first, *others = (Opposites(angles_deg, directions, count) for count in counts)
     return [first, *(choice for choice in others if _least_blur(choice, columns) <= columns / 16)]
 
@@ -135,6 +147,20 @@ def _read_views(
 
 def best_match(views: Views, least_evidence: float) -> Match | None:
     """Few frames and little blur suit a sharp sample, and more of both a noisy one. The most precise match wins."""
+    return min(_matches(views, least_evidence), key=lambda match: match.error, default=None)
+
+
+def clearest_match(views: Views, least_evidence: float) -> Match | None:
+    """In a half acquisition, a smooth sample's slope is evidence at any blur, and noise makes sharp peaks anywhere.
+    So a precise match counts only if it agrees with the one that leaves the least unexplained."""
+    if not (matches := _matches(views, least_evidence)):
+        return None
+    clearest = max(matches, key=lambda match: match.correlation)
+    agreeing = (match for match in matches if abs(match.center - clearest.center) <= max(0.5, clearest.error))
+    return min(agreeing, key=lambda match: match.error)
+
+
+def _matches(views: Views, least_evidence: float) -> list[Match]:
     matches = []
     for choice, lines in views.items():
         widest = max(1, lines.shape[-1] // 10)
@@ -143,7 +169,7 @@ def best_match(views: Views, least_evidence: float) -> Match | None:
             if (match := mirror_match(lines, blur)) and match.evidence >= least_evidence:
                 matches.append(match)
             blur *= 2
-    return min(matches, key=lambda match: match.error, default=None)
+    return matches
 
 
 def _least_blur(choice: Opposites, columns: int) -> int:

@@ -11,10 +11,8 @@ import numpy as np
 
 from slicefarm.engine.angles import SAME_DIRECTION_DEG
 
-MOST_DIRECTIONS = 4
 
-
-def meeting_directions(angles_deg: Sequence[float]) -> tuple[list[float], float]:
+def meeting_directions(angles_deg: Sequence[float], most: int = 4) -> tuple[list[float], float]:
     """Where projections come closest to being opposite, and by how many degrees they miss it."""
     angles = np.array(angles_deg)
     around = np.mod(np.concatenate([angles, angles + 180]), 360)
@@ -26,7 +24,7 @@ def meeting_directions(angles_deg: Sequence[float]) -> tuple[list[float], float]
     close = meets & (gaps <= max(1.5 * least, 90 / len(angles)))
     directions = np.sort(np.mod(around[close] + gaps[close] / 2, 180))
     directions = directions[np.diff(directions, append=directions[0] + 180) > SAME_DIRECTION_DEG]
-    return directions[:: math.ceil(len(directions) / MOST_DIRECTIONS)].tolist(), least
+    return directions[:: math.ceil(len(directions) / most)].tolist(), least
 
 
 class Opposites:

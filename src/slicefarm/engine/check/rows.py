@@ -5,10 +5,10 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from slicefarm.engine.center.search import ROW_EVIDENCE, best_match
+from slicefarm.engine.center.search import ROW_EVIDENCE, best_match, clearest_match
 from slicefarm.engine.check.agreement import Views
 from slicefarm.engine.check.sinogram import Sinogram
-from slicefarm.engine.full_turn import is_one_sided
+from slicefarm.engine.full_turn import is_one_sided, is_stitched
 from slicefarm.engine.medians import running_median
 from slicefarm.engine.moments import (
     Moments,
@@ -126,7 +126,11 @@ def _mirror_center(sinogram: Sinogram) -> Estimate | None:
         return None
     lines = running_median(np.stack(list(sinogram.full_lines.values())), reach).astype(np.float64)
     by_frame = dict(zip(frames, lines, strict=True))
-    match = best_match({choice: choice.views(by_frame) for choice in sinogram.opposites}, ROW_EVIDENCE)
+    views = {choice: choice.views(by_frame) for choice in sinogram.opposites}
+    match = best_match(views, ROW_EVIDENCE)
+    if match and is_stitched(sinogram.settings, match.center):
+        match = clearest_match(views, ROW_EVIDENCE)
+        match = match if match and match.correlation >= _CLEAR_OVERLAP else None
     rim = sinogram.settings.columns / 2 * math.radians(sinogram.opposites[0].reach_deg)
     return Estimate(match.center, match.error, 0.1 + rim / 25) if match else None
 

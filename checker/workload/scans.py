@@ -106,12 +106,19 @@ def stack(frames: dict[str, Pixels], kind: str) -> list[Pixels]:
     return [pixels for frame, pixels in frames.items() if frame.startswith(kind)]
 
 
-def noisy_scan(name: str, seed: int, shape: tuple[int, int, int], seconds: float, dtype: str = "uint16") -> Scan:
-    """A tapering rod off the axis, of `shape` (angle, row, column). Photon noise makes every frame and slice unique."""
+def noisy_scan(
+    name: str, seed: int, shape: tuple[int, int, int], seconds: float, dtype: str = "uint16", stitched: bool = False
+) -> Scan:
+    """A tapering rod off the axis, of `shape` (angle, row, column). Photon noise makes every frame and slice unique.
+
+    A `stitched` scan is a half acquisition.
+    """
     angles, rows, columns = shape
     rng = np.random.default_rng(seed)
     angles_deg = np.arange(angles) * 180 / angles
     center = columns / 2 + int(rng.integers(-8, 8)) / 4
+    if stitched:
+        angles_deg, center = 2 * angles_deg, (columns - 1) / 2 + (-1) ** seed * columns * 3 / 16
     photons = 150 if dtype == "uint8" else 15_000
     radius = np.linspace(0.1, 0.2, rows)[:, None] * columns
 
@@ -129,7 +136,8 @@ def noisy_scan(name: str, seed: int, shape: tuple[int, int, int], seconds: float
 def uneven_scan(name: str, rng: random.Random) -> Scan:
     shape = rng.randint(12, 90), rng.choice([1, 3, 7, 17, 33, 41]), rng.randint(17, 80)
     dtype = rng.choice(["uint16"] * 5 + ["uint8", "uint32", "float32"])
-    scan = noisy_scan(name, seed := rng.getrandbits(32), shape, seconds=rng.uniform(1, 3), dtype=dtype)
+    seed = rng.getrandbits(32)
+    scan = noisy_scan(name, seed, shape, seconds=rng.uniform(1, 3), dtype=dtype, stitched=seed % 5 == 0)
     return replace(scan, paganin=DELTA_BETAS[seed % 3] if seed % 4 == 0 else None)
 
 
@@ -148,6 +156,7 @@ def some_remake(name: str, source: Scan, lacks: Sequence[str], rng: random.Rando
     changes = {key: value for key, value in changes.items() if rng.random() < 0.5}
     if rng.random() < 0.25:
         changes = {"sweep": Sweep(row=row, centers=centers)}
+        changes |= {"slice_width": source.columns * 3 // 2} if source.angles_deg[-1] > 180 else {}
     changes |= {"paganin": random.Random(str(centers)).choice([0, *DELTA_BETAS, *[None] * 4])}
     return Remake(name, source, Rerun(**changes, incomplete=bool(lacks) or rng.random() < 0.2), lacks)
 
@@ -162,6 +171,7 @@ async def reconstruct_remake(remake: Remake, winners: dict[str, Pixels]) -> Refe
     scan, asked = remake.source.without(remake.lacks), remake.asked
     scan = scan if asked.paganin is None else replace(scan, paganin=asked.paganin)
     options = (["--filter", asked.filter] if asked.filter else []) + ["--remove-rings"] * bool(asked.remove_rings)
+    options += ["--slice-width", str(asked.slice_width)] if asked.slice_width else []
 
     async def at(center: float | None) -> Reference:
         centered = scan if center is None else replace(scan, center=center, searched=False)

@@ -1,5 +1,8 @@
 """Lost slices are leased again, without any change to what was published."""
 
+import pytest
+
+from slicefarm.model.recipe import CenterSearch
 from tests.coordinator.stage import ENGINE, Stage, settings
 
 
@@ -54,3 +57,21 @@ def test_deleting_the_scan_ends_its_leases_and_its_alarm():
     stage.settle()
     stage.fail_over()
     assert stage.farm.cluster_status("c").lost_scans == 0
+
+
+@pytest.mark.parametrize("center", [300, None], ids=["given", "found"])
+def test_an_off_centre_turn_of_release_0_4_keeps_its_width_and_only_a_rerun_is_stitched(center):
+    stage, declared = Stage(), settings(8, 1024, angles_deg=tuple(range(0, 360, 4)), center=center)
+    stage.save(scan := stage.accept("g/a", declared))
+    stage.farm.search_ended(scan, CenterSearch(center=300, spread=0))
+    stage.farm.search_settled(scan)
+    assert stage.farm.status(scan).slice_columns == 1448
+    stage.farm.catalog.change_header(scan, predates_rounding=True)
+    stage.settle()
+    stage.fail_over()
+    stage.finish(scan := stage.farm.catalog.in_memory(scan.id))
+    assert (stage.farm.status(scan).slice_columns, scan.was_declared_as(declared)) == (1024, True)
+
+    assert stage.farm.restoring.audited(scan, scan, ["slices/3"], ())
+    assert stage.farm.catalog.restoring[scan.id].declared.slice_columns == 1024
+    assert stage.rerun("g/b", scan).settings.slice_columns == 1448

@@ -42,12 +42,14 @@ def error(image, truth):
         (360, 10, {"slice_width": 100}, 100),
         (360, None, {"slice_width": 150}, 150),
         (360, 10, {"pick_projections": tuple(range(36))}, 100),
+        (360, 10, {"skip_projections": tuple(range(36))}, 180),
         (360, 100, {"columns": 5000}, 8192),
     ],
 )
 def test_the_width_follows_from_the_settings(degrees, center, changes, side):
     settings = settings_of(degrees, center, **changes)
     assert (settings.slice_columns, settings.knows_slice_columns) == (side, True)
+    assert settings.chosen.slice_columns == side
     assert any("only the inner" in warning for warning in warnings_about(settings, None, Flaws(), 1)) == (side == 8192)
 
 

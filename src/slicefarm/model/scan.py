@@ -112,19 +112,24 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
 
     def used(self, kind: FrameKind) -> Sequence[int]:
         """The numbers of the frames that are picked and not skipped, ascending."""
-        picked: Sequence[int] = range(self.count(kind))
-        if kind == "projections" and self.turn is not None:
-            picked = turns(self.angles_deg)[self.turn]
-        elif kind == "projections" and self.pick_projections:
-            picked = sorted(set(self.pick_projections))
-        skipped = set(getattr(self, f"skip_{kind}"))
+        picked, skipped = self._picked(kind), set(getattr(self, f"skip_{kind}"))
         return [index for index in picked if index not in skipped] if skipped else picked
+
+    def _picked(self, kind: FrameKind) -> Sequence[int]:
+        if kind == "projections" and self.turn is not None:
+            return turns(self.angles_deg)[self.turn]
+        if kind == "projections" and self.pick_projections:
+            return sorted(set(self.pick_projections))
+        return range(self.count(kind))
 
     @functools.cached_property
     def chosen(self) -> "ScanSettings":
         """The scan of only the frames that are used. It has the same slices."""
         unused = {kind: set(range(self.count(kind))).difference(self.used(kind)) for kind in FRAME_KINDS}
-        return self.without(unused) if any(unused.values()) else self
+        if not any(unused.values()):
+            return self
+        fewer = self.without(unused)
+        return fewer if fewer.slice_columns == self.slice_columns else replace(fewer, slice_width=self.slice_columns)
 
     def without(self, frames: Mapping[FrameKind, Collection[int]]) -> "ScanSettings":
         """As if these frames had never been taken. The others move up, and those that were unused stay so."""
@@ -176,7 +181,8 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
 
     @functools.cached_property
     def is_full_turn(self) -> bool:
-        return arc_deg(self.chosen.angles_deg) > FULL_TURN_FROM_DEG
+        """Skipped projections count, since blank ones are skipped as they come and must not change a slice's width."""
+        return arc_deg([self.angles_deg[index] for index in self._picked("projections")]) > FULL_TURN_FROM_DEG
 
     @property
     def frames(self) -> int:

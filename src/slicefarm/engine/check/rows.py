@@ -32,6 +32,8 @@ _LEAST_RESIDUAL = 0.35
 """In columns. Good stages stay below it."""
 _LEAST_JOLT = 2
 _LEAST_STRETCH, _PLAIN_STRETCH = 0.025, 0.08
+_CLEAR_OVERLAP = 0.95
+"""A few directions of a half acquisition often match by chance, but not with this correlation."""
 _SHORT_ARC_DEG = 7
 """A full turn in radians is less."""
 

@@ -74,4 +74,5 @@ def test_an_off_centre_turn_of_release_0_4_keeps_its_width_and_only_a_rerun_is_s
 
     assert stage.farm.restoring.audited(scan, scan, ["slices/3"], ())
     assert stage.farm.catalog.restoring[scan.id].declared.slice_columns == 1024
+    stage.wait(3)
     assert stage.rerun("g/b", scan).settings.slice_columns == 1448

@@ -129,5 +129,4 @@ def test_algotom_finds_the_same_centre_and_stitches_the_same_slice(axis):
     settings, frames = scan_of(stitched, scene.angles_deg[:501], float(middle))
     expected = slices_of(replace(settings, slice_width=max(len(image), settings.columns)), frames)[0]
     inner = slice(first := len(expected) // 2 - len(image) // 2, first + len(image))
-    print(theirs - scene.center, error(image, expected[inner, inner]))
     assert error(image, expected[inner, inner]) < 0.03

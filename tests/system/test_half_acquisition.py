@@ -74,7 +74,7 @@ def test_a_submitted_file_has_the_bytes_of_reconstruct(farm, tmp_path):
             h5[f"exchange/{dataset}"] = scan.frames[kind]
         h5["exchange/theta"] = scan.settings["angles_deg"]
     succeeds("reconstruct", file, "--out", tmp_path / "slices.npy", "--sweep", 4, "--sweep-width", 1)
-    assert np.load(tmp_path / "slices.npy").shape[1:] == (164, 164)
+    assert np.load(tmp_path / "slices.npy").shape[1:] == (162, 162)  # Around the centre 14.5.
     succeeds("reconstruct", file, "--out", tmp_path / "slices.npy")
     succeeds("submit", file, "--cluster", farm.file, "--scan", scan.name)
     with Client.from_file(farm.file) as client:

@@ -158,6 +158,7 @@ def some_remake(name: str, source: Scan, lacks: Sequence[str], rng: random.Rando
         changes = {"sweep": Sweep(row=row, centers=centers)}
         changes |= {"slice_width": source.columns * 3 // 2} if source.angles_deg[-1] > 180 else {}
     changes |= {"paganin": random.Random(str(centers)).choice([0, *DELTA_BETAS, *[None] * 4])}
+    changes |= {"sharp": True} if row % 3 == 0 else {}
     return Remake(name, source, Rerun(**changes, incomplete=bool(lacks) or rng.random() < 0.2), lacks)
 
 
@@ -171,6 +172,7 @@ async def reconstruct_remake(remake: Remake, winners: dict[str, Pixels]) -> Refe
     scan, asked = remake.source.without(remake.lacks), remake.asked
     scan = scan if asked.paganin is None else replace(scan, paganin=asked.paganin)
     options = (["--filter", asked.filter] if asked.filter else []) + ["--remove-rings"] * bool(asked.remove_rings)
+    options += ["--sharp"] * bool(asked.sharp)
     options += ["--slice-width", str(asked.slice_width)] if asked.slice_width else []
 
     async def at(center: float | None) -> Reference:

@@ -26,7 +26,7 @@ def plain_slice(settings, frames, row):
         "hann": (1 + np.cos(2 * np.pi * f)) / 2,
         "parzen": parzen(size + 1)[size // 2 :],
     }[settings.filter]
-    roll_off = np.where(f < 0.3, 1, (1 + np.cos(np.pi * (f - 0.3) / 0.2)) / 2)
+    roll_off = np.where(settings.sharp | (f < 0.3), 1, (1 + np.cos(np.pi * (f - 0.3) / 0.2)) / 2)
     x, y = grid(settings.columns)
     image = np.zeros(x.shape)
     for line, angle in zip(sinogram, np.radians(settings.angles_deg), strict=True):
@@ -62,6 +62,14 @@ def test_slices_agree_with_a_plain_float64_backprojection(changes):
     settings, frames = noisy_scan(rows=2, angles_deg=half_turn(24), **changes)
     expected = plain_slice(settings, frames, 1)
     assert np.abs(slices_of(settings, frames)[1] - expected).max() < 1e-3 * np.abs(expected).max()
+
+
+@pytest.mark.parametrize("name", ["ramlak", "shepp"])
+def test_sharp_slices_have_no_roll_off(name):
+    """The ringing of a hard cut reaches beyond any padding, so they agree less closely."""
+    settings, frames = noisy_scan(rows=2, columns=128, angles_deg=half_turn(24), filter=name, sharp=True)
+    expected = plain_slice(settings, frames, 1)
+    assert np.linalg.norm(slices_of(settings, frames)[1] - expected) < 0.07 * np.linalg.norm(expected)
 
 
 @pytest.mark.parametrize(

@@ -39,7 +39,7 @@ def scan_report(scan: str, status: ScanStatus, recipe: Recipe) -> str:
         *(["Missing", f"{kind} {runs(lost)}"] for kind, lost in status.missing_frames.items() if lost),
         ["Slices", f"{status.final_slices:,} of {status.rows:,} final{size}"],
         ["Centre", _center(recipe)],
-        ["Filter", settings.filter + ", with ring removal" * settings.remove_rings],
+        ["Filter", settings.filter + ", sharp" * settings.sharp + ", with ring removal" * settings.remove_rings],
         ["Phase", _phase(settings) if settings.paganin else ""],
         ["Rounding", f"within {settings.tolerance:g} of a slice's RMS" if settings.tolerance else "none"],
     ]

@@ -237,6 +237,9 @@ def simulate(
     flats: Annotated[int, typer.Option(rich_help_panel=_SHAPE)] = 20,
     darks: Annotated[int, typer.Option(rich_help_panel=_SHAPE)] = 10,
     seed: Annotated[int, typer.Option(min=0, help="Decides the gains and the noise.", rich_help_panel=_SHAPE)] = 0,
+    half_acquisition: Annotated[
+        bool, typer.Option("--half-acquisition", help="Turn by 360 degrees near one edge.", rich_help_panel=_SHAPE)
+    ] = False,
     find_center: Annotated[
         bool, typer.Option("--find-center", help="Keep the centre secret, so that it must be searched for.")
     ] = False,
@@ -257,9 +260,10 @@ def simulate(
     from slicefarm.detector.report import summarise
     from slicefarm.detector.schedule import Share
     from slicefarm.detector.simulation import Simulation, run_senders
-    from slicefarm.sources.synthetic import synthetic_settings
+    from slicefarm.sources.synthetic import as_half_acquisition, synthetic_settings
 
     settings = synthetic_settings(rows, columns, angles, flats, darks, fps, deadline_s).changed(recipe)
+    settings = as_half_acquisition(settings) if half_acquisition else settings
     if out is not None and cluster is None and scan is None:
         _write_synthetic(settings, seed, find_center, out)
         return

@@ -20,12 +20,12 @@ ROLL_OFF_FROM = 0.3
 
 
 @functools.lru_cache(maxsize=16)
-def response(name: FilterName, slice_columns: int, center: float) -> np.ndarray:
+def response(name: FilterName, sharp: bool, slice_columns: int, center: float) -> np.ndarray:
     """Two complex factors for each frequency below 1/2. Lines are padded to twice as many samples as there are."""
     points = points_for(slice_columns)
     # The lags that lead from any column to the circle's shadow, which overhangs the detector if the axis is off centre.
     ramp = _ramp(points, math.floor(center - slice_columns / 2) + 1 - points)
-    frequency, gain, (turn_cos, turn_sin) = _shared_by_centers(name, points)
+    frequency, gain, (turn_cos, turn_sin) = _shared_by_centers(name, sharp, points)
     cos, sin = cos_sin(360 * center * frequency)
     filtering = product(ramp, (gain * cos, gain * sin))
 
@@ -36,9 +36,9 @@ def response(name: FilterName, slice_columns: int, center: float) -> np.ndarray:
 
 
 @functools.lru_cache(maxsize=16)
-def _shared_by_centers(name: FilterName, points: int) -> tuple[np.ndarray, np.ndarray, Complex]:
+def _shared_by_centers(name: FilterName, sharp: bool, points: int) -> tuple[np.ndarray, np.ndarray, Complex]:
     frequency = np.arange(points) / (2 * points)
-    gain = _window(name, frequency) * _roll_off(frequency) / (4 * points)
+    gain = _window(name, frequency) * (1 if sharp else _roll_off(frequency)) / (4 * points)
     gain[0] /= 2  # Every other frequency gets a mirror image.
     return frequency, gain, cos_sin(360 * frequency)
 
@@ -61,7 +61,7 @@ def _step_response(lags: np.ndarray) -> np.ndarray:
 
 
 def _roll_off(frequency: np.ndarray) -> np.ndarray:
-    """Cut off sharply at 1/2, the spectrum of an edge would ring across the whole slice."""
+    """Cut off sharply at 1/2, the spectrum of an edge rings across the whole slice."""
     cos, _ = cos_sin(90 * np.maximum(frequency - ROLL_OFF_FROM, 0) / (0.5 - ROLL_OFF_FROM))
     return np.asarray(cos * cos)
 

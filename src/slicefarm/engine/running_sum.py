@@ -70,7 +70,9 @@ class _Sums:
         firsts = [k for k, plan in enumerate(self._plans) if k == 0 or plan is not self._plans[k - 1]]
         self._alike = [slice(first, stop) for first, stop in itertools.zip_longest(firsts, firsts[1:])]
         """Sums of one plan."""
-        self._response = np.stack([response(settings.filter, settings.slice_columns, c) for c in self._centers])
+        self._response = np.stack(
+            [response(settings.filter, settings.sharp, settings.slice_columns, c) for c in self._centers]
+        )
         self._shares = column_shares(settings, self._centers)
         self._summed = 0
         self._exposures = {kind: Exposures(self._band_rows, settings.columns) for kind in ("darks", "flats")}

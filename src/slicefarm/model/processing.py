@@ -38,6 +38,9 @@ class Processing(msgspec.Struct, frozen=True, kw_only=True):
     center: Annotated[float | None, About("The rotation axis, as a column. The middle of column k is k.")] = None
     """Without one, the centre is searched for once every frame is there."""
     filter: Annotated[FilterName, About("The ramp filter's window. Usually shepp.")] = "shepp"
+    sharp: Annotated[
+        bool, About("Keep the finest detail, as gridrec does, with more noise and ringing. Usually off.", off="--soft")
+    ] = False
     remove_rings: Annotated[bool, About("Ring removal. Usually off.", off="--keep-rings")] = False
     tolerance: Annotated[
         float, About("Rounding may change a slice by this share of its RMS. Usually 1e-4; 0 is none.", (0, 1))

@@ -9,6 +9,7 @@ import functools
 from statistics import NormalDist
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from slicefarm.model.errors import invalid
@@ -43,6 +44,12 @@ def synthetic_settings(
     )
 
 
+def as_half_acquisition(settings: ScanSettings) -> ScanSettings:
+    """A whole turn about an axis an eighth of the width from the left edge. The sample grows to fill the wider view."""
+    angles_deg = tuple(2 * angle for angle in settings.angles_deg)
+    return replace(settings, angles_deg=angles_deg, center=settings.columns / 8 + 0.25)
+
+
 class SyntheticScan:
     def __init__(self, settings: ScanSettings, seed: int = 0) -> None:
         if seed < 0:
@@ -51,7 +58,8 @@ class SyntheticScan:
         self._pixel_type = np.dtype(settings.dtype).newbyteorder("<")
         self._parts = seed_pod()
         self._heights = (np.arange(settings.rows, dtype=np.float32) + 0.5) / (settings.rows / 2) - 1
-        self._offsets = (np.arange(settings.columns, dtype=np.float32) - settings.known_center) / (settings.columns / 2)
+        reach = settings.view_columns_about(settings.center) / 2
+        self._offsets = (np.arange(settings.columns, dtype=np.float32) - settings.known_center) / reach
         profile = (1 - 0.25 * np.square(self._heights))[:, None] * (1 - 0.1 * np.square(self._offsets))
         gains = 1 + _GAIN_SPREAD * self._deviates(_GAIN_STREAM, range(settings.rows))
         self._beam: Floats = BEAM_COUNTS * profile * gains

@@ -100,7 +100,7 @@ function facts(status, { settings, search, origin, software }) {
     ["Slices", status.slice_columns && `${count(status.slice_columns)} × ${count(status.slice_columns)}`],
     ["Detector rows", range && `${range[0]} to ${range[1] - 1}`],
     ["Pixel", settings.pixel_size_um && `${significant(settings.pixel_size_um, 4)} µm`],
-    ["Filter", settings.filter + (settings.remove_rings ? ", rings removed" : "")],
+    ["Filter", settings.filter + (settings.sharp ? ", sharp" : "") + (settings.remove_rings ? ", rings removed" : "")],
     ["Phase", settings.paganin && `Paganin, δ/β ${settings.paganin}, ${settings.energy_kev} keV, ${settings.distance_mm} mm`],
     ["Rounding", settings.tolerance ? `within ${settings.tolerance} of a slice's RMS` : "none"],
     ["Accepted", status.accepted_at && moment(status.accepted_at)],

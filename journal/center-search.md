@@ -83,7 +83,7 @@ not run. Meeting the target would take that bias, which is 2.9 columns on scans 
 Refusing only axes in the outer quarters left a hole: with the axis at 30% of the width, a sample that only one side sees
 whole came out 32% wrong (RMS). Weighting the columns brings that to 1.0%, for one multiplication a sample. The angles'
 weights still treat opposite projections as repeats, so with 8 of 800 frames lost it is 3.7%, and 5.8% at random angles.
-Stitching into a wider slice was left out, because every size in the system assumes N x N.
+Stitching into a wider slice was left out at first, because every size in the system assumed N x N. See [half-acquisition](half-acquisition.md).
 
 ## Half turns that stop short
 

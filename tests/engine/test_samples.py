@@ -52,6 +52,12 @@ def test_the_tooth_matches_tomopy(tooth):
         assert distance(image, f"tooth/ref_row{row}.npy", 295.0) < PASS_MARK
 
 
+def test_the_sharp_tooth_is_gridrecs_without_any_blur(tooth):
+    image = slices_of(replace(tooth[0], sharp=True), tooth[1])[0]
+    expected, seen = np.load(DATA / "tooth/ref_row0.npy") / GRIDREC_GAIN, np.hypot(*grid(640)) <= 0.9 * 295
+    assert np.linalg.norm((image - expected)[seen]) < 0.005 * np.linalg.norm(expected[seen])
+
+
 def test_the_pin_matches_tomopy_although_its_edges_are_far_from_zero(pin):
     slices = slices_of(*pin)
     assert np.isfinite(slices).all()

@@ -35,6 +35,7 @@ def test_the_tutorial_ends_with_a_centred_volume(shared, tmp_path):
 
     assert set(map(without_figures, blocks("text"))) <= set(map(without_figures, printed))
     assert 85.25 <= float(re.search(r"Centre +([\d.]+), found", "\n".join(printed))[1]) <= 86.1
+    assert "Slices    16 of 16 final, each 448 x 448" in printed
     pictures = {path.name for path in (tmp_path / "pin-sweep-70").glob("*.png")}
     assert len(pictures) == 13 and pictures >= set(re.findall(r"center_[\d.]+png", PAGE))
     volume = np.load(tmp_path / "pin.npy")

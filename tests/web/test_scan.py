@@ -9,6 +9,7 @@ from playwright.sync_api import expect
 from slicefarm.blobs.pictures import reduced
 from tests.system.farm import scan_path
 from tests.system.scans import random_scan
+from tests.system.test_half_acquisition import half_acquisition
 from tests.waiting import eventually
 from tests.web.visitor import greys
 
@@ -264,3 +265,16 @@ def test_a_scan_without_a_centre_shows_the_one_found_and_stays_on_show_in_the_ar
     page.reload()
     expect(page.get_by_role("heading", name="Row 5, final")).to_be_visible()
     assert_shows(visitor, farm.slice(scan.name, 5))
+
+
+def test_a_half_acquisition_widens_once_its_centre_is_found(farm, visitor):
+    scan, _ = half_acquisition()
+    scan.settings |= SLOW
+    farm.open(scan)
+    page = visitor.open(farm, scan.name)
+    expect(page.get_by_text("still to be found")).to_be_visible()
+    farm.send(scan, scan.slots)
+    farm.wait(scan)
+    expect(page.get_by_text("164 \N{MULTIPLICATION SIGN} 164")).to_be_visible()
+    expect(visitor.part("resolution")).to_have_text("full resolution")
+    assert_shows(visitor, farm.slice(scan.name, 4))

@@ -176,10 +176,10 @@ def test_a_scan_without_beam_is_finite_and_warned_of(tmp_path, local):
     assert "No centre was found" in said
 
 
-def test_a_full_turn_about_an_axis_near_the_edge_is_refused_by_name(scan, tmp_path, cluster_file):
-    flags = "--angle-range", 0, 356, "--center", 6, "--trust-angles"
+def test_a_full_turn_about_an_axis_at_the_very_edge_is_refused_by_name(scan, tmp_path, cluster_file):
+    flags = "--angle-range", 0, 356, "--center", 1, "--trust-angles"
     here = refusal("reconstruct", scan, "--out", tmp_path / "out.npy", *flags)
-    assert "360" in here
+    assert "no overlap" in here
     assert here == refusal("submit", scan, "--cluster", cluster_file, "--scan", "files/offset", *flags)
     assert list(tmp_path.iterdir()) == [scan]
 

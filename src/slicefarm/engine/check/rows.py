@@ -132,7 +132,8 @@ def _mirror_center(sinogram: Sinogram) -> Estimate | None:
     match = best_match(views, ROW_EVIDENCE)
     if match and is_stitched(sinogram.settings, match.center):
         match = clearest_match(views, ROW_EVIDENCE)
-        match = match if match and match.correlation >= _CLEAR_OVERLAP else None
+        if match and match.correlation < _CLEAR_OVERLAP:  # It shows only on which side the axis is.
+            return Estimate(match.center, sinogram.settings.columns / 4, sinogram.settings.columns / 4)
     rim = sinogram.settings.columns / 2 * math.radians(sinogram.opposites[0].reach_deg)
     return Estimate(match.center, match.error, 0.1 + rim / 25) if match else None
 

@@ -51,6 +51,7 @@ describe it as it is.
 - [float-kernel](float-kernel.md): The back-projection that it replaced.
 - [center-search](center-search.md): Finding the rotation centre.
 - [full-turns](full-turns.md): Weighting a turn about an axis off the middle.
+- [half-acquisition](half-acquisition.md): Stitching without resampling, and the setting `sharp`.
 - [bad-pixels](bad-pixels.md): Which pixels are mended, and how.
 - [bad-frames](bad-frames.md): Leaving out bad frames while the scan runs.
 - [rings](rings.md): Removing rings while the scan runs.

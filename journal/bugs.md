@@ -507,3 +507,9 @@ The fault runs send one right file to one right name.
 - Cause: `quick_check` knows no column's name and writes nothing. SQLite's message can quote bytes that are no text.
 - Fix: the start tries one request and rolls it back. The 11 are in the index of callers.
 - Test: `ledger/test_sqlite.py::test_a_file_that_can_answer_nothing_stops_the_start_with_advice`
+
+### A drain was called over while a manifest was on one machine
+- Symptom: fault seed 36 found a manifest on one store, just after a drained store had reported no scans to move.
+- Cause, by a reading of the code: a manifest whose holders change returns to the ledger and is written anew. The drain looked only at what the store still held, so it could end between two of those steps. The values were in the ledger meanwhile.
+- Fix: a scan counts as moved once its audit is over.
+- Test: `coordinator/test_auditor.py::test_a_drain_is_not_over_while_a_scan_that_has_left_the_store_is_still_being_audited`

@@ -3,7 +3,9 @@ import asyncio
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.protocol import Listing
 from slicefarm.coordinator.auditor import Auditor
+from slicefarm.coordinator.core.upkeep.audits import Outcome
 from slicefarm.coordinator.history import History
+from slicefarm.coordinator.sweeper import Sweeper
 from slicefarm.model.errors import unavailable
 from slicefarm.model.records import blob_name
 from tests.coordinator.memory_ledger import MemoryLedger
@@ -59,3 +61,27 @@ async def test_a_store_that_cannot_drop_an_orphan_does_not_hold_up_repair():
     await asyncio.wait_for(stores.copied.wait(), 5)
     auditing.cancel()
     assert saved in stores.blobs["s1"]
+
+
+async def test_a_drain_is_not_over_while_a_scan_that_has_left_the_store_is_still_being_audited(monkeypatch):
+    monkeypatch.setattr("slicefarm.coordinator.sweeper._LOOK_AT_DRAINS_S", 0)
+    stage = Stage()
+    stage.finish(scan := stage.accept("g/a", settings()))
+    stage.farm.draining_requested("s0", True)
+    stores, held, store = StoresThatCannotDrop(stage.config, {}), [scan.id], stage.farm.fleet.stores["s0"]
+
+    async def list_scans(_):
+        return held
+
+    async def scans_to_move():
+        await asyncio.sleep(0.05)
+        return store.scans_to_move
+
+    stores.list_scans = list_scans
+    draining = asyncio.create_task(Sweeper(SettledTerm(stage.farm), stores)._keep_draining())
+    assert await scans_to_move() == ["g/a"]
+    held.clear()
+    assert await scans_to_move() == ["g/a"]
+    stage.farm.audits.finished(stage.farm.audits.begin_next(0), Outcome(), 0)
+    assert await scans_to_move() == []
+    draining.cancel()

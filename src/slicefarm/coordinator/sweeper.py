@@ -141,16 +141,22 @@ class Sweeper:
                         audits.add(header.id)
 
     async def _keep_draining(self) -> None:
-        """Queues whatever a draining store still holds, until that is nothing."""
+        """Queues whatever a draining store still holds, until that is nothing.
+
+        A scan has moved only once its audit is over, since its manifest is written anew after the last copy has left.
+        """
+        audits, moving = self._farm.audits, dict[str, dict[str, Header]]()
         while True:
             for name, store in self._farm.fleet.stores.items():
                 held = None
                 if name in self._farm.fleet.draining and self._farm.fleet.is_up(name):
                     with self._complaints.noting(f"Cannot see what {name} still holds"):
                         held = await self._term.history.named(await self._stores.list_scans(name))
-                store.scans_to_move = None if held is None else sorted(held)
+                unsettled = {scan: h for scan, h in moving.get(name, {}).items() if audits.is_pending(h.id)}
+                moving[name] = unsettled | (held or {})
+                store.scans_to_move = None if held is None else sorted(moving[name])
                 for header in (held or {}).values():
-                    self._farm.audits.add(header.id, routine=True)
+                    audits.add(header.id, routine=True)
             await asyncio.sleep(_LOOK_AT_DRAINS_S)
 
     async def _keep_archiving_old_scans(self) -> None:

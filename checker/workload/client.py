@@ -6,7 +6,7 @@ import copy
 import io
 import random
 import ssl
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from typing import Any
 
 import aiohttp
@@ -15,8 +15,12 @@ import numpy as np
 
 from checker.history import Action, Call, History
 from checker.workload.scans import Pixels, Remake, Scan, digest
+from slicefarm.blobs import format as blob_format
+from slicefarm.blobs.parcels import LABEL_HEADER, Parcel
+from slicefarm.blobs.slices import unpack_slice
 from slicefarm.model.api import Accepted, ClusterStatus, Publications, ScanList, ScanStatus
 from slicefarm.model.recipe import Recipe
+from slicefarm.model.records import blob_slot
 
 TIMEOUT_S = 2.0
 RETRY_PAUSE_S = 0.1
@@ -94,6 +98,14 @@ class Client:
         limit_s = timeout_s + wait_s + dawdle_s
         return await self._call("slice", "GET", url, scan, path, timeout_s=limit_s, dawdle_s=dawdle_s, row=row)
 
+    async def packed(self, url: str, scan: str, kind: str, numbers: Sequence[int], wait_s: int = 0) -> Call:
+        """Each slice or frame that comes is recorded as a read of its own. Returns that of the first."""
+        path = f"/packed/{kind}/{','.join(map(str, numbers))}" + (f"?wait={wait_s}" if wait_s else "")
+        slots = [f"{kind}/{number}" for number in numbers]
+        action: Action = "slice" if kind == "slices" else "frame"
+        limit_s = TIMEOUT_S + wait_s
+        return await self._call(action, "GET", url, scan, path, timeout_s=limit_s, slots=slots, **_about(slots[0]))
+
     async def preview(self, url: str, scan: str, row: int) -> Call:
         return await self._call("preview", "GET", url, scan, f"/previews/{row}", row=row)
 
@@ -162,10 +174,11 @@ class Client:
         body: bytes | None = None,
         timeout_s: float = TIMEOUT_S,
         dawdle_s: float = 0,
+        slots: Sequence[str] = (),
         **facts: Any,
     ) -> Call:
         start_s, status, headers = self.history.now_s(), None, {} if action == "follow" else self._headers
-        facts["token"] = self.token
+        facts["token"], others = self.token, list[dict[str, Any]]()
         try:
             async with (
                 asyncio.timeout(timeout_s),
@@ -175,8 +188,12 @@ class Client:
                 content = await reply.read()
             status = reply.status
             try:
-                facts |= self._understand(action, scan or facts.get("subject", ""), reply, content)
-            except (ValueError, KeyError, EOFError, msgspec.DecodeError) as error:
+                if slots and status < 300:
+                    first, *others = _unpacked(slots, reply.headers[LABEL_HEADER], content)
+                    facts |= first
+                else:
+                    facts |= self._understand(action, scan or facts.get("subject", ""), reply, content)
+            except (ValueError, KeyError, EOFError, msgspec.DecodeError, blob_format.DamagedError) as error:
                 facts["malformed"] = f"{error!r} in {content[:80]!r}"
         except (aiohttp.ClientError, TimeoutError) as error:
             facts["code"] = type(error).__name__
@@ -185,6 +202,8 @@ class Client:
             end_s = self.history.now_s()
             call = Call(action=action, scan=scan, url=url, start_s=start_s, end_s=end_s, status=status, **facts)
             self.history.add(call)
+            for other in others:
+                self.history.add(msgspec.structs.replace(call, **other))
         return call
 
     def _understand(self, action: Action, name: str, reply: aiohttp.ClientResponse, content: bytes) -> dict[str, Any]:
@@ -233,6 +252,28 @@ def _nodes(cluster: ClusterStatus) -> dict[str, Any]:
         "draining": draining | {worker.name: worker.draining for worker in cluster.workers},
         "leases": {worker.name: sorted({lease.scan for lease in worker.leases}) for worker in cluster.workers},
     }
+
+
+def _about(slot: str) -> dict[str, Any]:
+    kind, _, number = slot.partition("/")
+    return {"row": int(number)} if kind == "slices" else {"frame": slot}
+
+
+def _unpacked(slots: Sequence[str], label: str, content: bytes) -> list[dict[str, Any]]:
+    blobs = Parcel.checked(label, content).blobs
+    came = [blob_slot(name) for name in label.split(",")]
+    if came[0] != slots[0] or not set(came) <= set(slots) or len(set(came)) < len(came):
+        raise ValueError(f"{came} came for {slots}")
+    found = []
+    for slot, (name, blob) in zip(came, blobs.items(), strict=True):
+        if slot.startswith("slices/"):
+            np.save(file := io.BytesIO(), unpack_slice(name, blob))
+            found.append(_about(slot) | _image(file.getvalue()))
+        else:
+            read_at = blob_format.in_memory(blob)
+            pixels = b"".join(blob_format.unpack(name, read_at, blob_format.read_index(name, read_at)))
+            found.append(_about(slot) | {"pixels": digest(pixels)})
+    return found
 
 
 def _image(content: bytes) -> dict[str, Any]:

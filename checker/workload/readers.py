@@ -13,6 +13,7 @@ from slicefarm.model.api import ScanStatus
 
 FETCH_ATTEMPT_S = 1.0
 POLL_S = 0.2
+PACKED_AT_ONCE = 4
 Thing = TypeVar("Thing")
 
 
@@ -31,7 +32,7 @@ def lately(things: Sequence[Thing], rng: random.Random) -> Thing:
 
 async def _read_something(client: Client, scan: Scan | Remake, rng: random.Random) -> None:
     url, row = rng.choice(client.endpoints), int(scan.rows * rng.random() ** 3)
-    match rng.choice(["slice", "slice", "waiting", "slow", "preview", "preview", "status", "publications"]):
+    match rng.choice(["slice", "slice", "waiting", "slow", "packed", "preview", "preview", "status", "publications"]):
         case "slice":
             if (await client.slice(url, scan.name, row)).ok:
                 # The moment after a slice first appears is when another endpoint is most likely to deny it.
@@ -40,6 +41,10 @@ async def _read_something(client: Client, scan: Scan | Remake, rng: random.Rando
             await client.slice(url, scan.name, row, wait_s=2)
         case "slow":
             await client.slice(url, scan.name, row, dawdle_s=rng.uniform(0.5, 3))
+        case "packed":
+            rows = range(row, scan.rows)[:PACKED_AT_ONCE]
+            if (await client.packed(url, scan.name, "slices", rows, wait_s=rng.choice([0, 2]))).ok:
+                await client.slice(rng.choice(client.endpoints), scan.name, rng.choice(rows))
         case "preview":
             await client.preview(url, scan.name, row)
         case "status":
@@ -90,6 +95,9 @@ async def read_frames(client: Client, scan: Scan) -> None:
     for frame in scan.frames:
         if (await client.insist(client.frame, scan.name, frame)).status in (404, 410):
             return
+    for first in range(0, len(scan.angles_deg), 4 * PACKED_AT_ONCE):
+        indexes = range(first, len(scan.angles_deg))[:PACKED_AT_ONCE]
+        await client.insist(client.packed, scan.name, "projections", indexes)
 
 
 async def read_everything(client: Client, scan: Scan | Remake) -> None:
@@ -99,3 +107,4 @@ async def read_everything(client: Client, scan: Scan | Remake) -> None:
         after = page[-1].seq
     for row in range(scan.rows):
         await client.insist(client.slice, scan.name, row)
+    await client.insist(client.packed, scan.name, "slices", range(scan.rows)[-PACKED_AT_ONCE:])

@@ -32,7 +32,7 @@ from slicefarm.model.recipe import Recipe
 
 T = TypeVar("T")
 
-_THREADS = 16
+_THREADS = 8
 
 
 async def export_slices_async(
@@ -150,7 +150,8 @@ class _Export:
             seen.append((low, high, clipped))
             return grey.to_levels(band, span) if span else band
 
-        receipts = [write_piece(self.draft.root, piece) for piece in volume.pieces(rows, map(as_stored, bands))]
+        write, pieces = functools.partial(write_piece, self.draft.root), volume.pieces(rows, map(as_stored, bands))
+        receipts = list(self.threads.map(write, pieces) if volume.has_independent_pieces else map(write, pieces))
         lows, highs, clipped = zip(*seen, strict=True)
         self.draft.note(slab := Slab(rows.start, min(lows), max(highs), sum(clipped), receipts))
         return slab

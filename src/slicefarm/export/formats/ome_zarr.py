@@ -42,6 +42,8 @@ class _Grid(msgspec.Struct):
 
 
 class OmeZarr(Volume):
+    has_independent_pieces = True
+
     @functools.cached_property
     def slab_rows(self) -> int:
         """A power of two: enough for chunks of a useful size and for z to halve at each level, if memory allows."""
@@ -54,13 +56,12 @@ class OmeZarr(Volume):
         return self._tile(0)
 
     def pieces(self, slab: range, bands: Bands) -> Iterator[Piece]:
-        chunks = [np.empty(self._chunk_shape(level), self.dtype) for level in range(self._levels)]
         upper_halves: dict[int, Band] = {}
         for y, band in enumerate(bands):  # A band is a row of chunks. Two, halved, make a band of the next level.
-            for level, chunk in enumerate(chunks):
+            for level in range(self._levels):
                 for x, left in enumerate(range(0, self._side(level), _TILE)):
-                    packed = _packed(band[:, :, left : left + _TILE], chunk)
-                    yield Piece(f"{level}/{slab.start // self.slab_rows}/{y}/{x}", [packed])
+                    packed = _packed(band[:, :, left : left + _TILE], self._chunk_shape(level))
+                    yield Piece(f"{level}/{slab.start // self.slab_rows}/{y}/{x}", packed)
                 if level + 1 == self._levels:
                     break
                 if y % 2:
@@ -160,13 +161,13 @@ def _require_chunks(array: Path) -> None:
             raise LookupError(f"{path} is cut short.")
 
 
-def _packed(tile: Band, chunk: NDArray[Any]) -> bytes:
-    """`chunk` is room to work in."""
+def _packed(tile: Band, shape: list[int]) -> Iterator[bytes]:
+    """It is packed only when it is taken, by the thread that writes it."""
+    chunk = np.empty(shape, tile.dtype)
     if tile.shape != chunk.shape:
         chunk.fill(0)  # A chunk at the edge is stored whole.
     chunk[tuple(map(slice, tile.shape))] = tile
-    packed: bytes = blosc.compress(chunk, b"lz4", _COMPRESSOR["clevel"], blosc.SHUFFLE)
-    return packed
+    yield blosc.compress(chunk, b"lz4", _COMPRESSOR["clevel"], blosc.SHUFFLE)
 
 
 def _halved(band: Band) -> Band:

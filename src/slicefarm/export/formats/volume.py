@@ -21,6 +21,8 @@ _MOST_SLICES_A_SLAB = 32
 
 class Volume(abc.ABC):
     is_folder: ClassVar[bool] = True
+    has_independent_pieces: ClassVar[bool] = False
+    """Otherwise each piece of a slab must be written before the next is taken."""
 
     def __init__(self, request: Request, recipe: Recipe, grey: GreyRange | None) -> None:
         self.request, self.recipe, self.settings, self.grey = request, recipe, recipe.settings, grey
@@ -47,7 +49,7 @@ class Volume(abc.ABC):
 
     @abc.abstractmethod
     def pieces(self, slab: range, bands: Bands) -> Iterator[Piece]:
-        """Touches no file, and may run in many threads at once. Each piece is written before the next is taken."""
+        """Touches no file, and may run in many threads at once."""
 
     @abc.abstractmethod
     def describe(self, root: Path, record: Record) -> None:

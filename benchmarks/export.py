@@ -9,7 +9,6 @@ import contextlib
 import functools
 import os
 import re
-import shutil
 import socket
 import statistics
 import subprocess
@@ -177,32 +176,43 @@ def _time_shape(client: Client, cluster: Path, shape: str, flags: argparse.Names
     client.delete(scan)
 
 
-def _tail_s(client: Client, cluster: Path, out: Path | None) -> float:
+def _tails_s(client: Client, cluster: Path, out: Path | None) -> tuple[float, float]:
+    """The scan's tail, and how much later an export that was begun during the scan is whole and synced."""
     scan = f"export/{uuid.uuid4().hex}"
-    with subprocess.Popen(_argv(*_simulation(cluster, scan, _FOLLOWED)), stdout=subprocess.PIPE, text=True) as detector:
-        if out:
-            while detector.poll() is None and not client.scans(match=scan).scans:
-                time.sleep(0.1)
-            _command("export", scan, out, "--cluster", cluster)
-            shutil.rmtree(out)
-        report = detector.communicate()[0]
+    with (
+        subprocess.Popen(_argv(*_simulation(cluster, scan, _FOLLOWED)), stdout=subprocess.PIPE, text=True) as detector,
+        ThreadPoolExecutor(1) as thread,
+    ):
+        while detector.poll() is None and not client.scans(match=scan).scans:
+            time.sleep(0.1)
+        exporting = thread.submit(_command, "export", scan, out, "--cluster", cluster) if out else None
+        client.wait(scan)
+        final_s = time.monotonic()
+        if exporting:
+            exporting.result()
+        later_s, report = time.monotonic() - final_s, detector.communicate()[0]
+    if out and (wrong := _wrong_rows(client, scan, out)):
+        raise ValueError(f"{out} has wrong slices: {wrong}")
     client.delete(scan)
-    return float(re.findall(r"final ([\d.]+) s", report)[-1])
+    return float(re.findall(r"final ([\d.]+) s", report)[-1]), round(later_s, 2)
 
 
 def _measure(flags: argparse.Namespace) -> Figures:
     figures = Figures()
     with (
         tempfile.TemporaryDirectory(prefix="slicefarm-", dir=flags.data_in) as data,
-        tempfile.TemporaryDirectory(prefix="slicefarm-", dir=flags.out_in) as outs,
         local_cluster(Path(data) / "cluster", LocalPlan(worker_cores=2, stores=flags.stores, tls=flags.tls)) as cluster,
         Client.from_file(cluster) as client,
     ):
         for shape in flags.shapes:
             _time_shape(client, cluster, shape, flags, figures)
         for _ in range(flags.tails):
-            for case, out in {"alone": None, "followed": Path(outs) / "stack"}.items():
-                figures.tails_s.setdefault(case, []).append(_tail_s(client, cluster, out))
+            figures.tails_s.setdefault("alone", []).append(_tails_s(client, cluster, None)[0])
+            for kind, name in _OUTS.items():
+                with tempfile.TemporaryDirectory(prefix="slicefarm-", dir=flags.out_in) as folder:
+                    tail_s, later_s = _tails_s(client, cluster, Path(folder, name))
+                figures.tails_s.setdefault(f"with {kind}", []).append(tail_s)
+                figures.tails_s.setdefault(f"of {kind} after that", []).append(later_s)
     return figures
 
 
@@ -212,7 +222,7 @@ if __name__ == "__main__":
     parser.add_argument("--stores", type=int, default=3)
     parser.add_argument("--tls", action="store_true", help="as on a cluster of several machines")
     parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--tails", type=int, default=0, help="stream this many scans alone, and as many with an export")
+    parser.add_argument("--tails", type=int, default=0, help="stream this many scans alone, and with each export")
     parser.add_argument("--data-in", type=Path, help="where the cluster keeps its data meanwhile")
     parser.add_argument("--out-in", type=Path, help="a folder on the disk to export to")
     run(parser, _measure)

@@ -1,6 +1,10 @@
 """Each format, as another library reads it."""
 
+import errno
+import fcntl
 import json
+import mmap
+import os
 
 import numpy as np
 import pyfive
@@ -30,6 +34,26 @@ def test_every_format_holds_the_slices_and_the_recipe(finished, client, tmp_path
         assert record["value_range"] == [scan.reference.min(), scan.reference.max()]
         assert record["recipe"]["settings"].items() >= scan.settings.items()
         assert record["recipe"]["software"]
+
+
+@pytest.mark.parametrize("refused", [False, True])
+def test_slices_of_whole_pages_bypass_the_cache_if_the_disk_allows(finished, client, tmp_path, monkeypatch, refused):
+    scan, pwrite, direct = finished(rows=2, columns=1504, angles=4), os.pwrite, []
+
+    def watched(descriptor, part, offset):
+        if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_DIRECT:
+            direct.append(len(part))
+            assert not any(n % mmap.PAGESIZE for n in (offset, len(part), np.frombuffer(part, "u1").ctypes.data))
+            if refused:
+                raise OSError(errno.EINVAL, "Invalid argument")
+        return pwrite(descriptor, part, offset)
+
+    monkeypatch.setattr(os, "pwrite", watched)
+    export_slices(client, scan.name, tmp_path / "volume.h5")
+    assert_holds(tmp_path / "volume.h5", scan.reference)
+    if not direct:
+        pytest.skip("This file system has no direct writes.")
+    assert (sum(direct) == scan.reference.nbytes) != refused
 
 
 def test_the_command_exports_a_scan_with_an_awkward_name(finished, farm, tmp_path):

@@ -102,3 +102,4 @@ def _pass_answer(secure: ssl.SSLSocket, plain: socket.socket, piece: memoryview)
 
 if __name__ == "__main__":
     _serve()
+    os._exit(0)  # An orderly exit would free OpenSSL's memory under the threads that still use it.

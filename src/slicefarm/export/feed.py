@@ -5,6 +5,8 @@ Slabs are unpacked into a few buffers that are used again and again, since new m
 
 import asyncio
 import functools
+import math
+import mmap
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
@@ -54,7 +56,7 @@ class Feed:
     async def take(self, rows: range, work: Callable[[Bands], T]) -> T:
         """Has a thread do `work` on a published slab, whose slices have all matched their digests."""
         async with self._room:
-            buffer = self._idle.pop() if self._idle else np.empty(self._slab_shape, np.float32)
+            buffer = self._idle.pop() if self._idle else _whole_pages(self._slab_shape)
             await self._reader.read(dict(zip(rows, slab := buffer[: len(rows)], strict=True)))
             outcome = await asyncio.wrap_future(self._writers.submit(work, bands_of(slab, self._band_lines)))
             self._idle.append(buffer)
@@ -66,6 +68,12 @@ async def sized_recipe(client: AsyncClient, scan: str) -> Recipe:
     require_slices_to_come(scan, status := await client.status(scan))
     await client.slice_columns(scan, status, functools.partial(require_slices_to_come, scan))
     return await client.recipe(scan)
+
+
+def _whole_pages(shape: tuple[int, ...]) -> Image:
+    """It starts at a page, as a direct write needs."""
+    floats = np.empty(math.prod(shape) + mmap.PAGESIZE, np.float32)
+    return floats[-floats.ctypes.data % mmap.PAGESIZE // floats.itemsize :][: math.prod(shape)].reshape(shape)
 
 
 def require_slices_to_come(scan: str, status: ScanStatus) -> None:

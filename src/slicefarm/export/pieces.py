@@ -4,6 +4,9 @@ Nothing is synced until the end. A receipt is believed only once its bytes have 
 in which order a crash let writes reach the disk.
 """
 
+import contextlib
+import errno
+import fcntl
 import os
 from collections.abc import Iterable
 from pathlib import Path
@@ -24,6 +27,8 @@ class Piece(NamedTuple):
     """Taken once, and each is written before the next is taken."""
     offset: int | None = None
     """Without one, the piece is a whole file."""
+    direct: bool = False
+    """Its parts are whole pages, in memory and in the file, so they need not pass through the file cache."""
 
 
 class Receipt(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -38,10 +43,13 @@ def write_piece(root: Path, piece: Piece) -> Receipt:
     start = unsent = end = piece.offset or 0
     descriptor, checksum = _opened(root, piece), xxhash.xxh3_64()
     try:
+        if piece.direct:
+            with contextlib.suppress(OSError):  # Not every file system allows it.
+                fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
         for content in piece.parts:
             checksum.update(part := memoryview(content))
             while part:
-                written = os.pwrite(descriptor, part, end)
+                written = _write(descriptor, part, end)
                 part, end = part[written:], end + written
             unsent = _write_back(descriptor, unsent, end, _RUN_BYTES)
         _write_back(descriptor, unsent, end, _LEAST_WRITE_BACK_BYTES)
@@ -71,6 +79,16 @@ def _opened(root: Path, piece: Piece) -> int:
             raise
     path.parent.mkdir(parents=True, exist_ok=True)
     return os.open(path, flags, 0o666)
+
+
+def _write(descriptor: int, part: memoryview, offset: int) -> int:
+    try:
+        return os.pwrite(descriptor, part, offset)
+    except OSError as error:
+        if error.errno != errno.EINVAL:
+            raise
+    fcntl.fcntl(descriptor, fcntl.F_SETFL, 0)  # This disk's blocks are larger than a page.
+    return os.pwrite(descriptor, part, offset)
 
 
 def _write_back(descriptor: int, start: int, end: int, least_bytes: int) -> int:

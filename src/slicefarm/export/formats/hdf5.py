@@ -2,8 +2,11 @@
 
 The HDF5 library takes one write at a time, and a kill can leave its metadata unreadable. So it only lays out a
 contiguous dataset, the slices go straight to their offsets, and every run writes the metadata afresh.
+Writes to one file through the cache also take turns, so slices that are whole pages bypass it.
 """
 
+import math
+import mmap
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
@@ -26,6 +29,13 @@ _HEADER_BYTES = 1 << 14
 class Hdf5(Volume):
     is_folder = False
 
+    @property
+    def band_lines(self) -> int:
+        """Whole pages, if a slice is."""
+        lines, side = super().band_lines, self.shape[1]
+        step = mmap.PAGESIZE // math.gcd(mmap.PAGESIZE, self.slice_bytes // side)
+        return lines - lines % step if step <= lines < side else lines
+
     def prepare(self, root: Path) -> None:
         root.touch()
         with root.open("r+b") as file:
@@ -33,7 +43,8 @@ class Hdf5(Volume):
             file.write(self._header())
 
     def pieces(self, slab: range, bands: Bands) -> Iterator[Piece]:
-        yield Piece("", (raw(lines) for band in bands for lines in band), self._offset(slab.start))
+        direct = not (self.grey or self.slice_bytes % mmap.PAGESIZE or _HEADER_BYTES % mmap.PAGESIZE)
+        yield Piece("", (raw(lines) for band in bands for lines in band), self._offset(slab.start), direct)
 
     def describe(self, root: Path, record: Record) -> None:
         with h5py.File(root, "r+", locking=False) as file:

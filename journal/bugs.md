@@ -360,7 +360,7 @@ Each was shown by its test before it was fixed. None was seen on a running clust
 - Symptom: the state machine test found an incomplete re-run of an archived scan that got nowhere.
 - Cause: the test's worker lacked the lanes for the archive, which the real one has. It now has them.
 
-## Found by using it as a newcomer
+## Found by following the documents from a fresh install
 
 Half an hour with only the manual and ordinary mistakes found these, after thousands of fault runs had found none of them.
 The fault runs send one right file to one right name.

@@ -80,8 +80,6 @@ not run. Meeting the target would take that bias, which is 2.9 columns on scans 
 
 ## Off-centre full turns
 
-*Later:* half acquisitions are no longer refused, but [stitched](half-acquisition.md).
-
 Refusing only axes in the outer quarters left a hole: with the axis at 30% of the width, a sample that only one side sees
 whole came out 32% wrong (RMS). Weighting the columns brings that to 1.0%, for one multiplication a sample. The angles'
 weights still treat opposite projections as repeats, so with 8 of 800 frames lost it is 3.7%, and 5.8% at random angles.

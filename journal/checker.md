@@ -82,7 +82,7 @@ That run showed two weak points, both only on a file system that loses synced fi
 blobs are, and two scans were marked as archived without one. And a writer that finds a blob in its own cache never
 writes it again.
 
-An independent review of that record also blames the mount: of the 17 blobs that the archive lacked, 16 lay whole on the
+A second look at that record also blames the mount: of the 17 blobs that the archive lacked, 16 lay whole on the
 server under their draft names and one had the logged error, all still had two copies on the stores, and
 `everything_finishes` broke on five rows that the checker, out of time, never asked for after the faults. The uncached
 mount is as strict for a file system that keeps renamed files, with the same rules, seed and faults, but these runs no
@@ -117,5 +117,5 @@ restart had made it the leader, and the other went from 74 to 79 down to 53. The
 gap happened to be small. Coordinators' files are now compared by post, with the same limits. So a new leader may have more than
 before, and a former leader fewer.
 
-A second reader found that the same record passes the new rule, and that both coordinators' files had risen while the ledgers restarted.
+A review of the rule showed that the same record passes the new rule, and that both coordinators' files had risen while the ledgers restarted.
 Those are idle connections of requests that had waited. Twelve restarts under load took them from 40 to 126, and 50 s later they were at 38.

@@ -57,7 +57,7 @@ only the server had something to send. With `TCP_USER_TIMEOUT` of 1.5 s at both 
 
 WebSocket pings were the first idea. They would also end a connection that is busy with one large message, or whose peer is only paused.
 
-## What a second reader found
+## What a review of the code found
 
 Closing a request's connection had also cancelled it at the server, and the first version did not. With SQLite's commit stalled for 20 s,
 500 writes landed after their 503, against 1, and the node grew by 300 MB. Also, a call that was never answered kept an idle connection

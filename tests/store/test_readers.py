@@ -86,3 +86,16 @@ def test_the_pictures_used_last_are_kept_within_the_limit():
         pictures.keep(SCAN, name, bytes(10))
         pictures.get(SCAN, "a")
     assert [name for name in "abc" if pictures.get(SCAN, name)] == ["a", "c"]
+
+
+def test_pictures_go_once_their_scan_has_ended_and_nobody_looks():
+    now_s, scans = 0.0, ("active", "watched", "ended")
+    pictures = Previews(clock=lambda: now_s)
+    for scan in scans:
+        pictures.keep(scan, "a", bytes(10))
+    now_s = 20.0
+    pictures.expire(lambda scan: scan == "active")
+    assert pictures.get("watched", "a")
+    now_s = 40.0
+    pictures.expire(lambda scan: scan == "active")
+    assert [scan for scan in scans if pictures.get(scan, "a")] == ["active", "watched"]

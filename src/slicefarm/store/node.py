@@ -58,11 +58,12 @@ async def run_store(config: ClusterConfig, name: str) -> None:
             stores = Stores(session, config, node.zone)
             writer = CopyWriter(node, disk, stores, write_pool)
             saver, gate = Saver(ledger, writer, outbox), Gate(urgency := Urgency(), tally := Tally())
+            readers = ReaderService(config, disk, previews, read_pool, archived)
             routes = [
                 *Ingest(ledger, saver, gate, urgency, tally, packers, stores).routes(),
                 *PeerService(disk, writer, gate, previews, stores).routes(),
                 *BandService(writer.recent, disk, band_pool, urgency, archived).routes(),
-                *ReaderService(config, disk, previews, read_pool, archived).routes(),
+                *readers.routes(),
                 *ProbeService(Path(node.data_dir), disk).routes(),
                 *(ArchiveService(archive, disk).routes() if archive else ()),
             ]
@@ -77,6 +78,7 @@ async def run_store(config: ClusterConfig, name: str) -> None:
                     tally.keep_timing_the_loop(),
                     keep_measuring(disk),
                     writer.recent.keep_expiring(),
+                    readers.keep_expiring(urgency.is_listed),
                     keep_scrubbing(disk),
                     stores.keep_connected(node.zone),
                 )

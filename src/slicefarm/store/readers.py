@@ -9,6 +9,7 @@ import asyncio
 import contextlib
 import io
 import itertools
+import time
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -40,6 +41,7 @@ READER_THREADS = 2
 _READER_SILENCE_S = 30
 _PREVIEW_BYTES = 256_000_000
 _REDUCED_BYTES = 128_000_000
+_UNUSED_S = 30.0
 _NPY_HEADER_BYTES = 128
 _PIECE_BYTES = 1 << 20
 
@@ -47,25 +49,34 @@ _PIECE_BYTES = 1 << 20
 class Previews:
     """The pictures that were used last, in memory only."""
 
-    def __init__(self, limit_bytes: int = _PREVIEW_BYTES) -> None:
-        self._limit_bytes = limit_bytes
+    def __init__(self, limit_bytes: int = _PREVIEW_BYTES, clock: Callable[[], float] = time.monotonic) -> None:
+        self._limit_bytes, self._clock = limit_bytes, clock
         self._blobs: OrderedDict[tuple[str, str], Bytes] = OrderedDict()
+        self._used_at: dict[str, float] = {}
         self._size_bytes = 0
 
     def get(self, scan_id: str, name: str) -> Bytes | None:
         if blob := self._blobs.get((scan_id, name)):
             self._blobs.move_to_end((scan_id, name))
+            self._used_at[scan_id] = self._clock()
         return blob
 
     def keep(self, scan_id: str, name: str, blob: Bytes) -> None:
         self._size_bytes += len(blob) - len(self._blobs.pop((scan_id, name), b""))
-        self._blobs[scan_id, name] = blob
+        self._blobs[scan_id, name], self._used_at[scan_id] = blob, self._clock()
         while self._size_bytes > self._limit_bytes and len(self._blobs) > 1:
             self._size_bytes -= len(self._blobs.popitem(last=False)[1])
 
     def forget(self, scan_id: str) -> None:
+        self._used_at.pop(scan_id, None)
         for key in [key for key in self._blobs if key[0] == scan_id]:
             self._size_bytes -= len(self._blobs.pop(key))
+
+    def expire(self, is_active: Callable[[str], bool]) -> None:
+        """Forgets the scans that have ended, once nobody looks at their pictures."""
+        for scan_id, used_at in list(self._used_at.items()):
+            if self._clock() - used_at > _UNUSED_S and not is_active(scan_id):
+                self.forget(scan_id)
 
 
 class _Run(Protocol):
@@ -97,6 +108,12 @@ class ReaderService:
 
     def routes(self) -> list[web.RouteDef]:
         return [web.get(LINK_PATH, self._get)]
+
+    async def keep_expiring(self, is_active: Callable[[str], bool]) -> None:
+        while True:
+            await asyncio.sleep(1)
+            self._previews.expire(is_active)
+            self._reductions.expire(is_active)
 
     async def _get(self, request: web.Request) -> web.StreamResponse:
         link = Link.from_text(request.match_info["link"])

@@ -21,6 +21,10 @@ class Urgency:
     def hear(self, scan_ids: Sequence[str]) -> None:
         self._listed = {scan_id: rank for rank, scan_id in enumerate(scan_ids)}
 
+    def is_listed(self, scan_id: str) -> bool:
+        """Whether the leader last named it among the active scans."""
+        return scan_id in self._listed
+
     def meet(self, scan_id: str, order: int) -> None:
         self._orders[scan_id] = order
         if len(self._orders) > _MOST_UNLISTED:

@@ -50,6 +50,13 @@ def test_a_faster_worker_gets_more_rows_only_if_computing_sets_the_tail(fps, row
     assert (done["w0"], done["w1"]) == pytest.approx(rows, abs=1)
 
 
+def test_a_rerun_behind_a_thin_share_of_the_link_is_not_cut_into_single_rows():
+    stage = BusyStage(64, gups=100, link_mb_s=500)
+    stage.finish(source := stage.accept("g/a", replace(kestrel(), deadline_s=600)))
+    stage.again("g/b", source)
+    assert {len(task.rows) for name in stage.workers for task in stage.tasks(name)} == {8}
+
+
 def test_a_backlog_is_pulled_as_needed_with_awaited_rows_first_then_the_middle():
     stage = BusyStage(1, gups=250)
     stage.finish(source := stage.accept("g/a", settings(rows=160, angles=3000, deadline_s=600)))

@@ -54,6 +54,10 @@ class Costs:
         worth_a_task = min(_LEAST_TASK_S / row_s, _LEAST_TASK_END_S / self.returning_s)
         return rows if worth_a_task < 2 * _GROUP_ROWS else _GROUP_ROWS * int(worth_a_task / _GROUP_ROWS)
 
+    def cheap_rows(self) -> int:
+        """A task reads a band of every frame however few rows it has. Where fetching is the limit, that counts most."""
+        return _GROUP_ROWS if self.fetching_s(1, 1) > self.speed.adding_s(self.settings, 1, 1) else 1
+
     def most_rows(self, angles_at_once: int) -> int:
         """Of a task that finds this many projections waiting. Those that trickle in cost no time at the end."""
         group_s = self.speed.adding_s(self.settings, _GROUP_ROWS, angles_at_once)

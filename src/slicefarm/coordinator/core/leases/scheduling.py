@@ -132,7 +132,8 @@ class _ScanRound:
             unit_s = self._costs(load).summing_s(unit, self._angles)
             while quota and has_time(load):
                 affordable = 1 + int((self._left_s + LOOKAHEAD_S - ahead_s[load] - self._own_s[load]) / unit_s)
-                run = _take_run(pieces, min(quota, units_a_task, affordable))
+                cheap = min(usual.cheap_rows() // unit, quota // 2)  # Tasks shrink as the scan runs out.
+                run = _take_run(pieces, min(quota, units_a_task, max(affordable, cheap)))
                 task, quota = Task(scan.id, run[0].start, run[-1].stop), quota - len(run)
                 self._count(load, len(task.rows))
                 yield Grant(load.worker, task, task.start in held, self._make_room(load, len(task.rows)))

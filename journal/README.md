@@ -54,6 +54,7 @@ describe it as it is.
 - [half-acquisition](half-acquisition.md): Stitching without resampling, and the setting `sharp`.
 - [bad-pixels](bad-pixels.md): Which pixels are mended, and how.
 - [bad-frames](bad-frames.md): Leaving out bad frames while the scan runs.
+- [frames-of-zeros](frames-of-zeros.md): Why the cluster skips frames of zeros, as files do.
 - [rings](rings.md): Removing rings while the scan runs.
 - [phase-retrieval](phase-retrieval.md): Paganin's filter on tasks that hold only some rows.
 - [consistency-check](consistency-check.md): Checking a scan against its own frames.

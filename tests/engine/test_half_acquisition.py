@@ -1,5 +1,6 @@
 """A full turn about an axis near one edge gives the slice of a detector that is up to twice as wide."""
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -9,7 +10,7 @@ from benchmarks.scenes import HALF_ACQUISITIONS, Scene, turn
 from slicefarm.engine import Threads, check_geometry, find_center, instruction_sets, reconstruct_sweep, sum_bytes
 from slicefarm.engine.check import check_scan, report_of
 from slicefarm.model.errors import Problem
-from slicefarm.model.recipe import Flaws, Sweep, warnings_about
+from slicefarm.model.recipe import SOFTWARE, Flaws, Recipe, Sweep, warnings_about
 from slicefarm.model.scan import ScanSettings
 from tests.engine.scans import frames_of, noisy_scan, outside_circle, reader, scan_of, slices_of, true_slice
 
@@ -60,6 +61,12 @@ def test_until_the_centre_is_found_all_sizes_are_the_most_that_they_can_be():
     for known in (replace(unknown, center=center) for center in range(100)):
         assert known.packed_slice_bytes <= unknown.packed_slice_bytes
         assert sum_bytes(known, 1) <= sum_bytes(unknown, 1)
+
+
+@pytest.mark.parametrize(("software", "side"), [("slicefarm 0.4.0", 100), (SOFTWARE, 140)])
+def test_a_recipe_that_was_kept_with_a_result_has_that_results_width(software, side):
+    recipe = {"id": "a", "settings": settings_of(360, 30), "engine": "", "software": software}
+    assert msgspec.json.decode(msgspec.json.encode(recipe), type=Recipe).settings.slice_columns == side
 
 
 @pytest.mark.parametrize("width", [99, 201])

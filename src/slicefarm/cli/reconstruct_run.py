@@ -59,9 +59,8 @@ def _own_recipe(path: Path) -> Recipe | None:
 def _describes(recipe: Recipe, out: Path) -> bool:
     """A recipe may have outlived its slices."""
     with contextlib.suppress(FileNotFoundError, ValueError):
-        slices, settings = np.lib.format.open_memmap(out, "r"), recipe.settings
-        sides = settings.slice_columns, settings.columns  # Release 0.4.0 stitched nothing.
-        return bool(slices.shape in [(settings.rows, side, side) for side in sides] and slices.dtype == "<f4")
+        slices, side = np.lib.format.open_memmap(out, "r"), recipe.settings.slice_columns
+        return bool(slices.shape == (recipe.settings.rows, side, side) and slices.dtype == "<f4")
     return False
 
 

@@ -16,6 +16,7 @@ SOFTWARE = f"slicefarm {importlib.metadata.version('beamline-slice-dispatcher')}
 MAX_SWEEP_CENTERS = 1000
 CHECK_THE_CENTER = "Check it with a sweep."
 """Every doubt about a centre ends so, and is known by it among the notes that carry it on."""
+_UNSTITCHED = tuple(f"slicefarm 0.{minor}." for minor in range(5))
 _MANY_MENDED = 0.05
 _NO_BEAM_SHARE = 0.5
 
@@ -186,6 +187,12 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True):
     """Both are of the slices that are final so far."""
     report: Report = msgspec.field(default_factory=Report)
     warnings: list[str] = []
+
+    def __post_init__(self) -> None:
+        """Results of earlier releases keep their recipes, and none of them is stitched."""
+        settings = self.settings
+        if self.software.startswith(_UNSTITCHED) and settings.center and settings.slice_columns > settings.columns:
+            msgspec.structs.force_setattr(self, "settings", settings.changed({"slice_width": settings.columns}))
 
     @property
     def detector(self) -> ScanSettings:

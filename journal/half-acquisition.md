@@ -21,6 +21,8 @@ The right side looked like a bug at first. There the axis fell a quarter of a co
 the same fraction, the error is 0.001 to 0.009 on both sides, and 0.018 with the axis 3 columns from the edge. Nearer than that, the
 weights have no room to fall to zero, so under 2 columns is still refused.
 
+Blurred by one pixel, the slice at 0.85 is 0.004 from the wide detector's, and the joined one 0.020.
+
 At 3,000 x 2,048, a row takes 0.10 CPU-seconds and 23 MB when centred, and 0.23 and 77 MB at 3,696 pixels a side, on a very busy machine.
 
 ## The width

@@ -97,7 +97,7 @@ def rms(image: np.ndarray) -> float:
 
 
 def invert(columns: int, tiles: np.ndarray, scale: float) -> np.ndarray:
-    plan, image = plan_for(columns, (0.0,)).native, np.empty((columns, columns), np.float32)
+    plan, image = plan_for(columns, columns, (0.0,)).native, np.empty((columns, columns), np.float32)
     _native.invert(_INSTRUCTION_SET, plan, tiles, scale, image, _aligned(_native.workspace_floats(plan)))
     return image
 

@@ -122,7 +122,7 @@ def test_every_slice_of_a_sweep_is_as_wide_as_that_of_its_middle_centre():
 
 @pytest.mark.parametrize("axis", [0.1, 0.85])
 def test_algotom_finds_the_same_centre_and_stitches_the_same_slice(axis):
-    """Its stitched sinogram of half a turn is reconstructed as an ordinary scan. Its interpolation blurs a little."""
+    """Its stitched sinogram of half a turn is reconstructed as an ordinary scan."""
     calculation, conversion = (pytest.importorskip(f"algotom.prep.{name}") for name in ("calculation", "conversion"))
     scene = Scene(7, 8, angles_deg=turn(360, 1001, end_point=True), axis=axis, radius=0.75, off_axis=0.03, grains=150)
     sinogram = scene.line_integrals(range(1001), scene.center)
@@ -137,4 +137,8 @@ def test_algotom_finds_the_same_centre_and_stitches_the_same_slice(axis):
     settings, frames = scan_of(stitched, scene.angles_deg[:501], float(middle))
     expected = slices_of(replace(settings, slice_width=max(len(image), settings.columns)), frames)[0]
     inner = slice(first := len(expected) // 2 - len(image) // 2, first + len(image))
-    assert error(gaussian_filter(image, 1), gaussian_filter(expected[inner, inner], 1)) < 0.01
+    ours, joined, truth = (
+        gaussian_filter(one, 1) for one in (image, expected[inner, inner], true_slice(scene, len(image)))
+    )
+    assert error(ours, joined) < 0.03
+    assert error(ours, truth) < 0.01

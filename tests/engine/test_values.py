@@ -149,7 +149,7 @@ def test_sines_and_cosines_are_exact_to_double_precision():
 
 @pytest.mark.parametrize("columns", [2, 3, 8, 45, 64, 65, 130])
 def test_exactly_the_pixels_outside_the_circle_are_positive_zero(columns):
-    image = slices_of(*noisy_scan(rows=1, columns=columns, tolerance=0))[0]
+    image = slices_of(*noisy_scan(rows=1, columns=columns, slice_width=columns, tolerance=0))[0]
     assert np.array_equal(image.view(np.uint32) == 0, outside_circle(columns))
 
 

@@ -43,7 +43,7 @@ a like test that took 0.159 to 0.018.
 
 ## The tail
 
-No run was at full size. The first three rows keep Kestrel's 2,048 rows and 30 s, with an eighth of the columns and of the angles,
+No run was at full size. All but the last keep Kestrel's 2,048 rows and 30 s, with an eighth of the columns and of the angles,
 a 64th of the link, and memory for 171 rows a worker. All are single runs on a busy machine, and every slice matched the reference.
 
 ```sh
@@ -55,11 +55,14 @@ python -m benchmarks.tail --data-in /dev/shm --rows 2048 --columns 256 --angles 
 |---|---|---|---|
 | Plain, with the usual chunks and with chunks of 4 angles | 8.8, 8.8 | 0.4, 0.4 | 280, 135 |
 | Margins of 61 rows, with the usual chunks | 12.4, 11.7 | 7.9, 7.0 | 480, 87 |
+| Margins of 55 rows, with the usual chunks | 10.3 | 5.6 | 461, 87 |
 | Margins of 55 rows, with chunks scaled like the angles | 6.0 | 0.5 | 457, 87 |
+| The same, with a busy worker killed half way | 6.5 | 1.0 | 513, 93 |
 | One worker's load at full width: 3000 x 171 x 2048 on two cores, with a twelfth of the link and no margins to fetch | 6.0 | 0.7 | 1343, 390 |
 
 Filtered slices pack to two thirds of plain ones, which is why the tail can be shorter. But the link is about full throughout the
-scan, so whatever it loses adds to the tail. The last run's worker computed for 74% of the time, and took 4.5 GB.
+scan, so whatever it loses adds to the tail. The usual chunk has at least 16 frames, which here take eight times as long as at full size.
+With it the link was half idle for the first ten seconds, probably through hedged requests. The last run's worker computed for 74% of the time, and took 4.5 GB.
 
 Admission at first refused such a scan, with a forecast of 92 s. It took the few busy workers for an uneven share of the link, although they
 have all of it. It now forecasts 12 s, as for a plain scan, and about 36 s if the flats come last and the frames do not pack.

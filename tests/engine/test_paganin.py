@@ -49,6 +49,18 @@ def test_the_bytes_depend_on_no_task_chunk_thread_or_cpu(instruction_set, pagani
         assert cut.tobytes() == whole
 
 
+def test_a_half_acquisition_is_filtered_before_it_is_stitched():
+    settings = phase.soft_settings(48, 60, pixel_size_um=6)
+    settings = replace(settings, angles_deg=tuple(range(0, 360, 6)))
+    frames = {kind: some[..., 16:].copy() for kind, some in phase.soft_frames(settings).items()}
+    settings = replace(settings, columns=32, center=8)
+    right = phase.slices_of_filtered(settings, phase.whole_frame(settings, frames["projections"] / frames["flats"]))
+    found = slices_of(settings, frames, task_rows=5, chunk=7)
+    assert found.shape[1] > 40
+    assert max(phase.errors(found, right)) < 0.01
+    assert found.tobytes() == slices_of(settings, frames).tobytes()
+
+
 def digest():
     settings, frames = noisy_scan(20, 101, 9, paganin=20, tolerance=0, **OPTICS)
     frames = {kind: (np.arange(some.size) ** 2 * 7919 % 4001).reshape(some.shape) for kind, some in frames.items()}

@@ -74,7 +74,22 @@ and nothing unchecked reaches the disk any more. At 2 Gbit/s the large scan took
 
 On loopback to a fast disk, nothing was gained. TIFF took 5.0, 6.5 and 4.9 s, against 3.4 and 5.7 s for 0.4.0. HDF5 took 5.4 against
 4.3 s, and Zarr 6.7 against 4.5 s. The unpacking has moved from four stores to the one reader, and the new codec is slower than LZ4.
-A quarter to a half of the CPU is the kernel's, for new pages of the file cache. Direct I/O is the next thing to try.
+A quarter to a half of the CPU is the kernel's, for new pages of the file cache.
+
+A profile then showed that HDF5's writers spun on the file's lock for over 40% of the export's CPU. Zarr lost its time at the end, where
+one thread packed the last slab of 268 MB. These runs are of the large scan, at a load of 40 to 50 unless one is given.
+
+| Tried | Result |
+|---|---|
+| HDF5 through the cache | 4.3 s to the disk and 6.5 s at 2 Gbit/s, with 10 to 11 s in the kernel |
+| A lock of our own around each write | In a bare probe 0.7 s against 0.9 and 2.2 s for 2 GB. In an export at a load of 70, 12.2 against 9.9 s. Dropped |
+| Direct writes for slices of whole pages (chosen) | 2.5 and 3.8 s to the disk, 4.9 and 5.2 s at 2 Gbit/s, with about 1 s in the kernel |
+| `fallocate` before them | No gain in the bare probe |
+| Zarr, a slab to a thread | 4.2 s to the disk, 6.4 s at 2 Gbit/s |
+| Zarr, a chunk to a thread (chosen) | 4.5 and 2.7 s to the disk, 5.2 and 10.5 s at 2 Gbit/s. The slow run is unexplained, and at a load of 70 there was no gain, so the evidence is weak |
+
+TIFF still goes through the cache, since its header leaves the pixels unaligned. It took 3.0 s at a load of 12, and about 6 s at 50.
+Other widths of HDF5, and 16 bits, still spin on the lock.
 
 ## The page
 

@@ -56,12 +56,13 @@ def find_center(settings: ScanSettings, read_band: ReadBand) -> CenterSearch:
     if settings.is_full_turn and (lopsided or is_stitched(settings, search.center)):
         search, lopsided = _screened_search(settings, read_band, MANY_DIRECTIONS)
     check_axis(settings, search.center)
-    if lopsided and not search.by_row and not is_stitched(settings, search.center):
+    on_that_side = is_stitched(settings, search.center) and lopsided * (2 * search.center - settings.columns) > 0
+    if lopsided and not on_that_side and (search.doubt or not search.by_row):
         refuse_if_full_turn(settings, "at every angle the sample runs off one side of the detector only")
     return search
 
 
-def _screened_search(settings: ScanSettings, read_band: ReadBand, most_directions: int) -> tuple[CenterSearch, bool]:
+def _screened_search(settings: ScanSettings, read_band: ReadBand, most_directions: int) -> tuple[CenterSearch, int]:
     for restarts in range(0 if settings.keep_bad_frames else MOST_RESTARTS):
         try:
             return _search(settings, read_band, most_directions, screening=True, widely=restarts >= EXACT_RESTARTS)
@@ -73,13 +74,13 @@ def _screened_search(settings: ScanSettings, read_band: ReadBand, most_direction
 
 def _search(
     settings: ScanSettings, read_band: ReadBand, most_directions: int, screening: bool, widely: bool = False
-) -> tuple[CenterSearch, bool]:
-    """Also tells whether the sample runs off one side of the detector only."""
+) -> tuple[CenterSearch, int]:
+    """Also gives the side of the detector that the sample runs off, as `_lopsidedness` does."""
     directions, gap_deg = meeting_directions(settings.angles_deg, most_directions)
     match_of = best_match if most_directions == FEW_DIRECTIONS else clearest_match
     too_short = no_verdict(settings.columns, f"the angles are {gap_deg:.0f} degrees short of half a turn")
     if gap_deg > WIDEST_WEIGHED_GAP_DEG:
-        return too_short, False
+        return too_short, 0
     choices = view_choices(settings.angles_deg, directions, settings.columns)
     first = _spread_over(range(settings.blocks), FIRST_BLOCKS)
     more = _spread_over(sorted(set(range(settings.blocks)) - set(first)), MORE_BLOCKS)
@@ -105,14 +106,14 @@ def _search(
     if 2 * len(by_mass) > len(rows):
         search = verdict(list(by_mass.values()), by_mass, 0, settings.columns)
     elif gap_deg > WIDEST_GAP_DEG:
-        return too_short, False
+        return too_short, 0
     elif rows:
         search = verdict(list(rows.values()), rows, gap_deg, settings.columns)
     elif joint := match_of(together, JOINT_EVIDENCE):
         search = verdict([joint], rows, gap_deg, settings.columns)
     else:
         search = no_verdict(settings.columns, "no row shows a sample that looks the same from opposite sides")
-    return search, _is_lopsided(together[choices[-1]])
+    return search, _lopsidedness(together[choices[-1]])
 
 
 def view_choices(angles_deg: Sequence[float], directions: list[float], columns: int) -> list[Opposites]:
@@ -177,13 +178,14 @@ def _least_blur(choice: Opposites, columns: int) -> int:
     return max(1 + (columns >= 64), round(choice.reach_deg * math.pi / 180 * columns * 0.4))
 
 
-def _is_lopsided(views: np.ndarray) -> bool:
+def _lopsidedness(views: np.ndarray) -> int:
     """Opposite views add up to a profile that is symmetric about the axis. So the axis is near an edge if
-    the profile's two ends differ by most of its range."""
+    the profile's two ends differ by most of its range. Gives -1 for the first column's edge, 1 for the other, or 0."""
     profile = _mean(views.reshape(-1, views.shape[-1]))
     edge = max(1, len(profile) // 32)
-    difference = abs(middle(profile[:edge]) - middle(profile[-edge:])).item()
-    return bool(difference > max(LOPSIDED, np.ptp(profile) / 2, 10 * scatter(np.diff(profile)).item()))
+    difference = (middle(profile[:edge]) - middle(profile[-edge:])).item()
+    least = max(LOPSIDED, np.ptp(profile) / 2, 10 * scatter(np.diff(profile)).item())
+    return int(difference > least) - int(difference < -least)
 
 
 def _mean(arrays: Iterable[np.ndarray]) -> np.ndarray:

@@ -71,8 +71,11 @@ def _part(rows: range, share: Share) -> range:
 async def _collect(
     cluster: Path, workload: Workload, share: Share, digests_only: bool, timeout_s: float
 ) -> list[_Served]:
+    polling = asyncio.Lock()
+
     async def digests_of(client: AsyncClient, scan: str, rows: range) -> dict[int, str]:
-        await _until_accepted(client, scan)
+        async with polling:  # One scan at a time, or 64 verifiers of a series would swamp the coordinator.
+            await _until_accepted(client, scan)
         if not digests_only:
             return await read_slices(client, scan, _part(rows, share))
         await client.wait(scan)

@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
 from slicefarm.coordinator.core.leases.lateness import Lateness
-from slicefarm.coordinator.core.leases.link_order import holds_on_link
+from slicefarm.coordinator.core.leases.link_order import catching_up, holds_on_link
 from slicefarm.coordinator.core.leases.scheduling import schedule
 from slicefarm.coordinator.core.leases.searches import next_searcher
 from slicefarm.coordinator.core.notes import Notes, Topic
@@ -36,8 +36,9 @@ class Leasing:
         self._expire()
         self.lateness.time_passed(elapsed_s)
         for scan, held in holds_on_link(self._catalog.active(), self._fleet, self._returns_cross_link).items():
-            if held != scan.held_on_link:
-                scan.held_on_link = held
+            behind = {w.report.boot for w in catching_up(scan, self._fleet)} if self._returns_cross_link else set()
+            if (held, behind) != (scan.held_on_link, scan.catching_up):
+                scan.held_on_link, scan.catching_up = held, behind
                 self.wake_holders(scan)
 
     def _expire(self) -> None:

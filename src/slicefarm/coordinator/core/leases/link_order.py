@@ -27,6 +27,26 @@ def holds_on_link(scans: Sequence[Scan], fleet: Fleet, returns_cross_link: bool)
     return {scan: (scan in fetching, returns_cross_link and scan in returning) for scan in scans}
 
 
+def catching_up(scan: Scan, fleet: Fleet) -> set[Worker]:
+    """The workers that should return none of this scan's slices just now, since they still have frames to fetch.
+
+    Their requests would queue behind their own slices. It costs nothing, as long as the others can fill the link.
+    """
+    if scan.waits or fleet.meters.link_flows[1] <= _FULL * (link := fleet.link_bytes_per_s()):
+        return set()
+    waiting = {
+        worker: sizes for worker in fleet.healthy_workers() if (sizes := worker.report.waiting_bytes.get(scan.id))
+    }
+    summing = {
+        worker
+        for worker in waiting
+        for task, lease in worker.leases.items()
+        if task.scan_id == scan.id and lease.projections < scan.settings.angles
+    }
+    others = [worker for worker in waiting if worker not in summing and not worker.late]
+    return summing if _beyond([scan, scan], others, 1, link) else set()
+
+
 def _beyond(scans: Sequence[Scan], workers: list[Worker], way: int, link_bytes_per_s: float) -> set[Scan]:
     """The scans after those that have enough waiting to fill the link."""
     waiting_bytes, most_bytes = defaultdict[str, float](float), _ENOUGH_S * link_share(link_bytes_per_s, 1)

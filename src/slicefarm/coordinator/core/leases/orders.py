@@ -64,5 +64,5 @@ def _news(worker: Worker, scan: Scan, cursor: int | None, bytes_per_s: float) ->
         to_search=_searches(worker, scan),
         from_archive=scan.reads_archive,
         chunk_bytes=min(CHUNK_BYTES, int(bytes_per_s * _CHUNK_ON_LINK_S)),
-        held=scan.held_on_link,
+        held=(scan.held_on_link[0], scan.held_on_link[1] or worker.report.boot in scan.catching_up),
     )

@@ -511,5 +511,5 @@ The fault runs send one right file to one right name.
 ### A drain was called over while a manifest was on one machine
 - Symptom: fault seed 36 found a manifest on one store, just after a drained store had reported no scans to move.
 - Cause, by a reading of the code: a manifest whose holders change returns to the ledger and is written anew. The drain looked only at what the store still held, so it could end between two of those steps. The values were in the ledger meanwhile.
-- Fix: a scan counts as moved once its audit is over.
-- Test: `coordinator/test_auditor.py::test_a_drain_is_not_over_while_a_scan_that_has_left_the_store_is_still_being_audited`
+- Fix: a scan counts as moved once its audit is over. At first that also held for scans being archived, so a broken archive kept an empty store's drain from ending. They are now left out.
+- Test: `coordinator/test_auditor.py::test_a_drain_waits_for_the_audit_of_a_scan_that_has_left_but_not_for_the_archive`

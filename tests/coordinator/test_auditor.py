@@ -1,5 +1,7 @@
 import asyncio
 
+import pytest
+
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.protocol import Listing
 from slicefarm.coordinator.auditor import Auditor
@@ -63,10 +65,12 @@ async def test_a_store_that_cannot_drop_an_orphan_does_not_hold_up_repair():
     assert saved in stores.blobs["s1"]
 
 
-async def test_a_drain_is_not_over_while_a_scan_that_has_left_the_store_is_still_being_audited(monkeypatch):
+@pytest.mark.parametrize("archive", [None, "asked"])
+async def test_a_drain_waits_for_the_audit_of_a_scan_that_has_left_but_not_for_the_archive(monkeypatch, archive):
     monkeypatch.setattr("slicefarm.coordinator.sweeper._LOOK_AT_DRAINS_S", 0)
     stage = Stage()
     stage.finish(scan := stage.accept("g/a", settings()))
+    stage.farm.catalog.change_header(scan, archive=archive)
     stage.farm.draining_requested("s0", True)
     stores, held, store = StoresThatCannotDrop(stage.config, {}), [scan.id], stage.farm.fleet.stores["s0"]
 
@@ -81,7 +85,7 @@ async def test_a_drain_is_not_over_while_a_scan_that_has_left_the_store_is_still
     draining = asyncio.create_task(Sweeper(SettledTerm(stage.farm), stores)._keep_draining())
     assert await scans_to_move() == ["g/a"]
     held.clear()
-    assert await scans_to_move() == ["g/a"]
+    assert await scans_to_move() == ([] if archive else ["g/a"])
     stage.farm.audits.finished(stage.farm.audits.begin_next(0), Outcome(), 0)
     assert await scans_to_move() == []
     draining.cancel()

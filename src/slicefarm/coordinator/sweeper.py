@@ -144,6 +144,7 @@ class Sweeper:
         """Queues whatever a draining store still holds, until that is nothing.
 
         A scan has moved only once its audit is over, since its manifest is written anew after the last copy has left.
+        One that is being archived gets no new manifest here, and its audit may wait long for the archive.
         """
         audits, moving = self._farm.audits, dict[str, dict[str, Header]]()
         while True:
@@ -153,8 +154,9 @@ class Sweeper:
                     with self._complaints.noting(f"Cannot see what {name} still holds"):
                         held = await self._term.history.named(await self._stores.list_scans(name))
                 unsettled = {scan: h for scan, h in moving.get(name, {}).items() if audits.is_pending(h.id)}
-                moving[name] = unsettled | (held or {})
-                store.scans_to_move = None if held is None else sorted(moving[name])
+                remaining = unsettled | (held or {})
+                store.scans_to_move = None if held is None else sorted(remaining)
+                moving[name] = {scan: header for scan, header in remaining.items() if not header.archive}
                 for header in (held or {}).values():
                     audits.add(header.id, routine=True)
             await asyncio.sleep(_LOOK_AT_DRAINS_S)

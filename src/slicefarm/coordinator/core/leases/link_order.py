@@ -44,16 +44,21 @@ def catching_up(scan: Scan, fleet: Fleet) -> set[Worker]:
         if task.scan_id == scan.id and lease.projections < scan.settings.angles
     }
     others = [worker for worker in waiting if worker not in summing and not worker.late]
-    return summing if _beyond([scan, scan], others, 1, link) else set()
+    return summing if _waiting_bytes(others, 1, link)[scan.id] >= _ENOUGH_S * link else set()
 
 
-def _beyond(scans: Sequence[Scan], workers: list[Worker], way: int, link_bytes_per_s: float) -> set[Scan]:
-    """The scans after those that have enough waiting to fill the link."""
+def _waiting_bytes(workers: list[Worker], way: int, link_bytes_per_s: float) -> defaultdict[str, float]:
+    """By scan. No worker counts for more than it could move alone."""
     waiting_bytes, most_bytes = defaultdict[str, float](float), _ENOUGH_S * link_share(link_bytes_per_s, 1)
     for worker in workers:
         for scan_id, sizes in worker.report.waiting_bytes.items():
             waiting_bytes[scan_id] += min(sizes[way], most_bytes)
-    room_bytes = _ENOUGH_S * link_bytes_per_s
+    return waiting_bytes
+
+
+def _beyond(scans: Sequence[Scan], workers: list[Worker], way: int, link_bytes_per_s: float) -> set[Scan]:
+    """The scans after those that have enough waiting to fill the link."""
+    waiting_bytes, room_bytes = _waiting_bytes(workers, way, link_bytes_per_s), _ENOUGH_S * link_bytes_per_s
     for place, scan in enumerate(scans, 1):
         if (room_bytes := room_bytes - waiting_bytes[scan.id]) <= 0:
             return set(scans[place:])

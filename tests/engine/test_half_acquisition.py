@@ -7,7 +7,15 @@ from msgspec.structs import replace
 from scipy.ndimage import gaussian_filter
 
 from benchmarks.scenes import HALF_ACQUISITIONS, Scene, turn
-from slicefarm.engine import Threads, check_geometry, find_center, instruction_sets, reconstruct_sweep, sum_bytes
+from slicefarm.engine import (
+    Threads,
+    check_geometry,
+    find_center,
+    instruction_sets,
+    reconstruct,
+    reconstruct_sweep,
+    sum_bytes,
+)
 from slicefarm.engine.check import check_scan, report_of
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import SOFTWARE, Flaws, Recipe, Sweep, warnings_about
@@ -77,9 +85,17 @@ def test_a_slice_is_one_to_two_detectors_wide(width):
 
 @pytest.mark.parametrize("center", [0, 1.9, 97.1, 99])
 def test_an_axis_at_the_very_edge_is_refused(center):
-    with pytest.raises(Problem, match="no overlap") as refusal:
-        check_geometry(settings_of(360, center))
-    assert (refusal.value.status, refusal.value.code) == (422, "offset_axis")
+    settings = settings_of(360, center)
+    for attempt in (lambda: check_geometry(settings), lambda: next(reconstruct(settings, None, Threads(1)))):
+        with pytest.raises(Problem, match="no overlap") as refusal:
+            attempt()
+        assert (refusal.value.status, refusal.value.code) == (422, "offset_axis")
+
+
+@pytest.mark.parametrize("name", HALF_ACQUISITIONS)
+def test_the_centre_is_found_even_if_the_sample_reaches_the_far_edge(name):
+    scene = Scene(seed=101, **HALF_ACQUISITIONS[name])
+    assert find_center(scene.settings, scene.read_band).center == pytest.approx(scene.center, abs=0.5)
 
 
 @pytest.mark.parametrize("name", HALF_ACQUISITIONS)

@@ -7,6 +7,7 @@ import socket
 import threading
 import time
 import tracemalloc
+from collections import Counter
 
 import aiohttp
 import numpy as np
@@ -53,9 +54,9 @@ async def through_proxy(cluster_file, answer_packed):
 
 
 async def flawed_once(fault, blob, sent, request, label, body):
-    """The first answer with that blob has the fault. `sent` gets the names in every answer."""
-    flaw = fault if blob in label and not any(blob in name for name in sent) else None
-    sent += label.split(",")
+    """The first answer with that blob has the fault. `sent` gets the label of every answer."""
+    flaw = fault if blob in label and not any(blob in earlier for earlier in sent) else None
+    sent.append(label)
     response = web.StreamResponse(status=503 if flaw == "refused" else 200)
     response.content_length = len(body) + (flaw == "too long")
     if flaw != "unnamed":
@@ -75,6 +76,12 @@ async def flawed_once(fault, blob, sent, request, label, body):
     return response
 
 
+def assert_only_the_flawed_answer_came_again(fault, blob, sent):
+    flawed = next(label for label in sent if blob in label).split(",") if fault else []
+    times = Counter(name for label in sent for name in label.split(","))
+    assert times == {name: 1 + (name in flawed) for name in times} and any(blob in name for name in times)
+
+
 @pytest.mark.parametrize("fault", FAULTS)
 @pytest.mark.parametrize("name", [*OUTS, "array"])
 async def test_only_a_sound_download_is_kept(finished, cluster_file, tmp_path, name, fault):
@@ -86,8 +93,7 @@ async def test_only_a_sound_download_is_kept(finished, cluster_file, tmp_path, n
             await export_slices_async(client, scan.name, tmp_path / name)
             record = assert_holds(tmp_path / name, scan.reference)
             assert record["value_range"] == [scan.reference.min(), scan.reference.max()]
-    assert sum("slices.1." in each for each in sent) == (2 if fault else 1)
-    assert fault or len(sent) == scan.rows
+    assert_only_the_flawed_answer_came_again(fault, "slices.1.", sent)
 
 
 @pytest.mark.parametrize("fault", FAULTS)
@@ -95,7 +101,7 @@ async def test_only_a_whole_frame_is_kept(finished, cluster_file, tmp_path, faul
     scan, sent = finished(flats=0, darks=0, flat_value=60_000), []
     async with through_proxy(cluster_file, functools.partial(flawed_once, fault, "projections.3.", sent)) as client:
         await export_frames_async(client, scan.name, tmp_path / "raw.h5")
-    assert sum("projections.3." in each for each in sent) == (2 if fault else 1)
+    assert_only_the_flawed_answer_came_again(fault, "projections.3.", sent)
     with pyfive.File(str(tmp_path / "raw.h5")) as file:
         assert file["exchange/data"][:].tobytes() == scan.frames["projections"].tobytes()
 

@@ -513,3 +513,9 @@ The fault runs send one right file to one right name.
 - Cause, by a reading of the code: a manifest whose holders change returns to the ledger and is written anew. The drain looked only at what the store still held, so it could end between two of those steps. The values were in the ledger meanwhile.
 - Fix: a scan counts as moved once its audit is over. At first that also held for scans being archived, so a broken archive kept an empty store's drain from ending. They are now left out.
 - Test: `coordinator/test_auditor.py::test_a_drain_waits_for_the_audit_of_a_scan_that_has_left_but_not_for_the_archive`
+
+### A resent frame was told that a sound scan's manifest was missing
+- Symptom: in fault seed 134, before any fault, one resend got 503 `manifest_missing`.
+- Cause, by a reading of the code: the store read the header, and the manifest was replaced or erased before it read that.
+- Fix: a store that finds no manifest reads the header again, and starts over if it has changed.
+- Test: `store/test_ingest.py::test_a_manifest_is_called_missing_only_if_the_header_still_names_it`

@@ -155,7 +155,12 @@ class Ingest:
         found = (await self._ledger.transact(read=[key, keys.settings, *records])).values
         if (header := msgspec.msgpack.decode(found[key], type=Header)).phase == "deleted":
             raise deleted_scan(name)
-        return header, await self._manifests.read(header.id, header.manifest) if header.manifest else found
+        try:
+            return header, await self._manifests.read(header.id, header.manifest) if header.manifest else found
+        except Problem:
+            if (await self._ledger.transact(read=[key])).values[key] == found[key]:
+                raise
+        return await self._read(name, frame_slot)  # It was deleted or archived meanwhile, or has a new manifest.
 
 
 def _pack(blob: str, pixels: Bytes, settings: ScanSettings) -> Bytes:

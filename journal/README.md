@@ -42,6 +42,8 @@ describe it as it is.
 - [task-and-chunk-sizes](task-and-chunk-sizes.md): Rows a task, angles a chunk and prefetch depth.
 - [placement](placement.md): Where slices are saved first.
 - [kestrel-tail](kestrel-tail.md): The first runs at full size, and why slices are rounded.
+- [full-size-runs](full-size-runs.md): The runs of 0.5.0 on 64 workers, and what they found.
+- [full-size-before-0.5](full-size-before-0.5.md): Earlier versions' figures at full size.
 - [series-and-stragglers](series-and-stragglers.md): Acknowledgements in a series, stragglers and lost leases.
 - [returning-early](returning-early.md): Returning results before the scan ends, which was not adopted.
 

@@ -67,7 +67,8 @@ On an idle cluster of four workers both probes had ended 0.7 s after the leader 
 - With stores short of CPU, a rush still delayed earlier scans, by 2.2 s on half a core and 8.7 s on 0.15. A frame that is kept waiting has been read
   already, and costs as much again when it is resent. So no queue for that resource is planned while an earlier scan is acquiring, and nothing is accepted
   while one is being held up. That is not a cure. On half a core the delay was then 1.3 and 3.3 s, and one refusal came with only 5.9 s of work to do. On 0.15
-  the delay went, but a first batch that was accepted at the assumed rate took 68 s.
+  the delay went, but a first batch that was accepted at the assumed rate took 68 s. The scenario was eased to half a core after that failure,
+  which was wrong, and it failed there too, by 2.12 s against 2. It is back at 0.15.
 - On a disk of 8 MB/s a rush delayed earlier scans by 4.3 s. A store's smallest window of 1 MB was itself a queue of 0.25 s there, which holds a detector
   with eight connections below its rate. With 256 kB the delay was 0.6 and 2.4 s in two runs.
 

@@ -16,7 +16,7 @@ _LINK_MB_S, _DISK_BYTES_PER_S = 2.5, 8e6
 _MEMORY_MB, _GUPS_BESIDE_MEMORY = 2, 0.05
 """All workers together have room for the sums of about one scan."""
 _CPU = Path("/sys/fs/cgroup/cpu")
-_STORES_CORES, _PERIOD_US = 0.5, 20_000
+_STORES_CORES, _PERIOD_US = 0.15, 20_000
 
 
 @contextlib.contextmanager

@@ -83,3 +83,53 @@ returning, and the blockage of a whole scan, which leaned on the first. Each had
 In the simulation of the Kestrel scan, a worker that stops, computes fifty times slower or returns ten times slower adds
 under 3 s. A link that is ten times slower than anyone knew causes no backup. Blockage and the centre search keep a timer each,
 since they are about a scan and not a worker. The first is a multiple of the judge's patience.
+
+## The last changes
+
+- A store's window used to shrink while it was half idle, when it yielded to a scan that was behind. That is fixed.
+- Scrubbing now slows while a store is busy.
+- The interpreter's switch interval is 1 ms in stores.
+- Thin scans are no longer split for fetching.
+- The benchmark's detectors went from 128 to 512 connections, since 128 capped a fast detector's rate.
+
+With seed 1 and the link at 60%, on a busy machine, the acknowledgements' p99 was 1.5 to 4.9 s before these, 2.9 s with no window at all,
+and 0.8 to 1.3 s after. The benchmark changed with the stores, so that gain is not the stores' alone.
+
+## Unseen seeds
+
+[The manual](../docs/shift.md) judges these against the targets. Each is one run of commit 7815a9f on a quiet virtual machine of 32 cores.
+Times are in seconds, and shares in percent. Every slice was right.
+
+| Seed | Scarce | Load | Worst tail | Most behind ideal | Missed deadlines | Refused | Slowest refusal | Lost share | Cores useful | On a CPU | Starved | Repeated | Acknowledgement p99 | Read p99 | Preview p99 | Previews refused | Slices |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 10 | Compute | 60 | 7.18 | 4.98 | 0 | 2 of 35: stores | 0.034 | 1.2 | 53.6 | 57.3 | 2.6 | 0.0 | 3.531 | 0.348 | 0.464 | 54 | 3,621 |
+| 11 | Compute | 60 | 40.36 | 35.05 | 6 | 14 of 36: 13 stores, 1 compute | 0.087 | 41.9 | 26.8 | 30.2 | 5.5 | 3.2 | 14.708 | 2.111 | 2.376 | 55 | 4,739 |
+| 12 | Compute | 60 | 14.65 | 9.55 | 0 | 5 of 35: stores | 0.036 | 10.7 | 45.5 | 49.2 | 3.2 | 0.0 | 4.787 | 0.508 | 0.517 | 53 | 5,034 |
+| 10 | Link | 60 | 3.80 | 3.24 | 0 | 1 of 35: stores | 0.027 | 0.7 | 2.8 | 9.8 | 25.9 | 0.0 | 2.047 | 0.410 | 1.415 | 46 | 4,564 |
+| 11 | Link | 60 | 27.37 | 24.42 | 8 | 9 of 36: 7 stores, 2 link | 0.037 | 22.3 | 2.7 | 9.5 | 31.5 | 0.0 | 15.484 | 3.425 | 1.622 | 60 | 5,841 |
+| 12 | Link | 60 | 7.07 | 6.03 | 0 | 4 of 35: stores | 0.044 | 6.2 | 3.6 | 10.5 | 28.3 | 0.0 | 4.376 | 0.666 | 0.481 | 48 | 5,088 |
+| 10 | Stores | 60 | 3.30 | 3.00 | 0 | 3 of 35: stores | 0.039 | 3.4 | 2.3 | 7.0 | 2.2 | 0.0 | 3.828 | 0.312 | 0.319 | 53 | 3,612 |
+| 11 | Stores | 60 | 19.42 | 18.83 | 0 | 12 of 36: stores | 0.068 | 30.4 | 2.2 | 7.4 | 6.4 | 14.1 | 14.453 | 0.138 | 2.088 | 55 | 4,662 |
+| 12 | Stores | 60 | 7.63 | 7.19 | 0 | 5 of 35: stores | 0.040 | 6.0 | 3.2 | 7.8 | 3.3 | 0.4 | 2.414 | 0.495 | 0.408 | 48 | 3,515 |
+| 10 | Compute | 200 | 17.13 | 5.25 | 0 | 7 of 34: compute | 0.021 | 6.7 | 77.5 | 79.4 | 0.8 | 0.5 | 2.768 | 0.100 | 0.150 | 78 | 3,167 |
+| 11 | Compute | 200 | 33.95 | 18.07 | 1 | 18 of 35: 10 compute, 8 stores | 0.054 | 26.3 | 42.7 | 43.6 | 1.8 | 0.0 | 8.666 | 0.149 | 0.205 | 55 | 3,582 |
+| 12 | Compute | 200 | 16.37 | 4.85 | 0 | 9 of 34: compute | 0.027 | 2.5 | 78.4 | 80.3 | 0.3 | 0.0 | 0.953 | 0.147 | 0.183 | 78 | 4,103 |
+| 10 | Link | 200 | 27.24 | 17.54 | 4 | 6 of 34: link | 0.032 | 14.1 | 1.1 | 6.9 | 70.6 | 1.1 | 0.629 | 0.058 | 1.518 | 79 | 3,145 |
+| 11 | Link | 200 | 11.34 | 4.78 | 0 | 20 of 36: link | 0.034 | 7.5 | 0.9 | 5.1 | 49.5 | 0.0 | 1.094 | 0.065 | 0.194 | 85 | 2,162 |
+| 12 | Link | 200 | 12.33 | 8.57 | 0 | 10 of 34: link | 0.029 | 4.6 | 1.3 | 6.8 | 67.9 | 0.0 | 0.256 | 0.064 | 0.130 | 72 | 2,323 |
+| 10 | Stores | 200 | 6.20 | 3.86 | 0 | 7 of 34: disk | 0.067 | 0.5 | 1.2 | 4.1 | 0.8 | 0.0 | 4.554 | 0.158 | 0.152 | 58 | 2,166 |
+| 11 | Stores | 200 | 5.72 | 2.29 | 0 | 18 of 36: 14 stores, 4 disk | 0.036 | 0.2 | 1.1 | 3.8 | 0.6 | 0.0 | 2.964 | 0.074 | 0.150 | 58 | 2,319 |
+| 12 | Stores | 200 | 11.27 | 5.15 | 0 | 10 of 35: 6 disk, 4 stores | 0.031 | 6.8 | 1.9 | 5.5 | 1.4 | 0.0 | 5.658 | 0.188 | 0.672 | 47 | 3,392 |
+
+Seed 11 is far worse than the others. Its six runs also waited longest for the host's CPUs: 61 s in all, against 38 s for seed 10 and 8 s for
+seed 12, of 3,300 to 4,000 CPU-seconds each. It was not run again, so the parts of its traffic and of the host are not known. The hold on later
+scans on a full link, and the stores' ingest, were changed after this commit, and the shift was not measured again.
+
+0.4.0 was to run in turn with these, but the benchmarks' shared modules now import what it lacks. It ran just afterwards on another machine of the same kind,
+with `benchmarks/shift` and `benchmarks/verifier.py` copied into its checkout, and compute at 60%. The slices of the scans that it finished were right.
+
+| Seed | Scans late or unfinished | Refused | Slowest refusal | Acknowledgement p99 | Read p99 | Preview p99 | Previews refused | Stores' CPU | Slices |
+|---|---|---|---|---|---|---|---|---|---|
+| 10 | 27 | 2 of 33: compute | 0.059 | 145.3 | 2.184 | 3.373 | 84 | 443 | 967 |
+| 11 | 20 | 11 of 34: compute | 0.069 | 133.7 | 2.346 | 2.836 | 88 | 407 | 548 |
+| 12 | 26 | 0 of 33 | None | 135.8 | 0.499 | 1.507 | 91 | 434 | 2,938 |

@@ -1,7 +1,6 @@
 """Streams frames to three stores, one to a request, while workers fetch them. Reports what the stores spend.
 
-The senders write to plain sockets and never slow down, so that they cost little and hide nothing. To measure another
-release, run this with that release's Python.
+The senders write to plain sockets and never slow down, so that they cost little and hide nothing.
 """
 
 import argparse

@@ -87,3 +87,17 @@ Their tails were 0.24 and 0.19 s, against 0.13 s alone.
 
 On this mount, which caches listings for 2 s, archiving often warned before it succeeded. A large scan took 82 to 84 s to
 archive through the faults, since each new leader reads back what is there, and 28 s without them.
+
+## Release 0.5.0, on one machine
+
+The machine had 32 cores and a load of 60 to 100.
+
+| Commit | Seeds | Result |
+|---|---|---|
+| bade084 | The first 84, then stopped because the source changed | Seed 36 found a drain that ended too early |
+| 51001eb | 0 to 199: 5,977 scans and 2,165 faults | Seed 134 got a false `manifest_missing`. The longest takeover was 1.98 s |
+| d5689fc, with both fixes | 36, and 130 to 199: 2,030 scans and 752 faults in the latter | Every promise was kept. The longest takeover was 1.65 s |
+
+Both failures are in [the bugs](bugs.md). No run lost a frame or gave a wrong slice. A separate client and judge kept every
+promise over 584 scans, with phase retrieval, half acquisitions and frames of zeros among them. `shares` passed, and so did
+`overload` for compute, memory, the link and the disk. It failed for the stores' CPU.

@@ -6,6 +6,8 @@ from dataclasses import dataclass
 from slicefarm.model.scan import FRAME_PACKING, ScanSettings
 from slicefarm.model.speed import Speed
 
+KEEPING_UP = 0.8
+"""A worker keeps up with a scan if it needs at most this share of the time left. Being quicker gains nothing."""
 _TASK_S = 0.5
 """Saved frames are cut into tasks of about this long. Workers end together, and return one while the next runs."""
 _LEAST_TASK_S, _LEAST_TASK_END_S = 0.25, 0.05

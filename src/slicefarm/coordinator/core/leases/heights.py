@@ -6,14 +6,12 @@ Every task fetches its margins anew. Fewer and taller tasks spare the link, but 
 import math
 from collections.abc import Iterable
 
-from slicefarm.coordinator.core.leases.costs import Costs, link_share
+from slicefarm.coordinator.core.leases.costs import KEEPING_UP, Costs, link_share
 from slicefarm.engine import sum_bytes
 from slicefarm.engine.paganin import margins_bytes
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.speed import Speed
 
-_KEEPING_UP = 0.8
-"""Of the time until the last frame. Being quicker than that gains nothing."""
 _WORTH_A_TASK = 0.97
 """More tasks must end this much sooner, since their margins take the link from other scans."""
 
@@ -31,7 +29,7 @@ def task_height(
     for count in sorted({tasks, *(math.ceil(tasks * 1.2**step) for step in range(30)), max(tasks, workers)}):
         height, turns = math.ceil(rows / count), math.ceil(count / workers)
         costs = Costs(settings, speed, link_share(link_bytes_per_s, min(count, workers)))
-        after_last_frame_s = max(0, turns * costs.summing_s(height, settings.angles) - _KEEPING_UP * left_s)
+        after_last_frame_s = max(0, turns * costs.summing_s(height, settings.angles) - KEEPING_UP * left_s)
         if (end_s := after_last_frame_s + turns * height * costs.returning_s) < _WORTH_A_TASK * best_s:
             best_s, best = end_s, height
     return best

@@ -34,9 +34,7 @@ def catching_up(scan: Scan, fleet: Fleet) -> set[Worker]:
     """
     if scan.waits or fleet.meters.link_flows[1] <= _FULL * (link := fleet.link_bytes_per_s()):
         return set()
-    waiting = {
-        worker: sizes for worker in fleet.healthy_workers() if (sizes := worker.report.waiting_bytes.get(scan.id))
-    }
+    waiting = [worker for worker in fleet.healthy_workers() if scan.id in worker.report.waiting_bytes]
     summing = {
         worker
         for worker in waiting

@@ -15,7 +15,8 @@ _CHUNK_ON_LINK_S = 0.3
 def orders_for(worker: Worker, open_scans: Mapping[str, Scan], fleet: Fleet, term: str) -> WorkerOrders:
     """Also sorts the worker's leases into the order in which it will work on them."""
 
-    places = {scan.id: place for place, scan in enumerate(in_order(_work_s(worker, open_scans, fleet)))}
+    share = link_share(fleet.link_bytes_per_s(), len(fleet.workers))
+    places = {scan.id: place for place, scan in enumerate(in_order(_work_s(worker, open_scans, share)))}
 
     def urgency(task: Task) -> tuple[int, bool, int]:
         """Of a scan's tasks, the one that is furthest along goes first, so that its slices can set out."""
@@ -27,16 +28,14 @@ def orders_for(worker: Worker, open_scans: Mapping[str, Scan], fleet: Fleet, ter
     scans = {task.scan_id: open_scans[task.scan_id] for task in worker.leases}
     scans |= {scan.id: scan for scan in open_scans.values() if scan.searchers and _searches(worker, scan)}
     cursors = worker.report.cursors if worker.report.term == term else {}
-    share = link_share(fleet.link_bytes_per_s(), len(fleet.workers))
     news = [_news(worker, scan, cursors.get(scan.id), share) for scan in scans.values()]
     return WorkerOrders(term, list(worker.leases), news, fleet.stores_to_avoid, fleet.hold_of(worker), fleet.link_probe)
 
 
-def _work_s(worker: Worker, open_scans: Mapping[str, Scan], fleet: Fleet) -> dict[Scan, float]:
+def _work_s(worker: Worker, open_scans: Mapping[str, Scan], bytes_per_s: float) -> dict[Scan, float]:
     """What it has left to do for each of its scans, the earliest first."""
     scans = sorted({open_scans[task.scan_id] for task in worker.leases}, key=lambda scan: scan.header.order)
     work_s = dict.fromkeys(scans, 0.0)
-    bytes_per_s = link_share(fleet.link_bytes_per_s(), len(fleet.workers))
     for task, lease in worker.leases.items() if len(scans) > 1 else ():
         scan = open_scans[task.scan_id]
         costs = Costs(scan.settings, worker.report.speed, bytes_per_s)

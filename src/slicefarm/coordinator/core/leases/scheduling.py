@@ -15,7 +15,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
-from slicefarm.coordinator.core.leases.costs import Costs, link_share
+from slicefarm.coordinator.core.leases.costs import KEEPING_UP, Costs, link_share
 from slicefarm.coordinator.core.leases.heights import cut, fitting_rows, task_height
 from slicefarm.coordinator.core.leases.loads import LOOKAHEAD_S, Load
 from slicefarm.coordinator.core.scan import Scan
@@ -23,8 +23,6 @@ from slicefarm.engine import sum_bytes
 from slicefarm.model.messages import Task
 
 _MOST_LEASES_A_ROW = 3
-_KEEPING_UP = 0.8
-"""A worker counts as keeping up with the detectors if they need no more than this share of its time."""
 
 
 @dataclass(frozen=True)
@@ -153,16 +151,14 @@ class _ScanRound:
 
     def _most_urgent_first(self, rows: set[int], unit: int, units_a_task: int) -> list[range]:
         """Rows that readers wait for, then from the middle outward, keeping whole tasks together."""
-        pieces, task_rows = dict[int, range](), unit * units_a_task
-        for row in sorted(rows):
-            pieces[row // unit] = range(pieces[row // unit].start if row // unit in pieces else row, row + 1)
+        task_rows = unit * units_a_task
         awaited, middle = {row // task_rows for row in self._scan.awaited}, self._scan.settings.rows // 2 // task_rows
 
         def urgency(piece: range) -> tuple[bool, int]:
             return piece.start // task_rows not in awaited, abs(piece.start // task_rows - middle)
 
         margin = self._scan.settings.margin_rows
-        return sorted(cut(sorted(rows), unit, margin) if margin else pieces.values(), key=urgency)
+        return sorted(cut(sorted(rows), unit, margin) if margin else _cut_at_multiples(rows, unit), key=urgency)
 
     def _quotas(self, ahead_s: dict[Load, float], units: int, unit: int) -> Counter[Load]:
         quotas, unit_bytes = Counter[Load](), min(unit, self._scan.settings.rows) * self._row_bytes
@@ -177,7 +173,7 @@ class _ScanRound:
             if is_cold:
                 summed_s = max(ahead_s[load], self._left_s) + own_s
             else:
-                summed_s = max(ahead_s[load] + own_s, _KEEPING_UP * self._left_s)
+                summed_s = max(ahead_s[load] + own_s, KEEPING_UP * self._left_s)
             return summed_s + (self._own_rows[load] + quotas[load] * unit) * returning_s, ahead_s[load], place
 
         queue = [entry(place) for place in range(len(self._takers))]
@@ -222,6 +218,13 @@ class _ScanRound:
 
 def _bytes_of(lease: Lease, scan: Scan) -> int:
     return len(lease.rows) * sum_bytes(scan.settings, 1)
+
+
+def _cut_at_multiples(rows: set[int], unit: int) -> list[range]:
+    pieces = dict[int, range]()
+    for row in sorted(rows):
+        pieces[row // unit] = range(pieces[row // unit].start if row // unit in pieces else row, row + 1)
+    return list(pieces.values())
 
 
 def _take_run(pieces: list[range], most: int) -> list[range]:

@@ -1,3 +1,6 @@
+import errno
+import mmap
+
 import psutil
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -29,3 +32,17 @@ def test_memory_is_used_again_and_does_not_pile_up():
             sums[:] = 1
         del held, sums
     assert 90e6 < psutil.Process().memory_info().rss - before < 140e6
+
+
+def test_sums_need_no_advice_to_be_named_by_python_or_taken_by_the_kernel(monkeypatch):
+    class Deaf(mmap.mmap):
+        def madvise(self, advice):
+            raise OSError(errno.EINVAL, "Invalid argument")
+
+    for name in [name for name in vars(mmap) if name.startswith("MADV_")]:
+        monkeypatch.delattr(mmap, name)
+    monkeypatch.setattr(mmap, "mmap", Deaf)
+    memory = SumsMemory()
+    memory.zeros(5000)[:] = 1
+    memory.lend()
+    assert not memory.zeros(5000).any()

@@ -3,11 +3,15 @@
 A fresh page costs a fault, and in a virtual machine often the host's fault too. Clearing a used one is much cheaper.
 """
 
+import contextlib
 import mmap
 import threading
 import weakref
 
 import numpy as np
+
+_MADV_FREE, _MADV_HUGEPAGE = 8, 14
+"""Linux's numbers. A Python that was built against old headers, as conda-forge's is, lacks names for them."""
 
 
 class SumsMemory:
@@ -33,7 +37,7 @@ class SumsMemory:
                 growth_bytes -= len(other := free.pop())
                 del self._users[other]
             mapping.resize(size_bytes)
-            mapping.madvise(mmap.MADV_HUGEPAGE)
+            _advise(mapping, _MADV_HUGEPAGE)
             self._users[mapping] = weakref.ref(sums := np.frombuffer(mapping, np.float32))
         # A mapping that shrank and grew again may have old bytes up to the end of its page.
         sums[: (used_bytes + mmap.PAGESIZE) // 4] = 0
@@ -43,7 +47,13 @@ class SumsMemory:
         """Lets the operating system take the free mappings' pages, should it run short."""
         with self._lock:
             for mapping in self._free():
-                mapping.madvise(mmap.MADV_FREE)
+                _advise(mapping, _MADV_FREE)
 
     def _free(self) -> list[mmap.mmap]:
         return [mapping for mapping, user in self._users.items() if user() is None]
+
+
+def _advise(mapping: mmap.mmap, advice: int) -> None:
+    """A kernel may refuse any advice. A real-time one has no huge pages, for example."""
+    with contextlib.suppress(OSError):
+        mapping.madvise(advice)

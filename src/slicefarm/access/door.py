@@ -15,6 +15,7 @@ from slicefarm.access.tokens import Holder, unseal
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.config import ClusterConfig, Node
 from slicefarm.model.credentials import Credentials, LinkKey
+from slicefarm.net.bodies import Bodies
 from slicefarm.net.keys import keys_of
 from slicefarm.net.metrics import Meter
 from slicefarm.net.server import serving
@@ -38,11 +39,12 @@ async def serving_clients(
 
     async with contextlib.AsyncExitStack() as stack:
         register = await stack.enter_async_context(contextlib.aclosing(Register(ledger)))
+        inner = [Bodies()] if node.role == "coordinator" else []
         if node.role == "coordinator":
             credentials, guard = Credentials(config.secret), Guard(keys, register, unsealed)
             routes += token_routes(credentials, register, ledger)
             stack.callback(asyncio.create_task(publish_missing(ledger, credentials)).cancel)
         else:
             guard = Guard(keys, register, Proofs(ledger, LinkKey(keys.link_key)).holder_of)
-        async with serving(node, keys, routes, max_body_bytes, guard, meter.measure):
+        async with serving(node, keys, routes, max_body_bytes, guard, meter.measure, inner):
             yield

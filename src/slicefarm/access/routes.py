@@ -12,7 +12,7 @@ from slicefarm.ledger.client import Ledger
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem
 from slicefarm.model.scan import scan_name
-from slicefarm.net.server import GROUP, json_response, parse, read_json
+from slicefarm.net.server import BODY, GROUP, json_response, parse, read_json
 
 log = logging.getLogger(__name__)
 
@@ -22,7 +22,7 @@ _GROUP_PATH = "/v1/tokens/{group:[^/]+}"
 def token_routes(credentials: Credentials, register: Register, ledger: Ledger) -> list[web.RouteDef]:
     async def put_token(request: web.Request) -> web.Response:
         holder = _requested_holder(request)
-        asked = await read_json(request, TokenRequest) if await request.read() else TokenRequest()
+        asked = await read_json(request, TokenRequest) if request.get(BODY) else TokenRequest()
         record, new = await register.issue(holder, asked.label)
         if record.revoked_at is not None:
             raise Problem(410, "revoked", f"Token {holder.id!r} was revoked, and its id cannot be used again.")

@@ -31,14 +31,14 @@ from slicefarm.ledger.formats import claim_folder
 from slicefarm.model.config import ClusterConfig, node_named
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.roles import Role, require_call
+from slicefarm.net.bodies import MAX_JSON_BYTES
 from slicefarm.net.calls import exchange, node_session
 from slicefarm.net.lines import LINE_PATH, serve_line
 from slicefarm.net.loops import run_together, wait_until_set
-from slicefarm.net.server import ROLE, decode
+from slicefarm.net.server import BODY, ROLE, decode
 
 log = logging.getLogger(__name__)
 
-_MAX_BODY_BYTES = 4_000_000
 _FORWARDED = "Slicefarm-Forwarded"
 _FORWARD_S = 5.0
 _LOADING_WAIT_S = 1.0
@@ -49,7 +49,7 @@ async def run_coordinator(config: ClusterConfig, name: str) -> None:
     claim_folder(Path(node.data_dir))
     async with node_session(config) as session, open_ledger(config, node) as ledger:
         coordinator = _Coordinator(config, name, session, ledger)
-        async with serving_clients(config, node, ledger, coordinator.routes(), _MAX_BODY_BYTES, coordinator.figures):
+        async with serving_clients(config, node, ledger, coordinator.routes(), MAX_JSON_BYTES, coordinator.figures):
             await coordinator.run()
 
 
@@ -162,7 +162,7 @@ class _Coordinator:
 
         async def ask_leader() -> None:
             nonlocal response
-            options = {"data": await request.read() or None, "headers": headers, "allow_redirects": False}
+            options = {"data": request.get(BODY), "headers": headers, "allow_redirects": False}
             async with exchange(self._session, request.method, url, wait_s(request) + _FORWARD_S, **options) as reply:
                 kept = {k: v for k, v in reply.headers.items() if k.startswith(("Slicefarm", "Location", "Content-Ty"))}
                 response = web.Response(status=reply.status, body=await reply.read(), headers=kept)

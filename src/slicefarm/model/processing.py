@@ -86,6 +86,13 @@ else:
     """The same settings, of which each may be None, to leave it as it was."""
 
 
+def drop_repeats(settings: Changes) -> None:
+    """From the lists of frames, as soon as they are decoded. No list that is kept is then longer than its scan."""
+    for name, (kind, _) in SETTINGS.items():
+        if kind == Numbers and (numbers := getattr(settings, name)):
+            msgspec.structs.force_setattr(settings, name, tuple(dict.fromkeys(numbers)))
+
+
 def given(settings: Changes) -> dict[str, Any]:
     return {name: value for name in SETTINGS if (value := getattr(settings, name)) is not None}
 

@@ -6,7 +6,7 @@ from typing import Literal
 
 import msgspec
 
-from slicefarm.model.processing import Changes, given, merged
+from slicefarm.model.processing import Changes, drop_repeats, given, merged
 from slicefarm.model.report import Report
 from slicefarm.model.scan import FRAME_KINDS, MAX_SIDE, FrameKind, ScanSettings, slot
 from slicefarm.model.selection import Run, runs, runs_of
@@ -123,6 +123,9 @@ class Rerun(Changes, frozen=True, kw_only=True, omit_defaults=True, forbid_unkno
     incomplete: bool = False
     """Allows doing without frames that never came or are lost."""
     deadline_s: float | None = None
+
+    def __post_init__(self) -> None:
+        drop_repeats(self)
 
     def then(self, later: "Rerun") -> "Rerun":
         """What a re-run of this re-run asks of the original. Rows and frames keep the original's numbers."""

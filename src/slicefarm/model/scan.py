@@ -15,7 +15,7 @@ from slicefarm.model.errors import invalid
 from slicefarm.model.output import MAX_SIDE as MAX_SIDE
 from slicefarm.model.output import OutputGeometry
 from slicefarm.model.phase import decay_pixels, margin_rows
-from slicefarm.model.processing import Processing, merged, require_within
+from slicefarm.model.processing import Processing, drop_repeats, merged, require_within
 from slicefarm.model.selection import turns
 from slicefarm.model.wedges import arc_deg, missing_wedges
 
@@ -91,6 +91,7 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
             require_within("slice_width", self.slice_width, self.columns, min(2 * self.columns, MAX_SIDE))
         self.check_processing()
         decay_pixels(self)
+        drop_repeats(self)
         self._check_selection()
 
     def _check_selection(self) -> None:

@@ -29,6 +29,8 @@ GROUP = web.RequestKey[str | None]("group")
 """The one group that the request's token reaches. None for the operator, who reaches all."""
 ROLE = web.RequestKey[Role]("role")
 """That of the node which is calling."""
+BODY = web.RequestKey[bytearray]("body")
+"""Of a client's request to a coordinator, if it has one."""
 
 CALLER_LEFT = 499
 _ROUTING_CODES = {404: "not_found", 405: "method_not_allowed", 413: "request_entity_too_large"}
@@ -47,19 +49,30 @@ async def serving(
     max_body_bytes: int,
     guard: Wrapper | None = None,
     meter: Wrapper | None = None,
+    inner: Iterable[Wrapper] = (),
 ) -> AsyncIterator[None]:
-    """Listens as `node`. By default only other nodes get in, each to the routes of its role."""
+    """Listens as `node`. By default only other nodes get in, each to the routes of its role.
+
+    A request passes `meter`, `guard` and then each of `inner`. No body is inflated, since its size would be unbounded.
+    """
 
     async def nodes_only(request: web.Request, handler: Handler) -> web.StreamResponse:
         admit_node(request, keys)
         return await handler(request)
 
-    wrappers = [meter, _sending_in_pieces, _answering_problems, guard or nodes_only]
+    wrappers = [meter, _sending_in_pieces, _answering_problems, guard or nodes_only, _refusing_encodings, *inner]
     middlewares = [web.middleware(functools.partial(wrapper)) for wrapper in wrappers if wrapper]
     app = web.Application(middlewares=middlewares, client_max_size=max_body_bytes)
     admit_browsers(app)
     app.add_routes(routes)
-    runner = web.AppRunner(app, access_log=None, handler_cancellation=True, shutdown_timeout=0.1, read_bufsize=1 << 20)
+    runner = web.AppRunner(
+        app,
+        access_log=None,
+        handler_cancellation=True,
+        shutdown_timeout=0.1,
+        auto_decompress=False,
+        read_bufsize=1 << (16 if node.role == "coordinator" else 20),  # Each connection can hold twice that unread.
+    )
     await runner.setup()
     try:
         context = showing(node, keys) if node.uses_tls else None
@@ -91,7 +104,7 @@ def parse(text: str, kind: Any, what: str) -> Any:
 
 async def read_json(request: web.Request, kind: type[T]) -> T:
     try:
-        return msgspec.json.decode(await request.read(), type=kind)
+        return msgspec.json.decode(request.get(BODY, b""), type=kind)
     except (msgspec.DecodeError, UnicodeError) as error:
         raise invalid(f"The body is not valid: {error}. Numbers must be finite.") from error
 
@@ -141,6 +154,12 @@ async def _answering_problems(request: web.Request, handler: Handler) -> web.Str
         if request.transport and not request.transport.is_closing():
             raise
         return web.Response(status=CALLER_LEFT)  # Nobody hears this, and it is no error of ours.
+
+
+async def _refusing_encodings(request: web.Request, handler: Handler) -> web.StreamResponse:
+    if request.headers.get("Content-Encoding", "").lower() not in ("", "identity", "bslz4"):
+        raise invalid("A body cannot be encoded, except that a frame may have `Content-Encoding: bslz4`.")
+    return await handler(request)
 
 
 async def _sending_in_pieces(request: web.Request, handler: Handler) -> web.StreamResponse:

@@ -1,0 +1,54 @@
+"""The bodies of clients' requests to a coordinator, bounded in size, in time and in the memory that they hold."""
+
+import asyncio
+from collections import Counter
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from slicefarm.model.errors import Problem, unavailable
+from slicefarm.net.server import BODY, GROUP
+
+MAX_JSON_BYTES = 4_000_000
+_ALL_BYTES = 16 * MAX_JSON_BYTES
+_ARRIVAL_S = 20.0
+
+
+class Bodies:
+    """A group may hold as much as is still free. So one takes at most half, and there is always room for another."""
+
+    def __init__(self) -> None:
+        self._held_bytes = Counter[str | None]()
+
+    async def __call__(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        """Goes inside the guard. The whole body is in `request[BODY]` for as long as the handler runs."""
+        if not request.body_exists:
+            return await handler(request)
+        group, size_bytes = request[GROUP], _checked(request.content_length or MAX_JSON_BYTES)
+        if self._held_bytes[group] + size_bytes > _ALL_BYTES - self._held_bytes.total():
+            raise unavailable("Too many large requests are under way.")
+        self._held_bytes[group] += size_bytes
+        try:
+            request[BODY] = await _read(request)
+            return await handler(request)
+        finally:
+            self._held_bytes -= Counter({group: size_bytes})
+            request.pop(BODY, None)  # An idle connection keeps its last request.
+
+
+async def _read(request: web.Request) -> bytearray:
+    body = bytearray()
+    try:
+        async with asyncio.timeout(_ARRIVAL_S):
+            while piece := await request.content.readany():
+                body += piece
+                _checked(len(body))
+    except TimeoutError as error:
+        raise unavailable(f"The body did not arrive within {_ARRIVAL_S:g} s.") from error
+    return body
+
+
+def _checked(size_bytes: int) -> int:
+    if size_bytes > MAX_JSON_BYTES:
+        raise Problem(413, "request_entity_too_large", f"A JSON body may have at most {MAX_JSON_BYTES:,} bytes.")
+    return size_bytes

@@ -74,6 +74,20 @@ def test_a_lost_frame_shows_everywhere_even_after_restarts_until_it_is_put_back(
     assert farm.cluster()["lost_scans"] == 0
 
 
+def test_a_lost_frame_that_is_sent_again_is_on_two_stores_when_it_is_acknowledged(start_farm):
+    farm = start_farm()
+    settled(farm, scan := random_scan())
+    for copy in copies_of(farm, scan, "projections.3."):
+        flip(copy)
+    frame_path = f"{scan_path(scan.name)}/projections/3"
+    farm.http.get(farm.endpoints[0] + frame_path)
+    eventually(lambda: farm.status(scan)["lost"])
+    restart(farm, "store-0", "store-1", "store-2")  # They have forgotten that the scan was open.
+    assert farm.put(scan, "projections", 3).status_code == 200
+    eventually(lambda: not farm.status(scan)["lost"])
+    assert farm.get(frame_path).status_code == 200
+
+
 def test_a_scan_whose_every_file_is_gone_is_reported_by_a_leader_that_never_saw_it(start_farm):
     farm = start_farm()
     settled(farm, scan := random_scan())

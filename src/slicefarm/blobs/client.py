@@ -13,6 +13,7 @@ from slicefarm.blobs.format import Bytes
 from slicefarm.blobs.parcels import Parcel
 from slicefarm.blobs.probing import noise
 from slicefarm.blobs.protocol import (
+    PRIORITY_HEADER,
     ArchiveCheck,
     ArchiveRequest,
     BandRequest,
@@ -20,6 +21,7 @@ from slicefarm.blobs.protocol import (
     CopyRequest,
     DropRequest,
     Listing,
+    Priority,
     ScanRequest,
     SummaryRequest,
     split_bands,
@@ -68,15 +70,17 @@ class Stores:
             await asyncio.sleep(_GREET_AGAIN_S)
 
     async def put_copy(self, store: str, scan_id: str, parcel: Parcel) -> None:
-        await self._put(store, f"/copies/{scan_id}/{parcel.label}", parcel.body)
+        await self.put(store, f"/copies/{scan_id}/{parcel.label}", parcel.body)
 
-    async def put_two_copies(self, store: str, scan_id: str, parcel: Parcel) -> tuple[str, ...]:
+    async def put_two_copies(
+        self, store: str, scan_id: str, parcel: Parcel, priority: Priority = Priority.BULK
+    ) -> tuple[str, ...]:
         """Sends the parcel once. Returns the two stores that synced all of it."""
-        answer = await self._put(store, f"/pairs/{scan_id}/{parcel.label}", parcel.body)
+        answer = await self.put(store, f"/pairs/{scan_id}/{parcel.label}", parcel.body, priority)
         return msgspec.msgpack.decode(answer, type=tuple[str, ...])
 
     async def put_preview(self, store: str, scan_id: str, name: str, blob: Bytes) -> None:
-        await self._put(store, f"/previews/{scan_id}/{name}", blob)
+        await self.put(store, f"/previews/{scan_id}/{name}", blob)
 
     async def read_bands(self, store: str, request: BandRequest, size_bytes: int) -> list[memoryview]:
         """One for each blob asked for, not yet checked. It is empty where this store has no sound copy."""
@@ -92,7 +96,7 @@ class Stores:
         await self._call(store, "/noise", size_bytes, msgspec.Raw)
 
     async def put_noise(self, store: str, size_bytes: int) -> None:
-        await self._put(store, "/noise", noise()[:size_bytes])
+        await self.put(store, "/noise", noise()[:size_bytes])
 
     async def probe_disk(self, store: str, probe: Probe) -> Probed:
         return await self._call(store, "/probes", probe, Probed, probe.seconds + _PROBE_PATIENCE_S)
@@ -132,8 +136,10 @@ class Stores:
     async def erase_from_archive(self, store: str, scan_id: str) -> None:
         await self._call(store, "/archive/erasures", ScanRequest(scan_id), type(None), _ARCHIVE_TIMEOUT_S)
 
-    async def _put(self, store: str, path: str, blob: Bytes) -> bytes:
-        async with exchange(self._session, "PUT", self._urls[store] + path, _timeout_s(len(blob)), data=blob) as reply:
+    async def put(self, store: str, path: str, blob: Bytes, priority: Priority | None = None) -> bytes:
+        """With a `priority`, the body waits for its turn at the store's gate."""
+        url, headers = self._urls[store] + path, {} if priority is None else {PRIORITY_HEADER: str(priority)}
+        async with exchange(self._session, "PUT", url, _timeout_s(len(blob)), data=blob, headers=headers) as reply:
             return await reply.read()
 
     async def _call(self, store: str, path: str, message: object, answer: type[T], timeout_s: float = _TIMEOUT_S) -> T:

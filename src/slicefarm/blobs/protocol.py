@@ -1,6 +1,7 @@
 """The messages that a store takes from other nodes, and the links that it takes from readers."""
 
 import base64
+import enum
 import itertools
 import struct
 from collections.abc import Iterable, Sequence
@@ -18,6 +19,21 @@ BLOB_PATTERN = r"[a-z]+\.[0-9]+\.[0-9a-f]+"
 
 ScanId = Annotated[str, msgspec.Meta(pattern=rf"\A{SCAN_ID_PATTERN}\Z")]
 BlobName = Annotated[str, msgspec.Meta(pattern=rf"\A{BLOB_PATTERN}\Z")]
+
+PRIORITY_HEADER = "Slicefarm-Priority"
+
+
+class Priority(enum.IntEnum):
+    """What a store takes first. Within each, scans go in the leader's order."""
+
+    LIVE = 0
+    """Frames that are not ahead of their scan's declared rate."""
+    AWAITED = 1
+    """Slices that a reader waits for."""
+    BULK = 2
+    """Other slices, and frames that are ahead."""
+    EARLY = 3
+    """Estimates of slices, sent before their scan has ended."""
 
 
 class BandRequest(msgspec.Struct, frozen=True):

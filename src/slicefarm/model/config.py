@@ -70,6 +70,8 @@ class StoreNode(Node, frozen=True, kw_only=True):
     """In the storage tier, or beside a worker."""
     disk_share: Positive = 1.0
     """The part of its file system that this store may count on, where several stores share one."""
+    cores: Count | None = None
+    """Defaults to all that it may run on, up to 16."""
 
     @property
     def failure_domain(self) -> str:

@@ -183,9 +183,16 @@ class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     boot: str
     free_bytes: int
     total_bytes: int = 0
+    cores: int = 1
+    """How many it can use."""
     cpu_s: float = 0
+    """Of all its processes. This and the figures down to `lagging_s` are totals since it started."""
     loop_cpu_s: float = 0
-    """Totals since it started, like the next six. This one is the event loop's, which can have only one core."""
+    bands: int = 0
+    band_bytes: int = 0
+    """What it gave to workers."""
+    slice_bytes: int = 0
+    """What it took from workers."""
     disk_bytes: int = 0
     disk_busy_s: float = 0
     """For all writes. A disk can be busy all the time and still take more, in larger appends."""

@@ -72,12 +72,10 @@ class Ingest:
         ratio = USUAL_RATIO if self._gate.is_first(header.id, due_s) else _LATER_SCANS_RATIO
         with self._allowance.holding(f"group {request.match_info['group']!r}", settings.frame_bytes, ratio):
             pixels = await read_pixels(request, settings, self._packers)
-            if header.ended:
-                digest, saving = digest_of(pixels), None
-            else:
-                digest, saving = await self._send_off(header.id, frame_slot, pixels, settings, due_s)
+            # Also a frame that has its record is written again, since its copies may be lost. Audits drop a surplus.
+            digest, saving = await self._send_off(header.id, frame_slot, pixels, settings, due_s)
             del pixels  # The disks and the ledger may be slow.
-        saved = await asyncio.shield(saving) if saving else await self._saver.look_up(header.id, frame_slot)
+        saved = await asyncio.shield(saving)
         if isinstance(saved, Problem):
             raise Problem(saved.status, saved.code, saved.detail)
         first, created, scan_is_open = saved

@@ -60,9 +60,6 @@ class Saver:
             self._tasks.create_task(self._save_together(scan_id, [(frame, outcome)]))
         return outcome
 
-    async def look_up(self, scan_id: str, slot: str) -> Saved:
-        return (await self._read(scan_id, [slot]))[slot]
-
     async def run(self) -> NoReturn:
         async with self._tasks:
             while True:

@@ -28,6 +28,9 @@ class Tally:
 
     frames: int = 0
     frame_bytes: int = 0
+    bands: int = 0
+    band_bytes: int = 0
+    slice_bytes: int = 0
     deferred: int = 0
     lagging_s: float = 0
     held_back: Stopwatch = field(default_factory=Stopwatch)

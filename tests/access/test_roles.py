@@ -23,7 +23,7 @@ from slicefarm.model.errors import Problem
 from slicefarm.model.records import OPEN, ScanKeys
 from slicefarm.net.calls import node_session
 from slicefarm.net.certificates import _key
-from slicefarm.net.lines import Lines
+from slicefarm.net.trunks import Trunk
 from tests.access.rehearsal import DEPLOY
 from tests.access.test_groups import member
 from tests.system.commands import refusal, succeeds
@@ -46,7 +46,7 @@ BESIDES_COORDINATORS = {
     **{("store", "POST", f"/{path}"): set() for path in ("scans", "listings", "transfers", "drops", "erasures")},
     **{("store", "POST", f"/archive/{path}"): set() for path in ("writes", "checks", "scans", "listings", "erasures")},
     ("store", "POST", "/a-later-route"): set(),
-    ("coordinator", "GET", "/line"): {"store", "worker"},
+    ("coordinator", "GET", "/trunk"): {"store", "worker"},
     ("ledger", "GET", "/trunk"): {"store"},
     ("ledger", "POST", "/status"): {"ledger"},
     ("ledger", "POST", "/seats/remove"): {"ledger"},
@@ -110,10 +110,11 @@ def test_nothing_in_a_roles_file_is_or_makes_a_token_for_the_api(farm, role):
 async def test_stores_and_workers_cannot_speak_for_each_other(farm):
     for role, paths in (("worker", ["/stores"]), ("store", ["/workers", "/results", "/searches", "/previews"])):
         config = config_of(farm, role)
-        async with node_session(config) as session, contextlib.aclosing(Lines(session)) as lines:
+        url = config.coordinators[0].url
+        async with node_session(config) as session, contextlib.aclosing(Trunk(session, url)) as trunk:
             for path in paths:
                 with pytest.raises(Problem, match=f"A {role} may not"):
-                    await lines.call(config.coordinators[0].url, path, [], object, 20)
+                    await trunk.call(path, [], object, 20)
 
 
 async def test_a_store_can_only_add_a_frames_record_to_the_ledger(farm, tmp_path):

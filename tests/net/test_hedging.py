@@ -77,3 +77,18 @@ async def test_a_slow_path_gets_few_turns_until_it_recovers_and_a_quick_one_no_m
     took_s["slow"] = 0.1
     await turns(400)
     assert (await turns(100))["slow"] == pytest.approx(20, abs=2)
+
+
+async def test_peers_that_are_all_slow_get_only_a_few_second_requests():
+    hedger, asked, answer = Hedger(least_patience_s=0.1), [], asyncio.Event()
+
+    async def slow(peer):
+        asked.append(peer)
+        await answer.wait()
+
+    asking = asyncio.gather(*(hedger.ask(["a", "b"], slow, 1) for _ in range(100)))
+    while "b" not in asked:
+        await asyncio.sleep(0.01)
+    answer.set()
+    await asking
+    assert Counter(asked) == {"a": 100, "b": 4}

@@ -6,29 +6,55 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer
 
 from slicefarm.model.config import Node
+from slicefarm.model.errors import unavailable
 from slicefarm.net.calls import open_session
 from slicefarm.net.leader import LeaderLine
-from slicefarm.net.lines import LINE_PATH, serve_line
+from slicefarm.net.trunks import TRUNK_PATH, serve_trunk
 from tests.coordinator.stage import config
 
 
-async def test_a_report_whose_connections_fall_silent_gets_through_on_another():
-    arrived = []
+class Coordinator:
+    def __init__(self, answer):
+        self.connections = self.calls = 0
+        self._answer, app = answer, web.Application()
+        app.add_routes([web.get(TRUNK_PATH, self._serve)])
+        self.server = TestServer(app)
 
-    async def answer_the_third(request):
-        arrived.append(request.transport)
-        if len(arrived) < 3:
-            await asyncio.Future()
+    async def _serve(self, request):
+        self.connections += 1
+        return await serve_trunk(request, self._count)
+
+    async def _count(self, *_):
+        self.calls += 1
+        return await self._answer()
+
+
+@contextlib.asynccontextmanager
+async def line_to(first, second):
+    async with first.server, second.server, open_session("token") as session:
+        nodes = [Node(name=f"c{n}", port=each.server.port, data_dir="") for n, each in enumerate((first, second))]
+        cluster = msgspec.structs.replace(config(), coordinators=nodes)
+        async with contextlib.aclosing(LeaderLine(session, cluster, "nodes")) as leader:
+            yield leader
+
+
+async def test_a_slow_leader_gets_each_call_once_and_no_new_connection():
+    async def after_the_standby_was_asked_often():
+        while standby.calls < 8:
+            await asyncio.sleep(0.01)
         return "heard"
 
-    async def line(request):
-        return await serve_line(request, lambda *_: answer_the_third(request))
+    async def standing_by():
+        raise unavailable("This coordinator does not lead.")
 
-    app = web.Application()
-    app.add_routes([web.get(LINE_PATH, line)])
-    async with TestServer(app) as server, open_session("token") as session:
-        cluster = msgspec.structs.replace(config(), coordinators=[Node(name="c", port=server.port, data_dir="")])
-        async with contextlib.aclosing(LeaderLine(session, cluster, "nodes")) as leader:
-            assert await leader.call("/workers", None, str) == "heard"
-            assert [transport.is_closing() for transport in arrived[2:]] == [False]
-        assert len(set(arrived)) == 3
+    slow, standby = Coordinator(after_the_standby_was_asked_often), Coordinator(standing_by)
+    async with line_to(slow, standby) as leader:
+        assert await leader.call("/workers", None, str) == "heard"
+    assert (slow.calls, slow.connections, standby.connections) == (1, 1, 1)
+
+
+async def test_a_paused_leaders_successor_is_found_and_then_asked_first():
+    paused, successor = Coordinator(asyncio.Future), Coordinator(lambda: asyncio.sleep(0, "heard"))
+    async with line_to(paused, successor) as leader:
+        assert [await leader.call("/workers", None, str) for _ in range(3)] == ["heard"] * 3
+    assert (paused.calls, successor.calls) == (1, 3)

@@ -75,7 +75,7 @@ async def test_a_call_that_is_given_up_on_is_cancelled_at_the_peer_and_costs_no_
 
 
 async def test_a_call_that_is_never_answered_does_not_keep_an_idle_trunk_open(monkeypatch):
-    monkeypatch.setattr("slicefarm.net.websockets._IDLE_S", 0.5)
+    monkeypatch.setattr("slicefarm.net.trunks._IDLE_S", 0.5)
     async with trunk_to(Echo().serve) as trunk:
         with pytest.raises(Problem, match="closed"):
             await trunk.call("/held", "for ever", str, 30)

@@ -33,9 +33,9 @@ from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.roles import Role, require_call
 from slicefarm.net.bodies import MAX_JSON_BYTES
 from slicefarm.net.calls import exchange, node_session
-from slicefarm.net.lines import LINE_PATH, serve_line
 from slicefarm.net.loops import run_together, wait_until_set
 from slicefarm.net.server import BODY, ROLE, decode
+from slicefarm.net.trunks import TRUNK_PATH, serve_trunk
 
 log = logging.getLogger(__name__)
 
@@ -67,7 +67,7 @@ class _Coordinator:
     def routes(self) -> list[web.RouteDef]:
         return [
             *(web.route(method, path, self._public(handler)) for method, path, handler in public.ROUTES),
-            web.get(LINE_PATH, self._serve_node),
+            web.get(TRUNK_PATH, self._serve_node),
             *web_page.routes(self._config),
             *openapi.routes(self._config),
         ]
@@ -140,7 +140,7 @@ class _Coordinator:
         return self._term
 
     async def _serve_node(self, request: web.Request) -> web.StreamResponse:
-        return await serve_line(request, functools.partial(self._answer_node, request[ROLE]))
+        return await serve_trunk(request, functools.partial(self._answer_node, request[ROLE]))
 
     async def _answer_node(self, caller: Role, path: str, message: msgspec.Raw) -> object:
         require_call(caller, path)

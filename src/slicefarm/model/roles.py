@@ -8,15 +8,15 @@ Role = Literal["coordinator", "ledger", "store", "worker"]
 
 _ROUTES: dict[tuple[Role, Role], set[str]] = {
     ("worker", "store"): {"greetings", "bands", "pairs", "previews", "noise"},
-    ("worker", "coordinator"): {"line"},
+    ("worker", "coordinator"): {"trunk"},
     ("store", "store"): {"greetings", "copies", "manifests"},
-    ("store", "coordinator"): {"line"},
+    ("store", "coordinator"): {"trunk"},
     ("store", "ledger"): {"trunk"},
     ("ledger", "ledger"): {"status", "seats", "copy"},
 }
 """By caller and server, the first parts of the paths."""
 _CALLS_OF_STORES = {"/stores"}
-"""All other calls over a line to a coordinator are those of workers."""
+"""All other calls to a coordinator are those of workers."""
 
 
 def require_route(caller: Role, server: Role, path: str) -> None:

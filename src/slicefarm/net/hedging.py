@@ -1,4 +1,8 @@
-"""Asking several peers for the same thing, so that a dead or paused one costs a short wait and not a timeout."""
+"""Asking several peers for the same thing, so that a dead or paused one costs a short wait and not a timeout.
+
+Peers that are all slow must not get more work for it. So a second attempt beside one at a peer that is not known to be
+down is paid for from a retry budget, which only answers refill.
+"""
 
 import asyncio
 import itertools
@@ -6,7 +10,7 @@ import random
 import statistics
 import time
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Collection, Coroutine, Iterable, Sequence
+from collections.abc import Callable, Collection, Coroutine, Sequence
 from typing import Any, TypeVar
 
 from slicefarm.model.errors import Problem, unavailable
@@ -20,6 +24,9 @@ _FIRST_GUESS_BYTES_PER_S = 5e6
 _LARGE_BYTES = 1 << 20
 """Smaller requests say little about a path's rate."""
 _MOST_ROUNDS = 30
+_MOST_HEDGES, _HEDGES_AN_ANSWER = 4.0, 0.01
+_PATIENCES_BEYOND_THE_BUDGET = 8
+"""After so long a peer counts as stopped, which the leader cannot see if only the path to it is cut."""
 
 
 class Hedger:
@@ -39,6 +46,7 @@ class Hedger:
         self._under_way: Counter[str] = Counter()
         self._last_turn: Counter[str] = Counter()
         self._turns = itertools.count(1)
+        self._hedges_left = _MOST_HEDGES
 
     def suspects(self, peer: str) -> bool:
         return self._is_down(peer) or self._avoided_until.get(peer, 0) > time.monotonic()
@@ -85,7 +93,7 @@ class Hedger:
                     raise failure
                 if not untried and time.monotonic() - refused_at > patience_s:
                     untried, refused = deque(refused), []
-                while untried and self._wants_another(running.values(), untried[0], missing, patience_s):
+                while untried and self._may_add(running.values(), untried[0], missing, patience_s):
                     peer = untried.popleft()
                     running[asyncio.create_task(attempt(peer))] = peer, time.monotonic()
                     self._under_way[peer] += 1
@@ -115,20 +123,22 @@ class Hedger:
                 self._under_way[peer] -= 1
             await asyncio.gather(*running, return_exceptions=True)
 
-    def _wants_another(
-        self, running: Iterable[tuple[str, float]], next_peer: str, missing: int, patience_s: float
-    ) -> bool:
-        attempts = list(running)
-        if len(attempts) >= missing + _SPARE_ATTEMPTS:
+    def _may_add(self, running: Collection[tuple[str, float]], next_peer: str, missing: int, patience_s: float) -> bool:
+        """Takes from the budget, if the further attempt is a hedge."""
+        if len(running) >= missing + _SPARE_ATTEMPTS:
             return False
+        alive = [began for peer, began in running if self._is_down(next_peer) or not self._is_down(peer)]
+        if len(alive) < missing:
+            return True
         # Each spare attempt doubles the wait, so that a slow network is not made slower.
-        overdue = time.monotonic() - patience_s * 2 ** max(0, len(attempts) - missing)
-        hopeful = [peer for peer, began in attempts if began > overdue]
-        if not self._is_down(next_peer):
-            hopeful = [peer for peer in hopeful if not self._is_down(peer)]
-        return len(hopeful) < missing
+        patience_s *= 2 ** (len(running) - missing) * (1 if self._hedges_left >= 1 else _PATIENCES_BEYOND_THE_BUDGET)
+        if sum(time.monotonic() - began < patience_s for began in alive) >= missing:
+            return False
+        self._hedges_left = max(0, self._hedges_left - 1)
+        return True
 
     def _learn(self, peer: str, size_bytes: int, took_s: float) -> None:
+        self._hedges_left = min(_MOST_HEDGES, self._hedges_left + _HEDGES_AN_ANSWER)
         self._durations_by_size[size_bytes.bit_length()].append(took_s)
         if size_bytes >= _LARGE_BYTES:
             latest = took_s / size_bytes

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import random
 from typing import TypeVar
 
 import aiohttp
@@ -9,7 +10,7 @@ import aiohttp
 from slicefarm.model.config import ClusterConfig, Placement
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages import HEARTBEAT_S
-from slicefarm.net.lines import Lines
+from slicefarm.net.trunks import Trunk
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -22,46 +23,43 @@ _COMPLAIN_EVERY = 100
 
 class LeaderLine:
     def __init__(self, session: aiohttp.ClientSession, config: ClusterConfig, seen_from: Placement) -> None:
-        self._lines = Lines(session)
-        self._urls = [config.url(node, seen_from) for node in config.coordinators]
-        self._leader = self._urls[0]
+        self._trunks = [Trunk(session, config.url(node, seen_from)) for node in config.coordinators]
+        self._leader = self._trunks[0]
         self.hold_s = HEARTBEAT_S
         """How long the leader may hold an answer. Retries slow down with it, or a crowd's would swamp a coordinator."""
 
     async def call(self, path: str, message: object, answer: type[T]) -> T:
-        """Keeps asking until a coordinator answers. The last leader gets a head start; then all are asked at once.
+        """Keeps asking until a coordinator answers. The last leader gets a head start, and then the others are asked.
 
-        That includes the last leader, twice more on other connections. A full link drops packets, and TCP doubles
-        its wait after each, so one connection can be silent for longer than a lease.
+        A leader that is only slow is not asked again, so waiting for it makes no more work for it.
         """
-        attempts: list[asyncio.Task[T]] = []
+        others = [trunk for trunk in self._trunks if trunk is not self._leader]
+        attempts = [asyncio.create_task(self._keep_asking(self._leader, path, message, answer))]
         try:
-            for urls in ([self._leader], self._urls, [self._leader]):
-                attempts += [asyncio.create_task(self._keep_asking(url, path, message, answer)) for url in urls]
-                head_start_s = self.hold_s + _HEAD_START_BEYOND_HOLD_S
-                if (await asyncio.wait(attempts, timeout=head_start_s, return_when=asyncio.FIRST_COMPLETED))[0]:
-                    break
-            done, _ = await asyncio.wait(attempts, return_when=asyncio.FIRST_COMPLETED)
+            if not (done := (await asyncio.wait(attempts, timeout=self.hold_s + _HEAD_START_BEYOND_HOLD_S))[0]):
+                attempts += [asyncio.create_task(self._keep_asking(trunk, path, message, answer)) for trunk in others]
+                done, _ = await asyncio.wait(attempts, return_when=asyncio.FIRST_COMPLETED)
             return done.pop().result()
         finally:
             for attempt in attempts:
                 attempt.cancel()
 
     async def aclose(self) -> None:
-        await self._lines.aclose()
+        for trunk in self._trunks:
+            await trunk.aclose()
 
-    async def _keep_asking(self, url: str, path: str, message: object, answer: type[T]) -> T:
+    async def _keep_asking(self, trunk: Trunk, path: str, message: object, answer: type[T]) -> T:
         failures = 0
         while True:
             try:
-                reply = await self._lines.call(url, path, message, answer, _TIMEOUT_S)
+                reply = await trunk.call(path, message, answer, _TIMEOUT_S)
             except Problem as problem:
                 if problem.status != 503:
                     raise
                 failures += 1
                 if failures % _COMPLAIN_EVERY == 0:
                     log.warning("Still looking for the leading coordinator. %s", problem)
-                await asyncio.sleep(self.hold_s * _RETRY_AFTER_HOLDS)
+                await asyncio.sleep(self.hold_s * _RETRY_AFTER_HOLDS * random.uniform(0.5, 1.5))
             else:
-                self._leader = url
+                self._leader = trunk
                 return reply

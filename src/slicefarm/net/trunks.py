@@ -1,53 +1,88 @@
-"""Any number of calls at once over one WebSocket, each with a number that its answer repeats.
+"""Calls between nodes: any number at once over one WebSocket, each with a number that its answer repeats.
 
-With a connection for each call, a slow peer would get a TLS handshake for every waiting call and every retry, just
-when it can least afford them. Here giving up on a call sends only its number again, which cancels it at the peer.
+That costs a busy server far less than an HTTP request each. With a connection for each call, a slow peer would also get
+a TLS handshake for every retry, just when it can least afford them. Here giving up on a call sends only its number
+again, which cancels it at the peer.
 """
 
 import asyncio
 import contextlib
 import itertools
 import socket
+from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 import aiohttp
+import msgspec
 from aiohttp import web
 
 from slicefarm.model.errors import Problem
-from slicefarm.net import websockets
+from slicefarm.net.calls import no_answer
 from slicefarm.net.loops import run_together
+from slicefarm.net.server import decode
 
 T = TypeVar("T")
+Answerer = Callable[[str, msgspec.Raw], Awaitable[object]]
+"""Gets a call's path and its message, still encoded."""
 
 TRUNK_PATH = "/trunk"
 _NUMBER_BYTES = 8
+_MAX_CALL_BYTES = 16_000_000
 _OPEN_WITHIN_S = 2.0
 _UNACKNOWLEDGED_MS = 1500
 """TCP doubles its wait after each loss, so a connection that outlived a partition would stay silent long after it."""
+_IDLE_S = 600.0
+"""Then the caller's machine is taken to have gone without a word."""
+
+_encode = msgspec.msgpack.Encoder().encode
 
 
-async def serve_trunk(request: web.Request, answer: websockets.Answerer) -> web.StreamResponse:
+class _Call(msgspec.Struct, array_like=True):
+    path: str
+    message: msgspec.Raw
+
+
+class _Reply(msgspec.Struct, array_like=True):
+    message: msgspec.Raw
+    refusal: tuple[int, str, str] | None = None
+
+
+async def serve_trunk(request: web.Request, answer: Answerer) -> web.StreamResponse:
+    """Answers calls until the caller leaves."""
+    trunk = web.WebSocketResponse(compress=False, max_msg_size=_MAX_CALL_BYTES)
     replying: dict[bytes, asyncio.Task[None]] = {}
 
-    async def reply(trunk: web.WebSocketResponse, number: bytes, call: bytes) -> None:
-        answered = await websockets.reply_to(call, answer)
-        del replying[number]
+    async def reply(number: bytes, encoded: bytes) -> None:
+        try:
+            call = decode(encoded, _Call)
+            answered = _encode((await answer(call.path, call.message), None))
+        except Problem as problem:
+            answered = _encode((None, (problem.status, problem.code, problem.detail)))
+        replying.pop(number, None)
         with contextlib.suppress(ConnectionError):
             await trunk.send_bytes(number + answered)
 
-    async def take(trunk: web.WebSocketResponse, message: bytes) -> None:
-        number, call = message[:_NUMBER_BYTES], message[_NUMBER_BYTES:]
-        if call:
-            replying[number] = tasks.create_task(reply(trunk, number, call))
-        elif unwanted := replying.pop(number, None):
-            unwanted.cancel()
-
     _end_when_cut_off(request.get_extra_info("socket"))
+    try:
+        await trunk.prepare(request)
+    except ConnectionError:  # The caller gave up while it waited to be let in.
+        return web.Response(status=503)
+    now, renew_at = asyncio.get_running_loop().time, 0.0
     async with asyncio.TaskGroup() as tasks:
-        response = await websockets.serve(request, take)
+        with contextlib.suppress(TimeoutError, ConnectionError):
+            async with asyncio.timeout(_IDLE_S) as silence:
+                while (frame := await trunk.receive()).type == aiohttp.WSMsgType.BINARY:
+                    if now() > renew_at:  # A new timer for every call would cost a crowd's server 5%.
+                        renew_at = now() + _IDLE_S / 10
+                        silence.reschedule(renew_at + _IDLE_S)
+                    number, call = frame.data[:_NUMBER_BYTES], frame.data[_NUMBER_BYTES:]
+                    if call:
+                        replying[number] = tasks.create_task(reply(number, call))
+                    elif unwanted := replying.pop(number, None):
+                        unwanted.cancel()
         for unwanted in replying.values():
             unwanted.cancel()
-    return response
+    return trunk
 
 
 class Trunk:
@@ -66,20 +101,22 @@ class Trunk:
             self._unsent = asyncio.Queue()
             self._carrier = asyncio.create_task(self._carry())
         number = next(self._numbers).to_bytes(_NUMBER_BYTES)
-        self._unsent.put_nowait(number + websockets.encode_call(path, message))
+        self._unsent.put_nowait(number + _encode((path, message)))
         outcome = self._waiting[number] = asyncio.get_running_loop().create_future()
         try:
             async with asyncio.timeout(timeout_s):
-                reply = await outcome
+                encoded = await outcome
         except TimeoutError as error:
-            raise websockets.no_reply(self._url, error) from error
+            raise no_answer(self._url, error) from error
         finally:
             del self._waiting[number]
             if outcome.cancelled():
                 self._unsent.put_nowait(number)
-        if isinstance(reply, Problem):
-            raise reply
-        return websockets.read_reply(reply, answer)
+        if isinstance(encoded, Problem):
+            raise encoded
+        if (reply := decode(encoded, _Reply)).refusal:
+            raise Problem(*reply.refusal)
+        return decode(reply.message, answer)
 
     async def aclose(self) -> None:
         if self._carrier:
@@ -91,7 +128,8 @@ class Trunk:
         cause: Exception = ConnectionResetError("the connection was closed")
         try:
             async with asyncio.timeout(_OPEN_WITHIN_S):
-                trunk = await websockets.dial(self._session, self._url + TRUNK_PATH)
+                closing = aiohttp.ClientWSTimeout(ws_close=0)  # A peer that is given up on is not waited for.
+                trunk = await self._session.ws_connect(self._url + TRUNK_PATH, max_msg_size=0, timeout=closing)
             async with trunk:
                 _end_when_cut_off(trunk.get_extra_info("socket"))
                 await run_together(self._keep_sending(trunk), self._keep_receiving(trunk))
@@ -99,7 +137,7 @@ class Trunk:
             cause = error
         finally:
             for number in self._waiting:
-                self._settle(number, websockets.no_reply(self._url, cause))
+                self._settle(number, self._problem(cause))
 
     async def _keep_sending(self, trunk: aiohttp.ClientWebSocketResponse) -> None:
         while True:
@@ -114,6 +152,12 @@ class Trunk:
     def _settle(self, number: bytes, reply: bytes | Problem) -> None:
         if (outcome := self._waiting.get(number)) and not outcome.done():
             outcome.set_result(reply)
+
+    def _problem(self, cause: Exception) -> Problem:
+        if isinstance(cause, aiohttp.WSServerHandshakeError) and cause.status == 401:
+            detail = f"{self._url} goes by another secret. Write every node's file from the same one."
+            return Problem(401, "unauthorized", detail)
+        return no_answer(self._url, cause)
 
 
 def _end_when_cut_off(connection: socket.socket | None) -> None:

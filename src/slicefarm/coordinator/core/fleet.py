@@ -31,7 +31,6 @@ class Lease:
     """The worker's, when it got the lease."""
     projections: int = 0
     rows: range = field(init=False)
-    blocks: range = field(init=False)
     """The task's, kept because every tick needs them."""
 
     def __post_init__(self) -> None:

@@ -50,6 +50,20 @@ away for a minute is usually dead, so the first was chosen.
 With five voters a write is on three disks, so a founding could do without one of them. That needs a lower bound on the
 voters as well as an upper one, and was not built.
 
+## Who may call a member absent
+
+At first each member judged by its own calls. A cut between two followers then made one take the other's vote, though both
+reached the leader. One death after that stopped the ledger until the dead machine returned, with two sound members running.
+
+| Option | What breaks it |
+|---|---|
+| Only etcd's leader judges | A cut between the leader and a follower has the same end. And nobody judges while the leader's launcher is stuck |
+| Go by etcd's own figures of each follower's progress | The same cut, and the names of those metrics change between releases |
+| **A member's status says whom it hears. One that hears a majority removes those whom none of them hears** | Chosen |
+
+A member that is cut from the leader alone keeps a vote that it cannot use for now. That costs no tolerance, since without
+it the quorum needs the same members. It does mean that a restart of the third member waits for the link to be mended.
+
 ## Mixed versions
 
 A founder is alone at first, so its cluster takes on its etcd's release, and refuses older members. Now the oldest etcd

@@ -47,7 +47,7 @@ def readable_with_one_down(history: History) -> Iterator[str]:
 
 def back_after_second_restart(history: History) -> Iterator[str]:
     for fault in history.all(Fault):
-        if fault.kind == "second_restart" and (
+        if fault.kind in ("second_restart", "cut_then_kill") and (
             (silence_s := longest_silence_s(history, fault.start_s, fault.end_s)) > SECOND_RESTART_S
         ):
             yield f"no endpoint answered for {silence_s:.2f} s during {fault}"

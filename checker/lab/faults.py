@@ -12,7 +12,7 @@ from checker.lab.cluster import Cluster, Process
 from checker.lab.copies import StoredCopy, flip_bits
 from checker.lab.disks import Volume
 from checker.lab.network import Bridge
-from checker.lab.plan import DESTRUCTIVE, Plan, Step
+from checker.lab.plan import CUTS, DESTRUCTIVE, Plan, Step
 from checker.lab.task_errors import STEPS
 from checker.workload.client import Client
 
@@ -65,8 +65,17 @@ class Saboteur:
         await asyncio.sleep(step.at_s)
         rng = random.Random(step.seed)
         targets = await self._targets(step, rng)
-        if step.kind in ("partition", "one_way"):
+        if step.kind in CUTS:
             await self._partition(step, targets[0].node.machine, rng)
+        elif step.kind == "cut_then_kill":
+            one, other, dead = ledgers = rng.sample(self._cluster.role("ledger"), 3)
+            ends = one.node.machine, other.node.machine
+            with self._recorded(step.kind, ledgers, f"{dead.node.name} is killed"):
+                async with self._cut(step, [ends, ends[::-1]]):
+                    await asyncio.sleep(self._plan.layout.ledger_dead_after_s + 4)
+                    await asyncio.to_thread(dead.kill)
+                await asyncio.sleep(step.for_s)
+                await asyncio.to_thread(dead.start)
         elif step.kind == "second_restart":
             dead, second = rng.sample(self._cluster.role("ledger"), 2)
             with self._recorded(step.kind, [dead, second], ""):
@@ -113,17 +122,26 @@ class Saboteur:
         return [process for process in on_machine if not (diskless and process.node.role == "worker")]
 
     async def _partition(self, step: Step, machine: str, rng: random.Random) -> None:
-        network, others = self._cluster.network, [other for other in self._cluster.machines if other != machine]
-        assert isinstance(network, Bridge)
-        if not step.lone and rng.random() < 0.5:
+        others = [other for other in self._cluster.machines if other != machine]
+        if step.kind == "pair":
+            alike = [process.node.machine for process in self._cluster.role(step.role)]
+            others = [rng.choice(rng.choice([others, [other for other in others if other in alike]]))]
+        elif not step.lone and rng.random() < 0.5:
             others = rng.sample(others, rng.randint(1, len(others) - 1))
         sent, received = [(machine, other) for other in others], [(other, machine) for other in others]
-        links = sent + received if step.kind == "partition" else rng.choice([sent, received])
+        links = rng.choice([sent, received]) if step.kind == "one_way" else sent + received
         cut_off = [process for process in self._cluster.processes if process.node.machine == machine]
         with self._recorded(step.kind, cut_off, " ".join(f"{a}>{b}" for a, b in links), step.lone):
-            await asyncio.to_thread(network.cut, f"cut{step.seed}", links)
-            await asyncio.sleep(step.for_s)
-            await asyncio.to_thread(network.mend, f"cut{step.seed}")
+            async with self._cut(step, links):
+                await asyncio.sleep(step.for_s)
+
+    @contextlib.asynccontextmanager
+    async def _cut(self, step: Step, links: list[tuple[str, str]]) -> AsyncIterator[None]:
+        network = self._cluster.network
+        assert isinstance(network, Bridge)
+        await asyncio.to_thread(network.cut, f"cut{step.seed}", links)
+        yield
+        await asyncio.to_thread(network.mend, f"cut{step.seed}")
 
     async def _hurt(self, step: Step, targets: list[Process], rng: random.Random) -> None:
         async with contextlib.AsyncExitStack() as held:

@@ -12,6 +12,7 @@ TARGETS: dict[str, tuple[Role, ...]] = {
     "pause": EVERY_ROLE,
     "partition": EVERY_ROLE,
     "one_way": EVERY_ROLE,
+    "pair": EVERY_ROLE,
     "clock": EVERY_ROLE,
     "empty": WITH_DISK,
     "old": WITH_DISK,
@@ -22,14 +23,17 @@ TARGETS: dict[str, tuple[Role, ...]] = {
     "power": EVERY_ROLE,
     "task_error": ("worker",),
 }
-KINDS = [*TARGETS, "second_restart", "rollback"]
+SECOND_FAULTS = ("second_restart", "cut_then_kill")
+"""Each outlasts the time after which a ledger member can lose its vote, and then hurts another member."""
+KINDS = [*TARGETS, *SECOND_FAULTS, "rollback"]
+CUTS = ("partition", "one_way", "pair")
 OUTAGES = ("kill", "pause", "partition", "one_way")
 DESTRUCTIVE = ("empty", "old", "flip")
 FAULTS_FOR_S = 12.0
 LONE_OUTAGE_S = 6.0
 """Longer than every time limit that is judged during it."""
 SECOND_RESTART_S = 12.0
-"""How long a dead ledger member stays dead once a second has restarted."""
+"""How long a dead ledger member stays dead after a second fault."""
 
 
 @dataclass(frozen=True)
@@ -64,7 +68,7 @@ def draw_plan(seed: int, kinds: list[str], etcd: bool | None = None) -> Plan:
         task_rows=rng.choice([None, 4, 16]),
     )
     layout = layout if etcd is None else replace(layout, etcd=etcd)
-    usable = [kind for kind in kinds if kind in TARGETS and (layout.etcd or kind not in ("partition", "one_way"))]
+    usable = [kind for kind in kinds if kind in TARGETS and (layout.etcd or kind not in CUTS)]
     steps, at_s = [], 0.0
     if layout.etcd and (outages := [kind for kind in usable if kind in OUTAGES]) and rng.random() < 0.6:
         role = rng.choice((*EVERY_ROLE, "coordinator"))
@@ -80,9 +84,10 @@ def draw_plan(seed: int, kinds: list[str], etcd: bool | None = None) -> Plan:
         if _is_survivable(step, steps, layout):
             steps.append(step)
         at_s += rng.uniform(0.2, 1.6)
-    if layout.etcd and "second_restart" in kinds and random.Random(f"second {seed}").random() < 2 / len(kinds):
+    seconds, second_rng = [kind for kind in SECOND_FAULTS if kind in kinds], random.Random(f"second {seed}")
+    if layout.etcd and second_rng.random() < 2 * len(seconds) / len(kinds):
         layout = replace(layout, ledger_dead_after_s=2.0)
-        first = Step("second_restart", "ledger", 0, SECOND_RESTART_S, seed)
+        first = Step(second_rng.choice(seconds), "ledger", 0, SECOND_RESTART_S, seed)
         steps = [first, *(replace(step, at_s=step.at_s + 2 * SECOND_RESTART_S) for step in steps)]
     layout = replace(layout, one_disk=layout.shared and any(step.kind == "full_shared" for step in steps))
     return Plan(layout, steps, rollback="rollback" in kinds and (kinds == ["rollback"] or rng.random() < 0.25))

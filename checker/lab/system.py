@@ -5,6 +5,8 @@ import shutil
 import subprocess
 from pathlib import Path
 
+from checker.lab.plan import CUTS
+
 BLKIO = Path("/sys/fs/cgroup/blkio")
 PRIVATE = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]
 """Runs a command so that its hosts, disks and processes end with it, however it ends."""
@@ -31,4 +33,5 @@ def why_impossible(kind: str) -> str | None:
     """Why this kind of fault cannot be injected here, or None if it can."""
     if kind == "slow" and not os.access(BLKIO, os.W_OK):
         return f"a slow disk needs root and the cgroup v1 controller at {BLKIO}"
-    return why_unprivileged() if kind in ("partition", "one_way", "slow", "full", "full_shared", "power") else None
+    privileged = (*CUTS, "cut_then_kill", "slow", "full", "full_shared", "power")
+    return why_unprivileged() if kind in privileged else None

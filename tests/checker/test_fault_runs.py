@@ -9,6 +9,7 @@ from checker.lab.system import why_impossible
 RUNS = [
     (1, "kill,pause,clock", True),
     (2, "partition,one_way,power", True),
+    (1, "cut_then_kill,pair", True),
     (10, "empty,old,flip", True),
     (4, "slow,full,power", False),
     (3, "full_shared", True),

@@ -136,7 +136,8 @@ def test_a_seed_fixes_its_plan_and_200_seeds_put_every_fault_on_every_role():
     plans = [draw_plan(seed, KINDS) for seed in range(200)]
     assert plans[7] == draw_plan(7, KINDS)
     drawn = {(step.kind, step.role) for plan in plans for step in plan.steps}
-    assert drawn == {(kind, role) for kind, roles in TARGETS.items() for role in roles} | {("second_restart", "ledger")}
+    seconds = {("second_restart", "ledger"), ("cut_then_kill", "ledger")}
+    assert drawn == {(kind, role) for kind, roles in TARGETS.items() for role in roles} | seconds
 
 
 def test_a_sqlite_ledger_never_loses_its_disk():

@@ -147,8 +147,22 @@ def test_nobody_clears_a_disk_for_a_new_cluster_that_starts_from_an_older_copy()
 
 def test_an_absence_counts_only_while_it_is_unbroken():
     here, restarted = Status(seat_id=1), Status()
-    assert rules.away_s({1: 59, 2: 59}, 1, SEATS[1:], OWNERS, {"b": here, "c": restarted}) == {2: 60}
-    assert rules.away_s({2: 59}, 1, SEATS[1:], OWNERS, {}) == {1: 0, 2: 60}
+    assert rules.away_s({1: 59, 2: 59}, 1, SEATS, OWNERS, "a", {"b": here, "c": restarted}) == {2: 60}
+    assert rules.away_s({1: 59}, 1, SEATS, OWNERS, "a", {"b": here}) == {2: 0}
+
+
+@pytest.mark.parametrize("names", ["abc", "abcde"])
+def test_whatever_links_are_cut_only_a_member_that_is_beyond_a_majority_s_reach_counts_as_away(names):
+    seats, owners = [Seat(ord(name), name, votes=True) for name in names], {name: name for name in names}
+    pairs = list(map(set, itertools.combinations(names, 2)))
+    for whole in itertools.product([False, True], repeat=len(pairs)):
+        links = list(itertools.compress(pairs, whole))
+        hears = {one: {other: ord(other) for other in names if {one, other} in links} for one in names}
+        peers = {name: Status(seat_id=ord(name), hears=hears[name]) for name in hears["a"]}
+        away = set(map(chr, rules.away_s({}, 1, seats, owners, "a", peers)))
+        near = {"a", *peers}
+        beyond = {name for name in names if name not in near and near.isdisjoint(hears[name])}
+        assert away == (beyond if 2 * len(near) > len(names) else set())
 
 
 def test_a_quorum_is_gone_only_when_enough_voters_say_that_they_left():

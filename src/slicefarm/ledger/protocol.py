@@ -126,6 +126,8 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     seat_id: int | None = None
     seats: list[Seat] = []
     """Empty unless this node's etcd is a voter, and so can let others in."""
+    hears: dict[str, int | None] = {}
+    """The members that answered it last time, with their seats."""
     invitation: Invitation | None = None
     """Set while this node founds a cluster."""
     gave_up_joining: bool = False

@@ -70,6 +70,7 @@ class Launcher:
             cluster=self._cluster,
             seat_id=self._seat.id if self._seat else None,
             seats=await tenure.current_seats() if tenure else [],
+            hears=tenure.peers.heard if tenure else {},
             invitation=tenure.invitation if tenure else None,
             gave_up_joining=self._gave_up_joining,
             etcd_release=self._spawner.release,
@@ -87,7 +88,7 @@ class Launcher:
 
     async def run(self) -> NoReturn:
         async with node_session(self._config) as session:
-            peers = Peers(session, [member for member in self._members if member != self._node])
+            peers = Peers(session, self._node.name, self._members)
             while True:
                 try:
                     await self._step(peers)

@@ -50,14 +50,12 @@ def peer_routes(membership: Callable[[], Membership], disk: Disk) -> list[web.Ro
 
 
 class Peers:
-    def __init__(self, session: aiohttp.ClientSession, others: list[LedgerNode]) -> None:
-        self._session = session
-        self._urls = {node.name: node.url for node in others}
+    def __init__(self, session: aiohttp.ClientSession, own_name: str, members: list[LedgerNode]) -> None:
+        self._session, self.own_name = session, own_name
+        self._urls = {node.name: node.url for node in members if node.name != own_name}
         self._patience_s = _LEAST_PATIENCE_S
         self._complaints = Complaints(log)
-
-    def knows(self, name: str) -> bool:
-        return name in self._urls
+        self.heard: dict[str, int | None] = {}
 
     async def statuses(self) -> dict[str, Status]:
         """Of those that answer."""
@@ -71,6 +69,7 @@ class Peers:
                     self._complaints.add(f"{name} refuses to give its status", problem)
 
         await asyncio.gather(*(ask(name, url) for name, url in self._urls.items()))
+        self.heard = {name: status.seat_id for name, status in answers.items()}
         return answers
 
     async def salvaged(self, name: str) -> Contents:

@@ -121,11 +121,19 @@ def away_s(
     passed_s: float,
     seats: list[Seat],
     owners: Mapping[str, str],
+    name: str,
     peers: Mapping[str, Status],
 ) -> dict[int, float]:
-    """For how long each seat's owner has been silent, or has had no such seat."""
-    held = {(name, peer.seat_id) for name, peer in peers.items()}
-    return {s.id: before_s.get(s.id, -passed_s) + passed_s for s in seats if (owners.get(s.peer_url), s.id) not in held}
+    """For how long nobody has heard each seat's owner in that seat, as far as the member `name` can tell.
+
+    A member that another still hears is sound, and only a link is broken. One that hears no majority judges nobody.
+    """
+    others = {seat.id: owner for seat in seats if (owner := owners[seat.peer_url]) != name}
+    voters = {owners[seat.peer_url] for seat in seats if seat.votes}
+    if 2 * len(voters & {name, *peers}) <= len(voters):
+        return {}
+    heard = {pair for each, peer in peers.items() for pair in [(each, peer.seat_id), *peer.hears.items()]}
+    return {s: before_s.get(s, -passed_s) + passed_s for s, owner in others.items() if (owner, s) not in heard}
 
 
 def may_open(cluster: str, seats: list[Seat], followers: set[str], peers: Mapping[str, Status]) -> bool:

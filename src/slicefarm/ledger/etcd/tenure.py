@@ -55,7 +55,7 @@ class Tenure:
         self.founding: Founding | None = None
         """Set once this member serves."""
         self.sync_s: float | None = None
-        self._child, self._disk, self._peers, self._owners = child, disk, peers, owners
+        self._child, self._disk, self.peers, self._owners = child, disk, peers, owners
         self._keyspace = Keyspace(child.gateway)
         self._damage: DamagedError | None = None
         self._commits = Batcher(self._apply_together, _OVERTAKE_AFTER_S)
@@ -93,7 +93,7 @@ class Tenure:
         self.invitation = invitation = Invitation(sorted(followers), contents.rank)
 
         async def opened() -> bool:
-            seats, peers = await self.gateway.seats(), await self._peers.statuses()
+            seats, peers = await self.gateway.seats(), await self.peers.statuses()
             if rules.has_rival(cluster, invitation, peers):
                 raise DamagedError("Another member has a cluster of its own, or a newer copy.")
             if not rules.may_open(cluster, seats, followers, peers):
@@ -108,12 +108,12 @@ class Tenure:
         sponsors = itertools.cycle([self._owners[each.peer_url] for each in self._seats if each.votes])
 
         async def enrolled() -> bool:
-            await self._peers.enrol(next(sponsors), seat)
+            await self.peers.enrol(next(sponsors), seat)
             return True
 
         async def promoted() -> bool:
             with contextlib.suppress(Problem):  # Refused while it lags, and again if only the answer was lost.
-                await self._peers.promote(next(sponsors), seat)
+                await self.peers.promote(next(sponsors), seat)
             return any(each.id == seat.id and each.votes for each in await self.gateway.seats())
 
         async def catch_up() -> None:
@@ -152,18 +152,16 @@ class Tenure:
                 if (health := await self.gateway.health()).is_over_quota:
                     log.error("etcd is over a quota. It starts anew, with only the live records.")
                     return
-                # A member without a leader may be the one that is cut off.
-                others = [
-                    seat for seat in self._seats if health.leader and self._peers.knows(self._owners[seat.peer_url])
-                ]
-                peers = await self._peers.statuses()
+                peers = await self.peers.statuses()
                 if not health.leader and any(peer.gave_up_joining for peer in peers.values()):
                     log.warning("There is no quorum, and the operator has written a member off.")
                     return
                 passed_s, last = min(time.monotonic() - last, _LONGEST_ROLL_CALL_S), time.monotonic()
-                away_s = rules.away_s(away_s, passed_s, others, self._owners, peers)
+                away_s = rules.away_s(
+                    away_s, passed_s, self._seats if health.leader else [], self._owners, self.peers.own_name, peers
+                )
                 async with asyncio.timeout(_CHANGE_TIMEOUT_S):
-                    for seat in others:
+                    for seat in self._seats:
                         if away_s.get(seat.id, 0) >= self._dead_after_s:
                             await self.membership.remove(seat.id)
                             log.warning("%s has stayed away, and lost its vote.", self._owners[seat.peer_url])
@@ -182,7 +180,7 @@ class Tenure:
                     continue
                 self.sync_s, last_s, last_count = (total_s - last_s) / (count - last_count), total_s, count
                 if self.sync_s > rules.SLOW_SYNC_S and (
-                    seat := rules.quicker_seat(self.sync_s, await self._peers.statuses())
+                    seat := rules.quicker_seat(self.sync_s, await self.peers.statuses())
                 ):
                     await self.gateway.hand_lead_to(seat)
                     log.warning("Gave up the lead, because this disk takes %.2f s to sync.", self.sync_s)
@@ -215,7 +213,7 @@ class Tenure:
                 self._seats, unanswered = seats, 0
             elif self.votes and (unanswered := unanswered + 1) > _MOST_UNANSWERED:
                 raise unavailable("etcd has stopped answering.")
-            if rules.quorum_is_gone(self._seats, self._owners, await self._peers.statuses()):
+            if rules.quorum_is_gone(self._seats, self._owners, await self.peers.statuses()):
                 raise unavailable("Too many members have restarted for a quorum to form.")
 
 

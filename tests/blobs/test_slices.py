@@ -116,13 +116,13 @@ def test_every_flipped_or_missing_byte_shows(tolerance):
 
 
 @settings(deadline=None, max_examples=500)
-@given(st.dictionaries(st.integers(0, 200), st.integers(0, 255), max_size=3), st.integers(0, 300))
+@given(st.dictionaries(st.integers(0, 480), st.integers(0, 255), max_size=3), st.integers(0, 720))
 def test_a_wrong_strip_under_a_right_checksum_is_damage_or_else_a_slice(changes, size):
     (strip,) = map(bytearray, strips.pack_strips(*rounded(noise(10), 1e-4)))
     for place, byte in changes.items():
         strip[place] = byte
-    blob = blob_format.join_blocks("s", blob_format.STRIPS_MAGIC, 528, [bytes(strip[: None if size > 200 else size])])
+    blob = blob_format.join_blocks("s", blob_format.STRIPS_MAGIC, 528, [bytes(strip[: None if size > 480 else size])])
     try:
         assert unpack_slice("s", blob).ndim == 2
     except DamagedError:
-        assert changes or size <= 200
+        assert changes or size <= 480

@@ -6,7 +6,7 @@ from numpy.typing import NDArray
 
 _Bytes: TypeAlias = bytes | bytearray | memoryview
 _Shape: TypeAlias = tuple[int, int]  # The columns, and the bytes of one pixel.
-_Strip: TypeAlias = tuple[int, int, float, bytes]  # The rows, the columns, the step and the weights.
+_Strip: TypeAlias = tuple[int, int, float, int, bytes]  # The fields of a Strip, up to its weights.
 
 def room(shape: _Shape, /) -> int:
     """What `pack` needs for each row."""
@@ -30,9 +30,11 @@ def read_bands(
 ) -> None:
     """Fills `bands` end to end, and `sizes` as uint32. A place is a blob's name, offset and size in the file."""
 
-def to_residuals(strip: _Strip, pixels: NDArray[Any], spans: NDArray[Any], planes: NDArray[Any], /) -> tuple[int, int]:
-    """Returns how many planes are used, and how many bytes of each."""
+def to_residuals(
+    strip: _Strip, pixels: NDArray[Any], estimate: NDArray[Any] | bytes, spans: NDArray[Any], planes: NDArray[Any], /
+) -> tuple[int, int]:
+    """Returns how many planes are used, and how many bytes of each. The estimate may be empty."""
 
-def from_residuals(strip: _Strip, packed: _Bytes, pixels: NDArray[Any], /) -> None: ...
+def from_residuals(strip: _Strip, packed: _Bytes, pixels: NDArray[Any], on_estimate: bool, /) -> None: ...
 def inflate(blocks: _Bytes, block_bytes: int, pixel_bytes: int, out: NDArray[Any], /) -> None:
     """Fills `out` from LZ4 blocks as native/lz4.h describes them, or raises `ValueError`."""

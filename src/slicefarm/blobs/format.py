@@ -3,8 +3,11 @@
     header: magic, block count, unpacked size | end of each block | checksum of all that | block | block | ...
 
 The magic names the codec. A frame's blocks are its rows, as native/rows.h describes them. In other blobs a block is a
-checksum and a chunk: a strip of a rounded slice (strips.py), or else Blosc's. Each can be read, checked and unpacked
-alone. Each checksum is seeded with the blob's name and the block's place, so intact bytes in the wrong place fail too.
+checksum and a chunk: a strip of a rounded slice (strips.py), or else Blosc's. Each can be read and checked alone.
+Each checksum is seeded with the blob's name and the block's place, so intact bytes in the wrong place fail too.
+
+A rounded slice has one layer of strips or several, each of which lies on the one before. Its strips' checksums are
+seeded with its row alone, so layers are joined into one blob, or taken from it, by writing another index.
 """
 
 import contextlib
@@ -30,7 +33,7 @@ MAX_BLOB_BYTES = 300_000_000
 HEADER = struct.Struct("<4sIQ")
 ROWS_MAGICS = {1: b"SFR1", 2: b"SFR2", 4: b"SFR4"}
 """By the bytes of one pixel."""
-BLOSC_MAGIC, STRIPS_MAGIC = b"SFB1", b"SFS1"
+BLOSC_MAGIC, STRIPS_MAGIC, OLD_STRIPS_MAGIC = b"SFB1", b"SFS2", b"SFS1"
 
 _PIXEL_BYTES = {magic: size for size, magic in ROWS_MAGICS.items()}
 _CHECKSUM_BYTES = 8
@@ -72,7 +75,7 @@ def blosc_chunk(piece: Bytes, pixel_bytes: int) -> bytes:
 def join_blocks(name: str, magic: bytes, payload_bytes: int, chunks: list[bytes]) -> bytes:
     ends = itertools.accumulate(_CHECKSUM_BYTES + len(chunk) for chunk in chunks)
     index = pack_index(name, magic, payload_bytes, struct.pack(f"<{len(chunks)}I", *ends))
-    blocks = (part for place, chunk in enumerate(chunks) for part in (_checksum(name, place, chunk), chunk))
+    blocks = (part for place, chunk in enumerate(chunks) for part in (_seal(name, magic, place, chunk), chunk))
     return b"".join([index, *blocks])
 
 
@@ -88,7 +91,7 @@ def index_bytes(blocks: int) -> int:
 def read_index(name: str, read_at: ReadAt) -> Index:
     header = bytes(read_at(HEADER.size, 0))
     magic, blocks, payload_bytes = HEADER.unpack(header.ljust(HEADER.size))
-    if magic not in (BLOSC_MAGIC, STRIPS_MAGIC, *_PIXEL_BYTES) or not 0 < blocks <= _MAX_BLOCKS:
+    if magic not in (BLOSC_MAGIC, STRIPS_MAGIC, OLD_STRIPS_MAGIC, *_PIXEL_BYTES) or not 0 < blocks <= _MAX_BLOCKS:
         raise DamagedError(f"{name} has no valid header")
     rest = bytes(read_at(4 * blocks + _CHECKSUM_BYTES, HEADER.size))
     ends, checksum = rest[: 4 * blocks], rest[4 * blocks :]
@@ -109,7 +112,8 @@ def read_blocks(name: str, read_at: ReadAt, index: Index, blocks: range) -> list
     data = memoryview(read_at(offsets[-1] - offsets[0], offsets[0]))
     found = [data[start - offsets[0] : stop - offsets[0]] for start, stop in itertools.pairwise(offsets)]
     for place, block in zip(blocks, found, strict=True):
-        check_block(name, place, block)
+        if block[:_CHECKSUM_BYTES] != _seal(name, index.magic, place, block[_CHECKSUM_BYTES:]):
+            raise DamagedError(f"{name} is damaged in block {place}")
     return found
 
 
@@ -131,18 +135,9 @@ def verify(name: str, read_at: ReadAt) -> Index:
     return index
 
 
-def check_block(name: str, place: int, block: memoryview) -> None:
-    if block[:_CHECKSUM_BYTES] != _checksum(name, place, block[_CHECKSUM_BYTES:]):
-        raise DamagedError(f"{name} is damaged in block {place}")
-
-
-def chunk_of(block: memoryview) -> memoryview:
-    return block[_CHECKSUM_BYTES:]
-
-
 def unpack_block(block: memoryview) -> Bytes:
     """Only for a block of Blosc's that was checked."""
-    unpacked: Bytes = blosc.decompress(chunk_of(block))
+    unpacked: Bytes = blosc.decompress(block[_CHECKSUM_BYTES:])
     return unpacked
 
 
@@ -157,9 +152,35 @@ def decoding(name: str) -> Iterator[None]:
 def unpack(name: str, read_at: ReadAt, index: Index) -> Iterator[Bytes]:
     if index.shape:
         return _unpack_rows(name, read_at, index, index.shape)
-    places = range(index.blocks)
-    blocks = (read_blocks(name, read_at, index, places[place : place + 1])[0] for place in places)
-    return _unpack_strips(name, blocks) if index.magic == STRIPS_MAGIC else map(unpack_block, blocks)
+    if index.magic == BLOSC_MAGIC:
+        return (unpack_block(*read_blocks(name, read_at, index, range(k, k + 1))) for k in range(index.blocks))
+    return _strips_as_file(name, read_at, index)
+
+
+def read_strip(name: str, read_at: ReadAt, index: Index, place: int) -> strips.Strip:
+    (block,) = read_blocks(name, read_at, index, range(place, place + 1))
+    with decoding(name):
+        return strips.Strip.parse(block[_CHECKSUM_BYTES:], index.magic == OLD_STRIPS_MAGIC)
+
+
+def unpack_strips(
+    name: str, read_at: ReadAt, index: Index, out: strips.Image | None = None, base: str = ""
+) -> Iterator[strips.Image]:
+    """Yields the rows of each strip, with all their layers added. `base` is the digest of the estimate in `out`."""
+    top = read_strip(name, read_at, index, 0)
+    firsts = range(0, top.shape[0], top.rows)
+    if index.blocks % len(firsts) or top.base not in ("", base):
+        raise DamagedError(f"{name} is not a whole slice")
+    for place, first in enumerate(firsts):
+        shape = min(top.rows, top.shape[0] - first), top.shape[1]
+        rows = np.empty(shape, np.float32) if out is None else out[first : first + top.rows]
+        for block in range(place, index.blocks, len(firsts)):
+            strip = read_strip(name, read_at, index, block) if block else top
+            with decoding(name):
+                if block == place and strip.base != top.base:
+                    raise ValueError("Its first layer has two bases")
+                strip.unpack(rows)
+        yield rows
 
 
 def in_memory(blob: Bytes) -> ReadAt:
@@ -175,14 +196,16 @@ def _unpack_rows(name: str, read_at: ReadAt, index: Index, shape: RowShape) -> I
         yield pixels
 
 
-def _unpack_strips(name: str, blocks: Iterator[memoryview]) -> Iterator[Bytes]:
-    """Yields the `.npy` file."""
-    for place, strip in enumerate(map(chunk_of, blocks)):
-        with decoding(name):
-            shape, own_shape = strips.shapes_of(strip)
-            strips.unpack_strip(strip, pixels := np.empty(own_shape, np.float32))
-        piece = pixels.data.cast("B")
-        yield piece if place else strips.npy_header(shape) + piece
+def _strips_as_file(name: str, read_at: ReadAt, index: Index) -> Iterator[Bytes]:
+    header = strips.npy_header(read_strip(name, read_at, index, 0).shape)
+    for place, rows in enumerate(unpack_strips(name, read_at, index)):
+        yield rows.data.cast("B") if place else header + rows.data.cast("B")
+
+
+def _seal(name: str, magic: bytes, place: int, chunk: Bytes) -> bytes:
+    return (
+        _checksum("".join(name.split(".")[1:2]), 0, chunk) if magic == STRIPS_MAGIC else _checksum(name, place, chunk)
+    )
 
 
 def _checksum(name: str, place: int, data: Bytes) -> bytes:

@@ -7,16 +7,10 @@ import numpy as np
 
 from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.format import Bytes
-from slicefarm.blobs.strips import (
-    NPY_HEADER_BYTES,
-    STRIP_PIXELS,
-    Image,
-    npy_header,
-    pack_strips,
-    shapes_of,
-    unpack_strip,
-)
+from slicefarm.blobs.strips import NPY_HEADER_BYTES, Estimate, Image, npy_header, pack_strips
 from slicefarm.model.records import blob_name, digest_of
+
+_BLOSC_PIXELS = 1 << 18
 
 
 @dataclass(frozen=True)
@@ -26,36 +20,32 @@ class Packed:
     blob: bytes
 
 
-def pack_slice(slot: str, image: Image, step: float = 0) -> Packed:
-    """Nothing is lost. Give the step to which the image was rounded, if it was."""
+def pack_slice(slot: str, image: Image, step: float = 0, base: Estimate | None = None) -> Packed:
+    """Nothing is lost. Give the step to which the image was rounded, if it was. With a base, it packs only a layer."""
     image = np.ascontiguousarray(image, "<f4")
     header, pixels = npy_header(image.shape), image.reshape(-1)
     name = blob_name(slot, digest := digest_of(header, pixels.data))
     if step:
-        magic, chunks = blob_format.STRIPS_MAGIC, list(pack_strips(image, step))
+        magic, chunks = blob_format.STRIPS_MAGIC, list(pack_strips(image, step, base))
     else:
         pieces: list[Bytes] = [header]
-        pieces += (pixels[first : first + STRIP_PIXELS].data for first in range(0, image.size, STRIP_PIXELS))
+        pieces += (pixels[first : first + _BLOSC_PIXELS].data for first in range(0, image.size, _BLOSC_PIXELS))
         magic, chunks = blob_format.BLOSC_MAGIC, [blob_format.blosc_chunk(piece, 4) for piece in pieces]
     return Packed(name, digest, blob_format.join_blocks(name, magic, len(header) + image.nbytes, chunks))
 
 
-def unpack_slice(name: str, blob: Bytes, out: Image | None = None) -> Image:
-    """Checks the whole blob, and raises `DamagedError`. `out` must be C-contiguous, and have the slice's shape."""
+def unpack_slice(name: str, blob: Bytes, out: Image | None = None, base: str = "") -> Image:
+    """Checks the whole blob, and raises `DamagedError`. `out` must be C-contiguous, and have the slice's shape.
+
+    If `out` holds the estimate whose digest is `base`, the blob may have only the layers that lie on that.
+    """
     read_at = blob_format.in_memory(blob)
     index = blob_format.read_index(name, read_at)
-    blocks = blob_format.read_blocks(name, read_at, index, range(index.blocks))
-    if index.magic == blob_format.STRIPS_MAGIC:
-        chunks = list(map(blob_format.chunk_of, blocks))
-        with blob_format.decoding(name):
-            shape, heights = shapes_of(chunks[0])[0], [shapes_of(chunk)[1][0] for chunk in chunks]
-            if sum(heights) != shape[0]:
-                raise ValueError("The strips are not the whole slice")
-        image = _room(shape, out)
-        with blob_format.decoding(name):
-            for chunk, rows in zip(chunks, np.split(image, np.cumsum(heights)[:-1]), strict=True):
-                unpack_strip(chunk, rows)
+    if index.magic != blob_format.BLOSC_MAGIC:
+        image = _room(blob_format.read_strip(name, read_at, index, 0).shape, out)
+        list(blob_format.unpack_strips(name, read_at, index, image, base))
         return image
+    blocks = blob_format.read_blocks(name, read_at, index, range(index.blocks))
     first = memoryview(blob_format.unpack_block(blocks[0]))  # In 0.4.0, pixels follow the header in the first block.
     image = _room(ast.literal_eval(bytes(first[10:NPY_HEADER_BYTES]).decode())["shape"], out)
     rest = image.reshape(-1).view(np.uint8).data

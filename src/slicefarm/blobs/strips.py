@@ -1,13 +1,15 @@
-"""The lossless codec of rounded slices. A strip is some whole rows of a slice, and can be unpacked alone.
+"""The lossless codec of rounded slices. A strip is some whole rows of one layer of a slice.
 
-    strip: the slice's shape, the strip's rows, the step, the weights | one zstd frame of spans and planes
+    strip: the slice's shape, the strip's rows, the step, the base, the weights | one zstd frame of spans and planes
 
-native/strips.h describes the prediction. The ramp filter colours a slice's noise, which is why neighbours tell anything
-about it. The weights are fitted to each slice by least squares.
+The base is the digest of the estimate that the strip lies on, or zeros. native/strips.h describes the prediction. The
+ramp filter colours a slice's noise, which is why neighbours tell anything about it. What a narrow range of angles adds
+to an estimate is all streaks in one direction, and they tell far more. The weights are fitted by least squares.
 """
 
 import struct
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import numpy as np
 import zstandard
@@ -18,13 +20,57 @@ from slicefarm.blobs import _native
 Image = NDArray[np.float32]
 
 NPY_HEADER_BYTES = 128
-STRIP_PIXELS = 1 << 18
+STRIP_PIXELS = 1 << 20
 
-_REACH, _WEIGHTS, _WEIGHT_ONE, _MOST_PLANES = 3, 24, 256, 4
-_HEADER = struct.Struct(f"<3Hf{2 * _WEIGHTS}s")
-_PIXELS_A_SAMPLE, _LEAST_SAMPLES, _MOST_SAMPLES = 50, 200, 3000
+_REACH, _WEIGHTS, _WEIGHT_BITS, _MOST_PLANES = 6, 84, 12, 4
+_HEADER = struct.Struct(f"<3Hf16s{4 * _WEIGHTS}s")
+_OLD_HEADER, _OLD_WEIGHT_BITS = struct.Struct("<3Hf48s"), 8
+_OLD_NEIGHBOURS = [13 * row + column for row in (3, 4, 5) for column in range(3, 10)] + [81, 82, 83]
+"""Strips of 0.5.0 have no base, and a reach of three."""
+_PIXELS_A_SAMPLE, _LEAST_SAMPLES, _MOST_SAMPLES = 50, 300, 4000
+_DAMPING = 1e-7
+"""Huge weights gain little in the circle, and lose more at its edge."""
 _HUFFMAN = zstandard.ZstdCompressionParameters(strategy=zstandard.STRATEGY_FAST, hash_log=6, min_match=7, window_log=21)
 """Repeats in noise are chance, and cost more than they save. So zstd gets its smallest table for finding them."""
+
+
+class Estimate(NamedTuple):
+    digest: str
+    image: Image
+
+
+class Strip(NamedTuple):
+    """Its methods raise `ValueError` for what is no strip."""
+
+    shape: tuple[int, int]
+    rows: int
+    base: str
+    """Empty in a slice's first layer."""
+    prediction: tuple[float, int, bytes]
+    frame: memoryview
+
+    @classmethod
+    def parse(cls, chunk: memoryview, is_old: bool = False) -> "Strip":
+        header = _OLD_HEADER if is_old else _HEADER
+        height, columns, rows, step, *rest = header.unpack(bytes(chunk[: header.size]).ljust(header.size, b"\0"))
+        if not (0 < rows * columns <= STRIP_PIXELS and rows <= height):
+            raise ValueError("No strip has that shape")
+        if is_old:
+            weights = np.zeros(_WEIGHTS, "<i4")
+            weights[_OLD_NEIGHBOURS] = np.frombuffer(rest[0], "<i2")
+            rest = [b"", weights.tobytes()]
+        prediction = step, _OLD_WEIGHT_BITS if is_old else _WEIGHT_BITS, rest[1]
+        return cls((height, columns), rows, rest[0].hex() if any(rest[0]) else "", prediction, chunk[header.size :])
+
+    def unpack(self, out: Image) -> None:
+        """If the strip has a base, `out` must hold those rows of it."""
+        try:
+            if not 0 < zstandard.frame_content_size(self.frame) <= self.rows * (4 + _MOST_PLANES * self.shape[1]):
+                raise ValueError("No strip has that size")
+            packed = zstandard.decompress(self.frame)
+        except zstandard.ZstdError as error:
+            raise ValueError(str(error)) from error
+        _native.from_residuals((self.rows, self.shape[1], *self.prediction), packed, out, bool(self.base))
 
 
 def npy_header(shape: tuple[int, ...]) -> bytes:
@@ -33,56 +79,41 @@ def npy_header(shape: tuple[int, ...]) -> bytes:
     return (b"\x93NUMPY\x01\x00\x76\x00" + text.encode()).ljust(NPY_HEADER_BYTES - 1) + b"\n"
 
 
-def pack_strips(image: Image, step: float) -> Iterator[bytes]:
+def pack_strips(image: Image, step: float, base: Estimate | None = None) -> Iterator[bytes]:
     """Raises `ValueError` unless every pixel is a multiple of the step."""
     height, columns = image.shape
-    most_rows, weights = min(height, STRIP_PIXELS // columns), _fitted_weights(image)
+    most_rows, weights = min(height, STRIP_PIXELS // columns), _fitted_weights(image, step, base)
+    digest = bytes.fromhex(base.digest if base else "")
     room, zstd = np.empty(_MOST_PLANES * most_rows * columns, np.uint8), zstandard.ZstdCompressor(0, None, _HUFFMAN)
     for first in range(0, height, most_rows):
-        strip = image[first : first + most_rows]
+        strip, below = image[first : first + most_rows], base.image[first : first + most_rows] if base else b""
         spans, planes = np.empty((len(strip), 2), "<u2"), room[: _MOST_PLANES * strip.size].reshape(_MOST_PLANES, -1)
-        used, count = _native.to_residuals((len(strip), columns, step, weights), strip, spans, planes)
+        fields = len(strip), columns, step, _WEIGHT_BITS, weights
+        used, count = _native.to_residuals(fields, strip, below, spans, planes)
         frame = zstd.compressobj(spans.nbytes + used * count)
-        parts = [_HEADER.pack(height, columns, len(strip), step, weights), frame.compress(spans.tobytes())]
+        parts = [_HEADER.pack(height, columns, len(strip), step, digest, weights), frame.compress(spans.tobytes())]
         for plane in planes[:used, :count] if count else ():
             parts += frame.flush(zstandard.COMPRESSOBJ_FLUSH_BLOCK), frame.compress(plane.data)  # A code for each.
         yield b"".join([*parts, frame.flush()])
 
 
-def shapes_of(strip: memoryview) -> tuple[tuple[int, int], tuple[int, int]]:
-    """The slice's shape and the strip's own. This and `unpack_strip` raise `ValueError` for what is no strip."""
-    height, columns, rows, _, _ = _HEADER.unpack(bytes(strip[: _HEADER.size]).ljust(_HEADER.size, b"\0"))
-    if not 0 < rows * columns <= STRIP_PIXELS:
-        raise ValueError("No strip has that shape")
-    return (height, columns), (rows, columns)
-
-
-def unpack_strip(strip: memoryview, out: Image) -> None:
-    _, (rows, columns) = shapes_of(strip)
-    frame = strip[_HEADER.size :]
-    try:
-        if not 0 < zstandard.frame_content_size(frame) <= rows * (4 + _MOST_PLANES * columns):
-            raise ValueError("No strip has that size")
-        packed = zstandard.decompress(frame)
-    except zstandard.ZstdError as error:
-        raise ValueError(str(error)) from error
-    *_, step, weights = _HEADER.unpack_from(strip)
-    _native.from_residuals((rows, columns, step, weights), packed, out)
-
-
-def _fitted_weights(image: Image) -> bytes:
+def _fitted_weights(image: Image, step: float, base: Estimate | None) -> bytes:
     """They add up to one, so a level costs nothing. A small image is not worth the fit, and takes the left pixel."""
-    weights, (height, columns) = np.zeros(_WEIGHTS, "<i2"), image.shape
-    samples = min(_MOST_SAMPLES, image.size // _PIXELS_A_SAMPLE)
-    if samples >= _LEAST_SAMPLES and min(height, columns) > 2 * _REACH:
-        windows = np.lib.stride_tricks.sliding_window_view(image, (_REACH + 1, 2 * _REACH + 1))
-        order = np.arange(samples)
-        picked = windows[order * len(windows) // samples, order * 7919 % windows.shape[1]].reshape(samples, -1)
-        picked = picked[(picked[:, 0] != 0) & (picked[:, -1] != 0)].astype(float)  # The circle's edge would mislead.
-        rises = np.ascontiguousarray((picked[:, : _WEIGHTS + 1] - picked[:, _WEIGHTS - 1, None]).T)
-        moments = np.einsum("ik,jk->ij", rises, rises)  # A matrix product would wake the threads of BLAS.
-        if (scale := moments.trace()) > 0:
-            fit = np.linalg.solve(moments[:-2, :-2] / scale + 1e-10 * np.eye(_WEIGHTS - 1), moments[:-2, -1] / scale)
-            weights[:-1] = np.rint(_WEIGHT_ONE * fit.clip(-4, 4))
-    weights[-1] = _WEIGHT_ONE - weights.sum()
+    weights, samples = np.zeros(_WEIGHTS, "<i4"), min(_MOST_SAMPLES, image.size // _PIXELS_A_SAMPLE)
+    if samples >= _LEAST_SAMPLES and min(image.shape) > 2 * _REACH:
+        picked = _windows(image, samples) / step
+        inside = (picked[:, [0, 2 * _REACH, -1 - 2 * _REACH, -1]] != 0).all(axis=1)  # The circle's edge would mislead.
+        picked = (picked - np.rint(_windows(base.image, samples) / step) if base else picked)[inside]
+        rises = picked[:, : _WEIGHTS + 1] - picked[:, _WEIGHTS - 1, None]
+        moments = rises.T @ rises
+        if (scale := moments.trace() / _WEIGHTS) > 0:
+            fit = np.linalg.solve(moments[:-2, :-2] / scale + _DAMPING * np.eye(_WEIGHTS - 1), moments[:-2, -1] / scale)
+            weights[:-1] = np.rint(2**_WEIGHT_BITS * fit.clip(-1000, 1000))
+    weights[-1] = 2**_WEIGHT_BITS - weights.sum()
     return weights.tobytes()
+
+
+def _windows(image: Image, count: int) -> NDArray[np.float64]:
+    """The neighbourhoods of scattered pixels."""
+    windows, order = np.lib.stride_tricks.sliding_window_view(image, (_REACH + 1, 2 * _REACH + 1)), np.arange(count)
+    return windows[order * len(windows) // count, order * 7919 % windows.shape[1]].reshape(count, -1).astype(float)

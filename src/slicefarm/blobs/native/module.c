@@ -155,8 +155,9 @@ static int to_strip(PyObject *fields, void *result) {
     int rows, columns;
     const char *weights;
     Py_ssize_t size;
-    if (!PyArg_Parse(fields, "(iify#)", &rows, &columns, &strip->step, &weights, &size)) return 0;
-    const bool fits = rows > 0 && columns > 0 && columns <= UINT16_MAX && size == sizeof strip->weights;
+    if (!PyArg_Parse(fields, "(iifIy#)", &rows, &columns, &strip->step, &strip->weight_bits, &weights, &size)) return 0;
+    const bool fits = rows > 0 && columns > 0 && columns <= UINT16_MAX && size == sizeof strip->weights &&
+                      strip->weight_bits > 0 && strip->weight_bits < 32;
     if (fits) strip->rows = rows, strip->columns = columns, memcpy(strip->weights, weights, size);
     return require(fits, "No strip has that shape");
 }
@@ -172,11 +173,12 @@ static void *new_scratch(const Strip *strip) {
 
 static PyObject *pack_strip(PyObject *module, PyObject *arguments) {
     Strip strip;
-    Py_buffer pixels, spans, planes;
-    if (!PyArg_ParseTuple(arguments, "O&y*w*w*", to_strip, &strip, &pixels, &spans, &planes)) return NULL;
+    Py_buffer pixels, estimate, spans, planes;
+    if (!PyArg_ParseTuple(arguments, "O&y*y*w*w*", to_strip, &strip, &pixels, &estimate, &spans, &planes)) return NULL;
+    strip.estimate = estimate.len ? estimate.buf : NULL;
     size_t count = strip.rows * strip.columns;
     const bool fits = holds(&pixels, count, sizeof(float)) && holds(&spans, 2 * strip.rows, sizeof(uint16_t)) &&
-                      holds(&planes, MOST_PLANES * count, 1);
+                      holds(&planes, MOST_PLANES * count, 1) && (!estimate.len || holds(&estimate, count, sizeof(float)));
     void *scratch = fits ? new_scratch(&strip) : NULL;
     int used = 0;
     if (scratch) {
@@ -186,14 +188,16 @@ static PyObject *pack_strip(PyObject *module, PyObject *arguments) {
         require(used, "The pixels are not multiples of the step");
     }
     PyMem_Free(scratch);
-    PyBuffer_Release(&pixels), PyBuffer_Release(&spans), PyBuffer_Release(&planes);
+    PyBuffer_Release(&pixels), PyBuffer_Release(&estimate), PyBuffer_Release(&spans), PyBuffer_Release(&planes);
     return used ? Py_BuildValue("in", used, (Py_ssize_t)count) : NULL;
 }
 
 static PyObject *unpack_strip(PyObject *module, PyObject *arguments) {
     Strip strip;
     Py_buffer packed, pixels;
-    if (!PyArg_ParseTuple(arguments, "O&y*w*", to_strip, &strip, &packed, &pixels)) return NULL;
+    int has_estimate;
+    if (!PyArg_ParseTuple(arguments, "O&y*w*p", to_strip, &strip, &packed, &pixels, &has_estimate)) return NULL;
+    strip.estimate = has_estimate ? pixels.buf : NULL;
     void *scratch = holds(&pixels, strip.rows * strip.columns, sizeof(float)) ? new_scratch(&strip) : NULL;
     bool fine = false;
     if (scratch) {

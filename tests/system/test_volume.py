@@ -44,6 +44,8 @@ def test_it_takes_any_rows_in_any_order_and_fills_a_mapped_file(farm, client, tm
         with pytest.raises(Problem) as refusal:
             client.volume(scan.name, **bad)
         assert refusal.value.code == "invalid"
+    with pytest.raises(Problem, match=r"range\(2, 5\), or only the two rows \[2, 5\]"):
+        client.volume(scan.name, rows=(2, 5))
 
 
 @pytest.mark.parametrize(("end", "code"), [(Client.cancel, "cancelled"), (Client.delete, "deleted")])

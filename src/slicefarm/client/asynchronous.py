@@ -171,6 +171,8 @@ class AsyncClient:
 
         Raises a 409 if one never will be, or is not within `wait_s`. It fills and returns `out`, if that is given.
         """
+        if isinstance(rows, tuple) and len(rows) == 2:
+            raise invalid(f"rows={rows} could mean range{rows}, or only the two rows {list(rows)}. Give one of those.")
         deadline, status = time.monotonic() + wait_s, await self.status(scan)
         chosen = range(status.rows) if rows is None else list(map(operator.index, rows))
         if len(set(chosen).intersection(range(status.rows))) < len(chosen):

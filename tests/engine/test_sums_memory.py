@@ -9,9 +9,11 @@ from slicefarm.engine.sums_memory import SumsMemory
 
 
 @settings(deadline=None)
-@given(st.lists(st.tuples(st.integers(1, 5000), st.integers(0, 3), st.booleans()), max_size=30))
-def test_sums_start_at_zero_and_never_share_memory(steps):
+@given(st.lists(st.tuples(st.integers(1, 5000), st.integers(0, 3), st.booleans()), max_size=30), st.integers(0, 50_000))
+def test_sums_start_at_zero_and_never_share_memory(steps, reserve_bytes):
     memory, held = SumsMemory(), {}
+    if reserve_bytes:
+        memory.reserve(reserve_bytes, threads=2)
     for mark, (floats, place, lends) in enumerate(steps, 1):
         held.pop(place, None)
         if lends:
@@ -32,6 +34,18 @@ def test_memory_is_used_again_and_does_not_pile_up():
             sums[:] = 1
         del held, sums
     assert 90e6 < psutil.Process().memory_info().rss - before < 140e6
+
+
+def test_sums_of_any_size_take_no_fresh_page_while_they_fit_the_reserve():
+    (memory := SumsMemory()).reserve(101_000_000, threads=2)
+    before = psutil.Process().memory_info().rss
+    for count in (4, 1, 8):
+        held = [memory.zeros(25_000_000 // count) for _ in range(count)]
+        for sums in held:
+            sums[:] = 1
+        assert psutil.Process().memory_info().rss - before < 10e6
+        del held, sums
+        memory.lend()
 
 
 def test_sums_need_no_advice_to_be_named_by_python_or_taken_by_the_kernel(monkeypatch):

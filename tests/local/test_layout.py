@@ -58,7 +58,7 @@ def test_workers_share_the_machine(configure, workers):
 def test_overrides_reach_the_configuration(configure):
     overrides = WorkerSettings(memory_mb=5, chunk_angles=7)
     config = configure(worker_cores=3, gups=2, worker_settings=overrides, task_rows=8, stall_after_s=1)
-    assert config.workers == WorkerSettings(cores=3, gups=2, memory_mb=5, chunk_angles=7)
+    assert config.workers == WorkerSettings(cores=3, gups=2, memory_mb=5, reserve_mb=0, chunk_angles=7)
     assert (config.task_rows, config.stall_after_s) == (8, 1)
 
 

@@ -33,6 +33,7 @@ def test_a_limit_on_the_process_counts_too(kind):
 
 def test_all_stages_together_stay_within_the_limit_whatever_the_settings():
     budget = MemoryBudget.of(WorkerSettings(memory_mb=8000, staging_mb=4000), GB)
-    assert budget.sums_bytes + budget.staging_bytes + budget.returning_bytes < GB
+    reserve_bytes = budget.reserve_bytes(WorkerSettings(reserve_mb=8000), cores=4)
+    assert budget.sums_bytes + budget.staging_bytes + budget.returning_bytes + reserve_bytes < GB
     assert budget.can_return_more(0) and not budget.can_return_more(4 * 4096**2)
     assert MemoryBudget.of(WorkerSettings(memory_mb=8000), 100 * GB).sums_bytes == 8 * GB

@@ -116,4 +116,5 @@ def _fitted_weights(image: Image, step: float, base: Estimate | None) -> bytes:
 def _windows(image: Image, count: int) -> NDArray[np.float64]:
     """The neighbourhoods of scattered pixels."""
     windows, order = np.lib.stride_tricks.sliding_window_view(image, (_REACH + 1, 2 * _REACH + 1)), np.arange(count)
-    return windows[order * len(windows) // count, order * 7919 % windows.shape[1]].reshape(count, -1).astype(float)
+    picked = windows[order * len(windows) // count, order * 7919 % windows.shape[1]]
+    return np.asarray(picked, float).reshape(count, -1)

@@ -7,6 +7,7 @@ import contextlib
 import mmap
 import threading
 import weakref
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
@@ -15,11 +16,25 @@ _MADV_FREE, _MADV_HUGEPAGE = 8, 14
 
 
 class SumsMemory:
-    """It never holds more than the sums needed at one time. A mapping is free once its array is gone."""
+    """Sums go into the reserve if they fit, and else into mappings of their own. Room is free once its array is gone.
+
+    Besides the reserve, it never holds more than the sums needed at one time.
+    """
 
     def __init__(self) -> None:
         self._users: dict[mmap.mmap, weakref.ref[np.ndarray]] = {}
+        self._reserve: mmap.mmap | None = None
+        self._reserved: list[tuple[int, int, weakref.ref[np.ndarray]]] = []
+        """Where each sum in the reserve starts and ends."""
         self._lock = threading.Lock()
+
+    def reserve(self, size_bytes: int, threads: int) -> None:
+        """Takes the faults now, before any scan needs the cores. Call it once."""
+        self._reserve = mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE)
+        _advise(self._reserve, _MADV_HUGEPAGE)
+        with ThreadPoolExecutor(threads) as pool:
+            for pages in np.array_split(np.frombuffer(self._reserve, np.uint8)[:: mmap.PAGESIZE], threads):
+                pool.submit(pages.fill, 0)
 
     @property
     def mapped_bytes(self) -> int:
@@ -29,6 +44,9 @@ class SumsMemory:
         """Aligned to a page."""
         size_bytes = 4 * floats
         with self._lock:
+            if (sums := self._from_reserve(floats)) is not None:
+                sums.fill(0)
+                return sums
             free = sorted(self._free(), key=lambda mapping: -abs(len(mapping) - size_bytes))
             used_bytes = min(size_bytes, len(free[-1])) if free else 0
             mapping = free.pop() if free else mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE)
@@ -48,6 +66,20 @@ class SumsMemory:
         with self._lock:
             for mapping in self._free():
                 _advise(mapping, _MADV_FREE)
+            if self._reserve and all(user() is None for *_, user in self._reserved):
+                _advise(self._reserve, _MADV_FREE)
+
+    def _from_reserve(self, floats: int) -> np.ndarray | None:
+        if not self._reserve:
+            return None
+        self._reserved, start = [each for each in self._reserved if each[2]() is not None], 0
+        for place, (taken, end, _) in enumerate([*self._reserved, (len(self._reserve), 0, None)]):
+            if start + 4 * floats <= taken:
+                sums = np.frombuffer(self._reserve, np.float32, floats, start)
+                self._reserved.insert(place, (start, start + 4 * floats, weakref.ref(sums)))
+                return sums
+            start = end + -end % mmap.PAGESIZE
+        return None
 
     def _free(self) -> list[mmap.mmap]:
         return [mapping for mapping, user in self._users.items() if user() is None]

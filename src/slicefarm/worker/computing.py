@@ -75,6 +75,11 @@ class Computer:
         """It waits for a chunk that is being added to this sum, but for no other."""
         return await asyncio.to_thread(self._sums[job].preview, row - job.task.start)
 
+    async def reserve(self, size_bytes: int) -> None:
+        """Makes this much memory ready for sums."""
+        if size_bytes:
+            await self._run(lambda: self._threads.memory.reserve(size_bytes, self._cores))
+
     async def calibrate(self) -> None:
         """Measures the speed on a made-up chunk, when there is no real work to go by."""
         self._threads.memory.lend()

@@ -11,7 +11,9 @@ import psutil
 from slicefarm.model.config import WorkerSettings
 
 _SUMS_SHARE, _STAGING_SHARE, _RETURNING_SHARE = 0.5, 0.1, 0.2
-"""The rest is for threads, scratch space and what the allocator keeps."""
+"""The rest is for the reserve, threads, scratch space and what the allocator keeps."""
+_RESERVE_SHARE, _RESERVE_BYTES_A_CORE = 0.1, 500e6
+"""A core that keeps up with the Kestrel scan holds about 16 of its rows, or 370 MB."""
 _COPIES_OF_A_SLICE = 6
 """A slice takes about this many times its size while it is inverted, packed and sent."""
 
@@ -21,6 +23,7 @@ class MemoryBudget:
     sums_bytes: float
     staging_bytes: float
     returning_bytes: float
+    most_reserve_bytes: float
 
     @classmethod
     def of(cls, settings: WorkerSettings, allowed_bytes: float) -> "MemoryBudget":
@@ -30,7 +33,13 @@ class MemoryBudget:
             min(wanted_bytes, allowed_bytes * _SUMS_SHARE),
             min(settings.staging_mb * 1e6, allowed_bytes * _STAGING_SHARE),
             allowed_bytes * _RETURNING_SHARE,
+            min(wanted_bytes, allowed_bytes * _RESERVE_SHARE),
         )
+
+    def reserve_bytes(self, settings: WorkerSettings, cores: int) -> int:
+        """The memory for sums that is made ready at the start."""
+        wanted_bytes = cores * _RESERVE_BYTES_A_CORE if settings.reserve_mb is None else settings.reserve_mb * 1e6
+        return int(min(wanted_bytes, self.most_reserve_bytes))
 
     def can_return_more(self, slices_bytes: float) -> bool:
         """Whether another slice may set out while these are on their way. One always may."""

@@ -4,15 +4,17 @@
 
 #include "engine.h"
 
+#define INLINE static inline __attribute__((always_inline))
+
 enum { WAYS = 8 };
 
-static double total(const double *sums) {
+INLINE double total(const double *sums) {
     double all = 0;
     for (int way = 0; way < WAYS; way++) all += sums[way];
     return all;
 }
 
-double sum_of_squares(const float *values, size_t count) {
+INLINE double squares_of(const float *values, size_t count) {
     double sums[WAYS] = {0};
     size_t at = 0;
     for (; at + WAYS <= count; at += WAYS)
@@ -21,7 +23,7 @@ double sum_of_squares(const float *values, size_t count) {
     return total(sums);
 }
 
-Change round_to_step(const float *restrict values, size_t count, float step, float *restrict rounded) {
+INLINE Change round_all(const float *restrict values, size_t count, float step, float *restrict rounded) {
     enum { PIECE = 1024 };
     const float whole = 0x1.8p23f; /* Adding it drops the fraction of anything below 2^22, and the sign of a zero. */
     int32_t most_steps = 0, most_change = 0; /* The bits of floats that are not negative sort as the floats do. */
@@ -38,9 +40,28 @@ Change round_to_step(const float *restrict values, size_t count, float step, flo
             most_change = bits[1] > most_change ? bits[1] : most_change;
             rounded[first + at] = nearest;
         }
-        squares += sum_of_squares(changes, size);
+        squares += squares_of(changes, size);
     }
     Change change = {.squares = squares};
     memcpy(&change.most, &most_change, sizeof(float)), memcpy(&change.most_steps, &most_steps, sizeof(float));
     return change;
+}
+
+#ifdef __x86_64__
+#define WIDE __attribute__((target("avx2"))) static
+#define IS_WIDE __builtin_cpu_supports("avx2")
+#else
+#define WIDE static
+#define IS_WIDE 0
+#endif
+
+WIDE double squares_wide(const float *values, size_t count) { return squares_of(values, count); }
+WIDE Change round_wide(const float *values, size_t count, float step, float *to) { return round_all(values, count, step, to); }
+
+double sum_of_squares(const float *values, size_t count) {
+    return IS_WIDE ? squares_wide(values, count) : squares_of(values, count);
+}
+
+Change round_to_step(const float *values, size_t count, float step, float *rounded) {
+    return IS_WIDE ? round_wide(values, count, step, rounded) : round_all(values, count, step, rounded);
 }

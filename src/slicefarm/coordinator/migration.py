@@ -1,7 +1,7 @@
-"""Bringing a ledger of format 1 or 2 to format 3, before its first leader serves.
+"""Bringing a ledger of format 1 or 2 to the present one, before its first leader serves.
 
 This builds the indexes. Audits move the scans' values to blobs afterwards. The format is marked last, and until then a
-new leader starts over. Earlier releases refuse the ledger from the first write on, since that has a header of format 3.
+new leader starts over. Earlier releases refuse the ledger from the first write on, since that has a newer header.
 """
 
 import asyncio
@@ -37,9 +37,8 @@ async def build_indexes(ledger: Ledger, fence: Fence) -> None:
         summaries = await _keeping_the_lead(fence, read_keys(ledger, [ScanKeys(h.id).summary for _, h in some]))
         for name, header in some:
             stored = summaries.get(ScanKeys(header.id).summary)
-            summary = (
-                replace(msgspec.msgpack.decode(stored, type=ScanStatus), archive=header.archive) if stored else None
-            )
+            told = msgspec.msgpack.decode(stored, type=ScanStatus) if stored else None
+            summary = told and replace(told, archive=header.archive, slice_columns=told.columns)
             indexed = replace(header, format=FORMAT, number=header.order, summary=summary)
             writes.append(Write(*indexes.change(name, None, indexed)))
         while writes:

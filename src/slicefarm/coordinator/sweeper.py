@@ -121,7 +121,8 @@ class Sweeper:
         return header.layout == layout_of(summaries, self._stores.nodes, header.ended)
 
     def _has_work(self, name: str, header: Header) -> bool:
-        return bool(header.archive) or (header.ended and not header.manifest) or name in self._farm.losses
+        unfinished = bool(header.archive) or (header.ended and not header.manifest)
+        return unfinished or header.has_stale_summary or name in self._farm.losses
 
     async def _find_leftovers(self) -> None:
         """Of scans that are deleted or archived: on the stores, in the ledger and in the archive."""

@@ -3,6 +3,7 @@
 format                        the record format, from 3 on
 leader                        the leading coordinator's latest beat
 draining                      the names of the workers and stores that are being emptied
+archive                       the name of the file by which the archive is known
 lost/GROUP/NAME/              what is `Absent` from a scan for good
 scans/GROUP/NAME              a scan's `Header`; it stays for ever, so that a deleted name is never used again
 data/ID/settings              its `ScanSettings`
@@ -38,11 +39,13 @@ from slicefarm.model.api import ArchiveState, ScanStatus
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import Flaws
 
-FORMAT = 3
-"""Format 1 lacks only fields that have defaults. Format 2 lacks the indexes, and keeps all values in the ledger."""
+FORMAT = 4
+"""Format 1 lacks only fields that have defaults. Format 2 lacks the indexes, and keeps all values in the ledger.
+Format 3 lacks the archive's identity."""
 FORMAT_KEY = "format"
 LEADER_KEY = "leader"
 DRAINING_KEY = "draining"
+ARCHIVE_KEY = "archive"
 LOST_PREFIX = "lost/"
 HEADERS_PREFIX = "scans/"
 NAMES_PREFIX = "ids/"
@@ -97,6 +100,16 @@ class Header(msgspec.Struct, frozen=True):
     def is_patient(self) -> bool:
         """It lets live scans pass for as long as it has the time."""
         return self.order > PATIENT_ORDER // 2
+
+    @property
+    def skips_blanks(self) -> bool:
+        """The engines up to that of release 0.4.0 used frames of zeros like any others."""
+        return not self.engine.startswith(("float-1:", "fourier-1:", "fourier-2:", "fourier-3:"))
+
+    @property
+    def has_stale_summary(self) -> bool:
+        """Release 0.5.0 could store a wrong width and wrong warnings for a scan of 0.4.0. Loading it mends that."""
+        return self.predates_rounding and self.format < 4 and self.summary is not None
 
     @property
     def ended(self) -> bool:

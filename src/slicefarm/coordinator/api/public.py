@@ -52,8 +52,9 @@ async def put_rerun(term: Term, request: web.Request) -> web.Response:
 async def get_scan(term: Term, request: web.Request) -> web.Response:
     entry = await term.entry(requested_scan(request))
     status = term.farm.stored_status(entry.header) if entry and entry.header.ended else None
-    if status and (status.saved_frames == status.frames or status.lost or status.unreachable):
-        return json_response(status)  # That is the whole of it, so no store is needed.
+    whole = entry and status and status.saved_frames == status.frames and not entry.header.has_stale_summary
+    if status and (whole or status.lost or status.unreachable):
+        return json_response((await term.with_sources(status))[0])  # That is the whole of it, so no store is needed.
     scan = await scan_of(term, request)
     await term.until(scan.id, lambda: scan.header.ended, wait_s(request))
     return await _status(term, request)
@@ -102,7 +103,8 @@ async def get_cluster(term: Term, _: web.Request) -> web.Response:
 
 async def _status(term: Term, request: web.Request, frames_lag_s: float = STATUS_LAG_S) -> web.Response:
     await term.look_for_frames(await scan_of(term, request), frames_lag_s)
-    return json_response(term.farm.status(await scan_of(term, request)))
+    (status,) = await term.with_sources(term.farm.status(await scan_of(term, request)))
+    return json_response(status)
 
 
 def _name_taken(name: str) -> Problem:

@@ -149,11 +149,11 @@ class Catalog:
             self._entry_of[scan] = entry
             scan.checks = Checks(_decoded(values.get(keys.checks), list[RowCheck]) or ())
             self._file(scan)
-            if header.phase == "stalled":
-                if not scan.unsaved or (header.summary and len(scan.records) > header.summary.saved_frames):
-                    self.change_phase(scan, "active")
-                elif not header.summary:
-                    self.change_header(scan)
+            stalled, told = header.phase == "stalled", header.summary
+            if stalled and (not scan.unsaved or (told and len(scan.records) > told.saved_frames)):
+                self.change_phase(scan, "active")
+            elif (stalled and not told) or header.has_stale_summary:
+                self.change_header(scan)
         return scan
 
     def accept(self, scan: Scan, patient: bool = False) -> None:
@@ -281,11 +281,14 @@ def folded_values(scan: Scan) -> dict[str, bytes]:
 
 
 def _as_released(settings: ScanSettings, search: CenterSearch | None, header: Header) -> ScanSettings:
-    """Release 0.4.0 neither rounded slices nor made any wider than the detector."""
+    """Release 0.4.0 neither rounded slices nor made any wider than the detector.
+
+    The result is stored again later, so applying this twice must change nothing.
+    """
     centered = replace(settings, center=search.center) if search else settings
     never_sliced = header.ended and centered.center is None
     narrowed = centered.slice_columns > settings.columns and not never_sliced
-    return replace(settings, tolerance=0.0, slice_width=settings.columns if narrowed else None)
+    return replace(settings, tolerance=0.0, slice_width=settings.columns if narrowed else settings.slice_width)
 
 
 def _description(scan: Scan) -> dict[str, bytes]:

@@ -76,7 +76,7 @@ class Scan:
     @property
     def settings(self) -> ScanSettings:
         """As declared, but with a centre that was searched for and is in the ledger, and skipping frames of zeros."""
-        if self._has_new_blanks:
+        if self._has_new_blanks and self.header.skips_blanks:
             centered = replace(self.declared, center=self._settings.center)
             self._settings, self._has_new_blanks = skipping_blanks(centered, self.blanks), False
         return self._settings
@@ -156,7 +156,7 @@ class Scan:
             self.feed.append((self._positions[place], record))
             if not known and record.digest == blank_digest(self.declared.rows, self.declared.row_bytes):
                 self.blanks.add(self._positions[place])
-                self._has_new_blanks = not (self.header.predates_rounding and self.header.ended)  # 0.4.0 used them.
+                self._has_new_blanks = True
             if self.unsaved.pop(place, None) is not None and not self.unsaved:
                 self.inputs = inputs_digest(self.records[frame] for frame in self._positions)
         elif not known:

@@ -1,0 +1,123 @@
+"""Makes a fixture with every kind of scan. The first release writes it, and each further one starts on it three times.
+
+python -m tests.upgrade.write_kinds OUT.zip PATH/TO/slicefarm [PATH/TO/A/LATER/slicefarm]
+"""
+
+import contextlib
+import hashlib
+import json
+import subprocess
+import sys
+import tempfile
+import zipfile
+from pathlib import Path
+
+import numpy as np
+
+from tests.system.farm import Farm, scan_path
+from tests.system.scans import random_scan
+from tests.system.test_reruns import rerun
+from tests.system.test_retention import archive
+from tests.upgrade.write_released import without_center
+from tests.waiting import eventually
+
+TURN = {"angles_deg": np.linspace(0, 360, 12, endpoint=False).tolist(), "center": 4}
+KINDS = {
+    "plain": {},
+    "turn": TURN,
+    "zeros": {},
+    "floats": {"dtype": "float32", "filter": "hann", "remove_rings": True, "notes": ["A note."]},
+    "flatless": {"flats": 0, "darks": 0, "flat_value": 60000},
+}
+
+
+def scan_of(kind, state):
+    scan = random_scan(f"{state}/{kind}", rows=2, columns=16, **KINDS[kind])
+    if kind == "zeros":
+        scan.frames["projections"][[3, 7]] = 0
+    return scan
+
+
+def finish(farm, scan):
+    farm.ingest = farm.declare(scan).json()["ingest"]
+    farm.send(scan, scan.slots)
+    farm.wait(scan)
+
+
+def answers(farm, name):
+    """All that a client can ask. The software's version and forecasts may change."""
+    path = scan_path(name)
+    status, recipe = farm.get(path).json(), farm.get(f"{path}/recipe").json()
+    del status["time_left_s"], recipe["software"]
+    slices = [farm.slice(name, row) for row in range(status["final_slices"])]
+    return {
+        "status": status,
+        "recipe": recipe,
+        "publications": farm.get(f"{path}/publications").json()["publications"],
+        "slices": [[len(image), hashlib.sha256(image).hexdigest()] for image in slices],
+    }
+
+
+def names(farm):
+    return [status["name"] for status in farm.get("/v1/scans?limit=1000").json()["scans"]]
+
+
+def idle(farm):
+    eventually(lambda: farm.cluster()["audits_pending"] == 0)
+
+
+def leave_scans(farm):
+    searched = without_center("complete/searched")
+    searched.settings = {
+        field: searched.settings[field] for field in ("rows", "columns", "angles_deg", "flats", "darks")
+    }
+    finish(farm, searched)
+    for kind in KINDS:
+        for state in ("complete", "archived"):
+            finish(farm, scan_of(kind, state))
+        archive(farm, scan_of(kind, "archived"))
+        assert rerun(farm, scan_of(kind, "complete"), center=5).ok
+        eventually(lambda kind=kind: farm.get(scan_path(f"complete/{kind}-again")).json()["state"] == "complete")
+        for state in ("cancelled", "unfinished", "resumed"):
+            farm.open(scan := scan_of(kind, state))
+            farm.send(scan, scan.slots[:-1])
+        farm.ask("POST", scan_path(f"cancelled/{kind}") + "/cancel")
+    eventually(lambda: all(farm.status(scan_of(kind, "resumed"))["state"] == "stalled" for kind in KINDS))
+
+
+@contextlib.contextmanager
+def running(command, folder):
+    flags = ["--dir", folder, "--workers", "1", "--stores", "2", "--archive-dir", folder / "archive"]
+    with subprocess.Popen([command, "up", *flags]) as process:
+        try:
+            eventually((folder / "cluster.json").exists, patience_s=120)
+            with contextlib.closing(Farm(folder / "cluster.json")) as farm:
+                yield farm
+                idle(farm)
+        finally:
+            process.terminate()
+
+
+def main(out, first, *later):
+    with tempfile.TemporaryDirectory() as temporary, zipfile.ZipFile(out, "w", zipfile.ZIP_DEFLATED) as fixture:
+        with running(first, folder := Path(temporary)) as farm:
+            leave_scans(farm)
+            told = {name: answers(farm, name) for name in names(farm)}
+        for command in later:
+            with running(command, folder) as farm:
+                for kind in KINDS:
+                    finish(farm, scan := scan_of(kind, "resumed"))
+                    told[scan.name] = answers(farm, scan.name)
+            for state in ("complete", "resumed"):  # Archiving stores the settings and the status again.
+                with running(command, folder) as farm:
+                    for kind in ("turn", "zeros"):
+                        archive(farm, scan_of(kind, state))
+                        told[f"{state}/{kind}"]["status"]["archive"] = "done"
+        fixture.writestr("answers.json", json.dumps(told))
+        for path in sorted([*folder.glob("*-[0-9]/**/*"), *folder.glob("archive/**/*")]):  # Not the secret.
+            if path.is_file():
+                fixture.write(path, path.relative_to(folder))
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])

@@ -64,11 +64,15 @@ def never_backwards(story: Story) -> Iterator[str]:
             yield f"{cite(call)}, but the scan was known at {story.accepted_s:.3f}"
     by_end = sorted(story.reports, key=lambda pair: pair[0].end_s, reverse=True)
     saved = final = 0
+    source_deleted_s = first_start(story.source.asked("delete")) if story.source else math.inf
     for call, report in story.reports:
         while by_end and by_end[-1][0].end_s < call.start_s:
             _, earlier = by_end.pop()
             saved, final = max(saved, earlier.saved_frames), max(final, earlier.final_slices)
-        if report.saved_frames < saved or report.final_slices < final:
+        frames_deleted = not report.saved_frames and call.end_s > source_deleted_s
+        if story.source and call.start_s > story.source.gone_s and report.saved_frames:
+            yield f"{cite(call)} counts {report.saved_frames} frames, which were deleted with its source"
+        if (report.saved_frames < saved and not frames_deleted) or report.final_slices < final:
             yield f"{cite(call)} fell from {saved} frames and {final} slices to {report}"
         if call.start_s > story.complete_s and report.state != "complete":
             yield f"{cite(call)} is {report.state}, but was complete at {story.complete_s:.3f}"

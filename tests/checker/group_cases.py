@@ -116,7 +116,9 @@ GOOD = {
     "a sweep": rerun(RERUN | {"is_sweep": True}, SWEEP),
     "a re-run comes too early": rerun(a=call(19, "open", 409, scan="g/r", code="frames_missing")),
     "an incomplete re-run": incomplete(a=call(53, "recipe", scan="g/r", lacks=LOST)),
-    "a source is deleted after its re-run": rerun(a=call(45, "delete", 409, code="in_use"), b=call(49, "delete")),
+    "a source is deleted after its re-run": rerun(
+        a=call(45, "delete", 409, code="in_use"), b=call(49, "delete"), done=again(50, "complete", 2, saved=0)
+    ),
     "a deletion beats a re-run": never_made(a=call(40, "delete")),
     "archived": archived(a=read(36, 0)),
     "deleted from the archive": archived(folders=[], a=call(36, "delete")),
@@ -148,6 +150,8 @@ BAD = [
     ("right_bytes", rerun(its_row_0=read(52, 0, scan="g/r"))),
     ("right_bytes", rerun(a=read(53, 0, pixels="other-0"))),
     ("everything_finishes", rerun(done=None)),
+    ("never_backwards", rerun(a=call(49, "delete"))),
+    ("never_backwards", rerun(done=again(50, "complete", 2, saved=0))),
     ("final_only_when_whole", incomplete(a=read(53, 0))),
     ("documented_answers", rerun(a=call(53, "reopen", 200, scan="g/r"))),
     ("documented_answers", good(a=call(33, "delete", 409, code="conflict"))),

@@ -2,6 +2,7 @@
 
 import dataclasses
 import io
+import os
 
 import msgspec
 import numpy as np
@@ -11,6 +12,7 @@ from slicefarm import Client, Problem, Rerun, Reuse, ScanSettings, engine
 from slicefarm.blobs.pictures import reduced
 from slicefarm.model.scan import FRAME_KINDS
 from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
+from tests.system.commands import slicefarm
 from tests.system.farm import problem_code, scan_path
 from tests.system.scans import Scan, random_scan
 from tests.waiting import eventually
@@ -50,6 +52,24 @@ def test_a_rerun_has_the_bytes_of_its_own_settings_and_the_first_never_changes(f
     assert farm.status(again)["rerun_of"] == scan.name
     assert farm.ask("DELETE", scan_path(scan.name)).status_code == 200
     farm.check(again)
+
+
+def test_deleting_an_original_names_its_reruns_which_then_claim_no_frames(farm):
+    farm.run(scan := random_scan())
+    rerun(farm, scan, center=7)
+    farm.check(again := as_if_sent(scan, center=7))
+    assert farm.status(again)["saved_frames"] == len(scan.slots)
+
+    keyboard, terminal = os.openpty()
+    os.write(keyboard, b"y\n")
+    asked = slicefarm("delete", scan.name, "--cluster", farm.file, stdin=terminal)
+    os.close(keyboard), os.close(terminal)
+    assert (asked.returncode, again.name in asked.stderr) == (0, True)
+    (listed,) = farm.get(f"/v1/scans?match={again.name}").json()["scans"]
+    for status in (farm.status(again), listed):
+        assert (status["state"], status["saved_frames"]) == ("complete", 0)
+        assert f"deleted with {scan.name!r}" in status["warnings"][-1]
+    assert f"0 of {len(scan.slots)} saved" in slicefarm("status", again.name, "--cluster", farm.file).stdout
 
 
 def test_each_slice_of_a_sweep_is_that_row_at_one_centre(farm):

@@ -81,11 +81,25 @@ def delete(
 ) -> None:
     """Remove a scan's frames and slices for good. Its name cannot be used again."""
     if not yes and sys.stdin.isatty():
-        found = with_client(cluster, patience_s, lambda client: client.status(scan))
-        contents = f"{found.final_slices:,} slices" + f" and {found.saved_frames:,} frames" * (not found.rerun_of)
-        typer.confirm(f"Delete {scan}, with its {contents}, for good?", abort=True, err=True)
+        typer.confirm(with_client(cluster, patience_s, lambda client: _question(client, scan)), abort=True, err=True)
     with_client(cluster, patience_s, lambda client: client.delete(scan))
     answer(as_json, {"name": scan, "state": "deleted"}, f"{scan} is deleted.")
+
+
+async def _question(client: "AsyncClient", scan: str) -> str:
+    found, newer = await client.status(scan), list[ScanStatus]()
+    if found.rerun_of:
+        return f"Delete {scan}, with its {found.final_slices:,} slices, for good?"
+    while all(each.name != scan for each in newer):  # Its re-runs are in its group, and come before it in the list.
+        page = await client.scans(scan.partition("/")[0], "", MAX_LISTED_SCANS, len(newer))
+        newer += page.scans
+        if not page.more:
+            break
+    reruns = ", ".join(dict.fromkeys(each.name for each in newer if each.rerun_of == scan))
+    warning = f"These re-runs have no other frames, and will keep only their slices: {reruns}.\n" if reruns else ""
+    return (
+        f"{warning}Delete {scan}, with its {found.final_slices:,} slices and {found.saved_frames:,} frames, for good?"
+    )
 
 
 def add_commands(app: typer.Typer) -> None:

@@ -35,7 +35,10 @@ def scan_report(scan: str, status: ScanStatus, recipe: Recipe) -> str:
         ["Scan", scan],
         ["State", _state(status) + left],
         ["Accepted", _local_time(status.accepted_at)],
-        ["Frames", f"{status.saved_frames:,} of {status.frames:,} saved"],
+        [
+            "Frames",
+            f"{status.saved_frames:,} of {status.frames:,} saved" + f" in {status.rerun_of}" * bool(status.rerun_of),
+        ],
         *(["Missing", f"{kind} {runs(lost)}"] for kind, lost in status.missing_frames.items() if lost),
         ["Slices", f"{status.final_slices:,} of {status.rows:,} final{size}"],
         ["Centre", _center(recipe)],
@@ -53,7 +56,7 @@ def scan_report(scan: str, status: ScanStatus, recipe: Recipe) -> str:
         )
         facts += (["Without", f"{kind} {runs(lost)}"] for kind, lost in origin.missing_frames.items() if lost)
     facts += (["Warning", printable(warning)] for warning in status.warnings)
-    if status.state in ("stalled", "cancelled") and status.saved_frames < status.frames:
+    if status.state in ("stalled", "cancelled") and status.saved_frames < status.frames and not status.rerun_of:
         resend = "Send the missing frames, or use" if status.state == "stalled" else "Use"
         facts.append(["Next", f"{resend} the saved ones with `slicefarm rerun --incomplete`."])
     return "\n".join(_aligned([fact for fact in facts if fact[1]]))

@@ -19,6 +19,7 @@ from slicefarm.coordinator.leadership import DeposedError, Fence
 from slicefarm.coordinator.packing import Packer
 from slicefarm.coordinator.waiters import Waiters
 from slicefarm.ledger.client import Ledger
+from slicefarm.model.api import ScanStatus
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.records import STALLED_PREFIX, ScanKeys
 from slicefarm.net.complaints import Complaints
@@ -155,6 +156,11 @@ class Term:
             if problem.code not in ("deleted", MANIFEST_MISSING):
                 raise
             return None
+
+    async def with_sources(self, *statuses: ScanStatus) -> list[ScanStatus]:
+        """Each re-run's status then says what has become of its frames."""
+        sources = await self.history.headers([status.rerun_of for status in statuses if status.rerun_of])
+        return [self.farm.losses.shown_in_rerun(s, sources[s.rerun_of]) if s.rerun_of else s for s in statuses]
 
     def running_tier(self) -> list[str]:
         """The stores that can reach the archive, in random order. Raises a 503 if there is none."""

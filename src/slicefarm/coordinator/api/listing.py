@@ -39,4 +39,4 @@ async def _statuses(term: Term, names: list[str]) -> list[ScanStatus]:
             except Problem as problem:
                 if problem.code != "deleted":
                     raise
-    return statuses
+    return await term.with_sources(*statuses)

@@ -15,6 +15,7 @@ from slicefarm.coordinator.core.notes import Notes
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.api import Absent, ClusterStatus, ScanStatus
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.records import Header
 
 _SLOTS_NAMED, _SCANS_NAMED = 10, 100
 
@@ -109,6 +110,16 @@ class Losses:
         lost, unreachable = self.lost.get(status.name), self.unreachable.get(status.name)
         alarms = ([_loss_warning(lost)] if lost else []) + ([_reach_warning(unreachable)] if unreachable else [])
         return replace(status, lost=lost, unreachable=unreachable, warnings=alarms + status.warnings)
+
+    def shown_in_rerun(self, status: ScanStatus, source: Header) -> ScanStatus:
+        """A re-run has no frames of its own, so it must not vouch for those that its original no longer has."""
+        if source.phase == "deleted":
+            gone = f"Its frames were deleted with {status.rerun_of!r}. The cluster keeps only its slices."
+            return replace(status, saved_frames=0, warnings=[*status.warnings, gone])
+        if self.lacks_frames(status.rerun_of or ""):
+            lacking = f"Its frames are those of {status.rerun_of!r}, and some of them are lost or unreachable."
+            return replace(status, warnings=[*status.warnings, lacking])
+        return status
 
 
 def _absent(slots: Collection[str], note: str) -> Absent | None:

@@ -11,13 +11,13 @@ import msgspec
 import psutil
 
 from slicefarm.client import AsyncClient
+from slicefarm.client.access import operator_access
 from slicefarm.local.layout import lay_out
 from slicefarm.local.limits import raise_open_file_limit
 from slicefarm.local.plan import LocalPlan
 from slicefarm.local.ports import Ports
 from slicefarm.local.processes import Program, supervising
 from slicefarm.model.config import ClusterConfig, Node
-from slicefarm.model.credentials import Credentials
 
 
 @dataclass(frozen=True)
@@ -26,17 +26,23 @@ class BareCluster:
     config: ClusterConfig
     _stack: contextlib.ExitStack
 
+    @property
+    def file(self) -> Path:
+        return self.folder / "cluster.json"
+
     def start(self, role: str, name: str) -> psutil.Process:
-        argv = [sys.executable, "-m", "slicefarm", role, "--name", name, "--config", str(self.folder / "cluster.toml")]
+        return self.run(name, "slicefarm", role, "--name", name)
+
+    def run(self, name: str, module: str, *arguments: str) -> psutil.Process:
+        argv = [sys.executable, "-m", module, *arguments, "--config", str(self.folder / "cluster.toml")]
         program = Program(name, argv, self.folder / f"{name}.log")
-        supervised = self._stack.enter_context(supervising([program]))
+        supervised = self._stack.enter_context(supervising([program], grace_s=0))
         while not supervised.all_running():
             pass
         return psutil.Process(program.pid)
 
     def client(self) -> AsyncClient:
-        urls = [node.url for node in self.config.coordinators]
-        return AsyncClient(urls, Credentials(self.config.secret).operator_token)
+        return AsyncClient.from_file(self.file)
 
     def outsider(self) -> Node:
         """The benchmark's own name towards the ledger."""
@@ -51,6 +57,7 @@ def bare_cluster(plan: LocalPlan) -> Iterator[BareCluster]:
     with tempfile.TemporaryDirectory(prefix="slicefarm-") as folder, Ports() as ports, contextlib.ExitStack() as stack:
         cluster = BareCluster(Path(folder), lay_out(Path(folder), plan, None, ports), stack)
         (cluster.folder / "cluster.toml").write_bytes(msgspec.toml.encode(cluster.config))
+        cluster.file.write_bytes(msgspec.json.encode(operator_access(cluster.config)))
         for node in cluster.config.ledgers:
             cluster.start("ledger", node.name)
         yield cluster

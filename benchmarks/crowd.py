@@ -1,165 +1,242 @@
-"""Loads one real coordinator and its etcd ledger with a crowd of stand-in workers and several scans at once.
+"""Streams four beamlines through hundreds of workers behind the local link, with TLS, and checks every slice.
 
-The stand-ins speak the real protocol and skip the pixels. A lease request is held until there is news, so its latency
-is the time that it took beyond the hold. Stores' reports, which are never held, show the same queue without that doubt.
+Every node is real, and several workers share a process. The scans keep all their rows and their clock, so there are
+as many tasks and results as at full size. Bytes and the link shrink with the square of --scale, and updates and the
+workers' cap with its cube, so a row takes a worker as long as at full size. Give --link-mb-s and --gups unscaled.
 """
 
-import argparse
 import asyncio
-import gc
+import contextlib
+import functools
+import itertools
+import math
+import os
+import re
+import shutil
+import signal
+import statistics
+import threading
 import time
-from dataclasses import dataclass
-from functools import partial
-from multiprocessing.synchronize import Event
+from collections import Counter
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future
+from dataclasses import dataclass, replace
+from pathlib import Path
+from typing import Any, TypeVar
 
 import msgspec
-import numpy as np
 import psutil
-import uvloop
 
 from benchmarks.bare_cluster import BareCluster, bare_cluster
 from benchmarks.flags import chosen, flag, parser_for, run
-from benchmarks.stand_ins import StandInStores, StandInWorker, Timings, inputs_of
-from slicefarm import engine
-from slicefarm.detector.children import SPAWN, run_in_children
-from slicefarm.ledger.client import open_ledger
+from benchmarks.observer import Observation, Watching, observe
+from benchmarks.sender import Sending, memory_for_frames, merged, send
+from benchmarks.verifier import Verdict, verify
+from benchmarks.volumes import needed_bytes
+from benchmarks.workload import Workload
+from slicefarm.client import Problem
+from slicefarm.detector.children import run_in_children
+from slicefarm.detector.schedule import Share
+from slicefarm.detector.start import CommonStart
+from slicefarm.local.layout import numbered
 from slicefarm.local.plan import LocalPlan
-from slicefarm.model.config import ClusterConfig
-from slicefarm.model.scan import ScanSettings
-from slicefarm.net.calls import node_session
-from slicefarm.net.keys import for_role
-from slicefarm.net.leader import LeaderLine
-from slicefarm.net.loops import run_together
-from slicefarm.sources.synthetic import synthetic_settings
+from slicefarm.local.processes import supervising
+from slicefarm.local.readiness import wait_until_ready
+from slicefarm.model.config import WorkerSettings
 
-_PROCESSES = 8
+T = TypeVar("T")
+
+_BUSIEST_S = 5
+_SATURATED = 0.9
 
 
 @dataclass(frozen=True, kw_only=True)
 class Crowd:
-    workers: int = flag(1000, "stand-in workers")
-    scans: int = flag(8, "scans, each of 2,048 rows and columns at 100 frames a second")
-    angles: int = flag(3000, "projections of each scan")
-    gap_s: float = flag(1.0, "from one scan's start to the next")
+    workers: int = flag(256, "workers")
+    processes: int = flag(16, "that the workers share")
+    stores: int = flag(4, "stores in the tier; the link needs two descriptors for each connection to them")
+    senders: int = flag(2, "sender processes")
+    link_mb_s: float = flag(1000.0, "the link each way, at full size")
+    logs: Path | None = flag(None, "keep the nodes' logs here", Path)
+
+
+class Figures(msgspec.Struct, kw_only=True):
+    gave_up: str = ""
+    sent: Sending | None = None
+    observed: Observation | None = None
+    verdict: Verdict | None = None
+    done_s: float = math.inf
+    cores: dict[str, tuple[float, float]]
+    """Of each role's busiest process: over the run, and in its busiest five seconds."""
+    saturated_s: int
+    """Seconds in which this machine had no cores to spare, so that the nodes slowed each other."""
+    counters: dict[str, int]
+    updates_repeated: float = math.nan
+    bytes_repeated: float = math.nan
+    """By the workers' counters, which leave out transfers that were abandoned."""
+    link_gb: tuple[float, ...]
+    needed_gb: tuple[float, ...] = (math.nan, math.nan)
+    """Both to the tier and from it. The link also carries requests, orders and TLS."""
 
     @property
-    def settings(self) -> ScanSettings:
-        return synthetic_settings(2048, 2048, self.angles, 20, 10, fps=100, deadline_s=60)
-
-
-class Figures(msgspec.Struct, frozen=True):
-    lease_requests_per_s: float
-    cores: float
-    cores_in_busiest_second: float
-    milliseconds: dict[str, list[float]]
-    """The median, the 99th percentile and the most."""
-    counters: dict[str, int]
+    def wrong_slices(self) -> list[str]:
+        return self.verdict.wrong_slices if self.verdict else [self.gave_up]
 
     def __str__(self) -> str:
-        lines = [f"{what}: p50 {a:.1f}, p99 {b:.1f}, most {c:.1f} ms" for what, (a, b, c) in self.milliseconds.items()]
-        load = f"{self.cores:.2f} cores ({self.cores_in_busiest_second:.2f} in the busiest second)"
-        return "\n".join([f"{self.lease_requests_per_s:.0f} lease requests/s on {load}", *lines, str(self.counters)])
-
-
-def _measure(flags: argparse.Namespace) -> Figures:
-    crowd, done = chosen(Crowd, flags), SPAWN.Event()
-    with bare_cluster(LocalPlan(coordinators=2)) as cluster:
-        leader = cluster.start("coordinator", "coordinator-0")
-        shares = [range(first, crowd.workers, _PROCESSES) for first in range(_PROCESSES)]
-        jobs = [partial(_run_workers, cluster.config, share, crowd.settings, done) for share in shares]
-        driver = _Driver(crowd, leader.pid)
-
-        async def both() -> list[Timings]:
-            crowd_timings = asyncio.create_task(asyncio.to_thread(run_in_children, jobs))
-            try:
-                await driver.run(cluster)
-            finally:
-                done.set()
-            return await crowd_timings
-
-        gc.disable()  # The load's own pauses are not the coordinator's.
-        return driver.figures(uvloop.run(both()))
-
-
-class _Driver:
-    def __init__(self, crowd: Crowd, leader_pid: int) -> None:
-        self._crowd, self._leader = crowd, psutil.Process(leader_pid)
-        self._opened_at: dict[str, float] = {}
-        self._tails_s, self._cores = list[float](), list[float]()
-
-    async def run(self, cluster: BareCluster) -> None:
-        async with (
-            node_session(for_role(cluster.config, "store")) as session,
-            open_ledger(cluster.config, cluster.outsider()) as ledger,
-            cluster.client() as self._client,
-        ):
-            self._stores = StandInStores(cluster.config, session, ledger)
-            await run_together(self._stores.run(), self._run_scans(cluster))
-
-    async def _run_scans(self, cluster: BareCluster) -> None:
-        await self._client.cluster()
-        cluster.start("coordinator", "coordinator-1")
-        while len((await self._client.cluster()).workers) < self._crowd.workers:
-            await asyncio.sleep(0.5)
-        await asyncio.sleep(3)
-        self._began, watching = time.monotonic(), asyncio.create_task(self._keep_watching_cpu())
-        await asyncio.gather(*map(self._run_scan, range(self._crowd.scans)))
-        self._ended = time.monotonic()
-        watching.cancel()
-        self._counters = (await self._client.cluster()).counters
-
-    async def _run_scan(self, number: int) -> None:
-        await asyncio.sleep(number * self._crowd.gap_s)
-        name, settings, opened_at = f"crowd/{number}", self._crowd.settings, time.monotonic()
-        await self._client.open(name, settings)
-        self._opened_at[await self._stores.take_frames(name, settings)] = opened_at
-        last_frame_at = time.monotonic()
-        await self._client.wait(name)
-        self._tails_s.append(time.monotonic() - last_frame_at)
-
-    async def _keep_watching_cpu(self) -> None:
-        self._leader.cpu_percent()
-        while True:
-            await asyncio.sleep(1)
-            self._cores.append(self._leader.cpu_percent() / 100)
-
-    def figures(self, timings: list[Timings]) -> Figures:
-        def during(requests: list[tuple[float, float]]) -> list[float]:
-            return [took_s for sent_at, took_s in requests if self._began <= sent_at <= self._ended]
-
-        polls_s = during([poll for share in timings for poll in share.polls])
-        seconds = {
-            "Lease request, beyond its hold": [beyond_s for beyond_s in polls_s if beyond_s >= 0],
-            "Store's report": during(self._stores.reports),
-            "From opening a scan to each grant": [at - self._opened_at[s] for t in timings for s, at in t.granted_at],
-            "Publishing a slice": [took_s for share in timings for took_s in share.results_s],
-            "Tail, with 0.1 s for each slice of a worker": self._tails_s,
-        }
-        return Figures(
-            len(polls_s) / (self._ended - self._began),
-            float(np.mean(self._cores)),
-            max(self._cores),
-            {what: (1e3 * np.percentile(values, [50, 99, 100])).tolist() for what, values in seconds.items()},
-            self._counters,
+        outcome = f"NEVER done: {self.gave_up[:200]}"
+        if self.sent and self.observed:
+            p99_s = max(scan.acknowledgements.ack_p99_s for scan in self.sent.scans)
+            outcome = (
+                f"{self.verdict}\nAll done {self.done_s:.1f} s, worst tail {self.observed.tail_s:.1f} s, "
+                f"first look {self.observed.first_look_s:.1f} s, acknowledgement p99 {p99_s:.2f} s"
+            )
+        cores = ", ".join(f"{role} {mean:.2f} ({most:.2f})" for role, (mean, most) in self.cores.items())
+        link = [f"{crossed:.2f} GB for {gb:.2f}" for crossed, gb in zip(self.link_gb, self.needed_gb, strict=True)]
+        return (
+            f"{outcome}\nCores of one process (in its busiest {_BUSIEST_S} s): {cores}\n"
+            f"This machine's cores were saturated for {self.saturated_s} s. "
+            f"The link carried {link[0]} of slices, and {link[1]} of frames\n"
+            f"Repeated: {self.updates_repeated:.1%} of updates, {self.bytes_repeated:.1%} of bytes; "
+            f"{self.counters.get('expired_leases', 0)} leases expired, {self.counters.get('backup_leases', 0)} backups"
         )
 
 
-def _run_workers(config: ClusterConfig, numbers: range, settings: ScanSettings, done: Event) -> Timings:
-    timings, fingerprint, inputs = Timings(), engine.fingerprint(), inputs_of(settings)
+@contextlib.contextmanager
+def running(crowd: Crowd, scale: float, gups: float) -> Iterator[tuple[BareCluster, dict[str, list[psutil.Process]]]]:
+    """Yields the cluster once it is ready and has its cluster.json, and its processes by role."""
+    plan = LocalPlan(
+        stores=crowd.stores,
+        coordinators=2,
+        link_mb_s=crowd.link_mb_s * scale**2,
+        tls=True,
+        worker_settings=WorkerSettings(cores=1, gups=gups, memory_mb=4000 * scale**2, staging_mb=600 * scale**2),
+    )
+    with bare_cluster(plan) as cluster:
+        try:
+            borders = [str(crowd.workers * number // crowd.processes) for number in range(crowd.processes + 1)]
+            processes = {
+                "leader": [cluster.start("coordinator", node.name) for node in cluster.config.coordinators],
+                "store": [cluster.start("store", node.name) for node in cluster.config.stores],
+                "link": [cluster.run("link", "slicefarm.local.relay")],
+                "workers": [
+                    cluster.run(f"workers-{first}", "benchmarks.stand_ins", first, stop)
+                    for first, stop in itertools.pairwise(borders)
+                ],
+            }
+            with supervising([]) as nothing:
+                wait_until_ready(cluster.config, numbered("worker", crowd.workers), nothing)
+            yield cluster, processes
+        finally:
+            if crowd.logs:
+                crowd.logs.mkdir(parents=True, exist_ok=True)
+                for log in cluster.folder.glob("*.log"):
+                    shutil.copy(log, crowd.logs)
 
-    async def be(number: int) -> None:
-        await asyncio.sleep(number % 1000 / 1000)  # Machines do not start in step.
-        async with node_session(for_role(config, "worker")) as session:
-            leader = LeaderLine(session, config, "nodes")
-            await StandInWorker(f"worker-{number}", leader, fingerprint, settings, timings).run(inputs)
 
-    async def until_done() -> None:
-        await asyncio.to_thread(done.wait)
+class _Meters:
+    """They keep what was last heard, since a leader that has collapsed tells nothing."""
 
-    gc.disable()
-    uvloop.run(run_together(until_done(), *map(be, numbers)))
-    return timings
+    def __init__(self, cluster: BareCluster, processes: dict[str, list[psutil.Process]]) -> None:
+        self._cluster, self._processes = cluster, processes
+        self._cpu_s = {process: list[float]() for group in processes.values() for process in group}
+        self._busy = list[float]()
+        self._link_before, self.counters = self._link_bytes(), dict[str, int]()
+
+    async def keep_reading(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._keep_asking())
+            while True:
+                for process, readings in self._cpu_s.items():
+                    readings.append(sum(process.cpu_times()[:2]))
+                each = psutil.cpu_percent(percpu=True)
+                self._busy.append(statistics.mean(each[core] for core in os.sched_getaffinity(0)) / 100)
+                await asyncio.sleep(1)
+
+    async def _keep_asking(self) -> None:
+        async with self._cluster.client() as client:
+            while True:
+                with contextlib.suppress(Problem):
+                    self.counters = dict(Counter(self.counters) | Counter((await client.cluster()).counters))
+                await asyncio.sleep(_BUSIEST_S)
+
+    def figures(self) -> Figures:
+        def cores(cpu_s: list[float]) -> tuple[float, float]:
+            busiest_s = max((b - a for a, b in zip(cpu_s, cpu_s[_BUSIEST_S:], strict=False)), default=math.nan)
+            return (cpu_s[-1] - cpu_s[0]) / max(1, len(cpu_s) - 1), busiest_s / _BUSIEST_S
+
+        return Figures(
+            cores={role: max(cores(self._cpu_s[one]) for one in group) for role, group in self._processes.items()},
+            saturated_s=sum(busy > _SATURATED for busy in self._busy),
+            counters=self.counters,
+            link_gb=tuple((b - a) / 1e9 for a, b in zip(self._link_before, self._link_bytes(), strict=True)),
+        )
+
+    def _link_bytes(self) -> list[int]:
+        self._processes["link"][0].send_signal(signal.SIGUSR1)
+        time.sleep(0.5)
+        log = (self._cluster.folder / "link.log").read_text()
+        if trouble := re.search("[A-Za-z].*", log):
+            raise Problem(500, "link_failed", f"The run says nothing about the cluster. The link: {trouble[0]}")
+        return list(map(int, log.split()[-2:]))
+
+
+def measure(crowd: Crowd, workload: Workload, watching: Watching) -> Figures:
+    assert watching.gups
+    watching, cores = replace(watching, gups=watching.gups * workload.scale**3), len(os.sched_getaffinity(0))
+    with running(crowd, workload.scale, watching.gups) as (cluster, processes):
+        start, means = CommonStart(crowd.senders + 2), (cores, memory_for_frames(None) / crowd.senders)
+        shares = [Share(number, crowd.senders) for number in range(crowd.senders)]
+        jobs: list[Callable[[], Any]] = [functools.partial(observe, cluster.file, workload, watching, start)]
+        jobs += [functools.partial(send, cluster.file, workload, share, *means, start) for share in shares]
+        meters = _Meters(cluster, processes)
+        streaming = in_thread(run_in_children, jobs)
+
+        async def meter() -> None:
+            metering = asyncio.create_task(after_start())
+            await asyncio.gather(asyncio.wrap_future(streaming), return_exceptions=True)
+            if not metering.cancel():
+                metering.result()
+
+        async def after_start() -> None:
+            await asyncio.wrap_future(in_thread(start))
+            await meters.keep_reading()
+
+        asyncio.run(meter())
+        figures = meters.figures()
+        try:
+            observed, *sent = streaming.result()
+        except Problem as problem:
+            return msgspec.structs.replace(figures, gave_up=str(problem))
+        needed, used = needed_bytes(cluster.file, workload), observed.usage
+        return msgspec.structs.replace(
+            figures,
+            sent=merged(workload, sent),
+            observed=observed,
+            verdict=verify(cluster.file, workload, Share(), cores, True, math.inf),
+            done_s=used.actual_s + workload.computable_s,
+            counters=dict(Counter(figures.counters) | Counter(used.counters)),
+            updates_repeated=used.repeated_share,
+            bytes_repeated=(used.fetched_bytes + used.returned_bytes) / sum(needed) - 1,
+            needed_gb=tuple(size / 1e9 for size in needed),
+        )
+
+
+def in_thread(job: Callable[..., T], *arguments: object) -> Future[T]:
+    """A pool's thread would keep the process from ending after Ctrl-C."""
+    future = Future[T]()
+
+    def work() -> None:
+        try:
+            future.set_result(job(*arguments))
+        except Exception as error:
+            future.set_exception(error)
+
+    threading.Thread(target=work, daemon=True).start()
+    return future
 
 
 if __name__ == "__main__":
-    run(parser_for(__doc__, Crowd), _measure)
+    parser = parser_for(__doc__, Crowd, Workload, Watching)
+    parser.set_defaults(beamlines=1.0, scale=0.25, gups=100.0, deadline_s=600.0, timeout_s=45.0)
+    parser.set_defaults(rows=2048, columns=2048, angles=3000)
+    run(parser, lambda flags: measure(chosen(Crowd, flags), chosen(Workload, flags), chosen(Watching, flags)))

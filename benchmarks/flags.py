@@ -30,7 +30,7 @@ def parser_for(description: str | None, *groups: type) -> argparse.ArgumentParse
             if field.default is False:
                 arguments.add_argument(name, action="store_true", help=text)
             else:
-                text += "" if field.default is None else f" (default: {field.default})"
+                text += "" if field.default is None else " (default: %(default)s)"
                 arguments.add_argument(name, type=field.metadata["kind"], default=field.default, help=text)
     return parser
 

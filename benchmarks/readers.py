@@ -15,15 +15,18 @@ from slicefarm.client.volumes import require_hope
 _THINKING_S = 0.5
 
 
-async def read_slices(client: AsyncClient, scan: str, rows: range) -> dict[int, str]:
+async def read_slices(
+    client: AsyncClient, scan: str, rows: range, weigh: Callable[[int], object] = int
+) -> dict[int, str]:
     """Reads each of `rows` as soon as it is published, and keeps none. Returns the digests of the slices, by row.
 
-    Raises if they are not what the publication says.
+    Raises if they are not what the publication says. `weigh` is told each one's packed size.
     """
     settings, digests = (await client.recipe(scan)).settings, {}
 
     def note(row: int, name: str, blob: Bytes) -> None:
         checked_slice(name, blob)
+        weigh(len(blob))
         digests[row] = name.rpartition(".")[2]
 
     with contextlib.closing(client.slice_reader(scan, settings.slice_bytes)) as reader:

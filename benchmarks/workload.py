@@ -1,6 +1,7 @@
 """The scans of a benchmark. Every role gets the same flags, and so knows each scan's name, frames and clock."""
 
 import functools
+import math
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -50,11 +51,9 @@ class _Beamline:
     fps: float
     starts_s: tuple[float, ...]
 
-    def scans(self, name: str, seed: int, share_of_rows: float, deadline_s: float, tolerance: float) -> list[Scan]:
-        shape = round(self.rows * share_of_rows), self.columns, self.angles
-        settings = replace(
-            synthetic_settings(*shape, fps=self.fps, deadline_s=deadline_s), dtype=self.dtype, tolerance=tolerance
-        )
+    def scans(self, name: str, seed: int, workload: "Workload") -> list[Scan]:
+        settings = workload.scaled(round(self.rows * workload.beamlines), self.columns, self.angles, self.fps)
+        settings = replace(settings, dtype=self.dtype)
         return [Scan(f"{name}-{n}", seed + n, start_s, settings) for n, start_s in enumerate(self.starts_s)]
 
 
@@ -86,7 +85,8 @@ class Workload:
     scans: int = flag(1, "how many scans to stream")
     period_s: float | None = flag(None, "from one scan's start to the next (default: 7/6 of a scan's length)", float)
     same_noise: bool = flag(False, "give every scan the first one's seed, if senders cannot prepare frames in time")
-    beamlines: float | None = flag(None, "stream four unlike beamlines instead, with this share of their rows", float)
+    beamlines: float = flag(0.0, "stream four unlike beamlines instead, with this share of their rows")
+    scale: float = flag(1.0, "of the columns, the frames and their rate, so that bytes shrink with its square")
 
     def __post_init__(self) -> None:
         scan_path(f"{self.name}-{self.scans}")
@@ -98,19 +98,22 @@ class Workload:
 
     @functools.cached_property
     def settings(self) -> ScanSettings:
-        shape = self.rows, self.columns, self.angles, self.flats, self.darks
         optics = {"paganin": self.paganin, "energy_kev": 20, "distance_mm": 160, "pixel_size_um": 2}
-        settings = synthetic_settings(*shape, fps=self.fps, deadline_s=self.deadline_s)
-        return settings.changed({"tolerance": self.tolerance} | (optics if self.paganin else {}))
+        return self.scaled(self.rows, self.columns, self.angles, self.fps).changed(optics if self.paganin else {})
+
+    def scaled(self, rows: int, columns: int, angles: int, fps: float) -> ScanSettings:
+        counts = [math.ceil(count * self.scale) for count in (columns, angles, self.flats, self.darks)]
+        settings = synthetic_settings(rows, *counts, fps=fps * self.scale, deadline_s=self.deadline_s)
+        return settings.changed({"tolerance": self.tolerance})
 
     @functools.cached_property
     def series(self) -> list[Scan]:
         """In the order in which they start."""
-        if self.beamlines is not None:
+        if self.beamlines:
             scans: list[Scan] = []
             for number, (group, beamline) in enumerate(_BEAMLINES.items()):
                 name, seed = f"{group}/{self.name.partition('/')[2]}", self.seed + number * _SEEDS_A_BEAMLINE
-                scans += beamline.scans(name, seed, self.beamlines, self.deadline_s, self.tolerance)
+                scans += beamline.scans(name, seed, self)
             return sorted(scans, key=lambda scan: scan.start_s)
         period_s = self.settings.frames / self.fps * 7 / 6 if self.period_s is None else self.period_s
         return [
@@ -131,14 +134,16 @@ class Workload:
         return last_due_s(first) if self.flats_last or self.find_center else (first.darks + first.flats) / first.fps
 
     def __str__(self) -> str:
-        if self.beamlines is not None:
-            return f"{len(self.series)} from four unlike beamlines, with {self.beamlines:.0%} of their rows"
+        scaled = [f"scaled by {self.scale:g}"] * (self.scale != 1)
+        if self.beamlines:
+            return ", ".join([f"{len(self.series)} from four unlike beamlines", f"rows x {self.beamlines:g}", *scaled])
         traits = [
             f"{self.scans} x ({self.angles} x {self.rows} x {self.columns}) at {self.fps:g} frames/s",
             f"{self.settings.frame_bytes * self.fps / 1e6:.0f} MB/s",
             "flats last" if self.flats_last else "flats first",
             f"slices rounded to {self.tolerance:g}" if self.tolerance else "slices unrounded",
             *["no centre given"] * self.find_center,
+            *scaled,
         ]
         if self.scans > 1:
             noise = "the SAME noise in every scan" if self.same_noise else "fresh noise in every scan"

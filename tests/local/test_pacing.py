@@ -4,25 +4,25 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from slicefarm.local.pacing import CATCH_UP_S, FairQueue, Pacer, Sender
+from slicefarm.local.pacing import CATCH_UP_S, FairQueue, Pacer
 
 TURN = 1000
 
 
 def serve(queue, turns):
-    """Serves senders that always have more of the same, and counts their bytes."""
+    """Serves machines that always have more of the same, and counts their bytes."""
     sent = Counter()
     for _ in range(turns):
         sender, size = queue.pop()
         sent[sender] += size
-        queue.add(sender, size)
+        queue.add(sender, sender, size)
     return sent
 
 
 def busy_queue(sizes):
     queue = FairQueue()
-    for size in sizes:
-        queue.add(Sender(), size)
+    for machine, size in enumerate(sizes):
+        queue.add(machine, machine, size)
     return queue
 
 
@@ -46,16 +46,36 @@ def test_busy_senders_get_equal_bytes_whatever_the_size_of_their_turns(sizes):
     assert max(sent.values()) - min(sent.values()) <= TURN
 
 
-def test_a_conversation_of_short_messages_passes_any_number_of_bulk_turns():
-    queue, control = busy_queue([TURN] * 500), Sender()
+def test_a_conversation_of_short_messages_passes_any_number_of_other_machines_bulk_turns():
+    queue, control = busy_queue([TURN] * 500), "idle"
     for _ in range(100):
         serve(queue, 77)
-        queue.add(control, 10)
+        queue.add(control, control, 10)
         assert queue.pop() == (control, 10)
 
 
+def test_a_heartbeat_waits_behind_its_own_machines_slices():
+    queue = FairQueue()
+    for machine in "ab":
+        for number in range(3):
+            queue.add(machine, f"{machine}{number}", TURN)
+    queue.add("a", "heartbeat", 10)
+    assert [queue.pop()[0] for _ in range(7)] == ["a0", "b0", "a1", "b1", "a2", "b2", "heartbeat"]
+
+
+def test_a_machine_gains_nothing_by_more_connections():
+    queue, sent = FairQueue(), Counter()
+    for machine in "abbbbbbb":
+        queue.add(machine, machine, TURN)
+    for _ in range(1000):
+        machine, size = queue.pop()
+        sent[machine] += size
+        queue.add(machine, machine, size)
+    assert sent["a"] == pytest.approx(sent["b"], abs=TURN)
+
+
 def test_a_late_sender_gets_no_credit_for_its_silence():
-    queue, late = busy_queue([TURN]), Sender()
+    queue, late = busy_queue([TURN]), "late"
     serve(queue, 1000)
-    queue.add(late, TURN)
+    queue.add(late, late, TURN)
     assert serve(queue, 100)[late] == pytest.approx(50 * TURN, abs=TURN)

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psutil
 import pytest
 
+from slicefarm.local.lane import DELAY_S
 from tests.local.link import running_link
 from tests.waiting import eventually
 
@@ -72,6 +73,15 @@ def test_an_answer_can_follow_the_end_of_a_request(link):
     assert read_to_end(callee) == b"request"
     send_and_finish(callee, b"answer")
     assert read_to_end(caller) == b"answer"
+
+
+def test_every_round_trip_takes_the_delay_twice(link):
+    caller, callee = link.connect()
+    start_s = time.monotonic()
+    for sender, receiver in [(caller, callee), (callee, caller)] * 50:
+        sender.sendall(b"!")
+        assert receiver.recv(1) == b"!"
+    assert time.monotonic() - start_s > 100 * DELAY_S
 
 
 def test_a_node_that_is_down_resets_the_caller(link):

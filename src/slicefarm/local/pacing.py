@@ -2,6 +2,7 @@
 
 import heapq
 import itertools
+from collections import Counter
 from dataclasses import dataclass
 from typing import Generic, TypeVar
 
@@ -20,33 +21,27 @@ class Pacer:
         return max(0.0, self.free_at_s - now_s)
 
 
-class Sender:
-    finish = 0
-    """Where its last turn ended, on the queue's virtual clock."""
+Turn = TypeVar("Turn")
 
 
-AnySender = TypeVar("AnySender", bound=Sender)
+class FairQueue(Generic[Turn]):
+    """One queue for each machine. Their heads go in the order in which they would end if they shared the link evenly.
 
-
-class FairQueue(Generic[AnySender]):
-    """Serves turns in the order in which they would end if all senders shared the link byte by byte.
-
-    So busy senders get equal bytes, and a short message passes the bulk turns that are waiting, however many.
+    So busy machines get equal bytes. A short message passes other machines' bulk, and waits behind its own machine's.
     """
 
     def __init__(self) -> None:
-        self._clock = 0
-        self._arrivals = itertools.count()
-        self._turns: list[tuple[int, int, int, AnySender]] = []
+        self._clock, self._finishes, self._arrivals = 0, Counter[str](), itertools.count()
+        self._turns: list[tuple[int, int, int, Turn]] = []
 
     def __len__(self) -> int:
         return len(self._turns)
 
-    def add(self, sender: AnySender, size: int) -> None:
-        sender.finish = max(sender.finish, self._clock) + size
-        heapq.heappush(self._turns, (sender.finish, next(self._arrivals), size, sender))
+    def add(self, machine: str, turn: Turn, size: int) -> None:
+        self._finishes[machine] = finish = max(self._finishes[machine], self._clock) + size
+        heapq.heappush(self._turns, (finish, next(self._arrivals), size, turn))
 
-    def pop(self) -> tuple[AnySender, int]:
-        finish, _, size, sender = heapq.heappop(self._turns)
+    def pop(self) -> tuple[Turn, int]:
+        finish, _, size, turn = heapq.heappop(self._turns)
         self._clock = max(self._clock, finish - size)
-        return sender, size
+        return turn, size

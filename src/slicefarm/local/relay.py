@@ -1,8 +1,12 @@
 """The capped link of a local cluster, as a process of its own: `python -m slicefarm.local.relay --config FILE`.
 
 Every node has a second port here, listed in the configuration's `relays`, which the other side of the link dials.
+A node is a machine of its own, and callers are told apart by their addresses.
 """
 
+import contextlib
+import itertools
+import signal
 import socket
 import struct
 import sys
@@ -23,7 +27,7 @@ from slicefarm.model.config import Node, load_config
 
 
 def relay(config: Annotated[Path, typer.Option()], shared: bool = False) -> None:
-    """Carries the link until the process is signalled. With `shared`, both directions count against one cap."""
+    """With `shared`, both directions count against one cap. SIGUSR1 prints the bytes to the tier and from it."""
     raise_open_file_limit()
     cluster = load_config(config)
     assert cluster.link_mb_s, "a relay needs link_mb_s"
@@ -37,6 +41,7 @@ def relay(config: Annotated[Path, typer.Option()], shared: bool = False) -> None
         listener = socket.create_server((address.hostname, address.port), backlog=4096)
         _tune(listener)  # Accepted sockets inherit it.
         jobs.append(partial(_accept, listener, node, *lanes))
+    signal.signal(signal.SIGUSR1, lambda *_: print(to_tier.carried_bytes, to_workers.carried_bytes, flush=True))
     _run_until_one_fails(jobs)
 
 
@@ -44,25 +49,27 @@ def _accept(listener: socket.socket, node: Node, to_node: Lane, from_node: Lane)
     """A thread for each node, so that a paused one, whose backlog fills up, holds up no other."""
     while True:
         try:
-            with listener.accept()[0] as caller:
-                _join(caller, node, to_node, from_node)
+            caller, (machine, _) = listener.accept()
+            _join(caller, machine, node, to_node, from_node)
         except OSError as error:  # Out of file descriptors, most likely. Open connections carry on.
             print(f"Cannot take a connection to {node.name}: {error}", file=sys.stderr)
             time.sleep(0.1)
 
 
-def _join(caller: socket.socket, node: Node, to_node: Lane, from_node: Lane) -> None:
-    with socket.socket() as callee:
-        _tune(callee)
+def _join(caller: socket.socket, machine: str, node: Node, to_node: Lane, from_node: Lane) -> None:
+    with contextlib.ExitStack() as unless_joined:
+        unless_joined.enter_context(caller)
+        _tune(callee := unless_joined.enter_context(socket.socket()))
         if callee.connect_ex((node.host, node.port)) != 0:
             # A reset is the nearest thing to a refusal that an accepted connection allows.
             caller.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
             return
         caller.setblocking(False)
         callee.setblocking(False)
-        requests, answers = Flow(caller, callee), Flow(callee, caller)
-    to_node.carry(requests)
-    from_node.carry(answers)
+        unless_joined.pop_all()
+    endings = itertools.count()
+    to_node.carry(Flow(machine, caller, callee, endings))
+    from_node.carry(Flow(node.name, callee, caller, endings))
 
 
 def _tune(end: socket.socket) -> None:

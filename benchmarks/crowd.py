@@ -53,7 +53,7 @@ _SATURATED = 0.9
 @dataclass(frozen=True, kw_only=True)
 class Crowd:
     workers: int = flag(256, "workers")
-    processes: int = flag(16, "that the workers share")
+    processes: int = flag(12, "that the workers share")
     stores: int = flag(4, "stores in the tier; the link needs two descriptors for each connection to them")
     senders: int = flag(2, "sender processes")
     link_mb_s: float = flag(1000.0, "the link each way, at full size")
@@ -237,6 +237,6 @@ def in_thread(job: Callable[..., T], *arguments: object) -> Future[T]:
 
 if __name__ == "__main__":
     parser = parser_for(__doc__, Crowd, Workload, Watching)
-    parser.set_defaults(beamlines=1.0, scale=0.25, gups=100.0, deadline_s=600.0, timeout_s=45.0)
+    parser.set_defaults(beamlines=1.0, scale=0.125, gups=100.0, deadline_s=600.0, timeout_s=40.0)
     parser.set_defaults(rows=2048, columns=2048, angles=3000)
     run(parser, lambda flags: measure(chosen(Crowd, flags), chosen(Workload, flags), chosen(Watching, flags)))

@@ -19,4 +19,7 @@ def native(package: str) -> Extension:
     )
 
 
-setup(ext_modules=[native("engine"), native("blobs")], options={"bdist_wheel": {"py_limited_api": "cp311"}})
+setup(
+    ext_modules=[native("engine"), native("blobs"), native("store")],
+    options={"bdist_wheel": {"py_limited_api": "cp311"}},
+)

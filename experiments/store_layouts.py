@@ -43,7 +43,7 @@ def links(folder: Path, blobs: dict[str, bytes]) -> None:
 def measure(layout: str, folder: Path) -> str:
     pack = Pack(folder, print)
     ways: dict[str, Callable[[Path, dict[str, bytes]], None]] = {"files": files, "links": links}
-    write = ways.get(layout, lambda _, blobs: pack.append(blobs, contextlib.nullcontext()))
+    write = ways.get(layout, lambda _, blobs: pack.append(blobs, contextlib.nullcontext))
     began = time.monotonic(), time.process_time()
     for parcel in range(_PARCELS):
         write(folder, {f"projections.{parcel * _BLOBS + place}.{'0' * 32}": _BLOB for place in range(_BLOBS)})

@@ -9,7 +9,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-_LINE = re.compile(rb"^((\S+) (\d+) (\d+)) ([0-9a-f]{8})$", re.MULTILINE)
+_LINE = re.compile(rb"^(!?(\w\S+) (\d+) (\d+)(?: (\d+) \d+)?) ([0-9a-f]{8})$", re.MULTILINE)
 
 
 @dataclass(frozen=True, order=True)
@@ -40,7 +40,10 @@ class StoredCopy:
     def unlink(self) -> None:
         if not (line := _lines(self.folder).get(self.name)):
             return (self.folder / self.name).unlink()
-        with (self.folder / "index").open("r+b") as index:
+        with (self.folder / "index").open("r+b") as index, (self.folder / "pack").open("r+b") as pack:
+            pack.seek(int(line[3]) - (before := int(line[5] or 0)))  # The store would find it by its line there.
+            pack.write(bytes(before + int(line[4])))
+            pack.flush()
             index.seek(line.start())
             index.write(b" " * len(line[0]))
         return None
@@ -81,7 +84,7 @@ def _walk(data_dir: Path) -> Iterator[tuple[Path, str, tuple[Path, int, int]]]:
 
 def _lines(folder: Path) -> dict[str, re.Match[bytes]]:
     found = _LINE.finditer(_read(*_place(folder, "index", {})))
-    return {line[2].decode(): line for line in found if zlib.crc32(line[1]) == int(line[5], 16)}
+    return {line[2].decode(): line for line in found if zlib.crc32(line[1]) == int(line[6], 16)}
 
 
 def _place(folder: Path, name: str, lines: dict[str, re.Match[bytes]]) -> tuple[Path, int, int]:

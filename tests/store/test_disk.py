@@ -3,6 +3,8 @@ import errno
 import itertools
 import os
 import random
+import shutil
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import Mock
 
@@ -11,6 +13,7 @@ import pytest
 from checker.lab.copies import StoredCopy, copies_in
 from slicefarm.blobs import format as blob_format
 from slicefarm.model.errors import Problem
+from slicefarm.store import _native
 from slicefarm.store.disk import Disk
 from slicefarm.store.shelf import NoCopyError
 
@@ -86,50 +89,134 @@ def used_bytes(tmp_path):
     return sum(file.stat().st_blocks * 512 for file in tmp_path.glob("blobs/*/*"))
 
 
-def test_a_parcel_is_synced_before_it_is_named_in_the_index_and_that_before_it_is_listed(disk, tmp_path, monkeypatch):
-    folder, synced = tmp_path / "blobs" / "6d", []
+def held(disk):
+    return {name: disk.read_whole("5c", name) for name in disk.listing("5c").sound}
 
-    def sync(descriptor):
-        named = {copy.name for copy in copies_in(tmp_path) if copy.folder == folder} - {"pack", "index"}
-        synced.append((os.fstat(descriptor).st_ino, (folder / "pack").read_bytes(), named, disk.has("6d", first)))
 
-    monkeypatch.setattr(os, "fsync", sync)
-    monkeypatch.setattr(os, "fdatasync", sync)
+def test_a_new_pack_is_synced_into_its_folders_before_a_parcel_is_written_and_that_before_it_is_listed(
+    disk, tmp_path, monkeypatch
+):
+    folder, steps, append = tmp_path / "blobs" / "6d", [], _native.append
     first, *_ = blobs = blobs_of(range(5))
+    monkeypatch.setattr(os, "fsync", lambda descriptor: steps.append(os.fstat(descriptor).st_ino))
+    monkeypatch.setattr(_native, "append", lambda *how: (append(*how), steps.append(("held", disk.has("6d", first)))))
     disk.write("6d", blobs)
-    inodes = [file.stat().st_ino for file in (folder, folder.parent, folder / "pack", folder / "index")]
-    body = b"".join(blobs.values())
-    assert synced == [*zip(inodes, [b"", b"", body, body], [set(), set(), set(), set(blobs)], [False] * 4, strict=True)]
+    assert steps == [folder.stat().st_ino, folder.parent.stat().st_ino, ("held", False)]
+    assert {copy.name: copy.read_bytes() for copy in copies_in(tmp_path) if copy.folder == folder} == blobs
 
 
-@pytest.mark.parametrize("good_syncs", [0, 1])
-def test_one_failed_sync_refuses_the_whole_parcel_and_names_none_of_it(disk, tmp_path, monkeypatch, good_syncs):
-    before = used_bytes(tmp_path)
+def test_the_index_gets_no_line_unless_the_pack_was_synced(tmp_path):
+    (index := tmp_path / "index").touch()
+    with pytest.raises(OSError, match="Invalid argument"):  # That device takes every write, and no sync.
+        _native.append(os.fsencode(os.devnull), [BLOB], 0, bytes(index), b"line", 0)
+    assert index.read_bytes() == b""
+
+
+@pytest.mark.parametrize("index_is_written", [False, True])
+def test_a_failed_append_refuses_the_whole_parcel_and_names_none_of_it(disk, tmp_path, monkeypatch, index_is_written):
+    before, append = used_bytes(tmp_path), _native.append
+
+    def fail(pack, pieces, offset, index, lines, lines_offset):
+        append(pack, pieces, offset, index, lines * index_is_written, lines_offset)
+        raise OSError(errno.EIO, "Bad")
+
     with monkeypatch.context() as patch, pytest.raises(Problem, match="refused a write"):
-        patch.setattr(os, "fdatasync", Mock(side_effect=[None] * good_syncs + [OSError(errno.EIO, "Bad"), None]))
+        patch.setattr(_native, "append", fail)
         disk.write("5c", blobs_of(range(3), 50_000))
     assert (disk.names("5c"), restarted(tmp_path).names("5c"), used_bytes(tmp_path)) == ({NAME}, {NAME}, before)
     disk.write("5c", blobs := blobs_of(range(3)))
     assert {name: disk.read_whole("5c", name) for name in blobs} == blobs
 
 
-def test_an_index_torn_or_flipped_anywhere_loses_only_those_lines_and_takes_more(disk, tmp_path):
-    disk.write("5c", blobs := blobs_of(range(3)))
+def test_blobs_of_any_size_at_any_address_are_written_whole(disk, tmp_path):
+    blobs, rng = {NAME: BLOB}, random.Random(2)
+    for first in range(0, 40, 4):
+        parcel = {}
+        for row in range(first, first + rng.randint(1, 4)):
+            ((name, blob),) = blobs_of([row], rng.choice([4, 4000, 20_000, 300_000, 400_000])).items()
+            parcel[name] = memoryview(bytes(skip := rng.randrange(4096)) + blob)[skip:]
+        disk.write("5c", parcel)
+        blobs |= parcel
+    index = (tmp_path / "blobs/5c/index").read_bytes()
+    assert held(restarted(tmp_path)) == blobs
+    assert (tmp_path / "blobs/5c/index").read_bytes() == index  # Its lines covered the whole pack.
+    (tmp_path / "blobs/5c/index").unlink()
+    assert held(restarted(tmp_path)) == blobs
+
+
+def test_an_index_torn_or_flipped_anywhere_loses_nothing_and_takes_more(disk, tmp_path):
+    disk.write("5c", blobs := blobs_of(range(2)))
     blobs[NAME], late = BLOB, blobs_of([9])
     sound, pack = ((tmp_path / "blobs/5c" / file).read_bytes() for file in ("index", "pack"))
-    torn = [(sound[:size], max(0, sound[:size].count(b".abc") - 1)) for size in range(len(sound))]
-    flipped = [(sound[:at] + bytes([sound[at] ^ 1 << at % 8]) + sound[at + 1 :], 2) for at in range(len(sound))]
-    for index, least in torn + flipped:
+    torn = [sound[:size] for size in range(len(sound))]
+    flipped = [sound[:at] + bytes([sound[at] ^ 1 << at % 8]) + sound[at + 1 :] for at in range(len(sound))]
+    for index in [*torn, *flipped, bytes(len(sound))]:
         (tmp_path / "blobs/5c/index").write_bytes(index)
         (tmp_path / "blobs/5c/pack").write_bytes(pack)
         restarted(tmp_path).write("5c", late)
-        disk = restarted(tmp_path)
-        found = {name: disk.read_whole("5c", name) for name in disk.listing("5c").sound}
-        assert late.items() <= found.items() <= (blobs | late).items() and len(found) > least
+        assert held(restarted(tmp_path)) == blobs | late
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_lost_index_is_rebuilt_without_what_was_dropped(disk, tmp_path, restarts):
+    disk.write("5c", blobs := blobs_of(range(6), 30_000))
+    disk.drop("5c", dropped := list(blobs)[1:3], disk.listing("5c").ticket)
+    (tmp_path / "blobs/5c/index").unlink()
+    (disk := restarted(tmp_path) if restarts else disk).write("5c", late := blobs_of([9]))
+    assert held(disk) == {name: blob for name, blob in (blobs | late | {NAME: BLOB}).items() if name not in dropped}
+    disk.drop("5c", list(held(disk)), disk.listing("5c").ticket)
+    assert disk.scans() == []
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_whichever_pages_of_an_append_survive_a_power_loss_only_whole_blobs_are_sound(disk, tmp_path, seed):
+    pack, index, rng = tmp_path / "blobs/5c/pack", tmp_path / "blobs/5c/index", random.Random(seed)
+    synced, lines = pack.read_bytes(), index.read_bytes()
+    disk.write("5c", blobs := blobs_of(range(6), 6000))
+    pages = [pack.read_bytes()[at : at + 4096] for at in range(len(synced), pack.stat().st_size, 4096)]
+    left = b"".join(page if rng.random() < 0.8 else bytes(4096) for page in pages[: rng.randint(1, len(pages))])
+    pack.write_bytes(synced + left)
+    index.write_bytes(lines)
+    whole = {name: blob for name, blob in blobs.items() if blob in left and name.encode() in left}
+    for _ in range(2):
+        assert restarted(tmp_path).listing("5c").sound == {NAME, *whole}
+        shutil.rmtree(tmp_path / "damaged", ignore_errors=True)  # Those marks are not synced.
+    assert pack.read_bytes() == synced + left
+    restarted(tmp_path).write("5c", blobs)
+    assert held(restarted(tmp_path)) == blobs | {NAME: BLOB}
+
+
+def test_a_torn_copy_does_not_take_the_place_of_a_sound_one(disk, tmp_path):
+    pack, index = tmp_path / "blobs/5c/pack", tmp_path / "blobs/5c/index"
+    synced, lines = pack.read_bytes(), index.read_bytes()
+    disk.write("5c", {NAME: BLOB})
+    pack.write_bytes(synced + pack.read_bytes()[len(synced) :][:200])
+    index.write_bytes(lines)
+    assert held(restarted(tmp_path)) == {NAME: BLOB}
+
+
+def test_a_pack_of_format_2_is_kept_while_its_index_is_lost_and_is_whole_once_that_is_back(tmp_path):
+    (folder := tmp_path / "blobs" / "5c").mkdir(parents=True)
+    (folder / "pack").write_bytes(BLOB)
+    (disk := restarted(tmp_path)).write("5c", blobs_of([1]))
+    disk.drop("5c", ["slices.1.abc"], disk.listing("5c").ticket)
+    (disk := restarted(tmp_path)).write("5c", blobs := blobs_of([2]))
+    line = b"%s 0 %d" % (NAME.encode(), len(BLOB))
+    (folder / "index").write_bytes(b"\n%s %08x\n" % (line, zlib.crc32(line)))
+    disk = restarted(tmp_path)
+    assert held(disk) == blobs | {NAME: BLOB}
+    disk.drop("5c", [NAME, *blobs], disk.listing("5c").ticket)
+    assert disk.scans() == []
+
+
+def test_stray_files_are_neither_listed_nor_removed(disk, tmp_path):
+    (stray := tmp_path / "blobs/5c/index.bak").touch()
+    disk.drop("5c", [NAME], (listing := disk.listing("5c")).ticket)
+    assert (listing.sound, disk.scans(), stray.exists()) == ({NAME}, [], True)
 
 
 def test_copies_beyond_the_end_of_a_pack_are_damaged_and_later_ones_do_not_take_their_place(disk, tmp_path):
-    (pack := tmp_path / "blobs/5c/pack").write_bytes(pack.read_bytes()[:-1])
+    (pack := tmp_path / "blobs/5c/pack").write_bytes(pack.read_bytes().rstrip(b"\0")[:-1])
     restarted(tmp_path).write("5c", blobs := blobs_of([1]))
     listing = restarted(tmp_path).listing("5c")
     assert (listing.sound, listing.damaged) == (set(blobs), {NAME})
@@ -206,7 +293,8 @@ def pretend_space(monkeypatch, *free_mib, free_files=10**6):
 def test_a_write_that_would_eat_the_reserve_is_refused_until_there_is_room(
     disk, tmp_path, monkeypatch, free_mib, free_files
 ):
-    pretend_space(monkeypatch, *free_mib, free_files=free_files)
+    pretend_space(monkeypatch, free_mib[0], *free_mib, free_files=free_files)
+    disk.free_bytes()
     with pytest.raises(Problem, match="reserve"):
         disk.write("6d", {NAME: bytes(2 << 20)})
     assert (disk.scans(), [copy.name for copy in copies_in(tmp_path)]) == (["5c"], [NAME])

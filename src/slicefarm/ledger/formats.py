@@ -13,8 +13,8 @@ from slicefarm.model.paths import is_dir
 
 log = logging.getLogger(__name__)
 
-FOLDER_FORMAT = 2
-"""Format 1 lacks the packs in which stores keep their blobs."""
+FOLDER_FORMAT = 3
+"""Format 1 lacks the packs in which stores keep their blobs, and format 2 the lines inside them."""
 STAMP_FILE = "format"
 
 

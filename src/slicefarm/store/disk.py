@@ -22,12 +22,14 @@ from slicefarm.blobs.protocol import Listing, summary_of
 from slicefarm.ledger.files import sync_directory
 from slicefarm.model.errors import unavailable
 from slicefarm.model.paths import exists
-from slicefarm.store.pack import Extent, Pack
+from slicefarm.store.pack import Extent, Pack, is_ours
 from slicefarm.store.shelf import Shelf
 
 _USUAL_RESERVE_BYTES, _MOST_RESERVE_BYTES = 256 << 20, 8 << 30
 _RESERVE_FILES = 1000
 _KEEP_INDEX_S = 20.0
+_UNWATCHED_SHARE = 256
+"""Writes may take one such part of the free space between two looks at it."""
 
 
 def reserve_bytes(total_bytes: int) -> int:
@@ -53,8 +55,8 @@ class Disk(Shelf):
         remove_folder(folder / "incoming")  # Format 1 had its drafts there.
         self._damaged = {(mark.parent.name, mark.name) for mark in self._marks.glob("*/*")}
         self._folders = {each.name for each in self._blobs.iterdir()}
-        self.last_free_bytes = self.total_bytes = 0
-        """As of the latest write, or call of `free_bytes`."""
+        self.last_free_bytes = self.total_bytes = self._unwatched_bytes = 0
+        """As of the latest look."""
         self.free_bytes()
         sync_directory(folder)
         sync_directory(folder.parent)
@@ -67,8 +69,8 @@ class Disk(Shelf):
         """Returns once all the blobs would survive a power loss. A reader sees each whole or not at all."""
         self._folders.add(scan_id)
         try:
-            self._used_pack(scan_id).append(blobs, self._taking_room(sum(map(len, blobs.values()))))
-            for name in blobs:
+            self._used_pack(scan_id).append(blobs, lambda: self._taking_room(sum(map(len, blobs.values()))))
+            for name in blobs if self._damaged else ():
                 self._note_sound(scan_id, name)
         except OSError as error:
             self._complaints.add("The disk refused a write", error.strerror)
@@ -109,8 +111,6 @@ class Disk(Shelf):
         with self._listing_lock:
             ticket = self._tickets[scan_id] = secrets.token_hex(8)
             names = pack.names()
-        if names:
-            pack.sync()
         damaged = {name for name in names if (scan_id, name) in self._damaged}
         return Listing(names - damaged, damaged, ticket)
 
@@ -163,11 +163,11 @@ class Disk(Shelf):
         with contextlib.ExitStack() as stack:
             yield read_at
 
-    def _note_fault(self, scan_id: str, cut_off: list[str]) -> None:
-        news = [name for name in cut_off if (scan_id, name) not in self._damaged]
+    def _note_fault(self, scan_id: str, damaged: list[str]) -> None:
+        news = [name for name in damaged if (scan_id, name) not in self._damaged]
         for name in news:
             self._note_damaged(scan_id, name)
-        if news or not cut_off:
+        if news or not damaged:
             self._on_bad_copy(scan_id)
 
     def _note_damaged(self, scan_id: str, name: str) -> None:
@@ -188,6 +188,7 @@ class Disk(Shelf):
         if space.f_files and space.f_favail < _RESERVE_FILES:  # Some file systems have no limit, and give 0.
             above_bytes = -1
         self.last_free_bytes = max(0, above_bytes)
+        self._unwatched_bytes = above_bytes // _UNWATCHED_SHARE
         return above_bytes
 
     @contextlib.contextmanager
@@ -198,12 +199,13 @@ class Disk(Shelf):
         )
         with self._space_lock:
             self._promised_bytes += size_bytes
-            promised_bytes = self._promised_bytes
+            self._unwatched_bytes -= size_bytes
+            promised_bytes, is_watched = self._promised_bytes, self._unwatched_bytes < 0
         try:
-            if self._above_reserve_bytes() < promised_bytes:
+            if is_watched and self._above_reserve_bytes() < promised_bytes:
                 raise full
             yield
-            if self._above_reserve_bytes() < 0:
+            if is_watched and self._above_reserve_bytes() < 0:
                 raise full
         finally:
             with self._space_lock:
@@ -221,5 +223,5 @@ def remove_folder(folder: Path) -> None:
 
 def _has_files(folder: Path) -> bool:
     with contextlib.suppress(FileNotFoundError, NotADirectoryError), os.scandir(folder) as entries:
-        return any(entries)
+        return any(map(is_ours, entries))
     return False

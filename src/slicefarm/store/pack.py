@@ -1,40 +1,38 @@
-"""One scan's blobs on one disk. They are appended to the file `pack`, and the file `index` has a line for each:
+"""One scan's blobs on one disk. They are appended to the file `pack`, each after a line that describes it (lines.py).
 
-    NAME OFFSET SIZE CRC
-
-A line is written only once its blob is synced, and it is blanked and synced before the blob's space is given back.
-So a power loss can leave bytes that no line names, and a torn line, which is ignored, but never a line without its
-bytes. Folder format 1 had a file for each blob. Such loose files are still read and dropped.
+An append is one write and one sync. Only then are its lines copied to the file `index`. That is not synced, because it
+only spares reading the pack: whatever it does not cover is examined when the folder is read. A dropped blob's line is
+replaced and synced before its space is given back. So a power loss can leave bytes that the index does not name, but
+never a line without its bytes. Folder format 1 had a file for each blob. Such loose files are still read and dropped.
 """
 
 import contextlib
 import ctypes
 import errno
+import logging
 import os
+import re
 import threading
-import zlib
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
 from slicefarm.blobs.bands import Place
 from slicefarm.blobs.format import Bytes
+from slicefarm.blobs.protocol import BLOB_PATTERN
 from slicefarm.ledger.files import sync_directory
+from slicefarm.model.paths import is_file
+from slicefarm.store import _native, lines
+from slicefarm.store.lines import FREE, TORN, UNKNOWN, Line
+
+log = logging.getLogger(__name__)
 
 PACK_FILE, INDEX_FILE = "pack", "index"
-_PAGE_BYTES = 4096
-"""Each append starts on a new page, so it never rewrites a block that holds synced blobs."""
+_OUR_FILES = re.compile(f"{PACK_FILE}|{INDEX_FILE}|{BLOB_PATTERN}")
 _PUNCH_HOLE = 3
 
 _fallocate = ctypes.CDLL(None).fallocate
 _fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64]
-
-
-class Entry(NamedTuple):
-    offset: int
-    size: int
-    line_offset: int
-    line_size: int
 
 
 class Extent(NamedTuple):
@@ -47,18 +45,19 @@ class Pack:
     """Every method but `holds` blocks, and any thread may call it. A folder must have only one at a time."""
 
     def __init__(self, folder: Path, on_fault: Callable[[list[str]], None]) -> None:
-        """`on_fault` is called when copies have vanished, or with the names of those that the pack is too short for."""
+        """`on_fault` is called when copies have vanished, or with the names of those that are torn or cut off."""
         self._folder, self._on_fault = folder, on_fault
         self._pack, self._index = f"{folder}/{PACK_FILE}", f"{folder}/{INDEX_FILE}"
-        self._entries: dict[str, Entry] = {}
+        self._entries: dict[str, Line] = {}
         self._loose: set[str] = set()
-        self._version: tuple[object, object] | None = None
-        self._end = self._appending = 0
-        self._folder_synced = False
-        self._being_read: list[Entry] = []
-        self._unused: list[Entry] = []
+        self._version: object = None
+        """Of the folder. None while what is known of it cannot be trusted."""
+        self._end = self._index_end = self._appending = 0
+        self._folder_synced = self._has_unknown_bytes = False
+        self._being_read: list[Line] = []
+        self._unused: list[Line] = []
         """Their lines are gone, and their space is not yet given back."""
-        self._lock = threading.Lock()
+        self._lock = threading.Condition()
 
     def holds(self, name: str) -> bool | None:
         """None if the index has not been read yet."""
@@ -70,40 +69,14 @@ class Pack:
             self._reclaim()
             return self._entries.keys() | self._loose
 
-    def sync(self) -> None:
-        """A writer may have died between writing a line and syncing it."""
-        with contextlib.suppress(FileNotFoundError):
-            sync_directory(self._folder)
-            with _opened(self._index, os.O_RDONLY) as index:
-                os.fdatasync(index)
-
-    def append(self, blobs: Mapping[str, Bytes], taking_room: contextlib.AbstractContextManager[None]) -> None:
+    def append(
+        self, blobs: Mapping[str, Bytes], taking_room: Callable[[], contextlib.AbstractContextManager[None]]
+    ) -> None:
         """Returns once all would survive a power loss. Several appends may write and sync their bytes at once."""
-        size = sum(map(len, blobs.values()))
-        with contextlib.ExitStack() as stack:
-            with self._lock:
-                self._refresh()
-                if not self._folder_synced:
-                    self._create()
-                # Descriptors of its own make sure that this append hears of every error that could concern it.
-                pack, index = (stack.enter_context(_opened(file, os.O_WRONLY)) for file in (self._pack, self._index))
-                start, self._end = self._end, _page_after(self._end + size)
-                self._appending += 1
-            try:
-                with taking_room:
-                    _write(pack, list(blobs.values()), start)
-                    os.fdatasync(pack)
-            except OSError:
-                with self._lock:
-                    self._appending -= 1
-                    self._abandon(pack, start, size)
-                raise
-            with self._lock:
-                self._appending -= 1
-                entries = self._enter(pack, index, blobs, start)
-                replaced = [self._entries[name] for name in entries if name in self._entries]
-                self._entries.update(entries)
-                self._retire(replaced, entries)
+        try:
+            self._append(blobs, taking_room())
+        except FileNotFoundError:  # Someone removed a file. The failure has made it read the folder again.
+            self._append(blobs, taking_room())
 
     def open(self, name: str, until: contextlib.ExitStack) -> Extent:
         """The bytes stay readable until the stack is closed, even if the blob is dropped. Closing never waits."""
@@ -146,56 +119,55 @@ class Pack:
             self._entries, self._loose, self._version, self._unused = {}, set(), None, []
             remove_folder(self._folder)
 
+    def _append(self, blobs: Mapping[str, Bytes], taking_room: contextlib.AbstractContextManager[None]) -> None:
+        with self._lock:
+            if self._version is None or not self._folder_synced:
+                self._refresh()
+                self._create()
+            pieces, text, entries = lines.lay_out(blobs, self._end, at := self._index_end)
+            self._end, self._index_end = entries[-1].stop, at + len(text)
+            self._appending += 1
+        try:
+            with taking_room:
+                _native.append(os.fsencode(self._pack), pieces, entries[0].start, os.fsencode(self._index), text, at)
+        except BaseException:
+            with self._lock, contextlib.suppress(OSError):  # What is left is examined when the folder is next read.
+                self._end_append()
+                self._version = None
+                self._retire(entries)
+                self._refresh()
+            raise
+        with self._lock:
+            self._end_append()
+            replaced = [self._entries[name] for name in blobs if name in self._entries]
+            self._entries.update(zip(blobs, entries, strict=True))
+            if replaced or self._loose:
+                self._retire(replaced, blobs)
+
+    def _end_append(self) -> None:
+        self._appending -= 1
+        if not self._appending:
+            self._lock.notify_all()
+
     def _create(self) -> None:
         self._folder.mkdir(exist_ok=True)
         for file in (self._pack, self._index):
             os.close(os.open(file, os.O_WRONLY | os.O_CREAT, 0o666))
         sync_directory(self._folder)
         sync_directory(self._folder.parent)
-        self._folder_synced, self._version = True, self._current_version()
+        self._folder_synced, self._version = True, self._folder_version()
 
-    def _abandon(self, pack: int, start: int, size: int) -> None:
-        _fallocate(pack, _PUNCH_HOLE, start, _page_after(size))
-        with contextlib.suppress(OSError):  # The next reading of the folder tries again.
-            self._version = None
-            self._refresh()
-
-    def _enter(self, pack: int, index: int, blobs: Mapping[str, Bytes], start: int) -> dict[str, Entry]:
-        status, offset = os.fstat(index), start
-        if not status.st_nlink:
-            raise OSError(errno.ENOENT, "The scan was erased meanwhile")
-        lines, entries, line_offset = [b"\n"], {}, status.st_size + 1  # That ends a torn line.
-        for name, blob in blobs.items():
-            text = b"%s %d %d" % (name.encode(), offset, len(blob))
-            lines.append(line := b"%s %08x\n" % (text, zlib.crc32(text)))
-            entries[name] = Entry(offset, len(blob), line_offset, len(line) - 1)
-            offset, line_offset = offset + len(blob), line_offset + len(line)
-        try:
-            _write(index, [b"".join(lines)], status.st_size)
-            os.fdatasync(index)
-        except OSError:
-            self._version = None
-            os.ftruncate(index, status.st_size)
-            os.fdatasync(index)  # If this fails too, the lines may be on the disk, so their bytes must stay.
-            self._abandon(pack, start, offset - start)
-            raise
-        if self._version and self._version[1] == _version_of(status):
-            self._version = self._version[0], _version_of(os.fstat(index))
-        return entries
-
-    def _retire(self, entries: list[Entry], loose: Iterable[str] = ()) -> None:
+    def _retire(self, entries: list[Line], loose: Iterable[str] = ()) -> None:
         try:
             for name in self._loose.intersection(loose):
                 (self._folder / name).unlink(missing_ok=True)
                 self._loose.remove(name)
             if entries:
-                with _opened(self._index, os.O_WRONLY) as index:
-                    unchanged = self._version == self._current_version()
+                with _opened(self._index, os.O_RDWR) as index:
                     for entry in entries:
-                        os.pwrite(index, b" " * entry.line_size, entry.line_offset)
+                        if os.pread(index, 1, entry.at).strip(b"\0"):  # A full disk may not have taken the line.
+                            os.pwrite(index, lines.freed(entry), entry.at)
                     os.fdatasync(index)
-                if unchanged:
-                    self._version = self._current_version()
                 self._unused += entries
                 self._reclaim()
         except OSError:
@@ -207,69 +179,86 @@ class Pack:
         if not self._unused:
             return
         busy, runs = set(self._being_read), list[list[int]]()
-        for entry in sorted(set(self._unused) - busy):  # Neighbours go together, since they may share pages.
-            if runs and runs[-1][1] == entry.offset:
-                runs[-1][1] += entry.size
+        for entry in sorted(set(self._unused) - busy, key=lambda entry: entry.start):
+            if runs and runs[-1][1] == entry.start:  # Neighbours go together, since they may share pages.
+                runs[-1][1] = entry.stop
             else:
-                runs.append([entry.offset, entry.offset + entry.size])
+                runs.append([entry.start, entry.stop])
         self._unused = [entry for entry in self._unused if entry in busy]
         with contextlib.suppress(FileNotFoundError), _opened(self._pack, os.O_WRONLY) as pack:
             for start, stop in runs:
                 _fallocate(pack, _PUNCH_HOLE, start, stop - start)
 
     def _remove_if_empty(self) -> None:
-        if not self._entries and not self._appending:
-            self._folder_synced, self._unused = False, []
-            for file in (INDEX_FILE, PACK_FILE):
+        """Only if the index accounts for every byte of the pack, and none is needed."""
+        if not (self._entries or self._appending or self._has_unknown_bytes or self._version is None):
+            self._folder_synced, self._unused, self._end, self._index_end = False, [], 0, 0
+            for file in (PACK_FILE, INDEX_FILE):
                 (self._folder / file).unlink(missing_ok=True)
 
-    def _current_version(self) -> tuple[object, object]:
-        return _version_of(_status(self._folder)), _version_of(_status(self._index))
+    def _folder_version(self) -> object:
+        return (status.st_ino, status.st_mtime_ns) if (status := _status(self._folder)) else ()
 
     def _refresh(self, reread: bool = False) -> None:
-        """Reads the folder again if anything else has changed it."""
-        if (version := self._current_version()) == self._version and not reread:
+        """Reads the folder again if anything else has changed it. It cannot tell while appends are under way."""
+        self._lock.wait_for(lambda: self._version is not None or not self._appending)
+        if self._appending:
             return
-        files = set[str]()
+        version, size = self._folder_version(), _size(self._pack)
+        if version == self._version and size <= self._end and _size(self._index) == self._index_end and not reread:
+            return
+        files, self._version = set[str](), None
         with contextlib.suppress(FileNotFoundError):
-            files = {file.name for file in os.scandir(self._folder)}
-        entries, replaced = _parse(Path(self._index).read_bytes() if INDEX_FILE in files else b"")
-        size = status.st_size if (status := _status(self._pack)) else 0
-        cut_off = [name for name, entry in entries.items() if entry.offset + entry.size > size]
+            files = {file.name for file in os.scandir(self._folder) if is_ours(file)}
+        index = Path(self._index).read_bytes() if INDEX_FILE in files else b""
+        found, self._index_end, self._has_unknown_bytes = list(lines.parse(index)), len(index), False
+        if gaps := list(lines.gaps(found, size)):
+            found += self._examine(gaps, size)
+        entries, replaced = dict[str, Line](), list[Line]()
+        for line in found:
+            if line.label == UNKNOWN or (line.label.startswith(TORN) and line.name in entries):
+                self._has_unknown_bytes = True
+            elif line.label != FREE:
+                replaced += [entries[line.name]] if line.name in entries else []
+                entries[line.name] = line
+        damaged = [name for name, line in entries.items() if line.label != name or line.offset + line.size > size]
         vanished = self._entries.keys() - entries.keys()
-        self._end = _page_after(max(self._end, size, *(entries[name].offset + entries[name].size for name in cut_off)))
+        self._end = lines.page_after(max(self._end, size, *(line.stop for line in found)))
         self._entries, self._loose = entries, files - {PACK_FILE, INDEX_FILE}
+        live = {line.offset for line in entries.values()}
+        self._unused = [line for line in self._unused if line.offset not in live]
         self._folder_synced, self._version = False, version
-        if cut_off or vanished:
-            self._on_fault(cut_off)
+        if damaged or vanished:
+            self._on_fault(damaged)
         with contextlib.suppress(OSError):  # A disk that is read-only still serves what it has.
-            if replaced:
-                self.sync()
-                self._retire(replaced)
+            self._retire(replaced)
             if files != self._loose:
                 self._remove_if_empty()
 
+    def _examine(self, gaps: list[range], size: int) -> list[Line]:
+        """Adds lines for the gaps to the index. A disk that is full or read-only still serves the blobs found."""
+        at, texts = self._index_end, [b"\n"]
+        try:
+            with _opened(self._pack, os.O_RDONLY) as pack:
+                os.fdatasync(pack)  # A writer may have died before its sync.
+                os.posix_fadvise(pack, gaps[0].start, 0, os.POSIX_FADV_DONTNEED)  # Or its sync may have failed.
+                for gap in gaps:
+                    texts += lines.examine(pack, gap, gap.stop == size)
+        except OSError as error:
+            log.warning("Cannot examine %s: %s", self._pack, error.strerror)
+            self._has_unknown_bytes = True
+        self._index_end += len(text := b"".join(texts))
+        with contextlib.suppress(OSError), _opened(self._index, os.O_WRONLY | os.O_CREAT) as index:
+            os.pwrite(index, text, at)
+        found = list(lines.parse(text, at))
+        if unknown_bytes := sum(line.size for line in found if line.label == UNKNOWN):
+            log.warning("%s has %d bytes that nothing describes. They are kept.", self._pack, unknown_bytes)
+        return found
 
-def _parse(index: bytes) -> tuple[dict[str, Entry], list[Entry]]:
-    """The latest entry of each name, and the earlier ones that a crash has left."""
-    entries, replaced, line_offset = dict[str, Entry](), list[Entry](), 0
-    for line in index.split(b"\n"):
-        if len(line) > 9 and line[-9:] == b" %08x" % zlib.crc32(text := line[:-9]):
-            name, offset, size = text.decode().split()
-            if name in entries:
-                replaced.append(entries[name])
-            entries[name] = Entry(int(offset), int(size), line_offset, len(line))
-        line_offset += len(line) + 1
-    return entries, replaced
 
-
-def _write(descriptor: int, pieces: list[Bytes], offset: int) -> None:
-    if (written := os.pwritev(descriptor, pieces, offset)) < sum(map(len, pieces)):
-        _write(descriptor, [memoryview(b"".join(pieces))[written:]], offset + written)
-
-
-def _page_after(offset: int) -> int:
-    return -(-offset // _PAGE_BYTES) * _PAGE_BYTES
+def is_ours(file: os.DirEntry[str]) -> bool:
+    """Other files, such as an operator's notes, are left alone until the scan is erased."""
+    return bool(_OUR_FILES.fullmatch(file.name)) and is_file(Path(file))
 
 
 def _status(path: str | Path) -> os.stat_result | None:
@@ -279,13 +268,13 @@ def _status(path: str | Path) -> os.stat_result | None:
         return None
 
 
-def _version_of(status: os.stat_result | None) -> object:
-    return status and (status.st_ino, status.st_size, status.st_mtime_ns)
+def _size(path: str) -> int:
+    return status.st_size if (status := _status(path)) else 0
 
 
 @contextlib.contextmanager
 def _opened(path: str, flags: int) -> Iterator[int]:
-    descriptor = os.open(path, flags)
+    descriptor = os.open(path, flags, 0o666)
     try:
         yield descriptor
     finally:

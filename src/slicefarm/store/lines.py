@@ -1,0 +1,136 @@
+"""The lines that describe a pack's contents. One stands before each blob in the pack, and a copy is in the index:
+
+    LABEL OFFSET SIZE BEFORE AFTER CRC
+
+BEFORE and AFTER count the bytes around the blob that belong to it: its own line, and padding. Folder format 2 had
+neither, and no lines in the pack. The label is the blob's name, or in the index also one of these:
+
+    !NAME   The blob is torn or has rotted. It is listed as damaged until the ledger decides about it.
+    ?       These bytes cannot be explained. They are kept until the scan is erased.
+    -       Nothing is here, or nothing that is needed.
+"""
+
+import os
+import re
+import zlib
+from collections.abc import Iterable, Iterator, Mapping
+from typing import NamedTuple
+
+import numpy as np
+
+from slicefarm.blobs import format as blob_format
+from slicefarm.blobs.format import Bytes, DamagedError
+
+TORN, UNKNOWN, FREE = "!", "?", "-"
+PAGE_BYTES = 4096
+"""Each append starts on a new page, so it never rewrites a block that holds synced blobs."""
+
+_MAGIC = b"SFP1 "
+_IN_THE_PACK = re.compile(_MAGIC + rb"([-.\w]+ \d{15} \d{9} \d{4} \d{4} \w{8})\n")
+_HEADER_BYTES = len(_MAGIC) + 46
+"""Without the name."""
+_WINDOW_BYTES, _LONGEST_HEADER_BYTES = 1 << 14, 512
+_IN_PLACE_BYTES = 1 << 18
+
+
+class Line(NamedTuple):
+    label: str
+    offset: int
+    size: int
+    start: int
+    stop: int
+    """With `start`, all that belongs to the blob."""
+    at: int = 0
+    length: int = 0
+    """With `at`, where the index has this line."""
+
+    @property
+    def name(self) -> str:
+        return self.label.removeprefix(TORN)
+
+
+def page_after(offset: int) -> int:
+    return -(-offset // PAGE_BYTES) * PAGE_BYTES
+
+
+def lay_out(blobs: Mapping[str, Bytes], start: int, at: int) -> tuple[list[Bytes], bytes, list[Line]]:
+    """What an append puts in the pack at `start` and in the index at `at`, and the lines that this makes."""
+    pieces, texts, lines = list[Bytes](), [b"\n"], list[Line]()  # That ends a torn line.
+    at += 1
+    for name, blob in blobs.items():
+        offset, size = start + _HEADER_BYTES + len(name), len(blob)
+        if size >= _IN_PLACE_BYTES:  # Pages of memory that are also pages of the file reach the disk without a copy.
+            offset += (np.frombuffer(blob, np.uint8).ctypes.data - offset) % PAGE_BYTES
+        stop = offset + size if len(texts) < len(blobs) else page_after(offset + size)
+        texts.append(text := _text(name, offset, size, start, stop))
+        pieces += (_MAGIC + text).rjust(offset - start, b"\0"), blob
+        lines.append(Line(name, offset, size, start, stop, at, len(text) - 1))
+        start, at = stop, at + len(text)
+    return pieces, b"".join(texts), lines
+
+
+def freed(line: Line) -> bytes:
+    """What takes its place in the index, with the same length."""
+    return _signed((b"- %d %d 0 0" % (line.start, line.stop - line.start)).ljust(line.length - 9))
+
+
+def parse(index: bytes, at: int = 0) -> Iterator[Line]:
+    """Skips whatever is not a whole line."""
+    for text in index.split(b"\n"):
+        if len(text) > 9 and text[-9:] == b" %08x" % zlib.crc32(text[:-9]):
+            label, *numbers = text[:-9].split()
+            offset, size, before, after = [*map(int, numbers), 0, 0][:4]
+            yield Line(label.decode(), offset, size, offset - before, offset + size + after, at, len(text))
+        at += len(text) + 1
+
+
+def gaps(lines: Iterable[Line], size: int) -> Iterator[range]:
+    """The parts of a pack of that size that no line covers."""
+    end = 0
+    for line in sorted(lines, key=lambda line: line.start):
+        if end < min(line.start, size):
+            yield range(end, min(line.start, size))
+        end = max(end, page_after(line.stop) if line.start == line.offset and line.label != FREE else line.stop)
+    if end < size:
+        yield range(end, size)
+
+
+def examine(pack: int, gap: range, is_last: bool) -> Iterator[bytes]:
+    """Lines for the index that cover the gap. Only in the pack's last gap may a blob have been cut off."""
+    covered, position, label = gap.start, gap.start, FREE
+    while position < gap.stop:
+        window = os.pread(pack, _WINDOW_BYTES + _LONGEST_HEADER_BYTES, position)
+        own_bytes, found = min(_WINDOW_BYTES, gap.stop - position), None
+        for match in _IN_THE_PACK.finditer(window):
+            line = next(parse(match[1]), None) if match.start() < own_bytes else None
+            if line and line.offset == position + match.end() and (is_last or line.stop <= gap.stop):
+                own_bytes, found = match.start(), line
+                break
+        if window.count(0, 0, own_bytes) < min(own_bytes, len(window)):
+            label = UNKNOWN
+        position += own_bytes
+        if found:
+            if covered < found.start:
+                yield _text(label, covered, found.start - covered, covered, found.start)
+            yield _text(found.label if _is_sound(pack, found) else TORN + found.label, *found[1:5])
+            covered, position, label = found.stop, found.stop, FREE
+    if covered < gap.stop:
+        yield _text(label, covered, gap.stop - covered, covered, gap.stop)
+
+
+def _is_sound(pack: int, line: Line) -> bool:
+    try:
+        blob_format.verify(line.label, blob_format.in_memory(os.pread(pack, line.size, line.offset)))
+    except DamagedError:
+        return False
+    return True
+
+
+def _text(label: str, offset: int, size: int, start: int, stop: int) -> bytes:
+    """Its numbers have fixed widths, since the offset depends on the line's own length."""
+    text = b"%s %015d %09d %04d %04d" % (label.encode(), offset, size, offset - start, stop - offset - size)
+    return _signed(text) + b"\n"
+
+
+def _signed(text: bytes) -> bytes:
+    return b"%s %08x" % (text, zlib.crc32(text))

@@ -1,0 +1,81 @@
+#define _GNU_SOURCE
+#include "append.h"
+
+#include <errno.h>
+#include <fcntl.h>
+#include <limits.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+enum { PAGE = 4096 };
+
+/* The whole pages of a piece that can go to the disk from where they are, if the piece is written at `position`. */
+static struct iovec in_place(struct iovec piece, size_t position) {
+    const size_t head = -position % PAGE;
+    if (((uintptr_t)piece.iov_base - position) % PAGE || piece.iov_len < head + PAGE) return (struct iovec){0};
+    return (struct iovec){(char *)piece.iov_base + head, (piece.iov_len - head) / PAGE * PAGE};
+}
+
+/* Direct writes need whole pages, so all else is copied to `spare`. Returns how many runs of pages there are. */
+static size_t to_pages(const struct iovec *pieces, size_t count, char *spare, struct iovec *runs) {
+    size_t used = 0, position = 0;
+    char *run = spare;
+    for (size_t i = 0; i < count; position += pieces[i++].iov_len) {
+        char *from = pieces[i].iov_base, *end = from + pieces[i].iov_len;
+        const struct iovec pages = in_place(pieces[i], position);
+        if (pages.iov_len) {
+            spare = mempcpy(spare, from, (char *)pages.iov_base - from);
+            runs[used++] = (struct iovec){run, spare - run};
+            runs[used++] = pages;
+            run = spare, from = (char *)pages.iov_base + pages.iov_len;
+        }
+        spare = mempcpy(spare, from, end - from);
+    }
+    memset(spare, 0, -position % PAGE);
+    runs[used++] = (struct iovec){run, spare - run + -position % PAGE};
+    return used;
+}
+
+static int write_all(int file, struct iovec *runs, size_t count, off_t offset) {
+    while (count) {
+        ssize_t written = pwritev(file, runs, count < IOV_MAX ? count : IOV_MAX, offset);
+        if (written < 0) return errno;
+        offset += written;
+        for (; count && (size_t)written >= runs->iov_len; count--) written -= runs++->iov_len;
+        if (count) runs->iov_base = (char *)runs->iov_base + written, runs->iov_len -= written;
+    }
+    return 0;
+}
+
+static int write_and_sync(int pack, const struct iovec *pieces, size_t count, off_t offset) {
+    size_t position = 0, copied = 0;
+    for (size_t i = 0; i < count; position += pieces[i++].iov_len)
+        copied += pieces[i].iov_len - in_place(pieces[i], position).iov_len;
+    /* The page cache would need a fresh page for each one written. A file system that refuses this goes through it. */
+    fcntl(pack, F_SETFL, O_DIRECT);
+    const size_t runs_bytes = (2 * count + 1) * sizeof(struct iovec);
+    struct iovec *runs = malloc(runs_bytes + copied + 2 * PAGE);
+    if (!runs) return ENOMEM;
+    char *spare = (char *)runs + runs_bytes;
+    const int error = write_all(pack, runs, to_pages(pieces, count, spare + -(uintptr_t)spare % PAGE, runs), offset);
+    free(runs);
+    if (error) return error;
+    struct stat status;
+    if (fdatasync(pack) || fstat(pack, &status)) return errno;
+    return status.st_nlink ? 0 : ENOENT;
+}
+
+int append(const char *pack_path, const struct iovec *pieces, size_t count, off_t offset, const char *index_path,
+           struct iovec lines, off_t lines_offset) {
+    /* A descriptor of its own makes sure that this append hears of every error that could concern it. */
+    const int pack = open(pack_path, O_WRONLY | O_CLOEXEC);
+    if (pack < 0) return errno;
+    const int index = open(index_path, O_WRONLY | O_CLOEXEC);
+    int error = index < 0 ? errno : write_and_sync(pack, pieces, count, offset);
+    if (!error) error = write_all(index, &lines, 1, lines_offset);
+    if (index >= 0) close(index);
+    close(pack);
+    return error;
+}

@@ -189,7 +189,7 @@ class Cluster:
     def archived(self) -> list[Archived]:
         """A file counts only if its two copies agree. One that lacks its twin is listed as `single.NAME`."""
         trees, found = (self.archive.data_dir, self.archive.data_dir / "second-copies"), []
-        for scan_id in sorted({folder.name for tree in trees for folder in _listed(tree) if folder not in trees}):
+        for scan_id in sorted({folder.name for tree in trees for folder in tree.glob("[0-9a-f]*")}):
             first, second = ({file.name: digest(_read(file)) for file in _listed(tree / scan_id)} for tree in trees)
             files = {n if first.get(n) == second.get(n) else f"single.{n}": d for n, d in (second | first).items()}
             files.pop("scan.json", None)

@@ -44,7 +44,10 @@ BESIDES_COORDINATORS = {
     ("store", "PUT", "/pairs/ab/slices.0.cd,projections.0.cd"): set(),
     ("store", "PUT", "/previews/ab/slices.0.cd"): set(),
     **{("store", "POST", f"/{path}"): set() for path in ("scans", "listings", "transfers", "drops", "erasures")},
-    **{("store", "POST", f"/archive/{path}"): set() for path in ("writes", "checks", "scans", "listings", "erasures")},
+    **{
+        ("store", "POST", f"/archive/identity-0/{path}"): set()
+        for path in ("claims", "writes", "checks", "scans", "listings", "erasures")
+    },
     ("store", "POST", "/a-later-route"): set(),
     ("coordinator", "GET", "/trunk"): {"store", "worker"},
     ("ledger", "GET", "/trunk"): {"store"},

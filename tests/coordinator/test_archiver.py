@@ -20,9 +20,10 @@ class SlowArchive:
 
     async def write_to_archive(self, _, request):
         self.asked_to_write.update(request.blobs)
-        self.sound.update(request.blobs, [ARCHIVE_DESCRIPTION] if request.description else [])
+        self.sound.update(request.blobs)
 
     async def check_archive(self, _, request):
+        self.sound.update([ARCHIVE_DESCRIPTION] if request.description else [])
         return ArchiveCheck({blob: 2 * (blob in self.sound) for blob in request.blobs[:2]})
 
 

@@ -17,11 +17,12 @@ async def test_on_a_slow_file_system_a_batch_is_cut_short_and_what_was_done_coun
     disk = Disk(tmp_path / "store", print, print)
     disk.write("0a", {name: pack_blocks(name, b"pixels!!") for name in names})
     (tmp_path / "archive").mkdir()
+    (tmp_path / "archive/identity-0").touch()
     app = web.Application()
     app.add_routes(ArchiveService(tmp_path / "archive", disk).routes())
     async with TestServer(app) as server, open_session("token") as session:
         request = ArchiveRequest("0a", names)
-        await call(session, str(server.make_url("/archive/writes")), request, type(None), 5)
-        check = await call(session, str(server.make_url("/archive/checks")), request, ArchiveCheck, 5)
+        await call(session, str(server.make_url("/archive/identity-0/writes")), request, type(None), 5)
+        check = await call(session, str(server.make_url("/archive/identity-0/checks")), request, ArchiveCheck, 5)
         assert check.copies == dict.fromkeys(names[:2], 2)
     assert sorted(file.name for file in tmp_path.glob("archive/0a/*")) == names[:2]

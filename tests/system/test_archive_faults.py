@@ -2,16 +2,22 @@
 
 import contextlib
 import os
+import shutil
 import signal
 import time
+from pathlib import Path
 
+import pytest
 import requests
 
 from slicefarm.store.bands import _RECENT_S
 from tests.system.farm import scan_path
 from tests.system.scans import random_scan
+from tests.system.test_loss import flip, restart, settled
 from tests.system.test_reruns import rerun
 from tests.system.test_retention import archive, archived, blobs_on
+from tests.upgrade.test_released_data import reopened
+from tests.upgrade.write_kinds import scan_of
 from tests.waiting import eventually
 
 
@@ -25,11 +31,85 @@ def test_an_archive_that_is_replaced_half_way_loses_nothing(start_farm, tmp_path
     eventually(lambda: any("held up" in warning for warning in farm.status(scan)["warnings"]))
     folder.rename(tmp_path / "full")  # The operator mounts a larger, empty one.
     folder.mkdir()
+    eventually(lambda: any("create that file" in warning for warning in farm.status(scan)["warnings"]))
+    (folder / next(tmp_path.glob("full/identity-*")).name).touch()
     archived(farm, scan)
     for tree in (folder, folder / "second-copies"):
         pixels = [file for file in tree.glob("*/*.*.*") if not file.name.startswith("manifest.")]
         assert len(pixels) == len(scan.slots) + scan.rows
     eventually(lambda: len(list(folder.glob("*/manifest.*"))) == 1)
+
+
+@contextlib.contextmanager
+def unmounted(folder):
+    folder.rename(away := folder.with_name("away"))
+    folder.mkdir()
+    yield
+    away.rename(folder)  # That fails if anything was written to the mount point.
+
+
+def held_up(farm, scan):
+    return any("Is it mounted?" in warning for warning in farm.status(scan)["warnings"])
+
+
+def test_nothing_is_written_to_a_mount_point_or_erased_for_it_even_by_a_new_leader(start_farm, tmp_path):
+    farm = start_farm(archive_dir=(folder := tmp_path / "archive"))
+    settled(farm, scan := random_scan())
+    with unmounted(folder):  # No scan was archived yet, so only the identity tells the two apart.
+        restart(farm, "coordinator-0", "store-0")
+        archive(farm, scan)
+        eventually(lambda: held_up(farm, scan))
+        assert len(blobs_on(farm)) == 2 * (len(scan.slots) + scan.rows + 1)
+    archived(farm, scan)
+    farm.check(scan)
+    with unmounted(folder):
+        farm.ask("DELETE", scan_path(scan.name))
+        time.sleep(1)
+    eventually(lambda: not list(folder.glob("*/*")))
+
+
+def test_an_archive_of_an_earlier_release_is_claimed_only_where_its_scans_are(tmp_path):
+    shutil.unpack_archive(Path(__file__).parents[1] / "upgrade/kinds-0.5.0.zip", home := tmp_path / "cluster")
+    with reopened(tmp_path / "other"):  # It lends a configuration, so that `up` takes the archive for the usual one.
+        config = (tmp_path / "other/config.toml").read_text()
+    (home / "config.toml").write_text(config.replace(str(tmp_path / "other"), str(home)))
+    scan = scan_of("plain", "complete")
+    with contextlib.ExitStack() as stack:
+        with unmounted(home / "archive"):
+            farm = stack.enter_context(reopened(home))
+            archive(farm, scan)
+            eventually(lambda: held_up(farm, scan))
+        eventually(lambda: farm.status(scan)["archive"] == "done" and not farm.cluster()["unreachable_scans"])
+
+
+@pytest.mark.parametrize("whole_folder", [False, True], ids=["rotten", "removed"])
+def test_copies_on_a_store_that_returns_mend_the_archive_before_they_are_dropped(start_farm, tmp_path, whole_folder):
+    farm = start_farm(archive_dir=(folder := tmp_path / "archive"), stores=2)
+    settled(farm, scan := random_scan())
+    shutil.copytree(blobs := Path(farm.nodes["store-0"]["data_dir"], "blobs"), tmp_path / "old")
+    archived(farm, scan)
+    settled(farm)
+    farm.kill("coordinator-0"), farm.kill("store-0")
+    for file in list(folder.glob("**/*.*" if whole_folder else "**/projections.1.*")):
+        file.unlink() if whole_folder else flip(file)
+    shutil.copytree(tmp_path / "old", blobs, dirs_exist_ok=True)
+    farm.restart("store-0"), farm.restart("coordinator-0")
+    eventually(lambda: not blobs_on(farm))
+    assert farm.get(f"{scan_path(scan.name)}/projections/1").content == scan.frames["projections"][1].tobytes()
+    farm.check(scan)
+
+
+def test_descriptions_that_are_damaged_but_still_json_are_written_anew(start_farm, tmp_path):
+    farm = start_farm(archive_dir=(folder := tmp_path / "archive"))
+    farm.run(scan := random_scan())
+    archived(farm, scan)
+    first, second = folder.glob("**/scan.json")
+    sound = first.read_text()
+    for file in (first, second):
+        file.write_text(sound.replace('"rows":10', '"rows":11'))
+    assert first.read_text() != sound
+    restart(farm, "coordinator-0")
+    eventually(lambda: first.read_text() == second.read_text() == sound)
 
 
 def test_reading_from_an_archive_that_hangs_does_not_freeze_the_stores(start_farm, tmp_path):

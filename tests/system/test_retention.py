@@ -65,7 +65,7 @@ def test_stores_are_not_freed_until_the_archive_works_and_a_bad_copy_is_not_arch
     farm = start_farm(archive_dir=(folder := tmp_path / "archive"))
     farm.run(scan := random_scan())
     eventually(lambda: farm.cluster()["audits_pending"] == 0)
-    folder.rmdir()
+    folder.rename(tmp_path / "mended")
     archive(farm, scan)
     eventually(lambda: any("Archiving is held up" in warning for warning in farm.status(scan)["warnings"]))
     assert len(blobs_on(farm)) == 2 * (len(scan.slots) + scan.rows + 1)  # With the manifest.

@@ -121,7 +121,20 @@ def test_a_copy_cannot_erase_the_archived_scans_of_its_original_which_can_still_
     with up(copy, *SMALL, *([] if inside else ["--archive-dir", copy / "archive"])) as (farm, _):
         farm.check(scan)
         farm.ask("DELETE", scan_path(scan.name))
-        eventually(lambda: not list((copy / "archive").iterdir()))
+        eventually(lambda: [file.name[:9] for file in (copy / "archive").iterdir()] == ["identity-"])
+    assert f"is a copy of {folder}" in refused(copy, "--archive-dir", archive)
 
     with up(folder.rename(tmp_path / "moved"), *SMALL) as (farm, _):
         farm.check(scan)
+
+
+def test_a_copy_is_known_after_its_original_has_moved_and_can_be_told_to_replace_it(tmp_path):
+    scan = leave_archived(folder := tmp_path / "farm", archive := tmp_path / "archive")
+    shutil.copytree(folder, copy := tmp_path / "copy")
+    folder.rename(moved := tmp_path / "moved")
+    (identity,) = archive.glob("identity-*")
+    assert f"empty the file {identity}" in refused(copy)
+    identity.write_bytes(b"")
+    with up(copy, *SMALL) as (farm, _):
+        farm.check(scan)
+    assert f"is a copy of {copy}" in refused(moved)

@@ -48,6 +48,8 @@ class Stores:
         self.nodes = {store.name: store for store in config.stores}
         self.down: set[str] = set()
         """Those that the coordinator has not heard from just now."""
+        self.archive_identity = ""
+        """The file without which a store does not take a folder for the archive."""
         self._session = session
         self._urls = {store.name: config.url(store, seen_from) for store in config.stores}
 
@@ -120,21 +122,30 @@ class Stores:
     async def erase(self, store: str, scan_id: str) -> None:
         await self._call(store, "/erasures", ScanRequest(scan_id), type(None))
 
+    async def claim_archive(self, store: str, archived_ids: list[str]) -> None:
+        """The store creates the identity file, if most of these scans are in its archive."""
+        await self._call_archive(store, "claims", SummaryRequest(archived_ids), type(None))
+
     async def write_to_archive(self, store: str, request: ArchiveRequest) -> None:
-        await self._call(store, "/archive/writes", request, type(None), _ARCHIVE_TIMEOUT_S)
+        await self._call_archive(store, "writes", request, type(None))
 
     async def check_archive(self, store: str, request: ArchiveRequest) -> ArchiveCheck:
         """The store reads both copies of each blob, and makes a bad or missing one again from the other."""
-        return await self._call(store, "/archive/checks", request, ArchiveCheck, _ARCHIVE_TIMEOUT_S)
+        return await self._call_archive(store, "checks", request, ArchiveCheck)
 
     async def list_archive(self, store: str) -> list[str]:
-        return await self._call(store, "/archive/scans", None, list[str])
+        return await self._call_archive(store, "scans", None, list[str])
 
     async def list_archived_blobs(self, store: str, scan_id: str) -> set[str]:
-        return await self._call(store, "/archive/listings", ScanRequest(scan_id), set[str], _ARCHIVE_TIMEOUT_S)
+        return await self._call_archive(store, "listings", ScanRequest(scan_id), set[str])
 
     async def erase_from_archive(self, store: str, scan_id: str) -> None:
-        await self._call(store, "/archive/erasures", ScanRequest(scan_id), type(None), _ARCHIVE_TIMEOUT_S)
+        await self._call_archive(store, "erasures", ScanRequest(scan_id), type(None))
+
+    async def _call_archive(self, store: str, action: str, message: object, answer: type[T]) -> T:
+        return await self._call(
+            store, f"/archive/{self.archive_identity}/{action}", message, answer, _ARCHIVE_TIMEOUT_S
+        )
 
     async def put(self, store: str, path: str, blob: Bytes, priority: Priority | None = None) -> bytes:
         """With a `priority`, the body waits for its turn at the store's gate."""

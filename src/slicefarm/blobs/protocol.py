@@ -2,6 +2,7 @@
 
 import base64
 import enum
+import hashlib
 import itertools
 import struct
 from collections.abc import Iterable, Sequence
@@ -110,11 +111,16 @@ ARCHIVE_SECOND_COPIES = "second-copies"
 """A folder in the archive that is laid out like the archive itself."""
 
 
+def archive_identity(secret: str) -> str:
+    """The name that a cluster gives the file by which it knows its archive. The ledger keeps the first one."""
+    return "identity-" + hashlib.sha256(f"archive {secret}".encode()).hexdigest()[:16]
+
+
 class ArchiveRequest(msgspec.Struct, frozen=True):
     scan_id: ScanId
     blobs: list[BlobName]
     description: bytes | None = None
-    """The scan's `scan.json`, once all its blobs are there."""
+    """The scan's `scan.json`, once all its blobs are there. A check rewrites a copy that differs from it."""
 
 
 class ArchiveCheck(msgspec.Struct, frozen=True):

@@ -9,15 +9,13 @@ import asyncio
 import logging
 import random
 
-import msgspec
-
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, ArchiveRequest
 from slicefarm.coordinator.core.scan import Scan
-from slicefarm.coordinator.core.upkeep.archiving import Batch, plan_batches
+from slicefarm.coordinator.core.upkeep.archiving import Batch, described, plan_batches
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.model.records import FORMAT, Header, blob_name
+from slicefarm.model.records import Header, blob_name
 
 log = logging.getLogger(__name__)
 
@@ -45,6 +43,10 @@ class Archiver:
             return False
         self._farm.archive_troubles.pop(scan.id, None)
         return True
+
+    def has_checked(self, header: Header) -> bool:
+        """Whether this leader has just had every blob of it read back from the archive."""
+        return header.in_archive and header.id in self._checked
 
     def forget(self, header: Header) -> None:
         """It has left the stores. The scrubber looks after an archived scan's troubles."""
@@ -86,10 +88,11 @@ class Archiver:
 
     async def _finish(self, scan: Scan, checked: set[str]) -> None:
         blobs = {slot: blob_name(slot, record.digest) for slot, record in scan.records.items()}
-        description = {"format": FORMAT, "name": scan.name, "recipe": scan.recipe(), "blobs": blobs}
-        request = ArchiveRequest(scan.id, [], msgspec.json.encode(description))
         stores = self._term.running_tier()
-        await self._stores.write_to_archive(stores[0], request)
+        if trouble := (
+            await self._stores.check_archive(stores[0], ArchiveRequest(scan.id, [], described(scan)))
+        ).trouble:
+            raise unavailable(trouble)
         # The first checks may be hours old, and the file system replaced since. Readers will be sent to any store.
         listings = await asyncio.gather(*(self._stores.list_archived_blobs(store, scan.id) for store in stores))
         checked -= {slot for slot, blob in blobs.items() if not any(blob in listing for listing in listings)}
@@ -102,4 +105,3 @@ class Archiver:
         if scan.header.phase != "deleted":
             self._farm.catalog.change_header(scan, archived_twice=True)
         self._farm.scan_archived(scan)
-        self.forget(scan.header)

@@ -8,13 +8,13 @@ import asyncio
 import logging
 import math
 import time
-from collections.abc import Container
+from collections.abc import Container, Mapping
 
 from msgspec.structs import replace
 
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.manifests import MANIFEST_MISSING
-from slicefarm.blobs.protocol import CopyRequest, DropRequest, summary_of
+from slicefarm.blobs.protocol import CopyRequest, DropRequest, Listing, summary_of
 from slicefarm.coordinator.archiver import Archiver
 from slicefarm.coordinator.canvass import Canvass
 from slicefarm.coordinator.core.fleet import STORE_LOST_S
@@ -38,6 +38,7 @@ _SCANS_AT_ONCE = 4
 _AVOID_TARGET_S = 5.0
 _FORGIVE_S = 15.0
 _COPIES_A_ROUND = 512
+_USUAL_BLOB_BYTES = 20_000_000
 
 
 class Auditor:
@@ -75,7 +76,8 @@ class Auditor:
                 if header.in_archive and name in self._farm.losses.lost:
                     return Outcome()  # The stores may hold recomputed slices that the archive still needs.
                 if not header.on_stores:
-                    return await self._erase(name, header)
+                    await self._term.settle()
+                    return await (self._free_stores(name, header) if header.in_archive else self._delete(header))
                 if header.ended and await self._sweeper.is_in_order(name, header):
                     return Outcome()
                 if scan := await self._load(name):
@@ -87,7 +89,7 @@ class Auditor:
         return Outcome()
 
     async def _load(self, name: str) -> Scan | None:
-        """None if no running store has its manifest. Then all its copies stay."""
+        """None if no running store has its manifest. Then all its copies stay, and single ones get a second."""
         entry = await self._term.entry(name)
         unasked = {name for name, store in self._farm.fleet.stores.items() if store.lost}
         try:
@@ -95,10 +97,14 @@ class Auditor:
         except Problem as problem:
             if problem.code != MANIFEST_MISSING or not entry or not (manifest := entry.header.manifest):
                 raise
-            for_good = unasked.isdisjoint(manifest.holders)
-            self._farm.losses.unreadable(name, for_good, MANIFEST_SLOT, "Its manifest lists all the rest.")
-            self._term.act()
-            return None
+        header, salvage, draining = entry.header, self._term.salvage, self._farm.fleet.draining
+        records, listings = await salvage.records(header, ""), await salvage.listings(header)
+        self._farm.losses.manifest_missing(name, unasked.isdisjoint(manifest.holders), records)
+        self._term.act()
+        targets = [store for store in listings if self._has_room(store, _USUAL_BLOB_BYTES)]
+        copies = plan_repairs(records, listings, self._stores.nodes, targets, True, draining).copies
+        await self._copy(header.id, copies[:_COPIES_A_ROUND], _USUAL_BLOB_BYTES, streams=len(listings))
+        return None
 
     async def _audit_and_move_out(self, scan: Scan) -> Outcome:
         had_blob, kept = scan.header.manifest, dict[str, set[str]]()
@@ -117,22 +123,51 @@ class Auditor:
                 self._farm.catalog.change_header(scan, layout=self._layout(kept, ended=True))
         return outcome
 
-    async def _erase(self, name: str, header: Header) -> Outcome:
-        async def erase() -> bool:
-            return (await self._canvass.ask("erase a scan", lambda store: self._stores.erase(store, header.id)))[1]
+    async def _erase(self, header: Header) -> bool:
+        return (await self._canvass.ask("erase a scan", lambda store: self._stores.erase(store, header.id)))[1]
 
+    async def _delete(self, header: Header) -> Outcome:
         self._archiver.forget(header)
-        await self._term.settle()
-        all_erased = await erase()
-        if header.in_archive and not header.manifest and self._farm.config.archive_dir:
-            if self._archiving.locked():
-                return Outcome(_RETRY_S)
-            async with self._archiving:
-                await self._manifests.move_out(await self._term.scan(name))
-            all_erased = await erase()
-        if header.phase == "deleted" and header.archive and self._farm.config.archive_dir:
+        all_erased = await self._erase(header)
+        if header.archive and self._farm.config.archive_dir:
             await self._stores.erase_from_archive(self._term.running_tier()[0], header.id)
-        return Outcome(again_in_s=None if all_erased else _RETRY_S)
+        return Outcome(None if all_erased else _RETRY_S)
+
+    async def _free_stores(self, name: str, header: Header) -> Outcome:
+        """Of an archived scan. Copies that turn up later may be its last sound ones, so the archive is read first."""
+        if just_checked := self._archiver.has_checked(header):
+            await self._erase(header)
+        if not self._farm.config.archive_dir:
+            return Outcome()
+        if self._archiving.locked():
+            return Outcome(_RETRY_S)
+        self._archiver.forget(header)
+        async with self._archiving:
+            if not header.manifest:
+                try:
+                    await self._manifests.move_out(await self._term.scan(name))
+                except Problem as problem:
+                    self._complaints.add("A manifest stays in the ledger for now", problem)
+                    return Outcome(_RETRY_S)
+            if just_checked:
+                return Outcome(None if await self._erase(header) else _RETRY_S)
+            listings, all_listed = await self._list(header.id)
+            held = {store: sorted(listing.sound | listing.damaged) for store, listing in listings.items()}
+            if any(held.values()) and not await self._scrubber.vouches_for(name, list(set().union(*held.values()))):
+                return Outcome(_RETRY_S)
+        await self._term.settle()
+        return Outcome(None if await self._drop(header.id, held, listings) and all_listed else _RETRY_S)
+
+    async def _list(self, scan_id: str) -> tuple[dict[str, Listing], bool]:
+        return await self._canvass.ask("list a scan", lambda store: self._stores.list_blobs(store, scan_id))
+
+    async def _drop(self, scan_id: str, drops: Mapping[str, list[str]], listings: Mapping[str, Listing]) -> bool:
+        async def drop(store: str) -> None:
+            if blobs := drops.get(store):
+                await self._stores.drop(store, DropRequest(scan_id, blobs, listings[store].ticket))
+                self._farm.counters["dropped_copies"] += len(blobs)
+
+        return (await self._canvass.ask("drop needless copies", drop))[1]
 
     async def _archive(self, scan: Scan) -> Outcome:
         """Until it is archived, the scan is looked after like any other."""
@@ -156,7 +191,7 @@ class Auditor:
         await self._term.look_for_frames(scan)
         records = scan.blobs
         await self._term.settle()
-        listings, all_listed = await self._canvass.ask("list a scan", lambda s: self._stores.list_blobs(s, scan.id))
+        listings, all_listed = await self._list(scan.id)
         fleet, blob_bytes, nodes = self._farm.fleet, scan.blob_bytes, self._stores.nodes
         running = not began.ended or self._farm.catalog.users_of(scan)
         # Old scans leave the room that running ones were promised.
@@ -185,13 +220,7 @@ class Auditor:
         self._note_layout(scan, began, repairs, kept)
         recomputing = self._farm.restoring.audited(scan, source, lost, unreachable)
         await self._term.settle()
-
-        async def drop(store: str) -> None:
-            if blobs := repairs.drops.get(store):
-                await self._stores.drop(store, DropRequest(scan.id, blobs, listings[store].ticket))
-                self._farm.counters["dropped_copies"] += len(blobs)
-
-        _, all_dropped = await self._canvass.ask("drop needless copies", drop)
+        all_dropped = await self._drop(scan.id, repairs.drops, listings)
         copied = await self._copy(scan.id, repairs.copies[:_COPIES_A_ROUND], blob_bytes, streams=len(listings))
 
         if repairs.short:

@@ -18,6 +18,7 @@ from slicefarm.coordinator.migration import build_indexes
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.records import (
     ACTIVE_PREFIX,
+    ARCHIVE_KEY,
     DRAINING_KEY,
     FORMAT_KEY,
     HEADERS_PREFIX,
@@ -78,7 +79,7 @@ class Loader:
             ledger.read_prefix(ACTIVE_PREFIX),
             ledger.read_prefix(TOTALS_PREFIX),
             ledger.read_prefix(LOST_PREFIX),
-            read_keys(ledger, [DRAINING_KEY, FORMAT_KEY]),
+            read_keys(ledger, [ARCHIVE_KEY, DRAINING_KEY, FORMAT_KEY]),
         )
         if FORMAT_KEY in others:
             check_format(msgspec.msgpack.decode(others[FORMAT_KEY], type=int))

@@ -8,7 +8,7 @@ import secrets
 
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.manifests import pack_manifest
-from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, ArchiveRequest
+from slicefarm.blobs.protocol import ArchiveRequest
 from slicefarm.coordinator.core.catalog import folded_values
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.term import Term
@@ -29,7 +29,7 @@ class ManifestWriter:
         if not catalog.may_move_out(scan):
             return
         manifest = await (self._write_to_stores(scan) if header.on_stores else self._write_to_archive(scan))
-        if not manifest or not catalog.may_move_out(scan):
+        if not catalog.may_move_out(scan):
             return
         if scan.header is not header or not catalog.draining.isdisjoint(manifest.holders):
             raise unavailable("The scan or its stores have changed meanwhile.")
@@ -47,13 +47,11 @@ class ManifestWriter:
         candidates = one_a_machine(self._hedger.best_first(staying), self._stores.nodes)
         return Record(digest, tuple(await self._hedger.ask(candidates, write, len(parcel.body), need=2)))
 
-    async def _write_to_archive(self, scan: Scan) -> Record | None:
+    async def _write_to_archive(self, scan: Scan) -> Record:
         """It goes by way of one store's disk, which is erased afterwards."""
         if len(stores := one_a_machine(self._term.running_tier(), self._stores.nodes)) < 2:
             raise unavailable("No second machine can check the archive just now.")
         writer, checker = random.sample(stores, 2)
-        if ARCHIVE_DESCRIPTION not in await self._stores.list_archived_blobs(writer, scan.id):
-            return None  # It may be a mount point without its mount. The next leader tries again.
         digest, parcel = pack_manifest(folded_values(scan))
         request = ArchiveRequest(scan.id, list(parcel.blobs))
         await self._stores.put_copy(writer, scan.id, parcel)

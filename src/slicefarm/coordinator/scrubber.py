@@ -8,10 +8,11 @@ import logging
 import time
 
 from slicefarm.blobs.client import Stores
-from slicefarm.blobs.protocol import ArchiveCheck, ArchiveRequest
+from slicefarm.blobs.manifests import MANIFEST_MISSING
+from slicefarm.blobs.protocol import ArchiveCheck, ArchiveRequest, archive_identity
 from slicefarm.coordinator.core.catalog import Entry
 from slicefarm.coordinator.core.scan import Scan
-from slicefarm.coordinator.core.upkeep.archiving import batch_size
+from slicefarm.coordinator.core.upkeep.archiving import batch_size, described
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import MANIFEST_SLOT, blob_name, blob_slot
@@ -24,12 +25,14 @@ _BYTES_PER_S = 50e6
 _LEAST_BLOB_BYTES = 100_000
 _LEAST_REST_S, _LONGEST_REST_S, _REST_FACTOR = 10.0, 86400.0, 10
 _RETRY_S = 1.0
+_SCANS_TO_KNOW_IT_BY = 21
 
 
 class Scrubber:
     def __init__(self, term: Term, stores: Stores) -> None:
         self._term, self._farm, self._stores = term, term.farm, stores
         self._complaints, self._news = Complaints(log), Bell()
+        stores.archive_identity = self._farm.catalog.archive_identity or archive_identity(self._farm.config.secret)
         self._suspects: dict[str, None] = {}
         self._troubled: dict[str, list[str] | None] = dict.fromkeys(self._farm.losses.lost)
         """The blobs that were lost at the last check, by the scan's name. None stands for all."""
@@ -43,7 +46,31 @@ class Scrubber:
     async def run(self) -> None:
         if not self._farm.config.archive_dir:
             await asyncio.Event().wait()
-        await run_together(self._keep_scrubbing(), self._keep_checking_suspects(), self._keep_checking_troubled())
+        await self._claim()
+        loops = self._keep_scrubbing(), self._keep_checking_suspects(), self._keep_checking_troubled()
+        await run_together(*loops)
+
+    async def vouches_for(self, name: str, blobs: list[str]) -> bool:
+        """Whether the archive has just been read, and has two sound copies of each of these that the scan needs."""
+        entry = await self._term.entry(name)
+        checked = await self._try(name, blobs) and name not in self._troubled
+        return bool(checked and entry and entry.header.id not in self._farm.archive_troubles)
+
+    async def _claim(self) -> None:
+        """Gives the archive its identity file, once in a cluster's life. It must hold what was archived before."""
+        if self._farm.catalog.archive_identity:
+            return
+        with self._complaints.noting("Cannot claim the archive yet"):
+            archived = list[str]()
+            async for _, header in self._term.history.shuffled("list"):
+                archived += [header.id] * header.in_archive
+                if len(archived) == _SCANS_TO_KNOW_IT_BY:
+                    break
+            first, *others = sorted(self._term.running_tier())  # Always the same, or each would claim what it sees.
+            await self._stores.claim_archive(first, archived)
+            for store in others:
+                await self._stores.list_archived_blobs(store, "0")
+            self._farm.catalog.archive_claimed(self._stores.archive_identity)
 
     async def _keep_scrubbing(self) -> None:
         """Scans with one copy go first. The order is otherwise random, so that takeovers starve no scan."""
@@ -66,6 +93,7 @@ class Scrubber:
     async def _keep_checking_troubled(self) -> None:
         while True:
             began = time.monotonic()
+            await self._claim()
             for name, blobs in list(self._troubled.items()):
                 await self._try(name, blobs)
             await _rest(began, _RETRY_S, factor=1)
@@ -91,27 +119,33 @@ class Scrubber:
             return True
         if all((await self._ask(entry, [blob_name(MANIFEST_SLOT, manifest.digest)])).copies.values()):
             return True
-        if scan := self._farm.catalog.in_memory(entry.header.id):
-            scan.folded = False  # It returns to the ledger, and an audit writes it anew.
-            self._farm.catalog.fold(scan)
-            self._farm.audits.add(scan.id)
-            return True
-        self._farm.losses.unreadable(entry.name, True, MANIFEST_SLOT, "Its manifest lists all the rest.")
-        self._troubled[entry.name] = None
-        return False
+        try:
+            self._farm.catalog.recall(await self._term.scan(entry.name))
+        except Problem as problem:
+            if problem.code != MANIFEST_MISSING:
+                raise
+            readable = await self._term.salvage.records(entry.header, self._term.running_tier()[0])
+            self._farm.losses.manifest_missing(entry.name, True, readable)
+            self._troubled[entry.name] = None
+            return False
+        self._farm.audits.add(entry.header.id)
+        return True
 
     async def _check(self, entry: Entry, scan: Scan, only: list[str] | None, paced: bool) -> None:
         farm, lost, trouble = self._farm, list[str](), ""
-        left = list(only or (blob_name(slot, record.digest) for slot, record in scan.records.items()))
+        needed = {blob_name(slot, record.digest) for slot, record in scan.records.items()}
+        left, description = sorted(needed.intersection(only or needed)), None if only else described(scan)
         if only:
-            await self._collect_from_stores(scan, only)
-        while left and scan.header.phase != "deleted":
-            check = await self._ask(entry, left[: batch_size(scan.blob_bytes)])
-            del left[: len(check.copies)]
+            await self._collect_from_stores(scan, left)
+        while (left or description) and scan.header.phase != "deleted":
+            check = await self._ask(entry, left[: batch_size(scan.blob_bytes)], description)
+            left, description = left[len(check.copies) :], None
             lost += [blob for blob, copies in check.copies.items() if not copies]
             trouble = check.trouble or trouble
             if paced:
                 await asyncio.sleep(2 * len(check.copies) * max(scan.blob_bytes, _LEAST_BLOB_BYTES) / _BYTES_PER_S)
+        if only:  # Another check may have found more meanwhile.
+            lost += set(self._troubled.get(scan.name) or ()).difference(only)
         source = await self._term.source_of(scan) if lost else scan
         if scan.header.phase == "deleted":
             return
@@ -131,17 +165,19 @@ class Scrubber:
             self._troubled.pop(scan.name, None)
 
     async def _collect_from_stores(self, scan: Scan, lost: list[str]) -> None:
-        """Workers leave recomputed slices there."""
+        """They may have recomputed slices, frames that were sent again, or a backup."""
         for store in self._term.running_tier():
-            with self._complaints.noting(f"Store {store} did not archive recomputed slices"):
+            with self._complaints.noting(f"Store {store} did not mend the archive"):
                 await self._stores.write_to_archive(store, ArchiveRequest(scan.id, lost))
 
-    async def _ask(self, entry: Entry, blobs: list[str]) -> ArchiveCheck:
+    async def _ask(self, entry: Entry, blobs: list[str], description: bytes | None = None) -> ArchiveCheck:
         """Raises a 503, and lists the scan as unreachable, if the archive cannot be read."""
         try:
-            check = await self._ask_two(ArchiveRequest(entry.header.id, blobs))
+            check = await self._ask_two(ArchiveRequest(entry.header.id, blobs, description))
         except Problem as problem:
-            self._farm.losses.unreadable(entry.name, False, blob_slot(blobs[0]), problem.detail)
+            self._farm.losses.unreadable(
+                entry.name, False, blob_slot(blobs[0]) if blobs else MANIFEST_SLOT, problem.detail
+            )
             self._farm.restoring.stop(entry.header.id)
             self._troubled[entry.name] = None
             raise

@@ -17,6 +17,7 @@ from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.history import History, read_keys
 from slicefarm.coordinator.leadership import DeposedError, Fence
 from slicefarm.coordinator.packing import Packer
+from slicefarm.coordinator.salvage import Salvage
 from slicefarm.coordinator.waiters import Waiters
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.api import ScanStatus
@@ -50,7 +51,7 @@ class Term:
         """`loaded_at` is when the reading of the catalog began, which was the first look for every scan's frames."""
         self.farm, self.fence, self._ledger, self._loaded_at = farm, fence, ledger, loaded_at
         self.packer, self.history = Packer(), History(farm.catalog, ledger)
-        self._manifests = ManifestReader(stores)
+        self._manifests, self.salvage = ManifestReader(stores), Salvage(farm.fleet, stores)
         self._complaints = Complaints(log)
         self._over = False
         self._write_due = asyncio.Event()
@@ -141,7 +142,13 @@ class Term:
                 await self.settle()  # Had another leader folded the scan meanwhile, the pages would not add up.
             scan = self.farm.catalog.load(entry, values)
         except Problem as problem:
-            return problem
+            if problem.code != MANIFEST_MISSING or not (other := await self.salvage.other_manifest(entry.header)):
+                return problem
+            if entry.header.phase == "deleted":
+                return problem
+            scan = self.farm.catalog.load(entry, other)
+            (self.farm.catalog.mark_archived if entry.header.in_archive else self.farm.catalog.recall)(scan)
+            self.farm.audits.add(scan_id, repair=True)
         finally:
             del self._loading[entry.name]
         scan.last_frame_s = self.farm.fleet.now_s

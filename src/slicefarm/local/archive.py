@@ -7,10 +7,11 @@ from pathlib import Path
 
 import msgspec
 
-from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION
+from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, archive_identity
+from slicefarm.ledger.files import sync_directory, write_synced
 from slicefarm.local.folder import Folder
-from slicefarm.model.config import ClusterConfig, load_config
-from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.config import ClusterConfig
+from slicefarm.model.errors import invalid
 from slicefarm.model.paths import exists, is_dir
 from slicefarm.model.records import MANIFEST_SLOT, Header, blob_name
 
@@ -27,11 +28,22 @@ def choose_archive(directory: Path, asked: Path | str | None, previous: ClusterC
     return str(archive) if archive else None
 
 
-def create_archive(archive: Path) -> None:
+def create_archive(archive: Path, secret: str) -> None:
     try:
         archive.mkdir(parents=True, exist_ok=True)
+        if not exists(identity := archive / archive_identity(secret)):
+            write_synced(identity, b"")
+            sync_directory(archive)
     except OSError as error:
         raise invalid(f"Cannot keep an archive in {archive}: {error.strerror}. Choose another folder.") from error
+
+
+def note_owner(directory: Path, config: ClusterConfig) -> None:
+    """In the archive's identity file. Moving a file or a folder keeps its inode, and copying it does not."""
+    if config.archive_dir:
+        identity = Path(config.archive_dir, archive_identity(config.secret))
+        with contextlib.suppress(OSError):  # It is not mounted, or read-only. Then nothing can be erased there either.
+            write_synced(identity, b"%d %d %s" % (identity.stat().st_ino, directory.stat().st_ino, bytes(directory)))
 
 
 def refuse_to_strand(archived: Mapping[str, Header], old: Path, new: Path) -> None:
@@ -73,24 +85,20 @@ def _remembered(directory: Path, previous: ClusterConfig | None) -> Path | None:
 
 def _refuse_to_share(directory: Path, archive: Path, previous: ClusterConfig) -> None:
     """A copy has the ids of its original's scans, so deleting one there would erase it for both."""
-    home = Folder(_home(previous))
-    if _same_folder(home.path, directory):
-        return
-    try:
-        home.config_file.stat()
-        original = load_config(home.config_file)
-    except (FileNotFoundError, NotADirectoryError):
-        return  # It was moved.
-    except (OSError, Problem):
-        original = previous
-    if (
-        original.secret == previous.secret
-        and original.archive_dir
-        and _same_folder(Path(original.archive_dir), archive)
-    ):
+    identity, noted = archive / archive_identity(previous.secret), list[str]()
+    with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+        noted = os.fsdecode(identity.read_bytes()).split(" ", 2)
+    if len(noted) == 3:
+        owner = Path(noted[2])
+        is_taken = noted[0] == str(identity.stat().st_ino) and noted[1] != str(directory.stat().st_ino)
+    else:  # Release 0.5.0 noted no owner.
+        owner = _home(previous)
+        is_taken = _same_folder(archive, Path(previous.archive_dir or "")) and exists(Folder(owner).config_file)
+    if is_taken and not _same_folder(owner, directory):
         raise invalid(
-            f"{directory} is a copy of {home.path}, and deleting a scan in one would erase it from the archive of "
-            f"both. Copy {archive} too and give that as --archive-dir, or remove {home.path} if this replaces it."
+            f"{directory} is a copy of {owner}, and deleting a scan in one would erase it from the archive of both. "
+            f"Copy {archive} too and give that as --archive-dir. If this folder replaces the other, remove that one, "
+            f"and empty the file {identity}."
         )
 
 

@@ -3,12 +3,14 @@
 It has a folder for each scan's id, with the scan's blobs as stores keep them and a `scan.json` that says what they are.
 A second tree of such folders holds a copy of every file. Checking a blob makes a bad or missing copy from the other, so
 one step serves to archive, to scrub, and to protect what was archived with a single copy.
+
+A mount point without its mount looks like an empty archive. So every request names the cluster's identity file, and
+works only in a folder that has it.
 """
 
 import asyncio
 import contextlib
 import errno
-import itertools
 import logging
 import os
 import secrets
@@ -16,8 +18,8 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any, TypeVar
 
-import msgspec
 from aiohttp import web
 
 from slicefarm.blobs import format as blob_format
@@ -28,6 +30,7 @@ from slicefarm.blobs.protocol import (
     ArchiveCheck,
     ArchiveRequest,
     ScanRequest,
+    SummaryRequest,
 )
 from slicefarm.ledger.files import sync_directory, write_synced
 from slicefarm.model.errors import unavailable
@@ -36,6 +39,7 @@ from slicefarm.net.server import message_response, read_message
 from slicefarm.store.disk import Disk, remove_folder
 from slicefarm.store.shelf import BAD_MEDIA, NoCopyError
 
+T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 _BATCH_S = 3.0
@@ -49,103 +53,116 @@ class ArchiveService:
 
     def routes(self) -> list[web.RouteDef]:
         return [
-            web.post("/archive/writes", self._write),
-            web.post("/archive/checks", self._check),
-            web.post("/archive/scans", self._list_scans),
-            web.post("/archive/listings", self._list_blobs),
-            web.post("/archive/erasures", self._erase),
+            self._route("claims", SummaryRequest, lambda root, _: sync_directory(root)),
+            self._route("writes", ArchiveRequest, self._write),
+            self._route("checks", ArchiveRequest, self._check),
+            self._route("scans", type(None), _list_scans),
+            self._route("listings", ScanRequest, _list_blobs),
+            self._route("erasures", ScanRequest, _erase),
         ]
 
-    async def _write(self, request: web.Request) -> web.Response:
-        asked = await read_message(request, ArchiveRequest)
-        folders = self._folders(asked.scan_id)
+    def _route(self, action: str, kind: type[T], work: Callable[[Path, T], object]) -> web.RouteDef:
+        def in_archive(identity: str, asked: Any) -> object:
+            """The open folder stays the same one, even if its file system is unmounted half way."""
+            descriptor = os.open(self._folder, os.O_RDONLY | os.O_DIRECTORY)
+            try:
+                root = Path(f"/proc/self/fd/{descriptor}")
+                if action == "claims" and not exists(root / identity) and _holds_most(root, asked.scan_ids):
+                    write_synced(root / identity, b"")
+                if not exists(root / identity):
+                    raise unavailable(
+                        f"The archive {self._folder} lacks this cluster's file {identity}. Is it mounted? "
+                        "If this folder really is to be the archive, create that file, which may be empty."
+                    )
+                return work(root, asked)
+            finally:
+                os.close(descriptor)
 
-        def write() -> None:
-            for name in for_a_while(self._disk.held(asked.scan_id, asked.blobs)):
-                self._make(first := folders[0])
-                if _read_sound(first / name) is None:
-                    with contextlib.suppress(NoCopyError):  # The disk has reported it, and the check will not find it.
-                        _write_whole(first / name, self._disk.read_whole(asked.scan_id, name))
-            if asked.description:
-                for folder in folders:
-                    self._make(folder)
-                    _write_whole(folder / ARCHIVE_DESCRIPTION, asked.description)
-                    for draft in folder.glob("draft-*"):  # Of stores that died while writing.
-                        draft.unlink(missing_ok=True)
-            self._sync(folders)
+        async def answer(request: web.Request) -> web.Response:
+            arguments = request.match_info["identity"], await read_message(request, kind)
+            try:
+                return message_response(await asyncio.wrap_future(self._thread.submit(in_archive, *arguments)))
+            except OSError as error:
+                raise unavailable(f"The archive {self._folder} cannot be used: {error.strerror}.") from error
 
-        return await self._answer(write)
+        return web.post(f"/archive/{{identity:identity-[0-9a-f]+}}/{action}", answer)
 
-    async def _check(self, request: web.Request) -> web.Response:
-        asked = await read_message(request, ArchiveRequest)
-        return await self._answer(lambda: self._mend(self._folders(asked.scan_id), asked.blobs))
+    def _write(self, root: Path, asked: ArchiveRequest) -> None:
+        first = root / asked.scan_id
+        for name in for_a_while(self._disk.held(asked.scan_id, asked.blobs)):
+            _make(root, first)
+            if _read_sound(first / name) is None:
+                with contextlib.suppress(NoCopyError):  # The disk has reported it, and the check will not find it.
+                    _write_whole(first / name, self._disk.read_whole(asked.scan_id, name))
+        _sync(root, asked.scan_id)
 
-    def _mend(self, folders: list[Path], blobs: list[str]) -> ArchiveCheck:
-        copies, mended, trouble = dict[str, int](), 0, ""
-        for name in itertools.chain([ARCHIVE_DESCRIPTION], for_a_while(blobs)):
+    def _check(self, root: Path, asked: ArchiveRequest) -> ArchiveCheck:
+        folders, copies, mended, trouble = _folders(root, asked.scan_id), dict[str, int](), 0, ""
+
+        def rewrite(file: Path, content: bytes) -> bool:
+            nonlocal trouble
+            try:
+                _make(root, file.parent)
+                _write_whole(file, content)
+                if _read_sound(file, content) is None:
+                    raise OSError(errno.EIO, "It reads back damaged")
+            except OSError as error:
+                trouble = f"Cannot write {self._folder / file.relative_to(root)}: {error.strerror}."
+                return False
+            return True
+
+        for name in for_a_while(asked.blobs):
             contents = {folder / name: _read_sound(folder / name) for folder in folders}
             sound = [content for content in contents.values() if content is not None]
             copies[name] = len(sound)
             for file in (file for file, content in contents.items() if sound and content is None):
-                try:
-                    if file.parent == folders[0] or exists(file):
-                        log.warning("Mending %s from its other copy.", file, extra={"event": "archive_damaged"})
-                    self._make(file.parent)
-                    _write_whole(file, sound[0])
-                    if _read_sound(file) is None:
-                        raise OSError(errno.EIO, "It reads back damaged")
+                if file.parent == folders[0] or exists(file):
+                    shown = self._folder / file.relative_to(root)
+                    log.warning("Mending %s from its other copy.", shown, extra={"event": "archive_damaged"})
+                if rewrite(file, sound[0]):
                     copies[name], mended = 2, mended + 1
-                except OSError as error:
-                    trouble = f"Cannot write {file}, so it has one copy: {error.strerror}."
-        del copies[ARCHIVE_DESCRIPTION]
-        if not all(copies.values()):
-            with os.scandir(self._folder) as entries:
-                if not any(entry.name != "lost+found" for entry in entries):
-                    raise unavailable(f"The archive {self._folder} is empty. Is it mounted?")
-        self._sync(folders)  # Also for what was there already: its writer may have died before its own sync.
+        for folder in folders:
+            if asked.description and not _read_sound(folder / ARCHIVE_DESCRIPTION, asked.description):
+                for draft in folder.glob("draft-*"):  # Of stores that died while writing.
+                    draft.unlink(missing_ok=True)
+                rewrite(folder / ARCHIVE_DESCRIPTION, asked.description)
+        _sync(root, asked.scan_id)  # Also for what was there already: its writer may have died before its own sync.
         return ArchiveCheck(copies, mended, trouble)
 
-    async def _list_scans(self, _: web.Request) -> web.Response:
-        def names() -> set[str]:
-            folders = [*self._folder.iterdir(), *self._folder.glob(f"{ARCHIVE_SECOND_COPIES}/*")]
-            return {folder.name for folder in folders}
 
-        return await self._answer(names)
+def _holds_most(root: Path, scan_ids: list[str]) -> bool:
+    return not scan_ids or 2 * sum(exists(root / scan_id) for scan_id in scan_ids) > len(scan_ids)
 
-    async def _list_blobs(self, request: web.Request) -> web.Response:
-        folder = self._folder / (await read_message(request, ScanRequest)).scan_id
-        return await self._answer(lambda: [file.name for file in folder.glob("*")])
 
-    async def _erase(self, request: web.Request) -> web.Response:
-        folders = self._folders((await read_message(request, ScanRequest)).scan_id)
+def _list_scans(root: Path, _: None) -> set[str]:
+    return {folder.name for folder in (*root.iterdir(), *root.glob(f"{ARCHIVE_SECOND_COPIES}/*"))}
 
-        def erase() -> None:
-            for folder in reversed(folders):
-                remove_folder(folder)
-            with contextlib.suppress(OSError):  # It goes with its last scan, unless it is a mount point.
-                folders[1].parent.rmdir()
 
-        return await self._answer(erase)
+def _list_blobs(root: Path, asked: ScanRequest) -> list[str]:
+    return [file.name for file in (root / asked.scan_id).glob("*")]
 
-    def _folders(self, scan_id: str) -> list[Path]:
-        return [self._folder / scan_id, self._folder / ARCHIVE_SECOND_COPIES / scan_id]
 
-    def _make(self, folder: Path) -> None:
-        """But never the archive itself, which may just not be mounted."""
-        if folder.parent != self._folder:
-            folder.parent.mkdir(exist_ok=True)
-        folder.mkdir(mode=0o700, exist_ok=True)
+def _erase(root: Path, asked: ScanRequest) -> None:
+    for folder in reversed(_folders(root, asked.scan_id)):
+        remove_folder(folder)
+    with contextlib.suppress(OSError):  # It goes with its last scan, unless it is a mount point.
+        (root / ARCHIVE_SECOND_COPIES).rmdir()
 
-    def _sync(self, folders: list[Path]) -> None:
-        for folder in (*folders, folders[1].parent, self._folder):
-            with contextlib.suppress(FileNotFoundError):  # Nothing was written there.
-                sync_directory(folder)
 
-    async def _answer(self, work: Callable[[], object]) -> web.Response:
-        try:
-            return message_response(await asyncio.get_running_loop().run_in_executor(self._thread, work))
-        except OSError as error:
-            raise unavailable(f"The archive {self._folder} cannot be used: {error.strerror}.") from error
+def _folders(root: Path, scan_id: str) -> list[Path]:
+    return [root / scan_id, root / ARCHIVE_SECOND_COPIES / scan_id]
+
+
+def _make(root: Path, folder: Path) -> None:
+    if folder.parent != root:
+        folder.parent.mkdir(exist_ok=True)
+    folder.mkdir(mode=0o700, exist_ok=True)
+
+
+def _sync(root: Path, scan_id: str) -> None:
+    for folder in (*_folders(root, scan_id), root / ARCHIVE_SECOND_COPIES, root):
+        with contextlib.suppress(FileNotFoundError):  # Nothing was written there.
+            sync_directory(folder)
 
 
 def for_a_while(names: list[str]) -> Iterator[str]:
@@ -166,17 +183,16 @@ def _write_whole(path: Path, content: Bytes) -> None:
         draft.unlink(missing_ok=True)
 
 
-def _read_sound(path: Path) -> bytes | None:
-    """None if the file is missing or damaged. An error that says nothing about the file is raised."""
+def _read_sound(path: Path, description: bytes | None = None) -> bytes | None:
+    """None if the file is missing, damaged or not this `description`. Errors that say nothing about it are raised."""
     try:
         with path.open("rb") as file:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)  # Read the file system, and not our cache.
             content = file.read()
         if path.name == ARCHIVE_DESCRIPTION:
-            msgspec.json.decode(content)
-        else:
-            blob_format.verify(path.name, blob_format.in_memory(content))
-    except (FileNotFoundError, DamagedError, msgspec.DecodeError, UnicodeError):
+            return content if content == description else None
+        blob_format.verify(path.name, blob_format.in_memory(content))
+    except (FileNotFoundError, DamagedError):
         return None
     except OSError as error:
         if error.errno not in BAD_MEDIA:

@@ -2,15 +2,17 @@
 
 import random
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from typing import Annotated
 
 import msgspec
 from aiohttp import web
 
+from slicefarm.blobs.manifests import MANIFEST_MISSING
 from slicefarm.blobs.parcels import blobs_a_read
 from slicefarm.blobs.protocol import Link
 from slicefarm.coordinator.api.requests import scan_of, wait_s
+from slicefarm.coordinator.core.catalog import Entry
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.term import Term
 from slicefarm.model.api import PREVIEW_WAIT_S
@@ -18,14 +20,33 @@ from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.records import Record, ScanKeys, blob_name
 from slicefarm.model.scan import slot
-from slicefarm.net.server import parse
+from slicefarm.net.server import parse, requested_scan
 
 RESTS_ON = web.ResponseKey[set[str]]("rests_on")
 """The ledger keys of the publications that an answer gives. They never change, so nothing else has to be settled."""
 
 _Side = Annotated[int, msgspec.Meta(ge=1)]
+_Handler = Callable[[Term, web.Request], Awaitable[web.Response]]
 
 
+def _also_without_manifest(handler: _Handler) -> _Handler:
+    async def handle(term: Term, request: web.Request) -> web.Response:
+        try:
+            return await handler(term, request)
+        except Problem as problem:
+            asked, entry = request.match_info, await term.entry(requested_scan(request))
+            if problem.code != MANIFEST_MISSING or not entry or "size" in request.query:
+                raise
+            place = f"slices/{asked['row']}" if "row" in asked else f"{asked['kind']}/{asked['index']}"
+            if not (record := (await term.salvage.records(entry.header, term.running_tier()[0])).get(place)):
+                raise
+            term.farm.catalog.header(entry.name)  # It may have been deleted meanwhile.
+            return _redirect(term, entry, place, record)
+
+    return handle
+
+
+@_also_without_manifest
 async def get_slice(term: Term, request: web.Request) -> web.Response:
     scan, row, size = await _picture(term, request)
     scan = await _with_slice(term, request, scan, row)
@@ -64,6 +85,7 @@ async def get_preview(term: Term, request: web.Request) -> web.Response:
     raise Problem(409, "no_preview", f"No worker has a running sum for slice {row} just now.")
 
 
+@_also_without_manifest
 async def get_frame(term: Term, request: web.Request) -> web.Response:
     scan, index = await scan_of(term, request), parse(request.match_info["index"], int, "The index")
     scan = await _with_frame(term, request, scan, place := scan.settings.frame_slot(request.match_info["kind"], index))
@@ -109,7 +131,7 @@ def _checked_row(scan: Scan, row: int) -> int:
 
 def _redirect(
     term: Term,
-    scan: Scan,
+    scan: Scan | Entry,
     place: str,
     record: Record,
     headers: Mapping[str, str] = {},
@@ -126,11 +148,11 @@ def _redirect(
     holders.sort(key=lambda store: (fleet.stores[store].node.zone != "tier", -held[store], random.random()))
     beside = [blob_name(p, r.digest) for p, r in others.items() if holders[0] in r.holders or not r.holders]
     name, archived = blob_name(place, record.digest), not record.holders
-    link = Link(scan.id, name, holders, dict(headers), size, archived, None if packed_with is None else beside)
+    link = Link(scan.header.id, name, holders, dict(headers), size, archived, None if packed_with is None else beside)
     url = config.url(fleet.stores[holders[0]].node, "tier") + link.path(Credentials(config.secret).links)
     response = web.Response(status=307, headers={"Location": url, **headers})
     if record.seq:
-        response[RESTS_ON] = {ScanKeys(scan.id).records + each for each in (place, *others)}
+        response[RESTS_ON] = {ScanKeys(scan.header.id).records + each for each in (place, *others)}
     return response
 
 

@@ -23,6 +23,7 @@ from slicefarm.model.api import Absent
 from slicefarm.model.errors import deleted_scan, unknown_scan
 from slicefarm.model.recipe import CenterSearch, Origin
 from slicefarm.model.records import (
+    ARCHIVE_KEY,
     DRAINING_KEY,
     FORMAT,
     FORMAT_KEY,
@@ -69,6 +70,7 @@ class Catalog:
         """Takes the ledger's totals, losses and draining nodes. The active scans must be loaded next."""
         self.indexes = Indexes(values)
         self.draining = _decoded(values.get(DRAINING_KEY), set[str]) or set()
+        self.archive_identity = _decoded(values.get(ARCHIVE_KEY), str)
         self.open: dict[str, Scan] = {}
         """Active scans, by id."""
         self.restoring: dict[str, Scan] = {}
@@ -163,8 +165,7 @@ class Catalog:
         if scan.source:
             self.unsettled_reruns.add(scan.id)
             if scan.source.header.manifest:  # A takeover finds all that it needs in the ledger.
-                scan.source.folded = False
-                self.fold(scan.source)
+                self.recall(scan.source)
         frames = {} if scan.origin else {ScanKeys(scan.id).open: OPEN}
         self._save_header(scan, put=_description(scan) | frames | FORMAT_MARK)
 
@@ -221,6 +222,11 @@ class Catalog:
             scan.header, scan.folded = replace(scan.header, manifest=None), True
             self._save_header(scan, folded_values(scan), [ScanKeys(scan.id).records])
 
+    def recall(self, scan: Scan) -> None:
+        """Brings a folded scan's values back into the ledger. An audit then writes a new manifest."""
+        scan.folded = False
+        self.fold(scan)
+
     def may_move_out(self, scan: Scan) -> bool:
         """Whether its values are in the ledger, and need not stay there."""
         return scan.folded and scan.header.phase != "deleted" and not scan.header.manifest and not self.users_of(scan)
@@ -233,8 +239,8 @@ class Catalog:
     def mark_archived(self, scan: Scan) -> None:
         for place, record in list(scan.records.items()):
             scan.remember(place, replace(record, holders=()))
-        scan.header, scan.folded = replace(scan.header, archive="done"), False
-        self.fold(scan)
+        scan.header = replace(scan.header, archive="done")
+        self.recall(scan)
 
     def record_loss(self, name: str, lost: Absent | None) -> None:
         key = f"{LOST_PREFIX}{name}/"  # Without the slash, deleting it would delete longer names too.
@@ -248,6 +254,10 @@ class Catalog:
     def change_draining(self, node: str, draining: bool) -> None:
         (self.draining.add if draining else self.draining.discard)(node)
         self.writes.append(Write({DRAINING_KEY: msgspec.msgpack.encode(self.draining)}))
+
+    def archive_claimed(self, identity: str) -> None:
+        self.archive_identity = identity
+        self.writes.append(Write({ARCHIVE_KEY: msgspec.msgpack.encode(identity)} | FORMAT_MARK))
 
     def _save_header(self, scan: Scan, put: Mapping[str, bytes], delete_prefixes: Sequence[str] = ()) -> None:
         if scan.header.phase == "deleted":

@@ -5,8 +5,11 @@ from collections import defaultdict
 from collections.abc import Mapping
 from dataclasses import dataclass
 
+import msgspec
+
+from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.config import StoreNode
-from slicefarm.model.records import Record
+from slicefarm.model.records import FORMAT, Record, blob_name
 
 BATCH_BYTES = 100e6
 _MOST_IN_A_BATCH = 256
@@ -18,6 +21,12 @@ class Batch:
     checker: str
     """On another machine. That also proves that the folder is shared, and not a mount point that lacks its mount."""
     slots: list[str]
+
+
+def described(scan: Scan) -> bytes:
+    """Its `scan.json`. That follows from its manifest, so a damaged one is known by being different."""
+    blobs = {slot: blob_name(slot, record.digest) for slot, record in sorted(scan.records.items())}
+    return msgspec.json.encode({"format": FORMAT, "name": scan.name, "recipe": scan.recipe(), "blobs": blobs})
 
 
 def batch_size(blob_bytes: int) -> int:

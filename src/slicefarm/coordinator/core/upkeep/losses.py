@@ -15,7 +15,7 @@ from slicefarm.coordinator.core.notes import Notes
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.api import Absent, ClusterStatus, ScanStatus
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.model.records import Header
+from slicefarm.model.records import MANIFEST_SLOT, Header
 
 _SLOTS_NAMED, _SCANS_NAMED = 10, 100
 
@@ -46,11 +46,19 @@ class Losses:
         else:
             self._lost_slots.pop(scan.name, None)
 
-    def unreadable(self, name: str, for_good: bool, slot: str, note: str) -> None:
-        """Nothing of the scan can be read: its manifest is missing, or the whole archive is. Hold its entry."""
+    def unreadable(self, name: str, for_good: bool, slot: str, note: str, but: Collection[str] = ()) -> None:
+        """Its manifest is missing, or the whole archive is, so only the slots in `but` can be read. Hold its entry."""
         if (entry := self._catalog.entry(name)) and entry.header.phase != "deleted" and (told := entry.header.summary):
-            everything = Absent(0 if told.rerun_of else told.saved_frames, told.final_slices, [slot], note)
+            slices = sum(each.startswith("slices/") for each in but)
+            frames = 0 if told.rerun_of else told.saved_frames - (len(but) - slices)
+            everything = Absent(max(0, frames), max(0, told.final_slices - slices), [slot], note)
             self._record(name, *((everything, None) if for_good else (None, everything)))
+
+    def manifest_missing(self, name: str, for_good: bool, readable: Collection[str]) -> None:
+        note = "Its recipe went with its manifest. What is left can be read one frame or slice at a time."
+        self.unreadable(
+            name, for_good, MANIFEST_SLOT, note if readable else "Its manifest lists all the rest.", readable
+        )
 
     def _record(self, name: str, now_lost: Absent | None, unreachable: Absent | None) -> None:
         before = self.lost.get(name)
@@ -142,4 +150,4 @@ def _counted(absent: Absent) -> str:
     counts = ((absent.frames, "frame"), (absent.slices, "slice"))
     more = ", ..." if absent.frames + absent.slices > len(absent.some) else ""
     what = " and ".join(f"{count} {noun}{'s' * (count > 1)}" for count, noun in counts if count)
-    return f"{what or 'its data'} ({', '.join(absent.some)}{more})"
+    return f"{what or 'its manifest'} ({', '.join(absent.some)}{more})"

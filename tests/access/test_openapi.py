@@ -138,6 +138,7 @@ def _use_scans(farm):
         "/flats/1",
         "/recipe",
         "/report",
+        "/layers?after=0",
         "/slices/99",
     ):
         farm.ask("GET", done + path)

@@ -30,13 +30,13 @@ RowShape = tuple[int, int]
 """A frame's columns, and the bytes of one pixel."""
 
 MAX_BLOB_BYTES = 300_000_000
+CHECKSUM_BYTES = 8
 HEADER = struct.Struct("<4sIQ")
 ROWS_MAGICS = {1: b"SFR1", 2: b"SFR2", 4: b"SFR4"}
 """By the bytes of one pixel."""
 BLOSC_MAGIC, STRIPS_MAGIC, OLD_STRIPS_MAGIC = b"SFB1", b"SFS2", b"SFS1"
 
 _PIXEL_BYTES = {magic: size for size, magic in ROWS_MAGICS.items()}
-_CHECKSUM_BYTES = 8
 _MAX_BLOCKS = 1 << 16
 _PIECE_BYTES = 1 << 20
 
@@ -73,7 +73,7 @@ def blosc_chunk(piece: Bytes, pixel_bytes: int) -> bytes:
 
 
 def join_blocks(name: str, magic: bytes, payload_bytes: int, chunks: list[bytes]) -> bytes:
-    ends = itertools.accumulate(_CHECKSUM_BYTES + len(chunk) for chunk in chunks)
+    ends = itertools.accumulate(CHECKSUM_BYTES + len(chunk) for chunk in chunks)
     index = pack_index(name, magic, payload_bytes, struct.pack(f"<{len(chunks)}I", *ends))
     blocks = (part for place, chunk in enumerate(chunks) for part in (_seal(name, magic, place, chunk), chunk))
     return b"".join([index, *blocks])
@@ -85,7 +85,7 @@ def pack_index(name: str, magic: bytes, payload_bytes: int, ends: bytes) -> byte
 
 
 def index_bytes(blocks: int) -> int:
-    return HEADER.size + 4 * blocks + _CHECKSUM_BYTES
+    return HEADER.size + 4 * blocks + CHECKSUM_BYTES
 
 
 def read_index(name: str, read_at: ReadAt) -> Index:
@@ -93,7 +93,7 @@ def read_index(name: str, read_at: ReadAt) -> Index:
     magic, blocks, payload_bytes = HEADER.unpack(header.ljust(HEADER.size))
     if magic not in (BLOSC_MAGIC, STRIPS_MAGIC, OLD_STRIPS_MAGIC, *_PIXEL_BYTES) or not 0 < blocks <= _MAX_BLOCKS:
         raise DamagedError(f"{name} has no valid header")
-    rest = bytes(read_at(4 * blocks + _CHECKSUM_BYTES, HEADER.size))
+    rest = bytes(read_at(4 * blocks + CHECKSUM_BYTES, HEADER.size))
     ends, checksum = rest[: 4 * blocks], rest[4 * blocks :]
     if checksum != _checksum(name, -1, header + ends):
         raise DamagedError(f"{name} has a damaged index")
@@ -112,7 +112,7 @@ def read_blocks(name: str, read_at: ReadAt, index: Index, blocks: range) -> list
     data = memoryview(read_at(offsets[-1] - offsets[0], offsets[0]))
     found = [data[start - offsets[0] : stop - offsets[0]] for start, stop in itertools.pairwise(offsets)]
     for place, block in zip(blocks, found, strict=True):
-        if block[:_CHECKSUM_BYTES] != _seal(name, index.magic, place, block[_CHECKSUM_BYTES:]):
+        if block[:CHECKSUM_BYTES] != _seal(name, index.magic, place, block[CHECKSUM_BYTES:]):
             raise DamagedError(f"{name} is damaged in block {place}")
     return found
 
@@ -126,18 +126,18 @@ def read_rows(name: str, read_at: ReadAt, index: Index, shape: RowShape, rows: r
     return band
 
 
-def verify(name: str, read_at: ReadAt) -> Index:
+def verify(name: str, read_at: ReadAt, first_block: int = 0) -> Index:
     index = read_index(name, read_at)
     if index.shape:
         read_rows(name, read_at, index, index.shape, range(index.blocks))
     else:
-        read_blocks(name, read_at, index, range(index.blocks))
+        read_blocks(name, read_at, index, range(first_block, index.blocks))
     return index
 
 
 def unpack_block(block: memoryview) -> Bytes:
     """Only for a block of Blosc's that was checked."""
-    unpacked: Bytes = blosc.decompress(block[_CHECKSUM_BYTES:])
+    unpacked: Bytes = blosc.decompress(block[CHECKSUM_BYTES:])
     return unpacked
 
 
@@ -160,7 +160,7 @@ def unpack(name: str, read_at: ReadAt, index: Index) -> Iterator[Bytes]:
 def read_strip(name: str, read_at: ReadAt, index: Index, place: int) -> strips.Strip:
     (block,) = read_blocks(name, read_at, index, range(place, place + 1))
     with decoding(name):
-        return strips.Strip.parse(block[_CHECKSUM_BYTES:], index.magic == OLD_STRIPS_MAGIC)
+        return strips.Strip.parse(block[CHECKSUM_BYTES:], index.magic == OLD_STRIPS_MAGIC)
 
 
 def unpack_strips(

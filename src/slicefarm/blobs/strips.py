@@ -24,6 +24,7 @@ STRIP_PIXELS = 1 << 20
 
 _REACH, _WEIGHTS, _WEIGHT_BITS, _MOST_PLANES = 6, 84, 12, 4
 _HEADER = struct.Struct(f"<3Hf16s{4 * _WEIGHTS}s")
+STRIP_HEADER_BYTES = _HEADER.size
 _OLD_HEADER, _OLD_WEIGHT_BITS = struct.Struct("<3Hf48s"), 8
 _OLD_NEIGHBOURS = [13 * row + column for row in (3, 4, 5) for column in range(3, 10)] + [81, 82, 83]
 """Strips of 0.5.0 have no base, and a reach of three."""

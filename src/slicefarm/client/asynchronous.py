@@ -19,12 +19,22 @@ from numpy.typing import NDArray
 
 from slicefarm.client.access import load_access
 from slicefarm.client.bulk import bulk_session
+from slicefarm.client.early import EarlyLayers
 from slicefarm.client.endpoints import Answer, Endpoints
 from slicefarm.client.ingest import Ingest
 from slicefarm.client.packed import Fetcher, checked_slice, slice_digest
 from slicefarm.client.patience import Patience
 from slicefarm.client.volumes import POLL_S, SliceReader, require_hope
-from slicefarm.model.api import PREVIEW_WAIT_S, Accepted, ClusterStatus, Publication, Publications, ScanList, ScanStatus
+from slicefarm.model.api import (
+    PREVIEW_WAIT_S,
+    Accepted,
+    ClusterStatus,
+    LayerLinks,
+    Publication,
+    Publications,
+    ScanList,
+    ScanStatus,
+)
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.recipe import Recipe, Rerun
 from slicefarm.model.report import Report
@@ -200,11 +210,16 @@ class AsyncClient:
     def slice_reader(self, scan: str, slice_bytes: int) -> SliceReader:
         """What `volume` and exports read with."""
         status, feed = functools.partial(self._held_status, scan), functools.partial(self.publications, scan)
-        return SliceReader(self.fetcher(scan, "slices", slice_bytes), status, feed)
+        stores = Endpoints(self._bulk_session if slice_bytes >= _BULK_BYTES else self._session, [""], Patience(0))
+        early = EarlyLayers(
+            lambda after: self._ask(LayerLinks, "GET", f"{scan_path(scan)}/layers?after={after}"), stores
+        )
+        return SliceReader(self.fetcher(scan, "slices", slice_bytes), status, feed, early)
 
     def fetcher(self, scan: str, kind: FrameKind | Literal["slices"], unpacked_bytes: int) -> Fetcher:
         endpoints = self._bulk if unpacked_bytes >= _BULK_BYTES else self._endpoints
-        return Fetcher(lambda what: endpoints.ask("GET", f"{scan_path(scan)}/{what}"), scan, kind, unpacked_bytes)
+        path = scan_path(scan)
+        return Fetcher(lambda what, **rest: endpoints.ask("GET", f"{path}/{what}", **rest), scan, kind, unpacked_bytes)
 
     async def frame_link(self, scan: str, kind: FrameKind, index: int) -> str:
         """A URL at a store that serves a saved frame, and needs no token. Raises 409 `not_saved`."""
@@ -254,11 +269,11 @@ class AsyncClient:
     async def _held_status(self, scan: str, held_s: float) -> ScanStatus:
         return await self._ask(ScanStatus, "GET", f"{scan_path(scan)}?wait={held_s}", held_s=held_s)
 
-    async def _when_final(self, scan: str, what: str, wait_s: float) -> Answer:
+    async def _when_final(self, scan: str, what: str, wait_s: float, **options: Any) -> Answer:
         for held_s in _short_waits(wait_s):
             asked_at = time.monotonic()
             try:
-                return await self._endpoints.ask("GET", f"{scan_path(scan)}/{what}?wait={held_s}", held_s)
+                return await self._endpoints.ask("GET", f"{scan_path(scan)}/{what}?wait={held_s}", held_s, **options)
             except Problem as problem:
                 if problem.code != "not_final":
                     raise

@@ -13,6 +13,7 @@ from typing import TypeVar
 import numpy as np
 
 from slicefarm.blobs.format import Bytes, DamagedError
+from slicefarm.blobs.layers import BASE_HEADER
 from slicefarm.blobs.parcels import LABEL_HEADER, Parcel, blobs_a_read
 from slicefarm.blobs.slices import unpack_slice
 from slicefarm.blobs.strips import Image, npy_header
@@ -34,10 +35,12 @@ _TRIES = 3
 class Fetcher:
     """For one kind of blob of one scan. Close it before using what it unpacked into."""
 
-    def __init__(self, ask: Callable[[str], Awaitable[Answer]], scan: str, kind: str, unpacked_bytes: int) -> None:
-        """`ask` gets what is at a path below the scan's."""
+    def __init__(self, ask: Callable[..., Awaitable[Answer]], scan: str, kind: str, unpacked_bytes: int) -> None:
+        """`ask` gets what is at a path below the scan's, and takes `headers`."""
+        self.bases: dict[int, str] = {}
+        """By row, the digest of an estimate that the caller has. `unpack` may then get only the layers above it."""
         self._ask, self._scan, self._kind = ask, scan, kind
-        self._a_request, self._streams = blobs_a_read(unpacked_bytes), asyncio.Semaphore(STREAMS)
+        self._a_request, self.streams = blobs_a_read(unpacked_bytes), asyncio.Semaphore(STREAMS)
         self.threads = min(STREAMS, len(os.sched_getaffinity(0)))
         self._pool = ThreadPoolExecutor(self.threads, "slicefarm-unpack")
 
@@ -54,7 +57,7 @@ class Fetcher:
         """They must all be final, or saved."""
 
         async def fetch_few(wanted: list[int]) -> None:
-            async with self._streams:
+            async with self.streams:
                 while wanted:  # A store sends the first, and those of the others that it has.
                     for number in await self._fetch_some(wanted, unpack):
                         wanted.remove(number)
@@ -65,7 +68,8 @@ class Fetcher:
 
     async def _fetch_some(self, wanted: list[int], unpack: Unpack) -> list[int]:
         for _ in range(_TRIES):
-            answer = await self._ask(f"packed/{self._kind}/{','.join(map(str, wanted))}")
+            headers = {BASE_HEADER: base} if (base := self.bases.pop(wanted[0], "")) else {}  # A retry gets it whole.
+            answer = await self._ask(f"packed/{self._kind}/{','.join(map(str, wanted))}", headers=headers)
             try:
                 return await self.in_thread(self._unpack_answer, answer, wanted, unpack)
             except DamagedError as error:
@@ -78,7 +82,7 @@ class Fetcher:
 
     def _unpack_answer(self, answer: Answer, wanted: list[int], unpack: Unpack) -> list[int]:
         blobs = Parcel.checked(answer.headers.get(LABEL_HEADER, ""), answer.body).blobs
-        names = {blob_slot(name): name for name in blobs}
+        names = {blob_slot(name).replace("layers", "slices"): name for name in blobs}
         came = {number: name for number in wanted if (name := names.get(f"{self._kind}/{number}"))}
         if not came:
             raise DamagedError("It has nothing that was asked for")
@@ -87,10 +91,10 @@ class Fetcher:
         return list(came)
 
 
-def checked_slice(name: str, blob: Bytes, out: Image | None = None, digest: str | None = None) -> Image:
-    """The digest defaults to the one in the blob's name."""
+def checked_slice(name: str, blob: Bytes, out: Image | None = None, digest: str | None = None, base: str = "") -> Image:
+    """The digest defaults to the one in the blob's name. `base` is that of an estimate in `out`."""
     try:
-        image = unpack_slice(name, blob, out)
+        image = unpack_slice(name, blob, out, base)
     except ValueError as error:
         raise DamagedError(f"{name} has another shape than the scan's slices") from error
     if slice_digest(image) != (digest or name.rpartition(".")[2]):

@@ -6,7 +6,9 @@ No slice is asked for before it is published, since the cluster would put that s
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 
+from slicefarm.blobs.format import Bytes
 from slicefarm.blobs.strips import Image
+from slicefarm.client.early import EarlyLayers
 from slicefarm.client.packed import Fetcher, checked_slice
 from slicefarm.client.tasks import all_of, together
 from slicefarm.model.api import Publication, ScanStatus
@@ -14,7 +16,6 @@ from slicefarm.model.errors import Problem
 
 POLL_S = 0.1
 _PAGE_PIXELS = 1024
-_TOUCHED_PAGES = 4096
 
 
 def require_hope(scan: str, status: ScanStatus) -> None:
@@ -28,12 +29,15 @@ class SliceReader:
         fetcher: Fetcher,
         status: Callable[[float], Awaitable[ScanStatus]],
         publications: Callable[[int], Awaitable[list[Publication]]],
+        early: EarlyLayers,
     ) -> None:
         """`status` waits that many seconds for the scan's end, and `publications` gives those after a `seq`."""
         self.fetcher, self._status, self._publications = fetcher, status, publications
         self._digests: dict[int, str] = {}
+        self._early = early
 
     def close(self) -> None:
+        self._early.close()
         self.fetcher.close()
 
     async def follow(self, rows: Sequence[int], check: Callable[[ScanStatus], None]) -> AsyncIterator[list[int]]:
@@ -48,34 +52,46 @@ class SliceReader:
                 yield news
             if not awaited:
                 return
+            self._early.follow(awaited, self.fetcher)
             if status:  # It is older than the feed, so nothing that was published before the scan ended is missed.
                 check(status)
             status = await self._status(POLL_S)
 
     async def read(self, images: Mapping[int, Image]) -> None:
         """Fills each image with the slice of its row, which `follow` has yielded."""
-        await self.fetcher.fetch(
-            images, lambda row, name, blob: checked_slice(name, blob, images[row], self._digests[row])
-        )
+
+        def unpack(row: int, name: str, blob: Bytes) -> None:
+            base = self._early.unpack(row, images[row], wanted=name.startswith("layers."))
+            checked_slice(name, blob, images[row], self._digests[row], base)
+
+        async def read_on_estimate(row: int) -> None:
+            self.fetcher.bases[row] = await self._early.settled(row)
+            await self.fetcher.fetch([row], unpack)
+
+        layered = [row for row in images if self._early.has(row)]
+        await all_of([*map(read_on_estimate, layered), self.fetcher.fetch(images.keys() - layered, unpack)])
 
     async def fill(self, volume: Image, rows: Sequence[int], check: Callable[[ScanStatus], None], fresh: bool) -> None:
-        """`fresh` says that the volume's pages were never touched, and hold nothing."""
+        """`fresh` says that the volume's pages were never touched, and hold nothing.
+
+        Only such a volume takes estimates, since a caller must never be left with one in place of a slice.
+        """
         images, begun = dict(zip(rows, volume, strict=True)), asyncio.Event()
         async with together() as tasks:
-            touching = tasks.create_task(self._touch(volume, begun)) if fresh else None
+            touching = tasks.create_task(self._touch(images, begun)) if fresh else None
             async for news in self.follow(rows, check):
                 begun.set()
                 if touching:
                     await touching
                 tasks.create_task(self.read({row: images[row] for row in news}))
 
-    async def _touch(self, volume: Image, stop: asyncio.Event) -> None:
+    async def _touch(self, images: Mapping[int, Image], stop: asyncio.Event) -> None:
         """Has the system hand over the memory while there is nothing to read. That can cost as much as unpacking."""
-        pages = volume.reshape(-1)[::_PAGE_PIXELS]
-        parts = (pages[first : first + _TOUCHED_PAGES] for first in range(0, len(pages), _TOUCHED_PAGES))
+        rows = iter(images)
 
         async def touch() -> None:
-            while not stop.is_set() and (part := next(parts, None)) is not None:
-                await self.fetcher.in_thread(part.fill, 0)
+            while not stop.is_set() and (row := next(rows, None)) is not None:
+                await self.fetcher.in_thread(images[row].reshape(-1)[::_PAGE_PIXELS].fill, 0)
+                self._early.rooms[row] = images[row]
 
         await all_of(touch() for _ in range(self.fetcher.threads))

@@ -91,6 +91,30 @@ class Publications(msgspec.Struct, frozen=True):
     publications: list[Publication]
 
 
+class Layer(msgspec.Struct, frozen=True):
+    """A worker's word that these stores keep an early layer of a slice."""
+
+    scan_id: str
+    row: int
+    digest: str
+    base: str
+    holders: tuple[str, ...]
+
+
+class LayerLink(msgspec.Struct, frozen=True):
+    row: int
+    digest: str
+    """Of the estimate that this layer gives. No slice is published with it, unless by chance."""
+    base: str
+    """The digest of the estimate that it lies on, or empty."""
+    url: str
+    """It works until the slice is published."""
+
+
+class LayerLinks(msgspec.Struct, frozen=True):
+    layers: list[LayerLink]
+
+
 class LeaseStatus(msgspec.Struct, frozen=True):
     scan: str
     start: int

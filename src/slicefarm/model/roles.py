@@ -7,9 +7,9 @@ from slicefarm.model.errors import Problem
 Role = Literal["coordinator", "ledger", "store", "worker"]
 
 _ROUTES: dict[tuple[Role, Role], set[str]] = {
-    ("worker", "store"): {"greetings", "bands", "pairs", "previews", "noise"},
+    ("worker", "store"): {"greetings", "bands", "pairs", "layers", "joins", "previews", "noise"},
     ("worker", "coordinator"): {"trunk"},
-    ("store", "store"): {"greetings", "copies", "manifests"},
+    ("store", "store"): {"greetings", "copies", "layers", "joins", "manifests"},
     ("store", "coordinator"): {"trunk"},
     ("store", "ledger"): {"trunk"},
     ("ledger", "ledger"): {"status", "seats", "copy"},

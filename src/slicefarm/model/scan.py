@@ -220,7 +220,7 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
         return index + {"darks": 0, "flats": self.darks, "projections": self.darks + self.flats}[kind]
 
 
-def slot(kind: FrameKind | Literal["slices", "previews"], index: int) -> str:
+def slot(kind: FrameKind | Literal["slices", "previews", "layers"], index: int) -> str:
     return f"{kind}/{index}"
 
 

@@ -7,6 +7,7 @@ Pictures are reduced one at a time, which leaves the other thread to those who r
 
 import asyncio
 import contextlib
+import functools
 import io
 import itertools
 import time
@@ -21,9 +22,11 @@ from aiohttp import web
 
 from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.format import Bytes, Index, ReadAt
+from slicefarm.blobs.layers import BASE_HEADER, above, renamed
 from slicefarm.blobs.parcels import LABEL_HEADER, READ_BYTES
 from slicefarm.blobs.pictures import reduced
 from slicefarm.blobs.protocol import Link
+from slicefarm.blobs.strips import NPY_HEADER_BYTES, STRIP_PIXELS
 from slicefarm.model.config import ClusterConfig, node_named
 from slicefarm.model.credentials import Credentials, LinkKey
 from slicefarm.model.errors import unavailable
@@ -42,18 +45,17 @@ _READER_SILENCE_S = 30
 _PREVIEW_BYTES = 256_000_000
 _REDUCED_BYTES = 128_000_000
 _UNUSED_S = 30.0
-_NPY_HEADER_BYTES = 128
-_PIECE_BYTES = 1 << 20
+_PIECE_BYTES, _STRIP_BYTES = 1 << 20, 4 * STRIP_PIXELS
 
 
 class Previews:
-    """The pictures that were used last, in memory only."""
+    """The pictures or early layers that were used last, in memory only."""
 
     def __init__(self, limit_bytes: int = _PREVIEW_BYTES, clock: Callable[[], float] = time.monotonic) -> None:
-        self._limit_bytes, self._clock = limit_bytes, clock
+        self.limit_bytes, self._clock = limit_bytes, clock
         self._blobs: OrderedDict[tuple[str, str], Bytes] = OrderedDict()
         self._used_at: dict[str, float] = {}
-        self._size_bytes = 0
+        self.size_bytes = 0
 
     def get(self, scan_id: str, name: str) -> Bytes | None:
         if blob := self._blobs.get((scan_id, name)):
@@ -62,18 +64,21 @@ class Previews:
         return blob
 
     def keep(self, scan_id: str, name: str, blob: Bytes) -> None:
-        self._size_bytes += len(blob) - len(self._blobs.pop((scan_id, name), b""))
+        self.size_bytes += len(blob) - len(self._blobs.pop((scan_id, name), b""))
         self._blobs[scan_id, name], self._used_at[scan_id] = blob, self._clock()
-        while self._size_bytes > self._limit_bytes and len(self._blobs) > 1:
-            self._size_bytes -= len(self._blobs.popitem(last=False)[1])
+        while self.size_bytes > self.limit_bytes and len(self._blobs) > 1:
+            self.size_bytes -= len(self._blobs.popitem(last=False)[1])
+
+    def drop(self, scan_id: str, name: str) -> None:
+        self.size_bytes -= len(self._blobs.pop((scan_id, name), b""))
 
     def forget(self, scan_id: str) -> None:
         self._used_at.pop(scan_id, None)
         for key in [key for key in self._blobs if key[0] == scan_id]:
-            self._size_bytes -= len(self._blobs.pop(key))
+            self.drop(*key)
 
     def expire(self, is_active: Callable[[str], bool]) -> None:
-        """Forgets the scans that have ended, once nobody looks at their pictures."""
+        """Forgets the scans that have ended, once nobody asks for their blobs."""
         for scan_id, used_at in list(self._used_at.items()):
             if self._clock() - used_at > _UNUSED_S and not is_active(scan_id):
                 self.forget(scan_id)
@@ -99,11 +104,13 @@ class ReaderService:
         previews: Previews,
         pool: ThreadPoolExecutor,
         archive: ArchiveShelf | None = None,
+        layers: Previews | None = None,
     ) -> None:
         self._archive = archive
         self._config, self._disk, self._previews, self._pool = config, disk, previews, pool
         self._links = LinkKey(config.keys.link_key) if config.keys else Credentials(config.secret).links
         self._allowance = Allowance()
+        self._layers = layers or Previews()
         self._reductions, self._reducing = Previews(_REDUCED_BYTES), asyncio.Lock()
 
     def routes(self) -> list[web.RouteDef]:
@@ -112,13 +119,15 @@ class ReaderService:
     async def keep_expiring(self, is_active: Callable[[str], bool]) -> None:
         while True:
             await asyncio.sleep(1)
-            self._previews.expire(is_active)
-            self._reductions.expire(is_active)
+            for held in (self._previews, self._layers, self._reductions):
+                held.expire(is_active)
 
     async def _get(self, request: web.Request) -> web.StreamResponse:
         link = Link.from_text(request.match_info["link"])
         owner = request.get(GROUP) or link.scan_id  # The operator reads for every group.
-        size_bytes = max(2 * _PIECE_BYTES, 4 * (link.size or 0) ** 2)  # A reduced picture is held whole.
+        size_bytes = max(
+            2 * _PIECE_BYTES if link.packed_with is not None else _STRIP_BYTES, 4 * (link.size or 0) ** 2
+        )  # A reduced picture is held whole.
         size_bytes += READ_BYTES if link.packed_with else 0  # So are small blobs.
         if not self._allowance.admits(owner, size_bytes):
             return self._send_elsewhere(link)
@@ -135,8 +144,8 @@ class ReaderService:
             return response
 
     def _source(self, link: Link) -> tuple[Shelf, contextlib.AbstractContextManager[ReadAt], _Run]:
-        if preview := self._previews.get(link.scan_id, link.blob):
-            return self._disk, contextlib.nullcontext(blob_format.in_memory(preview)), self._in_thread
+        if blob := self._previews.get(link.scan_id, link.blob) or self._layers.get(link.scan_id, link.blob):
+            return self._disk, contextlib.nullcontext(blob_format.in_memory(blob)), self._in_thread
         looks_in_archive = link.archived or len(link.holders) == 1
         if self._archive and looks_in_archive and not self._disk.has(link.scan_id, link.blob):
             return self._archive, self._archive.reading(link.scan_id, link.blob), self._archive.run
@@ -146,7 +155,8 @@ class ReaderService:
         if reading.link.packed_with is None:
             left_bytes, block, others = await self._content(reading)
         else:
-            response.headers[LABEL_HEADER], left_bytes, block, others = await reading.run(lambda: _parcel(reading))
+            parcel = functools.partial(_parcel, reading, request.headers.get(BASE_HEADER))
+            response.headers[LABEL_HEADER], left_bytes, block, others = await reading.run(parcel)
         response.content_length = left_bytes
         await response.prepare(request)
         while request.method == "GET" and block:
@@ -171,9 +181,9 @@ class ReaderService:
 
         if link.size:
             index = await run(lambda: blob_format.read_index(link.blob, read_at))
-            if index.payload_bytes > _NPY_HEADER_BYTES + 4 * link.size**2:
+            if index.payload_bytes > NPY_HEADER_BYTES + 4 * link.size**2:
                 file = await self._reduction(reading, link.size, index)
-                blocks = _in_pieces(blob_format.in_memory(file), len(file))
+                blocks = _in_pieces(blob_format.in_memory(file), 0, len(file))
                 return len(file), next(blocks), blocks
         return await run(begin)
 
@@ -214,20 +224,25 @@ class ReaderService:
         return web.Response(status=307, headers={"Location": url + onward.path(self._links)})
 
 
-def _parcel(reading: _Reading) -> tuple[str, int, Bytes, Iterator[Bytes]]:
+def _parcel(reading: _Reading, base: str | None) -> tuple[str, int, Bytes, Iterator[Bytes]]:
     """The label, the size in bytes, the first piece and the others. Only the link's own blob has to be there."""
     link, shelf, read_at, _ = reading
-    size_bytes, beside = blob_format.verify(link.blob, read_at).offsets[-1], {}
+    index, beside = blob_format.read_index(link.blob, read_at), {}
+    upper = above(link.blob, read_at, index, base) if base else None
+    own_name, (head, first) = renamed(link.blob, "layers") if upper else link.blob, upper or (b"", 0)
+    blob_format.verify(link.blob, read_at, first)
     for name in link.packed_with or ():
         with contextlib.suppress(NoCopyError):  # The reader asks for it again.
             if shelf.has(link.scan_id, name):
                 beside[name] = shelf.read_whole(link.scan_id, name)
-    blocks = itertools.chain(_in_pieces(read_at, size_bytes), beside.values())
-    return ",".join([link.blob, *beside]), size_bytes + sum(map(len, beside.values())), _next_piece(blocks), blocks
+    start, stop = index.offsets[first] if upper else 0, index.offsets[-1]
+    blocks = itertools.chain([head] if upper else [], _in_pieces(read_at, start, stop), beside.values())
+    size_bytes = len(head) + stop - start + sum(map(len, beside.values()))
+    return ",".join([own_name, *beside]), size_bytes, _next_piece(blocks), blocks
 
 
-def _in_pieces(read_at: ReadAt, size_bytes: int) -> Iterator[Bytes]:
-    return (read_at(min(_PIECE_BYTES, size_bytes - start), start) for start in range(0, size_bytes, _PIECE_BYTES))
+def _in_pieces(read_at: ReadAt, start: int, stop: int) -> Iterator[Bytes]:
+    return (read_at(min(_PIECE_BYTES, stop - at), at) for at in range(start, stop, _PIECE_BYTES))
 
 
 def _next_piece(blocks: Iterator[Bytes]) -> Bytes:

@@ -3,7 +3,9 @@
 from collections.abc import Awaitable, Callable
 from typing import Any
 
+from slicefarm.coordinator.api.layers import hear_layer
 from slicefarm.coordinator.term import Term
+from slicefarm.model.api import Layer
 from slicefarm.model.messages import Preview, Probed, Result, Searched, StoreOrders, StoreReport, WorkerReport
 from slicefarm.model.report import RowCheck
 
@@ -70,4 +72,5 @@ CALLS: dict[str, tuple[type, Callable[[Term, Any], Awaitable[object]]]] = {
     "/checks": (list[tuple[str, RowCheck]], hear_checks),
     "/probes": (tuple[str, str, Probed], hear_probe),
     "/previews": (Preview, hear_preview),
+    "/layers": (Layer, hear_layer),
 }

@@ -8,6 +8,7 @@ import time
 
 from aiohttp import web
 
+from slicefarm.coordinator.api.layers import get_layers
 from slicefarm.coordinator.api.listing import list_scans
 from slicefarm.coordinator.api.reading import get_frame, get_packed, get_preview, get_slice
 from slicefarm.coordinator.api.requests import count, scan_of, wait_s
@@ -127,6 +128,7 @@ ROUTES = [
     ("GET", SCAN_PATH + "/previews/{row}", get_preview),
     ("GET", SCAN_PATH + "/{kind:projections|flats|darks}/{index}", get_frame),
     ("GET", SCAN_PATH + "/publications", get_publications),
+    ("GET", SCAN_PATH + "/layers", get_layers),
     ("GET", "/v1/cluster", get_cluster),
     ("PUT", "/v1/cluster/draining/{node:[^/]+}", change_draining),
     ("DELETE", "/v1/cluster/draining/{node:[^/]+}", change_draining),

@@ -2,6 +2,7 @@
 
 from collections.abc import Collection
 
+from slicefarm.model.api import Layer
 from slicefarm.model.messages import Preview
 
 _FRESH_S = 1.0
@@ -13,6 +14,8 @@ class Previews:
         self._made: dict[int, tuple[Preview, float]] = {}
         self._wanted: dict[int, tuple[int, float]] = {}
         """Both by row, with the time at which it arrived or was first asked for."""
+        self.layers: list[Layer] = []
+        """The slices' early layers, in the order in which this leader heard of them."""
 
     def latest(self, row: int, size: int, now_s: float, fresh: bool) -> Preview | None:
         preview, at_s = self._made.get(row, (None, 0.0))

@@ -8,7 +8,15 @@ from msgspec import Meta
 
 from slicefarm.access.tokens import IssuedToken, TokenId, TokenList, TokenRecord, TokenRequest
 from slicefarm.coordinator.api.requests import MAX_WAIT_S
-from slicefarm.model.api import MAX_LISTED_SCANS, Accepted, ClusterStatus, Publications, ScanList, ScanStatus
+from slicefarm.model.api import (
+    MAX_LISTED_SCANS,
+    Accepted,
+    ClusterStatus,
+    LayerLinks,
+    Publications,
+    ScanList,
+    ScanStatus,
+)
 from slicefarm.model.recipe import Recipe, Rerun
 from slicefarm.model.report import Report
 from slicefarm.model.scan import MAX_NAME_LENGTH, FrameKind, ScanSettings
@@ -41,6 +49,9 @@ class Problem(msgspec.Struct):
     )
     retry_after_s: int | msgspec.UnsetType = msgspec.UNSET
     waiting_may_help: bool | msgspec.UnsetType = msgspec.UNSET
+    needed: float | msgspec.UnsetType = msgspec.UNSET
+    available: float | msgspec.UnsetType = msgspec.UNSET
+    unit: str | msgspec.UnsetType = msgspec.UNSET
 
 
 @dataclass(frozen=True)
@@ -165,6 +176,9 @@ OPERATIONS = [
     ),
     Operation(
         "get_publications", f"GET {_S}/publications", "Final slices, each once", Publications, _GONE, query="after"
+    ),
+    Operation(
+        "get_layers", f"GET {_S}/layers", "Early layers of slices, never final", LayerLinks, _GONE, query="after"
     ),
     Operation("get_recipe", f"GET {_S}/recipe", "What the slices were made from", Recipe, _GONE),
     Operation("get_report", f"GET {_S}/report", "What the frames themselves show, so far", Report, _GONE),

@@ -1,0 +1,31 @@
+"""Telling readers of slices' early layers, so that only the last ones are left to fetch when the scan ends."""
+
+from aiohttp import web
+
+from slicefarm.blobs.protocol import Link
+from slicefarm.coordinator.api.requests import count, scan_of
+from slicefarm.coordinator.term import Term
+from slicefarm.model.api import Layer, LayerLink, LayerLinks
+from slicefarm.model.credentials import Credentials
+from slicefarm.model.records import blob_name
+from slicefarm.model.scan import slot
+from slicefarm.net.server import json_response
+
+_LAYERS_A_PAGE = 512
+
+
+async def hear_layer(term: Term, layer: Layer) -> None:
+    scan, stores = term.farm.catalog.open.get(layer.scan_id), term.farm.fleet.stores
+    if scan and layer.holders and all(store in stores for store in layer.holders):
+        scan.previews.layers.append(layer)
+
+
+async def get_layers(term: Term, request: web.Request) -> web.Response:
+    scan, after, config = await scan_of(term, request), count(request, "after", 0), term.farm.config
+    key, links = Credentials(config.secret).links, []
+    for layer in scan.previews.layers[after : after + _LAYERS_A_PAGE]:
+        name = blob_name(slot("layers", layer.row), layer.digest)
+        path = Link(scan.id, name, list(layer.holders), {}, packed_with=[]).path(key)
+        url = config.url(term.farm.fleet.stores[layer.holders[0]].node, "tier") + path
+        links.append(LayerLink(layer.row, layer.digest, layer.base, url))
+    return json_response(LayerLinks(links))

@@ -1,0 +1,19 @@
+"""When a running sum is a good estimate of its slice: once the rest is streaks in few directions, which pack well."""
+
+import numpy as np
+
+from slicefarm.engine.rings import PARTS
+from slicefarm.model.scan import ScanSettings
+
+_DIRECTIONS = 32
+
+
+def first_cut(settings: ScanSettings) -> int | None:
+    """After how many projections an estimate begins to pay. None if slices are not rounded, and so have no layers.
+
+    The projections to come must leave half of the directions alone, and any rings must have been taken out.
+    """
+    directions = (np.array(settings.angles_deg[::-1]) % 180 * _DIRECTIONS / 180).astype(int)
+    to_come = np.sort(np.unique(directions, return_index=True)[1])[: _DIRECTIONS // 2][-1]
+    most_to_come = settings.angles // (PARTS + 1) if settings.remove_rings else settings.angles // 2
+    return settings.angles - min(int(to_come), most_to_come) if settings.tolerance else None

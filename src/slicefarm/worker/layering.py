@@ -1,0 +1,114 @@
+"""Sending most of a slice before its scan ends: an estimate from the running sum, and at the end only what it misses.
+
+Two stores keep a row's early layers, and join them with the last one. Any estimate gives the right bytes, and whatever
+goes wrong here only makes the slice go whole.
+"""
+
+import asyncio
+import random
+from collections import deque
+from concurrent.futures import Executor
+from typing import NamedTuple
+from weakref import WeakKeyDictionary
+
+import msgspec
+import numpy as np
+
+from slicefarm.blobs.client import Stores
+from slicefarm.blobs.protocol import Priority
+from slicefarm.blobs.slices import Packed, pack_slice, unpack_slice
+from slicefarm.blobs.strips import Estimate
+from slicefarm.engine.rounding import Rounded
+from slicefarm.model.api import Layer
+from slicefarm.model.config import one_a_machine
+from slicefarm.model.errors import Problem
+from slicefarm.model.messages import Usage
+from slicefarm.model.records import Record
+from slicefarm.model.scan import slot
+from slicefarm.net.hedging import Hedger
+from slicefarm.worker.computing import Computer
+from slicefarm.worker.conveyor import Job
+from slicefarm.worker.fetching import Pixels
+
+_POOR_SHARE = 0.9
+"""A last layer with more than this share of the first one's bytes is not worth its room on the stores."""
+_FIRST_GUESS_BYTES_PER_S = 1e6
+_WHOLE = ""
+"""Stands after a row's two stores, for giving up on them."""
+
+
+class _Sent(NamedTuple):
+    layers: tuple[Packed, ...] = ()
+    holders: tuple[str, ...] = ()
+
+
+class Layering:
+    def __init__(self, stores: Stores, computer: Computer, packers: Executor, usage: Usage, limit_bytes: float) -> None:
+        """It keeps each early layer packed, and cuts no more once they have `limit_bytes`."""
+        self._stores, self._computer, self._packers, self._usage = stores, computer, packers, usage
+        self._limit_bytes = limit_bytes
+        self._sent: WeakKeyDictionary[Job[Pixels], dict[int, _Sent]] = WeakKeyDictionary()
+        self._turns = deque(random.sample(tier := stores.in_zone("tier"), len(tier)))
+        self._hedger = Hedger(1.0, stores.is_down, _FIRST_GUESS_BYTES_PER_S)
+
+    async def cut(self, job: Job[Pixels], row: int) -> Layer | None:
+        """Sends what the row's sum has gained since its last cut. Returns None if no store keeps it."""
+        rows = self._sent.setdefault(job, {})
+        held = (layer for some in self._sent.values() for sent in some.values() for layer in sent.layers)
+        if sum(len(layer.blob) for layer in held) >= self._limit_bytes:
+            return None
+        if any(map(self._stores.is_down, rows.get(row, _Sent()).holders)):
+            del rows[row]
+        below, holders = rows.get(row) or _Sent((), self._next_pair())
+        layer = await asyncio.wrap_future(
+            self._packers.submit(lambda: _pack(row, self._computer.estimate(job, row), below))
+        )
+        if not (layer and holders):
+            return None
+        try:
+            holders = await self._put("layers", job, layer, holders[0], holders, Priority.EARLY)
+        except Problem:
+            return None
+        rows[row] = _Sent((*below, layer), holders)
+        return Layer(job.scan.id, row, layer.digest, below[-1].digest if below else "", holders)
+
+    async def finish(self, job: Job[Pixels], row: int, priority: Priority) -> Record | None:
+        """Has the row's final slice synced on two machines by sending its last layer. If None, it must go whole."""
+        below, holders = self._sent.get(job, {}).pop(row, _Sent())
+        if not (holders := tuple(store for store in holders if not self._stores.is_down(store))):
+            return None
+        layer = await asyncio.wrap_future(
+            self._packers.submit(lambda: _pack(row, self._computer.final_slice(job, row), below))
+        )
+        if not layer or len(layer.blob) > _POOR_SHARE * len(below[0].blob):
+            return None
+
+        async def join(store: str) -> Record | None:
+            return (
+                Record(layer.digest, await self._put("joins", job, layer, store, holders, priority)) if store else None
+            )
+
+        return (await self._hedger.ask([*holders, _WHOLE], join, len(layer.blob))).popitem()[1]
+
+    async def _put(
+        self, route: str, job: Job[Pixels], layer: Packed, store: str, holders: tuple[str, ...], priority: Priority
+    ) -> tuple[str, ...]:
+        path = f"/{route}/{job.scan.id}/{layer.name}?peer={next((peer for peer in holders if peer != store), '')}"
+        answer = await self._stores.put(store, path, layer.blob, priority)
+        self._usage.returned_bytes += len(layer.blob)
+        return msgspec.msgpack.decode(answer, type=tuple[str, ...])
+
+    def _next_pair(self) -> tuple[str, ...]:
+        self._turns.rotate()
+        running = [store for store in self._turns if not self._stores.is_down(store)]
+        return tuple(one_a_machine(running, self._stores.nodes)[:2])
+
+
+def _pack(row: int, top: Rounded, below: tuple[Packed, ...]) -> Packed | None:
+    """None if the pixels could not be rounded."""
+    if not top.step:
+        return None
+    base = Estimate("", np.empty_like(top.image))
+    for layer in below:
+        base = Estimate(layer.digest, unpack_slice(layer.name, layer.blob, base.image, base.digest))
+    return pack_slice(slot("layers", row), *top, base if below else None)

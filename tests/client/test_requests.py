@@ -181,3 +181,17 @@ async def test_the_blocking_client_works_from_threads_and_beside_a_running_loop(
 def test_importing_the_package_and_its_commands_loads_nothing_heavy():
     code = "import sys, slicefarm.cli; print(sorted({'numpy', 'h5py', 'aiohttp', 'PIL'} & set(sys.modules)))"
     assert subprocess.check_output([sys.executable, "-c", code], text=True).strip() == "[]"
+
+
+async def test_while_nothing_is_answered_many_requests_retry_little_more_than_one_would(fakes):
+    async def busy(_):
+        return problem(503, "unavailable")
+
+    node, loop = await fakes.node(busy), asyncio.get_running_loop()
+    async with AsyncClient([node.url], "t") as client:
+        polls = asyncio.gather(*(client.status("g/s") for _ in range(100)))
+        began = loop.time()
+        await asyncio.sleep(1)
+        assert len(node.requests) < 110 + 40 * (loop.time() - began)
+        node.script = [status("complete") for _ in range(100)]
+        assert {each.state for each in await polls} == {"complete"}

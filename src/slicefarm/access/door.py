@@ -15,10 +15,9 @@ from slicefarm.access.tokens import Holder, unseal
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.config import ClusterConfig, Node
 from slicefarm.model.credentials import Credentials, LinkKey
-from slicefarm.net.bodies import Bodies
 from slicefarm.net.keys import keys_of
 from slicefarm.net.metrics import Meter
-from slicefarm.net.server import serving
+from slicefarm.net.server import Wrapper, serving
 
 
 @contextlib.asynccontextmanager
@@ -29,6 +28,7 @@ async def serving_clients(
     routes: Iterable[web.AbstractRouteDef],
     max_body_bytes: int,
     figures: Collector,
+    inner: Iterable[Wrapper] = (),
 ) -> AsyncIterator[None]:
     """Adds `/metrics`, with the role's own `figures`, and on a coordinator the routes for tokens."""
     keys, meter = keys_of(config, node), Meter(figures)
@@ -39,7 +39,6 @@ async def serving_clients(
 
     async with contextlib.AsyncExitStack() as stack:
         register = await stack.enter_async_context(contextlib.aclosing(Register(ledger)))
-        inner = [Bodies()] if node.role == "coordinator" else []
         if node.role == "coordinator":
             credentials, guard = Credentials(config.secret), Guard(keys, register, unsealed)
             routes += token_routes(credentials, register, ledger)

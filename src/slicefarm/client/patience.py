@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import random
 import time
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
@@ -12,9 +13,15 @@ T = TypeVar("T")
 
 log = logging.getLogger(__name__)
 
-_FIRST_PAUSE_S = 0.01
-_LONGEST_PAUSE_S = 0.1
 _QUIET_S = 5.0  # A takeover is over sooner, and needs no comment.
+
+
+def pause_s(failing_s: float) -> float:
+    """Before a retry. It doubles up to 0.1 s, which meets a takeover, and later grows to a second.
+
+    It is drawn at random, so that clients who failed together do not come back together.
+    """
+    return random.uniform(0.5, 1.5) * max(min(failing_s + 0.01, 0.1), min(failing_s / 20, 1))
 
 
 class Patience:
@@ -24,7 +31,7 @@ class Patience:
 
     async def persist(self, attempt: Callable[[], Awaitable[T]]) -> T:
         """Repeats `attempt` until it gives something other than a 503, or patience runs out."""
-        began, pause_s = time.monotonic(), _FIRST_PAUSE_S
+        began = time.monotonic()
         while True:
             try:
                 return await attempt()
@@ -38,5 +45,4 @@ class Patience:
                 if now - began >= _QUIET_S and now >= self._next_warning:
                     self._next_warning = now + 2 * _QUIET_S
                     log.warning("Still trying, for %g s in all. %s", self._seconds, problem)
-            await asyncio.sleep(pause_s)
-            pause_s = min(2 * pause_s, _LONGEST_PAUSE_S)
+            await asyncio.sleep(pause_s(time.monotonic() - began))

@@ -10,7 +10,6 @@ import aiohttp
 import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
-from yarl import URL
 
 from slicefarm import engine
 from slicefarm import web as web_page
@@ -22,6 +21,7 @@ from slicefarm.coordinator.api.reading import RESTS_ON
 from slicefarm.coordinator.api.requests import wait_s
 from slicefarm.coordinator.auditor import Auditor
 from slicefarm.coordinator.core.farm import Farm
+from slicefarm.coordinator.forwarding import STANDBY_PATH, Forwarder, serve_standby
 from slicefarm.coordinator.leadership import SILENCE_S, DeposedError, Fence, Standby
 from slicefarm.coordinator.loading import Loader
 from slicefarm.coordinator.prober import Prober
@@ -31,16 +31,15 @@ from slicefarm.ledger.formats import claim_folder
 from slicefarm.model.config import ClusterConfig, node_named
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.roles import Role, require_call
-from slicefarm.net.bodies import MAX_JSON_BYTES
-from slicefarm.net.calls import exchange, node_session
+from slicefarm.net.bodies import MAX_JSON_BYTES, Bodies
+from slicefarm.net.calls import node_session
 from slicefarm.net.loops import run_together, wait_until_set
-from slicefarm.net.server import BODY, ROLE, decode
+from slicefarm.net.server import ROLE, decode
 from slicefarm.net.trunks import TRUNK_PATH, serve_trunk
+from slicefarm.net.turns import Turns
 
 log = logging.getLogger(__name__)
 
-_FORWARDED = "Slicefarm-Forwarded"
-_FORWARD_S = 5.0
 _LOADING_WAIT_S = 1.0
 
 
@@ -49,8 +48,9 @@ async def run_coordinator(config: ClusterConfig, name: str) -> None:
     claim_folder(Path(node.data_dir))
     async with node_session(config) as session, open_ledger(config, node) as ledger:
         coordinator = _Coordinator(config, name, session, ledger)
-        async with serving_clients(config, node, ledger, coordinator.routes(), MAX_JSON_BYTES, coordinator.figures):
-            await coordinator.run()
+        routes, inner = coordinator.routes(), (coordinator.turns, Bodies())
+        async with serving_clients(config, node, ledger, routes, MAX_JSON_BYTES, coordinator.figures, inner):
+            await run_together(coordinator.run(), coordinator.forwarder.keep_following())
 
 
 class _Coordinator:
@@ -59,6 +59,7 @@ class _Coordinator:
         self._engine = engine.fingerprint()
         self._loader = Loader(ledger)
         self._standby = Standby(ledger, name, self._loader)
+        self.turns, self.forwarder = Turns(), Forwarder(config, session, self._standby)
         self._term: Term | None = None
         self._not_loading = asyncio.Event()
         self._not_loading.set()
@@ -68,6 +69,7 @@ class _Coordinator:
         return [
             *(web.route(method, path, self._public(handler)) for method, path, handler in public.ROUTES),
             web.get(TRUNK_PATH, self._serve_node),
+            web.get(STANDBY_PATH + TRUNK_PATH, functools.partial(serve_standby, self.turns)),
             *web_page.routes(self._config),
             *openapi.routes(self._config),
         ]
@@ -116,7 +118,7 @@ class _Coordinator:
         async def handle(request: web.Request) -> web.Response:
             if not (term := self._term):
                 try:
-                    return await self._forward(request)
+                    return await self.forwarder.forward(request)
                 except Problem as problem:
                     if problem.status != 503 or not (term := await self._own_term_for(request)):
                         raise
@@ -148,26 +150,3 @@ class _Coordinator:
             raise unavailable("This coordinator does not lead.")
         kind, hear = internal.CALLS[path]
         return await hear(self._term, decode(message, kind))
-
-    async def _forward(self, request: web.Request) -> web.Response:
-        """A standby passes requests on, since a redirect would lose the token. It gives up if the leader changes."""
-        if not self._standby.leader or _FORWARDED in request.headers:
-            raise unavailable("No coordinator leads just now.")
-        leader = next((node for node in self._config.coordinators if node.name == self._standby.leader), None)
-        if leader is None:
-            raise unavailable(f"{self._standby.leader} leads, but is not yet in this coordinator's configuration.")
-        url = URL(leader.url + request.rel_url.raw_path_qs, encoded=True)
-        headers = {"Authorization": request.headers["Authorization"], _FORWARDED: self._name}
-        response: web.Response | None = None
-
-        async def ask_leader() -> None:
-            nonlocal response
-            options = {"data": request.get(BODY), "headers": headers, "allow_redirects": False}
-            async with exchange(self._session, request.method, url, wait_s(request) + _FORWARD_S, **options) as reply:
-                kept = {k: v for k, v in reply.headers.items() if k.startswith(("Slicefarm", "Location", "Content-Ty"))}
-                response = web.Response(status=reply.status, body=await reply.read(), headers=kept)
-
-        await run_together(ask_leader(), self._standby.leader_changed.wait())
-        if response is None:
-            raise unavailable("The leading coordinator has changed.")
-        return response

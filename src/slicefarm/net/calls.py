@@ -17,6 +17,8 @@ from slicefarm.net.tls import TLS_PIECE_BYTES, authorities, trusting
 T = TypeVar("T")
 
 KEEP_IDLE_S = 30.0
+NODE_MARK = "slicefarm-node"
+"""It is in the first bytes that a node sends: among the protocols that it offers for TLS, or else as its user agent."""
 _PIECE_BYTES = 1 << 20
 _SEND_BUFFER_BYTES = 1 << 19
 
@@ -44,19 +46,21 @@ def node_session(config: ClusterConfig, behind_link: bool = False) -> aiohttp.Cl
             request.headers.setdefault("Authorization", f"Bearer {token}")  # A standby passes on its client's own.
         return await send(request)
 
-    return _session(behind_link, authorities(config), middlewares=[identify])
+    return _session(
+        behind_link, authorities(config), NODE_MARK, middlewares=[identify], headers={"User-Agent": NODE_MARK}
+    )
 
 
 def open_session(token: str, behind_link: bool = False, authority: str | None = None) -> aiohttp.ClientSession:
     return _session(behind_link, authority, headers={"Authorization": f"Bearer {token}"})
 
 
-def _session(behind_link: bool, authority: str | None, **options: Any) -> aiohttp.ClientSession:
+def _session(behind_link: bool, authority: str | None, *protocols: str, **options: Any) -> aiohttp.ClientSession:
     """Behind the link, each connection may have little in flight: heartbeats wait in the link's queue behind it.
 
     `authority` is the PEM text of those that vouch for the servers. It defaults to the system's.
     """
-    verifying = trusting(authority) if authority else True
+    verifying = trusting(authority, *protocols) if authority else True
 
     def open_socket(address: aiohttp.AddrInfoType) -> socket.socket:
         opened = socket.socket(*address[:3])

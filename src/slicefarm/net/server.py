@@ -16,6 +16,7 @@ from slicefarm.model.credentials import Keys
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.roles import Role, require_route
 from slicefarm.model.scan import scan_name
+from slicefarm.net.accepting import accepting
 from slicefarm.net.browsers import admit_browsers
 from slicefarm.net.calls import pieces
 from slicefarm.net.tls import TLS_PIECE_BYTES, showing
@@ -76,8 +77,13 @@ async def serving(
     await runner.setup()
     try:
         context = showing(node, keys) if node.uses_tls else None
-        await web.TCPSite(runner, node.host, node.port, ssl_context=context, backlog=4096).start()
-        yield
+        if node.role == "coordinator":
+            assert runner.server
+            async with accepting(node, runner.server, context):
+                yield
+        else:
+            await web.TCPSite(runner, node.host, node.port, ssl_context=context, backlog=4096).start()
+            yield
     finally:
         await runner.cleanup()
 
@@ -145,11 +151,11 @@ async def _answering_problems(request: web.Request, handler: Handler) -> web.Str
     try:
         return await handler(request)
     except web.HTTPError as error:
-        return _problem_response(Problem(error.status, _ROUTING_CODES.get(error.status, "invalid"), error.text or ""))
+        return problem_response(Problem(error.status, _ROUTING_CODES.get(error.status, "invalid"), error.text or ""))
     except web.RequestPayloadError:
-        return _problem_response(invalid("The body is not encoded as its headers say."))
+        return problem_response(invalid("The body is not encoded as its headers say."))
     except Problem as problem:
-        return _problem_response(problem)
+        return problem_response(problem)
     except ConnectionResetError:
         if request.transport and not request.transport.is_closing():
             raise
@@ -171,7 +177,7 @@ async def _sending_in_pieces(request: web.Request, handler: Handler) -> web.Stre
     return response
 
 
-def _problem_response(problem: Problem) -> web.Response:
+def problem_response(problem: Problem) -> web.Response:
     title = HTTPStatus(problem.status).phrase
     document = {"title": title, "status": problem.status, "code": problem.code, "detail": problem.detail}
     response = json_response(document | problem.extra, problem.status)

@@ -41,12 +41,14 @@ def facility_authority(config: ClusterConfig) -> str:
 
 
 @functools.lru_cache(maxsize=8)
-def trusting(authority: str) -> ssl.SSLContext:
+def trusting(authority: str, *protocols: str) -> ssl.SSLContext:
     """Verifies certificates and host names, against these authorities alone."""
     try:
-        return ssl.create_default_context(cadata=authority)
+        context = ssl.create_default_context(cadata=authority)
     except (ssl.SSLError, TypeError, ValueError) as error:
         raise invalid(f"The authority is not the text of a PEM certificate: {error}") from error
+    context.set_alpn_protocols(protocols)
+    return context
 
 
 def showing(node: Node, keys: Keys) -> ssl.SSLContext:

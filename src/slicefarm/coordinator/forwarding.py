@@ -1,0 +1,91 @@
+"""A standby passes its clients' requests on to the leader, since a redirect would lose the token.
+
+It has checked the token itself. All requests share one connection, which outlives those that are given up.
+"""
+
+import logging
+from typing import NoReturn
+
+import aiohttp
+import msgspec
+from aiohttp import web
+from yarl import URL
+
+from slicefarm.coordinator.api.requests import wait_s
+from slicefarm.coordinator.leadership import Standby
+from slicefarm.model.config import ClusterConfig
+from slicefarm.model.errors import Problem, unavailable
+from slicefarm.net.server import BODY, GROUP, ROLE, decode, problem_response
+from slicefarm.net.trunks import Trunk, serve_trunk
+from slicefarm.net.turns import Turns
+
+log = logging.getLogger(__name__)
+
+STANDBY_PATH = "/standby"
+_ANSWER_S = 5.0
+
+
+class _Asked(msgspec.Struct, array_like=True):
+    method: str
+    group: str | None
+    body: bytearray
+
+
+class _Answer(msgspec.Struct, array_like=True):
+    status: int
+    headers: dict[str, str]
+    body: bytes
+
+
+class Forwarder:
+    def __init__(self, config: ClusterConfig, session: aiohttp.ClientSession, standby: Standby) -> None:
+        self._standby = standby
+        self._trunks = {node.name: Trunk(session, node.url + STANDBY_PATH) for node in config.coordinators}
+
+    async def forward(self, request: web.Request) -> web.Response:
+        if not (leader := self._standby.leader) or ROLE in request:  # None is passed on twice.
+            raise unavailable("No coordinator leads just now.")
+        if leader not in self._trunks:
+            raise unavailable(f"{leader} leads, but is not yet in this coordinator's configuration.")
+        asked, limit_s = _Asked(request.method, request[GROUP], request.get(BODY, bytearray())), wait_s(request)
+        answer = await self._trunks[leader].call(request.rel_url.raw_path_qs, asked, _Answer, limit_s + _ANSWER_S)
+        return web.Response(status=answer.status, headers=answer.headers, body=answer.body)
+
+    async def keep_following(self) -> NoReturn:
+        """Fails the requests that wait for a coordinator that no longer leads."""
+        try:
+            while True:
+                await self._standby.leader_changed.wait()
+                for name, trunk in self._trunks.items():
+                    if name != self._standby.leader:
+                        await trunk.aclose()
+        finally:
+            for trunk in self._trunks.values():
+                await trunk.aclose()
+
+
+async def serve_standby(turns: Turns, connection: web.Request) -> web.StreamResponse:
+    """Gives each request to the handler that would have had it from the client."""
+
+    async def handle(path: str, asked: _Asked) -> _Answer:
+        request = connection.clone(method=asked.method, rel_url=URL(path, encoded=True))
+        request[GROUP], request[BODY] = asked.group, asked.body
+        request._match_info = await connection.app.router.resolve(request)
+        try:
+            response = await request.match_info.handler(request)
+        except Problem as problem:
+            if problem.status == 503:  # A standby that is taking over may answer it itself.
+                raise
+            response = problem_response(problem)
+        except Exception as error:  # It must not end the connection that other requests share.
+            log.exception("Error handling a request that a standby passed on")
+            raise unavailable("The leading coordinator failed to answer. See its log.") from error
+        assert isinstance(response, web.Response) and isinstance(response.body, bytes | None)
+        headers = {str(name): value for name, value in response.headers.items()}
+        return _Answer(response.status, headers, response.body or b"")
+
+    async def answer(path: str, message: msgspec.Raw) -> _Answer:
+        asked = decode(message, _Asked)
+        return await turns.run(asked.group, lambda: handle(path, asked))
+
+    return await serve_trunk(connection, answer)

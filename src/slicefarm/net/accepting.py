@@ -1,0 +1,115 @@
+"""How a coordinator takes connections: nodes' at once, and clients' one at a time, the newest first.
+
+A TLS handshake can cost as much as ten polls. After a stall, a server that shook hands with all who wait would be slow
+enough for them to give up and dial again, for ever. Here those who are connected go first, and nothing is spent on a
+caller who has left.
+"""
+
+import asyncio
+import contextlib
+import resource
+import select
+import socket
+import ssl
+from collections import deque
+from collections.abc import AsyncIterator, Callable
+from typing import NoReturn
+
+from slicefarm.model.config import Node
+from slicefarm.net.calls import NODE_MARK
+
+_BACKLOG = 4096
+_TURNS_A_HANDSHAKE = 2
+_HANDSHAKE_S = 10
+_FIRST_BYTES = 2048
+_MOST_CLIENTS = 10_000
+
+
+@contextlib.asynccontextmanager
+async def accepting(
+    node: Node, protocol: Callable[[], asyncio.Protocol], context: ssl.SSLContext | None
+) -> AsyncIterator[None]:
+    loop, queue = asyncio.get_running_loop(), _Queue(protocol, context)
+    async with await loop.create_server(protocol, node.host, node.port, start_serving=False) as unstarted:
+        listeners = [bound.dup() for bound in unstarted.sockets]
+    with contextlib.ExitStack() as stack:
+        stack.callback(queue.close)
+        stack.callback(asyncio.create_task(queue.keep_letting_in()).cancel)
+        for listener in map(stack.enter_context, listeners):
+            listener.setblocking(False)
+            listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 1)  # Until its first bytes are here.
+            listener.listen(_BACKLOG)
+            loop.add_reader(listener.fileno(), queue.accept, listener)
+            stack.callback(loop.remove_reader, listener.fileno())
+        yield
+
+
+class _Queue:
+    """Clients get at most half of the process's open files. Beyond that their oldest connections are closed."""
+
+    def __init__(self, protocol: Callable[[], asyncio.Protocol], context: ssl.SSLContext | None) -> None:
+        self._protocol, self._context = protocol, context
+        self._most_clients = min(_MOST_CLIENTS, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2)
+        self._waiting: deque[socket.socket] = deque()
+        self._clients: deque[socket.socket] = deque()
+        self._opening: set[asyncio.Task[None]] = set()
+        self._someone_waits = asyncio.Event()
+
+    def accept(self, listener: socket.socket) -> None:
+        with contextlib.suppress(OSError):  # Usually since no more are there.
+            for _ in range(_BACKLOG // 16):
+                if _is_a_node(caller := listener.accept()[0]):
+                    self._open(caller)
+                else:
+                    self._waiting.append(caller)
+                    if len(self._waiting) > self._most_clients // 4:
+                        self._waiting.popleft().close()
+        self._someone_waits.set()
+
+    def close(self) -> None:
+        while self._waiting:
+            self._waiting.pop().close()
+        for opening in self._opening:
+            opening.cancel()
+
+    async def keep_letting_in(self) -> NoReturn:
+        """A turn is short when the loop is idle, so new callers get all spare time, and little of any other."""
+        while True:
+            await self._someone_waits.wait()
+            self._someone_waits.clear()
+            while self._waiting:
+                if self._open(caller := self._waiting.pop()):
+                    self._clients.append(caller)
+                    self._close_the_oldest()
+                    for _ in range(_TURNS_A_HANDSHAKE if self._context else 1):
+                        await asyncio.sleep(0)
+
+    def _close_the_oldest(self) -> None:
+        if len(self._clients) > self._most_clients * 3 // 4:
+            self._clients = deque(client for client in self._clients if client.fileno() >= 0)
+            while len(self._clients) > self._most_clients * 2 // 3:
+                with contextlib.suppress(OSError):
+                    self._clients.popleft().shutdown(socket.SHUT_RDWR)
+
+    def _open(self, caller: socket.socket) -> bool:
+        """Unless the caller has hung up."""
+        (watch := select.poll()).register(caller, select.POLLRDHUP)
+        if watch.poll(0):
+            caller.close()
+            return False
+        self._opening.add(opening := asyncio.create_task(self._shake_hands(caller)))
+        opening.add_done_callback(self._opening.discard)
+        return True
+
+    async def _shake_hands(self, caller: socket.socket) -> None:
+        loop, limit_s = asyncio.get_running_loop(), _HANDSHAKE_S if self._context else None
+        with contextlib.suppress(OSError):
+            await loop.connect_accepted_socket(self._protocol, caller, ssl=self._context, ssl_handshake_timeout=limit_s)
+
+
+def _is_a_node(caller: socket.socket) -> bool:
+    """Its word is taken, since this decides only who waits."""
+    try:
+        return NODE_MARK.encode() in caller.recv(_FIRST_BYTES, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+    except OSError:
+        return False

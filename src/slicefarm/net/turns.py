@@ -1,0 +1,106 @@
+"""Sharing a coordinator's event loop, so that whatever clients ask, nodes' calls and the ledger's answers get through.
+
+A client's request runs in steps, from one `await` to the next. Each step's CPU time is charged to its group. Once a
+group has had its part of this turn of the loop, its steps wait for a later turn, those of the oldest request first. A
+step that took far longer than that is followed by a rest of the same length.
+"""
+
+import asyncio
+import heapq
+import itertools
+import time
+import types
+from collections.abc import Awaitable, Callable, Generator
+from dataclasses import dataclass, field
+from typing import Any, TypeVar
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from slicefarm.model.errors import unavailable
+from slicefarm.net.server import GROUP, ROLE
+
+T = TypeVar("T")
+
+_TURN_S = 0.002
+"""For all groups together."""
+_WOKEN_A_TURN = 32
+_LONGEST_WAIT_S = 1.5
+"""A refusal costs nearly as much as a poll and brings the next one sooner, so it comes late."""
+
+
+@dataclass
+class _Share:
+    spent_s: float = 0.0
+    waiting: list[tuple[int, int, asyncio.Future[None]]] = field(default_factory=list)
+
+
+class Turns:
+    def __init__(self) -> None:
+        self._shares: dict[str | None, _Share] = {}
+        """Of the groups that ran in the last turn, or are waiting."""
+        self._arrivals = itertools.count()
+
+    async def __call__(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        """Goes inside the guard."""
+        return await (handler(request) if ROLE in request else self.run(request[GROUP], lambda: handler(request)))
+
+    async def run(self, group: str | None, begin: Callable[[], Awaitable[T]]) -> T:
+        """Raises a 503, with nothing begun, if the group is too far behind."""
+        arrival, arrived_at = next(self._arrivals), time.monotonic()
+        await self._wait(group, arrival)
+        if time.monotonic() - arrived_at > _LONGEST_WAIT_S:
+            raise unavailable("The coordinator is busy with other requests of this group.")
+        return await self._in_steps(group, arrival, begin().__await__())
+
+    @types.coroutine
+    def _in_steps(self, group: str | None, arrival: int, steps: Generator[Any, None, T]) -> Generator[Any, None, T]:
+        """This is `yield from steps`, with a charge for each step and a wait after it."""
+        error: BaseException | None = None
+        while True:
+            began_s = time.thread_time()
+            try:
+                awaited = steps.throw(error) if error else steps.send(None)
+            except StopIteration as end:
+                result: T = end.value
+                return result
+            finally:
+                error = None
+                self._share(group).spent_s += (time.thread_time() - began_s) * len(self._shares)
+            try:
+                yield awaited
+                yield from self._wait(group, arrival).__await__()
+            except BaseException as thrown:
+                error = thrown
+
+    async def _wait(self, group: str | None, arrival: int) -> None:
+        woken = False
+        while (share := self._share(group)).spent_s > _TURN_S or (share.waiting and not woken):
+            turn = asyncio.get_running_loop().create_future()
+            heapq.heappush(share.waiting, (arrival, id(turn), turn))
+            await turn
+            woken = True
+
+    def _share(self, group: str | None) -> _Share:
+        if group not in self._shares:
+            self._shares[group] = _Share()
+            asyncio.get_running_loop().call_soon(self._end_turn, group)
+        return self._shares[group]
+
+    def _end_turn(self, group: str | None) -> None:
+        loop, share = asyncio.get_running_loop(), self._shares[group]
+        if share.spent_s > 2 * _TURN_S:
+            loop.call_later(share.spent_s - _TURN_S, self._begin_turn, group)
+        else:
+            self._begin_turn(group)
+
+    def _begin_turn(self, group: str | None) -> None:
+        share = self._shares[group]
+        if not share.waiting:
+            del self._shares[group]
+            return
+        share.spent_s = 0.0
+        for _ in range(min(_WOKEN_A_TURN, len(share.waiting))):
+            if not (turn := heapq.heappop(share.waiting)[-1]).done():
+                turn.set_result(None)
+        asyncio.get_running_loop().call_soon(self._end_turn, group)

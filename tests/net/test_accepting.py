@@ -1,0 +1,73 @@
+import asyncio
+import contextlib
+import socket
+import ssl
+
+import pytest
+
+from slicefarm.local.ports import Ports
+from slicefarm.model.config import Node
+from slicefarm.model.credentials import Credentials
+from slicefarm.net import accepting
+from slicefarm.net.calls import NODE_MARK
+from slicefarm.net.certificates import authority_pem
+from slicefarm.net.tls import trusting
+
+
+@pytest.fixture
+async def dial(monkeypatch):
+    """Connects and sends without letting the server run. `dial.served` has what it then hears, in order."""
+    monkeypatch.setattr(accepting, "_MOST_CLIENTS", 24)
+    transports = []
+
+    class Listener(asyncio.Protocol):
+        connection_made = transports.append
+
+        def data_received(self, data):
+            dial.served.append(data)
+
+    def dial(first_bytes):
+        caller = closing.enter_context(socket.create_connection(("127.0.0.1", node.port)))
+        caller.sendall(first_bytes)
+        return caller
+
+    async def until_served(count):
+        async with asyncio.timeout(20):
+            while len(dial.served) < count:
+                await asyncio.sleep(0.001)
+
+    dial.served, dial.until_served = [], until_served
+    with Ports() as ports, contextlib.ExitStack() as closing:
+        async with accepting.accepting(node := Node(name="n", port=ports.claim_any(), data_dir=""), Listener, None):
+            yield dial
+        for transport in transports:
+            transport.close()
+        await asyncio.sleep(0)
+
+
+async def test_after_a_stall_nodes_go_first_then_the_newest_clients_and_those_who_left_cost_nothing(dial):
+    hello = ssl.MemoryBIO()
+    context = trusting(authority_pem(Credentials("s" * 32)).decode(), NODE_MARK)
+    with pytest.raises(ssl.SSLWantReadError):
+        context.wrap_bio(ssl.MemoryBIO(), hello, server_hostname="n").do_handshake()
+    dial(from_a_node := hello.read())
+    dial(b"old")
+    dial(b"new")
+    dial(b"gone").close()
+    await dial.until_served(3)
+    assert dial.served == [from_a_node, b"new", b"old"]
+
+
+async def test_too_many_clients_close_the_oldest_of_their_own_connections_and_no_node_s(dial):
+    callers = []
+    for first_bytes in [NODE_MARK.encode(), *[b"client"] * 40]:
+        callers.append(dial(first_bytes))
+        await dial.until_served(len(callers))
+
+    def is_open(caller):
+        with contextlib.suppress(BlockingIOError):
+            return bool(caller.recv(1, socket.MSG_DONTWAIT))
+        return True
+
+    node, *clients = map(is_open, callers)
+    assert node and clients == sorted(clients) and 16 <= sum(clients) <= 18

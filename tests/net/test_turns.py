@@ -1,0 +1,77 @@
+import asyncio
+import types
+
+import pytest
+
+from slicefarm.model.errors import Problem
+from slicefarm.net import turns
+from slicefarm.net.turns import Turns
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    """Work takes only the time that a test adds."""
+    clock = types.SimpleNamespace(now_s=0.0, thread_time=lambda: clock.now_s, monotonic=lambda: clock.now_s)
+    monkeypatch.setattr(turns, "time", clock)
+    return clock
+
+
+def working(clock, step_s, steps, done=None, name=None):
+    async def work():
+        for _ in range(steps):
+            clock.now_s += step_s
+            await asyncio.sleep(0)
+        if done is not None:
+            done.append(name)
+
+    return work
+
+
+@pytest.mark.parametrize("groups", [1, 3, 10])
+async def test_however_many_requests_wait_a_turn_of_the_loop_stays_short(clock, groups):
+    shared, longest_s = Turns(), 0.0
+    crowd = asyncio.gather(*(shared.run(str(k % groups), working(clock, 1e-4, 3)) for k in range(2000)))
+    while not crowd.done():
+        before_s = clock.now_s
+        await asyncio.sleep(0)
+        longest_s = max(longest_s, clock.now_s - before_s)
+    assert clock.now_s == pytest.approx(0.6) and longest_s < 0.005
+
+
+async def test_a_group_s_requests_end_in_order_and_its_dear_ones_do_not_hold_up_another_s(clock):
+    shared, done = Turns(), []
+    dear = [shared.run("a", working(clock, 0.02, 2, done, k)) for k in range(8)]
+    await asyncio.gather(*dear, shared.run("b", working(clock, 1e-4, 5, done, "cheap")))
+    assert done == ["cheap", *range(8)]
+
+
+async def test_a_request_that_waited_too_long_is_refused_before_it_begins(clock):
+    shared, done = Turns(), []
+    requests = [asyncio.create_task(shared.run("a", working(clock, 0.003, 1, done, k))) for k in range(2)]
+    await asyncio.sleep(0)
+    clock.now_s += 2
+    first, second = await asyncio.gather(*requests, return_exceptions=True)
+    assert (done, first, second.status) == ([0], None, 503)
+
+
+async def test_errors_time_limits_and_cancellations_reach_a_request_also_while_it_waits(clock):
+    shared, ended = Turns(), []
+
+    async def endless(limit_s):
+        try:
+            async with asyncio.timeout(limit_s):
+                await working(clock, 0.003, 10**9)()
+        except TimeoutError:
+            raise Problem(409, "late", "") from None
+        finally:
+            ended.append(limit_s)
+
+    with pytest.raises(Problem) as caught:
+        await shared.run("a", lambda: endless(0.001))
+    assert caught.value.code == "late"
+    given_up = asyncio.create_task(shared.run("b", lambda: endless(None)))
+    await asyncio.sleep(0.001)
+    given_up.cancel()
+    await asyncio.wait([given_up])
+    assert given_up.cancelled() and ended == [0.001, None]
+    await shared.run("b", working(clock, 0, 1))

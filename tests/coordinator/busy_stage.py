@@ -3,6 +3,7 @@
 import math
 from collections import Counter
 
+from slicefarm.model.messages import Usage
 from tests.coordinator.stage import Stage
 
 TICK_S = 0.1
@@ -18,6 +19,7 @@ class BusyStage(Stage):
         """By worker, where that is not 1: its true speed over the one that it reports."""
         self.tails_s, self.updates = {}, 0.0
         self._streams, self._ended_s, self._added, self._sent = {}, {}, Counter(), Counter()
+        self._returned = Counter()
         self.wait(TICK_S)
 
     @property
@@ -50,7 +52,7 @@ class BusyStage(Stage):
             for scan in self._ended_s.keys() - {*self.farm.catalog.active()}:
                 self.tails_s.setdefault(scan.name, now_s - self._ended_s[scan])
             self.stores_report()
-            self.farm.time_passed(TICK_S)
+            self.tick(TICK_S)
 
     def _compute(self, name):
         """Returns the slices that are ready to go."""
@@ -64,7 +66,10 @@ class BusyStage(Stage):
             self._added[name, task], updates, self.updates = added, updates - spent, self.updates + spent
             if added == scan.settings.angles:
                 ready += [(scan, row) for row in task.rows if row in scan.unpublished]
-        return ready
+        waiting = Counter(scan for scan, _ in ready)
+        sizes = {scan.id: (0, count * scan.settings.packed_slice_bytes) for scan, count in waiting.items()}
+        self.workers[name] |= {"waiting_bytes": sizes, "usage": Usage(returned_bytes=self._returned[name])}
+        return [(scan, row) for scan, row in ready if self.farm.fleet.windows_of(scan).returning]
 
     def _return(self, queues):
         for name, slices in queues:
@@ -73,6 +78,7 @@ class BusyStage(Stage):
                 if self._sent[name] < scan.settings.packed_slice_bytes:
                     break
                 self._sent[name] -= scan.settings.packed_slice_bytes
+                self._returned[name] += scan.settings.packed_slice_bytes
                 self.result(name, scan, row)
             else:
                 self._sent[name] = 0

@@ -78,7 +78,7 @@ def take_over(cluster, ledger, term):
 
 
 class Stage:
-    def __init__(self, workers=2, free_gb=1e4, measured=True, **fields):
+    def __init__(self, workers=2, free_gb=1e4, measured=True, store_speed=100, **fields):
         self.config, self.ledger, self.free_gb = config(**fields), {}, free_gb
         self.farm = take_over(self.config, self.ledger, "first")
         self.workers = {f"w{n}": {} for n in range(workers)}
@@ -86,7 +86,7 @@ class Stage:
         self.progress, self.stores = {}, {}
         """The second has the fields of the stores' reports that differ from the usual."""
         link = None if self.config.link_mb_s else 1e12
-        self.rates = Rates((link, link, 1e12, 100), False, self.config.link_mb_s) if measured else None
+        self.rates = Rates((link, link, 1e12, 1, store_speed), False, self.config.link_mb_s) if measured else None
         """By default, an earlier leader found the stores and any link that is not stated to be ample."""
         self.wait(1)
 
@@ -95,7 +95,11 @@ class Stage:
             self.stores_report()
             for name in self.workers:
                 self.report(name, [(task, self.progress.get(name, 0)) for task in self.tasks(name)])
-            self.farm.time_passed(0.1)
+            self.tick(0.1)
+
+    def tick(self, seconds):
+        self.farm.time_passed(seconds)
+        assert not self.farm.notes.errors, [note.fields for note in self.farm.notes if note.level > 30]
 
     def stores_report(self):
         for store in self.config.stores:

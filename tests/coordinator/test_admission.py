@@ -35,6 +35,9 @@ def test_compute_is_counted_without_one_worker():
         "resource": "compute",
         "retry_after_s": 60,
         "waiting_may_help": False,
+        "needed": pytest.approx(61, abs=1),
+        "available": 51,
+        "unit": "s",
     }
     assert Stage(workers=3).accept("g/a", fits_on_two)
 

@@ -75,7 +75,7 @@ def test_the_only_worker_gets_more_tries_and_rests_between_them():
 
 def test_errors_in_different_rows_do_not_add_up():
     stage = Stage(workers=8, task_rows=8)
-    scan = stage.accept("g/a", settings(columns=64))
+    scan = stage.accept("g/a", settings())
     stage.save(scan)
     for name in ("w0", "w1", "w2", "w3"):
         stage.farm.worker_reported(worker_report(name, failures=[Failure(stage.tasks(name)[0], "OSError", name)]))

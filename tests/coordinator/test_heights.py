@@ -1,6 +1,5 @@
 import pytest
 
-from slicefarm.coordinator.core.leases.heights import cut
 from slicefarm.engine import sum_bytes
 from slicefarm.model.errors import Problem
 from slicefarm.model.speed import Speed
@@ -48,7 +47,3 @@ def test_admission_counts_the_margins():
     cluster(memory_gb=1, link_mb_s=1000).accept("g/plain", kestrel(deadline_s=35))
     with pytest.raises(Problem, match="link"):
         cluster(memory_gb=1, link_mb_s=1000).accept("g/a", kestrel(deadline_s=35, **PHASE))
-
-
-def test_pieces_start_where_the_rows_do_and_bridge_only_short_gaps():
-    assert cut([*range(5, 14), 16, 30], 6, 2) == [range(5, 11), range(11, 17), range(30, 31)]

@@ -92,7 +92,7 @@ def test_a_worker_that_began_to_return_late_costs_little(calm_s):
     stage = BusyStage(64, gups=200, link_mb_s=1000)
     stage.stream("g/a", kestrel())
     stage.returning["w7"] = 0
-    stage.run(32.5)
+    stage.run(31.7)
     assert stage.backups == 0
     stage.returning = {}
     stage.run(120)
@@ -102,13 +102,21 @@ def test_a_worker_that_began_to_return_late_costs_little(calm_s):
 def test_a_worker_with_a_thin_share_of_the_link_is_late_only_once_its_slices_should_have_crossed():
     stage = BusyStage(64, gups=200, link_mb_s=250)
     wide = stage.stream("g/wide", settings(512, 2048, 100, deadline_s=600))
-    stage.run(4)
-    stage.returning["w5"] = 0
-    stage.run(5)
+    stage.run(3)
+    stage.returning[stuck := next(name for name in stage.workers if stage.rows(name))] = 0
+    stage.run(1.5)
     assert stage.backups == 0
     stage.run(4)
-    others = {row for name in stage.workers.keys() - {"w5"} for row in stage.rows(name)}
+    others = {row for name in stage.workers.keys() - {stuck} for row in stage.rows(name)}
     assert stage.backups > 0 and others >= wide.unpublished
+
+
+def test_only_a_few_workers_are_backed_up_at_a_time():
+    stage = BusyStage(32, gups=100, link_mb_s=1000)
+    stage.stream("g/a", kestrel())
+    stage.computing = {f"w{n}": 0 for n in range(6)}
+    stage.run(4.5)
+    assert sum(worker.late for worker in stage.farm.fleet.workers.values()) == 3
 
 
 def test_of_two_workers_one_that_reports_but_never_finishes_is_backed_up():
@@ -134,3 +142,11 @@ def test_workers_that_publish_tiny_slices_steadily_are_hardly_backed_up(rows_a_t
         stage.wait(0.1)
         doubled |= scan.unpublished.intersection(stage.rows("w0"), stage.rows("w1"))
     assert scan.status().state == "complete" and len(doubled) <= most_backed_up
+
+
+def test_two_workers_that_cannot_return_do_not_excuse_each_other(calm_s):
+    stage = BusyStage(64, gups=200, link_mb_s=1000)
+    stage.stream("g/a", kestrel())
+    stage.returning = {"w1": 0, "w2": 0}
+    stage.run(120)
+    assert stage.tails_s["g/a"] < calm_s + 3

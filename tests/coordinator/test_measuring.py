@@ -3,15 +3,18 @@
 import pytest
 
 from slicefarm.coordinator.core.measuring.probes import joint_rate
+from slicefarm.model.errors import Problem
 from slicefarm.model.messages import Probed, StoreReport, Usage
 from tests.coordinator.stage import Stage, kestrel, settings
 from tests.coordinator.test_admission import refusal
 
+QUEUEING = {"waiting_bytes": {"a": (0, 1e9)}}
 
-def workers_return(stage, seconds, bytes_at, **fields):
+
+def workers_return(stage, seconds, bytes_at):
     for tick in range(round(10 * seconds)):
         usage = Usage(returned_bytes=bytes_at(tick))
-        stage.workers = {name: {"returning": True, "usage": usage} | fields for name in stage.workers}
+        stage.workers = {name: QUEUEING | {"usage": usage} for name in stage.workers}
         stage.wait(0.1)
     stage.workers = {name: {"usage": usage} for name in stage.workers}
 
@@ -77,9 +80,7 @@ def test_the_first_seconds_of_returning_are_not_taken_for_a_slow_link(seconds):
 def test_the_link_is_not_blamed_for_busy_stores():
     stage = Stage(workers=4, link_mb_s=1000)
     for tick in range(100):
-        stage.workers = {
-            name: {"returning": True, "usage": Usage(returned_bytes=tick * 1000)} for name in stage.workers
-        }
+        stage.workers = {name: QUEUEING | {"usage": Usage(returned_bytes=tick * 1000)} for name in stage.workers}
         stores_work(stage, 0.1, held_back_s=1, disk_busy_s=1, disk_bytes=1e4)
     assert stage.farm.fleet.link_bytes_per_s() == 1e9
 
@@ -96,13 +97,41 @@ def test_a_disk_is_judged_only_while_frames_wait_for_it_and_traffic_raises_it_ag
     assert stage.accept("g/b", fast)
 
 
-@pytest.mark.parametrize("sign", ["loop_cpu_s", "lagging_s", "held_back_s"])
-def test_stores_take_only_so_many_small_frames_a_second(sign):
-    stage, flood = Stage(workers=8), settings(rows=8, columns=64, angles=30_000, fps=3000)
+@pytest.mark.parametrize("signs", [{"cpu_s": 1}, {"cpu_s": 0.1, "held_back_s": 1}], ids=["slow", "short of cores"])
+def test_stores_take_only_so_many_small_frames_a_second(signs):
+    stage, flood = Stage(workers=8, store_speed=1), settings(rows=8, columns=64, angles=30_000, fps=10_000)
     stage.farm.scan_cancelled(stage.accept("g/a", flood))
-    stores_work(stage, 15, frames=400, **{sign: 1})
+    stores_work(stage, 15, frames=400, **signs)
     assert stage.farm.cluster_status("leader").limit == "stores"
     assert refusal(stage, "g/b", flood)["resource"] == "stores"
+
+
+@pytest.mark.parametrize("held_back_s", [0, 1])
+def test_readers_who_keep_the_stores_busy_beside_a_slow_scan_do_not_lock_admission(held_back_s):
+    stage = Stage(workers=8, store_speed=1)
+    stores_work(stage, 10, frames=2, cpu_s=1, held_back_s=held_back_s)
+    assert stage.accept("g/a", settings(rows=8, columns=64, angles=30_000, fps=10_000))
+
+
+def test_stores_that_once_got_little_of_their_cores_are_trusted_again_in_time():
+    stage, flood = Stage(workers=8, store_speed=1), settings(rows=8, columns=64, angles=30_000, fps=10_000)
+    stores_work(stage, 15, frames=40, cpu_s=0.01, held_back_s=1)
+    assert refusal(stage, "g/a", flood)["resource"] == "stores"
+    stage.wait(240)
+    assert stage.accept("g/a", flood)
+
+
+def test_thirteen_scans_that_open_at_once_are_charged_for_their_frames_and_bands():
+    stage, fast = (
+        Stage(workers=20, store_speed=1),
+        settings(rows=256, columns=256, angles=8000, fps=1000, deadline_s=20),
+    )
+    for number in range(13):
+        try:
+            stage.accept(f"g/{number}", fast)
+        except Problem as problem:
+            assert problem.extra["resource"] == "stores"
+    assert 4 <= len(stage.farm.catalog.active()) < 13
 
 
 def test_a_scan_whose_frames_busy_stores_may_be_holding_back_stalls_later():
@@ -112,27 +141,6 @@ def test_a_scan_whose_frames_busy_stores_may_be_holding_back_stalls_later():
     assert scan.state == "acquiring"
     stage.wait(2)
     assert scan.state == "stalled"
-
-
-def test_frames_may_queue_for_the_stores_cpu_only_if_no_earlier_scan_is_acquiring():
-    stage, burst = Stage(), settings(rows=8, columns=64, angles=3000, fps=30_000)
-    stage.farm.fleet.meters.store.set(0.1)
-    earlier = stage.accept("g/a", settings(rows=8, columns=64, angles=1000))
-    assert refusal(stage, "g/b", burst)["resource"] == "stores"
-    stage.save(earlier)
-    stage.wait(0.1)
-    assert stage.accept("g/b", burst)
-
-
-@pytest.mark.parametrize("frames_a_tick", [10, 4])
-def test_nothing_is_accepted_while_stores_without_cpu_hold_up_an_earlier_scan(frames_a_tick):
-    stage = Stage()
-    scan = stage.accept("g/a", settings(rows=8, columns=64, angles=1000))
-    for _ in range(40):
-        stage.save(scan, list(scan.unsaved)[:frames_a_tick])
-        stores_work(stage, 0.1, frames=2000, lagging_s=1)
-    small = settings(rows=8, columns=64)
-    assert stage.accept("g/b", small) if frames_a_tick == 10 else refusal(stage, "g/b", small)["resource"] == "stores"
 
 
 def test_an_idle_cluster_has_no_limit():

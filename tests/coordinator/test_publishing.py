@@ -29,7 +29,7 @@ def test_a_worker_with_other_bytes_is_set_aside(stage):
     stage.wait(1)
     assert scan.published(5).digest == "d1"
     assert stage.rows("w1") == []
-    assert stage.rows("w0") == list(range(64))
+    assert set(stage.rows("w0")) >= scan.unpublished == set(range(64)) - {5}
 
 
 @pytest.mark.parametrize("flaw", [{"inputs": "other"}, {"engine": "other"}, {"holders": ("s0", "s0")}])

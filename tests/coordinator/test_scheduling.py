@@ -16,20 +16,55 @@ def test_a_live_scan_is_shared_out_evenly_at_once():
     assert sorted(row for name in stage.workers for row in stage.rows(name)) == list(range(2048))
 
 
+def real_workers(count, cores=1, **fields):
+    """With about the speed of the real engine."""
+    stage = Stage(workers=count, **fields)
+    stage.workers = {name: {"cores": cores, "speed": Speed(1.2e8 * cores), "memory_gb": 4} for name in stage.workers}
+    stage.wait(0.1)
+    return stage
+
+
+def team(stage, scan):
+    return {name for name in stage.workers if any(task.scan_id == scan.id for task in stage.tasks(name))}
+
+
+def test_more_workers_than_fill_the_link_are_left_out():
+    sizes = [len(team(s := real_workers(n, link_mb_s=1000), s.accept("g/a", kestrel()))) for n in (16, 256, 1000)]
+    assert sizes[0] == 16 and 16 < sizes[1] == sizes[2] <= 64
+
+
+def test_a_backlog_behind_the_link_does_not_draw_in_every_idle_worker():
+    stage = real_workers(256, link_mb_s=1000)
+    stage.finish(source := stage.accept("g/a", kestrel()))
+    again = stage.rerun("g/b", source)
+    stage.settle()
+    stage.wait(1)
+    assert 10 <= len(team(stage, again)) <= 64
+
+
+def test_a_scan_that_lacks_cores_gets_every_worker():
+    stage = BusyStage(256, gups=2, link_mb_s=1000)
+    assert len(team(stage, stage.stream("g/a", kestrel(flats_last=False)))) == 256
+
+
+def test_scans_get_workers_of_their_own_while_there_are_enough():
+    stage = real_workers(256, link_mb_s=1000)
+    teams = [team(stage, stage.accept(f"g/{n}", settings(1024, 2048, 750, fps=60))) for n in range(4)]
+    assert sum(map(len, teams)) == len(set().union(*teams))
+
+
 def test_a_scan_that_cannot_be_computed_before_its_end_gets_small_tasks_so_that_returning_starts_early():
-    stage = BusyStage(64, gups=1000, link_mb_s=1000)
-    stage.stream("g/a", kestrel(), flats_last=True)
-    assert {len(task.rows) for name in stage.workers for task in stage.tasks(name)} == {32}
-    stage.run(1)
-    assert {tuple(len(task.rows) for task in stage.tasks(name)) for name in stage.workers} == {(8, 8, 8, 8)}
+    stage = real_workers(64, cores=2, link_mb_s=1000)
+    scan = stage.accept("g/a", kestrel())
+    assert min(len(task.rows) for name in stage.workers for task in stage.tasks(name)) >= 32
+    stage.save(scan, [f"projections/{n}" for n in range(100)])
+    stage.wait(0.1)
+    assert {len(task.rows) for name in stage.workers for task in stage.tasks(name)} == {8}
 
 
 def test_a_small_scan_is_not_spread_thin():
-    stage = BusyStage(20, gups=1000)
-    stage.workers = {name: {"speed": Speed(1e8)} for name in stage.workers}
-    stage.wait(0.1)
-    stage.accept("g/a", settings(rows=60, columns=128, angles=1000))
-    assert sum(len(stage.tasks(name)) for name in stage.workers) == 1
+    stage = real_workers(20)
+    assert len(team(stage, stage.accept("g/a", settings(rows=60, columns=128, angles=1000)))) <= 2
 
 
 def test_a_thin_wide_scan_uses_every_worker():
@@ -71,7 +106,7 @@ def test_a_backlog_is_pulled_as_needed_with_awaited_rows_first_then_the_middle()
     assert stage.report("w0", []).tasks[0].rows == range(8)
 
 
-def test_a_short_scan_passes_a_long_one_that_can_catch_up():
+def test_a_short_scan_gets_all_that_a_long_one_leaves_of_the_cores():
     def tails_s(with_short):
         stage = BusyStage(8, gups=0.2)
         stage.stream("g/long", settings(168, 256, 2000))
@@ -82,7 +117,8 @@ def test_a_short_scan_passes_a_long_one_that_can_catch_up():
         return stage.tails_s
 
     both = tails_s(True)
-    assert both["g/short"] < 0.3 and both["g/long"] <= tails_s(False)["g/long"] + 0.1
+    assert both["g/short"] < 1.2  # It needs 1.6 s of the cores, and is left 31% of them from its start 4 s earlier.
+    assert both["g/long"] <= tails_s(False)["g/long"] + 0.1
 
 
 def test_later_scans_never_delay_an_earlier_one():
@@ -122,7 +158,7 @@ def test_a_silent_workers_rows_are_split_among_others_and_not_taken_back():
     lost = stage.tasks("w7")
     del stage.workers["w7"]
     stage.wait(2.7)
-    assert sorted(len(stage.rows(name)) for name in stage.workers) == [32] * 59 + [40] * 4
+    assert sorted(len(stage.rows(name)) for name in stage.workers) == [32] * 31 + [33] * 32
     stage.save(scan)
     stage.progress = dict.fromkeys(stage.workers, 50)
     stage.wait(0.1)

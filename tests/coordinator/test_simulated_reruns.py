@@ -40,13 +40,14 @@ class Worker(SimulatedWorker):
         super().__init__(boot, WorkerSettings(chunk_angles=2))
 
     def give_back(self):
-        if choice := self.conveyor.next_return():
-            job, row = choice
-            scan, rows = job.scan, job.detector_rows
-            center = scan.sweep.centers[row] if scan.sweep else scan.settings.center
-            frames = list(zip(scan.slots, self.sums[job], strict=True))
-            digest = slice_digest(frames, (rows[0 if scan.sweep else row - job.task.start], float(center)))
-            self.results.append(Result(self.boot, scan.id, row, scan.inputs, ENGINE, Record(digest, HOLDERS)))
+        if choice := self.conveyor.next_return(most_unsent=1):
+            self.conveyor.returned(choice)
+            job = choice.job
+            scan, rows, frames = job.scan, job.detector_rows, list(zip(job.scan.slots, self.sums[job], strict=True))
+            for row in choice.rows:
+                center = scan.sweep.centers[row] if scan.sweep else scan.settings.center
+                digest = slice_digest(frames, (rows[0 if scan.sweep else row - job.task.start], float(center)))
+                self.results.append(Result(self.boot, scan.id, row, scan.inputs, ENGINE, Record(digest, HOLDERS)))
         return choice
 
 

@@ -49,8 +49,9 @@ class SimulatedWorker:
         return chunk
 
     def give_back(self):
-        if choice := self.conveyor.next_return():
-            job, row = choice
+        if choice := self.conveyor.next_return(most_unsent=1):
+            job, (row,) = choice.job, choice.rows
+            self.conveyor.returned(choice)
             record = Record(slice_digest(self.sums[job], row), HOLDERS)
             self.results.append(Result(self.boot, job.task.scan_id, row, job.scan.inputs, ENGINE, record))
         return choice
@@ -186,7 +187,7 @@ class Cluster(RuleBasedStateMachine):
                 for _, slot, digest in slices:
                     frames = [records[frame].digest for frame in self.accepted[header.id].frame_slots()]
                     assert digest == slice_digest(frames, int(slot.removeprefix("slices/")))
-        assert self.farm.counters["mismatched_results"] == 0
+        assert self.farm.counters["mismatched_results"] == self.farm.notes.errors == 0
 
     def headers(self):
         return [msgspec.msgpack.decode(value, type=Header) for value in under(self.ledger, HEADERS_PREFIX).values()]

@@ -1,8 +1,10 @@
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
 
 from slicefarm.model.config import WorkerSettings
-from slicefarm.model.messages import ScanNews, Task, WorkerOrders
+from slicefarm.model.messages import ScanNews, Task, Windows, WorkerOrders
 from slicefarm.model.records import Record
 from slicefarm.model.speed import Speed
 from slicefarm.worker.conveyor import Conveyor
@@ -37,6 +39,20 @@ def compute_all(conveyor):
     return computed
 
 
+def pack(conveyor, most_unsent=100):
+    """Returns the next parcel, with a megabyte for each row."""
+    if parcel := conveyor.next_return(most_unsent):
+        parcel.slices = [SimpleNamespace(blob=bytes(10**6)) for _ in parcel.rows]
+    return parcel
+
+
+def summed(*scans, awaited=()):
+    conveyor = conveyor_with(dict.fromkeys(scans, range(41)), awaited)
+    fetch_all(conveyor)
+    compute_all(conveyor)
+    return conveyor
+
+
 def test_it_stages_past_a_missing_frame_but_computes_only_up_to_it():
     saved = [position for position in range(41) if position != 3]
     conveyor = conveyor_with({"a": saved})
@@ -51,9 +67,9 @@ def test_the_next_chunk_is_handed_out_while_one_is_being_added_and_counts_only_o
     chunks = list(iter(lambda: conveyor.next_compute(Speed(1e12)), None))
     assert [frame for chunk in chunks for frame in chunk.frames] == list(range(41))
     for chunk in chunks:
-        assert conveyor.next_return() is None
+        assert pack(conveyor) is None
         conveyor.chunk_computed(chunk)
-    assert conveyor.next_return()
+    assert pack(conveyor)
 
 
 def test_cores_wait_for_data_only_while_there_is_nothing_to_add():
@@ -87,10 +103,9 @@ def test_frames_that_did_not_come_are_asked_for_again():
 def test_awaited_slices_return_first_then_from_the_middle_outward():
     conveyor = conveyor_with({"a": range(41)}, awaited=[15])
     fetch_all(conveyor)
-    assert conveyor.next_return() is None
+    assert pack(conveyor) is None
     compute_all(conveyor)
-    assert [conveyor.next_return()[1] for _ in range(4)] == [15, 8, 7, 9]
-    assert conveyor.next_return(awaited_only=True) is None
+    assert [pack(conveyor).rows for _ in range(4)] == [[15], [8], [7], [9]]
 
 
 @pytest.mark.parametrize("depth", [0, 1])
@@ -114,15 +129,32 @@ def test_orders_that_answer_a_delayed_report_cost_one_heartbeat_and_not_the_work
     assert list(conveyor.jobs) == stage.tasks("w0") != []
 
 
-def test_other_slices_wait_for_an_awaited_one_that_is_a_chunk_behind():
-    conveyor, frames = Conveyor(WorkerSettings(chunk_angles=4)), [(position, Record("d", ())) for position in range(41)]
-    news = ScanNews("a", SETTINGS, frames, 0, [], [3], [])
-    conveyor.orders_received(WorkerOrders("term", [Task("a", 0, 8), Task("a", 8, 16)], [news], []))
-    behind, ahead = conveyor.jobs.values()
-    behind.position, ahead.position = 37, 41
-    assert conveyor.next_return() is None
-    behind.position = 41
-    assert [conveyor.next_return()[1] for _ in range(2)] == [3, 8]
+def test_slices_set_out_only_within_their_scans_window():
+    conveyor = summed("a", "b")
+    conveyor.scans["a"].windows, conveyor.scans["b"].windows = Windows(returning=0), Windows(returning=1.5e6)
+    parcels = list(iter(lambda: pack(conveyor), None))
+    sent = list(iter(conveyor.next_send, None))
+    assert len(parcels) == 32 and [parcel.job.scan.id for parcel in sent] == ["b", "b"]
+    conveyor.returned(sent[0])
+    assert conveyor.next_send() and not conveyor.next_send()
+    assert conveyor.waiting_bytes() == {"a": (0, 16e6), "b": (0, 15e6)}
+
+
+def test_frames_are_fetched_only_within_their_scans_window():
+    conveyor = conveyor_with({"a": range(41), "b": range(41)})
+    conveyor.scans["a"].windows, conveyor.scans["b"].windows = Windows(fetching=0), Windows(fetching=1)
+    assert [chunk.job.scan.id for chunk in iter(lambda: conveyor.next_fetch(0), None)] == ["b"]
+    assert all(fetching > 0 for fetching, _ in conveyor.waiting_bytes().values())
+
+
+def test_an_awaited_slice_passes_packed_ones_and_a_closed_window_and_goes_alone():
+    conveyor = summed("a", "b")
+    assert [bool(pack(conveyor, most_unsent=2)) for _ in range(3)] == [True, True, False]
+    conveyor.scans["b"].awaited, conveyor.scans["b"].windows = {3}, Windows(returning=0)
+    awaited = pack(conveyor, most_unsent=2)
+    assert awaited.rows == [3] and list(iter(conveyor.next_send, None)) == [awaited]
+    conveyor.returned(awaited)
+    assert conveyor.next_send().job.scan.id == "a"
 
 
 @pytest.mark.parametrize(("columns", "parcels"), [(2048, [[15], [14], [8]]), (180, [[15, 14], [8, 7, 9, 6]])])
@@ -130,7 +162,7 @@ def test_small_slices_return_in_parcels_and_awaited_ones_take_no_others(columns,
     conveyor = conveyor_with({"a": range(41)}, awaited=[14, 15])
     (job,) = conveyor.jobs.values()
     job.position, job.scan.settings = 41, replace(SETTINGS, columns=columns)
-    returned = [sorted(job.fill_parcel(conveyor.next_return()[1])) for _ in parcels]
+    returned = [sorted(pack(conveyor).rows) for _ in parcels]
     assert sorted(returned) == sorted(map(sorted, parcels))
     assert not job.started_rows.symmetric_difference(row for rows in parcels for row in rows)
 
@@ -149,7 +181,7 @@ def test_frames_on_their_way_from_the_archive_take_no_lane_or_window_from_a_late
     slow[0].job.position, conveyor.scans["b"].awaited = 40, set()  # Its awaited slice is nearly summed, too.
     while fetch_all(conveyor):
         compute_all(conveyor)
-    assert conveyor.next_return()[0].task.scan_id == "b"
+    assert pack(conveyor).job.task.scan_id == "b"
 
 
 def test_searches_take_turns():

@@ -15,10 +15,8 @@ from slicefarm.model.scan import ScanSettings
 from slicefarm.model.speed import Speed
 
 HEARTBEAT_S = 0.25
-CHUNK_BYTES = 1 << 22
-"""A worker fetches and adds about this much at a time, or less behind a thin link."""
-LONGEST_CHUNK_WAIT_S = 1.0
-"""It waits no longer than this for a detector to fill a chunk."""
+WINDOW_S = 0.6
+"""So much of the link's time may be under way. That is longer than a report and the next orders take."""
 
 
 def results_gap_s(hold_s: float) -> float:
@@ -101,15 +99,23 @@ class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
     failures: list[Failure] = []
     """Repeated until a report with them is answered."""
     waiting_bytes: dict[str, tuple[float, float]] = {}
-    """By scan: about how much is ready to be fetched, and to be returned."""
-    returning: bool = False
-    """Large slices are waiting for the network."""
+    """By scan: about how much is ready to be fetched, and to be returned, with what is on its way."""
     leaving: bool = False
     """This is its last report."""
     term: str = ""
     cursors: dict[str, int] = {}
     """How much of each scan's frame feed it has heard in that term."""
     usage: Usage = msgspec.field(default_factory=Usage)
+
+
+class Windows(msgspec.Struct, frozen=True, array_like=True):
+    """A worker may start a transfer for a scan while it has fewer bytes of that scan under way."""
+
+    fetching: float = math.inf
+    returning: float = math.inf
+
+    def opens_after(self, before: "Windows") -> bool:
+        return bool((self.fetching and not before.fetching) or (self.returning and not before.returning))
 
 
 class ScanNews(msgspec.Struct, frozen=True):
@@ -131,9 +137,7 @@ class ScanNews(msgspec.Struct, frozen=True):
     """This worker should find the centre."""
     from_archive: bool = False
     """Its frames may come at any speed."""
-    chunk_bytes: int = CHUNK_BYTES
-    held: tuple[bool, bool] = False, False
-    """Whether its fetching, and its returning, must wait for other workers' more urgent scans."""
+    windows: Windows = Windows()
 
 
 class WorkerOrders(msgspec.Struct, frozen=True):

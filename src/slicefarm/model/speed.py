@@ -6,6 +6,8 @@ import msgspec
 
 from slicefarm.model.scan import ScanSettings
 
+CORE_BYTES_PER_S = 100e6
+"""What a worker can fetch or return for each of its cores."""
 _LEAST_SLICE_S = 0.002
 """However small, a slice takes a worker's time to pack, check and send."""
 _WITH_RING_REMOVAL = 1.9

@@ -7,16 +7,17 @@ everywhere. Each stage serves the most urgent job that it can, so a job that wai
 import functools
 import heapq
 import itertools
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
 from msgspec.structs import replace
 
 from slicefarm.blobs.parcels import slices_a_parcel
+from slicefarm.blobs.slices import Packed
 from slicefarm.model.blanks import blank_digest, skipping_blanks
 from slicefarm.model.config import WorkerSettings
-from slicefarm.model.messages import CHUNK_BYTES, HEARTBEAT_S, LONGEST_CHUNK_WAIT_S, ScanNews, Task, WorkerOrders
+from slicefarm.model.messages import HEARTBEAT_S, ScanNews, Task, Windows, WorkerOrders
 from slicefarm.model.recipe import Origin, Sweep
 from slicefarm.model.records import Record, inputs_digest
 from slicefarm.model.scan import FRAME_KINDS, FRAME_PACKING, FrameKind, ScanSettings
@@ -24,6 +25,9 @@ from slicefarm.model.speed import Speed
 
 Pixels = TypeVar("Pixels")
 
+MOST_SENDS = 8
+_CHUNK_BYTES, _LONGEST_CHUNK_WAIT_S = 1 << 23, 1.0
+"""About so much is fetched and added at a time, unless the detector takes longer than this over it."""
 _CHUNKS_AHEAD = 3
 _LEAST_CHUNK_ANGLES, _MOST_CHUNK_ANGLES = 16, 512
 _LONGEST_STEP_S = 0.15
@@ -45,8 +49,7 @@ class KnownScan:
         """Under earlier leaders. A new one hears of a reader only when it asks again."""
         self.to_preview: dict[int, int] = {}
         self.to_search, self.search_tries = False, 0
-        self.from_archive, self.chunk_bytes = False, CHUNK_BYTES
-        self.fetching_held = self.returning_held = False
+        self.from_archive, self.windows = False, Windows()
 
     @property
     def sweep(self) -> Sweep | None:
@@ -130,8 +133,14 @@ class Job(Generic[Pixels]):
         return self.position == self.scan.settings.frames
 
     @property
-    def held_bytes(self) -> int:
-        return (len(self.staged) + len(self.fetching)) * len(self.band) * self.scan.settings.row_bytes
+    def band_bytes(self) -> int:
+        return len(self.band) * self.scan.settings.row_bytes
+
+    @property
+    def fetch_angles(self) -> int:
+        """A chunk that has set out cannot give way to a more urgent one, so a small window gets small chunks."""
+        fitting = self.scan.windows.fetching / 2 / FRAME_PACKING / self.band_bytes
+        return int(min(self.chunk_angles, max(_LEAST_CHUNK_ANGLES, fitting)))
 
     def rows_to_return(self) -> list[int]:
         rows = self.task.rows if self.summed else ()
@@ -140,10 +149,10 @@ class Job(Generic[Pixels]):
     def fill_parcel(self, first: int) -> list[int]:
         """Small slices go with their nearest neighbours. One that is awaited takes only others that are."""
         awaited = self.scan.awaited
-        alike = (row for row in self.rows_to_return() if first not in awaited or row in awaited)
+        alike = (row for row in self.rows_to_return() if row != first and (first not in awaited or row in awaited))
         room = slices_a_parcel(self.scan.settings.slice_bytes) - 1
         others = heapq.nsmallest(room, alike, key=lambda row: abs(row - first))
-        self.started_rows.update(others)
+        self.started_rows.update([first, *others])
         return [first, *others]
 
     def has_a_chunk(self, now_s: float) -> bool:
@@ -154,7 +163,7 @@ class Job(Generic[Pixels]):
         left_s = (self.scan.settings.frames - len(self.scan.frames)) / self.scan.settings.fps
         left_s = left_s if self.projections or self.staged else min(left_s, HEARTBEAT_S)
         waited_s = max(0, now_s - self.fetched_at_s) + HEARTBEAT_S / 2
-        return len(self.unfetched) >= self.chunk_angles or waited_s >= min(LONGEST_CHUNK_WAIT_S, left_s / 2)
+        return len(self.unfetched) >= self.fetch_angles or waited_s >= min(_LONGEST_CHUNK_WAIT_S, left_s / 2)
 
     def lined_up(self, most: int) -> int:
         """How many frames from the next one on are staged or on their way, without a gap."""
@@ -175,18 +184,37 @@ class ComputeChunk(Generic[Pixels]):
     frames: list[Pixels]
 
 
+@dataclass(eq=False)
+class Return(Generic[Pixels]):
+    """Rows on their way back: first they are packed, then they wait for their scan's window, and then they are sent."""
+
+    job: Job[Pixels]
+    rows: list[int]
+    slices: list[Packed] = field(default_factory=list)
+    is_sending: bool = False
+
+    @property
+    def is_awaited(self) -> bool:
+        return not self.job.scan.awaited.isdisjoint(self.rows)
+
+    @property
+    def size_bytes(self) -> float:
+        return sum(len(each.blob) for each in self.slices) or len(self.rows) * self.job.scan.settings.packed_slice_bytes
+
+
 class Conveyor(Generic[Pixels]):
     def __init__(self, settings: WorkerSettings) -> None:
         self._settings = settings
         self.jobs: dict[Task, Job[Pixels]] = {}
         """The most urgent first."""
         self.scans: dict[str, KnownScan] = {}
+        self.returns: list[Return[Pixels]] = []
         self.term = ""
         self.given_up: set[Task] = set()
         """They failed here, and are not begun again until the coordinator has heard of that."""
 
     def task_failed(self, task: Task) -> None:
-        self.jobs.pop(task, None)
+        self._keep_only({each: job for each, job in self.jobs.items() if each != task})
         self.given_up.add(task)
 
     def orders_received(self, orders: WorkerOrders) -> None:
@@ -195,7 +223,7 @@ class Conveyor(Generic[Pixels]):
         self.term = orders.term
         self.scans = {news.scan_id: scan for news in orders.scans if (scan := self._updated_scan(news))}
         tasks = [task for task in orders.tasks if task.scan_id in self.scans and task not in self.given_up]
-        self.jobs = {task: self.jobs.get(task) or self._new_job(task) for task in tasks}
+        self._keep_only({task: self.jobs.get(task) or self._new_job(task) for task in tasks})
 
     def holds(self, job: Job[Pixels]) -> bool:
         return self.jobs.get(job.task) is job
@@ -212,11 +240,11 @@ class Conveyor(Generic[Pixels]):
         for job in (job for job in self.jobs.values() if job.scan.from_archive == from_archive):
             chunk, window = job.chunk_angles, job.chunk_angles * (1 + ahead)
             chunks_lined_up += job.lined_up(window) / chunk if job.computable and not room else 0
-            if not job.unfetched or now_s < job.rests_until_s or job.scan.fetching_held:
+            if not job.unfetched or now_s < job.rests_until_s or not self._may_fetch(job.scan):
                 continue
             needed_soon = job.computable and chunks_lined_up <= ahead and job.unfetched[0] < job.position + window
             if (needed_soon or room) and job.has_a_chunk(now_s):
-                positions = [heapq.heappop(job.unfetched) for _ in range(min(chunk, len(job.unfetched)))]
+                positions = [heapq.heappop(job.unfetched) for _ in range(min(job.fetch_angles, len(job.unfetched)))]
                 job.fetching.update(positions)
                 job.fetched_at_s = now_s
                 return FetchChunk(job, positions)
@@ -253,42 +281,58 @@ class Conveyor(Generic[Pixels]):
         busy = any(job.position in job.staged and job.computable for job in self.jobs.values())
         return not busy and any(job.position in job.fetching for job in self.jobs.values())
 
-    def next_return(self, awaited_only: bool = False) -> tuple[Job[Pixels], int] | None:
-        """Within the earliest scan: rows that readers wait for, then from the middle outward."""
-        if awaited_only and not any(scan.awaited for scan in self.scans.values()):
-            return None  # Every idle lane asks after every step, and there may be thousands of rows to rank.
-        scan_ids = list(dict.fromkeys(task.scan_id for task in self.jobs))
+    def next_return(self, most_unsent: int) -> Return[Pixels] | None:
+        """Rows to pack: those that readers wait for, and then the earliest scan's, from the middle outward.
 
-        def urgency(choice: tuple[Job[Pixels], int]) -> tuple[int, bool, int]:
-            job, row = choice
-            return scan_ids.index(job.task.scan_id), row not in job.scan.awaited, abs(2 * row - job.scan.settings.rows)
-
-        free = ((job, row) for job, row in self.returnable() if not job.scan.returning_held or row in job.scan.awaited)
-        choice = min(free, key=urgency, default=None)
-        awaited_only |= any(map(self._awaited_and_nearly_summed, self.jobs.values()))
-        if not choice or (awaited_only and choice[1] not in choice[0].scan.awaited):
+        Packing runs only a little ahead of sending, so that a row which becomes urgent has little in its way.
+        """
+        unsent = [self._place(each.job) for each in self.returns if not each.is_sending]
+        choices = list[tuple[tuple[bool, int, int], Job[Pixels], int]]()
+        for job in (job for job in self.jobs.values() if job.summed):
+            place, awaited, middle = self._place(job), job.scan.awaited, job.scan.settings.rows
+            has_room = sum(other <= place for other in unsent) < most_unsent
+            for row in job.rows_to_return() if has_room or (awaited and len(unsent) < 2 * most_unsent) else ():
+                if has_room or row in awaited:
+                    choices.append(((row not in awaited, place, abs(2 * row - middle)), job, row))
+        if not choices:
             return None
-        choice[0].started_rows.add(choice[1])
-        return choice
+        _, job, row = min(choices, key=lambda choice: choice[0])
+        self.returns.append(started := Return(job, job.fill_parcel(row)))
+        return started
 
-    def returnable(self) -> Iterator[tuple[Job[Pixels], int]]:
-        return ((job, row) for job in self.jobs.values() for row in job.rows_to_return())
+    def next_send(self) -> Return[Pixels] | None:
+        """An awaited parcel has this worker's share of the link to itself, and one may always go."""
+        sending = [each for each in self.returns if each.is_sending]
+        awaited = [each for each in self.returns if each.is_awaited]
+        for each in sorted(awaited or self.returns, key=lambda each: self._place(each.job)):
+            under_way_bytes = sum(other.size_bytes for other in sending if other.job.scan is each.job.scan)
+            goes_alone = awaited and not any(other.is_awaited for other in sending)
+            has_room = under_way_bytes < each.job.scan.windows.returning
+            if each.slices and not each.is_sending and (goes_alone or has_room):
+                each.is_sending = True
+                return each
+        return None
+
+    def returned(self, done: Return[Pixels]) -> None:
+        self.returns = [each for each in self.returns if each is not done]
 
     def waiting_bytes(self) -> dict[str, tuple[float, float]]:
         """By scan: what could cross the link now, each way. Frames that have no room or did not come do not count."""
         waiting, room_bytes = dict.fromkeys(self.scans, (0.0, 0.0)), max(0, self._room_bytes())
         for job in self.jobs.values():
-            settings, (fetching, returning) = job.scan.settings, waiting[job.scan.id]
+            fetching, returning = waiting[job.scan.id]
             if not (job.scan.from_archive or job.rests_until_s > max(0, job.fetched_at_s)):
-                fetching += min(room_bytes, len(job.unfetched) * len(job.band) * settings.row_bytes) * FRAME_PACKING
-            waiting[job.scan.id] = fetching, returning + len(job.rows_to_return()) * settings.packed_slice_bytes
+                unfetched_bytes = min(room_bytes, len(job.unfetched) * job.band_bytes)
+                fetching += (unfetched_bytes + len(job.fetching) * job.band_bytes) * FRAME_PACKING
+            returning += len(job.rows_to_return()) * job.scan.settings.packed_slice_bytes
+            waiting[job.scan.id] = fetching, returning + sum(r.size_bytes for r in self.returns if r.job is job)
         return waiting
 
     def next_preview(self) -> tuple[Job[Pixels], int, int] | None:
         """With its row and size."""
         for job in self.jobs.values():
             for row in job.scan.to_preview:
-                if row in job.task.rows and job.projections and row not in job.started_rows:
+                if row in job.task.rows and job.projections and not job.summed:
                     return job, row, job.scan.to_preview.pop(row)
         return None
 
@@ -303,13 +347,21 @@ class Conveyor(Generic[Pixels]):
         return self.scans.get(scan.id) is scan and scan.to_search and scan.all_rows not in self.given_up
 
     def _room_bytes(self) -> float:
-        return self._settings.staging_mb * 1e6 - sum(job.held_bytes for job in self.jobs.values())
+        return self._settings.staging_mb * 1e6 - sum(
+            (len(job.staged) + len(job.fetching)) * job.band_bytes for job in self.jobs.values()
+        )
 
-    def _awaited_and_nearly_summed(self, job: Job[Pixels]) -> bool:
-        """Slices that set out now would be in the awaited one's way a moment later."""
-        frames = job.scan.settings.frames
-        nearly = len(job.scan.frames) == frames and 0 < frames - job.position <= 2 * job.chunk_angles
-        return nearly and not job.scan.from_archive and not job.scan.awaited.isdisjoint(job.task.rows)
+    def _may_fetch(self, scan: KnownScan) -> bool:
+        under_way_bytes = sum(len(job.fetching) * job.band_bytes for job in self.jobs.values() if job.scan is scan)
+        return under_way_bytes * FRAME_PACKING < scan.windows.fetching
+
+    def _place(self, job: Job[Pixels]) -> int:
+        """Of its scan, among those of this worker."""
+        return list(self.scans).index(job.scan.id)
+
+    def _keep_only(self, jobs: dict[Task, Job[Pixels]]) -> None:
+        self.jobs = jobs
+        self.returns = [each for each in self.returns if self.holds(each.job)]
 
     def _updated_scan(self, news: ScanNews) -> KnownScan | None:
         scan = self.scans.get(news.scan_id)
@@ -326,13 +378,12 @@ class Conveyor(Generic[Pixels]):
         if scan.settings.center is None and news.center is not None:
             scan.settings = replace(scan.settings, center=news.center)
         scan.cursor, scan.to_preview, scan.to_search = news.cursor, dict(news.to_preview), news.to_search
-        scan.from_archive, scan.chunk_bytes = news.from_archive, news.chunk_bytes
-        scan.fetching_held, scan.returning_held = news.held
+        scan.from_archive, scan.windows = news.from_archive, news.windows
         scan.published, scan.awaited = set(news.published), {*news.awaited, *scan.awaited_earlier}
         return scan
 
     def _new_job(self, task: Task) -> Job[Pixels]:
         scan = self.scans[task.scan_id]
-        by_size = scan.chunk_bytes // (max(len(task.rows), len(scan.band(task))) * scan.settings.row_bytes)
+        by_size = _CHUNK_BYTES // (max(len(task.rows), len(scan.band(task))) * scan.settings.row_bytes)
         chunk_angles = self._settings.chunk_angles or min(_MOST_CHUNK_ANGLES, max(_LEAST_CHUNK_ANGLES, by_size))
         return Job(task, scan, chunk_angles, unfetched=sorted(scan.frames))

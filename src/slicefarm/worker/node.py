@@ -20,7 +20,6 @@ from msgspec.structs import replace
 from slicefarm import engine
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.heap import keep_freed_memory
-from slicefarm.blobs.parcels import SMALL_BYTES
 from slicefarm.blobs.pictures import reduced
 from slicefarm.blobs.slices import pack_slice
 from slicefarm.engine.rounding import rounded
@@ -45,11 +44,11 @@ from slicefarm.net.leader import LeaderLine
 from slicefarm.net.loops import Bell, run_together
 from slicefarm.worker.checking import Checker
 from slicefarm.worker.computing import Computer
-from slicefarm.worker.conveyor import Conveyor, FetchChunk, Job
+from slicefarm.worker.conveyor import MOST_SENDS, Conveyor, FetchChunk, Job, Return
 from slicefarm.worker.fetching import Fetcher, Pixels
 from slicefarm.worker.memory import MemoryBudget, allowed_bytes
 from slicefarm.worker.probing import probe_link
-from slicefarm.worker.returning import MOST_AT_ONCE, Returner
+from slicefarm.worker.returning import Returner
 from slicefarm.worker.searching import search
 
 log = logging.getLogger(__name__)
@@ -92,6 +91,7 @@ class _Worker:
         self._name, self._boot, self._engine = name, secrets.token_hex(8), engine.fingerprint()
         self._cores = settings.cores or len(os.sched_getaffinity(0))
         self._memory = MemoryBudget.of(settings, allowed_bytes())
+        self._reserve_bytes = self._memory.reserve_bytes(settings, self._cores)
         settings = replace(settings, staging_mb=self._memory.staging_bytes / 1e6)
         self._usage, self._conveyor, self._news = Usage(), Conveyor[Pixels](settings), Bell()
         self._leader, self._stores = leader, stores
@@ -100,7 +100,6 @@ class _Worker:
         self._returner = Returner(name, config.placement, self._stores, self._usage)
         self._packers = stack.enter_context(ThreadPoolExecutor(self._cores))
         self._checker = Checker(stack.enter_context(ThreadPoolExecutor(1)))
-        self._returning: list[tuple[Job[Pixels], list[int]]] = []
         self._results: list[Result] = []
         self._complaints = Complaints(log)
         self._failures: list[Failure] = []
@@ -108,6 +107,7 @@ class _Worker:
         self._last_probe_id = ""
 
     async def run(self) -> None:
+        await self._computer.reserve(self._reserve_bytes)
         await self._computer.calibrate()
         await run_together(
             self._keep_in_touch(),
@@ -115,7 +115,8 @@ class _Worker:
             *(self._keep_stepping(partial(self._fetch_a_chunk, archive)) for archive in [False, True] * _FETCH_LANES),
             *(self._keep_stepping(self._compute_a_chunk) for _ in range(_COMPUTE_LANES)),
             self._keep_timing_starvation(),
-            *(self._keep_stepping(self._return_a_parcel) for _ in range(MOST_AT_ONCE)),
+            *(self._keep_stepping(self._pack_a_parcel) for _ in range(self._cores)),
+            *(self._keep_stepping(self._send_a_parcel) for _ in range(MOST_SENDS)),
             self._keep_stepping(self._report_results),
             self._keep_stepping(self._send_a_preview),
             self._keep_stepping(self._search_a_center),
@@ -173,37 +174,37 @@ class _Worker:
             await self._news.wait()
             self._usage.starved_s += starved * (time.monotonic() - began)
 
-    async def _return_a_parcel(self) -> None:
-        job, first = await self._news.until(self._next_return)
-        rows = job.fill_parcel(first)
-        self._returning.append((job, rows))
-        await self._while_held(job, self._return(job, rows))
-        self._returning.remove((job, rows))
-        if not self._returning and not any(self._conveyor.returnable()):
-            self._returner.start_afresh()
+    async def _pack_a_parcel(self) -> None:
+        parcel = await self._news.until(self._next_return)
+        job, loop = parcel.job, asyncio.get_running_loop()
+        async with self._containing_errors(job):
+            parcel.slices = await loop.run_in_executor(
+                self._packers,
+                lambda: [pack_slice(slot("slices", row), *self._computer.final_slice(job, row)) for row in parcel.rows],
+            )
 
-    def _next_return(self) -> tuple[Job[Pixels], int] | None:
-        """A slice that a reader waits for has this worker's share of the link to itself."""
-        if not self._memory.can_return_more(sum(job.scan.settings.slice_bytes for job, _ in self._returning)):
-            return None
-        hurrying = any(job.scan.awaited.intersection(rows) for job, rows in self._returning)
-        return self._conveyor.next_return(awaited_only=hurrying or len(self._returning) >= self._returner.at_once)
+    def _next_return(self) -> Return[Pixels] | None:
+        held_bytes = sum(each.job.scan.settings.slice_bytes for each in self._conveyor.returns if not each.slices)
+        return self._conveyor.next_return(self._cores + 1) if self._memory.can_return_more(held_bytes) else None
 
-    async def _return(self, job: Job[Pixels], rows: list[int]) -> None:
-        scan = job.scan
-        slices = await asyncio.get_running_loop().run_in_executor(
-            self._packers,
-            lambda: [pack_slice(slot("slices", row), *self._computer.final_slice(job, row)) for row in rows],
-        )
+    async def _send_a_parcel(self) -> None:
+        parcel = await self._news.until(self._conveyor.next_send)
+        self._news.ring()  # The next one may be packed.
+        await self._while_held(parcel.job, self._send(parcel))
+
+    async def _send(self, parcel: Return[Pixels]) -> None:
+        job, scan = parcel.job, parcel.job.scan
         while True:
             try:
-                records = await self._returner.store_slices(scan.id, slices, awaited=not scan.awaited.isdisjoint(rows))
+                records = await self._returner.store_slices(scan.id, parcel.slices, parcel.is_awaited)
             except Problem as problem:
                 self._complaints.add("Cannot return slices yet", problem)
                 await asyncio.sleep(_RETRY_S)
             else:
                 break
-        for row, record in zip(rows, records, strict=True):
+        self._conveyor.returned(parcel)
+        self._news.ring()
+        for row, record in zip(parcel.rows, records, strict=True):
             noted = replace(record, flaws=self._computer.flaws(job, row))
             check = await self._checker.last_answer(job, row)
             self._results.append(Result(self._boot, scan.id, row, scan.inputs, self._engine, noted, check))
@@ -214,9 +215,7 @@ class _Worker:
         await asyncio.sleep(results_gap_s(self._leader.hold_s))
 
     async def _send_a_preview(self) -> None:
-        job, row, size = await self._news.until(
-            lambda: None if self._queues_for_link() else self._conveyor.next_preview()
-        )
+        job, row, size = await self._news.until(self._conveyor.next_preview)
         async with self._containing_errors(job):
             await self._preview(job, row, size)
 
@@ -289,9 +288,6 @@ class _Worker:
         text = "".join(traceback.format_exception_only(error)).strip()
         self._failures.append(Failure(task, text[:_MOST_ERROR_LENGTH], secrets.token_hex(8)))
 
-    def _queues_for_link(self) -> bool:
-        return sum(job.scan.settings.slice_bytes >= SMALL_BYTES for job, _ in self._returning) >= self._returner.at_once
-
     def _report(self) -> WorkerReport:
         conveyor = self._conveyor
         return WorkerReport(
@@ -306,7 +302,6 @@ class _Worker:
             tasks=[(task, job.projections) for task, job in conveyor.jobs.items()],
             failures=self._failures.copy(),
             waiting_bytes=conveyor.waiting_bytes(),
-            returning=self._queues_for_link(),
             term=conveyor.term,
             cursors={scan_id: scan.cursor for scan_id, scan in conveyor.scans.items()},
             usage=self._usage,

@@ -48,15 +48,15 @@ class Farm:
         self.changed: set[Topic] = set()
         self.audits = Audits()
         self.probes = Probes(self.fleet, config)
-        self.admission = Admission(config, self.fleet, self.probes)
         self.archive_troubles: dict[str, str] = {}
         """Why archiving gets no further, by the scan's id."""
         self.notes = Notes()
+        self.admission = Admission(config, self.fleet, self.probes, self.notes)
         self.counters = Counter(duplicate_results=0, mismatched_results=0, expired_leases=0, backup_leases=0)
         self._leasing = Leasing(catalog, self.fleet, config, self.changed, self.notes, self.counters)
         self.losses = Losses(catalog, self.notes)
         self.restoring = Restoring(catalog, self._leasing, self.losses, self.counters, engine)
-        self._blockage = blockage.Blockage(self._leasing.lateness)
+        self._blockage = blockage.Blockage()
         self._engine, self._term = engine, term
 
     @property
@@ -263,7 +263,7 @@ class Farm:
         pending = repairs, max(repairs, self.audits.pending)
         resources = resource_statuses(self.fleet, self.catalog.leasable)
         status = ClusterStatus(
-            *(leader, self.admitting, *nodes, *pending, self.counters),
+            *(leader, self.admitting, *nodes, *pending, {**self.counters, "scheduling_errors": self.notes.errors}),
             link_mb_s=self.fleet.link_bytes_per_s() / 1e6,
             resources=resources,
             limit=limit_among(resources),
@@ -279,7 +279,7 @@ class Farm:
         """Returns whether one may come soon."""
         if scan.previews.want(row, size, self.fleet.now_s):
             self._leasing.wake_holders(scan, row)
-        return any(lease.projections and not w.report.returning for w, lease in self._leasing.holders(scan, row))
+        return any(lease.projections and not lease.is_summed(scan) for _, lease in self._leasing.holders(scan, row))
 
     def preview_stored(self, preview: Preview) -> None:
         if scan := self.catalog.open.get(preview.scan_id):

@@ -1,16 +1,18 @@
 """Who is alive."""
 
+import math
 import zlib
+from collections import defaultdict
 from collections.abc import Mapping, Set
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
 from slicefarm.coordinator.core.measuring.meters import Meters
+from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.api import LeaseStatus, StoreStatus, WorkerStatus
 from slicefarm.model.config import ClusterConfig, StoreNode
-from slicefarm.model.messages import HEARTBEAT_S, LinkProbe, StoreReport, Task, WorkerReport
-from slicefarm.model.speed import Speed
+from slicefarm.model.messages import HEARTBEAT_S, LinkProbe, StoreReport, Task, Windows, WorkerReport
 
 LEASE_S = 2.5
 """A worker that is silent for this long loses its leases."""
@@ -19,15 +21,17 @@ STORE_DOWN_S = 1.0
 STORE_LOST_S = 3.0
 """After this long its copies of running scans are made again elsewhere. Others wait for `repair_after_s`."""
 _FORGET_WORKER_S = 120.0
-_REPORTS_PER_S = 1000
+_BUSY_REPORTS_PER_S, _IDLE_REPORTS_PER_S = 500, 100
 _LONGEST_HOLD_S = 1.0
-"""In a crowd, reports are held for longer, but well inside a lease."""
+"""In a crowd, reports are held for longer, but well inside a lease. News ends a hold at once."""
+_GATHERING_S = 1.5
+"""A live scan's newest frames wait about so long to be heard of, and to fill a chunk."""
 
 
 @dataclass(slots=True)
 class Lease:
     task: Task
-    speed: Speed
+    report: WorkerReport
     """The worker's, when it got the lease."""
     projections: int = 0
     rows: range = field(init=False)
@@ -35,6 +39,13 @@ class Lease:
 
     def __post_init__(self) -> None:
         self.rows = self.task.rows
+
+    def is_summed(self, scan: Scan) -> bool:
+        return self.projections >= scan.settings.angles
+
+    def is_behind(self, scan: Scan) -> bool:
+        """Saved frames are waiting for it."""
+        return self.projections < scan.ready_angles - scan.waits * scan.settings.fps * _GATHERING_S
 
 
 @dataclass(eq=False)
@@ -74,10 +85,12 @@ class Fleet:
         """By boot."""
         self.stores = {node.name: Store(node) for node in config.stores}
         self.stores_down: list[str] = []
-        self.hold_s = HEARTBEAT_S
+        self.hold_s = self._idle_hold_s = HEARTBEAT_S
+        self.windows: dict[str, Windows] = {}
+        """By the scan's id."""
         self.meters = Meters(config)
         self.link_probe: LinkProbe | None = None
-        self._repair_after_s = config.repair_after_s
+        self._repair_after_s, self._slices_reach_tier = config.repair_after_s, config.placement == "tier"
 
     def worker_reported(self, report: WorkerReport) -> Worker:
         if report.boot not in self.workers and not report.term:
@@ -107,10 +120,12 @@ class Fleet:
         self.now_s += elapsed_s
         self.workers = {boot: w for boot, w in self.workers.items() if self.now_s - w.heard_s < _FORGET_WORKER_S}
         self.stores_down = [name for name, store in self.stores.items() if self.now_s - store.heard_s > STORE_DOWN_S]
-        self.hold_s = min(_LONGEST_HOLD_S, max(HEARTBEAT_S, len(self.healthy_workers()) / _REPORTS_PER_S))
+        busy = sum(bool(worker.leases) for worker in self.workers.values())
+        self.hold_s = min(_LONGEST_HOLD_S, max(HEARTBEAT_S, busy / _BUSY_REPORTS_PER_S))
+        self._idle_hold_s = min(_LONGEST_HOLD_S, max(self.hold_s, len(self.workers) / _IDLE_REPORTS_PER_S))
         on_time = [worker.report for worker in self.healthy_workers() if not worker.late]
         troubled = held_up or any(not self.stores[name].lost for name in self.stores_down)
-        self.meters.time_passed(elapsed_s, on_time, len(self.tier_in_use()), troubled)
+        self.meters.time_passed(elapsed_s, on_time, self.store_cores(), troubled)
         newly_lost = [s for s in self.stores.values() if not s.lost and self.now_s - s.heard_s > STORE_LOST_S]
         for store in newly_lost:
             store.lost = True
@@ -119,7 +134,18 @@ class Fleet:
     def hold_of(self, worker: Worker) -> float:
         """Workers of a crowd differ, or those that were woken together would keep reporting together."""
         share = zlib.crc32(worker.report.boot.encode()) / 2**32
-        return self.hold_s - share * (self.hold_s - HEARTBEAT_S) / 3
+        hold_s = self.hold_s if worker.leases else self._idle_hold_s
+        return hold_s - share * (hold_s - HEARTBEAT_S) / 3
+
+    def windows_of(self, scan: Scan) -> Windows:
+        return self.windows.get(scan.id, Windows())
+
+    def leases_by_scan(self) -> defaultdict[str, list[tuple[Worker, Lease]]]:
+        leases = defaultdict[str, list[tuple[Worker, Lease]]](list)
+        for worker in self.workers.values():
+            for task, lease in worker.leases.items():
+                leases[task.scan_id].append((worker, lease))
+        return leases
 
     def is_healthy(self, worker: Worker) -> bool:
         return self.now_s - worker.heard_s <= LEASE_S and not worker.set_aside and not worker.gone
@@ -140,6 +166,10 @@ class Fleet:
         stores = (store for name, store in self.stores.items() if name not in self.draining)
         return [store for store in stores if store.report and not store.lost and store.node.zone == "tier"]
 
+    def store_cores(self) -> list[int]:
+        """Of each store of the tier that is in use."""
+        return [store.report.cores for store in self.tier_in_use() if store.report]
+
     @property
     def stores_to_avoid(self) -> list[str]:
         return self.stores_down + [name for name in self.draining if name in self.stores]
@@ -155,6 +185,11 @@ class Fleet:
 
     def link_bytes_per_s(self) -> float:
         return min(self.meters.fetching.rate, self.meters.returning.rate)
+
+    def transfer_rates(self) -> tuple[float, float]:
+        """The bytes a second that can be fetched, and returned. The tier's disks must take each slice twice."""
+        returning = min(self.meters.returning.rate, self.meters.disk.rate * max(2, len(self.tier_in_use())) / 2)
+        return self.meters.fetching.rate, returning if self._slices_reach_tier else math.inf
 
     def worker_statuses(self, scan_names: Mapping[str, str]) -> list[WorkerStatus]:
         alive = {worker.report.name for worker in self.healthy_workers()}

@@ -57,10 +57,6 @@ class Scan:
         self.blocked_at: int | None = None
         """How many slices it had when it was last seen to get nowhere."""
         self.leased_as_cold = False
-        self.catching_up: set[str] = set()
-        """The boots of the workers that hold its slices back while they fetch."""
-        self.held_on_link = False, False
-        """Whether its fetching, and its returning, must wait for earlier scans."""
         self.awaited: dict[int, float] = {}
         """Rows that readers wait for, and until when."""
         self.previews = Previews()

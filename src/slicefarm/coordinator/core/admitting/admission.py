@@ -7,12 +7,14 @@ import math
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-from slicefarm.coordinator.core.admitting.outlook import Outlook, room_bytes, unwritten_bytes
+from slicefarm.coordinator.core.admitting.outlook import Outlook, Shortage, room_bytes, unwritten_bytes
 from slicefarm.coordinator.core.admitting.queueing import Place, places
+from slicefarm.coordinator.core.costs import task_bytes
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.measuring.probes import Probes
+from slicefarm.coordinator.core.notes import Notes
 from slicefarm.coordinator.core.scan import Scan
-from slicefarm.engine import check_geometry, sum_bytes
+from slicefarm.engine import check_geometry
 from slicefarm.model.api import Refusal
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem
@@ -28,7 +30,6 @@ _WAITING_S = 120.0
 _KEPT_S_A_SCAN, _KEPT_S_A_WORKER = 0.005, 0.001
 """Outlooks are reused for longer the more they cost, so that forecasting takes a small share of the leader's time."""
 _PROBE_WAIT_S = 5
-_HELD_UP = 1.2
 
 
 @dataclass(frozen=True)
@@ -38,8 +39,8 @@ class _Refused:
 
 
 class Admission:
-    def __init__(self, config: ClusterConfig, fleet: Fleet, probes: Probes) -> None:
-        self._config, self._fleet, self._probes = config, fleet, probes
+    def __init__(self, config: ClusterConfig, fleet: Fleet, probes: Probes, notes: Notes) -> None:
+        self._config, self._fleet, self._probes, self._notes = config, fleet, probes, notes
         self._refused: dict[str, _Refused] = {}
         """By name, the latest last."""
         self._outlooks: dict[tuple[str, bool], Outlook] = {}
@@ -63,7 +64,7 @@ class Admission:
                 detail = (
                     f"Group {scan.group!r} has {stalled} stalled scans. Cancel or delete those that were abandoned."
                 )
-                raise _refusal("scans", detail, idle=False)
+                raise _refusal("scans", detail, (stalled + 1, MAX_STALLED_SCANS, "scans"), idle=False)
             return self._check(scan, earlier, stored_bytes, unix_s)
         except Problem as problem:
             waiting = problem.extra.get("waiting_may_help", False) and problem.extra["resource"] != "share"
@@ -75,9 +76,10 @@ class Admission:
 
     def time_left_s(self, scan: Scan, queue: list[Scan]) -> float | None:
         """As admission reckons it, so on the long side."""
-        if scan not in queue or not (outlook := self._outlook(scan, queue, bad_data=False)):
-            return None
-        finish_s = self._outlooks_at_s + outlook.forecasts(queue[: queue.index(scan) + 1])[-1].finish_s
+        finish_s = math.inf
+        with self._notes.surviving("forecasting"):
+            if scan in queue and (outlook := self._outlook(scan, queue, bad_data=False)):
+                finish_s = self._outlooks_at_s + outlook.forecasts(queue[: queue.index(scan) + 1])[-1].finish_s
         return round(max(0, finish_s - self._fleet.now_s), 1) if finish_s < math.inf else None
 
     def _workers(self, scan: Scan) -> list[WorkerReport]:
@@ -93,21 +95,22 @@ class Admission:
 
     def _check(self, scan: Scan, queue: list[Scan], stored_bytes: Mapping[str, float], unix_s: float) -> Place:
         if not (workers := self._workers(scan)):
-            raise _refusal("compute", "No worker is running, or all are being drained.")
-        if len(_rivals(scan, queue)) >= MAX_ACTIVE_SCANS:
-            raise _refusal("scans", f"{MAX_ACTIVE_SCANS} scans are running already.")
-        if (row_bytes := sum_bytes(scan.settings, 1)) > max(worker.memory_bytes for worker in workers):
-            raise _refusal("memory", f"No worker has the {row_bytes / 1e6:.0f} MB that one row needs.", idle=False)
-        if self._fleet.meters.stores_lack_cpu and any(map(_is_held_up, queue)):  # Whatever the forecast says.
-            raise _refusal("stores", "The stores cannot keep up with the frames of the scans already accepted.")
+            raise _refusal("compute", "No worker is running, or all are being drained.", (1, 0, "workers"))
+        if (running := len(_rivals(scan, queue))) >= MAX_ACTIVE_SCANS:
+            raise _refusal("scans", f"{running} scans are running already.", (running + 1, MAX_ACTIVE_SCANS, "scans"))
+        if (row_mb := task_bytes(scan.settings, 1) / 1e6) > (most_mb := max(w.memory_bytes for w in workers) / 1e6):
+            detail = f"No worker has the {row_mb:.0f} MB that one row needs."
+            raise _refusal("memory", detail, (row_mb, most_mb, "MB"), idle=False)
         spare_bytes = self._check_space([*queue, scan])
-        usual, unlucky = (self._outlook(scan, queue, bad_data) for bad_data in (False, True))
-        assert usual
-        assert unlucky
-        place = self._find_place(scan, queue, (usual, unlucky), unix_s)
-        if self._config.group_share < 1:
-            self._check_shares(scan, queue, place, usual, stored_bytes, spare_bytes)
-        return place
+        with self._notes.surviving("forecasting"):
+            usual, unlucky = (self._outlook(scan, queue, bad_data) for bad_data in (False, True))
+            assert usual
+            assert unlucky
+            place = self._find_place(scan, queue, (usual, unlucky), unix_s)
+            if self._config.group_share < 1:
+                self._check_shares(scan, queue, place, usual, stored_bytes, spare_bytes)
+            return place
+        return Place(queue, [])
 
     def _find_place(self, scan: Scan, queue: list[Scan], outlooks: tuple[Outlook, Outlook], unix_s: float) -> Place:
         """The first place at which it is quick, or else the first at which it meets its deadline."""
@@ -127,10 +130,10 @@ class Admission:
         missing = f"would miss its {scan.settings.deadline_s:g} s deadline for lack of"
         if not (outlook := next((outlook for outlook in outlooks if outlook.late_s([scan]) > 0), None)):
             outlook = next(outlook for outlook in outlooks if outlook.late_s(scans) > 0)
-            resource = outlook.scarcest(scans)
+            resource, short = outlook.scarcest(scans)
             detail = f"Behind the scans already accepted, this one {missing} {resource}."
-            return _refusal(resource, detail, wait_s=min(outlook.late_s(scans), 30))
-        resource = outlook.scarcest([scan])
+            return _refusal(resource, detail, short, wait_s=min(outlook.late_s(scans), 30))
+        resource, short = outlook.scarcest([scan])
         detail = f"Even alone, this scan {missing} {resource}. Lower fps, raise deadline_s or add machines."
         if outlook.bad_data and scan.may_turn_cold and not scan.is_cold:
             detail += " If all its flats come before its projections, declare flats_last: false."
@@ -138,16 +141,17 @@ class Admission:
             detail += " A full turn without a centre may be a half acquisition, so give center or slice_width."
         if self._probes.doubt(resource):
             detail += " That resource will be measured again as soon as the cluster is idle."
-            return _refusal(resource, detail, wait_s=_PROBE_WAIT_S)
-        return _refusal(resource, detail, idle=False)
+            return _refusal(resource, detail, short, wait_s=_PROBE_WAIT_S)
+        return _refusal(resource, detail, short, idle=False)
 
     def _check_space(self, scans: list[Scan]) -> float:
         """Returns the bytes that would be left."""
         if (free_bytes := room_bytes(self._fleet)) is None:
-            raise _refusal("disk", "Two copies need stores on two machines, and fewer are running.")
+            raise _refusal("disk", "Two copies need stores on two machines, and fewer are running.", (2, 1, "machines"))
         if (needed_bytes := sum(map(unwritten_bytes, scans))) > free_bytes:
             detail = f"The stores have room for {_size(free_bytes)}, and {_size(needed_bytes)} are needed."
-            raise _refusal("disk", f"{detail} {self._to_free_space()}, or add stores.", wait_s=30)
+            short = needed_bytes / 1e9, free_bytes / 1e9, "GB"
+            raise _refusal("disk", f"{detail} {self._to_free_space()}, or add stores.", short, wait_s=30)
         return free_bytes - needed_bytes
 
     def _check_shares(
@@ -173,30 +177,26 @@ class Admission:
         allowed_bytes = share * (sum(stored_bytes.values()) + new_bytes + spare_bytes)
         if held_bytes and held_bytes + new_bytes > allowed_bytes:
             detail = f"Group {group!r} holds {_size(held_bytes)}, and its share is {_size(allowed_bytes)}."
-            raise _refusal("share", f"{detail} {self._to_free_space()}.", wait_s=30)
+            short = (held_bytes + new_bytes) / 1e9, allowed_bytes / 1e9, "GB"
+            raise _refusal("share", f"{detail} {self._to_free_space()}.", short, wait_s=30)
         running = sum(other.group == group for other in _rivals(scan, queue))
-        if running + 1 > max(1, share * MAX_ACTIVE_SCANS):
-            raise _refusal("share", f"Group {group!r} has {running} scans running, which is its share.")
+        if running + 1 > (most := max(1, int(share * MAX_ACTIVE_SCANS))):
+            detail = f"Group {group!r} has {running} scans running, which is its share."
+            raise _refusal("share", detail, (running + 1, most, "scans"))
         own = [other for other in place.ahead if other.group == group]
-        if own and outlook.tail_s([*own, scan], share if waiting else 1) > USUAL_DEADLINE_S:
+        if own and (tail_s := outlook.tail_s([*own, scan], share if waiting else 1)) > USUAL_DEADLINE_S:
             detail = f"Group {group!r} has its share of the cluster in use, and other groups need the rest."
-            raise _refusal("share", f"{detail} Wait for its earlier scans.", wait_s=5)
+            raise _refusal("share", f"{detail} Wait for its earlier scans.", (tail_s, USUAL_DEADLINE_S, "s"), wait_s=5)
         deadline_s = scan.settings.deadline_s
-        if deadline_s > USUAL_DEADLINE_S and outlook.tail_s([scan], share) > deadline_s:
+        if deadline_s > USUAL_DEADLINE_S and (tail_s := outlook.tail_s([scan], share)) > deadline_s:
             detail = (
                 f"Other groups use this cluster, and on its group's share this scan would take over {deadline_s:g} s."
             )
-            raise _refusal("share", f"{detail} Raise deadline_s.", idle=False)
+            raise _refusal("share", f"{detail} Raise deadline_s.", (tail_s, deadline_s, "s"), idle=False)
 
     def _to_free_space(self) -> str:
         archive = "`slicefarm archive`" if self._config.archive_dir else "after configuring an archive_dir"
         return f"Delete scans, or archive them ({archive})"
-
-
-def _is_held_up(scan: Scan) -> bool:
-    """Its frames are saved more slowly than it declared, and it has no time to spare for that."""
-    behind = scan.arrival.left_s > _HELD_UP * len(scan.unsaved) / scan.settings.fps
-    return bool(scan.unsaved) and behind and scan.settings.deadline_s <= USUAL_DEADLINE_S
 
 
 def _rivals(scan: Scan, queue: list[Scan]) -> list[Scan]:
@@ -204,10 +204,11 @@ def _rivals(scan: Scan, queue: list[Scan]) -> list[Scan]:
     return queue if scan.origin else [other for other in queue if not other.origin]
 
 
-def _refusal(resource: str, detail: str, wait_s: float = 2, idle: bool = True) -> Problem:
+def _refusal(resource: str, detail: str, short: Shortage, wait_s: float = 2, idle: bool = True) -> Problem:
     """`idle` says whether the scan could be accepted once this cluster has nothing else to do."""
     extra = {"resource": resource, "retry_after_s": math.ceil(wait_s) if idle else 60, "waiting_may_help": idle}
-    return Problem(429, "overloaded", detail, extra)
+    needed, available = (float(f"{min(amount, 1e9):.4g}") for amount in short[:2])
+    return Problem(429, "overloaded", detail, extra | {"needed": needed, "available": available, "unit": short[2]})
 
 
 def _size(size_bytes: float) -> str:

@@ -14,7 +14,7 @@ from typing import Literal, get_args
 import numpy as np
 from numpy.typing import NDArray
 
-from slicefarm.coordinator.core.leases.loads import LOOKAHEAD_S
+from slicefarm.coordinator.core.costs import LOOKAHEAD_S
 from slicefarm.model.api import Resource
 
 Supply = Literal["compute", "fetching", "returning", "disk", "stores"]

@@ -6,26 +6,29 @@ its flats come last, its data packs no better than it must, and a slow detector 
 """
 
 import math
-from collections import Counter, defaultdict
+import statistics
+from collections import Counter
 from collections.abc import Iterable
 from dataclasses import replace
 from weakref import WeakKeyDictionary
 
 from slicefarm.coordinator.core.admitting.forecast import Demand, Forecast, Supply
+from slicefarm.coordinator.core.costs import fewest_shares, fitting_rows
 from slicefarm.coordinator.core.fleet import Fleet
-from slicefarm.coordinator.core.leases.heights import fitting_rows, task_height
 from slicefarm.coordinator.core.measuring.meters import serving_s
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.engine import sum_bytes
 from slicefarm.model.api import Resource
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.messages import WorkerReport
-from slicefarm.model.scan import USUAL_DEADLINE_S, ScanSettings
+from slicefarm.model.scan import ScanSettings
+
+Shortage = tuple[float, float, str]
+"""What is needed, what is available, and their unit."""
 
 _SAMPLED_SPEEDS = 8
 """Evenly spaced from the slowest up, they stand for a larger crowd."""
 _SEARCH_S = 2.0
-_BRIEF_S = 1.0
 _SAVING, _LEAST_SAVING_S = 0.2, 8.0
 """A detector may have to hold frames for this share of its deadline, or for as long as an ordinary burst needs."""
 
@@ -43,10 +46,8 @@ class Outlook:
         self._memory_bytes = sum(self._left_of(sorted(worker.memory_bytes for worker in workers)))
         self._staging_bytes = sum(self._left_of(sorted(worker.staging_bytes for worker in workers)))
         self._stores = max(2, len(fleet.tier_in_use()) - (not bad_data))
-        self._leases = defaultdict[str, list[tuple[range, int]]](list)
-        for worker in fleet.healthy_workers():
-            for task, lease in worker.leases.items() if not worker.late else ():
-                self._leases[task.scan_id].append((lease.rows, lease.projections))
+        self._store_cores = self._stores * statistics.fmean(fleet.store_cores() or [1]) * fleet.meters.store_cores.rate
+        self._leases = fleet.leases_by_scan()
         self._demands = WeakKeyDictionary[Scan, Demand]()
         self._idle: dict[float, Forecast] = {}
         self._after = WeakKeyDictionary[Scan, dict[Forecast, Forecast]]()
@@ -67,30 +68,22 @@ class Outlook:
 
     def late_s(self, scans: list[Scan]) -> float:
         """By how much the last one would be too late, with its slices or with saving its frames."""
-        forecast, deadline_s = self.forecasts(scans)[-1], scans[-1].settings.deadline_s
-        return max(forecast.tail_s - self.usable * deadline_s, self._unsaved_s(scans, forecast))
+        return max(needed_s - allowed_s for needed_s, allowed_s in self._limits_s(scans))
 
-    def scarcest(self, scans: list[Scan]) -> Resource:
+    def scarcest(self, scans: list[Scan]) -> tuple[Resource, Shortage]:
         """What makes the last one late."""
-        (*_, before, forecast), deadline_s = self.forecasts(scans), scans[-1].settings.deadline_s
-        waits_s = forecast.saving_waits_s
-        if self._unsaved_s(scans, forecast) <= 0:
+        (*_, before, forecast), (tail, saving) = self.forecasts(scans), self._limits_s(scans)
+        waits_s, short = forecast.saving_waits_s, saving
+        if saving[0] <= saving[1]:
             roomy = replace(before, free_memory=before.free_memory + math.inf).then(self.demand(scans[-1]))
-            waits_s = roomy.waits_s if roomy.tail_s > self.usable * deadline_s else {"memory": forecast.tail_s}
-        return max(waits_s, key=lambda resource: waits_s[resource])
+            waits_s, short = roomy.waits_s if roomy.tail_s > tail[1] else {"memory": forecast.tail_s}, tail
+        return max(waits_s, key=lambda resource: waits_s[resource]), (*short, "s")
 
-    def _unsaved_s(self, scans: list[Scan], forecast: Forecast) -> float:
-        """By how much its frames would wait too long. With a machine lost, they may.
-
-        Even a frame that waits costs a store CPU. So a queue for that would hold up the earlier scans' frames too.
-        """
-        waits_s, deadline_s = forecast.saving_waits_s, scans[-1].settings.deadline_s
-        over_s = sum(waits_s.values()) - max(_LEAST_SAVING_S, _SAVING * deadline_s)
-        if any(
-            s.unsaved and s.arrival.left_s > _BRIEF_S and s.settings.deadline_s <= USUAL_DEADLINE_S for s in scans[:-1]
-        ):
-            over_s = max(over_s, waits_s.get("stores", 0) - _BRIEF_S)
-        return over_s if self.bad_data else -math.inf
+    def _limits_s(self, scans: list[Scan]) -> tuple[tuple[float, float], tuple[float, float]]:
+        """The last one's tail and its frames' wait, each with its limit. With a machine lost, frames may wait."""
+        forecast, deadline_s = self.forecasts(scans)[-1], scans[-1].settings.deadline_s
+        saving_s = max(_LEAST_SAVING_S, _SAVING * deadline_s) if self.bad_data else math.inf
+        return (forecast.tail_s, self.usable * deadline_s), (min(1e9, sum(forecast.saving_waits_s.values())), saving_s)
 
     def demand(self, scan: Scan) -> Demand:
         if scan not in self._demands:
@@ -106,9 +99,10 @@ class Outlook:
         slices_bytes = settings.rows * settings.packed_slice_bytes * slice_packing * self._slices_reach_tier
         computing_s, unevenness, adding = self._computing(settings)
         cold = scan.is_cold or (self.bad_data and scan.may_turn_cold)
-        read, crowding, takers = self._with_margins(scan, computing_s) if settings.margin_rows else (1, 1, 1)
+        tasks, read, crowding = self._tasks(scan, computing_s)
         fetched_bytes = frames_bytes * read
-        added = sum(len(scan.unpublished.intersection(rows)) * count for rows, count in self._leases[scan.id])
+        leases = (lease for worker, lease in self._leases[scan.id] if not worker.late)
+        added = sum(len(scan.unpublished.intersection(lease.rows)) * lease.projections for lease in leases)
         returned = len(scan.publications) / settings.rows
         # Frames that busy stores keep waiting look like a slow detector's, but will come as soon as they can.
         as_declared = self.bad_data or meters.stores_are_busy
@@ -119,35 +113,40 @@ class Outlook:
             computed=min(1, returned + adding * added / settings.angles / settings.rows),
             returned=returned,
             saving=self._writing(frames_bytes, settings.frames, raw_bytes),
-            fetching={"stores": self._serving_s(0, fetched_bytes), "fetching": fetched_bytes / meters.fetching.rate},
+            fetching={
+                "stores": self._serving_s(0, tasks * settings.frames, fetched_bytes),
+                "fetching": fetched_bytes / meters.fetching.rate,
+            },
             computing_s=computing_s,
             returning={back: slices_bytes / meters.returning.rate, **self._writing(slices_bytes)},
             unevenness=unevenness,
             crowding=crowding,
             early=0 if cold else adding,
-            stageable=takers * self._staging_bytes / fetched_bytes if cold else 1,
+            stageable=min(1, tasks / len(self._workers)) * self._staging_bytes / fetched_bytes if cold else 1,
             search_s=_SEARCH_S * (settings.center is None),
             sums=sum_bytes(settings, settings.rows) / self._memory_bytes,
         )
 
-    def _with_margins(self, scan: Scan, computing_s: float) -> tuple[float, float, float]:
-        """How many times over its tasks read the frames, their crowding, and the share of the workers that get one."""
+    def _tasks(self, scan: Scan, computing_s: float) -> tuple[int, float, float]:
+        """How many it is cut into, how many times over they read the frames, and their crowding."""
         settings, usual, workers = scan.settings, self._workers[len(self._workers) // 2], len(self._workers)
-        most, left_s = fitting_rows(settings, usual.memory_bytes), 0 if scan.is_cold else scan.arrival.left_s
-        height = task_height(settings, settings.rows, most, usual.speed, workers, self._meters.fetching.rate, left_s)
-        tasks, detector_rows = math.ceil(settings.rows / height), scan.origin.rows if scan.origin else settings.rows
-        read_rows = min(settings.band_rows(height), detector_rows)
+        most, link = fitting_rows(settings, usual.memory_bytes), self._meters.fetching.rate
+        tasks = fewest_shares(scan, settings.rows, most, usual, [0] * workers, link)
+        if not settings.margin_rows:  # A busier cluster would give it more workers, at no cost to the link.
+            return tasks, 1, 1
+        height, detector_rows = math.ceil(settings.rows / tasks), scan.origin.rows if scan.origin else settings.rows
         longest_s = math.ceil(tasks / workers) * usual.speed.adding_s(settings, height, settings.angles)
-        return tasks * read_rows / settings.rows, max(1, longest_s / computing_s), min(1, tasks / workers)
+        read_rows = tasks * min(settings.band_rows(height), detector_rows)
+        return tasks, read_rows / settings.rows, max(1, longest_s / computing_s)
 
     def _writing(self, size_bytes: float, frames: int = 0, raw_bytes: float = 0) -> dict[Supply, float]:
         return {
-            "stores": self._serving_s(frames, raw_bytes + 2 * size_bytes),
+            "stores": self._serving_s(frames, 0, raw_bytes + 2 * size_bytes),
             "disk": 2 * size_bytes / (self._stores * self._meters.disk.rate),
         }
 
-    def _serving_s(self, frames: int, moved_bytes: float) -> float:
-        return serving_s(frames, moved_bytes) / (self._stores * self._meters.store.rate)
+    def _serving_s(self, frames: int, bands: int, moved_bytes: float) -> float:
+        return serving_s(frames, bands, moved_bytes) / (self._store_cores * self._meters.store_speed.rate)
 
     def _computing(self, settings: ScanSettings) -> tuple[float, float, float]:
         """Its time on all workers, how unevenly its rows go to them, and the share of it that is adding."""

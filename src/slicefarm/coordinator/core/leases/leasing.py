@@ -8,9 +8,9 @@ from collections.abc import Iterable
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
 from slicefarm.coordinator.core.leases.lateness import Lateness
-from slicefarm.coordinator.core.leases.link_order import catching_up, holds_on_link
-from slicefarm.coordinator.core.leases.scheduling import schedule
+from slicefarm.coordinator.core.leases.scheduling import first_come, schedule
 from slicefarm.coordinator.core.leases.searches import next_searcher
+from slicefarm.coordinator.core.leases.windows import grant_windows
 from slicefarm.coordinator.core.notes import Notes, Topic
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.config import ClusterConfig
@@ -28,18 +28,13 @@ class Leasing:
         counters: Counter[str],
     ) -> None:
         self._catalog, self._fleet, self._task_rows = catalog, fleet, config.task_rows
-        self._returns_cross_link = config.placement == "tier"
         self._changed, self._notes, self._counters = changed, notes, counters
         self.lateness = Lateness(fleet, lambda scan_id: catalog.leasable[scan_id])
 
     def time_passed(self, elapsed_s: float) -> None:
         self._expire()
-        self.lateness.time_passed(elapsed_s)
-        for scan, held in holds_on_link(self._catalog.active(), self._fleet, self._returns_cross_link).items():
-            behind = {w.report.boot for w in catching_up(scan, self._fleet)} if self._returns_cross_link else set()
-            if (held, behind) != (scan.held_on_link, scan.catching_up):
-                scan.held_on_link, scan.catching_up = held, behind
-                self.wake_holders(scan)
+        with self._notes.surviving("judging workers"):
+            self.lateness.time_passed(elapsed_s)
 
     def _expire(self) -> None:
         """Ends the leases of silent workers, and those with nothing left to do."""
@@ -71,7 +66,7 @@ class Leasing:
                 and self._may_work_on(worker, scan)
                 and scan.needs(task)
             ):
-                self._adopt(worker, scan, Lease(task, report.speed, projections))
+                self._adopt(worker, scan, Lease(task, report, projections))
         return worker
 
     def grant(self) -> None:
@@ -83,10 +78,18 @@ class Leasing:
             if scan.is_cold and not scan.leased_as_cold:  # It needs smaller tasks, so that returning can start early.
                 scan.leased_as_cold = True
                 self.revoke(scan, begun_too=False)
-        for grant in schedule(scans + stand_ins, self._fleet, self._task_rows):
+        grants = first_come(queue := scans + stand_ins, self._fleet)
+        before, self._fleet.windows = self._fleet.windows, {}
+        with self._notes.surviving("scheduling"):
+            self._fleet.windows = grant_windows(queue, self._fleet)
+            grants = iter(schedule(queue, self._fleet, self._task_rows))
+        for scan in queue:
+            if (old := before.get(scan.id)) and self._fleet.windows_of(scan).opens_after(old):
+                self.wake_holders(scan)
+        for grant in list(grants):
             for task in grant.evicted:
                 self._end(grant.worker, task)
-            grant.worker.leases[grant.task] = Lease(grant.task, grant.worker.report.speed)
+            grant.worker.leases[grant.task] = Lease(grant.task, grant.worker.report)
             if grant.is_backup:
                 self._counters["backup_leases"] += 1
                 name = grant.worker.report.name
@@ -149,8 +152,7 @@ class Leasing:
         return scan.header.phase == "active" and not scan.failures.verdict and is_able
 
     def _leases(self, scan: Scan) -> list[tuple[Worker, Lease]]:
-        workers = self._fleet.workers.values()
-        return [(w, lease) for w in workers for lease in w.leases.values() if lease.task.scan_id == scan.id]
+        return self._fleet.leases_by_scan()[scan.id]
 
     def _wake(self, workers: Iterable[Worker]) -> None:
         for worker in workers:

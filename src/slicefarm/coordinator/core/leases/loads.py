@@ -1,42 +1,68 @@
-"""A worker's load during one round of scheduling. It counts the scans so far, since later ones never delay them."""
+"""A worker's load in one round of scheduling. Its time counts only the scans so far, which later ones never delay."""
 
-from dataclasses import dataclass, field
+from collections.abc import Mapping
 
+from slicefarm.coordinator.core.costs import LOOKAHEAD_S, Costs, task_bytes
 from slicefarm.coordinator.core.fleet import Lease, Worker
 from slicefarm.coordinator.core.scan import Scan
-
-LOOKAHEAD_S = 1.5
-"""A worker gets its next task this long before it would run out of work."""
+from slicefarm.model.messages import Task
 
 
-@dataclass(eq=False, slots=True)
 class Load:
-    worker: Worker
-    free_bytes: float
-    ready_s: float = 0
-    """Work whose frames are saved."""
-    from_archive_s: float = 0
-    """The archive may be slow, so only scans that read it too are kept waiting by this."""
-    coming: list[tuple[float, float, bool]] = field(default_factory=list)
-    """Work whose frames are to come: how much, when its last frame is due, and whether it can begin only then."""
-    evictable: list[tuple[Lease, Scan]] = field(default_factory=list)
-    """Leases whose memory a scan may borrow if it is ready long before theirs."""
+    def __init__(self, worker: Worker, scans: Mapping[str, Scan]) -> None:
+        self.worker, self._scans = worker, scans
+        self._leases = [lease for task, lease in worker.leases.items() if task.scan_id in scans]
+        self.held_bytes: float = sum(map(self.bytes_of, self._leases))
+        self.ready_s = 0.0
+        """Work whose frames are saved."""
+        self._from_archive_s = 0.0
+        """The archive may be slow, so only scans that read it too are kept waiting by this."""
+        self._coming: list[tuple[float, float, bool]] = []
+        """Work whose frames are to come: how much, when its last frame is due, and whether it can begin only then."""
+
+    @property
+    def free_bytes(self) -> float:
+        return self.worker.report.memory_bytes - self.held_bytes
+
+    def bytes_of(self, lease: Lease) -> int:
+        return task_bytes(self._scans[lease.task.scan_id].settings, len(lease.rows))
 
     def add(self, scan: Scan, ready_s: float, coming_s: float) -> None:
         if scan.reads_archive:
-            self.from_archive_s += ready_s
+            self._from_archive_s += ready_s
         else:
             self.ready_s += ready_s
         if coming_s and scan.arrival.flowing:
-            self.coming.append((coming_s, scan.arrival.left_s, scan.is_cold))
+            self._coming.append((coming_s, scan.arrival.left_s, scan.is_cold))
 
     def ahead_of(self, scan: Scan) -> float:
         """The work that can be done until just after this scan's last frame."""
         within_s = scan.arrival.left_s + LOOKAHEAD_S
-        ahead_s = self.ready_s + scan.reads_archive * self.from_archive_s
-        for work_s, due_s, is_cold in self.coming:
+        ahead_s = self.ready_s + scan.reads_archive * self._from_archive_s
+        for work_s, due_s, is_cold in self._coming:
             if due_s >= within_s:
                 ahead_s += 0 if is_cold else work_s * within_s / due_s
             else:
                 ahead_s += min(work_s, within_s - due_s) if is_cold else work_s
         return ahead_s
+
+    def can_wait(self, wait_s: float, link_bytes_per_s: float) -> list[Lease]:
+        """The leases that could be begun again after so long, twice over, before their scans' last frames."""
+
+        def has_time(lease: Lease, scan: Scan) -> bool:
+            costs = Costs.of(scan.settings, self.worker.report, link_bytes_per_s)
+            redo_s = costs.summing_s(len(lease.rows), scan.settings.angles)
+            return scan.arrival.left_s > 2 * (wait_s + LOOKAHEAD_S + redo_s)
+
+        return [lease for lease in self._leases if has_time(lease, self._scans[lease.task.scan_id])]
+
+    def make_room(self, needed_bytes: int, lenders: list[Lease]) -> tuple[Task, ...]:
+        """Takes the memory, and returns the tasks that must go for it. Those that have done least go first."""
+        self.held_bytes += needed_bytes
+        evicted = []
+        for lease in sorted(lenders, key=lambda lease: lease.projections):
+            if self.free_bytes < 0:
+                self._leases.remove(lease)
+                self.held_bytes -= self.bytes_of(lease)
+                evicted.append(lease.task)
+        return tuple(evicted)

@@ -1,235 +1,190 @@
 """Which worker gets which rows.
 
-Every tick, each scan's unleased and late rows are shared out on paper to whichever workers would finish them first,
-earlier scans first. A worker really gets only as much of its share as it can do by the time that the scan's last frame
-comes, and a little more. So a live scan is staged and summed as its frames arrive, and a backlog is pulled task by task
-and shared out afresh on every tick.
+Scans are served in the order of the queue. A scan's waiting rows go to the fewest workers that give it its ideal tail,
+and are shared among them on paper so that they would finish together. A worker really gets only as much of its share as
+it can do by the time that the scan's last frame comes, and a little more. So a live scan is staged and summed as its
+frames arrive, and a backlog is pulled task by task and shared out afresh on every tick.
 
 Leases only steer work. Nothing here can change a result.
 """
 
-import heapq
+import math
 import statistics
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 
+import numpy as np
+from numpy.typing import NDArray
+
+from slicefarm.coordinator.core.costs import LOOKAHEAD_S, Costs, fewest_shares, fitting_rows, task_bytes
 from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
-from slicefarm.coordinator.core.leases.costs import KEEPING_UP, Costs, link_share
-from slicefarm.coordinator.core.leases.heights import cut, fitting_rows, task_height
-from slicefarm.coordinator.core.leases.loads import LOOKAHEAD_S, Load
+from slicefarm.coordinator.core.leases.loads import Load
+from slicefarm.coordinator.core.leases.rows import WaitingRows
 from slicefarm.coordinator.core.scan import Scan
-from slicefarm.engine import sum_bytes
 from slicefarm.model.messages import Task
 
-_MOST_LEASES_A_ROW = 3
+_KEEPING_UP = 0.8
+"""A worker keeps up with a scan if it needs at most this share of the time left. Being quicker gains nothing."""
+_TASK_S = 0.5
+"""Saved frames are cut into tasks of about this long, so that a worker returns one while the next runs."""
+_GROUP_ROWS = 8
+"""The engine adds this many rows together for less than they would cost apart."""
+_MOST_BAND_BYTES = 1 << 19
 
 
 @dataclass(frozen=True)
 class Grant:
     worker: Worker
     task: Task
-    is_backup: bool
-    evicted: list[Task]
+    is_backup: bool = False
+    evicted: tuple[Task, ...] = ()
     """The worker gives these up to make room."""
 
 
 def schedule(scans: list[Scan], fleet: Fleet, task_rows: int | None) -> list[Grant]:
-    """`scans` are the active ones, earliest first. It changes nothing."""
-    row_bytes = {scan.id: sum_bytes(scan.settings, 1) for scan in scans}
-    takers_by_engine, leases_by_scan = defaultdict(list), defaultdict(list)
-    workers = fleet.healthy_workers()
-    for worker in workers:
-        load = Load(worker, worker.report.memory_bytes)
-        if worker.report.name not in fleet.draining:
-            takers_by_engine[worker.report.engine].append(load)
-        for task, lease in worker.leases.items():
-            load.free_bytes -= len(lease.rows) * row_bytes.get(task.scan_id, 0)
-            leases_by_scan[task.scan_id].append((load, lease))
-    link, grants = fleet.link_bytes_per_s(), list[Grant]()
-    for scan in scans:
-        able = scan.failures.least_failed(takers_by_engine[scan.header.engine], _name, fleet.now_s)
-        takers = [load for load in able if not load.worker.late] or able
-        grants += _ScanRound(scan, takers, leases_by_scan[scan.id], link, len(workers), task_rows).grants()
+    """`scans` are in the order of the queue. It changes nothing, and costs little while no row waits."""
+    held = fleet.leases_by_scan()
+    waiting = {scan: rows for scan in scans if (rows := WaitingRows(scan, held[scan.id]))}
+    by_id = {scan.id: scan for scan in scans}
+    loads = {worker: Load(worker, by_id) for worker in fleet.healthy_workers()} if waiting else {}
+    grants = list[Grant]()
+    for scan in scans[: max((place + 1 for place, scan in enumerate(scans) if scan in waiting), default=0)]:
+        deal = _Deal(scan, [(loads[worker], lease) for worker, lease in held[scan.id]], fleet.link_bytes_per_s())
+        if scan in waiting and any(load.ready_s < scan.arrival.left_s + LOOKAHEAD_S for load in loads.values()):
+            takers = [loads[worker] for worker in _takers(scan, fleet, waiting[scan])]
+            grants += deal.share_out(waiting[scan], takers, task_rows)
+        deal.add_to_loads()
     return grants
 
 
-def _name(load: Load) -> str:
-    return load.worker.report.name
+def first_come(scans: list[Scan], fleet: Fleet) -> Iterator[Grant]:
+    """Stands in for `schedule` if that fails. A worker with nothing to do gets the next rows of the first scan."""
+    held, idle = fleet.leases_by_scan(), [worker for worker in fleet.workers_in_use() if not worker.leases]
+    for scan in sorted(scans, key=lambda scan: scan.waits):
+        free = scan.unpublished.difference(*(lease.rows for _, lease in held[scan.id]))
+        for worker in [worker for worker in idle if worker.report.engine == scan.header.engine]:
+            if free:
+                start, most = min(free), min(_GROUP_ROWS, fitting_rows(scan.settings, worker.report.memory_bytes))
+                task = Task(scan.id, start, min(start + most, scan.settings.rows))
+                free.difference_update(task.rows)
+                idle.remove(worker)
+                yield Grant(worker, task)
 
 
-class _ScanRound:
-    def __init__(
-        self,
-        scan: Scan,
-        takers: list[Load],
-        leases: list[tuple[Load, Lease]],
-        link: float,
-        workers: int,
-        fixed: int | None,
-    ) -> None:
-        self._scan, self._takers, self._leases = scan, takers, leases
-        self._link, self._bytes_per_s, self._fixed_rows = link, link_share(link, workers), fixed
-        self._row_bytes, self._left_s = sum_bytes(scan.settings, 1), scan.arrival.left_s
-        self._angles, self._ready_angles = scan.settings.angles, scan.ready_angles
-        self._own_s, self._own_ready_s = defaultdict[Load, float](float), defaultdict[Load, float](float)
-        self._own_rows = Counter[Load]()
+def _takers(scan: Scan, fleet: Fleet, rows: WaitingRows) -> list[Worker]:
+    able = (worker for worker in fleet.workers_in_use() if worker.report.engine == scan.header.engine)
+    trusted = scan.failures.least_failed(able, lambda worker: worker.report.name, fleet.now_s)
+    return [worker for worker in trusted if not worker.late] or ([] if rows.held_by_late else trusted)
+
+
+class _Deal:
+    """One scan's part in a round."""
+
+    def __init__(self, scan: Scan, leases: list[tuple[Load, Lease]], link_bytes_per_s: float) -> None:
+        self._scan, self._settings, self._leases, self._link = scan, scan.settings, leases, link_bytes_per_s
+        self._left_s, self._ready_angles = scan.arrival.left_s, scan.ready_angles
+        self._share = link_bytes_per_s / max(1, len({load for load, lease in leases if not lease.is_summed(scan)}))
+        self._own_s, self._ready_s = defaultdict[Load, float](float), defaultdict[Load, float](float)
+        self._own_rows = defaultdict[Load, int](int)
         """These three are each worker's part of this scan."""
+        for load, lease in leases:
+            self._count(load, len(scan.unpublished.intersection(lease.rows)), lease.projections)
 
-    def grants(self) -> list[Grant]:
-        """Afterwards the loads include this scan, even the rows that nobody has been given yet."""
-        for load, lease in self._leases:
-            self._count(load, len(lease.rows), lease.projections)
-        waiting = self._waiting_rows()
-        grants = list(self._share_out(waiting)) if waiting and self._takers else []
+    def add_to_loads(self) -> None:
+        """Later scans count on this, even for the rows that nobody has been given yet."""
         for load, work_s in self._own_s.items():
-            load.add(self._scan, self._own_ready_s[load], work_s - self._own_ready_s[load])
-        for load, lease in self._leases if self._scan.unsaved else ():
-            load.evictable.append((lease, self._scan))
-        return grants
+            load.add(self._scan, self._ready_s[load], work_s - self._ready_s[load])
+
+    def share_out(self, rows: WaitingRows, takers: list[Load], fixed_rows: int | None) -> Iterator[Grant]:
+        scan, settings, least_bytes = self._scan, self._settings, task_bytes(self._settings, 1)
+        takers = [load for load in takers if self._room_bytes(load) >= least_bytes]
+        if not takers:
+            return
+        ahead_s = {load: load.ahead_of(scan) for load in takers}
+        team, height = self._pick_team(len(rows), ahead_s)
+        self._share = min(self._share, self._link / len(team))
+        unit, most = self._task_sizes(height, Costs.of(settings, team[len(team) // 2].worker.report, self._share))
+        unit, most = min(unit, fixed_rows or unit), fixed_rows or most
+        for load, units in zip(team, self._quotas(team, ahead_s, rows.units(unit), unit), strict=True):
+            unit_s = self._costs(load).summing_s(unit, settings.angles)
+            while units and rows and (free_s := self._left_s + LOOKAHEAD_S - ahead_s[load] - self._own_s[load]) > 0:
+                worth_fetching = min(_GROUP_ROWS // unit, units // 2)  # Tasks shrink as the scan runs out.
+                wanted = unit * min(units, most // unit, max(1 + int(free_s / unit_s), worth_fetching))
+                if (room_bytes := self._room_bytes(load)) < least_bytes:
+                    break
+                run = rows.take(min(wanted, fitting_rows(settings, room_bytes)))
+                units -= math.ceil(len(run) / unit)
+                self._count(load, len(run))
+                evicted = load.make_room(task_bytes(settings, len(run)), self._lenders(load))
+                yield Grant(load.worker, Task(scan.id, run.start, run.stop), run.start in rows.held_by_late, evicted)
+            if units:
+                self._count(load, units * unit)
 
     def _costs(self, load: Load) -> Costs:
-        return Costs(self._scan.settings, load.worker.report.speed, self._bytes_per_s)
+        return Costs.of(self._settings, load.worker.report, self._share)
 
     def _count(self, load: Load, rows: int, added: int = 0) -> None:
         self._own_rows[load] += rows
-        if added < self._angles:
+        if added < self._settings.angles:
             angle_s = self._costs(load).summing_s(rows, 1)
-            self._own_s[load] += angle_s * (self._angles - added)
-            self._own_ready_s[load] += angle_s * max(0, self._ready_angles - added)
+            self._own_s[load] += angle_s * (self._settings.angles - added)
+            self._ready_s[load] += angle_s * max(0, self._ready_angles - added)
 
-    def _waiting_rows(self) -> set[int]:
-        """Those that no worker holds, or only late ones."""
-        rows = self._scan.unpublished.difference(*(lease.rows for load, lease in self._leases if not load.worker.late))
-        holders = Counter(row for load, lease in self._leases if load.worker.late for row in lease.rows)
-        if all(load.worker.late for load in self._takers):
-            return rows - holders.keys()
-        return rows.difference(row for row, count in holders.items() if count >= _MOST_LEASES_A_ROW)
+    def _pick_team(self, waiting_rows: int, ahead_s: dict[Load, float]) -> tuple[list[Load], int]:
+        """With each one's rows. Those that are working through the scan's frames stay, and the least busy join them."""
+        behind = [(load, lease) for load, lease in self._leases if lease.is_behind(self._scan) and not load.worker.late]
+        members, rows = {load for load, _ in behind}, waiting_rows + sum(len(lease.rows) for _, lease in behind)
+        loads = sorted(ahead_s, key=lambda load: (load not in members, ahead_s[load], load.held_bytes))
+        usual = sorted((load.worker.report for load in loads), key=lambda report: report.speed.gups(2048))
+        free_bytes = statistics.median_high(load.free_bytes for load in loads)
+        most_rows = fitting_rows(self._settings, max(free_bytes, usual[len(usual) // 2].memory_bytes / 4))
+        summing = sum(len(lease.rows) for _, lease in self._leases if not lease.is_summed(self._scan))
+        link = self._link * max(0.25, rows / (waiting_rows + summing))  # Those that keep up need their part.
+        shares = fewest_shares(self._scan, rows, most_rows, usual[len(usual) // 2], [ahead_s[x] for x in loads], link)
+        return loads[: max(shares, len(members))], math.ceil(rows / shares)
 
-    def _share_out(self, waiting: set[int]) -> Iterator[Grant]:
-        scan, ahead_s = self._scan, {load: load.ahead_of(self._scan) for load in self._takers}
+    def _task_sizes(self, height: int, usual: Costs) -> tuple[int, int]:
+        """The unit in which rows are shared out, and the most rows in a task."""
+        if self._settings.margin_rows:
+            return height, height
+        unit, row_s = _GROUP_ROWS, usual.speed.adding_s(self._settings, 1, self._settings.angles)
+        while unit > 1 and (4 * unit > height or unit * row_s > _TASK_S):
+            unit //= 2
+        at_once = self._settings.angles if self._scan.is_cold else self._ready_angles
+        by_time = _TASK_S / usual.summing_s(_GROUP_ROWS, at_once) if at_once else math.inf
+        by_bytes = _MOST_BAND_BYTES / _GROUP_ROWS / self._settings.row_bytes
+        return unit, _GROUP_ROWS * max(1, int(min(by_time, by_bytes)))
 
-        def has_time(load: Load) -> bool:
-            return ahead_s[load] + self._own_s[load] < self._left_s + LOOKAHEAD_S
+    def _quotas(self, team: list[Load], ahead_s: dict[Load, float], units: int, unit: int) -> list[int]:
+        """So that all would finish together. While workers keep up, only returning is left to even out."""
+        costs, not_before_s = [self._costs(load) for load in team], self._left_s * self._scan.is_cold
+        returning_s = statistics.median_low(cost.returning_s for cost in costs)
+        summing_s = np.array([cost.summing_s(unit, self._settings.angles) for cost in costs])
+        held_s = returning_s * np.array([self._own_rows[load] for load in team])
+        free_at_s = held_s + [max(ahead_s[load], not_before_s) + self._own_s[load] for load in team]
+        room = np.array([max(1, load.free_bytes // task_bytes(self._settings, unit)) for load in team])
 
-        if not any(map(has_time, self._takers)):
-            for load in self._takers:
-                self._count(load, -(-len(waiting) // len(self._takers)))
-            return
-        by_speed = sorted(self._takers, key=lambda load: load.worker.report.speed.gups(scan.settings.slice_columns))
-        usual = self._costs(by_speed[len(by_speed) // 2])
-        fitting = fitting_rows(scan.settings, max(load.worker.report.memory_bytes for load in self._takers))
-        unit = min(usual.least_rows(self._left_s), self._fixed_rows or fitting, fitting)
-        most = self._fixed_rows or usual.most_rows(self._angles if scan.is_cold else self._ready_angles)
-        if scan.settings.margin_rows:
-            unit = most = min(self._fixed_rows or self._height(len(waiting), fitting, usual), fitting)
-        units_a_task = max(1, most // unit)
-        pieces = self._most_urgent_first(waiting, unit, units_a_task)
-        held = {row for _, lease in self._leases for row in lease.rows}
-        for load, quota in self._quotas(ahead_s, len(pieces), unit).items():
-            unit_s = self._costs(load).summing_s(unit, self._angles)
-            while quota and has_time(load):
-                affordable = 1 + int((self._left_s + LOOKAHEAD_S - ahead_s[load] - self._own_s[load]) / unit_s)
-                cheap = min(usual.cheap_rows() // unit, quota // 2)  # Tasks shrink as the scan runs out.
-                run = _take_run(pieces, min(quota, units_a_task, max(affordable, cheap)))
-                task, quota = Task(scan.id, run[0].start, run[-1].stop), quota - len(run)
-                self._count(load, len(task.rows))
-                yield Grant(load.worker, task, task.start in held, self._make_room(load, len(task.rows)))
-            if quota:
-                self._count(load, quota * unit)
+        def done_by(end_s: float) -> NDArray[np.float64]:
+            summed = (end_s - free_at_s) / (summing_s + unit * returning_s)
+            returned = (end_s - held_s - _KEEPING_UP * self._left_s) / (unit * returning_s)
+            done: NDArray[np.float64] = np.floor(np.minimum(summed, returned)).clip(0, room)
+            return done
 
-    def _height(self, rows: int, fitting: int, usual: Costs) -> int:
-        """Within the memory that other scans leave, and with the share of the link that its own tasks leave."""
-        free_bytes = statistics.median_high(
-            load.free_bytes + self._own_rows[load] * self._row_bytes for load in self._takers
-        )
-        free = fitting_rows(self._scan.settings, free_bytes)
-        fetching = sum(len(lease.rows) for _, lease in self._leases if lease.projections < self._angles)
-        most, link = max(free, fitting // 4), self._link * rows / (rows + fetching)
-        left_s = 0 if self._scan.is_cold else self._left_s
-        return task_height(self._scan.settings, rows, most, usual.speed, len(self._takers), link, left_s)
+        early_s, late_s = 0.0, self._left_s + free_at_s.max() + (units + 1) * (summing_s.max() + unit * returning_s)
+        while late_s - early_s > returning_s / 100:
+            middle_s = (early_s + late_s) / 2
+            early_s, late_s = (early_s, middle_s) if done_by(middle_s).sum() >= units else (middle_s, late_s)
+        sure, tied = done_by(early_s), done_by(late_s) - done_by(early_s)
+        return [int(each) for each in sure + tied * (tied.cumsum() - tied < units - sure.sum())]
 
-    def _most_urgent_first(self, rows: set[int], unit: int, units_a_task: int) -> list[range]:
-        """Rows that readers wait for, then from the middle outward, keeping whole tasks together."""
-        task_rows = unit * units_a_task
-        awaited, middle = {row // task_rows for row in self._scan.awaited}, self._scan.settings.rows // 2 // task_rows
-
-        def urgency(piece: range) -> tuple[bool, int]:
-            return piece.start // task_rows not in awaited, abs(piece.start // task_rows - middle)
-
-        margin = self._scan.settings.margin_rows
-        return sorted(cut(sorted(rows), unit, margin) if margin else _cut_at_multiples(rows, unit), key=urgency)
-
-    def _quotas(self, ahead_s: dict[Load, float], units: int, unit: int) -> Counter[Load]:
-        quotas, unit_bytes = Counter[Load](), min(unit, self._scan.settings.rows) * self._row_bytes
-        costs, is_cold = {load: self._costs(load) for load in self._takers}, self._scan.is_cold
-        unit_s = {load: costs[load].summing_s(unit, self._angles) for load in self._takers}
-        returning_s = statistics.median_low(cost.returning_s for cost in costs.values())
-
-        def entry(place: int) -> tuple[float, float, int]:
-            """When it would finish with one more unit. While workers keep up, only returning is left to even out."""
-            load = self._takers[place]
-            own_s = self._own_s[load] + (quotas[load] + 1) * unit_s[load]
-            if is_cold:
-                summed_s = max(ahead_s[load], self._left_s) + own_s
-            else:
-                summed_s = max(ahead_s[load] + own_s, KEEPING_UP * self._left_s)
-            return summed_s + (self._own_rows[load] + quotas[load] * unit) * returning_s, ahead_s[load], place
-
-        queue = [entry(place) for place in range(len(self._takers))]
-        heapq.heapify(queue)
-        while queue and units:
-            load = self._takers[place := heapq.heappop(queue)[2]]
-            if self._has_room(load, quotas[load] + 1, unit_bytes):
-                quotas[load] += 1
-                units -= 1
-                heapq.heappush(queue, entry(place))
-        return quotas
-
-    def _lenders(self, load: Load) -> list[tuple[Lease, Scan]]:
+    def _lenders(self, load: Load) -> list[Lease]:
         """A slow detector's sums can be made again in good time, so they must not keep a ready scan out of memory."""
-        if self._scan.waits or any(holder is load for holder, _ in self._leases):
+        if self._scan.waits or load.free_bytes >= task_bytes(self._settings, 1):
             return []
-        speed = load.worker.report.speed
-        needed_s = speed.whole_scan_s(self._scan.settings) / len(self._takers) + LOOKAHEAD_S
+        if any(holder is load for holder, _ in self._leases):
+            return []
+        return load.can_wait(load.worker.report.speed.whole_scan_s(self._settings), self._share)
 
-        def has_time(lease: Lease, scan: Scan) -> bool:
-            redo_s = Costs(scan.settings, speed, self._bytes_per_s).summing_s(len(lease.rows), scan.settings.angles)
-            return scan.arrival.left_s > 2 * (needed_s + redo_s)
-
-        return [lender for lender in load.evictable if has_time(*lender)]
-
-    def _has_room(self, load: Load, units: int, unit_bytes: int) -> bool:
-        """Memory is borrowed for one unit at a time."""
-        if units > 1 or unit_bytes <= load.free_bytes:
-            return units * unit_bytes <= load.free_bytes
-        return unit_bytes <= load.free_bytes + sum(_bytes_of(*lender) for lender in self._lenders(load))
-
-    def _make_room(self, load: Load, rows: int) -> list[Task]:
-        load.free_bytes -= rows * self._row_bytes
-        lenders = sorted(self._lenders(load), key=lambda lender: -lender[0].projections) if load.free_bytes < 0 else []
-        evicted = []
-        while load.free_bytes < 0 and lenders:
-            load.evictable.remove(lender := lenders.pop())
-            load.free_bytes += _bytes_of(*lender)
-            evicted.append(lender[0].task)
-        return evicted
-
-
-def _bytes_of(lease: Lease, scan: Scan) -> int:
-    return len(lease.rows) * sum_bytes(scan.settings, 1)
-
-
-def _cut_at_multiples(rows: set[int], unit: int) -> list[range]:
-    pieces = dict[int, range]()
-    for row in sorted(rows):
-        pieces[row // unit] = range(pieces[row // unit].start if row // unit in pieces else row, row + 1)
-    return list(pieces.values())
-
-
-def _take_run(pieces: list[range], most: int) -> list[range]:
-    """Takes the most urgent pieces that follow on from each other."""
-    run = [pieces.pop(0)]
-    while pieces and len(run) < most and pieces[0].start == run[-1].stop:
-        run.append(pieces.pop(0))
-    return run
+    def _room_bytes(self, load: Load) -> float:
+        return load.free_bytes + sum(map(load.bytes_of, self._lenders(load)))

@@ -1,5 +1,6 @@
 """The cluster's traffic over the last few seconds, and the capacities that it and the probes show."""
 
+import math
 from collections.abc import Sequence
 
 from slicefarm.coordinator.core.measuring.flows import Flows
@@ -8,41 +9,53 @@ from slicefarm.coordinator.core.measuring.packing import Packing
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.messages import Rates, StoreReport, WorkerReport
 from slicefarm.model.scan import FRAME_PACKING
+from slicefarm.model.speed import CORE_BYTES_PER_S
 
 _ASSUMED_LINK_BYTES_PER_S, _ASSUMED_DISK_BYTES_PER_S = 125e6, 100e6
 """Gigabit Ethernet and a spinning disk."""
-_FRAME_S, _BYTE_S = 250e-6, 0.5e-9
+_FRAME_S, _BAND_S, _BYTE_S = 250e-6, 10e-6, 0.5e-9
+_LEARNING_CPU_S, _LEAST_CORES = 0.5, 0.2
+"""The stores' speed goes by about so much of their latest work. While they use less of a core, overheads hide it."""
+_SLOWEST_STORE = 0.1
+_RECOVERING_S = 30.0
+"""Nothing probes how many cores the stores can really have. So a low reading doubles in this time, unless it recurs."""
 _WORKERS_WINDOW_S, _STORES_WINDOW_S = 4.0, 2.0
 _LINK_SETTLING_S = 2.0
 """Transfers count only when they end, so a queue's first seconds read low."""
 _ALWAYS, _MOSTLY, _OFTEN = 0.9, 0.75, 0.5
 """Shares of the time, or of the nodes."""
+_SURPLUS, _FEWEST_TO_BLAME = 2, 4
+"""Workers fill the link if they could move so many times its rate. Fewer than these may just have slow paths."""
 _DUPLEX = 0.75
 """Both directions at once reach at least this share of the sum of their rates, unless they are one."""
 
 
-def serving_s(frames: float, moved_bytes: float) -> float:
-    """What a usual store's event loop takes. Bytes count when they come from a detector, go to disk, or are fetched."""
-    return frames * _FRAME_S + moved_bytes * _BYTE_S
+def serving_s(frames: float, bands: float, moved_bytes: float) -> float:
+    """A usual store's CPU time. Bytes count when they come from a detector, go to disk, or are fetched."""
+    return frames * _FRAME_S + bands * _BAND_S + moved_bytes * _BYTE_S
 
 
 class Meters:
     def __init__(self, config: ClusterConfig) -> None:
         self._config = config
         link = config.link_mb_s * 1e6 if config.link_mb_s else _ASSUMED_LINK_BYTES_PER_S
-        self.fetching, self.returning = (Gauge(link, settling_s=_LINK_SETTLING_S) for _ in range(2))
-        """The link's two directions, in bytes a second."""
+        self.fetching = Gauge(link, settling_s=_LINK_SETTLING_S)
+        self.returning = Gauge(link, settling_s=_WORKERS_WINDOW_S + _LINK_SETTLING_S)
+        """The link's two directions, in bytes a second. Slices are seen to wait at once, and starving is an average."""
         self.link_is_shared = config.link_shared
         self.disk = Gauge(_ASSUMED_DISK_BYTES_PER_S)
         """Bytes a second on the average store of the tier, while all of them write."""
-        self.store = Gauge(1)
-        """How many seconds of `serving_s` that store does in a second."""
+        self.store_cores = Gauge(1)
+        """The share of their cores that the stores get to use."""
+        self.store_speed = Gauge(1)
+        """The seconds of `serving_s` that they do in a second of CPU time."""
         self.inherited = False
         """The rates are an earlier leader's."""
         self.frame_packing, self.slice_packing = FRAME_PACKING, 1.0
         """Of the last few scans."""
         self.workers, self.stores = Flows(_WORKERS_WINDOW_S), Flows(_STORES_WINDOW_S)
-        self.stores_are_busy = self.stores_lack_cpu = False
+        self._lately = Flows(1.0)
+        self.stores_are_busy = False
 
     @property
     def rates(self) -> Rates:
@@ -52,12 +65,13 @@ class Meters:
     def worker_reported(self, before: WorkerReport, report: WorkerReport) -> None:
         self.workers.add_growth(before.usage, report.usage, "compute_s", "starved_s", "fetched_bytes", "returned_bytes")
         self.workers.add_growth(before, report, "cpu_s")
+        self._lately.add_growth(before.usage, report.usage, "fetched_bytes", "returned_bytes")
 
     def store_reported(self, before: StoreReport | None, report: StoreReport) -> None:
         """For a store of the tier. `before` is the last report of the same process."""
         if before:
-            self.stores.add_growth(before, report, "frames", "frame_bytes", "disk_bytes")
-            self.stores.add_growth(before, report, "loop_cpu_s", "lagging_s", "disk_busy_s", "held_back_s")
+            self.stores.add_growth(before, report, "frames", "frame_bytes", "bands", "band_bytes", "disk_bytes")
+            self.stores.add_growth(before, report, "cpu_s", "disk_busy_s", "held_back_s")
         elif report.rates and not any(gauge.measured for gauge in self._gauges):
             self._inherit(report.rates)
 
@@ -71,65 +85,68 @@ class Meters:
         self.returning.set(returning)
 
     def disks_probed(self, bytes_per_s: float) -> None:
-        """No probe shows what stores can serve, so a low reading of that gets a fresh start here."""
         self.disk.set(bytes_per_s)
-        self.store.rate = max(1, self.store.rate)
 
-    @property
-    def link_flows(self) -> tuple[float, float]:
-        """What counts against `fetching` and against `returning`."""
-        fetched, returned = self.workers["fetched_bytes"], self.workers["returned_bytes"]
+    def link_flows(self, lately: bool = False) -> tuple[float, float]:
+        """What counts against `fetching` and against `returning`, over some seconds or just the last."""
+        flows = self._lately if lately else self.workers
+        fetched, returned = flows["fetched_bytes"], flows["returned_bytes"]
         returned *= self._config.placement == "tier"
         return (fetched + returned, fetched + returned) if self.link_is_shared else (fetched, returned)
 
-    @property
-    def serving_flow(self) -> float:
-        moved_bytes = self.stores["frame_bytes"] + self.stores["disk_bytes"] + self.workers["fetched_bytes"]
-        return serving_s(self.stores["frames"], moved_bytes)
-
-    def time_passed(self, elapsed_s: float, workers: Sequence[WorkerReport], stores: int, troubled: bool) -> None:
-        """`troubled` says that transfers may be slow for a passing reason, such as a silent store or the archive."""
-        self.workers.add("queueing_s", elapsed_s * sum(worker.returning for worker in workers))
-        self.workers.time_passed(elapsed_s)
-        self.stores.time_passed(elapsed_s)
-        if stores:
-            self._observe_stores(elapsed_s, stores, troubled)
-        if workers:
-            self._observe_link(elapsed_s, workers, troubled)
+    def time_passed(self, elapsed_s: float, workers: Sequence[WorkerReport], cores: list[int], troubled: bool) -> None:
+        """`cores` are those of each store. `troubled` says that a silent store or the archive may slow transfers."""
+        for flows in self.workers, self.stores, self._lately:
+            flows.time_passed(elapsed_s)
+        if cores:
+            self._observe_stores(elapsed_s, len(cores), sum(cores), troubled)
+        self._observe_link(elapsed_s, workers, troubled)
 
     @property
     def _gauges(self) -> tuple[Gauge, ...]:
-        return self.fetching, self.returning, self.disk, self.store
+        return self.fetching, self.returning, self.disk, self.store_cores, self.store_speed
 
     def _inherit(self, rates: Rates) -> None:
         """A newly stated link overrules what was measured before."""
         same_link = rates.stated_link_mb_s == self._config.link_mb_s
         for gauge, rate in zip(self._gauges, rates.measured, strict=True):
-            if rate and (same_link or gauge is self.disk or gauge is self.store):
+            if rate and (same_link or (gauge is not self.fetching and gauge is not self.returning)):
                 gauge.set(rate)
                 self.inherited = True
         self.link_is_shared |= rates.link_is_shared and self.fetching.measured
 
-    def _observe_stores(self, elapsed_s: float, stores: int, troubled: bool) -> None:
-        held_back, writing, serving = (self.stores[s] / stores for s in ("held_back_s", "disk_busy_s", "loop_cpu_s"))
-        lagging = self.stores["lagging_s"] > _MOSTLY * stores
-        self.stores_lack_cpu = serving > _ALWAYS or lagging
-        self.stores_are_busy = held_back > _OFTEN or serving > _MOSTLY or lagging
+    def _observe_stores(self, elapsed_s: float, stores: int, cores: int, troubled: bool) -> None:
+        flow = self.stores
+        held_back, writing = flow["held_back_s"] / stores, flow["disk_busy_s"] / stores
+        computing = flow["cpu_s"] / cores
+        self.stores_are_busy = held_back > _OFTEN or computing > _MOSTLY
         queueing = held_back > _MOSTLY and not troubled
-        for_disk = queueing and writing > _MOSTLY and serving < _OFTEN and not lagging
-        self.disk.observe(self.stores["disk_bytes"] / stores, for_disk, elapsed_s)
-        self.store.observe(self.serving_flow / stores, self.stores_lack_cpu or (queueing and not for_disk), elapsed_s)
+        for_disk = queueing and writing > _MOSTLY and computing < _OFTEN * self.store_cores.rate
+        self.disk.observe(flow["disk_bytes"] / stores, for_disk, elapsed_s)
+        self.store_cores.observe(computing, queueing and not for_disk, elapsed_s)
+        self.store_cores.rate = min(1, self.store_cores.rate * 2 ** (elapsed_s / _RECOVERING_S))
+        work_s = serving_s(flow["frames"], flow["bands"], flow["frame_bytes"] + flow["disk_bytes"] + flow["band_bytes"])
+        if flow["cpu_s"] > _LEAST_CORES * self.store_cores.rate * stores:
+            # Readers take CPU time too, so a reading counts by the work that was done.
+            weight = -math.expm1(-elapsed_s * work_s / stores / _LEARNING_CPU_S)
+            speed = self.store_speed.rate
+            self.store_speed.set(max(_SLOWEST_STORE, speed + weight * (work_s / flow["cpu_s"] - speed)))
 
     def _observe_link(self, elapsed_s: float, workers: Sequence[WorkerReport], troubled: bool) -> None:
-        """The link is to blame only if most workers wait, and neither they nor the stores are busy."""
-        flow, most = self.workers, _MOSTLY * len(workers)
-        idle = flow["cpu_s"] < _OFTEN * sum(worker.cores for worker in workers)
+        """The link is to blame only if enough workers wait to fill it, and neither they nor the stores are busy."""
+        flow, busy = self.workers, [worker for worker in workers if worker.waiting_bytes]
+        idle = flow["cpu_s"] < _OFTEN * sum(worker.cores for worker in busy)
         to_blame = idle and not troubled and not self.stores_are_busy
-        starved = to_blame and flow["starved_s"] >= _ALWAYS * len(workers)
-        queueing = to_blame and min(flow["queueing_s"], sum(worker.returning for worker in workers)) >= most
-        queueing &= self._config.placement == "tier"
+
+        def fill(gauge: Gauge, waiting: float) -> bool:
+            enough = min(_MOSTLY * len(workers), _SURPLUS * gauge.rate / CORE_BYTES_PER_S / busy[0].cores)
+            return waiting >= max(enough, min(len(workers), _FEWEST_TO_BLAME))
+
+        returning = sum(any(sizes[1] for sizes in worker.waiting_bytes.values()) for worker in busy)
+        starved = to_blame and fill(self.fetching, flow["starved_s"] / _ALWAYS)
+        queueing = to_blame and self._config.placement == "tier" and fill(self.returning, returning)
         if self.link_is_shared:
             starved = queueing = starved or queueing
-        fetched, returned = self.link_flows
+        fetched, returned = self.link_flows()
         self.fetching.observe(fetched, starved, elapsed_s)
         self.returning.observe(returned, queueing, elapsed_s)

@@ -16,15 +16,15 @@ def resource_statuses(fleet: Fleet, scans: Mapping[str, Scan]) -> dict[Resource,
     row_bytes = {scan_id: sum_bytes(scan.settings, 1) for scan_id, scan in scans.items()}
     held_bytes = sum(len(task.rows) * row_bytes[task.scan_id] for worker in workers for task in worker.leases)
     link_flow, link = max(
-        zip(meters.link_flows, (meters.fetching, meters.returning), strict=True), key=lambda way: way[0] / way[1].rate
+        zip(meters.link_flows(), (meters.fetching, meters.returning), strict=True), key=lambda way: way[0] / way[1].rate
     )
-    disk_flow, disk, store = meters.stores["disk_bytes"], meters.disk, meters.store
+    disk_flow, disk, store = meters.stores["disk_bytes"], meters.disk, meters.store_cores
     return {
         "compute": _status(meters.workers["compute_s"] * cores / max(1, len(workers)), cores, "cores"),
         "memory": _status(held_bytes / 1e9, sum(worker.report.memory_bytes for worker in workers) / 1e9, "GB"),
         "link": _status(link_flow / 1e6, link.rate / 1e6, "MB/s", link.measured),
         "disk": _status(disk_flow / 1e6, stores * disk.rate / 1e6, "MB/s", disk.measured),
-        "stores": _status(meters.serving_flow / store.rate, stores, "stores", store.measured),
+        "stores": _status(meters.stores["cpu_s"], store.rate * sum(fleet.store_cores()), "cores"),
     }
 
 

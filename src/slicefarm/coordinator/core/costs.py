@@ -1,0 +1,89 @@
+"""The one model of what a scan costs a worker. Scheduling, lateness and admission all go by it."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+from itertools import accumulate
+
+from slicefarm.coordinator.core.scan import Scan
+from slicefarm.engine import sum_bytes
+from slicefarm.engine.paganin import margins_bytes
+from slicefarm.model.messages import WorkerReport
+from slicefarm.model.scan import FRAME_PACKING, ScanSettings
+from slicefarm.model.speed import CORE_BYTES_PER_S, Speed
+
+LOOKAHEAD_S = 1.5
+"""A worker gets its next task this long before it would run out of work."""
+_BAND_S, _SLICE_S = 10e-6, 300e-6
+"""What one takes a worker, however small it is."""
+_SPARE_ADDING, _SPARE_FETCHING, _SPARE_RETURNING = 2, 1.25, 4
+"""A team is planned as if each took this many times as long, since machines and paths differ that much."""
+_WORTH_MORE_WORKERS, _WORTH_MORE_WORKERS_S = 1.03, 0.1
+
+
+@dataclass(frozen=True, slots=True)
+class Costs:
+    """In seconds, for one worker."""
+
+    settings: ScanSettings
+    speed: Speed
+    bytes_per_s: float
+
+    @classmethod
+    def of(cls, settings: ScanSettings, worker: WorkerReport, link_bytes_per_s: float = math.inf) -> "Costs":
+        """For a worker that has so much of the link."""
+        return cls(settings, worker.speed, min(CORE_BYTES_PER_S * worker.cores, link_bytes_per_s))
+
+    def fetching_s(self, rows: int, angles: float) -> float:
+        band_bytes = self.settings.band_rows(rows) * self.settings.row_bytes * FRAME_PACKING
+        return angles * (_BAND_S + band_bytes / self.bytes_per_s)
+
+    def summing_s(self, rows: int, angles: float) -> float:
+        """Fetching and adding overlap."""
+        return max(self.speed.adding_s(self.settings, rows, angles), self.fetching_s(rows, angles))
+
+    @property
+    def returning_s(self) -> float:
+        """For one slice. Inverting and packing a pixel costs about as much as adding a sample."""
+        computing_s = self.settings.slice_columns**2 / self.speed.samples_per_s
+        return _SLICE_S + max(computing_s, self.settings.packed_slice_bytes / self.bytes_per_s)
+
+
+def task_bytes(settings: ScanSettings, rows: int) -> int:
+    """The memory that a task holds on its worker."""
+    return rows * sum_bytes(settings, 1) + margins_bytes(settings)
+
+
+def fitting_rows(settings: ScanSettings, memory_bytes: float) -> int:
+    """In one task."""
+    return max(1, int((memory_bytes - margins_bytes(settings)) / sum_bytes(settings, 1)))
+
+
+def fewest_shares(
+    scan: Scan, rows: int, most_rows: int, usual: WorkerReport, ahead_s: Sequence[float], link_bytes_per_s: float
+) -> int:
+    """The fewest equal shares, of at most `most_rows`, with which these rows are final about as soon as they can be.
+
+    Each share costs the stores a band of every frame, and with phase retrieval it costs the link its margins too.
+    `ahead_s` is what each worker has to do first, in the order in which they would be used. With more shares than
+    workers, they take turns.
+    """
+    settings, left_s, is_cold = scan.settings, scan.arrival.left_s, scan.is_cold
+    alone, total_ahead_s = Costs.of(settings, usual), list(accumulate(ahead_s))
+
+    def tail_s(shares: int) -> float:
+        workers, height = min(shares, len(ahead_s)), math.ceil(rows / shares)
+        turns, together = math.ceil(shares / workers), Costs.of(settings, usual, link_bytes_per_s / workers)
+        adding_s = total_ahead_s[workers - 1] / workers + turns * alone.summing_s(height, settings.angles)
+        fetching_s = _SPARE_FETCHING * turns * together.fetching_s(height, settings.angles)
+        staged = usual.staging_bytes / (turns * settings.band_rows(height) * settings.row_bytes * settings.frames)
+        fetched_in_time_s = min(left_s, staged * fetching_s) if is_cold else left_s
+        summed_s = max(0, _SPARE_ADDING * adding_s - left_s * (not is_cold), fetching_s - fetched_in_time_s)
+        return summed_s + turns * height * max(_SPARE_RETURNING * alone.returning_s, together.returning_s)
+
+    fewest = math.ceil(rows / most_rows)
+    most = max(fewest, min(rows, len(ahead_s)))
+    counts = {math.ceil(fewest * 1.15**step) for step in range(math.ceil(math.log(most / fewest, 1.15)))}
+    tails_s = {shares: tail_s(shares) for shares in counts | {most}}
+    enough_s = _WORTH_MORE_WORKERS * min(tails_s.values()) + _WORTH_MORE_WORKERS_S
+    return min(shares for shares in tails_s if tails_s[shares] <= enough_s)

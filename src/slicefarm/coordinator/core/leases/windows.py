@@ -1,0 +1,39 @@
+"""Granting the link before bytes move.
+
+A network shares itself evenly and queues without limit. So each direction may have only `WINDOW_S` of its rate under
+way, and that goes to the scans in the order of the queue. A scan's part is divided among its workers, each of which
+starts a transfer only while it has less than its window under way.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Sequence
+
+from slicefarm.coordinator.core.fleet import Fleet
+from slicefarm.coordinator.core.scan import Scan
+from slicefarm.model.messages import WINDOW_S, Windows
+from slicefarm.model.speed import CORE_BYTES_PER_S
+
+_FULL = 0.5
+"""Below this share of its rate something else is slow, and later scans may each keep one transfer a worker going."""
+
+
+def grant_windows(scans: Sequence[Scan], fleet: Fleet) -> dict[str, Windows]:
+    """By the scan's id. `scans` are in the order of the queue."""
+    waiting = defaultdict[tuple[str, int], list[float]](list)
+    for worker in fleet.healthy_workers():
+        most_bytes = WINDOW_S * CORE_BYTES_PER_S * worker.report.cores
+        for scan_id, sizes in worker.report.waiting_bytes.items() if not worker.late else ():
+            for way, size_bytes in enumerate(sizes):
+                waiting[scan_id, way].append(min(size_bytes, most_bytes))
+    rates, flows = fleet.transfer_rates(), fleet.meters.link_flows(lately=True)
+    left_bytes = [WINDOW_S * rate for rate in rates]
+
+    def window_bytes(scan: Scan, way: int) -> float:
+        sizes, budget = waiting[scan.id, way], 0 if fleet.meters.link_is_shared else way
+        workers = sum(map(bool, sizes)) or len(sizes) or 1
+        granted = max(left_bytes[budget] / workers, float(flows[way] < _FULL * rates[way]))
+        left_bytes[budget] = max(0, left_bytes[budget] - math.fsum(sizes))
+        return granted
+
+    return {scan.id: Windows(window_bytes(scan, 0), window_bytes(scan, 1)) for scan in scans}

@@ -1,0 +1,45 @@
+"""How the link is granted, in the order of the queue."""
+
+import pytest
+
+from slicefarm.model.messages import WINDOW_S, Usage
+from tests.coordinator.stage import Stage, settings
+
+BUDGET_MB = WINDOW_S * 100
+
+
+def returning_windows_mb(waiting_mb, flow_mb_s=100, disk_mb_s=1e6):
+    """Each of two workers has half of what each scan has waiting."""
+    stage = Stage(workers=2, link_mb_s=100)
+    stage.farm.fleet.meters.disks_probed(disk_mb_s * 1e6)
+    scans = [stage.accept(f"g/{n}", settings(columns=256, angles=1000)) for n in range(len(waiting_mb))]
+    waiting = {scan.id: (0, mb * 1e6 / 2) for scan, mb in zip(scans, waiting_mb, strict=True)}
+    for tick in range(20):
+        report = {"waiting_bytes": waiting, "usage": Usage(returned_bytes=int(tick * flow_mb_s * 1e5 / 2))}
+        stage.workers = dict.fromkeys(stage.workers, report)
+        stage.wait(0.1)
+    return [2 * stage.farm.fleet.windows_of(scan).returning / 1e6 for scan in scans]
+
+
+def test_each_scan_gets_what_the_earlier_ones_leave_of_the_link():
+    assert returning_windows_mb([0, 10, 1000, 5]) == pytest.approx([BUDGET_MB, BUDGET_MB, BUDGET_MB - 10, 0])
+
+
+def test_a_scan_that_does_not_use_its_window_stops_no_later_one():
+    assert returning_windows_mb([1000, 5], flow_mb_s=10)[1] > 0
+
+
+def test_disks_that_are_slower_than_the_link_set_the_window():
+    assert returning_windows_mb([1000], disk_mb_s=20) == pytest.approx([WINDOW_S * 3 * 20 / 2])
+
+
+def test_workers_hear_at_once_when_a_window_opens():
+    stage = Stage(workers=1, link_mb_s=100)
+    first, second = (stage.accept(f"g/{n}", settings(columns=256, angles=1000)) for n in range(2))
+    for tick in range(21):
+        waiting = {first.id: (1e9 * (tick < 20), 0), second.id: (1e9, 0)}
+        stage.workers["w0"] = {"waiting_bytes": waiting, "usage": Usage(fetched_bytes=tick * 10**7)}
+        held = stage.farm.fleet.windows_of(second).fetching == 0
+        stage.farm.changed.clear()
+        stage.wait(0.1)
+    assert held and "w0" in stage.farm.changed

@@ -2,7 +2,7 @@ import aiohttp
 import pytest
 
 from slicefarm.ledger.etcd.gateway import Gateway
-from slicefarm.ledger.etcd.process import member_flags
+from slicefarm.ledger.etcd.process import member_flags, salvage_flags, version_in
 from slicefarm.model.errors import Problem
 
 
@@ -10,16 +10,20 @@ def banner(version):
     return f"etcd Version: {version}\nGit SHA: d19fbe541\nGo Version: go1.19.8\n"
 
 
-@pytest.mark.parametrize("version", ["3.3.25", "3.4.16", "3.5.0", "3.5.2"])
+@pytest.mark.parametrize("version", ["3.3.25", "3.4.16", "3.4.28", "3.4.45", "3.5.0", "3.5.2"])
 def test_an_etcd_that_cannot_keep_the_ledger_is_refused(version):
     with pytest.raises(Problem, match=f"is {version}. The ledger needs"):
-        member_flags(banner(version))
+        version_in(banner(version))
 
 
-@pytest.mark.parametrize(("version", "prefix"), [("3.4.23", "--exp"), ("3.5.16", "--exp"), ("3.7.1", "--peer")])
+@pytest.mark.parametrize(("version", "prefix"), [("3.4.27", "--exp"), ("3.5.16", "--exp"), ("3.7.1", "--peer")])
 def test_a_flag_that_etcd_renamed_goes_by_the_name_that_it_knows(version, prefix):
-    (flag,) = [flag for flag in member_flags(banner(version)) if "skip-client-san" in flag]
+    (flag,) = [flag for flag in member_flags(version_in(banner(version))) if "skip-client-san" in flag]
     assert flag.startswith(prefix)
+
+
+def test_an_etcd_that_counts_learners_may_open_files_that_list_every_member_as_one():
+    assert set(salvage_flags((3, 6, 0))) - set(salvage_flags((3, 5, 30))) == {"--max-learners=5"}
 
 
 async def test_a_call_that_outlives_etcd_is_unavailable():

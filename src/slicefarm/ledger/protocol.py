@@ -119,6 +119,9 @@ class Invitation(msgspec.Struct, frozen=True):
     rank: Rank | None
 
 
+Version = tuple[int, int, int]
+
+
 class Status(msgspec.Struct, frozen=True, kw_only=True):
     serving: bool = False
     cluster: str | None = None
@@ -132,8 +135,7 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     """Set while this node founds a cluster."""
     gave_up_joining: bool = False
     """It cannot join, and the operator has written a member off. Members without a quorum should stop."""
-    etcd_release: tuple[int, int] = (0, 0)
-    """Such as (3, 5)."""
+    etcd_version: Version = (0, 0, 0)
     sync_s: float | None = None
     """How long its etcd lately took to sync the log."""
     disk: DiskReport | None = None

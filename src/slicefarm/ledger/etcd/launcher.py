@@ -28,7 +28,7 @@ from slicefarm.ledger.etcd.peers import Peers, peer_routes
 from slicefarm.ledger.etcd.process import Child, Spawner, peer_url
 from slicefarm.ledger.etcd.salvage import salvage
 from slicefarm.ledger.etcd.tenure import Tenure
-from slicefarm.ledger.protocol import DiskReport, Reply, Request, Seat, Status
+from slicefarm.ledger.protocol import DiskReport, Reply, Request, Seat, Status, Version
 from slicefarm.model.config import ClusterConfig, LedgerNode
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.calls import node_session
@@ -73,7 +73,7 @@ class Launcher:
             hears=tenure.peers.heard if tenure else {},
             invitation=tenure.invitation if tenure else None,
             gave_up_joining=self._gave_up_joining,
-            etcd_release=self._spawner.release,
+            etcd_version=self._spawner.version,
             sync_s=tenure.sync_s if tenure else None,
             disk=self._report,
         )
@@ -105,6 +105,10 @@ class Launcher:
     async def _step(self, peers: Peers) -> None:
         statuses = await peers.statuses()
         if sponsors := rules.sponsors(self._node.name, self._report, statuses):
+            voters = {name: status for name, status in statuses.items() if status.seats}
+            if clash := rules.clash_of_versions(self._versions(voters)):
+                await self._wait(clash)
+                return
             sponsor = random.choice(sponsors)
             await self._join(peers, sponsor, statuses[sponsor])
         elif self._report is None or (self._report.obstacle and time.monotonic() > self._survey_again_at):
@@ -120,7 +124,7 @@ class Launcher:
             await self._wait(f"Waiting for {' and '.join(sorted(busy))} to read a disk or start etcd.")
             return
         disks = {each: status.disk for each, status in statuses.items() if status.disk} | {name: report}
-        releases = {each: status.etcd_release for each, status in statuses.items()} | {name: self._spawner.release}
+        releases = {each: version[:2] for each, version in self._versions(statuses).items()}
         match rules.plan_founding([member.name for member in self._members], disks, releases):
             case rules.Wait(reason):
                 await self._wait(reason)
@@ -130,6 +134,9 @@ class Launcher:
                 await self._adopt(await peers.salvaged(source), disks[source])
             case rules.Found(invited=invited):
                 await self._found(peers, report, followers=set(invited) - {name})
+
+    def _versions(self, statuses: dict[str, Status]) -> dict[str, Version]:
+        return {name: each.etcd_version for name, each in statuses.items()} | {self._node.name: self._spawner.version}
 
     async def _wait(self, reason: str) -> None:
         self._explain(reason)
@@ -169,7 +176,7 @@ class Launcher:
         self._report, self._gave_up_joining = None, False
         self._explain("Catching up.")
         log.info("Joining etcd through %s.", sponsor)
-        if self._spawner.release < status.etcd_release:
+        if self._spawner.version[:2] < status.etcd_version[:2]:
             log.warning("This node's etcd is older than %s's. If it is not let in, upgrade it.", sponsor)
         await self._start_afresh(Contents(rules.VOUCHING if status.serving else None))
         async with self._spawner.member(status.cluster, {self._owners[s.peer_url]: s.peer_url for s in seats}) as child:

@@ -16,7 +16,7 @@ from pathlib import Path
 import aiohttp
 
 from slicefarm.ledger.etcd.gateway import Gateway, only
-from slicefarm.ledger.protocol import MAX_BYTES, MAX_KEYS
+from slicefarm.ledger.protocol import MAX_BYTES, MAX_KEYS, Version
 from slicefarm.model.config import LedgerNode
 from slicefarm.model.credentials import Keys
 from slicefarm.model.errors import Problem, invalid, unavailable
@@ -60,19 +60,25 @@ def peer_url(node: LedgerNode) -> str:
     return f"https://{node.host}:{node.peer_port}"
 
 
-def _version(banner: str) -> tuple[int, ...]:
-    return tuple(map(int, re.findall(r"\d+", banner)[:3]))
+def version_in(banner: str) -> Version:
+    """Of the etcd that prints this for `--version`. Refuses one that cannot keep the ledger."""
+    major, minor, patch, *_ = *map(int, re.findall(r"\d+", banner)), 0, 0, 0
+    # Older gateways cut answers at 4 MiB, so that no disk could be read. Later ones of 3.4 cannot dial their own
+    # socket. The first of 3.5 diverge after a crash.
+    if (version := (major, minor, patch)) < (3, 4, 17) or (3, 4, 28) <= version < (3, 5, 3):
+        found = f"{major}.{minor}.{patch}" if major else "of no known version"
+        raise invalid(f"The etcd on PATH is {found}. The ledger needs 3.4.17 to 3.4.27, or 3.5.3 or later.")
+    return version
 
 
-def member_flags(banner: str) -> tuple[str, ...]:
-    """For the etcd that prints this for `--version`. Refuses one that cannot keep the ledger."""
-    version = _version(banner)
-    # Older gateways cut answers at 4 MiB, so that no disk could be read. The first of 3.5 diverge after a crash.
-    if version < (3, 4, 17) or (3, 5) <= version < (3, 5, 3):
-        found = ".".join(map(str, version)) or "of no known version"
-        raise invalid(f"The etcd on PATH is {found}. The ledger needs 3.4.17 or later, and none of 3.5.0 to 3.5.2.")
+def member_flags(version: Version) -> tuple[str, ...]:
     # The certificate is the credential. The address that a peer dials from need not be the one it listens on.
     return *_MEMBER_FLAGS, f"--{'experimental-' * (version < (3, 6))}peer-skip-client-san-verification=true"
+
+
+def salvage_flags(version: Version) -> tuple[str, ...]:
+    """Before 3.5.20, a promoted member stayed a learner on disk. From 3.6 on, etcd opens files with only one."""
+    return *_SALVAGE_FLAGS, *["--max-learners=5"] * (version >= (3, 6))
 
 
 @dataclass(frozen=True)
@@ -102,8 +108,7 @@ class Spawner:
         self._node, self._keys, self._etcd_dir = node, keys, etcd_dir
         self._environment = {"PATH": os.pathsep.join(os.get_exec_path())}  # Without stray ETCD_* or proxy settings.
         banner = subprocess.run(["etcd", "--version"], capture_output=True, text=True, env=self._environment).stdout
-        self._member_flags = member_flags(banner)
-        self.release = _version(banner)[0], _version(banner)[1]
+        self.version = version_in(banner)
 
     @contextlib.asynccontextmanager
     async def member(self, cluster: str, peer_urls: Mapping[str, str]) -> AsyncIterator[Child]:
@@ -115,7 +120,7 @@ class Spawner:
             memory_file(self._keys.identity.encode()) as identity,
         ):
             flags = (
-                *self._member_flags,
+                *member_flags(self.version),
                 f"--listen-peer-urls=https://{found[0][4][0]}:{node.peer_port}",
                 f"--initial-advertise-peer-urls={peer_url(node)}",
                 f"--initial-cluster={','.join(f'{name}={url}' for name, url in peer_urls.items())}",
@@ -130,7 +135,7 @@ class Spawner:
 
     def salvager(self) -> contextlib.AbstractAsyncContextManager[Child]:
         """Opens what a dead member left, alone. With no peer port and no certificate it can disturb nobody."""
-        return self._running(_SALVAGE_FLAGS, ())
+        return self._running(salvage_flags(self.version), ())
 
     @contextlib.asynccontextmanager
     async def _running(self, flags: tuple[str, ...], descriptors: tuple[int, ...]) -> AsyncIterator[Child]:

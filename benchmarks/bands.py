@@ -28,8 +28,10 @@ from slicefarm.net.calls import node_session
 from slicefarm.net.keys import keys_of
 from slicefarm.net.server import serving
 from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
-from slicefarm.store.bands import BAND_THREADS, BandService, RecentFrames
+from slicefarm.store.bands import BAND_THREADS, BandService
 from slicefarm.store.disk import Disk
+from slicefarm.store.recent import RecentFrames
+from slicefarm.store.tally import Tally
 from slicefarm.store.threads import Threads
 from slicefarm.store.urgency import Urgency
 from slicefarm.worker.conveyor import KnownScan
@@ -132,7 +134,7 @@ def _serve(config: ClusterConfig, blobs: dict[str, memoryview], source: str, par
         recent.keep(_SCAN_ID, blobs if source == "memory" else {})
         with Threads(BAND_THREADS) as pool:
             async with serving(
-                node, keys_of(config, node), BandService(recent, disk, pool, Urgency()).routes(), 1 << 24
+                node, keys_of(config, node), BandService(recent, disk, pool, Urgency(), Tally()).routes(), 1 << 24
             ):
                 parent.send(time.process_time())
                 await asyncio.to_thread(parent.recv)

@@ -6,9 +6,10 @@ import numpy as np
 import pytest
 
 from slicefarm.blobs import format as blob_format
-from slicefarm.blobs.bands import cut_band, is_sound, pack_frame, read_band, unpack_bands
+from slicefarm.blobs.bands import is_sound, pack_frame, read_band, unpack_bands
 from slicefarm.blobs.format import DamagedError, in_memory
 from slicefarm.model.scan import PIXEL_BYTES
+from tests.bands import cut_band
 from tests.coordinator.stage import settings
 
 NAME = "projections.7.abc"

@@ -17,7 +17,7 @@ import numpy as np
 from benchmarks.live_detectors import area_detector_bytes, hdf5_chunk, stream2_array, stream2_message
 from slicefarm.access import tokens
 from slicefarm.blobs import format as blob_format
-from slicefarm.blobs.bands import cut_band, pack_frame, read_band
+from slicefarm.blobs.bands import pack_frame, read_band
 from slicefarm.blobs.parcels import Parcel
 from slicefarm.blobs.protocol import Link
 from slicefarm.bridges.assembly import Assembly, Frame, Geometry
@@ -37,6 +37,7 @@ from slicefarm.model.recipe import Rerun
 from slicefarm.model.scan import FRAME_KINDS, PIXEL_BYTES, ScanSettings
 from slicefarm.net.server import read_json
 from slicefarm.sources.files.angle_text import parse_angles
+from tests.bands import cut_band
 from tests.model.test_config import ONE_MACHINE
 
 TARGETS = {}

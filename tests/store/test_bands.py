@@ -17,10 +17,11 @@ from slicefarm.blobs.bands import pack_frame, row_shape, unpack_bands
 from slicefarm.blobs.client import Stores
 from slicefarm.model.messages import Usage
 from slicefarm.model.records import Record, blob_name
-from slicefarm.store import bands
 from slicefarm.store.archive_shelf import ArchiveShelf
-from slicefarm.store.bands import BandService, RecentFrames
+from slicefarm.store.bands import BandService
 from slicefarm.store.disk import Disk
+from slicefarm.store.recent import RecentFrames
+from slicefarm.store.tally import Tally
 from slicefarm.store.threads import Threads
 from slicefarm.store.urgency import Urgency
 from slicefarm.worker.conveyor import KnownScan
@@ -45,7 +46,9 @@ async def stores(tmp_path):
             store.disk, store.pool = Disk(tmp_path / name, print, store.bad.append), stack.enter_context(Threads(1))
             store.archive = ArchiveShelf(tmp_path / "archive", store.bad.append)
             app = web.Application()
-            app.add_routes(BandService(store.recent, store.disk, store.pool, store.urgency, store.archive).routes())
+            app.add_routes(
+                BandService(store.recent, store.disk, store.pool, store.urgency, Tally(), store.archive).routes()
+            )
             store.port = (await stack.enter_async_context(TestServer(app))).port
         yield made
 
@@ -142,15 +145,3 @@ async def test_stores_share_the_reading_of_archived_frames_and_use_either_copy(s
     assert await fetch((), scan_id="7e") == EVERY and set(asked) == {store.archive for store in stores.values()}
     (tmp_path / "archive/7e" / NAMES[2]).unlink()
     assert await fetch((), scan_id="7e") == EVERY and any(store.bad for store in stores.values())
-
-
-def test_memory_holds_only_the_newest_frames_and_only_for_a_while(monkeypatch):
-    recent, clock = RecentFrames(most_bytes=10_000), SimpleNamespace(monotonic=lambda: 0)
-    monkeypatch.setattr(bands, "time", clock)
-    asked = bands.BandRequest("5c", NAMES, row_shape(SETTINGS), 0, 1)
-    recent.keep("5c", {**BLOBS, "slices.0.abc": bytes(9000)})
-    kept = [name for name, band in zip(NAMES, recent.bands(asked), strict=True) if band]
-    assert kept == NAMES[-len(kept) :] and 3000 < sum(len(BLOBS[name]) for name in kept) < 10_000
-    clock.monotonic = lambda: 60
-    recent.keep("6d", {})
-    assert not any(recent.bands(asked))

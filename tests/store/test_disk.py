@@ -108,7 +108,7 @@ def test_a_new_pack_is_synced_into_its_folders_before_a_parcel_is_written_and_th
 def test_the_index_gets_no_line_unless_the_pack_was_synced(tmp_path):
     (index := tmp_path / "index").touch()
     with pytest.raises(OSError, match="Invalid argument"):  # That device takes every write, and no sync.
-        _native.append(os.fsencode(os.devnull), [BLOB], 0, bytes(index), b"line", 0)
+        _native.append(os.fsencode(os.devnull), [BLOB], 0, bytes(index), b"line", 0, False)
     assert index.read_bytes() == b""
 
 
@@ -116,8 +116,8 @@ def test_the_index_gets_no_line_unless_the_pack_was_synced(tmp_path):
 def test_a_failed_append_refuses_the_whole_parcel_and_names_none_of_it(disk, tmp_path, monkeypatch, index_is_written):
     before, append = used_bytes(tmp_path), _native.append
 
-    def fail(pack, pieces, offset, index, lines, lines_offset):
-        append(pack, pieces, offset, index, lines * index_is_written, lines_offset)
+    def fail(pack, pieces, offset, index, lines, *how):
+        append(pack, pieces, offset, index, lines * index_is_written, *how)
         raise OSError(errno.EIO, "Bad")
 
     with monkeypatch.context() as patch, pytest.raises(Problem, match="refused a write"):
@@ -133,7 +133,7 @@ def test_blobs_of_any_size_at_any_address_are_written_whole(disk, tmp_path):
     for first in range(0, 40, 4):
         parcel = {}
         for row in range(first, first + rng.randint(1, 4)):
-            ((name, blob),) = blobs_of([row], rng.choice([4, 4000, 20_000, 300_000, 400_000])).items()
+            ((name, blob),) = blobs_of([row], rng.choice([4, 4000, 20_000, 600_000, 700_000])).items()
             parcel[name] = memoryview(bytes(skip := rng.randrange(4096)) + blob)[skip:]
         disk.write("5c", parcel)
         blobs |= parcel

@@ -7,12 +7,13 @@ import pytest
 from msgspec.structs import replace
 
 from experiments.checks.scans import Made
-from slicefarm.blobs.bands import cut_band, pack_frame, row_shape
+from slicefarm.blobs.bands import pack_frame, row_shape
 from slicefarm.engine.check import check_scan
 from slicefarm.model.messages import Task
 from slicefarm.model.scan import FRAME_KINDS
 from slicefarm.worker.checking import Checker
 from slicefarm.worker.conveyor import Job, KnownScan
+from tests.bands import cut_band
 
 MADE = Made(rows=8, columns=64, angles=np.arange(90) * 2.0)
 SETTINGS = replace(MADE.settings, skip_flats=(0,), skip_projections=(3, 40))

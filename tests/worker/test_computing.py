@@ -5,10 +5,11 @@ import types
 
 import numpy as np
 
-from slicefarm.blobs.bands import cut_band, pack_frame
+from slicefarm.blobs.bands import pack_frame
 from slicefarm.model.messages import Task, Usage
 from slicefarm.worker.computing import Computer
 from slicefarm.worker.conveyor import ComputeChunk, Job, KnownScan
+from tests.bands import cut_band
 from tests.coordinator.stage import settings
 
 BAND = cut_band(pack_frame("a", np.ones((8, 32), np.uint16).tobytes(), (32, 2)), range(8))

@@ -2,7 +2,6 @@
 
 import itertools
 import os
-import struct
 from collections.abc import Sequence
 
 import numpy as np
@@ -18,7 +17,6 @@ Band = Bytes
 Place = tuple[str, int, int]
 """A blob's name, and its offset and size in a file."""
 
-_END = struct.Struct("<I")
 _ROWS_IN_AN_OLD_BLOCK = 8
 
 
@@ -35,16 +33,6 @@ def pack_frame(name: str, pixels: Bytes, shape: RowShape) -> memoryview:
     packed = blob.data
     packed[:first] = blob_format.pack_index(name, blob_format.ROWS_MAGICS[shape[1]], size_bytes, ends.tobytes())
     return packed
-
-
-def cut_band(blob: memoryview, rows: range) -> Band | None:
-    """It checks nothing, so the blob must have been checked. None unless it is a frame that has those rows."""
-    magic, count, _ = blob_format.HEADER.unpack_from(blob)
-    if magic not in blob_format.ROWS_MAGICS.values() or rows.stop > count:
-        return None
-    first, before_ends = blob_format.index_bytes(count), blob_format.HEADER.size - _END.size
-    start = _END.unpack_from(blob, before_ends + _END.size * rows.start)[0] if rows.start else 0
-    return blob[first + start : first + _END.unpack_from(blob, before_ends + _END.size * rows.stop)[0]]
 
 
 def read_band(name: str, read_at: ReadAt, shape: RowShape, rows: range) -> Band | None:

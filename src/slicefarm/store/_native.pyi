@@ -1,8 +1,18 @@
 """A store's loops. The headers in native/ describe them."""
 
+from mmap import mmap
 from typing import TypeAlias
 
 _Bytes: TypeAlias = bytes | bytearray | memoryview
 
-def append(pack: bytes, pieces: list[_Bytes], offset: int, index: bytes, lines: bytes, lines_offset: int, /) -> None:
+RING_TABLE_BYTES: int
+
+def append(
+    pack: bytes, pieces: list[_Bytes], offset: int, index: bytes, lines: bytes, lines_offset: int, direct: bool, /
+) -> None:
     """It leaves Python only once. Raises `OSError`."""
+
+def keep(ring: mmap, scan_id: str, name: str, blob: _Bytes, until_s: float, /) -> None: ...
+def gather(
+    ring: mmap, scan_id: str, names: list[str], first_row: int, rows: int, now_s: float, /
+) -> tuple[bytes, int]: ...

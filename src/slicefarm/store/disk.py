@@ -41,7 +41,7 @@ class Disk(Shelf):
     def __init__(self, folder: Path, on_write: Callable[[str], None], on_bad_copy: Callable[[str], None]) -> None:
         """The callbacks get the scan's id after each write, and whenever a read finds a copy missing or damaged."""
         super().__init__(folder / "blobs", on_bad_copy)
-        self._on_write = on_write
+        self._on_write, self.written_bytes = on_write, 0
         self._packs = weakref.WeakValueDictionary[str, Pack]()
         self._in_use: dict[str, tuple[Pack, float]] = {}
         """Keeps the indexes of the scans that were written or read lately in memory."""
@@ -68,13 +68,15 @@ class Disk(Shelf):
     def write(self, scan_id: str, blobs: Mapping[str, Bytes]) -> None:
         """Returns once all the blobs would survive a power loss. A reader sees each whole or not at all."""
         self._folders.add(scan_id)
+        size_bytes = sum(map(len, blobs.values()))
         try:
-            self._used_pack(scan_id).append(blobs, lambda: self._taking_room(sum(map(len, blobs.values()))))
+            self._used_pack(scan_id).append(blobs, lambda: self._taking_room(size_bytes))
             for name in blobs if self._damaged else ():
                 self._note_sound(scan_id, name)
         except OSError as error:
             self._complaints.add("The disk refused a write", error.strerror)
             raise unavailable(f"The disk refused a write: {error.strerror}.") from error
+        self.written_bytes += size_bytes
         self._on_write(scan_id)
 
     def has(self, scan_id: str, name: str) -> bool:
@@ -155,10 +157,10 @@ class Disk(Shelf):
         """The disk is not touched until the first read."""
         extent: Extent | None = None
 
-        def read_at(size: int, offset: int) -> bytes:
+        def read_at(size: int, offset: int) -> Bytes:
             nonlocal extent
             extent = extent or self._used_pack(scan_id).open(name, stack)
-            return os.pread(extent.descriptor, max(0, min(size, extent.size - offset)), extent.offset + offset)
+            return extent.read_at(size, offset)
 
         with contextlib.ExitStack() as stack:
             yield read_at

@@ -44,16 +44,20 @@ async def keep_scrubbing(disk: Disk) -> None:
                 with complaints.noting("Cannot scrub a scan", OSError):
                     names = iter(await asyncio.to_thread(disk.names, scan_id, reread=True))
                     while size_bytes := await asyncio.to_thread(_scrub_some, disk, scan_id, names):
-                        await _rest(size_bytes / _SCRUB_BYTES_PER_S)
+                        await _rest(disk, size_bytes)
         await asyncio.sleep(max(_SCRUB_REST_S, time.monotonic() - began))
 
 
-async def _rest(seconds: float) -> None:
-    """For up to ten times as long while the event loop is busy, since scrubbing takes the interpreter from it."""
+async def _rest(disk: Disk, size_bytes: int) -> None:
+    """For up to ten times as long while the event loop or the disk is busy, since scrubbing takes from both."""
+    seconds = size_bytes / _SCRUB_BYTES_PER_S
     for _ in range(_MOST_RESTS):
-        before_s = time.thread_time()
+        before_s, before_bytes = time.thread_time(), disk.written_bytes
         await asyncio.sleep(seconds)
-        if time.thread_time() - before_s < _BUSY_SHARE * seconds:
+        if (
+            max((time.thread_time() - before_s) / seconds, (disk.written_bytes - before_bytes) / size_bytes)
+            < _BUSY_SHARE
+        ):
             return
 
 

@@ -22,6 +22,9 @@ from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.format import Bytes, DamagedError
 
 TORN, UNKNOWN, FREE = "!", "?", "-"
+DIRECT_BYTES = 1 << 19
+"""So large a blob passes the page cache, which would need fresh memory for it. Smaller ones are cut into bands so thin
+that workers who have fallen behind would wait for the disk (journal/direct-writes.md)."""
 PAGE_BYTES = 4096
 """Each append starts on a new page, so it never rewrites a block that holds synced blobs."""
 
@@ -30,7 +33,6 @@ _IN_THE_PACK = re.compile(_MAGIC + rb"([-.\w]+ \d{15} \d{9} \d{4} \d{4} \w{8})\n
 _HEADER_BYTES = len(_MAGIC) + 46
 """Without the name."""
 _WINDOW_BYTES, _LONGEST_HEADER_BYTES = 1 << 14, 512
-_IN_PLACE_BYTES = 1 << 18
 
 
 class Line(NamedTuple):
@@ -59,7 +61,7 @@ def lay_out(blobs: Mapping[str, Bytes], start: int, at: int) -> tuple[list[Bytes
     at += 1
     for name, blob in blobs.items():
         offset, size = start + _HEADER_BYTES + len(name), len(blob)
-        if size >= _IN_PLACE_BYTES:  # Pages of memory that are also pages of the file reach the disk without a copy.
+        if size >= DIRECT_BYTES:  # Pages of memory that are also pages of the file reach the disk without a copy.
             offset += (np.frombuffer(blob, np.uint8).ctypes.data - offset) % PAGE_BYTES
         stop = offset + size if len(texts) < len(blobs) else page_after(offset + size)
         texts.append(text := _text(name, offset, size, start, stop))

@@ -62,7 +62,7 @@ async def run_store(config: ClusterConfig, name: str) -> None:
             routes = [
                 *Ingest(ledger, saver, gate, urgency, tally, packers, stores).routes(),
                 *PeerService(disk, writer, gate, previews, stores).routes(),
-                *BandService(writer.recent, disk, band_pool, urgency, archived).routes(),
+                *BandService(writer.recent, disk, band_pool, urgency, tally, archived).routes(),
                 *readers.routes(),
                 *ProbeService(Path(node.data_dir), disk).routes(),
                 *(ArchiveService(archive, disk).routes() if archive else ()),
@@ -77,7 +77,6 @@ async def run_store(config: ClusterConfig, name: str) -> None:
                     gate.run(),
                     tally.keep_timing_the_loop(),
                     keep_measuring(disk),
-                    writer.recent.keep_expiring(),
                     readers.keep_expiring(urgency.is_listed),
                     keep_scrubbing(disk),
                     stores.keep_connected(node.zone),

@@ -9,6 +9,7 @@ never a line without its bytes. Folder format 1 had a file for each blob. Such l
 import contextlib
 import ctypes
 import errno
+import fcntl
 import logging
 import os
 import re
@@ -17,13 +18,15 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
+import numpy as np
+
 from slicefarm.blobs.bands import Place
 from slicefarm.blobs.format import Bytes
 from slicefarm.blobs.protocol import BLOB_PATTERN
 from slicefarm.ledger.files import sync_directory
 from slicefarm.model.paths import is_file
 from slicefarm.store import _native, lines
-from slicefarm.store.lines import FREE, TORN, UNKNOWN, Line
+from slicefarm.store.lines import DIRECT_BYTES, FREE, PAGE_BYTES, TORN, UNKNOWN, Line
 
 log = logging.getLogger(__name__)
 
@@ -39,6 +42,20 @@ class Extent(NamedTuple):
     descriptor: int
     offset: int
     size: int
+
+    def read_at(self, size: int, offset: int) -> Bytes:
+        size, offset = max(0, min(size, self.size - offset)), self.offset + offset
+        if size < DIRECT_BYTES:
+            return os.pread(self.descriptor, size, offset)
+        skipped = offset % PAGE_BYTES
+        memory = np.empty(lines.page_after(skipped + size) + PAGE_BYTES, np.uint8)
+        pages = memory[-memory.ctypes.data % PAGE_BYTES :][: len(memory) - PAGE_BYTES].data
+        with contextlib.suppress(OSError):  # A file system that refuses this uses the page cache.
+            fcntl.fcntl(self.descriptor, fcntl.F_SETFL, os.O_DIRECT)
+        try:
+            return pages[: os.preadv(self.descriptor, [pages], offset - skipped)][skipped : skipped + size]
+        finally:
+            fcntl.fcntl(self.descriptor, fcntl.F_SETFL, 0)
 
 
 class Pack:
@@ -127,9 +144,12 @@ class Pack:
             pieces, text, entries = lines.lay_out(blobs, self._end, at := self._index_end)
             self._end, self._index_end = entries[-1].stop, at + len(text)
             self._appending += 1
+        direct = any(entry.size >= DIRECT_BYTES for entry in entries)
         try:
             with taking_room:
-                _native.append(os.fsencode(self._pack), pieces, entries[0].start, os.fsencode(self._index), text, at)
+                _native.append(
+                    os.fsencode(self._pack), pieces, entries[0].start, os.fsencode(self._index), text, at, direct
+                )
         except BaseException:
             with self._lock, contextlib.suppress(OSError):  # What is left is examined when the folder is next read.
                 self._end_append()

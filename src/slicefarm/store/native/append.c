@@ -53,8 +53,6 @@ static int write_and_sync(int pack, const struct iovec *pieces, size_t count, of
     size_t position = 0, copied = 0;
     for (size_t i = 0; i < count; position += pieces[i++].iov_len)
         copied += pieces[i].iov_len - in_place(pieces[i], position).iov_len;
-    /* The page cache would need a fresh page for each one written. A file system that refuses this goes through it. */
-    fcntl(pack, F_SETFL, O_DIRECT);
     const size_t runs_bytes = (2 * count + 1) * sizeof(struct iovec);
     struct iovec *runs = malloc(runs_bytes + copied + 2 * PAGE);
     if (!runs) return ENOMEM;
@@ -68,10 +66,11 @@ static int write_and_sync(int pack, const struct iovec *pieces, size_t count, of
 }
 
 int append(const char *pack_path, const struct iovec *pieces, size_t count, off_t offset, const char *index_path,
-           struct iovec lines, off_t lines_offset) {
+           struct iovec lines, off_t lines_offset, bool direct) {
     /* A descriptor of its own makes sure that this append hears of every error that could concern it. */
     const int pack = open(pack_path, O_WRONLY | O_CLOEXEC);
     if (pack < 0) return errno;
+    if (direct) fcntl(pack, F_SETFL, O_DIRECT); /* A file system that refuses this uses the page cache. */
     const int index = open(index_path, O_WRONLY | O_CLOEXEC);
     int error = index < 0 ? errno : write_and_sync(pack, pieces, count, offset);
     if (!error) error = write_all(index, &lines, 1, lines_offset);

@@ -1,3 +1,4 @@
+#include <stdbool.h>
 #include <stdint.h>
 #include <sys/types.h>
 #include <sys/uio.h>
@@ -5,4 +6,4 @@
 /* Writes the pieces end to end from `offset`, which starts a page, and fills their last page with zeros. Once they are
  * synced, it writes the lines to the index. Returns 0, or an errno. */
 int append(const char *pack_path, const struct iovec *pieces, size_t count, off_t offset, const char *index_path,
-           struct iovec lines, off_t lines_offset);
+           struct iovec lines, off_t lines_offset, bool direct);

@@ -1,0 +1,9 @@
+from slicefarm.blobs.protocol import BandRequest, split_bands
+from slicefarm.store.recent import RecentFrames
+
+
+def cut_band(blob, rows):
+    """As a store cuts it from a frame in its memory."""
+    (recent := RecentFrames(3 * len(blob) + 100)).keep("5c", {"flats.0.a": blob})
+    answer, _ = recent.gather(BandRequest("5c", ["flats.0.a"], (1, 1), rows.start, len(rows)))
+    return split_bands(answer, 1)[0] or None

@@ -6,6 +6,7 @@ import threading
 from types import SimpleNamespace
 
 import aiohttp
+import msgspec
 import numpy as np
 import pytest
 from aiohttp import web
@@ -15,6 +16,7 @@ from msgspec.structs import replace
 from checker.lab.copies import StoredCopy
 from slicefarm.blobs.bands import pack_frame, row_shape, unpack_bands
 from slicefarm.blobs.client import Stores
+from slicefarm.blobs.protocol import BandRequest
 from slicefarm.model.messages import Usage
 from slicefarm.model.records import Record, blob_name
 from slicefarm.store.archive_shelf import ArchiveShelf
@@ -145,3 +147,10 @@ async def test_stores_share_the_reading_of_archived_frames_and_use_either_copy(s
     assert await fetch((), scan_id="7e") == EVERY and set(asked) == {store.archive for store in stores.values()}
     (tmp_path / "archive/7e" / NAMES[2]).unlink()
     assert await fetch((), scan_id="7e") == EVERY and any(store.bad for store in stores.values())
+
+
+async def test_a_name_that_is_no_blobs_never_becomes_a_path(stores):
+    asked = BandRequest("7e", ["../../s0/blobs/5c/pack"], row_shape(SETTINGS), 0, 1)
+    url = f"http://127.0.0.1:{stores['s0'].port}/bands"
+    async with aiohttp.request("POST", url, data=msgspec.msgpack.encode(asked)) as reply:
+        assert not reply.ok and not stores["s0"].bad

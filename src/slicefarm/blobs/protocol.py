@@ -41,7 +41,8 @@ class BandRequest(msgspec.Struct, frozen=True):
     """The same rows of several frames."""
 
     scan_id: ScanId
-    blobs: list[BlobName]
+    blobs: list[str]
+    """Checking a name takes longer than serving its band, so that waits until it may become a path."""
     shape: tuple[Annotated[int, msgspec.Meta(ge=1, le=MAX_SIDE)], int]
     first_row: Annotated[int, msgspec.Meta(ge=0)]
     row_count: Annotated[int, msgspec.Meta(ge=1)]

@@ -1,13 +1,15 @@
 """Serving bands of rows to workers, from memory while the frames are recent, and manifests to other nodes."""
 
 import contextlib
+import re
 from collections.abc import Callable
 from typing import TypeVar
 
 from aiohttp import web
 
 from slicefarm.blobs.format import Bytes
-from slicefarm.blobs.protocol import BandRequest, BlobRequest, join_bands, split_bands
+from slicefarm.blobs.protocol import BLOB_PATTERN, BandRequest, BlobRequest, join_bands, split_bands
+from slicefarm.model.errors import invalid
 from slicefarm.net.server import message_response, read_message
 from slicefarm.store.archive_shelf import ArchiveShelf
 from slicefarm.store.disk import Disk
@@ -20,6 +22,7 @@ from slicefarm.store.urgency import Urgency
 T = TypeVar("T")
 
 BAND_THREADS = 8
+_NAME = re.compile(BLOB_PATTERN)
 
 
 class BandService:
@@ -50,6 +53,8 @@ class BandService:
     async def _completed(self, asked: BandRequest, answer: bytes, lacking: int) -> bytes:
         recent = split_bands(answer, len(asked.blobs)) if lacking < len(asked.blobs) else []
         older = [name for name, band in zip(asked.blobs, recent, strict=True) if not band] if recent else asked.blobs
+        if not all(map(_NAME.fullmatch, older)):
+            raise invalid("A request for bands must name blobs.")
 
         def read(shelf: Shelf) -> bytes:
             found = iter(shelf.read_bands(asked.scan_id, older, asked.shape, asked.rows))

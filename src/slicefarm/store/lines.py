@@ -10,6 +10,7 @@ neither, and no lines in the pack. The label is the blob's name, or in the index
     -       Nothing is here, or nothing that is needed.
 """
 
+import errno
 import os
 import re
 import zlib
@@ -100,7 +101,7 @@ def gaps(lines: Iterable[Line], size: int) -> Iterator[range]:
 def examine(pack: int, gap: range, is_last: bool) -> Iterator[bytes]:
     """Lines for the index that cover the gap. Only in the pack's last gap may a blob have been cut off."""
     covered, position, label = gap.start, gap.start, FREE
-    while position < gap.stop:
+    while (position := _next_data(pack, position, gap.stop)) < gap.stop:
         window = os.pread(pack, _WINDOW_BYTES + _LONGEST_HEADER_BYTES, position)
         own_bytes, found = min(_WINDOW_BYTES, gap.stop - position), None
         for match in _IN_THE_PACK.finditer(window):
@@ -118,6 +119,16 @@ def examine(pack: int, gap: range, is_last: bool) -> Iterator[bytes]:
             covered, position, label = found.stop, found.stop, FREE
     if covered < gap.stop:
         yield _text(label, covered, gap.stop - covered, covered, gap.stop)
+
+
+def _next_data(pack: int, position: int, end: int) -> int:
+    """Skips holes."""
+    try:
+        return os.lseek(pack, position, os.SEEK_DATA)
+    except OSError as error:
+        if error.errno != errno.ENXIO:
+            raise
+    return end
 
 
 def _is_sound(pack: int, line: Line) -> bool:

@@ -77,8 +77,8 @@ class Pack:
         self._lock = threading.Condition()
 
     def holds(self, name: str) -> bool | None:
-        """None if the index has not been read yet."""
-        return None if self._version is None else name in self._entries or name in self._loose
+        """None if the folder must be read to tell."""
+        return name in self._entries or name in self._loose or (None if self._version is None else False)
 
     def names(self, reread: bool = False) -> set[str]:
         with self._lock:
@@ -261,8 +261,9 @@ class Pack:
         try:
             with _opened(self._pack, os.O_RDONLY) as pack:
                 os.fdatasync(pack)  # A writer may have died before its sync.
-                os.posix_fadvise(pack, gaps[0].start, 0, os.POSIX_FADV_DONTNEED)  # Or its sync may have failed.
                 for gap in gaps:
+                    with contextlib.suppress(OSError):  # After a failed sync, the cache has what the disk lacks.
+                        os.posix_fadvise(pack, gap.start, len(gap), os.POSIX_FADV_DONTNEED)
                     texts += lines.examine(pack, gap, gap.stop == size)
         except OSError as error:
             log.warning("Cannot examine %s: %s", self._pack, error.strerror)

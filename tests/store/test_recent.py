@@ -52,7 +52,8 @@ def test_a_reader_in_another_process_never_gets_a_band_that_is_being_overwritten
     (writer := multiprocessing.get_context("fork").Process(target=write)).start()
     try:
         while seen < 100_000:
-            assert are_sound(bands := given(recent)) and writer.is_alive()
+            bands = given(recent)
+            assert are_sound(bands) and writer.is_alive()
             seen += len(bands)
     finally:
         writer.kill()

@@ -5,13 +5,12 @@ import contextlib
 from collections import deque
 
 from slicefarm.blobs.client import Stores
-from slicefarm.blobs.format import Bytes
 from slicefarm.blobs.parcels import Parcel
 from slicefarm.model.config import StoreNode, one_a_machine
 from slicefarm.model.errors import unavailable
 from slicefarm.net.hedging import Hedger
-from slicefarm.store.bands import RecentFrames
 from slicefarm.store.disk import Disk
+from slicefarm.store.recent import RecentFrames
 from slicefarm.store.shelf import NoCopyError
 from slicefarm.store.threads import Threads
 
@@ -32,7 +31,7 @@ class CopyWriter:
     async def write_here(self, scan_id: str, parcel: Parcel) -> None:
         try:
             async with asyncio.timeout(_DISK_SILENCE_S):
-                self.recent.keep(scan_id, await self._pool.run(lambda: self._write_or_keep(scan_id, parcel)))
+                await self._pool.run(lambda: self._write_or_keep(scan_id, parcel))
         except TimeoutError as error:
             raise unavailable("The disk does not answer.") from error
         self.disk_bytes += len(parcel.body)
@@ -51,14 +50,14 @@ class CopyWriter:
 
         return tuple(await self._hedger.ask(self._candidates(), write, len(parcel.body), need=2))
 
-    def _write_or_keep(self, scan_id: str, parcel: Parcel) -> dict[str, Bytes]:
-        """A sound copy is never replaced by other bytes. It is written again, since it may not have been synced."""
+    def _write_or_keep(self, scan_id: str, parcel: Parcel) -> None:
+        """A sound copy is never replaced by other bytes. It is written again, since it may be a loose file."""
         blobs = dict(parcel.blobs)
         for name in self._disk.held(scan_id, blobs):
             with contextlib.suppress(NoCopyError):
                 blobs[name] = self._disk.read_whole(scan_id, name)
         self._disk.write(scan_id, blobs)
-        return blobs
+        self.recent.keep(scan_id, blobs)
 
     def _candidates(self) -> list[str]:
         stores = self._hedger.best_first(self._stores.in_zone(self._node.zone))

@@ -209,6 +209,13 @@ def test_a_pack_of_format_2_is_kept_while_its_index_is_lost_and_is_whole_once_th
     assert disk.scans() == []
 
 
+def test_a_running_store_notices_a_change_inside_its_index(disk, tmp_path):
+    assert disk.summary("5c")
+    StoredCopy(tmp_path / "blobs/5c", NAME).unlink()
+    os.utime(tmp_path / "blobs/5c/index", (0, 0))  # The clock may not have ticked.
+    assert not disk.summary("5c")
+
+
 def test_stray_files_are_neither_listed_nor_removed(disk, tmp_path):
     (stray := tmp_path / "blobs/5c/index.bak").touch()
     disk.drop("5c", [NAME], (listing := disk.listing("5c")).ticket)

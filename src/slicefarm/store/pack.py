@@ -69,6 +69,8 @@ class Pack:
         self._loose: set[str] = set()
         self._version: object = None
         """Of the folder. None while what is known of it cannot be trusted."""
+        self._index_version: object = None
+        """When it was last read."""
         self._end = self._index_end = self._appending = 0
         self._folder_synced = self._has_unknown_bytes = False
         self._being_read: list[Line] = []
@@ -82,7 +84,7 @@ class Pack:
 
     def names(self, reread: bool = False) -> set[str]:
         with self._lock:
-            self._refresh(reread)
+            self._refresh(reread or _version_of(self._index) != self._index_version)
             self._reclaim()
             return self._entries.keys() | self._loose
 
@@ -175,7 +177,7 @@ class Pack:
             os.close(os.open(file, os.O_WRONLY | os.O_CREAT, 0o666))
         sync_directory(self._folder)
         sync_directory(self._folder.parent)
-        self._folder_synced, self._version = True, self._folder_version()
+        self._folder_synced, self._version = True, _version_of(self._folder)
 
     def _retire(self, entries: list[Line], loose: Iterable[str] = ()) -> None:
         try:
@@ -216,18 +218,16 @@ class Pack:
             for file in (PACK_FILE, INDEX_FILE):
                 (self._folder / file).unlink(missing_ok=True)
 
-    def _folder_version(self) -> object:
-        return (status.st_ino, status.st_mtime_ns) if (status := _status(self._folder)) else ()
-
     def _refresh(self, reread: bool = False) -> None:
         """Reads the folder again if anything else has changed it. It cannot tell while appends are under way."""
         self._lock.wait_for(lambda: self._version is not None or not self._appending)
         if self._appending:
             return
-        version, size = self._folder_version(), _size(self._pack)
+        version, size = _version_of(self._folder), _size(self._pack)
         if version == self._version and size <= self._end and _size(self._index) == self._index_end and not reread:
             return
-        files, self._version = set[str](), None
+        self._folder_synced &= version == self._version
+        files, self._version, self._index_version = set[str](), None, _version_of(self._index)
         with contextlib.suppress(FileNotFoundError):
             files = {file.name for file in os.scandir(self._folder) if is_ours(file)}
         index = Path(self._index).read_bytes() if INDEX_FILE in files else b""
@@ -247,7 +247,7 @@ class Pack:
         self._entries, self._loose = entries, files - {PACK_FILE, INDEX_FILE}
         live = {line.offset for line in entries.values()}
         self._unused = [line for line in self._unused if line.offset not in live]
-        self._folder_synced, self._version = False, version
+        self._version = version
         if damaged or vanished:
             self._on_fault(damaged)
         with contextlib.suppress(OSError):  # A disk that is read-only still serves what it has.
@@ -287,6 +287,10 @@ def _status(path: str | Path) -> os.stat_result | None:
         return os.stat(path)  # noqa: PTH116
     except FileNotFoundError:
         return None
+
+
+def _version_of(path: str | Path) -> object:
+    return (status.st_ino, status.st_mtime_ns) if (status := _status(path)) else ()
 
 
 def _size(path: str) -> int:

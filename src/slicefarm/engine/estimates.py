@@ -1,5 +1,7 @@
 """When a running sum is a good estimate of its slice: once the rest is streaks in few directions, which pack well."""
 
+import functools
+
 import numpy as np
 
 from slicefarm.engine.rings import PARTS
@@ -8,6 +10,7 @@ from slicefarm.model.scan import ScanSettings
 _DIRECTIONS = 32
 
 
+@functools.lru_cache(16)
 def first_cut(settings: ScanSettings) -> int | None:
     """After how many projections an estimate begins to pay. None if slices are not rounded, and so have no layers.
 

@@ -113,6 +113,8 @@ class Windows(msgspec.Struct, frozen=True, array_like=True):
 
     fetching: float = math.inf
     returning: float = math.inf
+    early: float = 0
+    """For early layers of slices, which get what no scan needs."""
 
     def opens_after(self, before: "Windows") -> bool:
         return bool((self.fetching and not before.fetching) or (self.returning and not before.returning))

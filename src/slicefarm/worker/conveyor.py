@@ -7,6 +7,7 @@ everywhere. Each stage serves the most urgent job that it can, so a job that wai
 import functools
 import heapq
 import itertools
+import math
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Generic, TypeVar
@@ -15,13 +16,14 @@ from msgspec.structs import replace
 
 from slicefarm.blobs.parcels import slices_a_parcel
 from slicefarm.blobs.slices import Packed
+from slicefarm.engine.estimates import first_cut
 from slicefarm.model.blanks import blank_digest, skipping_blanks
 from slicefarm.model.config import WorkerSettings
-from slicefarm.model.messages import HEARTBEAT_S, ScanNews, Task, Windows, WorkerOrders
+from slicefarm.model.messages import HEARTBEAT_S, WINDOW_S, ScanNews, Task, Windows, WorkerOrders
 from slicefarm.model.recipe import Origin, Sweep
 from slicefarm.model.records import Record, inputs_digest
 from slicefarm.model.scan import FRAME_KINDS, FRAME_PACKING, FrameKind, ScanSettings
-from slicefarm.model.speed import Speed
+from slicefarm.model.speed import CORE_BYTES_PER_S, Speed
 
 Pixels = TypeVar("Pixels")
 
@@ -32,6 +34,10 @@ _CHUNKS_AHEAD = 3
 _LEAST_CHUNK_ANGLES, _MOST_CHUNK_ANGLES = 16, 512
 _LONGEST_STEP_S = 0.15
 """A more urgent job waits for at most two such steps: the one that runs, and the one queued behind it."""
+_FIRST_LAYER, _LAST_LAYER = 0.7, 0.25
+"""What they usually take of `packed_slice_bytes`."""
+_CUTS_END_S = 0.3
+"""So long before the last frame, the last early layer should set out."""
 
 
 class KnownScan:
@@ -58,6 +64,11 @@ class KnownScan:
     @property
     def all_rows(self) -> Task:
         return Task(self.id, 0, self.settings.rows)
+
+    @property
+    def left_s(self) -> float:
+        """Until its last frame, at the declared rate."""
+        return (self.settings.frames - len(self.frames)) / self.settings.fps
 
     @functools.cached_property
     def inputs(self) -> str:
@@ -110,6 +121,9 @@ class Job(Generic[Pixels]):
     rests_until_s: float = 0
     started_rows: set[int] = field(default_factory=set)
     """Rows whose return has begun."""
+    cut_rows: set[int] = field(default_factory=set)
+    cutting: set[int] = field(default_factory=set)
+    """Rows whose early layer was begun, and those of them whose layer is not on the stores yet."""
 
     @property
     def detector_rows(self) -> range:
@@ -150,8 +164,10 @@ class Job(Generic[Pixels]):
         """Small slices go with their nearest neighbours. One that is awaited takes only others that are."""
         awaited = self.scan.awaited
         alike = (row for row in self.rows_to_return() if row != first and (first not in awaited or row in awaited))
-        room = slices_a_parcel(self.scan.settings.slice_bytes) - 1
-        others = heapq.nsmallest(room, alike, key=lambda row: abs(row - first))
+        room = 0 if first in self.cut_rows else slices_a_parcel(self.scan.settings.slice_bytes) - 1
+        others = heapq.nsmallest(
+            room, (row for row in alike if row not in self.cut_rows), key=lambda row: abs(row - first)
+        )
         self.started_rows.update([first, *others])
         return [first, *others]
 
@@ -160,10 +176,14 @@ class Job(Generic[Pixels]):
 
         It hardly waits for the first projections, which give the first preview.
         """
-        left_s = (self.scan.settings.frames - len(self.scan.frames)) / self.scan.settings.fps
-        left_s = left_s if self.projections or self.staged else min(left_s, HEARTBEAT_S)
+        left_s = self.scan.left_s if self.projections or self.staged else min(self.scan.left_s, HEARTBEAT_S)
         waited_s = max(0, now_s - self.fetched_at_s) + HEARTBEAT_S / 2
         return len(self.unfetched) >= self.fetch_angles or waited_s >= min(_LONGEST_CHUNK_WAIT_S, left_s / 2)
+
+    @property
+    def is_behind(self) -> bool:
+        """More frames are ready to be added than come at once."""
+        return len(self.staged) > (_CHUNKS_AHEAD + 1) * self.chunk_angles and self.position in self.staged
 
     def lined_up(self, most: int) -> int:
         """How many frames from the next one on are staged or on their way, without a gap."""
@@ -191,6 +211,8 @@ class Return(Generic[Pixels]):
     job: Job[Pixels]
     rows: list[int]
     slices: list[Packed] = field(default_factory=list)
+    holders: tuple[str, ...] = ()
+    """If its one slice is a last layer, the stores that have the earlier ones."""
     is_sending: bool = False
 
     @property
@@ -292,7 +314,7 @@ class Conveyor(Generic[Pixels]):
             place, awaited, middle = self._place(job), job.scan.awaited, job.scan.settings.rows
             has_room = sum(other <= place for other in unsent) < most_unsent
             for row in job.rows_to_return() if has_room or (awaited and len(unsent) < 2 * most_unsent) else ():
-                if has_room or row in awaited:
+                if row in awaited or (has_room and (row not in job.cutting or not self.returns)):
                     choices.append(((row not in awaited, place, abs(2 * row - middle)), job, row))
         if not choices:
             return None
@@ -316,6 +338,27 @@ class Conveyor(Generic[Pixels]):
     def returned(self, done: Return[Pixels]) -> None:
         self.returns = [each for each in self.returns if each is not done]
 
+    def next_cut(self, cores: int) -> tuple[Job[Pixels], int] | None:
+        """A row for an early layer. A later cut leaves less to send, so each waits while the rest can still follow.
+
+        Only a worker with nothing else to do cuts, and it counts on half of its cores.
+        """
+        if self.returns or any(job.is_behind for job in self._computable()):
+            return None
+        for scan in (scan for scan in self.scans.values() if scan.windows.early and scan.left_s > _CUTS_END_S / 2):
+            jobs, layer_bytes = self._computable(scan), _FIRST_LAYER * scan.settings.packed_slice_bytes
+            bytes_per_s = min(scan.windows.early / WINDOW_S, cores * CORE_BYTES_PER_S / 2)
+            uncut = sum(len(job.task.rows) - len(job.cut_rows) for job in jobs)
+            is_time = uncut * layer_bytes / bytes_per_s >= scan.left_s - _CUTS_END_S
+            if is_time and sum(len(job.cutting) for job in jobs) * layer_bytes < scan.windows.early:
+                far_enough = (job for job in jobs if job.projections >= (first_cut(scan.settings) or math.inf))
+                rows = ((job, row) for job in far_enough for row in job.task.rows if row not in job.cut_rows)
+                if cut := min(rows, key=lambda cut: abs(2 * cut[1] - scan.settings.rows), default=None):
+                    cut[0].cut_rows.add(cut[1])
+                    cut[0].cutting.add(cut[1])
+                    return cut
+        return None
+
     def waiting_bytes(self) -> dict[str, tuple[float, float]]:
         """By scan: what could cross the link now, each way. Frames that have no room or did not come do not count."""
         waiting, room_bytes = dict.fromkeys(self.scans, (0.0, 0.0)), max(0, self._room_bytes())
@@ -324,7 +367,8 @@ class Conveyor(Generic[Pixels]):
             if not (job.scan.from_archive or job.rests_until_s > max(0, job.fetched_at_s)):
                 unfetched_bytes = min(room_bytes, len(job.unfetched) * job.band_bytes)
                 fetching += (unfetched_bytes + len(job.fetching) * job.band_bytes) * FRAME_PACKING
-            returning += len(job.rows_to_return()) * job.scan.settings.packed_slice_bytes
+            slices = sum(_LAST_LAYER if row in job.cut_rows else 1 for row in job.rows_to_return())
+            returning += slices * job.scan.settings.packed_slice_bytes
             waiting[job.scan.id] = fetching, returning + sum(r.size_bytes for r in self.returns if r.job is job)
         return waiting
 
@@ -350,6 +394,9 @@ class Conveyor(Generic[Pixels]):
         return self._settings.staging_mb * 1e6 - sum(
             (len(job.staged) + len(job.fetching)) * job.band_bytes for job in self.jobs.values()
         )
+
+    def _computable(self, scan: KnownScan | None = None) -> list[Job[Pixels]]:
+        return [job for job in self.jobs.values() if job.computable and scan in (job.scan, None)]
 
     def _may_fetch(self, scan: KnownScan) -> bool:
         under_way_bytes = sum(len(job.fetching) * job.band_bytes for job in self.jobs.values() if job.scan is scan)

@@ -54,7 +54,7 @@ class Layering:
     async def cut(self, job: Job[Pixels], row: int) -> Layer | None:
         """Sends what the row's sum has gained since its last cut. Returns None if no store keeps it."""
         rows = self._sent.setdefault(job, {})
-        held = (layer for some in self._sent.values() for sent in some.values() for layer in sent.layers)
+        held = (layer for some in self._sent.values() for sent in list(some.values()) for layer in sent.layers)
         if sum(len(layer.blob) for layer in held) >= self._limit_bytes:
             return None
         if any(map(self._stores.is_down, rows.get(row, _Sent()).holders)):
@@ -72,16 +72,17 @@ class Layering:
         rows[row] = _Sent((*below, layer), holders)
         return Layer(job.scan.id, row, layer.digest, below[-1].digest if below else "", holders)
 
-    async def finish(self, job: Job[Pixels], row: int, priority: Priority) -> Record | None:
-        """Has the row's final slice synced on two machines by sending its last layer. If None, it must go whole."""
+    def last_layer(self, job: Job[Pixels], row: int, final: Rounded) -> tuple[Packed, tuple[str, ...]] | None:
+        """With the stores that have the earlier ones. If None, the slice must go whole. Any thread may call this."""
         below, holders = self._sent.get(job, {}).pop(row, _Sent())
-        if not (holders := tuple(store for store in holders if not self._stores.is_down(store))):
-            return None
-        layer = await asyncio.wrap_future(
-            self._packers.submit(lambda: _pack(row, self._computer.final_slice(job, row), below))
-        )
-        if not layer or len(layer.blob) > _POOR_SHARE * len(below[0].blob):
-            return None
+        holders = tuple(store for store in holders if not self._stores.is_down(store))
+        layer = _pack(row, final, below) if holders else None
+        return (layer, holders) if layer and len(layer.blob) <= _POOR_SHARE * len(below[0].blob) else None
+
+    async def join(
+        self, job: Job[Pixels], layer: Packed, holders: tuple[str, ...], priority: Priority
+    ) -> Record | None:
+        """Has the final slice synced on two machines by sending its last layer. If None, it must go whole."""
 
         async def join(store: str) -> Record | None:
             return (

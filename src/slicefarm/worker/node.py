@@ -21,7 +21,8 @@ from slicefarm import engine
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.heap import keep_freed_memory
 from slicefarm.blobs.pictures import reduced
-from slicefarm.blobs.slices import pack_slice
+from slicefarm.blobs.protocol import Priority
+from slicefarm.blobs.slices import Packed, pack_slice
 from slicefarm.engine.rounding import rounded
 from slicefarm.model.config import ClusterConfig, WorkerSettings
 from slicefarm.model.errors import Problem
@@ -37,6 +38,7 @@ from slicefarm.model.messages import (
     WorkerReport,
     results_gap_s,
 )
+from slicefarm.model.records import Record
 from slicefarm.model.scan import slot
 from slicefarm.net.calls import node_session
 from slicefarm.net.complaints import Complaints
@@ -46,6 +48,7 @@ from slicefarm.worker.checking import Checker
 from slicefarm.worker.computing import Computer
 from slicefarm.worker.conveyor import MOST_SENDS, Conveyor, FetchChunk, Job, Return
 from slicefarm.worker.fetching import Fetcher, Pixels
+from slicefarm.worker.layering import Layering
 from slicefarm.worker.memory import MemoryBudget, allowed_bytes
 from slicefarm.worker.probing import probe_link
 from slicefarm.worker.returning import Returner
@@ -99,6 +102,7 @@ class _Worker:
         self._computer = Computer(self._cores, settings.gups, self._usage, stack)
         self._returner = Returner(name, config.placement, self._stores, self._usage)
         self._packers = stack.enter_context(ThreadPoolExecutor(self._cores))
+        self._layering = Layering(stores, self._computer, self._packers, self._usage, self._memory.returning_bytes / 2)
         self._checker = Checker(stack.enter_context(ThreadPoolExecutor(1)))
         self._results: list[Result] = []
         self._complaints = Complaints(log)
@@ -117,6 +121,7 @@ class _Worker:
             self._keep_timing_starvation(),
             *(self._keep_stepping(self._pack_a_parcel) for _ in range(self._cores)),
             *(self._keep_stepping(self._send_a_parcel) for _ in range(MOST_SENDS)),
+            *(self._keep_stepping(self._cut_a_layer) for _ in range(self._cores + 1)),
             self._keep_stepping(self._report_results),
             self._keep_stepping(self._send_a_preview),
             self._keep_stepping(self._search_a_center),
@@ -176,12 +181,27 @@ class _Worker:
 
     async def _pack_a_parcel(self) -> None:
         parcel = await self._news.until(self._next_return)
-        job, loop = parcel.job, asyncio.get_running_loop()
-        async with self._containing_errors(job):
-            parcel.slices = await loop.run_in_executor(
-                self._packers,
-                lambda: [pack_slice(slot("slices", row), *self._computer.final_slice(job, row)) for row in parcel.rows],
-            )
+        async with self._containing_errors(parcel.job):
+            await self._pack(parcel)
+
+    async def _pack(self, parcel: Return[Pixels]) -> None:
+        def pack(row: int) -> tuple[Packed, tuple[str, ...]]:
+            final = self._computer.final_slice(parcel.job, row)
+            return self._layering.last_layer(parcel.job, row, final) or (pack_slice(slot("slices", row), *final), ())
+
+        packed = await asyncio.wrap_future(self._packers.submit(lambda: list(map(pack, parcel.rows))))
+        parcel.slices, parcel.holders = [each for each, _ in packed], packed[0][1]
+
+    async def _cut_a_layer(self) -> None:
+        job, row = await self._news.until(lambda: self._conveyor.next_cut(self._cores))
+
+        async def cut() -> None:
+            layer = await self._layering.cut(job, row)
+            job.cutting.remove(row)
+            if layer:  # For readers who follow the scan.
+                await self._leader.call("/layers", layer, type(None))
+
+        await self._while_held(job, cut())
 
     def _next_return(self) -> Return[Pixels] | None:
         held_bytes = sum(each.job.scan.settings.slice_bytes for each in self._conveyor.returns if not each.slices)
@@ -193,21 +213,26 @@ class _Worker:
         await self._while_held(parcel.job, self._send(parcel))
 
     async def _send(self, parcel: Return[Pixels]) -> None:
-        job, scan = parcel.job, parcel.job.scan
-        while True:
+        job, scan, records = parcel.job, parcel.job.scan, list[Record]()
+        while not records:
             try:
-                records = await self._returner.store_slices(scan.id, parcel.slices, parcel.is_awaited)
+                records = await self._store(parcel, Priority.AWAITED if parcel.is_awaited else Priority.BULK)
             except Problem as problem:
                 self._complaints.add("Cannot return slices yet", problem)
                 await asyncio.sleep(_RETRY_S)
-            else:
-                break
         self._conveyor.returned(parcel)
         self._news.ring()
         for row, record in zip(parcel.rows, records, strict=True):
             noted = replace(record, flaws=self._computer.flaws(job, row))
             check = await self._checker.last_answer(job, row)
             self._results.append(Result(self._boot, scan.id, row, scan.inputs, self._engine, noted, check))
+
+    async def _store(self, parcel: Return[Pixels], priority: Priority) -> list[Record]:
+        if parcel.holders:
+            if record := await self._layering.join(parcel.job, parcel.slices[0], parcel.holders, priority):
+                return [record]
+            await self._pack(parcel)  # Its layers are forgotten by now, so it is packed whole.
+        return await self._returner.store_slices(parcel.job.scan.id, parcel.slices, priority)
 
     async def _report_results(self) -> None:
         results, self._results = await self._news.until(lambda: self._results or None), []

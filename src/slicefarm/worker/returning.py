@@ -21,15 +21,14 @@ class Returner:
         first_guess = _FIRST_GUESS_BYTES_PER_S[placement]
         self._hedger = Hedger(least_patience_s=2.0, is_down=stores.is_down, first_guess_bytes_per_s=first_guess)
 
-    async def store_slices(self, scan_id: str, slices: Sequence[Packed], awaited: bool) -> list[Record]:
+    async def store_slices(self, scan_id: str, slices: Sequence[Packed], priority: Priority) -> list[Record]:
         """The bytes leave this worker once. Raises a 503 if no two machines could sync them.
 
         An awaited slice must cross the link to its reader anyway, so it goes to the tier whatever the placement.
         """
         parcel = Parcel.of({packed.name: packed.blob for packed in slices})
-        priority = Priority.AWAITED if awaited else Priority.BULK
         answers = await self._hedger.ask(
-            self._candidates("tier" if awaited else self._placement),
+            self._candidates("tier" if priority is Priority.AWAITED else self._placement),
             lambda store: self._stores.put_two_copies(store, scan_id, parcel, priority),
             len(parcel.body),
         )

@@ -7,6 +7,7 @@ from itertools import accumulate
 
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.engine import sum_bytes
+from slicefarm.engine.estimates import first_cut
 from slicefarm.engine.paganin import margins_bytes
 from slicefarm.model.messages import WorkerReport
 from slicefarm.model.scan import FRAME_PACKING, ScanSettings
@@ -18,6 +19,9 @@ _BAND_S, _SLICE_S = 10e-6, 300e-6
 """What one takes a worker, however small it is."""
 _SPARE_ADDING, _SPARE_FETCHING, _SPARE_RETURNING = 2, 1.25, 4
 """A team is planned as if each took this many times as long, since machines and paths differ that much."""
+_WORTH_LAYERS_S, _WORTH_LAYERS_A_SLICE_S, _LATEST_FIRST_CUT = 1.0, 0.0005, 0.9
+_LAYERED_TAIL = 0.45
+"""Of the time that whole slices take on the link."""
 _WORTH_MORE_WORKERS, _WORTH_MORE_WORKERS_S = 1.03, 0.1
 
 
@@ -59,6 +63,18 @@ def fitting_rows(settings: ScanSettings, memory_bytes: float) -> int:
     return max(1, int((memory_bytes - margins_bytes(settings)) / sum_bytes(settings, 1)))
 
 
+def goes_in_layers(scan: Scan, returning_bytes_per_s: float) -> bool:
+    """Whether sending estimates before its last frame would shorten its tail by enough to be worth the work."""
+    settings, slice_s = scan.settings, scan.settings.packed_slice_bytes / returning_bytes_per_s
+    if slice_s < _WORTH_LAYERS_A_SLICE_S or settings.rows * slice_s < _WORTH_LAYERS_S:
+        return False
+    return (
+        bool(scan.unsaved)
+        and not scan.is_cold
+        and (first_cut(settings) or math.inf) < _LATEST_FIRST_CUT * settings.angles
+    )
+
+
 def fewest_shares(
     scan: Scan, rows: int, most_rows: int, usual: WorkerReport, ahead_s: Sequence[float], link_bytes_per_s: float
 ) -> int:
@@ -70,6 +86,7 @@ def fewest_shares(
     """
     settings, left_s, is_cold = scan.settings, scan.arrival.left_s, scan.is_cold
     alone, total_ahead_s = Costs.of(settings, usual), list(accumulate(ahead_s))
+    returned = _LAYERED_TAIL if goes_in_layers(scan, link_bytes_per_s) else 1
 
     def tail_s(shares: int) -> float:
         workers, height = min(shares, len(ahead_s)), math.ceil(rows / shares)
@@ -79,7 +96,7 @@ def fewest_shares(
         staged = usual.staging_bytes / (turns * settings.band_rows(height) * settings.row_bytes * settings.frames)
         fetched_in_time_s = min(left_s, staged * fetching_s) if is_cold else left_s
         summed_s = max(0, _SPARE_ADDING * adding_s - left_s * (not is_cold), fetching_s - fetched_in_time_s)
-        return summed_s + turns * height * max(_SPARE_RETURNING * alone.returning_s, together.returning_s)
+        return summed_s + turns * height * max(_SPARE_RETURNING * alone.returning_s, returned * together.returning_s)
 
     fewest = math.ceil(rows / most_rows)
     most = max(fewest, min(rows, len(ahead_s)))

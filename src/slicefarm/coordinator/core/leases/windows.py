@@ -2,13 +2,17 @@
 
 A network shares itself evenly and queues without limit. So each direction may have only `WINDOW_S` of its rate under
 way, and that goes to the scans in the order of the queue. A scan's part is divided among its workers, each of which
-starts a transfer only while it has less than its window under way.
+starts a transfer only while it has less than its window under way. What is then left of the way back is for early
+layers, and is shared by the scans that end soon enough to be cutting them.
 """
 
 import math
 from collections import defaultdict
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
+from slicefarm.coordinator.core.costs import goes_in_layers
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.messages import WINDOW_S, Windows
@@ -36,4 +40,10 @@ def grant_windows(scans: Sequence[Scan], fleet: Fleet) -> dict[str, Windows]:
         left_bytes[budget] = max(0, left_bytes[budget] - math.fsum(sizes))
         return granted
 
-    return {scan.id: Windows(window_bytes(scan, 0), window_bytes(scan, 1)) for scan in scans}
+    windows = {scan.id: Windows(window_bytes(scan, 0), window_bytes(scan, 1)) for scan in scans}
+    layered = [scan for scan in scans if goes_in_layers(scan, rates[1]) and not fleet.meters.stores_are_busy]
+    all_s = sum(scan.settings.rows * scan.settings.packed_slice_bytes for scan in layered) / rates[1]
+    for scan in (cutting := [scan for scan in layered if scan.arrival.left_s < all_s + WINDOW_S]):
+        spare_bytes = left_bytes[0 if fleet.meters.link_is_shared else 1] / len(cutting)
+        windows[scan.id] = replace(windows[scan.id], early=spare_bytes / max(1, len(waiting[scan.id, 1])))
+    return windows

@@ -33,6 +33,9 @@ async def run_in_lab(seed: int, plan: Plan, cluster: Cluster, history: History) 
             await workload.run(faults)
             await cluster.wait_for_repair(client, damaged={}, tidy=True)
         group.create_task(_add_references(workload, groups, at_once=3))
+        if plan.last_copy:
+            await settled_audit(cluster, client)  # Earlier damage must be mended first.
+            await saboteur.leave_last_copies()
         history.add(await settled_audit(cluster, client))
         await groups.read_frames()  # Only now, since a read would mend the damage that scrubbing has to find.
         if plan.rollback:

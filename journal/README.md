@@ -16,6 +16,7 @@ describe it as it is.
 - [full-disks](full-disks.md): The reserve on each disk, and how long to wait for a silent store.
 - [repair](repair.md): Repairing copies without dropping the wrong one.
 - [losses](losses.md): Noticing lost data, and why the archive has two copies.
+- [erasing](erasing.md): The archive's identity, lost manifests, and what is proved before a copy goes.
 - [sweep-order](sweep-order.md): Why a known repair overtakes a sweep.
 - [retention](retention.md): Archiving, draining and shares.
 - [packed-reading](packed-reading.md): Sending slices packed all the way to the reader.

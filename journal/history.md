@@ -25,6 +25,7 @@ name is stable and a re-run leaves no litter. It is written only beside a `scan.
 
 **The price:** when both holders of a manifest are gone, the whole scan is unreadable, where 0.4.0 lost only the blobs
 that those two shared. The expected share of lost data is the same, but it falls on fewer scans. Its other copies are left alone.
+*Later:* they [can be read](erasing.md#a-manifest-that-is-gone).
 
 ## What a leader reads
 

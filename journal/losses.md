@@ -59,5 +59,5 @@ serves readers from a read-only archive, and can live on another mount. Mending,
 would lie in between, and were not built. Copying only frames would save the slices' share, but a newer engine may not
 give the same slices again.
 
-An empty mount point must not read as loss, so a check of an empty archive is a 503. That broke archiving onto a file system
+*Later:* an [identity file](erasing.md#knowing-the-archive) replaced what follows. An empty mount point must not read as loss, so a check of an empty archive is a 503. That broke archiving onto a file system
 that was replaced half way: blobs seen on the old one were checked for ever, and never written. An existing test caught it.

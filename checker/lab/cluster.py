@@ -173,7 +173,9 @@ class Cluster:
                     process.start()
             await asyncio.sleep(0.3)
 
-    async def wait_for_repair(self, client: Client, damaged: dict[StoredCopy, bytes], tidy: bool = False) -> bool:
+    async def wait_for_repair(
+        self, client: Client, damaged: dict[StoredCopy | Path, bytes], tidy: bool = False
+    ) -> bool:
         """Until the damaged copies are gone, and the cluster has called itself whole (or `tidy`) for over a second."""
         start_s = unsettled_s = client.history.now_s()
         obstacle = ""

@@ -47,6 +47,16 @@ class Folder:
         call("cp", "-a", self._old, self.data_dir)
         self._sync()
 
+    @contextlib.contextmanager
+    def unmounted(self) -> Iterator[None]:
+        """An empty folder takes its place. What is written there is gone afterwards, as it would be under a mount."""
+        self.data_dir.rename(away := self.root / "unmounted")
+        self.data_dir.mkdir()
+        yield
+        self.data_dir.rename(self.root / "mount-point")
+        away.rename(self.data_dir)
+        self._sync()
+
     def flip_bits(self, pattern: str, rng: random.Random, at_most: int) -> dict[Path, bytes]:
         """Flips one bit in each of some files, in place. Returns their damaged contents."""
         # Path.glob fails if a running store removes a folder meanwhile.

@@ -11,6 +11,7 @@ from checker.history import Fault, Repair
 from checker.lab.cluster import Cluster, Process
 from checker.lab.copies import StoredCopy, flip_bits
 from checker.lab.disks import Volume
+from checker.lab.last_copies import leave_last_copies
 from checker.lab.network import Bridge
 from checker.lab.plan import CUTS, DESTRUCTIVE, Plan, Step
 from checker.lab.task_errors import STEPS
@@ -27,6 +28,7 @@ class Saboteur:
         self._cluster, self._client, self._plan = cluster, client, plan
         self._in_use = {process: asyncio.Lock() for process in cluster.processes}
         self._data_at_risk = asyncio.Lock()
+        self._archive_in_use = asyncio.Lock()
         self._damaged: dict[StoredCopy, bytes] = {}
         self._unrepaired = False
 
@@ -50,6 +52,18 @@ class Saboteur:
             for process in stopped:
                 process.start()
             yield
+
+    async def leave_last_copies(self) -> None:
+        stores = [process for process in self._cluster.role("store") if process.node.zone == "tier"]
+        with self._recorded("last_copy", stores, ""):
+            for process in stores:
+                process.signal(signal.SIGSTOP)
+            folders, rng = [process.disk.data_dir for process in stores], random.Random(repr(self._plan))
+            damaged = await asyncio.to_thread(leave_last_copies, folders, self._cluster.archive.data_dir, rng)
+            for process in stores:
+                process.kill()  # A store that starts again has every scan compared with what it holds.
+                process.start()
+            await self._cluster.wait_for_repair(self._client, damaged, tidy=True)
 
     async def _remember_disks(self) -> None:
         wanted = any(step.kind == "old" for step in self._plan.steps)
@@ -85,6 +99,10 @@ class Saboteur:
                 for process, wait_s in ((second, step.for_s), (dead, 0)):
                     await asyncio.to_thread(process.start)
                     await asyncio.sleep(wait_s)
+        elif step.kind == "unmount":
+            async with self._archive_in_use:
+                with self._recorded(step.kind, [], ""), self._cluster.archive.unmounted():
+                    await asyncio.sleep(step.for_s)
         elif step.kind == "clock":
             offset_s = rng.choice(CLOCK_JUMPS_S)
             with self._recorded("clock", targets, f"{offset_s} s"):
@@ -104,7 +122,7 @@ class Saboteur:
     async def _is_repaired(self) -> bool:
         """One wait in vain has already failed the run, so there is no second."""
         on_time = all(repair.done for repair in self._client.history.all(Repair))
-        return on_time and await self._cluster.wait_for_repair(self._client, self._damaged)
+        return on_time and await self._cluster.wait_for_repair(self._client, dict(self._damaged.items()))
 
     async def _targets(self, step: Step, rng: random.Random) -> list[Process]:
         if step.kind == "power":
@@ -147,6 +165,8 @@ class Saboteur:
         async with contextlib.AsyncExitStack() as held:
             for process in targets:  # Always in the cluster's order, so that two steps cannot deadlock.
                 await held.enter_async_context(self._in_use[process])
+            if step.kind == "power":
+                await held.enter_async_context(self._archive_in_use)
             held.enter_context(self._recorded(step.kind, targets, "", step.lone))
             if step.kind == "power":
                 _cut_power(targets)

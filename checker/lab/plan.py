@@ -25,7 +25,9 @@ TARGETS: dict[str, tuple[Role, ...]] = {
 }
 SECOND_FAULTS = ("second_restart", "cut_then_kill")
 """Each outlasts the time after which a ledger member can lose its vote, and then hurts another member."""
-KINDS = [*TARGETS, *SECOND_FAULTS, "rollback"]
+ON_ERASURES = ("unmount", "last_copy")
+"""They attack the proofs that are awaited before copies are erased, and leave the rest of a seed's plan as it is."""
+KINDS = [*TARGETS, *SECOND_FAULTS, *ON_ERASURES, "rollback"]
 CUTS = ("partition", "one_way", "pair")
 OUTAGES = ("kill", "pause", "partition", "one_way")
 DESTRUCTIVE = ("empty", "old", "flip")
@@ -55,6 +57,8 @@ class Plan:
     steps: list[Step]
     rollback: bool
     """At the very end, every ledger goes back to an old disk."""
+    last_copy: bool = False
+    """Once the cluster has settled, some frames are left with one sound copy, in a place that it will clear."""
 
 
 def draw_plan(seed: int, kinds: list[str], etcd: bool | None = None) -> Plan:
@@ -85,12 +89,18 @@ def draw_plan(seed: int, kinds: list[str], etcd: bool | None = None) -> Plan:
             steps.append(step)
         at_s += rng.uniform(0.2, 1.6)
     seconds, second_rng = [kind for kind in SECOND_FAULTS if kind in kinds], random.Random(f"second {seed}")
-    if layout.etcd and second_rng.random() < 2 * len(seconds) / len(kinds):
+    if layout.etcd and second_rng.random() < 2 * len(seconds) / (len(set(kinds) - set(ON_ERASURES)) or 1):
         layout = replace(layout, ledger_dead_after_s=2.0)
         first = Step(second_rng.choice(seconds), "ledger", 0, SECOND_RESTART_S, seed)
         steps = [first, *(replace(step, at_s=step.at_s + 2 * SECOND_RESTART_S) for step in steps)]
     layout = replace(layout, one_disk=layout.shared and any(step.kind == "full_shared" for step in steps))
-    return Plan(layout, steps, rollback="rollback" in kinds and (kinds == ["rollback"] or rng.random() < 0.25))
+    erasure_rng = random.Random(f"erasures {seed}")
+    attacks = [kind for kind in ON_ERASURES if kind in kinds and (len(kinds) < 4 or erasure_rng.random() < 0.5)]
+    if "unmount" in attacks:
+        at_s = erasure_rng.choice([step.at_s for step in steps[1:]] or [0])  # The first step may have to be alone.
+        steps.append(Step("unmount", "store", at_s, erasure_rng.uniform(3, 10), seed))
+    rollback = "rollback" in kinds and (kinds == ["rollback"] or rng.random() < 0.25)
+    return Plan(layout, steps, rollback, last_copy="last_copy" in attacks)
 
 
 def _is_survivable(step: Step, earlier: list[Step], layout: Layout) -> bool:

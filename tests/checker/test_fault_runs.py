@@ -14,6 +14,7 @@ RUNS = [
     (4, "slow,full,power", False),
     (3, "full_shared", True),
     (6, "rollback", True),
+    (5, "unmount,last_copy", False),
     (3, "task_error,pause", False),
 ]
 

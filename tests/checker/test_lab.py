@@ -137,7 +137,10 @@ def test_a_seed_fixes_its_plan_and_200_seeds_put_every_fault_on_every_role():
     assert plans[7] == draw_plan(7, KINDS)
     drawn = {(step.kind, step.role) for plan in plans for step in plan.steps}
     seconds = {("second_restart", "ledger"), ("cut_then_kill", "ledger")}
-    assert drawn == {(kind, role) for kind, roles in TARGETS.items() for role in roles} | seconds
+    assert drawn == {(kind, role) for kind, roles in TARGETS.items() for role in roles} | seconds | {
+        ("unmount", "store")
+    }
+    assert any(plan.last_copy for plan in plans)
 
 
 def test_a_sqlite_ledger_never_loses_its_disk():

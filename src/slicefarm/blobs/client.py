@@ -113,6 +113,10 @@ class Stores:
     async def list_blobs(self, store: str, scan_id: str) -> Listing:
         return await self._call(store, "/listings", ScanRequest(scan_id), Listing)
 
+    async def verify(self, store: str, scan_id: str, blobs: list[str]) -> list[str]:
+        """Those that it reads and finds sound, among as many of the first as it has time for."""
+        return await self._call(store, "/verifications", ArchiveRequest(scan_id, blobs), list[str])
+
     async def copy(self, store: str, request: CopyRequest, size_bytes: int) -> None:
         await self._call(store, "/transfers", request, type(None), _TIMEOUT_S + size_bytes / 2e6)
 

@@ -161,6 +161,20 @@ class Auditor:
     async def _list(self, scan_id: str) -> tuple[dict[str, Listing], bool]:
         return await self._canvass.ask("list a scan", lambda store: self._stores.list_blobs(store, scan_id))
 
+    async def _safe_to_drop(
+        self, scan_id: str, drops: Mapping[str, list[str]], listings: Mapping[str, Listing]
+    ) -> dict[str, list[str]]:
+        """A listing knows only of damage that was noticed. So the copies that stay are read before any other goes."""
+        going = set[str]().union(*drops.values())
+        staying = {store: (listed.sound & going).difference(drops.get(store, ())) for store, listed in listings.items()}
+
+        async def read(store: str) -> list[str]:
+            return await self._stores.verify(store, scan_id, sorted(staying[store])) if staying.get(store) else []
+
+        sound, _ = await self._canvass.ask("read the copies that stay", read)
+        unproven = set[str]().union(*(blobs.difference(sound.get(store, ())) for store, blobs in staying.items()))
+        return {store: [blob for blob in blobs if blob not in unproven] for store, blobs in drops.items()}
+
     async def _drop(self, scan_id: str, drops: Mapping[str, list[str]], listings: Mapping[str, Listing]) -> bool:
         async def drop(store: str) -> None:
             if blobs := drops.get(store):
@@ -220,7 +234,8 @@ class Auditor:
         self._note_layout(scan, began, repairs, kept)
         recomputing = self._farm.restoring.audited(scan, source, lost, unreachable)
         await self._term.settle()
-        all_dropped = await self._drop(scan.id, repairs.drops, listings)
+        drops = await self._safe_to_drop(scan.id, repairs.drops, listings)
+        all_dropped = await self._drop(scan.id, drops, listings) and drops == repairs.drops
         copied = await self._copy(scan.id, repairs.copies[:_COPIES_A_ROUND], blob_bytes, streams=len(listings))
 
         if repairs.short:

@@ -12,6 +12,7 @@ from slicefarm.blobs.parcels import MOST_BLOBS, Parcel
 from slicefarm.blobs.protocol import (
     BLOB_PATTERN,
     SCAN_ID_PATTERN,
+    ArchiveRequest,
     CopyRequest,
     DropRequest,
     ScanRequest,
@@ -57,6 +58,7 @@ class PeerService:
             web.post("/scans", self._list_scans),
             web.post("/summaries", self._summarise),
             web.post("/listings", self._list_blobs),
+            web.post("/verifications", self._verify),
             web.post("/transfers", self._copy),
             web.post("/drops", self._drop),
             web.post("/erasures", self._erase),
@@ -103,6 +105,18 @@ class PeerService:
     async def _list_blobs(self, request: web.Request) -> web.Response:
         asked = await read_message(request, ScanRequest)
         return message_response(await asyncio.to_thread(self._disk.listing, asked.scan_id))
+
+    async def _verify(self, request: web.Request) -> web.Response:
+        asked, sound = await read_message(request, ArchiveRequest), list[str]()
+
+        def read() -> None:
+            for name in for_a_while(asked.blobs):
+                with contextlib.suppress(NoCopyError):  # The disk has reported it.
+                    self._disk.read_whole(asked.scan_id, name)
+                    sound.append(name)
+
+        await asyncio.to_thread(read)
+        return message_response(sound)
 
     async def _copy(self, request: web.Request) -> web.Response:
         asked = await read_message(request, CopyRequest)

@@ -1,0 +1,54 @@
+# What is proved before a copy goes
+
+## The problem
+
+Release 0.5.0 lost data in two ways that its checker never drew. A scan that was archived while the archive was unmounted was erased from the
+stores: all 75 of its frames and slices. A restored backup counted as wholly lost if the scan had been re-run since. Listing every place that
+erases anything, with its proof, then showed two more that nobody had run into. The list is in `docs/retention.md`.
+
+The options below were weighed on paper. Each fault was reproduced first, and has a test.
+
+## Knowing the archive
+
+The earlier proof was that a store on another machine could read what one had written. That fails when all stores are on one host, as with `up`.
+
+| Option | Verdict |
+|---|---|
+| Require a mount point | An archive is often a folder inside a mount |
+| Refuse an empty folder once something is archived | The first scan is still lost |
+| A token that changes at each start | It would also tell copies of a cluster apart, but no backup of the ledger or the archive would match again |
+| **A file whose name the ledger keeps** | Chosen. It has no content to damage, and `touch` adopts a new folder, so no command is needed |
+
+A store opens the folder, looks for the file, and works through that descriptor. Looking before and after would still let an unmount in
+between put files on the mount point. The first claim cannot be proved, since nothing tells a new archive from a mount point. So it is made at the
+first start, and not at the first scan. An archive of an earlier release is claimed only where most of 21 archived scans are found.
+
+`up` writes its folder's inode into that file, with the file's own. A move keeps an inode and a copy does not, so a copied folder beside an
+uncopied archive is known wherever either has gone. A move across file systems looks like a copy, and is refused with the remedy.
+
+## A manifest that is gone
+
+Each manifest has a random name, and every re-run or repair writes a new one. A stable name would have cured the re-run only, since repairs change the
+holders in it. But holders are hints, and an ended scan's digests never change, so **any** manifest of the scan will do.
+
+A backup from before 0.5.0 has no manifest at all. A copy on every store would not help there either. So frames and slices are then found by their
+blobs' names. That is done only if every store answers and one digest claims the slot. A frame that lost its slot to other pixels could still be served,
+if it outlived its audit on a silent store, and both copies of the winner and of the manifest were lost too. Ruling that out takes a checksum for each slot in
+the ledger, which is what manifests were moved out to avoid. The recipe and the order of publications are not guessed.
+
+## Two proofs that were too weak
+
+A listing calls a copy sound until something has read it. So a third copy was dropped in favour of two that might have rotted, and a store's copies of an
+archived scan were erased on the ledger's word, however old. Both matter more now that a resent frame is saved again: it would have been acknowledged, and
+then dropped. The copies that stay are now read first. That costs two reads for each copy that is dropped, and nothing for a scan that has just been archived.
+
+## A description that is still JSON
+
+A checksum in `scan.json` would not cover the files of earlier releases, nor help when both copies are damaged. The file follows from the manifest, so each
+check sends what it should be. That also corrects the recipes that 0.5.0 wrote wrongly.
+
+## Upgrades
+
+Both faults of the second start were rules that ran at every load and did not give the same result twice. One undid its own result once that had been stored.
+The other asked whether the scan had ended, where it meant which engine had made it. One restart, which is all that the tests made, shows neither. They now
+make three starts, on fixtures from 0.4.0, from 0.5.0, and from 0.4.0 as damaged by 0.5.0.

@@ -89,6 +89,10 @@ class Loader:
         sources = {HEADERS_PREFIX + header.rerun_of for header in headers.values() if header.rerun_of}
         headers |= headers_in(await read_keys(ledger, list(sources)))
         values = await asyncio.gather(*(ledger.read_prefix(ScanKeys(each.id).everything) for each in headers.values()))
+        loaded = []  # The catalog holds a re-run's source only weakly until the two are linked.
+        for name, each in zip(headers, values, strict=True):
+            loaded.append(catalog.load(catalog.enter(name, headers[name]), each))
+            await asyncio.sleep(0)  # Or a long catalog would cost the lead.
         catalog.load_open(headers, dict(zip(headers, values, strict=True)))
         self._ended_at = time.monotonic()
         return catalog

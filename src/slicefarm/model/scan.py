@@ -5,6 +5,7 @@ detector row, (y, x). A *slot* is the place of one frame or slice in its scan, s
 """
 
 import functools
+import itertools
 import math
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import Any, Literal, get_args
@@ -77,9 +78,10 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
         require_within("lost_frames", self.lost_frames, 0, 1e9)
         require_within("The number of notes", len(self.notes), 0, MAX_NOTES)
         require_within("The length of a note", max(map(len, self.notes), default=0), 0, MAX_NOTE_LENGTH)
-        for index, angle in enumerate(self.angles_deg):
-            require_within(f"angles_deg[{index}]", angle, -1e6, 1e6)
-        if len(self.angles_deg) > 1 and len(set(self.angles_deg)) == 1:
+        if not math.hypot(*self.angles_deg) <= 1e6:  # A takeover loads millions of angles, so this is quick.
+            for index, angle in enumerate(self.angles_deg):
+                require_within(f"angles_deg[{index}]", angle, -1e6, 1e6)
+        if self.angles > 1 and all(angle == self.angles_deg[0] for angle in self.angles_deg):
             raise invalid(f"Every angle is {self.angles_deg[0]}. Give the angle of each projection, in degrees.")
         if (self.flats == 0) != (self.flat_value is not None):
             raise invalid("Give either flats or, with flats: 0, flat_value (the counts of the open beam).")
@@ -183,7 +185,9 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
     @functools.cached_property
     def is_full_turn(self) -> bool:
         """Skipped projections count, since blank ones are skipped as they come and must not change a slice's width."""
-        return arc_deg([self.angles_deg[index] for index in self._picked("projections")]) > FULL_TURN_FROM_DEG
+        picked = self._picked("projections")
+        angles = self.angles_deg if len(picked) == self.angles else [self.angles_deg[index] for index in picked]
+        return max(angles) - min(angles) > 180 and arc_deg(angles) > FULL_TURN_FROM_DEG
 
     @property
     def frames(self) -> int:
@@ -206,7 +210,8 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
 
     def frame_slots(self) -> Iterator[str]:
         """Every frame's slot, in the order that the engine needs them. A frame's place here is its *position*."""
-        return (slot(kind, index) for kind in FRAME_KINDS for index in range(self.count(kind)))
+        counts = {kind: self.count(kind) for kind in FRAME_KINDS}
+        return itertools.chain(*(_slots(kind, 1 << count.bit_length())[:count] for kind, count in counts.items()))
 
     def frame_slot(self, kind: str, index: int) -> str:
         """Checks what a client asked for."""
@@ -222,6 +227,12 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
 
 def slot(kind: FrameKind | Literal["slices", "previews", "layers"], index: int) -> str:
     return f"{kind}/{index}"
+
+
+@functools.cache
+def _slots(kind: FrameKind, count: int) -> list[str]:
+    """All scans share these strings."""
+    return [slot(kind, index) for index in range(count)]
 
 
 def scan_name(group: str, name: str) -> str:

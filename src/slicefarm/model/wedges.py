@@ -1,6 +1,7 @@
 """The directions that a scan never looked from."""
 
 import itertools
+import operator
 from collections.abc import Sequence
 
 WIDEST_FILLED_DEG = 25
@@ -16,8 +17,8 @@ _HALF_TURN = 180 * _PER_DEG
 
 def arc_deg(angles_deg: Sequence[float]) -> float:
     """The circle without its widest gap."""
-    around = sorted(angle % 360 for angle in angles_deg)
-    return 360 - max(later - earlier for earlier, later in itertools.pairwise([*around, around[0] + 360]))
+    around = sorted(map(operator.mod, angles_deg, itertools.repeat(360)))
+    return 360 - float(max(map(operator.sub, [*around[1:], around[0] + 360], around)))
 
 
 def stands_out(widest_deg: float, next_deg: float) -> bool:

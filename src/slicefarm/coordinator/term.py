@@ -61,7 +61,7 @@ class Term:
         self._finding: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._loading: dict[str, asyncio.Task[Scan | Problem]] = {}
         self._loaders = asyncio.Semaphore(_LOADS_AT_ONCE)
-        self._looking: WeakKeyDictionary[Scan, asyncio.Lock] = WeakKeyDictionary()
+        self._looking: dict[Scan, asyncio.Event] = {}
         self._looked_at: WeakKeyDictionary[Scan, float] = WeakKeyDictionary()
 
     def act(self) -> None:
@@ -181,17 +181,22 @@ class Term:
         if not scan.unsaved or scan.folded:
             return
         keys, oldest = ScanKeys(scan.id), time.monotonic() - since_s
-        async with self._looking.setdefault(scan, asyncio.Lock()):
-            if self._looked_at.get(scan, self._loaded_at) > oldest:
-                return
-            began = time.monotonic()
-            if len(scan.unsaved) <= _FEW_FRAMES:
-                values = await read_keys(self._ledger, [keys.records + slot for slot in scan.unsaved])
-            else:
-                values = await self._ledger.read_prefix(keys.records)
+        while self._looked_at.get(scan, self._loaded_at) <= oldest:
+            if under_way := self._looking.get(scan):  # A lock would let its waiters through one by one.
+                await under_way.wait()
+                continue
+            began, self._looking[scan] = time.monotonic(), asyncio.Event()
+            try:
+                if len(scan.unsaved) <= _FEW_FRAMES:
+                    values = await read_keys(self._ledger, [keys.records + slot for slot in scan.unsaved])
+                else:
+                    values = await self._ledger.read_prefix(keys.records)
+            finally:
+                self._looking.pop(scan).set()
             self.farm.frames_seen(scan, keys.records_in(values, only=scan.unsaved))
             self._looked_at[scan] = began
-        self.act()
+            self.act()
+            return
 
     async def keep_writing(self) -> None:
         writes = self.farm.catalog.writes

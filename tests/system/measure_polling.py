@@ -10,31 +10,39 @@ import time
 from pathlib import Path
 
 import aiohttp
+import numpy as np
 import psutil
 
 from slicefarm.local.cluster import LocalPlan, local_cluster
 from tests.system.farm import Farm
 from tests.system.scans import random_scan
 
-SECONDS = 5
+SECONDS = 4
 
 
 async def cpu_ms(processes, url, headers, context, pollers):
-    """Each poller asks twice a second. What the processes use when nobody asks is included."""
-    began_s, end, answered = [sum(each.cpu_times()[:2]) for each in processes], time.monotonic() + SECONDS, 0
+    """Each poller asks twice a second. Handshakes are left out, and so is what the processes use when nobody asks."""
 
-    async def poll(session):
-        nonlocal answered
+    async def poll(session, end):
         await asyncio.sleep(random.random() / 2)
+        answered = 0
         while time.monotonic() < end:
             async with session.get(url, allow_redirects=False) as reply:
-                answered += reply.status in (200, 307) and await reply.read() is not None
+                await reply.read()
+                answered += reply.status in (200, 307)
             await asyncio.sleep(0.5)
+        return answered
+
+    async def used_s(session, count, seconds):
+        before, end = [sum(each.cpu_times()[:2]) for each in processes], time.monotonic() + seconds
+        *answered, _ = await asyncio.gather(*(poll(session, end) for _ in range(count)), asyncio.sleep(seconds + 0.5))
+        return np.subtract([sum(each.cpu_times()[:2]) for each in processes], before), sum(answered)
 
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=context, limit=50), headers=headers) as session:
-        await asyncio.gather(*(poll(session) for _ in range(pollers)))
-    used_s = [sum(each.cpu_times()[:2]) - before_s for each, before_s in zip(processes, began_s, strict=True)]
-    return " and ".join(f"{1e3 * each / answered:.2f}" for each in used_s) + f" ms, {answered / SECONDS:.0f} a second"
+        await used_s(session, 1000, 0.5)
+        (idle_s, _), (busy_s, answered) = await used_s(session, 0, SECONDS), await used_s(session, pollers, SECONDS)
+    leader_ms, standby_ms = 1e3 * (busy_s - idle_s) / answered
+    return f"{leader_ms:.2f} and {standby_ms:.2f} ms, {answered / SECONDS:.0f} a second"
 
 
 def measure(file):

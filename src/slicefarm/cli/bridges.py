@@ -61,17 +61,16 @@ def _run(
     silence_s: Annotated[float, _option(_HOLDING, "Stop waiting for a scan's frames after this.", min=0.1)] = 60,
 ) -> None:
     given = locals()
-    import psutil
-
     from slicefarm.blobs.heap import keep_freed_memory
     from slicefarm.net.event_loop import run_loop
+    from slicefarm.net.memory_limit import allowed_bytes, free_bytes
 
     with _needing("dectris"):
         from slicefarm.bridges.bridge import Operation, run_bridge
         from slicefarm.bridges.choices import Choices
 
     choices = Choices(**{field.name: given[field.name] for field in dataclasses.fields(Choices)})
-    memory_bytes = memory_mb * 10**6 if memory_mb else psutil.virtual_memory().available // 2
+    memory_bytes = int(min(memory_mb * 1e6, 0.75 * allowed_bytes()) if memory_mb else free_bytes() / 2)
     operation = Operation(cluster, spool, memory_bytes, group, prefix, scans, drain_s, silence_s)
     logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%Y-%m-%d %H:%M:%S", force=True)
     logging.getLogger("slicefarm.bridges").setLevel(logging.INFO)

@@ -14,7 +14,6 @@ from pathlib import Path
 from typing import Annotated, Any
 
 import msgspec
-import psutil
 import typer
 
 from slicefarm.blobs.heap import return_freed_memory
@@ -47,8 +46,9 @@ def up(
 ) -> None:
     """Run a cluster on this machine until SIGINT or SIGTERM."""
     from slicefarm.local.cluster import local_cluster
+    from slicefarm.net.memory_limit import total_bytes
 
-    cores, memory_bytes = len(os.sched_getaffinity(0)), psutil.virtual_memory().total
+    cores, memory_bytes = len(os.sched_getaffinity(0)), total_bytes()
     plan = LocalPlan(
         workers=workers_for(cores, memory_bytes, worker_cores) if workers is None else workers,
         worker_cores=worker_cores,

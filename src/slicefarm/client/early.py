@@ -9,8 +9,6 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass, field
 
-import psutil
-
 from slicefarm.blobs.format import Bytes, DamagedError
 from slicefarm.blobs.slices import unpack_slice
 from slicefarm.blobs.strips import Image
@@ -21,6 +19,7 @@ from slicefarm.model.api import LayerLink, LayerLinks
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import blob_name
 from slicefarm.model.scan import slot
+from slicefarm.net.memory_limit import free_bytes
 
 _POLL_S = 0.25
 _MEMORY_SHARE = 0.25
@@ -42,7 +41,7 @@ class EarlyLayers:
         self.rooms: dict[int, Image] = {}
         """The images that estimates may be unpacked into as they come, by row."""
         self._estimates = defaultdict[int, _Estimate](_Estimate)
-        self._left_bytes = _MEMORY_SHARE * psutil.virtual_memory().available
+        self._left_bytes = _MEMORY_SHARE * free_bytes()
         self._task: asyncio.Task[None] | None = None
 
     def follow(self, awaited: Collection[int], fetcher: Fetcher) -> None:

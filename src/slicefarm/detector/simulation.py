@@ -9,7 +9,6 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-import psutil
 from msgspec.structs import replace
 
 from slicefarm.client import AsyncClient
@@ -24,6 +23,7 @@ from slicefarm.detector.start import OPENING_LEAD_S, CommonStart
 from slicefarm.detector.stream import FrameReader, stream
 from slicefarm.model.scan import FrameKind, ScanSettings
 from slicefarm.net.event_loop import run_loop
+from slicefarm.net.memory_limit import free_bytes
 from slicefarm.sources.source import Pixels, read_frame
 from slicefarm.sources.synthetic import SyntheticScan
 
@@ -53,7 +53,7 @@ def run_senders(simulation: Simulation, shares: Sequence[Share]) -> tuple[float,
     """Runs these senders here, each in a process. Returns when the scan started, and every frame's delivery."""
     schedules = [schedule(simulation.settings, share, simulation.flats_last) for share in shares]
     needed = sum(map(len, schedules)) * simulation.settings.frame_bytes
-    if not (prepare := needed < psutil.virtual_memory().available / 2):
+    if not (prepare := needed < free_bytes() / 2):
         log.warning("%.1f GB of frames do not fit in memory. They are made on the way, and may be late.", needed / 1e9)
     cores = max(1, len(os.sched_getaffinity(0)) // len(shares)) if prepare else 0
     send = functools.partial(_send_share, simulation, cores, CommonStart(len(shares), simulation.start_at))

@@ -85,6 +85,8 @@ class WorkerSettings(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     """Defaults to all that the process may use."""
     memory_mb: Positive | None = None
     """For running sums. Defaults to half of the machine's memory."""
+    limit_share: Annotated[float, msgspec.Meta(gt=0, le=1)] = 1.0
+    """The part of a container's memory limit that a worker may count on, where several nodes share the container."""
     reserve_mb: Annotated[float, msgspec.Meta(ge=0)] | None = None
     """How much of that is made ready at the start. Defaults to 500 a core."""
     staging_mb: Positive = 600

@@ -1,5 +1,6 @@
-"""How much memory a node may take before it is killed."""
+"""How much memory a process may take before it is killed or throttled."""
 
+import itertools
 import math
 import resource
 from collections.abc import Iterator
@@ -8,15 +9,25 @@ from pathlib import Path, PurePosixPath
 import psutil
 
 
-def allowed_bytes(root: Path = Path("/")) -> float:
-    """What this process may still take under its container's or batch job's limit, and under its own. Or infinity."""
+def total_bytes() -> int:
+    """The machine's memory, or the limit of the container or batch job if that is less."""
+    return min([psutil.virtual_memory().total, *_control_group_limits(Path("/"))])
+
+
+def free_bytes() -> float:
+    return min(psutil.virtual_memory().available, allowed_bytes())
+
+
+def allowed_bytes(root: Path = Path("/"), share: float = 1) -> float:
+    """What this process may still take under its own limits, and of its `share` of its container's. Or infinity."""
     used = psutil.Process().memory_info()
     own = (
         (resource.getrlimit(resource.RLIMIT_DATA)[0], used.data),
         (resource.getrlimit(resource.RLIMIT_AS)[0], used.vms),
     )
     left = [limit - taken for limit, taken in own if limit != resource.RLIM_INFINITY]
-    return max(1, min([*left, *(limit - used.rss for limit in _control_group_limits(root))], default=math.inf))
+    shared = [share * (limit - used.rss) for limit in _control_group_limits(root)]
+    return max(1, min([*left, *shared], default=math.inf))
 
 
 def _control_group_limits(root: Path) -> Iterator[int]:
@@ -25,9 +36,9 @@ def _control_group_limits(root: Path) -> Iterator[int]:
         _, controllers, group = line.split(":", 2)
         if controllers and "memory" not in controllers.split(","):
             continue
-        mount, name = ("memory", "memory.limit_in_bytes") if controllers else ("", "memory.max")
+        mount, names = ("memory", ["memory.limit_in_bytes"]) if controllers else ("", ["memory.max", "memory.high"])
         own = PurePosixPath(group).relative_to("/")
-        for folder in (own, *own.parents):
+        for folder, name in itertools.product((own, *own.parents), names):
             try:
                 limit = (root / "sys/fs/cgroup" / mount / folder / name).read_text().strip()
             except FileNotFoundError:

@@ -33,8 +33,8 @@ class BareCluster:
     def start(self, role: str, name: str) -> psutil.Process:
         return self.run(name, "slicefarm", role, "--name", name)
 
-    def run(self, name: str, module: str, *arguments: str) -> psutil.Process:
-        argv = [sys.executable, "-m", module, *arguments, "--config", str(self.folder / "cluster.toml")]
+    def run(self, name: str, module: str, *arguments: str, config: str = "cluster.toml") -> psutil.Process:
+        argv = [sys.executable, "-m", module, *arguments, "--config", str(self.folder / config)]
         program = Program(name, argv, self.folder / f"{name}.log")
         supervised = self._stack.enter_context(supervising([program], grace_s=0))
         while not supervised.all_running():

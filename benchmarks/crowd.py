@@ -34,12 +34,13 @@ from benchmarks.sender import Sending, memory_for_frames, merged, send
 from benchmarks.verifier import Verdict, verify
 from benchmarks.volumes import needed_bytes
 from benchmarks.workload import Workload
-from slicefarm.client import Problem
+from slicefarm.client import Client, Problem
 from slicefarm.detector.children import run_in_children
 from slicefarm.detector.schedule import Share
 from slicefarm.detector.start import CommonStart
 from slicefarm.local.layout import numbered
 from slicefarm.local.plan import LocalPlan
+from slicefarm.local.ports import Ports
 from slicefarm.local.processes import supervising
 from slicefarm.local.readiness import wait_until_ready
 from slicefarm.model.config import WorkerSettings
@@ -48,13 +49,15 @@ T = TypeVar("T")
 
 _BUSIEST_S = 5
 _SATURATED = 0.9
+_WORKERS_A_RELAY = 100
 
 
 @dataclass(frozen=True, kw_only=True)
 class Crowd:
     workers: int = flag(256, "workers")
     processes: int = flag(12, "that the workers share")
-    stores: int = flag(4, "stores in the tier; the link needs two descriptors for each connection to them")
+    joins_per_s: float = flag(50.0, "how fast the workers start")
+    stores: int = flag(4, "stores in the tier")
     senders: int = flag(2, "sender processes")
     link_mb_s: float = flag(1000.0, "the link each way, at full size")
     logs: Path | None = flag(None, "keep the nodes' logs here", Path)
@@ -111,19 +114,29 @@ def running(crowd: Crowd, scale: float, gups: float) -> Iterator[tuple[BareClust
         tls=True,
         worker_settings=WorkerSettings(cores=1, gups=gups, memory_mb=4000 * scale**2, staging_mb=600 * scale**2),
     )
-    with bare_cluster(plan) as cluster:
+    with Ports() as ports, bare_cluster(plan) as cluster:
         try:
+            links = [f"link-{number}" for number in range(math.ceil(crowd.workers / _WORKERS_A_RELAY))]
+            for link in links:
+                relays = {
+                    node.url: msgspec.structs.replace(node, port=ports.claim_any()).url for node in cluster.config.nodes
+                }
+                config = msgspec.structs.replace(cluster.config, relays=relays)
+                (cluster.folder / link).write_bytes(msgspec.toml.encode(config))
             borders = [str(crowd.workers * number // crowd.processes) for number in range(crowd.processes + 1)]
             processes = {
                 "leader": [cluster.start("coordinator", node.name) for node in cluster.config.coordinators],
                 "store": [cluster.start("store", node.name) for node in cluster.config.stores],
-                "link": [cluster.run("link", "slicefarm.local.relay")],
-                "workers": [
-                    cluster.run(f"workers-{first}", "benchmarks.stand_ins", first, stop)
-                    for first, stop in itertools.pairwise(borders)
-                ],
+                "link": [cluster.run(link, "benchmarks.link_part", config=link) for link in links],
             }
             with supervising([]) as nothing:
+                with Client.from_file(cluster.file) as client:
+                    client.cluster()  # It waits for a leader.
+                within_s = str(crowd.workers / crowd.joins_per_s)
+                processes["workers"] = [
+                    cluster.run(f"workers-{first}", "benchmarks.stand_ins", first, stop, within_s, config=link)
+                    for (first, stop), link in zip(itertools.pairwise(borders), itertools.cycle(links))
+                ]
                 wait_until_ready(cluster.config, numbered("worker", crowd.workers), nothing)
             yield cluster, processes
         finally:
@@ -172,12 +185,13 @@ class _Meters:
         )
 
     def _link_bytes(self) -> list[int]:
-        self._processes["link"][0].send_signal(signal.SIGUSR1)
+        for process in self._processes["link"]:
+            process.send_signal(signal.SIGUSR1)
         time.sleep(0.5)
-        log = (self._cluster.folder / "link.log").read_text()
-        if trouble := re.search("[A-Za-z].*", log):
+        logs = [log.read_text() for log in self._cluster.folder.glob("link-*.log")]
+        if trouble := re.search("[A-Za-z].{,100}", "".join(logs)):
             raise Problem(500, "link_failed", f"The run says nothing about the cluster. The link: {trouble[0]}")
-        return list(map(int, log.split()[-2:]))
+        return [sum(int(log.split()[place]) for log in logs) for place in (-2, -1)]
 
 
 def measure(crowd: Crowd, workload: Workload, watching: Watching) -> Figures:

@@ -29,11 +29,10 @@ from slicefarm.worker.node import run_worker
 _FIRST_ADDRESS = ipaddress.ip_address("127.1.0.1")
 _SAMPLES_PER_S = 100e6
 """What each reports at first. Hundreds that measured their speed at once would measure each other."""
-_START_WITHIN_S = 3.0
 _address = contextvars.ContextVar[str]("address")
 
 
-def main(first: int, stop: int, config: Annotated[Path, typer.Option()]) -> None:
+def main(first: int, stop: int, within_s: float, config: Annotated[Path, typer.Option()]) -> None:
     raise_open_file_limit()
     cluster, cpu_s, connector = load_config(config), time.process_time, aiohttp.TCPConnector.__init__
     log_as_node(f"workers-{first}", "worker", cluster.secret)
@@ -41,7 +40,7 @@ def main(first: int, stop: int, config: Annotated[Path, typer.Option()]) -> None
 
     async def be(number: int) -> None:
         _address.set(str(_FIRST_ADDRESS + number))  # By this the link knows whose queue a connection is in.
-        await asyncio.sleep(_START_WITHIN_S * (number - first) / (stop - first))
+        await asyncio.sleep(within_s * (number - first) / (stop - first))
         await run_worker(cluster, f"worker-{number}", cluster.workers)
 
     def from_own_address(self: aiohttp.TCPConnector, **options: Any) -> None:

@@ -112,7 +112,9 @@ def running(crowd: Crowd, scale: float, gups: float) -> Iterator[tuple[BareClust
         coordinators=2,
         link_mb_s=crowd.link_mb_s * scale**2,
         tls=True,
-        worker_settings=WorkerSettings(cores=1, gups=gups, memory_mb=4000 * scale**2, staging_mb=600 * scale**2),
+        worker_settings=WorkerSettings(
+            cores=1, reserve_mb=0, gups=gups, memory_mb=4000 * scale**2, staging_mb=600 * scale**2
+        ),
     )
     with Ports() as ports, bare_cluster(plan) as cluster:
         try:

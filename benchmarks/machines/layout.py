@@ -42,9 +42,9 @@ class Layout:
         return {self.observer, *self.control, *self.stores, *self.senders, *self.workers}
 
     @property
-    def worker_names(self) -> list[str]:
-        """As the coordinator knows them."""
-        return [host + suffix for host in self.workers for suffix in self._worker_suffixes]
+    def worker_hosts(self) -> dict[str, str]:
+        """By each worker's name, as the coordinator knows it."""
+        return {host + suffix: host for host in self.workers for suffix in self._worker_suffixes}
 
     @property
     def _worker_suffixes(self) -> list[str]:

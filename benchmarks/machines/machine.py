@@ -65,7 +65,7 @@ class _Machine:
 
     def _wait_until_ready(self, nodes: Supervised) -> None:
         if self._layout.me == self._layout.observer:
-            wait_until_ready(self._layout.config(self._watching.gups), self._layout.worker_names, nodes)
+            wait_until_ready(self._layout.config(self._watching.gups), list(self._layout.worker_hosts), nodes)
 
     async def _stream(self, programs: list[Program]) -> None:
         layout, workload, loop = self._layout, self._workload, asyncio.get_running_loop()
@@ -75,7 +75,7 @@ class _Machine:
             start_at = await self._meeting.meet("ready") + 2 * OPENING_LEAD_S
             last_due_at = start_at + workload.series[0].last_due_s
             jobs = [meters.keep_sampling(programs, start_at, self._part.samples)]
-            jobs += [self._fault.strike(layout, programs, last_due_at)]
+            jobs += [self._fault.strike(layout, self._meeting, programs, last_due_at)]
             if layout.me == layout.observer:
                 jobs += [keep_recording(layout.cluster_file, last_due_at, self._timeline)]
             background.extend(map(asyncio.create_task, jobs))
@@ -95,7 +95,8 @@ class _Machine:
             await agree_start()
         await self._meeting.meet("streamed")
         for task in background:
-            task.cancel()
+            if not task.cancel():
+                task.result()  # A fault that could not strike must not pass for one that did.
 
     async def _check(self) -> None:
         layout, workload = self._layout, self._workload

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import math
 import sys
 import time
@@ -44,6 +45,7 @@ class Meeting:
             if self._layout.me == self._layout.observer:
                 routes = [
                     web.post(f"/{self._run}/failure", self._hear_failure),
+                    web.post(f"/{self._run}/announcement", self._tell),
                     web.post("/{run}/{stage}/{host}", self._arrive),
                 ]
                 await stack.enter_async_context(serving(self._place, self._keys, routes, 10**8))
@@ -84,6 +86,18 @@ class Meeting:
                 else:
                     self._met = True
                     return met_at
+
+    @functools.cached_property
+    def announcement(self) -> asyncio.Future[str]:
+        """The observer sets it, and the others hear it."""
+        return asyncio.Future()
+
+    async def hear(self) -> str:
+        async with open_session(self._token) as session:
+            return await call(session, f"{self._place.url}/{self._run}/announcement", None, str, _TIMEOUT_S)
+
+    async def _tell(self, _: web.Request) -> web.Response:
+        return message_response(await asyncio.shield(self.announcement))
 
     async def _arrive(self, request: web.Request) -> web.Response:
         run, stage = int(request.match_info["run"]), request.match_info["stage"]

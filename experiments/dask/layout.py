@@ -27,8 +27,8 @@ class DaskLayout(Layout):
             raise invalid("--worker-ttl-s must be above 0, and --threads 1 or more.")
 
     @property
-    def worker_names(self) -> list[str]:
-        return [DRIVER]
+    def worker_hosts(self) -> dict[str, str]:
+        return {DRIVER: self.workers[-1]}
 
     @property
     def worker_cores(self) -> int:

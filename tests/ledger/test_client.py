@@ -14,6 +14,7 @@ from slicefarm.ledger.mark import Mark
 from slicefarm.ledger.protocol import Applied
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.trunks import TRUNK_PATH, serve_trunk
+from slicefarm.net.turns import Turns
 
 
 @contextlib.asynccontextmanager
@@ -94,3 +95,23 @@ async def test_a_crowd_that_retries_through_an_election_opens_one_connection_a_m
     async with caller_of(member, "abc", connections) as ledger:
         assert all(outcome.succeeded for outcome in await asyncio.gather(*(ledger.transact() for _ in range(40))))
     assert len(connections) == len(set(connections)) > 1
+
+
+async def test_calls_for_a_group_s_requests_hold_up_neither_the_node_s_own_nor_another_group_s():
+    attempts, release, turns = [], asyncio.Event(), Turns()
+
+    async def member(*_):
+        attempts.append(None)
+        if len(attempts) <= 4:
+            await release.wait()
+        return Applied(1, True, {})
+
+    async with caller_of(member, "a") as ledger:
+        read = functools.partial(ledger.transact, read=["key"])
+        crowd = asyncio.gather(*(turns.run("a", read) for _ in range(200)))
+        while len(attempts) < 4:
+            await asyncio.sleep(0.001)
+        await asyncio.gather(read(), turns.run("b", read))
+        assert len(attempts) == 6
+        release.set()
+        await crowd

@@ -7,6 +7,7 @@ import time
 from collections.abc import AsyncIterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from weakref import WeakValueDictionary
 
 import aiohttp
 
@@ -17,6 +18,7 @@ from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.calls import node_session
 from slicefarm.net.hedging import Hedger
 from slicefarm.net.trunks import Trunk
+from slicefarm.net.turns import ON_BEHALF_OF
 
 log = logging.getLogger(__name__)
 
@@ -28,6 +30,8 @@ _CHOOSING_S = 0.35
 _PAUSE_S = 0.02
 _MOST_IN_FLIGHT = 128
 """A burst waits here, where waiting is not mistaken for a dead member and answered with retries."""
+_MOST_FOR_A_GROUP, _MOST_FOR_CLIENTS = 4, 16
+"""So what clients ask can hold up neither the write that keeps the lead, nor another group."""
 _BYTES_PER_S = 2e6
 _KEYS_PER_S = 4000
 
@@ -46,6 +50,8 @@ class Ledger:
         self._urls, self._caller, self._mark = urls, caller, mark
         self._trunks = {url: Trunk(session, url) for url in urls}
         self._slots = asyncio.Semaphore(_MOST_IN_FLIGHT)
+        self._slots_of_clients = asyncio.Semaphore(_MOST_FOR_CLIENTS)
+        self._slots_of_groups = WeakValueDictionary[str, asyncio.Semaphore]()
         self._member = urls[0]
         self._choosing = asyncio.Lock()
         self._pings = Hedger(least_patience_s=_PAUSE_S)
@@ -86,8 +92,17 @@ class Ledger:
             await trunk.aclose()
 
     async def _apply(self, txn: Txn) -> Applied:
-        work_s = txn.checked_size() / _BYTES_PER_S + txn.key_count() / _KEYS_PER_S
         began = time.monotonic()
+        if (group := ON_BEHALF_OF.get()) is None:
+            return await self._persist(txn, began)
+        async with (
+            self._slots_of_groups.setdefault(group, asyncio.Semaphore(_MOST_FOR_A_GROUP)),
+            self._slots_of_clients,
+        ):
+            return await self._persist(txn, began)
+
+    async def _persist(self, txn: Txn, began: float) -> Applied:
+        work_s = txn.checked_size() / _BYTES_PER_S + txn.key_count() / _KEYS_PER_S
         failure, was_hasty = "Too many calls are waiting for it.", False
         while True:
             async with self._slots:

@@ -2,7 +2,7 @@
 
 A client's request runs in steps, from one `await` to the next. Each step's CPU time is charged to its group. Once a
 group has had its part of this turn of the loop, its steps wait for a later turn, those of the oldest request first. A
-step that took far longer than that is followed by a rest of the same length.
+step that took far longer than that is followed by a rest of three times its length.
 """
 
 import asyncio
@@ -11,6 +11,7 @@ import itertools
 import time
 import types
 from collections.abc import Awaitable, Callable, Generator
+from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
@@ -22,8 +23,12 @@ from slicefarm.net.server import GROUP, ROLE
 
 T = TypeVar("T")
 
+ON_BEHALF_OF = ContextVar[str | None]("on_behalf_of", default=None)
+"""Within a client's request: its group, which is empty for the operator."""
+
 _TURN_S = 0.002
 """For all groups together."""
+_REST_FACTOR = 3
 _WOKEN_A_TURN = 32
 _LONGEST_WAIT_S = 1.5
 """A refusal costs nearly as much as a poll and brings the next one sooner, so it comes late."""
@@ -51,6 +56,7 @@ class Turns:
         await self._wait(group, arrival)
         if time.monotonic() - arrived_at > _LONGEST_WAIT_S:
             raise unavailable("The coordinator is busy with other requests of this group.")
+        ON_BEHALF_OF.set(group or "")  # Each request has a task of its own.
         return await self._in_steps(group, arrival, begin().__await__())
 
     @types.coroutine
@@ -90,7 +96,7 @@ class Turns:
     def _end_turn(self, group: str | None) -> None:
         loop, share = asyncio.get_running_loop(), self._shares[group]
         if share.spent_s > 2 * _TURN_S:
-            loop.call_later(share.spent_s - _TURN_S, self._begin_turn, group)
+            loop.call_later(_REST_FACTOR * (share.spent_s - 2 * _TURN_S), self._begin_turn, group)
         else:
             self._begin_turn(group)
 

@@ -1,0 +1,36 @@
+"""A standby's answers are the leader's."""
+
+import contextlib
+
+import psutil
+import requests
+
+from tests.system.farm import problem_code, scan_path
+from tests.system.scans import random_scan
+
+
+def test_a_standby_answers_as_the_leader_does_over_one_connection_that_outlives_impatient_clients(start_farm):
+    farm, done, live = start_farm(coordinators=2), random_scan("a/dö ne%"), random_scan("b/live", fps=0.01)
+    index = int(farm.cluster()["leader"][-1])
+    leader, standby = farm.endpoints[index], farm.endpoints[1 - index]
+    farm.endpoints = [standby]
+    farm.run(done)
+    farm.open(live)
+
+    def to_the_leader():
+        connections = psutil.Process(farm.nodes[f"coordinator-{1 - index}"]["pid"]).net_connections()
+        return [each.laddr for each in connections if each.raddr and leader.endswith(f":{each.raddr.port}")]
+
+    before = to_the_leader()
+    for _ in range(10):
+        with contextlib.suppress(requests.Timeout):
+            farm.http.get(f"{standby}{scan_path(live.name)}?wait=100", timeout=0.05)
+    as_a = {"Authorization": f"Bearer {farm.ask('PUT', '/v1/tokens/a/t').json()['token']}"}
+    assert [scan["name"] for scan in farm.ask("GET", "/v1/scans", headers=as_a).json()["scans"]] == [done.name]
+    assert problem_code(farm.ask("GET", scan_path(live.name), headers=as_a), 403) == "forbidden"
+    assert problem_code(farm.ask("GET", scan_path("a/none")), 404) == "unknown_scan"
+    assert farm.ask("HEAD", scan_path(done.name)).status_code == 200
+    huge = live.settings | {"rows": 8192, "columns": 8192, "fps": 1e6, "deadline_s": 1}
+    refusal = farm.ask("PUT", scan_path("a/huge"), json=huge)
+    assert problem_code(refusal, 429) == "overloaded" and refusal.json()["resource"] and refusal.headers["Retry-After"]
+    assert to_the_leader() == before and len(before) == 1

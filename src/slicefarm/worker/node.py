@@ -93,7 +93,7 @@ class _Worker:
     ) -> None:
         self._name, self._boot, self._engine = name, secrets.token_hex(8), engine.fingerprint()
         self._cores = settings.cores or len(os.sched_getaffinity(0))
-        self._memory = MemoryBudget.of(settings, allowed_bytes())
+        self._memory = MemoryBudget.of(settings, allowed_bytes(share=settings.limit_share))
         self._reserve_bytes = self._memory.reserve_bytes(settings, self._cores)
         settings = replace(settings, staging_mb=self._memory.staging_bytes / 1e6)
         self._usage, self._conveyor, self._news = Usage(), Conveyor[Pixels](settings), Bell()

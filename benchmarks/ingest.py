@@ -5,7 +5,6 @@ The senders write to plain sockets and never slow down, so that they cost little
 
 import argparse
 import asyncio
-import collections
 import contextlib
 import functools
 import tempfile
@@ -16,7 +15,6 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
-import psutil
 import uvloop
 from yarl import URL
 
@@ -24,6 +22,7 @@ from benchmarks.flags import chosen, flag, parser_for, run
 from benchmarks.shift.detectors import offer_scan
 from benchmarks.shift.http import connected, sleep_until
 from benchmarks.shift.slow_disk import stores_on_a_slow_disk
+from benchmarks.usage import LocalNodes
 from slicefarm.client.access import load_access
 from slicefarm.detector.children import run_in_children
 from slicefarm.detector.start import CommonStart
@@ -132,13 +131,6 @@ def _send(cluster: Path, load: Load, scan: tuple[str, float, list[str]], agree_s
     return sent
 
 
-def _cpu_s(cluster: Path) -> collections.Counter[str]:
-    spent = collections.Counter[str]()
-    for node in msgspec.json.decode(cluster.read_bytes())["nodes"]:
-        spent[node["role"]] += sum(psutil.Process(node["pid"]).cpu_times()[:2])
-    return spent
-
-
 def _measure(flags: argparse.Namespace) -> Figures:
     load = chosen(Load, flags)
     plan = LocalPlan(workers=load.workers, worker_cores=1, stores=load.stores)
@@ -147,9 +139,9 @@ def _measure(flags: argparse.Namespace) -> Figures:
             stack.enter_context(stores_on_a_slow_disk(Path(name), load.stores, load.disk_mb_s * 1e6))
         cluster = stack.enter_context(local_cluster(Path(name) / "farm", plan))
         scans = uvloop.run(_open(cluster, load))
-        start, before = CommonStart(len(scans)), _cpu_s(cluster)
+        start, before = CommonStart(len(scans)), LocalNodes(cluster).cpu_s()
         sent = run_in_children([functools.partial(_send, cluster, load, scan, start) for scan in scans])
-        return Figures(sent, dict(_cpu_s(cluster) - before))
+        return Figures(sent, {role: cpu_s - before[role] for role, cpu_s in LocalNodes(cluster).cpu_s().items()})
 
 
 if __name__ == "__main__":

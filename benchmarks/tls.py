@@ -18,18 +18,17 @@ from slicefarm.local.limits import raise_open_file_limit
 from slicefarm.local.ports import Ports
 from slicefarm.model.config import Node
 from slicefarm.model.credentials import Credentials
-from slicefarm.net.calls import exchange, open_session
+from slicefarm.net.calls import open_session, pool_of
 from slicefarm.net.certificates import authority_pem
+from slicefarm.net.front import Front, Request, accepting, route
 from slicefarm.net.keys import server_keys
-from slicefarm.net.server import serving
-from slicefarm.store.bodies import read_body
+from slicefarm.net.tls import showing
 
 NewLoop = Callable[[], asyncio.AbstractEventLoop]
 
 _FRAME_BYTES = 8 << 20
 _FRAMES = 400
 _CONNECTIONS = 1000
-_BUSY_AT_ONCE = 8
 _CREDENTIALS = Credentials("only for this benchmark, on loopback")
 
 
@@ -67,19 +66,15 @@ def _measure(tls: bool, new_loop: NewLoop) -> dict[str, float]:
 
 
 async def _serve(node: Node, frame: bytes, listening: Event) -> None:
-    async def put(request: web.Request) -> web.Response:
-        return web.Response(body=(await read_body(request, len(frame)))[-8:])
+    async def put(request: Request) -> web.Response:
+        return web.Response(body=bytes((await request.read_body(len(frame)))[-8:]))
 
-    async def get(request: web.Request) -> web.Response:
-        size_bytes = int(request.match_info["bytes"])
-        return web.Response(body=frame[:size_bytes])
+    async def get(request: Request) -> web.Response:
+        return web.Response(body=frame[: int(request.match_info["bytes"])])
 
-    async with serving(
-        node,
-        server_keys(_CREDENTIALS, node.role, node.host, [node.host]),
-        [web.put("/", put), web.get("/{bytes}", get)],
-        1 << 20,
-    ):
+    front = Front([route("PUT", "/frame", put), route("GET", "/frame/{bytes}", get)], [])
+    context = showing(node, server_keys(_CREDENTIALS, node.role, node.host, [node.host])) if node.tls else None
+    with accepting(node, lambda accepted: front.adopt(accepted, context)):
         listening.set()
         await asyncio.Future()
 
@@ -89,12 +84,12 @@ async def _call(node: Node, frame: bytes, server: psutil.Process) -> dict[str, f
 
     async def timed(title: str, unit: str, amount: float, streams: int, turns: int, size_bytes: int | None) -> float:
         """Each stream fetches `size_bytes` this many times, or sends the frame if that is None."""
-        method, path, body = ("PUT", "/", frame) if size_bytes is None else ("GET", f"/{size_bytes}", None)
+        method, path, body = ("PUT", "/frame", frame) if size_bytes is None else ("GET", f"/frame/{size_bytes}", b"")
 
         async def stream() -> None:
             for _ in range(turns):
-                async with exchange(session, method, node.url + path, 120, data=body) as response:
-                    assert await response.read() == (frame[-8:] if body else frame[:size_bytes])
+                answer = await pool_of(session).request(method, node.url, path, body, timeout_s=120, silence_s=120)
+                assert frame.endswith(answer) if body else len(answer) == size_bytes and frame.startswith(answer)
 
         before, began = {end: sum(process.cpu_times()[:2]) for end, process in ends.items()}, time.monotonic()
         await asyncio.gather(*(stream() for _ in range(streams)))
@@ -111,8 +106,7 @@ async def _call(node: Node, frame: bytes, server: psutil.Process) -> dict[str, f
         await timed("A new connection", "ms", _CONNECTIONS / 1e3, _CONNECTIONS, 1, 0)
         await timed("A small request", "ms", _CONNECTIONS / 50, _CONNECTIONS, 20, 0)
         figures["Server's memory, kB a new connection"] = (server.memory_info().rss - resident) / _CONNECTIONS / 1e3
-        for _ in range(_CONNECTIONS // _BUSY_AT_ONCE):  # The pool hands out its connections in turn.
-            await timed("", "", 1, _BUSY_AT_ONCE, 1, 2 << 20)
+        await timed("", "", 1, _CONNECTIONS, 1, 2 << 20)
         figures["The same once each has carried 2 MB"] = (server.memory_info().rss - resident) / _CONNECTIONS / 1e3
     return {name: figure for name, figure in figures.items() if not name.startswith(":")}
 

@@ -37,10 +37,14 @@ class FakeNode:
         await self.running.wait()
         if request.method == "HEAD":
             return web.Response(status=404)
+        if "Expect" in request.headers:
+            await request.writer.write(b"HTTP/1.1 100 Continue\r\n\r\n")
         body = await request.read()
         response = self.script.pop(0) if self.script else await self.answer(request)
         if response.status < 300:
-            self.bodies[request.path] = body
+            stem, _, last = request.path.rpartition("/")
+            size = len(body) // len(indexes := last.split(","))
+            self.bodies |= {f"{stem}/{index}": body[n * size : (n + 1) * size] for n, index in enumerate(indexes)}
         return response
 
 

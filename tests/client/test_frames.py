@@ -18,13 +18,26 @@ async def opened(fakes, ingest_urls):
 
 
 @pytest.mark.parametrize("together", [False, True])
-async def test_frames_are_spread_evenly(fakes, together):
+async def test_frames_are_spread_evenly(fakes, together, monkeypatch):
+    monkeypatch.setattr("slicefarm.client.ingest._SMALL_BYTES", 0)
     stores = [await fakes.store() for _ in range(3)]
     async with opened(fakes, [store.url for store in stores]) as client:
         puts = [client.put_frame("g/s", "projections", index, FRAME) for index in range(30)]
         for batch in [puts] if together else [[put] for put in puts]:
             await asyncio.gather(*batch)
     assert min(len(store.requests) for store in stores) >= 8
+
+
+async def test_small_frames_share_a_request_and_go_alone_to_find_which_is_at_fault(fakes):
+    store = await fakes.store()
+    async with opened(fakes, [store.url]) as client:
+        await asyncio.gather(*(client.put_frame("g/s", "projections", index, FRAME + index) for index in range(70)))
+        assert store.bodies == {f"/v1/scans/g/s/projections/{n}": (FRAME + n).tobytes() for n in range(70)}
+        assert len(store.requests) == 2
+        store.script = [problem(409, "conflict"), problem(409, "conflict")]
+        puts = (client.put_frame("g/s", "flats", index, FRAME) for index in range(3))
+        outcomes = await asyncio.gather(*puts, return_exceptions=True)
+    assert sorted(map(bool, outcomes)) == [False, False, True]
 
 
 async def test_dead_and_paused_stores_are_passed_over_and_then_avoided(fakes):

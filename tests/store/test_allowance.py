@@ -5,14 +5,14 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from slicefarm.model.errors import Problem
-from slicefarm.store.allowance import USUAL_RATIO, Allowance
+from slicefarm.store.allowance import Allowance
 
 
-def take_all(stack, allowance, owner, size_bytes=10, ratio=USUAL_RATIO):
+def take_all(stack, allowance, owner, size_bytes=10):
     """As a slow owner does. Returns how much it got."""
     taken = 0
-    while allowance.admits(owner, size_bytes, ratio):
-        stack.enter_context(allowance.holding(owner, size_bytes, ratio))
+    while allowance.admits(owner, size_bytes):
+        stack.enter_context(allowance.holding(owner, size_bytes))
         taken += size_bytes
     return taken
 
@@ -28,13 +28,6 @@ def test_each_greedy_owner_leaves_room_for_the_next_and_all_of_it_comes_back():
             assert refusal.value.status == 503
 
 
-def test_a_lower_ratio_is_refused_first():
-    allowance = Allowance(3600)
-    with contextlib.ExitStack() as stack:
-        assert take_all(stack, allowance, "g", ratio=0.5) == 900
-        assert take_all(stack, allowance, "g") == 900
-
-
 def test_a_request_larger_than_the_limit_goes_alone():
     allowance = Allowance(100)
     with allowance.holding("a", 500):
@@ -42,12 +35,12 @@ def test_a_request_larger_than_the_limit_goes_alone():
     assert allowance.admits("b", 500)
 
 
-@given(st.lists(st.tuples(st.integers(0, 30), st.integers(1, 200), st.floats(0, 100))))
-def test_the_limit_is_passed_by_one_request_at_most(requests):
-    allowance, held = Allowance(1000), 0
+@given(st.lists(st.tuples(st.integers(0, 30), st.integers(1, 200))), st.floats(0, 100))
+def test_the_limit_is_passed_by_one_request_at_most(requests, ratio):
+    allowance, held = Allowance(1000, ratio), 0
     with contextlib.ExitStack() as stack:
-        for owner, size_bytes, ratio in requests:
+        for owner, size_bytes in requests:
             with contextlib.suppress(Problem):
-                stack.enter_context(allowance.holding(str(owner), size_bytes, ratio))
+                stack.enter_context(allowance.holding(str(owner), size_bytes))
                 assert held < 1000
                 held += size_bytes

@@ -19,6 +19,7 @@ from slicefarm.blobs.client import Stores
 from slicefarm.blobs.protocol import BandRequest
 from slicefarm.model.messages import Usage
 from slicefarm.model.records import Record, blob_name
+from slicefarm.net.calls import open_session
 from slicefarm.store.archive_shelf import ArchiveShelf
 from slicefarm.store.bands import BandService
 from slicefarm.store.disk import Disk
@@ -67,7 +68,7 @@ async def fetch(stores):
         return set(got)
 
     nodes = [replace(node, host="127.0.0.1", port=stores[node.name].port) for node in config().stores[:2]]
-    async with aiohttp.ClientSession() as session:
+    async with open_session("") as session:
         fetcher = Fetcher(Stores(session, replace(config(), stores=nodes), "tier"), Usage())
         yield fetch
 

@@ -5,13 +5,15 @@ from collections import deque
 
 import pytest
 
+from slicefarm.blobs.protocol import Priority
 from slicefarm.model.errors import Problem
 from slicefarm.model.scan import ScanSettings
-from slicefarm.store.gate import REQUEST_BYTES, Gate
+from slicefarm.store.gate import REQUEST_BYTES, Gate, Turn
 from slicefarm.store.tally import Tally
 from slicefarm.store.urgency import Pace, Urgency
 
 STEP_S = 0.005
+LIVE, BULK = Priority.LIVE, Priority.BULK
 
 
 class Bottleneck:
@@ -23,10 +25,10 @@ class Bottleneck:
         self.gate = Gate(self.urgency, self.tally, lambda: self.now_s)
         self.urgency.hear(["early", "late"])
 
-    async def send(self, scan_id, size_bytes, due_s, waits_s):
-        sent_s = self.now_s
+    async def send(self, scan_id, size_bytes, is_ahead, waits_s):
+        sent_s, turn = self.now_s, Turn(BULK if is_ahead else LIVE, scan_id, size_bytes, "g", has_arrived=True)
         try:
-            turn = await self.gate.enter(scan_id, size_bytes, due_s, patience_s=1)
+            await self.gate.enter(turn)
         except Problem:
             return
         self.free_at_s = max(self.free_at_s, self.now_s) + (size_bytes + REQUEST_BYTES) / self.bytes_per_s
@@ -40,7 +42,7 @@ class Bottleneck:
             self.now_s += STEP_S
             for scan, load in loads.items():
                 count, owed[scan] = divmod(owed[scan] + load * STEP_S / frame_s, 1)
-                sends = (self.send(scan, size_bytes, 1e9 * (scan == ahead), waits_s[scan]) for _ in range(int(count)))
+                sends = (self.send(scan, size_bytes, scan == ahead, waits_s[scan]) for _ in range(int(count)))
                 tasks += map(asyncio.create_task, sends)
             while self.under_way and self.under_way[0][0] <= self.now_s:
                 _, turn, sent_s, waits = self.under_way.popleft()
@@ -83,31 +85,78 @@ async def test_frames_ahead_of_their_declared_rate_go_last_even_if_their_scan_is
     assert got["late"][0] > 0.46 and got["late"][1] < 0.4 and got["early"][0] > 0.45
 
 
-@pytest.mark.parametrize(("frames", "late_by_s", "yields"), [(20, 5, True), (20, 0, False), (3, 5, False)])
-async def test_later_scans_yield_to_one_that_is_behind_with_many_frames_under_way(frames, late_by_s, yields):
-    """With few under way, it is the detector that is slow."""
-    store = Bottleneck(1)
-    for _ in range(frames):
-        await store.gate.enter("early", (2 << 20) // frames, due_s=store.now_s - 1 - late_by_s)
-    later = asyncio.create_task(store.gate.enter("late", 1))
-    await asyncio.sleep(0)
-    assert later.done() != yields
-    store.now_s += 2
-    store.gate.review()
-    await asyncio.sleep(0)
-    assert later.done()
+async def test_later_scans_live_frames_leave_a_quarter_for_an_earlier_scans_slices_and_none_for_a_later_ones():
+    got = await Bottleneck(40e6).play(8, 100_000, {"late": 3, "early": 1}, ahead="early")
+    assert 0.2 < got["early"][0] < 0.3 and got["late"][0] > 0.68
+    got = await Bottleneck(40e6).play(8, 100_000, {"late": 1, "early": 3}, ahead="late")
+    assert got["early"][0] > 0.95
+
+
+class Queue:
+    """A gate whose window takes two turns, and those that try to enter."""
+
+    def __init__(self):
+        self.store, self.tasks = Bottleneck(1), {}
+        self.gate = self.store.gate
+
+    async def add(self, priority=LIVE, scan_id="early", group="g", **options):
+        turn = Turn(priority, scan_id, 1 << 30, group, **options)
+        self.tasks[turn] = asyncio.create_task(self.gate.enter(turn))
+        await asyncio.sleep(0)
+        return turn
+
+    async def after(self, seconds):
+        """What has become of each so far."""
+        self.store.now_s += seconds
+        self.gate.review()
+        await asyncio.sleep(0)
+        return "".join("." if not task.done() else "x" if task.exception() else "+" for task in self.tasks.values())
+
+
+async def test_turns_go_by_priority_and_then_by_scan_and_no_frame_waits_for_a_slice():
+    queue, order = Queue(), []
+    serving = [await queue.add(Priority.AWAITED, group=None) for _ in range(2)]
+    wanted = [(Priority.AWAITED, "early"), (Priority.AWAITED, "late"), (BULK, "early"), (Priority.EARLY, "early")]
+    waiting = [await queue.add(*key, group=None) for key in reversed(wanted)]
+    frame = await queue.add(LIVE, "late")
+    assert await queue.after(0) == "++....+"
+    queue.gate.leave(frame)
+    while waiting:
+        queue.gate.leave(serving.pop(0))
+        await asyncio.sleep(0)
+        (turn,) = (turn for turn in waiting if queue.tasks[turn].done())
+        waiting.remove(turn), serving.append(turn), order.append((turn.priority, turn.scan_id))
+    assert order == wanted
+
+
+async def test_a_frame_is_refused_after_a_second_and_a_slice_only_once_the_store_is_stuck():
+    queue = Queue()
+    serving = [await queue.add(BULK, group=None, is_silent=lambda: False) for _ in range(2)]
+    await queue.add(BULK), await queue.add(BULK, group=None)
+    assert [await queue.after(seconds) for seconds in (0.9, 0.2, 60)] == ["++..", "++x.", "++x."]
+    for turn in serving:
+        await queue.gate.arrived(turn)
+    assert [await queue.after(seconds) for seconds in (2.9, 0.2)] == ["++x.", "++xx"]
+
+
+async def test_slow_bodies_hold_the_window_only_once_and_queue_again_when_they_have_come():
+    queue = Queue()
+    slow = [await queue.add() for _ in range(5)]
+    others = [await queue.add(LIVE, "late", "other", has_arrived=True) for _ in range(2)]
+    assert [await queue.after(seconds) for seconds in (0.4, 0.2)] == ["++.....", "+++++++"]
+    queue.tasks[slow[0]] = asyncio.create_task(queue.gate.arrived(slow[0]))
+    assert (await queue.after(0))[0] == (await queue.after(10))[0] == "."
+    queue.gate.leave(others[0])
+    assert (await queue.after(0))[0] == "+"
 
 
 async def test_a_sender_that_leaves_as_its_turn_comes_gives_it_to_the_next():
-    gate = Bottleneck(1).gate
-    first, _ = [await gate.enter("early", 1 << 30) for _ in range(2)]
-    leaving, staying = (asyncio.create_task(gate.enter("early", 1 << 30)) for _ in range(2))
+    queue = Queue()
+    first, _, leaving, staying = [await queue.add() for _ in range(4)]
+    queue.gate.leave(first)
+    queue.gate.leave(leaving)
     await asyncio.sleep(0)
-    gate.leave(first)
-    leaving.cancel()
-    await asyncio.wait([leaving])
-    await asyncio.sleep(0)
-    assert staying.done()
+    assert queue.tasks[staying].done()
 
 
 def test_the_leaders_order_wins_and_headers_decide_without_one():
@@ -121,5 +170,6 @@ def test_the_leaders_order_wins_and_headers_decide_without_one():
 
 def test_a_frame_is_ahead_only_if_it_comes_over_a_second_before_its_time():
     pace = Pace(ScanSettings(rows=1, columns=2, angles_deg=(0.0,), darks=0, flats=1, fps=100))
-    assert pace.due_s(500, now_s=50) < 50  # This store may have started in the middle of the scan.
-    assert pace.due_s(790, now_s=52) < 52 < pace.due_s(810, now_s=52)
+    assert pace.priority("flats", 0, now_s=10) is LIVE  # It says nothing about when projections are due.
+    assert pace.priority("projections", 500, now_s=50) is LIVE  # This store may have started in the middle.
+    assert [pace.priority("projections", index, now_s=52) for index in (790, 810)] == [LIVE, BULK]

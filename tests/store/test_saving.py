@@ -1,17 +1,21 @@
 """Frames that are saved together, on a real disk and a ledger in memory."""
 
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.parcels import MOST_BLOBS
-from slicefarm.model.errors import unavailable
-from slicefarm.model.records import OPEN, ScanKeys
+from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.records import OPEN, Record, ScanKeys
+from slicefarm.net.loops import run_together
+from slicefarm.store.commits import Commit, Committer
 from slicefarm.store.copies import CopyWriter
 from slicefarm.store.disk import Disk
+from slicefarm.store.frames import Frame
 from slicefarm.store.heartbeat import Outbox
-from slicefarm.store.saving import Frame, Saver
+from slicefarm.store.saving import Saver
 from slicefarm.store.threads import Threads
 from tests.coordinator.memory_ledger import MemoryLedger
 from tests.coordinator.stage import config
@@ -32,11 +36,20 @@ class Store:
     def __init__(self, folder, pool):
         self.disk, self.peers = Disk(folder, lambda _: None, lambda _: None), RecordingPeers(cluster := config())
         self.ledger, self.outbox = MemoryLedger(), Outbox()
-        self.saver = Saver(self.ledger, CopyWriter(cluster.stores[0], self.disk, self.peers, pool), self.outbox)
+        self.committer = Committer(self.ledger, self.outbox)
+        self.saver = Saver(CopyWriter(cluster.stores[0], self.disk, self.peers, pool), self.committer.commit)
 
     async def save(self, *frames):
-        saves = (self.saver.save(scan, Frame(f"flats/{index}", digest, b"blob")) for scan, index, digest in frames)
-        return await asyncio.gather(*saves)
+        async def save(scan_id, index, digest):
+            try:
+                saved = await self.saver.save(scan_id, [Frame(slot := f"flats/{index}", digest, b"blob")])
+            except Problem as problem:
+                return problem
+            return SimpleNamespace(
+                first=saved.records.get(slot), created=saved.claim([slot]), scan_is_open=saved.scan_is_open
+            )
+
+        return await asyncio.gather(*(save(*frame) for frame in frames))
 
     async def records(self, scan_id):
         return ScanKeys(scan_id).records_in(await self.ledger.read_prefix(ScanKeys(scan_id).records))
@@ -47,7 +60,7 @@ async def store(tmp_path):
     with Threads(2) as pool:
         store = Store(tmp_path, pool)
         await store.ledger.transact(put={ScanKeys(scan_id).open: OPEN for scan_id in ("5c", "6d", "bad")})
-        running = asyncio.create_task(store.saver.run())
+        running = asyncio.create_task(run_together(store.saver.run(), store.committer.run()))
         await asyncio.sleep(0)
         yield store
         running.cancel()
@@ -81,3 +94,15 @@ async def test_a_scan_that_has_ended_gets_no_record_and_still_answers_for_its_ol
     old, new = await store.save(("5c", 0, "aa"), ("5c", 1, "bb"))
     assert (old.first.digest, old.created, new.first, new.scan_is_open) == ("aa", False, None, False)
     assert list(await store.records("5c")) == ["flats/0"]
+
+
+async def test_commits_that_share_a_transaction_do_not_suffer_from_each_other(store):
+    await store.save(("6d", 0, "aa"))
+    asked = [("5c", 0, "bb"), ("6d", 0, "cc"), ("5c", 0, "dd"), ("ended", 0, "ee"), ("6d", 1, "ff")]
+    commits = [Commit(scan_id, {f"flats/{index}": Record(digest, ())}) for scan_id, index, digest in asked]
+    outcomes = await asyncio.gather(*map(store.committer.commit, commits))
+    found = [[record.digest for record in saved.records.values()] for saved in outcomes]
+    winner = (await store.records("5c"))["flats/0"].digest
+    assert found == [[winner], ["aa"], [winner], [], ["ff"]]
+    assert sum(len(saved.created) for saved in outcomes) == 2
+    assert [saved.scan_is_open for saved in outcomes] == [True, True, True, False, True]

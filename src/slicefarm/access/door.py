@@ -1,4 +1,4 @@
-"""How coordinators and stores listen: behind the guard, and measured."""
+"""How a coordinator listens: behind the guard, and measured."""
 
 import asyncio
 import contextlib
@@ -8,13 +8,13 @@ from aiohttp import web
 from prometheus_client.registry import Collector
 
 from slicefarm.access.guard import Guard
-from slicefarm.access.proofs import Proofs, publish_missing
+from slicefarm.access.proofs import publish_missing
 from slicefarm.access.register import Register
 from slicefarm.access.routes import token_routes
 from slicefarm.access.tokens import Holder, unseal
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.config import ClusterConfig, Node
-from slicefarm.model.credentials import Credentials, LinkKey
+from slicefarm.model.credentials import Credentials
 from slicefarm.net.keys import keys_of
 from slicefarm.net.metrics import Meter
 from slicefarm.net.server import Wrapper, serving
@@ -30,7 +30,7 @@ async def serving_clients(
     figures: Collector,
     inner: Iterable[Wrapper] = (),
 ) -> AsyncIterator[None]:
-    """Adds `/metrics`, with the role's own `figures`, and on a coordinator the routes for tokens."""
+    """Adds `/metrics`, with its own `figures`, and the routes for tokens."""
     keys, meter = keys_of(config, node), Meter(figures)
     routes = [*routes, web.get("/metrics", meter.report)]
 
@@ -39,11 +39,8 @@ async def serving_clients(
 
     async with contextlib.AsyncExitStack() as stack:
         register = await stack.enter_async_context(contextlib.aclosing(Register(ledger)))
-        if node.role == "coordinator":
-            credentials, guard = Credentials(config.secret), Guard(keys, register, unsealed)
-            routes += token_routes(credentials, register, ledger)
-            stack.callback(asyncio.create_task(publish_missing(ledger, credentials)).cancel)
-        else:
-            guard = Guard(keys, register, Proofs(ledger, LinkKey(keys.link_key)).holder_of)
+        credentials, guard = Credentials(config.secret), Guard(keys, register, unsealed)
+        routes += token_routes(credentials, register, ledger)
+        stack.callback(asyncio.create_task(publish_missing(ledger, credentials)).cancel)
         async with serving(node, keys, routes, max_body_bytes, guard, meter.measure, inner):
             yield

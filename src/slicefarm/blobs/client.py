@@ -28,8 +28,9 @@ from slicefarm.blobs.protocol import (
 )
 from slicefarm.model.config import ClusterConfig, Placement
 from slicefarm.model.messages import Probe, Probed
-from slicefarm.net.calls import KEEP_IDLE_S, call, exchange
+from slicefarm.net.calls import pool_of
 from slicefarm.net.complaints import Complaints
+from slicefarm.net.pool import KEEP_IDLE_S
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -86,9 +87,7 @@ class Stores:
 
     async def read_bands(self, store: str, request: BandRequest, size_bytes: int) -> list[memoryview]:
         """One for each blob asked for, not yet checked. It is empty where this store has no sound copy."""
-        url, body = self._urls[store] + "/bands", msgspec.msgpack.encode(request)
-        async with exchange(self._session, "POST", url, _timeout_s(size_bytes), data=body) as reply:
-            return split_bands(await reply.read(), len(request.blobs))
+        return split_bands(await self._post(store, "/bands", request, _timeout_s(size_bytes)), len(request.blobs))
 
     async def read_manifest(self, store: str, request: BlobRequest, size_bytes: int) -> bytes | None:
         """The whole blob, or None if this store has no sound copy."""
@@ -151,14 +150,19 @@ class Stores:
             store, f"/archive/{self.archive_identity}/{action}", message, answer, _ARCHIVE_TIMEOUT_S
         )
 
-    async def put(self, store: str, path: str, blob: Bytes, priority: Priority | None = None) -> bytes:
+    async def put(self, store: str, path: str, blob: Bytes, priority: Priority | None = None) -> Bytes:
         """With a `priority`, the body waits for its turn at the store's gate."""
-        url, headers = self._urls[store] + path, {} if priority is None else {PRIORITY_HEADER: str(priority)}
-        async with exchange(self._session, "PUT", url, _timeout_s(len(blob)), data=blob, headers=headers) as reply:
-            return await reply.read()
+        headers = {} if priority is None else {PRIORITY_HEADER: str(priority)}
+        return await pool_of(self._session).request(
+            "PUT", self._urls[store], path, blob, headers, timeout_s=_timeout_s(len(blob)), awaits_turn=bool(headers)
+        )
 
     async def _call(self, store: str, path: str, message: object, answer: type[T], timeout_s: float = _TIMEOUT_S) -> T:
-        return await call(self._session, self._urls[store] + path, message, answer, timeout_s)
+        return msgspec.msgpack.decode(await self._post(store, path, message, timeout_s), type=answer)
+
+    async def _post(self, store: str, path: str, message: object, timeout_s: float) -> Bytes:
+        body = msgspec.msgpack.encode(message)
+        return await pool_of(self._session).request("POST", self._urls[store], path, body, timeout_s=timeout_s)
 
 
 def _timeout_s(size_bytes: int) -> float:

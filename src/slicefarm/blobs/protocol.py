@@ -64,8 +64,8 @@ def join_bands(bands: Sequence[Bytes | None]) -> bytes:
     return b"".join([struct.pack(f"<{len(found)}I", *map(len, found)), *found])
 
 
-def split_bands(body: bytes, count: int) -> list[memoryview]:
-    view, sizes = memoryview(body), struct.unpack(f"<{count}I", body[: 4 * count].ljust(4 * count, b"\0"))
+def split_bands(body: Bytes, count: int) -> list[memoryview]:
+    view, sizes = memoryview(body), struct.unpack(f"<{count}I", bytes(body[: 4 * count]).ljust(4 * count, b"\0"))
     return [view[start:stop] for start, stop in itertools.pairwise(itertools.accumulate(sizes, initial=4 * count))]
 
 

@@ -112,11 +112,11 @@ def coordinator(config: ConfigFile, name: NodeName) -> None:
 def store(config: ConfigFile, name: NodeName) -> None:
     """Run a store, which keeps frames and slices on its disk."""
     cluster = _prepare(config, name, "store")
-    from slicefarm.store.node import run_store
+    from slicefarm.store.node import start_store
 
     gc.set_threshold(20_000, 0)  # With the usual one, collecting took a twelfth of a busy store's time.
     sys.setswitchinterval(0.001)  # A write needs the interpreter back after each of its system calls.
-    _run(name, run_store(cluster, name))
+    _run(name, start_store(cluster, name))
 
 
 def ledger(config: ConfigFile, name: NodeName) -> None:

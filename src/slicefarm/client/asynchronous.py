@@ -124,12 +124,13 @@ class AsyncClient:
     async def put_frame(self, scan: str, kind: FrameKind, index: int, pixels: NDArray[Any]) -> None:
         """Returns once the frame, (row, column), is synced on two machines. Leave `pixels` unchanged until then."""
         opened, path = self._opened(scan), f"{scan_path(scan)}/{slot(kind, index)}"
-        await self._ingest.put(opened.ingest_urls, path, _frame_bytes(pixels, opened.settings), {})
+        await self._ingest.put(opened.ingest_urls, path, body := _frame_bytes(pixels, opened.settings), {}, len(body))
 
     async def put_bslz4_frame(self, scan: str, kind: FrameKind, index: int, chunk: bytes | memoryview) -> None:
         """Like `put_frame`, for pixels that are packed as Dectris sends them, or as HDF5's bitshuffle filter does."""
         opened, path = self._opened(scan), f"{scan_path(scan)}/{slot(kind, index)}"
-        await self._ingest.put(opened.ingest_urls, path, memoryview(chunk).cast("B"), {"Content-Encoding": "bslz4"})
+        body, headers = memoryview(chunk).cast("B"), {"Content-Encoding": "bslz4"}
+        await self._ingest.put(opened.ingest_urls, path, body, headers, opened.settings.frame_bytes)
 
     async def frame(self, scan: str, kind: FrameKind, index: int, settings: ScanSettings) -> NDArray[Any]:
         """A saved frame, (row, column). `settings` are those of the scan's recipe. Raises 409 `not_saved`."""

@@ -6,7 +6,8 @@ import aiohttp
 from aiohttp.client_proto import ResponseHandler
 
 from slicefarm.client.tunnels import Tunnels
-from slicefarm.net.calls import KEEP_IDLE_S, NewestFirst
+from slicefarm.net.calls import NewestFirst
+from slicefarm.net.pool import KEEP_IDLE_S
 
 
 def bulk_session(token: str, authority: str | None) -> aiohttp.ClientSession:

@@ -1,46 +1,160 @@
-"""Getting a frame to some store, whichever of them are dead, paused or slow."""
+"""Getting a frame to some store, whichever of them are dead, paused or slow.
 
+A store says four times a second that it is still at work on a request. So a frame is sent again only after a refusal or
+silence, and never because it has to wait.
+"""
+
+import asyncio
+import contextlib
+import itertools
 import math
+import random
 import time
-from collections.abc import Mapping, Sequence
+from collections import Counter
+from collections.abc import Coroutine, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Any
 
 import aiohttp
 
+from slicefarm.blobs.chunks import MOST_FRAMES_A_REQUEST, MOST_SHARED_REQUEST_BYTES, SIZES_HEADER
 from slicefarm.client.patience import Patience
-from slicefarm.client.pulse import Pulses
-from slicefarm.net.calls import exchange
-from slicefarm.net.hedging import Hedger
+from slicefarm.model.errors import Problem
+from slicefarm.net.calls import pool_of
+from slicefarm.net.connections import Bytes
+from slicefarm.net.pool import KEEP_IDLE_S, SILENCE_S
 
 _ATTEMPT_TIMEOUT_S = 30.0
 _SLOWEST_BYTES_PER_S = 1e6
-_CONNECTIONS_LAST_S = 60.0
+_FIRST_SILENCE_S = 1.0
+"""It doubles with each silent attempt, since a proxy may drop the stores' interim answers."""
+_AVOID_S, _WARY_S = 1.0, 10.0
+"""After a refusal, that store is tried last, and every body waits until it is asked for."""
+_SMALL_BYTES, _LARGE_BYTES = 1 << 17, 1 << 20
+_GATHER_S = 0.005
+
+
+@dataclass
+class _Batch:
+    bodies: list[tuple[str, memoryview]] = field(default_factory=list)
+    waiters: int = 0
+    sending: asyncio.Task[Problem | None] = field(init=False)
 
 
 class Ingest:
     def __init__(self, session: aiohttp.ClientSession, patience: Patience) -> None:
-        self._session, self._patience = session, patience
-        self._pulses = Pulses(session)
-        self._hedger = Hedger(is_down=self._pulses.is_silent)
-        self._last_put_at = -math.inf
+        self._pool, self._patience = pool_of(session), patience
+        self._gathering: dict[tuple[str, bool], _Batch] = {}
+        self._under_way, self._last_turn, self._turns = Counter[str](), Counter[str](), itertools.count(1)
+        self._refused_at: dict[str, float] = {}
+        self._greetings: dict[str, asyncio.Task[None]] = {}
+        self._silent: set[str] = set()
+        self._tasks: set[asyncio.Task[Any]] = set()
+        self._last_put_at = self._wary_until = -math.inf
 
-    async def put(self, urls: Sequence[str], path: str, body: memoryview, headers: Mapping[str, str]) -> None:
+    async def put(
+        self, urls: Sequence[str], path: str, body: memoryview, headers: Mapping[str, str], frame_bytes: int
+    ) -> None:
+        """Small frames of one kind that are put at about the same time share a request."""
         idle_s, self._last_put_at = time.monotonic() - self._last_put_at, time.monotonic()
-        for url in urls if idle_s > _CONNECTIONS_LAST_S else ():
+        for url in urls if idle_s > KEEP_IDLE_S else ():
             if url.startswith("https:"):  # So that only this frame waits for a handshake.
-                self._pulses.check(url)
-        await self._patience.persist(lambda: self._offer(urls, path, body, headers))
+                self._greet(url)
+        if frame_bytes <= _SMALL_BYTES:
+            stem, _, index = path.rpartition("/")
+            if not (batch := self._gathering.get(key := (stem, bool(headers)))):
+                batch = self._gathering[key] = _Batch()
+                batch.sending = self._start(self._send_together(urls, key, batch, headers))
+            batch.bodies.append((index, body))
+            batch.waiters += 1
+            if batch.waiters >= min(MOST_FRAMES_A_REQUEST, MOST_SHARED_REQUEST_BYTES // frame_bytes):
+                del self._gathering[key]
+            try:
+                if not (problem := await asyncio.shield(batch.sending)):
+                    return
+            finally:
+                batch.waiters -= 1
+                if not batch.waiters:
+                    self._close_batch(key, batch)
+                    batch.sending.cancel()
+            if problem.status == 503 or len(batch.bodies) == 1:
+                raise problem
+        await self._send(urls, path, body, headers)  # Alone, it shows whether this frame was the one at fault.
 
     async def close(self) -> None:
-        await self._pulses.close()
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
 
-    async def _offer(self, urls: Sequence[str], path: str, body: memoryview, headers: Mapping[str, str]) -> None:
-        timeout_s = _ATTEMPT_TIMEOUT_S + len(body) / _SLOWEST_BYTES_PER_S
+    async def _send_together(
+        self, urls: Sequence[str], key: tuple[str, bool], batch: _Batch, headers: Mapping[str, str]
+    ) -> Problem | None:
+        await asyncio.sleep(_GATHER_S if self._under_way.total() else 0)
+        self._close_batch(key, batch)
+        indexes, bodies = zip(*batch.bodies, strict=True)
+        if headers:
+            headers = {**headers, SIZES_HEADER: ",".join(str(len(body)) for body in bodies)}
+        try:
+            await self._send(urls, f"{key[0]}/{','.join(indexes)}", b"".join(bodies), headers)
+        except Problem as problem:
+            return problem
+        return None
 
-        async def put_to(url: str) -> None:
-            with self._pulses.watching(url):
-                async with exchange(
-                    self._session, "PUT", url + path, timeout_s, data=body, headers=headers
-                ) as response:
-                    await response.read()
+    def _close_batch(self, key: tuple[str, bool], batch: _Batch) -> None:
+        if self._gathering.get(key) is batch:
+            del self._gathering[key]
 
-        await self._hedger.ask(self._hedger.best_first(urls), put_to, len(body))
+    async def _send(self, urls: Sequence[str], path: str, body: Bytes, headers: Mapping[str, str]) -> None:
+        silence_s, timeout_s = _FIRST_SILENCE_S, _ATTEMPT_TIMEOUT_S + len(body) / _SLOWEST_BYTES_PER_S
+
+        async def attempt() -> None:
+            nonlocal silence_s
+            url, waits = self._choose(urls), len(body) >= _LARGE_BYTES or time.monotonic() < self._wary_until
+            self._under_way[url] += 1
+            try:
+                await self._pool.request(
+                    "PUT", url, path, body, headers, timeout_s=timeout_s, silence_s=silence_s, awaits_turn=waits
+                )
+                self._silent.discard(url)
+            except Problem as problem:
+                if isinstance(problem.__cause__, TimeoutError):
+                    silence_s = min(2 * silence_s, _ATTEMPT_TIMEOUT_S)
+                if problem.__cause__:  # It did not answer.
+                    self._silent.add(url)
+                    self._greet(url)
+                elif problem.status == 503:
+                    self._refused_at[url], self._wary_until = time.monotonic(), time.monotonic() + _WARY_S
+                raise
+            finally:
+                self._under_way[url] -= 1
+
+        await self._patience.persist(attempt)
+
+    def _choose(self, urls: Sequence[str]) -> str:
+        """The least busy, and suspects last. Otherwise they take turns, in an order of this sender's own."""
+        lately = time.monotonic() - _AVOID_S
+
+        def rank(url: str) -> tuple[bool, bool, int, int, float]:
+            has_refused = self._refused_at.get(url, lately) > lately
+            return url in self._silent, has_refused, self._under_way[url], self._last_turn[url], random.random()
+
+        self._last_turn[url := min(urls, key=rank)] = next(self._turns)
+        return url
+
+    def _greet(self, url: str) -> None:
+        """Until the store answers, so that no frame is spent on finding out whether it is back."""
+
+        async def greet() -> None:
+            while True:
+                with contextlib.suppress(Problem):
+                    await self._pool.request("HEAD", url, "/v1/", timeout_s=SILENCE_S)
+                    return self._silent.discard(url)
+                await asyncio.sleep(_AVOID_S * random.uniform(0.5, 1))
+
+        if url not in self._greetings or self._greetings[url].done():
+            self._greetings[url] = self._start(greet())
+
+    def _start(self, work: Coroutine[Any, Any, Any]) -> asyncio.Task[Any]:
+        self._tasks.add(task := asyncio.create_task(work))
+        task.add_done_callback(self._tasks.discard)
+        return task

@@ -15,18 +15,21 @@ _PREFLIGHT = {
 
 
 def admit_browsers(app: web.Application) -> None:
-    app.middlewares.insert(0, _answer_preflight)
-    app.on_response_prepare.append(_allow_origin)
+    async def on_prepare(request: web.Request, response: web.StreamResponse) -> None:
+        allow_origin(request, response)
+
+    app.middlewares.insert(0, answer_preflight)
+    app.on_response_prepare.append(on_prepare)
 
 
 @web.middleware
-async def _answer_preflight(request: web.Request, handler: Handler) -> web.StreamResponse:
+async def answer_preflight(request: web.Request, handler: Handler) -> web.StreamResponse:
     """A browser asks before it sends a token, so this comes before the token check."""
     if request.method == "OPTIONS" and "Access-Control-Request-Method" in request.headers:
         return web.Response(status=204, headers=_PREFLIGHT)
     return await handler(request)
 
 
-async def _allow_origin(request: web.Request, response: web.StreamResponse) -> None:
+def allow_origin(request: web.Request, response: web.StreamResponse) -> None:
     if "Origin" in request.headers:
         response.headers.update(_ON_EVERY_ANSWER)

@@ -1,57 +1,90 @@
 """A node's figures, for Prometheus. Labels name routes and never paths, so no request can add one."""
 
 import asyncio
-import functools
+import bisect
+import itertools
 import time
+from collections import Counter, defaultdict
+from collections.abc import Iterator
 
+import msgspec
 import prometheus_client as prometheus
 from aiohttp import web
 from aiohttp.typedefs import Handler
+from prometheus_client.core import CounterMetricFamily, HistogramMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from slicefarm.net.server import CALLER_LEFT
 
-_BUCKETS_S = (0.001, 0.005, 0.025, 0.1, 0.25, 1, 2.5, 10, 60)
+_BUCKETS_S = (0.001, 0.005, 0.025, 0.1, 0.25, 1.0, 2.5, 10.0, 60.0)
 
 
-class Meter:
-    def __init__(self, figures: Collector) -> None:
-        prometheus.disable_created_metrics()  # type: ignore[no-untyped-call]
-        registry = self._registry = prometheus.CollectorRegistry()
-        registry.register(figures)
-        prometheus.ProcessCollector(registry=registry)
+class RouteTotals(msgspec.Struct):
+    """Plain numbers cost a fraction of the library's own counters, and one process can add another's."""
 
-        def counter(name: str, text: str, *labels: str) -> prometheus.Counter:
-            return prometheus.Counter(f"slicefarm_http_{name}", text, ["route", *labels], registry=registry)
+    statuses: dict[int, int] = {}
+    buckets: dict[int, int] = {}
+    received_bytes: int = 0
+    sent_bytes: int = 0
+    seconds: float = 0
 
-        self._requests = counter("requests", f"Requests that ended. {CALLER_LEFT}: the caller left first", "status")
-        self._received = counter("received_bytes", "Bytes in the bodies of requests")
-        self._sent = counter("sent_bytes", "Bytes in the bodies of answers")
-        self._seconds = prometheus.Histogram(
-            "slicefarm_http_request_seconds",
-            "From a request's headers to its answer, with any time that it asked to be held",
-            ["route"],
-            buckets=_BUCKETS_S,
-            registry=registry,
-        )
-        self._labelled = functools.cache(lambda metric, *labels: metric.labels(*labels))
-        """Looking up labels costs more than counting."""
+
+class Meter(Collector):
+    def __init__(self, *figures: Collector) -> None:
+        self.totals = defaultdict[str, RouteTotals](RouteTotals)
+        self._registry = prometheus.CollectorRegistry()
+        for collector in (self, *figures):
+            self._registry.register(collector)
+        prometheus.ProcessCollector(registry=self._registry)
 
     async def measure(self, request: web.Request, handler: Handler) -> web.StreamResponse:
-        began, status, resource = time.monotonic(), 500, request.match_info.route.resource
-        route = f"{request.method} {resource.canonical}" if resource else "unknown"
+        began, status, sent_bytes, resource = time.monotonic(), 500, 0, request.match_info.route.resource
         try:
             response = await handler(request)
-            status = response.status
-            self._labelled(self._sent, route).inc(response.content_length or 0)
+            status, sent_bytes = response.status, response.content_length or 0
             return response
         except asyncio.CancelledError:
             status = CALLER_LEFT
             raise
         finally:
-            self._labelled(self._requests, route, status).inc()
-            self._labelled(self._received, route).inc(request.content.total_bytes if request.body_exists else 0)
-            self._labelled(self._seconds, route).observe(time.monotonic() - began)
+            totals = self.totals[f"{request.method} {resource.canonical}" if resource else "unknown"]
+            bucket = bisect.bisect_left(_BUCKETS_S, took_s := time.monotonic() - began)
+            totals.statuses[status] = totals.statuses.get(status, 0) + 1
+            totals.buckets[bucket] = totals.buckets.get(bucket, 0) + 1
+            totals.received_bytes += request.content.total_bytes if request.body_exists else 0
+            totals.sent_bytes += sent_bytes
+            totals.seconds += took_s
+
+    def add(self, others: dict[str, RouteTotals]) -> None:
+        for route, more in others.items():
+            had = self.totals[route]
+            self.totals[route] = RouteTotals(
+                Counter(had.statuses) + Counter(more.statuses),
+                Counter(had.buckets) + Counter(more.buckets),
+                had.received_bytes + more.received_bytes,
+                had.sent_bytes + more.sent_bytes,
+                had.seconds + more.seconds,
+            )
+
+    def collect(self) -> Iterator[Metric]:
+        def counter(name: str, text: str, *labels: str) -> CounterMetricFamily:
+            return CounterMetricFamily(f"slicefarm_http_{name}", text, labels=["route", *labels])
+
+        requests = counter("requests", f"Requests that ended. {CALLER_LEFT}: the caller left first", "status")
+        received = counter("received_bytes", "Bytes in the bodies of requests")
+        sent = counter("sent_bytes", "Bytes in the bodies of answers")
+        text = "From a request's headers to its answer, with any time that it asked to be held"
+        seconds = HistogramMetricFamily("slicefarm_http_request_seconds", text, labels=["route"])
+        for route, totals in self.totals.items():
+            for status, count in totals.statuses.items():
+                requests.add_metric([route, str(status)], count)
+            received.add_metric([route], totals.received_bytes)
+            sent.add_metric([route], totals.sent_bytes)
+            counts = itertools.accumulate(totals.buckets.get(bucket, 0) for bucket in itertools.count())
+            seconds.add_metric(
+                [route], list(zip([*map(str, _BUCKETS_S), "+Inf"], counts, strict=False)), totals.seconds
+            )
+        yield from (requests, received, sent, seconds)
 
     async def report(self, _: web.Request) -> web.Response:
         headers = {"Content-Type": "text/plain; version=0.0.4; charset=utf-8"}

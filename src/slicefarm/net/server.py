@@ -61,7 +61,7 @@ async def serving(
         admit_node(request, keys)
         return await handler(request)
 
-    wrappers = [meter, _sending_in_pieces, _answering_problems, guard or nodes_only, _refusing_encodings, *inner]
+    wrappers = [meter, _sending_in_pieces, *checks(guard or nodes_only), *inner]
     middlewares = [web.middleware(functools.partial(wrapper)) for wrapper in wrappers if wrapper]
     app = web.Application(middlewares=middlewares, client_max_size=max_body_bytes)
     admit_browsers(app)
@@ -86,6 +86,11 @@ async def serving(
             yield
     finally:
         await runner.cleanup()
+
+
+def checks(guard: Wrapper) -> list[Wrapper]:
+    """What every request passes, on either kind of server."""
+    return [_answering_problems, guard, _refusing_encodings]
 
 
 def admit_node(request: web.Request, keys: Keys) -> None:

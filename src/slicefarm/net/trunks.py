@@ -17,8 +17,8 @@ import msgspec
 from aiohttp import web
 
 from slicefarm.model.errors import Problem
-from slicefarm.net.calls import no_answer
 from slicefarm.net.loops import run_together
+from slicefarm.net.pool import no_answer
 from slicefarm.net.server import decode
 
 T = TypeVar("T")

@@ -19,21 +19,21 @@ _SHARED_PART = 0.75
 class Allowance:
     """The requests that it admits hold less than `limit_bytes` together, not counting the last one."""
 
-    def __init__(self, limit_bytes: int = LIMIT_BYTES) -> None:
-        self._limit_bytes = limit_bytes
+    def __init__(self, limit_bytes: int = LIMIT_BYTES, ratio: float = USUAL_RATIO) -> None:
+        self._limit_bytes, self._ratio = limit_bytes, ratio
         self._held: dict[str, int] = {}
 
-    def admits(self, owner: str, size_bytes: int, ratio: float = USUAL_RATIO) -> bool:
-        """As memory fills, requests with a lower `ratio` are refused first."""
+    def admits(self, owner: str, size_bytes: int) -> bool:
         held_bytes = sum(self._held.values())
         if owner not in self._held:
             return held_bytes < self._limit_bytes
-        return self._held[owner] + size_bytes <= ratio * (_SHARED_PART * self._limit_bytes - held_bytes - size_bytes)
+        free_bytes = _SHARED_PART * self._limit_bytes - held_bytes - size_bytes
+        return self._held[owner] + size_bytes <= self._ratio * free_bytes
 
     @contextlib.contextmanager
-    def holding(self, owner: str, size_bytes: int, ratio: float = USUAL_RATIO) -> Iterator[None]:
+    def holding(self, owner: str, size_bytes: int) -> Iterator[None]:
         """Raises a 503 unless the request is admitted. Its bytes must be let go of by the end of the block."""
-        if not self.admits(owner, size_bytes, ratio):
+        if not self.admits(owner, size_bytes):
             raise unavailable(f"This store has too many requests of {owner} under way.")
         self._held[owner] = self._held.get(owner, 0) + size_bytes
         try:

@@ -1,31 +1,73 @@
 """Writing copies: one on this disk, or two on different machines."""
 
+import abc
 import asyncio
 import contextlib
 from collections import deque
+from collections.abc import Awaitable, Callable, Container, Mapping
+from types import MappingProxyType
 
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.parcels import Parcel
 from slicefarm.model.config import StoreNode, one_a_machine
-from slicefarm.model.errors import unavailable
+from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.hedging import Hedger
 from slicefarm.store.disk import Disk
 from slicefarm.store.recent import RecentFrames
 from slicefarm.store.shelf import NoCopyError
 from slicefarm.store.threads import Threads
 
+Shortcuts = Mapping[str, Callable[[], Awaitable[object]]]
+"""By store, a way to have it sync a parcel without being sent all of it."""
+
 _SAMPLED_PARCELS = 16
 _DISK_SILENCE_S = 60.0
 """A shared parcel outlives its senders' requests, so it must end by itself."""
 
 
-class CopyWriter:
-    def __init__(self, node: StoreNode, disk: Disk, stores: Stores, pool: Threads) -> None:
-        self._node, self._disk, self._stores, self._pool = node, disk, stores, pool
-        self.recent = RecentFrames()
-        self._hedger = Hedger(is_down=stores.is_down)
+class Writer(abc.ABC):
+    def __init__(self, node: StoreNode, stores: Stores) -> None:
+        self._node, self._stores, self._hedger = node, stores, Hedger(is_down=stores.is_down)
         self.packed: deque[tuple[str, bool, int, int]] = deque(maxlen=_SAMPLED_PARCELS)
         """As in `StoreReport`."""
+
+    @abc.abstractmethod
+    async def write_here(self, scan_id: str, parcel: Parcel) -> None: ...
+
+    async def write_two(
+        self, scan_id: str, parcel: Parcel, shortcuts: Shortcuts = MappingProxyType({})
+    ) -> tuple[str, ...]:
+        """Returns the two stores that synced all of it. This one is among them unless its disk is full or slow."""
+        for kind in ("projections", "slices"):
+            if sizes := [len(blob) for name, blob in parcel.blobs.items() if name.startswith(kind)]:
+                self.packed.append((scan_id, kind == "slices", len(sizes), sum(sizes)))
+
+        async def write(store: str) -> None:
+            if store in shortcuts:
+                with contextlib.suppress(Problem):
+                    await shortcuts[store]()
+                    return
+            if store == self._node.name:
+                await self.write_here(scan_id, parcel)
+            else:
+                await self._stores.put_copy(store, scan_id, parcel)
+
+        return tuple(await self._hedger.ask(self._candidates(shortcuts), write, len(parcel.body), need=2))
+
+    def _candidates(self, preferred: Container[str]) -> list[str]:
+        stores = self._hedger.best_first(self._stores.in_zone(self._node.zone))
+        stores.sort(key=lambda store: (self._hedger.suspects(store), store != self._node.name, store not in preferred))
+        return one_a_machine(stores, self._stores.nodes)
+
+
+class CopyWriter(Writer):
+    """That of the process which owns the disk."""
+
+    def __init__(
+        self, node: StoreNode, disk: Disk, stores: Stores, pool: Threads, recent: RecentFrames | None = None
+    ) -> None:
+        super().__init__(node, stores)
+        self._disk, self._pool, self.recent = disk, pool, recent or RecentFrames()
         self.disk_bytes, self.disk_busy = 0, pool.busy
 
     async def write_here(self, scan_id: str, parcel: Parcel) -> None:
@@ -36,20 +78,6 @@ class CopyWriter:
             raise unavailable("The disk does not answer.") from error
         self.disk_bytes += len(parcel.body)
 
-    async def write_two(self, scan_id: str, parcel: Parcel) -> tuple[str, ...]:
-        """Returns the two stores that synced all of it. This one is among them unless its disk is full or slow."""
-        for kind in ("projections", "slices"):
-            if sizes := [len(blob) for name, blob in parcel.blobs.items() if name.startswith(kind)]:
-                self.packed.append((scan_id, kind == "slices", len(sizes), sum(sizes)))
-
-        async def write(store: str) -> None:
-            if store == self._node.name:
-                await self.write_here(scan_id, parcel)
-            else:
-                await self._stores.put_copy(store, scan_id, parcel)
-
-        return tuple(await self._hedger.ask(self._candidates(), write, len(parcel.body), need=2))
-
     def _write_or_keep(self, scan_id: str, parcel: Parcel) -> None:
         """A sound copy is never replaced by other bytes. It is written again, since it may be a loose file."""
         blobs = dict(parcel.blobs)
@@ -58,8 +86,3 @@ class CopyWriter:
                 blobs[name] = self._disk.read_whole(scan_id, name)
         self._disk.write(scan_id, blobs)
         self.recent.keep(scan_id, blobs)
-
-    def _candidates(self) -> list[str]:
-        stores = self._hedger.best_first(self._stores.in_zone(self._node.zone))
-        stores.sort(key=lambda store: (self._hedger.suspects(store), store != self._node.name))
-        return one_a_machine(stores, self._stores.nodes)

@@ -1,68 +1,64 @@
-"""Lets frames and slices into a store in order of urgency, and only as fast as the store can save them.
+"""Lets frames and slices into a store by priority and then by scan, and only as fast as the store can save them.
 
-A queue in the kernel, at a peer or on the event loop knows no order. So only a window of bytes may be on its way, and
-the rest waits here. The window follows how long saving takes, as in delay-based congestion control, and so needs no
-knowledge of what is scarce: this core, either disk, the network or the ledger.
+A queue in the kernel, at a peer or on the event loop knows no order. So only a window of bytes may be in service, and
+the rest waits here with its bodies unread. The window follows how long service takes, as in delay-based congestion
+control, and so needs no knowledge of what is scarce: this core, either disk, the network or the ledger.
 """
 
 import asyncio
-import heapq
-import itertools
 import math
 import time
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable
-from typing import NamedTuple
+from dataclasses import dataclass
 
+from slicefarm.blobs.protocol import Priority
 from slicefarm.model.errors import unavailable
 from slicefarm.store.tally import Tally
-from slicefarm.store.urgency import LAST, Urgency
+from slicefarm.store.urgency import Urgency
 
 REQUEST_BYTES = 1 << 15
 """What a request counts as, besides its bytes."""
 _LEAST_BYTES, _FIRST_BYTES, _MOST_BYTES = 1 << 18, 4 << 20, 512 << 20
 _TARGET_S = 0.25
 """Parcels and syncs grow cheaper with the window. With a shorter target, a noisy machine lost throughput."""
-_FIRST_SCAN_WINDOWS = 2
-"""The most urgent scan may go on when others fill the window. The delay that it adds makes all others give way."""
-_BEHIND_S, _BEHIND_FRAMES, _YIELDING_WINDOWS = 1.25, 16, 0.25
-"""A sender has only so many connections, so any delay caps its rate. If a scan's frames come this long after their
-`due_s` while this many of them are under way, later scans get only this much of the window."""
 _KEPT_A_TARGET = 0.95
 """Of a window that is not in use, after each `_TARGET_S`."""
-_LEAST_ROUND_S = 0.02
-_RANK_LASTS_S = 1.0
+_LEAST_ROUND_S, _FORGET_AFTER_S = 0.02, 1.0
+_LIVE_SHARE = 0.75
+"""Of the window, while an earlier scan waits. Or later scans' frames could starve its slices."""
+_PATIENCE_S = 1.0
+"""A frame that has waited this long is refused. Slices wait for as long as the store gets anything done."""
+_STUCK_S = 3.0
+_SLOW_S = 0.5
 _LOOK_EVERY_S = 0.1
 
 
 class Window:
-    """How many bytes may be on their way. It is pure, and changes once a round: when work begun in it has ended."""
+    """How many bytes may be in service. It is pure, and changes once a round: when work begun in it has ended."""
 
     def __init__(self) -> None:
         self.limit_bytes: float = _FIRST_BYTES
-        self.used_bytes = self._count = 0
+        self._count = 0
         self._smallest_took_s = self._unqueued_s = 0.0
-        """How long saving takes when the window is at its smallest. No smaller one would make it quicker."""
+        """How long service takes when the window is at its smallest. No smaller one would make it quicker."""
         self._round_s = self._ended_s = -math.inf
         self._peak_count = self._done_bytes = 0
         self._byte_seconds = 0.0
-        self.has_a_queue = True
-        """Otherwise holding anything back would make nothing quicker."""
 
-    def has_room(self, now_s: float, windows: float) -> bool:
-        if not self._count and now_s - self._ended_s > _RANK_LASTS_S:  # What was learnt is out of date.
+    def begin(self, now_s: float) -> None:
+        if not self._count and now_s - self._ended_s > _FORGET_AFTER_S:
             self.limit_bytes, self._round_s = _FIRST_BYTES, now_s
-        return self.used_bytes < windows * self.limit_bytes or self._count < 2
-
-    def begin(self, size_bytes: int) -> None:
-        self.used_bytes, self._count = self.used_bytes + size_bytes, self._count + 1
-        self._peak_count = max(self._peak_count, self._count)
+        self._count += 1
+        if self._count > self._peak_count:
+            self._peak_count = self._count
 
     def end(self, size_bytes: int, began_s: float, now_s: float) -> None:
-        self.used_bytes, self._count, self._ended_s = self.used_bytes - size_bytes, self._count - 1, now_s
+        """With no bytes, it teaches nothing."""
+        self._count, self._ended_s = self._count - 1, now_s
         self._done_bytes += size_bytes
         self._byte_seconds += size_bytes * (now_s - began_s)
-        if began_s < self._round_s or now_s - self._round_s < _LEAST_ROUND_S:
+        if not size_bytes or began_s < self._round_s or now_s - self._round_s < _LEAST_ROUND_S:
             return
         took_s = self._byte_seconds / self._done_bytes
         bytes_per_s = self._done_bytes / max(now_s - self._round_s, took_s)  # Answers come in bursts.
@@ -76,74 +72,63 @@ class Window:
         # By Little's law, this much on its way takes the target time. A lull is no reason to shut out the next burst.
         kept = _KEPT_A_TARGET ** ((now_s - self._round_s) / target_s) if took_s < target_s else 0.5
         wanted_bytes = max(bytes_per_s * target_s, kept * self.limit_bytes)
-        self.has_a_queue = took_s > target_s / 2
         self.limit_bytes = min(max(wanted_bytes, _LEAST_BYTES), _MOST_BYTES)
         self._round_s, self._done_bytes, self._byte_seconds, self._peak_count = now_s, 0, 0.0, self._count
 
 
-class Turn(NamedTuple):
+@dataclass(slots=True, eq=False)
+class Turn:
+    priority: Priority
     scan_id: str
     size_bytes: int
-    began_s: float
-
-
-class _Waiter(NamedTuple):
-    rank: int
-    due_s: float
-    number: int
-    scan_id: str
-    size_bytes: int
-    give_up_s: float
-    turn: asyncio.Future[Turn | None]
+    group: str | None = None
+    """That of a frame's sender. Workers have none."""
+    is_silent: Callable[[], bool] = lambda: True
+    """Whether its body has stopped coming. Only a worker's may take long and still count, since the link is shared."""
+    has_arrived: bool = False
+    since_s: float = 0
+    is_counted: bool = False
+    granted: asyncio.Future[bool] | None = None
 
 
 class Gate:
+    """Call `enter`, read the body, call `arrived` unless it had come already, and in any case call `leave`.
+
+    A body that is slow to come stops counting, and so do its group's next ones. They queue again once they are here.
+    """
+
     def __init__(self, urgency: Urgency, tally: Tally, clock: Callable[[], float] = time.monotonic) -> None:
         self._urgency, self._tally, self._clock, self._window = urgency, tally, clock, Window()
-        self._waiting: list[_Waiter] = []
-        self._under_way = Counter[str]()
-        self._behind_rank, self._behind_s = LAST, -math.inf
-        self._numbers = itertools.count()
-        self._first_rank, self._first_seen_s, self._contested_s = LAST, -math.inf, -math.inf
+        self._queues: dict[tuple[Priority, str], deque[Turn]] = {}
+        """In order of priority and rank. None is empty."""
+        self._bytes, self._counts = [0] * len(Priority), [0] * len(Priority)
+        self._arriving: set[Turn] = set()
+        self._slow: set[Turn] = set()
+        self._slow_groups = Counter[str | None]()
+        self._moved_s = clock()
 
-    async def enter(self, scan_id: str, size_bytes: int, due_s: float = 0, patience_s: float = math.inf) -> Turn:
-        """Raises a 503 after `patience_s`. Until `due_s` all others go first. The turn must be given to `leave`."""
-        now_s, size_bytes = self._clock(), size_bytes + REQUEST_BYTES
-        rank = self._rank(scan_id, due_s, now_s)
-        behind = 0 < due_s < now_s - _BEHIND_S and self._under_way[scan_id] >= _BEHIND_FRAMES
-        if behind and (rank <= self._behind_rank or now_s - self._behind_s > _RANK_LASTS_S):
-            self._behind_rank, self._behind_s = rank, now_s
-        if (not self._waiting or rank < self._waiting[0].rank) and self._has_room(rank, now_s):
-            return self._admit(scan_id, rank, size_bytes, now_s)
-        turn: asyncio.Future[Turn | None] = asyncio.get_running_loop().create_future()
-        number = next(self._numbers)
-        heapq.heappush(self._waiting, _Waiter(rank, due_s, number, scan_id, size_bytes, now_s + patience_s, turn))
-        self._tally.held_back.set_running(True)
-        try:
-            given = await turn
-        except asyncio.CancelledError:
-            if not turn.cancelled() and (given := turn.result()):
-                self.leave(given)
-            raise
-        if not given:  # An exception in the future would form a cycle, and keep the frame's bytes until a collection.
-            raise unavailable("This store is busy with more urgent frames. Send this one again.")
-        return given
+    async def enter(self, turn: Turn) -> None:
+        """Raises a 503 if the turn does not come in time."""
+        turn.size_bytes += REQUEST_BYTES
+        if not self._queues and self._has_room(turn.priority):
+            self._admit(turn)
+        else:
+            await self._wait(turn, deque.append)
+
+    async def arrived(self, turn: Turn) -> None:
+        self._stop_arriving(turn)
+        turn.has_arrived, self._moved_s = True, self._clock()
+        if not turn.is_counted:
+            turn.group = None  # It has crossed the network, so it is not refused any more.
+            await self._wait(turn, deque.appendleft)
 
     def leave(self, turn: Turn) -> None:
-        now_s = self._clock()
-        if count := self._under_way.pop(turn.scan_id) - 1:
-            self._under_way[turn.scan_id] = count
-        self._window.end(turn.size_bytes, turn.began_s, now_s)
-        self._admit_waiters(now_s)
-
-    def is_first(self, scan_id: str, due_s: float) -> bool:
-        """Whether nothing more urgent has come lately."""
-        now_s = self._clock()
-        return self._is_first(self._rank(scan_id, due_s, now_s), now_s)
-
-    def note(self, scan_id: str) -> None:
-        """A peer is saving for this scan."""
-        self._see(self._urgency.rank(scan_id), self._clock())
+        if not turn.has_arrived:
+            self._stop_arriving(turn)
+        if turn.is_counted:
+            self._uncount(turn)
+        if self._queues:
+            self._admit_waiters()
 
     async def run(self) -> None:
         while True:
@@ -151,44 +136,87 @@ class Gate:
             self.review()
 
     def review(self) -> None:
-        """Refuses those that have waited too long, and puts the others in the latest order."""
-        now_s, waiting = self._clock(), list[_Waiter]()
-        for waiter in (waiter for waiter in self._waiting if not waiter.turn.done()):
-            if waiter.give_up_s < now_s:
-                self._tally.deferred += 1
-                waiter.turn.set_result(None)
-            else:
-                rank = self._rank(waiter.scan_id, waiter.due_s, now_s)
-                waiting.append(waiter if rank == waiter.rank else waiter._replace(rank=rank))
-        self._waiting = sorted(waiting)
-        self._admit_waiters(now_s)
+        """Passes over slow senders, refuses those that have waited too long, and takes up the leader's latest order."""
+        now_s = self._clock()
+        for turn in [turn for turn in self._arriving if now_s - turn.since_s > _SLOW_S and turn.is_silent()]:
+            self._arriving.remove(turn)
+            self._uncount(turn)
+            self._call_slow(turn)
+        is_stuck = not self._arriving and now_s - self._moved_s > _STUCK_S
+        for key, queue in self._queues.items():
+            for turn in queue:
+                is_overdue = now_s - turn.since_s > _PATIENCE_S and (turn.group or (is_stuck and not turn.has_arrived))
+                if is_overdue and turn.granted and not turn.granted.done():
+                    self._tally.deferred += bool(turn.group)
+                    turn.granted.set_result(False)
+            self._queues[key] = deque(turn for turn in queue if turn.granted and not turn.granted.done())
+        self._sort()
+        self._admit_waiters()
 
-    def _rank(self, scan_id: str, due_s: float, now_s: float) -> int:
-        return self._urgency.rank(scan_id) if due_s <= now_s else LAST
+    async def _wait(self, turn: Turn, join: Callable[[deque[Turn], Turn], None]) -> None:
+        turn.since_s, turn.granted = self._clock(), asyncio.get_running_loop().create_future()
+        is_new = (key := (turn.priority, turn.scan_id)) not in self._queues
+        join(self._queues.setdefault(key, deque()), turn)
+        if is_new:
+            self._sort()
+            self._admit_waiters()
+        if not await turn.granted:  # An exception in the future would form a cycle.
+            raise unavailable("This store is busy with more urgent work. Send this again.")
 
-    def _admit_waiters(self, now_s: float) -> None:
-        while self._waiting and self._has_room(self._waiting[0].rank, now_s):
-            if not (waiter := heapq.heappop(self._waiting)).turn.done():
-                waiter.turn.set_result(self._admit(waiter.scan_id, waiter.rank, waiter.size_bytes, now_s))
-        self._tally.held_back.set_running(bool(self._waiting))
+    def _sort(self) -> None:
+        keys = sorted(self._queues, key=lambda key: (key[0], self._urgency.rank(key[1])))
+        self._queues = {key: self._queues[key] for key in keys if self._queues[key]}
 
-    def _admit(self, scan_id: str, rank: int, size_bytes: int, now_s: float) -> Turn:
-        self._see(rank, now_s)
-        self._window.begin(size_bytes)
-        self._under_way[scan_id] += 1
-        return Turn(scan_id, size_bytes, now_s)
+    def _admit_waiters(self) -> None:
+        while self._queues and (key := self._next()):
+            turn = self._queues[key].popleft()
+            if not self._queues[key]:
+                del self._queues[key]
+            if turn.granted and not turn.granted.done():
+                self._admit(turn)
+                turn.granted.set_result(True)
+        self._tally.held_back.set_running(bool(self._queues))
 
-    def _has_room(self, rank: int, now_s: float) -> bool:
-        if self._window.has_a_queue and rank > self._behind_rank and now_s - self._behind_s < _RANK_LASTS_S:
-            return self._window.has_room(now_s, _YIELDING_WINDOWS)
-        contested = rank < self._first_rank or now_s - self._contested_s < _RANK_LASTS_S
-        return self._window.has_room(now_s, _FIRST_SCAN_WINDOWS if contested and self._is_first(rank, now_s) else 1)
+    def _next(self) -> tuple[Priority, str] | None:
+        priority, scan_id = first = next(iter(self._queues))
+        if priority is Priority.LIVE and not self._has_room(priority, _LIVE_SHARE):
+            rank = self._urgency.rank
+            for key in self._queues:
+                if Priority.LIVE < key[0] < Priority.EARLY and rank(key[1]) < rank(scan_id):
+                    taken_bytes = sum(self._bytes[1 : key[0] + 1])
+                    return key if taken_bytes < (1 - _LIVE_SHARE) * self._window.limit_bytes else None
+        return first if self._has_room(priority) else None
 
-    def _is_first(self, rank: int, now_s: float) -> bool:
-        return rank <= self._first_rank or now_s - self._first_seen_s > _RANK_LASTS_S
+    def _has_room(self, priority: Priority, share: float = 1) -> bool:
+        """Nothing waits for the bytes of a lower priority. The delay that it adds to them makes the window shrink."""
+        end = priority + 1
+        return sum(self._bytes[:end]) < share * self._window.limit_bytes or sum(self._counts[:end]) < 2
 
-    def _see(self, rank: int, now_s: float) -> None:
-        if rank != self._first_rank:
-            self._contested_s = now_s
-        if self._is_first(rank, now_s):
-            self._first_rank, self._first_seen_s = rank, now_s
+    def _admit(self, turn: Turn) -> None:
+        turn.since_s = self._moved_s = self._clock()
+        if not turn.has_arrived:
+            if turn.group and turn.group in self._slow_groups:
+                self._call_slow(turn)
+                return
+            self._arriving.add(turn)
+        self._window.begin(turn.since_s)
+        self._bytes[turn.priority] += turn.size_bytes
+        self._counts[turn.priority] += 1
+        turn.is_counted = True
+
+    def _uncount(self, turn: Turn) -> None:
+        self._moved_s = self._clock()
+        self._window.end(turn.size_bytes * turn.has_arrived, turn.since_s, self._moved_s)
+        self._bytes[turn.priority] -= turn.size_bytes
+        self._counts[turn.priority] -= 1
+        turn.is_counted = False
+
+    def _call_slow(self, turn: Turn) -> None:
+        self._slow.add(turn)
+        self._slow_groups[turn.group] += 1
+
+    def _stop_arriving(self, turn: Turn) -> None:
+        self._arriving.discard(turn)
+        if turn in self._slow:
+            self._slow.remove(turn)
+            self._slow_groups -= {turn.group: 1}

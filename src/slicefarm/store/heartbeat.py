@@ -4,9 +4,8 @@ import asyncio
 import secrets
 import time
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
-from slicefarm.blobs.client import Stores
 from slicefarm.model.config import StoreNode
 from slicefarm.model.messages import HEARTBEAT_S, StoreOrders, StoreReport
 from slicefarm.model.records import Record
@@ -15,7 +14,6 @@ from slicefarm.net.loops import Bell
 from slicefarm.store.copies import CopyWriter
 from slicefarm.store.disk import Disk
 from slicefarm.store.tally import Tally
-from slicefarm.store.urgency import Urgency
 
 _LEAST_GAP_S = 0.02
 _QUIET_S = 2.0
@@ -45,13 +43,13 @@ class Outbox:
 
 async def keep_reporting(
     node: StoreNode,
+    cores: int,
     leader: LeaderLine,
     outbox: Outbox,
     disk: Disk,
     writer: CopyWriter,
-    stores: Stores,
-    urgency: Urgency,
     tally: Tally,
+    obey: Callable[[StoreOrders], None],
 ) -> None:
     boot, rates = secrets.token_hex(8), None
     while True:
@@ -60,7 +58,8 @@ async def keep_reporting(
             boot=boot,
             free_bytes=int(disk.last_free_bytes * node.disk_share),
             total_bytes=int(disk.total_bytes * node.disk_share),
-            cpu_s=time.process_time(),
+            cores=cores,
+            cpu_s=time.process_time() + sum(tally.helpers_cpu_s.values()),
             loop_cpu_s=time.thread_time(),
             bands=tally.bands,
             band_bytes=tally.band_bytes,
@@ -79,8 +78,8 @@ async def keep_reporting(
             to_tidy=outbox.take_quiet_scans(),
         )
         orders = await leader.call("/stores", report, StoreOrders)
-        stores.down, rates = set(orders.stores_down), orders.rates
-        urgency.hear(orders.order)
+        rates = orders.rates
+        obey(orders)
         await asyncio.sleep(_LEAST_GAP_S)
         if not outbox.saved:
             await outbox.news.wait(HEARTBEAT_S)

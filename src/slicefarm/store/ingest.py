@@ -1,26 +1,26 @@
-"""Taking a frame from a detector. The coordinator plays no part."""
+"""Taking frames from a detector. The coordinator plays no part."""
 
 import asyncio
 import time
 from collections import OrderedDict
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
 from aiohttp import web
 
-from slicefarm.blobs.bands import pack_frame, row_shape
 from slicefarm.blobs.client import Stores
-from slicefarm.blobs.format import Bytes
 from slicefarm.blobs.manifests import ManifestReader
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem, deleted_scan, invalid, unknown_scan
-from slicefarm.model.records import HEADERS_PREFIX, Header, ScanKeys, blob_name, digest_of
+from slicefarm.model.records import HEADERS_PREFIX, Header, Record, ScanKeys
 from slicefarm.model.scan import ScanSettings
+from slicefarm.net.front import Request, route
 from slicefarm.net.server import SCAN_PATH, json_response, parse, requested_scan
-from slicefarm.store.allowance import USUAL_RATIO, Allowance
-from slicefarm.store.bodies import read_pixels
-from slicefarm.store.gate import Gate
-from slicefarm.store.saving import Frame, Saved, Saver
+from slicefarm.store.allowance import Allowance
+from slicefarm.store.frames import Frame, Layout
+from slicefarm.store.gate import Gate, Turn
+from slicefarm.store.saving import Saver
 from slicefarm.store.tally import Tally
 from slicefarm.store.threads import Threads
 from slicefarm.store.urgency import Pace, Urgency
@@ -28,10 +28,6 @@ from slicefarm.store.urgency import Pace, Urgency
 _REMEMBERED_SCANS = 256
 _TINY_BYTES = 1 << 18
 """Such a frame is packed sooner than it is handed to a thread."""
-_LATER_SCANS_RATIO = 0.5
-"""Their waiting frames must leave memory for the first scan's."""
-_PATIENCE_S = 1.0
-"""A frame that has waited this long is refused, before its sender would give up and send it to a second store."""
 
 
 class _Scan(NamedTuple):
@@ -51,64 +47,60 @@ class Ingest:
         self._meetings: dict[str, asyncio.Task[_Scan | Problem]] = {}
 
     def routes(self) -> list[web.RouteDef]:
-        return [web.put(SCAN_PATH + "/{kind}/{index}", self._put_frame)]
+        return [route("PUT", SCAN_PATH + "/{kind}/{index}", self._put_frames)]
 
-    async def _put_frame(self, request: web.Request) -> web.Response:
-        name = requested_scan(request)
+    async def _put_frames(self, request: Request) -> web.Response:
+        name = f"{request.match_info['group']}/{request.match_info['name']}"
         try:
-            return await self._save(request, name)
+            return await self._save(request, name, self._scans.get(name) or await self._meet(requested_scan(request)))
         except Problem as problem:
             if problem.status == 422:  # That went by remembered settings, and a deleted scan answers only 410.
-                await self._look_up(name)
+                await self._look_up(requested_scan(request))
             raise
 
-    async def _save(self, request: web.Request, name: str) -> web.Response:
-        header, settings, pace = self._scans.get(name) or await self._meet(name)
+    async def _save(self, request: Request, name: str, scan: _Scan) -> web.Response:
+        (header, settings, pace), kind, slots = scan, request.match_info["kind"], list[str]()
         if header.rerun_of:
             raise invalid(f"{name!r} is a re-run, and takes no frames.")
-        index = parse(request.match_info["index"], int, "The frame's index")
-        frame_slot = settings.frame_slot(request.match_info["kind"], index)
-        due_s = pace.due_s(index, time.monotonic())
-        ratio = USUAL_RATIO if self._gate.is_first(header.id, due_s) else _LATER_SCANS_RATIO
-        with self._allowance.holding(f"group {request.match_info['group']!r}", settings.frame_bytes, ratio):
-            pixels = await read_pixels(request, settings, self._packers)
-            # Also a frame that has its record is written again, since its copies may be lost. Audits drop a surplus.
-            digest, saving = await self._send_off(header.id, frame_slot, pixels, settings, due_s)
-            del pixels  # The disks and the ledger may be slow.
-        saved = await asyncio.shield(saving)
-        if isinstance(saved, Problem):
-            raise Problem(saved.status, saved.code, saved.detail)
-        first, created, scan_is_open = saved
-        if not scan_is_open:
-            self._scans.pop(name, None)
-        if first is None:
-            first = ScanKeys(header.id).records_in((await self._read(name, frame_slot))[1]).get(frame_slot)
-        if first is None:
-            raise Problem(409, "cancelled", f"Scan {name!r} was cancelled, and takes no more frames.")
-        if first.digest != digest:
-            raise Problem(409, "conflict", f"Other pixels are already saved as {frame_slot} of {name!r}.")
-        return json_response({"digest": digest}, 201 if created else 200)
-
-    async def _send_off(
-        self, scan_id: str, frame_slot: str, pixels: Bytes, settings: ScanSettings, due_s: float
-    ) -> tuple[str, asyncio.Future[Saved | Problem]]:
-        """Waits for the frame's turn. Returns its digest, and what will come of it."""
-
-        def packed() -> Frame:
-            digest = digest_of(pixels)
-            return Frame(frame_slot, digest, _pack(blob_name(frame_slot, digest), pixels, settings))
-
-        turn = await self._gate.enter(scan_id, len(pixels), due_s, _PATIENCE_S)
+        for text in request.match_info["index"].split(","):
+            slots.append(settings.frame_slot(kind, index := parse(text, int, "The frame's index")))
+        layout = Layout(settings, len(slots), request.headers)
+        request.check_size(layout.most_bytes, layout.is_exact)
+        priority = pace.priority(kind, index, time.monotonic())
+        turn = Turn(priority, header.id, layout.pixel_bytes, request.match_info["group"])
+        turn.has_arrived = request.has_arrived
         try:
-            frame = packed() if len(pixels) <= _TINY_BYTES else await self._packers.run(packed)
-        except BaseException:
+            await self._gate.enter(turn)
+            frames = await self._receive(request, turn, layout, slots)
+            if header.ended:
+                _compare(name, frames, await self._records(name, slots))
+            # A frame that has its record is written all the same, since its copies may be lost. Audits drop a surplus.
+            request.must_finish = True
+            saved = await self._saver.save(header.id, frames)
+        finally:
             self._gate.leave(turn)
-            raise
-        self._tally.frames += 1
-        self._tally.frame_bytes += len(pixels)
-        saving = self._saver.save(scan_id, frame)
-        saving.add_done_callback(lambda _: self._gate.leave(turn))
-        return frame.digest, saving
+        if not saved.scan_is_open:
+            self._scans.pop(name, None)
+        _compare(name, frames, saved.records if saved.scan_is_open else await self._records(name, slots))
+        answer = {"digests": [frame.digest for frame in frames]} if frames[1:] else {"digest": frames[0].digest}
+        return json_response(answer, 201 if saved.claim(slots) else 200)
+
+    async def _receive(self, request: Request, turn: Turn, layout: Layout, slots: list[str]) -> list[Frame]:
+        if turn.has_arrived:
+            body = await request.read_body(layout.most_bytes, layout.is_exact)
+        else:
+            with self._allowance.holding(f"group {turn.group!r}", layout.pixel_bytes):
+                body = await request.read_body(layout.most_bytes, layout.is_exact)
+                await self._gate.arrived(turn)
+        self._tally.frames += len(slots)
+        self._tally.frame_bytes += layout.pixel_bytes
+        if layout.pixel_bytes <= _TINY_BYTES:
+            return layout.packed(slots, body)
+        return await self._packers.run(lambda: layout.packed(slots, body))
+
+    async def _records(self, name: str, slots: list[str]) -> Mapping[str, Record]:
+        header, values = await self._read(name, slots)
+        return ScanKeys(header.id).records_in(values)
 
     async def _meet(self, name: str) -> _Scan:
         """A scan's first frames come in hundreds, and share one look at its settings.
@@ -143,13 +135,13 @@ class Ingest:
                 self._scans.popitem(last=False)
         return scan
 
-    async def _read(self, name: str, frame_slot: str | None = None) -> tuple[Header, dict[str, bytes]]:
-        """The scan's header, and values that include its settings and any record of that slot."""
+    async def _read(self, name: str, slots: Sequence[str] = ()) -> tuple[Header, dict[str, bytes]]:
+        """The scan's header, and values that include its settings and any records of those slots."""
         key = HEADERS_PREFIX + name
         if not (found := (await self._ledger.transact(read=[key])).values):
             raise unknown_scan(name)
         keys = ScanKeys(msgspec.msgpack.decode(found[key], type=Header).id)
-        records = [keys.manifest, keys.records + frame_slot] if frame_slot else []
+        records = [keys.manifest, *(keys.records + slot for slot in slots)] if slots else []
         found = (await self._ledger.transact(read=[key, keys.settings, *records])).values
         if (header := msgspec.msgpack.decode(found[key], type=Header)).phase == "deleted":
             raise deleted_scan(name)
@@ -158,8 +150,12 @@ class Ingest:
         except Problem:
             if (await self._ledger.transact(read=[key])).values[key] == found[key]:
                 raise
-        return await self._read(name, frame_slot)  # It was deleted or archived meanwhile, or has a new manifest.
+        return await self._read(name, slots)  # It was deleted or archived meanwhile, or has a new manifest.
 
 
-def _pack(blob: str, pixels: Bytes, settings: ScanSettings) -> Bytes:
-    return pack_frame(blob, pixels, row_shape(settings))
+def _compare(name: str, frames: list[Frame], records: Mapping[str, Record]) -> None:
+    for frame in frames:
+        if frame.slot not in records:
+            raise Problem(409, "cancelled", f"Scan {name!r} was cancelled, and takes no more frames.")
+        if records[frame.slot].digest != frame.digest:
+            raise Problem(409, "conflict", f"Other pixels are already saved as {frame.slot} of {name!r}.")

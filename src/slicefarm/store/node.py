@@ -1,83 +1,111 @@
 """Puts a store together and runs it."""
 
 import contextlib
+import socket
+from collections.abc import Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any, cast
 
-from slicefarm.access.door import serving_clients
+from aiohttp import web
+
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.heap import keep_freed_memory
-from slicefarm.ledger.client import open_ledger
+from slicefarm.ledger.client import Ledger, open_ledger
 from slicefarm.ledger.formats import claim_folder
-from slicefarm.model.config import ClusterConfig, node_named
+from slicefarm.model.config import ClusterConfig, StoreNode, node_named
 from slicefarm.net.calls import node_session
+from slicefarm.net.event_loop import keep_collecting_garbage, run_loop
+from slicefarm.net.front import accepting
 from slicefarm.net.leader import LeaderLine
 from slicefarm.net.loops import run_together
+from slicefarm.net.metrics import Meter
 from slicefarm.store.archive import ArchiveService
 from slicefarm.store.archive_shelf import ArchiveShelf
 from slicefarm.store.bands import BAND_THREADS, BandService
+from slicefarm.store.commits import Committer
 from slicefarm.store.copies import CopyWriter
 from slicefarm.store.disk import Disk
-from slicefarm.store.gate import Gate
 from slicefarm.store.heartbeat import Outbox, keep_reporting
 from slicefarm.store.housekeeping import keep_measuring, keep_scrubbing
-from slicefarm.store.ingest import Ingest
+from slicefarm.store.intake import Intake
+from slicefarm.store.layers import LayerService, room_for_layers
 from slicefarm.store.metrics import StoreFigures
 from slicefarm.store.peers import PeerService
 from slicefarm.store.probes import ProbeService
+from slicefarm.store.processes import Helpers, Owner, cores_of, fork_helpers
 from slicefarm.store.readers import READER_THREADS, Previews, ReaderService
-from slicefarm.store.saving import Saver
-from slicefarm.store.tally import Tally
+from slicefarm.store.recent import RecentFrames
 from slicefarm.store.threads import Threads
-from slicefarm.store.urgency import Urgency
 
 _WRITER_THREADS = 16
-_PACKER_THREADS = 16
-"""They never touch the disk, so a store whose disk hangs still passes frames on."""
-_MAX_MESSAGE_BYTES = 16_000_000
 
 
-async def run_store(config: ClusterConfig, name: str) -> None:
+def start_store(config: ClusterConfig, name: str) -> Coroutine[Any, Any, None]:
+    """Forks its helpers, so no loop or thread may be running yet. Returns what this process must run."""
+
+    def run_helper(number: int, channel: socket.socket) -> None:
+        run_loop(_help(config, node, recent, number, channel))
+
     keep_freed_memory()
-    node = node_named(config.stores, name)
+    node, recent = node_named(config.stores, name), RecentFrames()
+    return _own(config, node, recent, fork_helpers(cores_of(node) - 1, run_helper))
+
+
+async def _own(
+    config: ClusterConfig, node: StoreNode, recent: RecentFrames, channels: dict[int, socket.socket]
+) -> None:
     claim_folder(Path(node.data_dir))
-    outbox, previews = Outbox(), Previews()
+    outbox, previews, layers = Outbox(), Previews(), room_for_layers(config, node)
     archive = Path(config.archive_dir) if config.archive_dir and node.zone == "tier" else None
     disk = Disk(Path(node.data_dir), outbox.copy_written, outbox.to_repair.add)
     archived = ArchiveShelf(archive, outbox.to_repair.add) if archive else None
     with (
         Threads(_WRITER_THREADS) as write_pool,
-        Threads(_PACKER_THREADS) as packers,
         Threads(BAND_THREADS) as band_pool,
         ThreadPoolExecutor(READER_THREADS) as read_pool,
     ):
         async with (
             node_session(config, behind_link=node.zone == "nodes") as session,
             open_ledger(config, node, node.zone) as ledger,
+            contextlib.aclosing(LeaderLine(session, config, node.zone)) as leader,
         ):
-            stores = Stores(session, config, node.zone)
-            writer = CopyWriter(node, disk, stores, write_pool)
-            saver, gate = Saver(ledger, writer, outbox), Gate(urgency := Urgency(), tally := Tally())
-            readers = ReaderService(config, disk, previews, read_pool, archived)
+            stores, committer = Stores(session, config, node.zone), Committer(ledger, outbox)
+            writer = CopyWriter(node, disk, stores, write_pool, recent)
+            intake = Intake(config, node, stores, ledger, writer, committer.commit, Meter(StoreFigures(disk)))
+            readers = ReaderService(config, disk, previews, read_pool, archived, layers)
+            bands = BandService(recent, disk, band_pool, intake.urgency, intake.tally, archived).routes()
             routes = [
-                *Ingest(ledger, saver, gate, urgency, tally, packers, stores).routes(),
-                *PeerService(disk, writer, gate, previews, stores).routes(),
-                *BandService(writer.recent, disk, band_pool, urgency, tally, archived).routes(),
+                *PeerService(disk, intake.receiver, previews, stores).routes(),
+                *LayerService(node.name, layers, disk, writer, intake.receiver, stores).routes(),
+                *bands,
                 *readers.routes(),
                 *ProbeService(Path(node.data_dir), disk).routes(),
                 *(ArchiveService(archive, disk).routes() if archive else ()),
+                web.get("/metrics", intake.meter.report),
             ]
-            async with (
-                serving_clients(config, node, ledger, routes, _MAX_MESSAGE_BYTES, StoreFigures(disk)),
-                contextlib.aclosing(LeaderLine(session, config, node.zone)) as leader,
-            ):
-                await run_together(
-                    keep_reporting(node, leader, outbox, disk, writer, stores, urgency, tally),
-                    saver.run(),
-                    gate.run(),
-                    tally.keep_timing_the_loop(),
-                    keep_measuring(disk),
-                    readers.keep_expiring(urgency.is_listed),
-                    keep_scrubbing(disk),
-                    stores.keep_connected(node.zone),
-                )
+            async with contextlib.aclosing(intake.front(routes)) as front:
+                helpers = Helpers(channels, intake, front, ledger, bands)
+                with accepting(node, helpers.distribute):
+                    await run_together(
+                        keep_reporting(node, cores_of(node), leader, outbox, disk, writer, intake.tally, intake.obey),
+                        intake.run(),
+                        committer.run(),
+                        helpers.run(),
+                        intake.tally.keep_timing_the_loop(),
+                        keep_measuring(disk),
+                        readers.keep_expiring(intake.urgency.is_listed),
+                        keep_scrubbing(disk),
+                        stores.keep_connected(node.zone),
+                    )
+
+
+async def _help(
+    config: ClusterConfig, node: StoreNode, recent: RecentFrames, number: int, channel: socket.socket
+) -> None:
+    keep_collecting_garbage(None)
+    async with node_session(config, behind_link=node.zone == "nodes") as session:
+        owner = Owner(node, stores := Stores(session, config, node.zone), number, channel)
+        intake = Intake(config, node, stores, cast(Ledger, owner), owner, owner.commit, Meter())
+        front = intake.front([owner.bands(recent, intake.tally)], owner.pass_on)
+        await run_together(intake.run(), owner.run(intake, front))

@@ -10,8 +10,8 @@ from aiohttp import web
 from slicefarm.blobs.probing import MOST_PIECE_BYTES, noise, timed
 from slicefarm.model.errors import unavailable
 from slicefarm.model.messages import Probe
+from slicefarm.net.front import Request, route
 from slicefarm.net.server import message_response, read_message
-from slicefarm.store.bodies import read_body
 from slicefarm.store.disk import Disk
 
 _MOST_OF_FREE_SPACE = 0.01
@@ -23,7 +23,11 @@ class ProbeService:
         self._folder, self._disk = folder, disk
 
     def routes(self) -> list[web.RouteDef]:
-        return [web.post("/noise", _give_noise), web.put("/noise", _take_noise), web.post("/probes", self._probe_disk)]
+        return [
+            web.post("/noise", _give_noise),
+            route("PUT", "/noise", _take_noise),
+            web.post("/probes", self._probe_disk),
+        ]
 
     async def _probe_disk(self, request: web.Request) -> web.Response:
         probe = await read_message(request, Probe)
@@ -49,6 +53,6 @@ async def _give_noise(request: web.Request) -> web.Response:
     return message_response(noise()[: await read_message(request, int)])
 
 
-async def _take_noise(request: web.Request) -> web.Response:
-    await read_body(request, MOST_PIECE_BYTES)
+async def _take_noise(request: Request) -> web.Response:
+    await request.read_body(MOST_PIECE_BYTES)
     return message_response(None)

@@ -1,23 +1,21 @@
 """The commit rule for packed frames: sync two copies, then write each record if there is none.
 
-Small frames of a scan go together, so a whole parcel costs one request to a peer, one append on each disk and one
-transaction. A frame that has set out is saved even if its sender leaves, so that a resend finds it done.
+Small frames of a scan go together, so a whole parcel costs one request to a peer and one append on each disk.
+A frame that has set out is saved even if its sender leaves, so that a resend finds it done.
 """
 
 import asyncio
 import time
-from collections import defaultdict
-from typing import NamedTuple, NoReturn
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
+from typing import NoReturn
 
-import msgspec
-
-from slicefarm.blobs.format import Bytes
 from slicefarm.blobs.parcels import MOST_BLOBS, SMALL_BYTES, Parcel
-from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem
-from slicefarm.model.records import OPEN, Record, ScanKeys, blob_name
-from slicefarm.store.copies import CopyWriter
-from slicefarm.store.heartbeat import Outbox
+from slicefarm.model.records import Record, blob_name
+from slicefarm.store.commits import Commit, Saved
+from slicefarm.store.copies import Writer
+from slicefarm.store.frames import Frame
 
 _GAP_A_FRAME_S, _GAP_A_SCAN_S, _MOST_GAP_S = 0.002, 0.004, 0.04
 """The busier a store is, the longer it gathers. A sender that waits for each answer is not held up."""
@@ -26,92 +24,60 @@ _FEW_FRAMES, _FEW_FRAMES_GAPS = 8, 2.5
 _PARCEL_BYTES = 4 << 20
 
 
-class Frame(NamedTuple):
-    slot: str
-    digest: str
-    blob: Bytes
-
-
-class Saved(NamedTuple):
-    first: Record | None
-    """The slot's lasting record, unless it has none or was folded."""
-    created: bool
-    scan_is_open: bool
-
-
-_Waiting = tuple[Frame, asyncio.Future[Saved | Problem]]
+@dataclass
+class _Batch:
+    since_s: float = field(default_factory=time.monotonic)
+    frames: list[Frame] = field(default_factory=list)
+    size_bytes: int = 0
+    done: asyncio.Event = field(default_factory=asyncio.Event)
+    outcome: Saved | Problem = field(init=False)
 
 
 class Saver:
-    def __init__(self, ledger: Ledger, writer: CopyWriter, outbox: Outbox) -> None:
-        self._ledger, self._writer, self._outbox = ledger, writer, outbox
-        self._gathered = defaultdict[str, list[_Waiting]](list)
-        self._since_s: dict[str, float] = {}
+    def __init__(self, writer: Writer, commit: Callable[[Commit], Awaitable[Saved]]) -> None:
+        self._writer, self._commit = writer, commit
+        self._gathering: dict[str, _Batch] = {}
         self._wanted = asyncio.Event()
         self._tasks = asyncio.TaskGroup()
 
-    def save(self, scan_id: str, frame: Frame) -> asyncio.Future[Saved | Problem]:
-        outcome: asyncio.Future[Saved | Problem] = asyncio.get_running_loop().create_future()
-        if len(frame.blob) < SMALL_BYTES:
-            self._gathered[scan_id].append((frame, outcome))
-            self._since_s.setdefault(scan_id, time.monotonic())
-            self._wanted.set()
-        else:
-            self._tasks.create_task(self._save_together(scan_id, [(frame, outcome)]))
+    async def save(self, scan_id: str, frames: list[Frame]) -> Saved:
+        """The answer may cover other frames too."""
+        if (batch := self._gathering.get(scan_id)) and len(batch.frames) + len(frames) > MOST_BLOBS:
+            self._send_off(scan_id)
+        batch = self._gathering.get(scan_id) or self._gathering.setdefault(scan_id, _Batch())
+        batch.frames += frames
+        batch.size_bytes += (size_bytes := sum([len(frame.blob) for frame in frames]))
+        if size_bytes >= SMALL_BYTES or batch.size_bytes >= _PARCEL_BYTES:
+            self._send_off(scan_id)
+        self._wanted.set()
+        await batch.done.wait()
+        if isinstance(outcome := batch.outcome, Problem):
+            raise Problem(outcome.status, outcome.code, outcome.detail)
         return outcome
 
     async def run(self) -> NoReturn:
         async with self._tasks:
             while True:
                 await self._wanted.wait()
-                now_s, frames = time.monotonic(), sum(map(len, self._gathered.values()))
-                gap_s = min(_GAP_A_FRAME_S * (frames - 1) + _GAP_A_SCAN_S * (len(self._gathered) - 1), _MOST_GAP_S)
-                most_wait_s = _FEW_FRAMES_GAPS * gap_s if len(self._gathered) > 1 else 0
-                for scan_id, since_s in list(self._since_s.items()):
-                    if len(self._gathered[scan_id]) >= _FEW_FRAMES or now_s + gap_s - since_s >= most_wait_s:
+                now_s, frames = time.monotonic(), sum(len(batch.frames) for batch in self._gathering.values())
+                gap_s = min(_GAP_A_FRAME_S * (frames - 1) + _GAP_A_SCAN_S * (len(self._gathering) - 1), _MOST_GAP_S)
+                most_wait_s = _FEW_FRAMES_GAPS * gap_s if len(self._gathering) > 1 else 0
+                for scan_id, batch in list(self._gathering.items()):
+                    if len(batch.frames) >= _FEW_FRAMES or now_s + gap_s - batch.since_s >= most_wait_s:
                         self._send_off(scan_id)
-                if not self._gathered:
+                if not self._gathering:
                     self._wanted.clear()
                 await asyncio.sleep(max(gap_s, _GAP_A_FRAME_S))
 
     def _send_off(self, scan_id: str) -> None:
-        del self._since_s[scan_id]
-        waiting = self._gathered.pop(scan_id)
-        most = min(MOST_BLOBS, _PARCEL_BYTES // max(len(frame.blob) for frame, _ in waiting))
-        for start in range(0, len(waiting), most):
-            self._tasks.create_task(self._save_together(scan_id, waiting[start : start + most]))
+        self._tasks.create_task(self._save_together(scan_id, self._gathering.pop(scan_id)))
 
-    async def _save_together(self, scan_id: str, waiting: list[_Waiting]) -> None:
+    async def _save_together(self, scan_id: str, batch: _Batch) -> None:
         try:
-            blobs = {blob_name(frame.slot, frame.digest): frame.blob for frame, _ in waiting}
+            blobs = {blob_name(frame.slot, frame.digest): frame.blob for frame in batch.frames}
             holders = await self._writer.write_two(scan_id, Parcel.of(blobs))
-            records = {frame.slot: Record(frame.digest, holders) for frame, _ in reversed(waiting)}
-            saved = await self._commit(scan_id, records)
+            records = {frame.slot: Record(frame.digest, holders) for frame in reversed(batch.frames)}
+            batch.outcome = await self._commit(Commit(scan_id, records))
         except Problem as problem:
-            for _, outcome in waiting:
-                outcome.set_result(Problem(problem.status, problem.code, problem.detail))  # Without the traceback.
-            return
-        for frame, outcome in waiting:
-            outcome.set_result(found := saved[frame.slot])
-            saved[frame.slot] = Saved(found.first, False, found.scan_is_open)  # A slot may have come twice.
-
-    async def _commit(self, scan_id: str, records: dict[str, Record]) -> dict[str, Saved]:
-        """If one slot has a record, the transaction writes nothing. The others are then tried again without it."""
-        keys, saved = ScanKeys(scan_id), dict[str, Saved]()
-        while records:
-            put = {keys.records + slot: msgspec.msgpack.encode(record) for slot, record in records.items()}
-            if (await self._ledger.transact(expect={keys.open: OPEN, **dict.fromkeys(put)}, put=put)).succeeded:
-                self._outbox.frames_saved(scan_id, records)
-                return saved | {slot: Saved(record, True, True) for slot, record in records.items()}
-            found = await self._read(scan_id, list(records))
-            saved |= {slot: each for slot, each in found.items() if each.first or not each.scan_is_open}
-            records = {slot: record for slot, record in records.items() if slot not in saved}
-        return saved
-
-    async def _read(self, scan_id: str, slots: list[str]) -> dict[str, Saved]:
-        keys = ScanKeys(scan_id)
-        values = (await self._ledger.transact(read=[keys.open, *(keys.records + slot for slot in slots)])).values
-        records = keys.records_in(values)
-        if is_open := keys.open in values:
-            self._outbox.frames_saved(scan_id, records)
-        return {slot: Saved(records.get(slot), False, is_open) for slot in slots}
+            batch.outcome = Problem(problem.status, problem.code, problem.detail)  # Without the traceback.
+        batch.done.set()

@@ -4,6 +4,7 @@ import asyncio
 import time
 from dataclasses import dataclass, field
 
+_COUNTS = "frames", "frame_bytes", "bands", "band_bytes", "slice_bytes", "deferred"
 _TICK_S, _LAG_S = 0.05, 0.04
 _MOST_TICK_S = 0.5
 """A pause of the whole process says nothing about its load."""
@@ -11,15 +12,21 @@ _MOST_TICK_S = 0.5
 
 class Stopwatch:
     def __init__(self) -> None:
-        self._total_s, self._since_s, self._running = 0.0, 0.0, False
+        self._total_s, self._since_s, self._runners = 0.0, 0.0, set[int]()
 
-    def set_running(self, running: bool) -> None:
-        if running != self._running:
-            self._total_s, self._since_s, self._running = self.total_s, time.monotonic(), running
+    def set_running(self, running: bool, runner: int = 0) -> None:
+        """It runs while any runner does."""
+        if running != (runner in self._runners):
+            self._total_s, self._since_s = self.total_s, time.monotonic()
+            self._runners ^= {runner}
+
+    @property
+    def is_running(self) -> bool:
+        return bool(self._runners)
 
     @property
     def total_s(self) -> float:
-        return self._total_s + (time.monotonic() - self._since_s if self._running else 0)
+        return self._total_s + (time.monotonic() - self._since_s if self._runners else 0)
 
 
 @dataclass
@@ -34,6 +41,17 @@ class Tally:
     deferred: int = 0
     lagging_s: float = 0
     held_back: Stopwatch = field(default_factory=Stopwatch)
+    helpers_cpu_s: dict[int, float] = field(default_factory=dict)
+
+    def take(self) -> dict[str, int]:
+        """The counts, which begin again at zero."""
+        counts = {name: getattr(self, name) for name in _COUNTS}
+        self.add({name: -count for name, count in counts.items()})
+        return counts
+
+    def add(self, counts: dict[str, int]) -> None:
+        for name, count in counts.items():
+            setattr(self, name, getattr(self, name) + count)
 
     async def keep_timing_the_loop(self) -> None:
         while True:

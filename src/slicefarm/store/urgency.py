@@ -3,6 +3,7 @@
 import sys
 from collections.abc import Sequence
 
+from slicefarm.blobs.protocol import Priority
 from slicefarm.model.scan import ScanSettings
 
 LAST = sys.maxsize
@@ -41,10 +42,11 @@ class Pace:
     """Tells when a detector outruns its declared rate. It goes by frames' numbers, since a store sees only a share."""
 
     def __init__(self, settings: ScanSettings) -> None:
-        self._fps, self._began_s = settings.fps, float("inf")
+        self._fps = settings.fps
+        self._began_s: dict[str, float] = {}
+        """By kind, since flats and darks may come before the projections or after them."""
 
-    def due_s(self, index: int, now_s: float) -> float:
-        """Before this time, the frame has no claim to its scan's rank."""
-        if self._began_s > now_s:
-            self._began_s = now_s - index / self._fps
-        return self._began_s + index / self._fps - _AHEAD_BY_S
+    def priority(self, kind: str, index: int, now_s: float) -> Priority:
+        began_s = now_s - index / self._fps
+        is_ahead = began_s < self._began_s.setdefault(kind, began_s) - _AHEAD_BY_S
+        return Priority.BULK if is_ahead else Priority.LIVE

@@ -13,7 +13,7 @@ import msgspec
 
 from slicefarm.ledger.protocol import Seat
 from slicefarm.model.errors import unavailable
-from slicefarm.net.calls import no_answer
+from slicefarm.net.pool import no_answer
 
 T = TypeVar("T")
 Json = dict[str, Any]

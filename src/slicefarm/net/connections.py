@@ -1,0 +1,198 @@
+"""One HTTP/1.1 connection, for either end. Heads are parsed by llhttp, and bodies go straight into their buffers.
+
+aiohttp does this too, at several times the cost for each request and with two more copies of each byte.
+"""
+
+import asyncio
+import math
+from collections.abc import Callable
+from typing import cast
+
+import httptools
+import numpy as np
+
+from slicefarm.model.errors import Problem, invalid
+from slicefarm.net.tls import TLS_PIECE_BYTES
+
+Bytes = bytes | bytearray | memoryview
+
+TICK_S = 0.25
+PROCESSING = "processing"
+"""In `Connection`, it asks for an interim 102 on every tick. It also promises to send no `Expect`ed body unasked."""
+
+_UNREAD_BYTES = 1 << 16
+"""The most that a head may have. Once this much is unread, the rest waits in the kernel."""
+_PIECE_BYTES = 1 << 20
+
+
+class Connections:
+    """Those of one event loop. Silence is counted in ticks, so a loop that runs late blames no peer for it."""
+
+    def __init__(self, on_tick: Callable[[], None] = lambda: None) -> None:
+        self.open: set[Connection] = set()
+        self.scratch = memoryview(bytearray(_UNREAD_BYTES))
+        self._on_tick = on_tick
+        self._timer: asyncio.TimerHandle | None = None
+
+    def add(self, connection: "Connection") -> None:
+        self.open.add(connection)
+        self._timer = self._timer or asyncio.get_running_loop().call_later(TICK_S, self._tick)
+
+    async def aclose(self) -> None:
+        for connection in list(self.open):
+            connection.transport.abort()
+        if self._timer:
+            self._timer.cancel()
+        while self.open:
+            await asyncio.sleep(0)
+
+    def _tick(self) -> None:
+        self._timer = asyncio.get_running_loop().call_later(TICK_S, self._tick) if self.open else None
+        for connection in self.open:
+            connection.silent_s += TICK_S
+            if connection.silent_s > connection.patience_s:
+                connection.wake()
+        self._on_tick()
+
+
+class Connection(asyncio.BufferedProtocol):
+    """Waiting raises `ConnectionError`, or `TimeoutError` once nothing has moved for `patience_s`."""
+
+    transport: asyncio.Transport
+
+    def __init__(self, among: Connections) -> None:
+        self.unread = bytearray()
+        self.silent_s, self.patience_s = 0.0, math.inf
+        self.is_lost = self._is_reading_paused = self._is_writing_paused = False
+        self._among, self._loop = among, asyncio.get_running_loop()
+        self._room: memoryview | None = None
+        """The part of a body that has yet to come."""
+        self._waiter: asyncio.Future[None] | None = None
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+        self.is_secure = bool(transport.get_extra_info("sslcontext"))
+        self._among.add(self)
+
+    def connection_lost(self, _: Exception | None) -> None:
+        self.is_lost = True
+        self._among.open.discard(self)
+        self.wake()
+
+    def get_buffer(self, _: int) -> memoryview:
+        return self._room or self._among.scratch
+
+    def buffer_updated(self, count: int) -> None:
+        self.silent_s = 0
+        if self._room:
+            self._room = self._room[count:]
+        else:
+            self.unread += self._among.scratch[:count]
+            if len(self.unread) > _UNREAD_BYTES and not self._is_reading_paused:
+                self._is_reading_paused = True
+                self.transport.pause_reading()
+        if not self._room:
+            self.wake()
+
+    def pause_writing(self) -> None:
+        self._is_writing_paused = True
+
+    def resume_writing(self) -> None:
+        self._is_writing_paused, self.silent_s = False, 0
+        self.wake()
+
+    def wake(self) -> None:
+        if self._waiter and not self._waiter.done():
+            self._waiter.set_result(None)
+
+    def allow(self, patience_s: float) -> None:
+        self.silent_s, self.patience_s = 0, patience_s
+
+    async def read_head(self) -> bytearray:
+        searched = 0
+        while (end := self.unread.find(b"\r\n\r\n", searched)) < 0:
+            if len(self.unread) > _UNREAD_BYTES:
+                raise Problem(431, "invalid", f"The headers may have at most {_UNREAD_BYTES} bytes.")
+            searched = max(0, len(self.unread) - 3)
+            await self._receive()
+        return self._take(end + 4)
+
+    async def read_some(self, most_bytes: int = _PIECE_BYTES) -> bytearray:
+        while not self.unread:
+            await self._receive()
+        return self._take(most_bytes)
+
+    async def read_exactly(self, size_bytes: int) -> Bytes:
+        if len(self.unread) >= size_bytes:
+            return self._take(size_bytes)
+        body = np.empty(size_bytes, np.uint8).data  # The heap gives the memory of an earlier body.
+        body[: len(self.unread)], self._room = self.unread, body[len(self.unread) :]
+        self.unread.clear()
+        try:
+            while self._room:
+                await self._receive()
+        finally:
+            self._room = None
+        return body
+
+    async def read_chunks(self, most_bytes: int) -> Bytes:
+        """It stops once it has over `most_bytes`."""
+        parser = httptools.HttpRequestParser(chunks := _Chunks())
+        parser.feed_data(b"PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n")
+        while not chunks.ended and len(chunks.body) <= most_bytes:
+            try:
+                parser.feed_data(await self.read_some())
+            except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
+                raise invalid("The body is not encoded as its headers say.") from error
+        return chunks.body
+
+    async def send(self, head: bytes, body: Bytes = b"") -> None:
+        """A large body goes in pieces, without copies, so that a cancelled request stops using the network."""
+        view, step = memoryview(body), TLS_PIECE_BYTES if self.is_secure else _PIECE_BYTES
+        for start in range(0, len(view) or 1, step):
+            if self.transport.is_closing():
+                raise ConnectionResetError("The connection was closed")
+            if len(view) < _UNREAD_BYTES:  # One packet, and one TLS record.
+                self.transport.write(head + view)
+            else:
+                self.transport.writelines([view[start : start + step]] if start else [head, view[:step]])
+            while self._is_writing_paused:
+                await self._wait()
+
+    def _take(self, count: int) -> bytearray:
+        if count >= len(self.unread):
+            taken, self.unread = self.unread, bytearray()
+        else:
+            taken = self.unread[:count]
+            del self.unread[:count]
+        return taken
+
+    def _receive(self) -> asyncio.Future[None]:
+        if self._is_reading_paused and not self.transport.is_closing():
+            self._is_reading_paused = False
+            self.transport.resume_reading()
+        return self._wait()
+
+    def _wait(self) -> asyncio.Future[None]:
+        if self.is_lost:
+            raise ConnectionResetError("The connection was closed")
+        if self.silent_s > self.patience_s:
+            raise TimeoutError(f"Nothing has moved for {self.patience_s:g} s")
+        if not self._waiter or self._waiter.done():
+            self._waiter = self._loop.create_future()
+        return self._waiter
+
+
+class _Chunks:
+    def __init__(self) -> None:
+        self.body, self.ended = bytearray(), False
+
+    def on_message_begin(self) -> None:
+        if self.ended:
+            raise ValueError("No request may be sent before a chunked one is answered")
+
+    def on_body(self, piece: bytes) -> None:
+        self.body += piece
+
+    def on_message_complete(self) -> None:
+        self.ended = True

@@ -1,0 +1,357 @@
+"""A store's HTTP server. It runs the handlers and middlewares that aiohttp's would, on thinner connections.
+
+A body stays in the kernel, or with a sender that said `Expect: 100-continue`, until its handler asks for it.
+"""
+
+import asyncio
+import contextlib
+import functools
+import logging
+import random
+import re
+import socket
+import ssl
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
+from http import HTTPStatus
+from types import SimpleNamespace
+from typing import TYPE_CHECKING, Any, NoReturn
+
+import httptools
+from aiohttp import HttpVersion11, web
+from aiohttp.typedefs import Handler
+from multidict import CIMultiDict
+from yarl import URL
+
+from slicefarm.model.config import Node
+from slicefarm.model.errors import Problem, invalid, unavailable
+from slicefarm.net.browsers import allow_origin, answer_preflight
+from slicefarm.net.connections import PROCESSING, Bytes, Connection, Connections
+from slicefarm.net.loops import run_together
+from slicefarm.net.server import Wrapper, problem_response
+
+log = logging.getLogger(__name__)
+
+_IDLE_S, _BODY_SILENCE_S, _READER_SILENCE_S, _LINGER_S = 3600, 20, 30, 10
+_MAX_MESSAGE_BYTES = 16_000_000
+_BACKLOG = 4096
+_SHED_SHARE = 1 / 16
+_STATUS_LINES = {status.value: f"HTTP/1.1 {status.value} {status.phrase}\r\n" for status in HTTPStatus}
+
+if TYPE_CHECKING:
+    _Base = web.Request
+else:
+    _Base = dict
+
+
+class Request(_Base):
+    """Stands in for aiohttp's, as far as stores use it."""
+
+    method: Any
+    path: Any
+    headers: Any
+    match_info: Any
+    transport: Any
+    content_length: Any
+    body_exists: Any
+    keep_alive: Any
+    version: Any = HttpVersion11
+    secure: Any = False
+    """The connection cuts its own pieces for TLS."""
+    total_bytes, is_answered, ticks = 0, False, 0
+    must_finish = False
+    """Otherwise the handler is cancelled if the caller leaves."""
+
+    def __init__(self, connection: Connection, head: bytearray) -> None:
+        self.connection, self.transport, self.target, self.headers = connection, connection.transport, "", CIMultiDict()
+        parser = httptools.HttpRequestParser(self)
+        try:
+            parser.feed_data(head)
+        except httptools.HttpParserUpgrade:
+            pass  # A server may ignore that wish.
+        except httptools.HttpParserError as error:
+            raise Problem(400, "invalid", f"This is no HTTP request: {error}.") from error
+        if not self.target:
+            raise Problem(400, "invalid", "The request is empty.")
+        self.method, self.is_chunked = parser.get_method().decode(), "Transfer-Encoding" in self.headers
+        self.content_length = None if self.is_chunked else int(self.headers.get("Content-Length", 0))
+        self.body_exists = self.has_unread_body = self.content_length != 0
+        self.awaits_continue = self.body_exists and self.headers.get("Expect", "").lower() == "100-continue"
+        wish = self.headers.get("Connection", "").lower()
+        self.keep_alive = "close" not in wish and parser.get_http_version() == "1.1"
+        self.wants_interims = PROCESSING in wish
+
+    def on_url(self, part: bytes) -> None:
+        self.target += part.decode(errors="surrogateescape")
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        self.headers.add(name.decode(), value.decode("latin-1").rstrip(" \t"))
+
+    @property
+    def query(self) -> Any:
+        return URL(self.target, encoded=True).query
+
+    @property
+    def content(self) -> Any:
+        return self
+
+    @property
+    def has_arrived(self) -> bool:
+        """Whether the whole body is in memory already."""
+        return not self.is_chunked and len(self.connection.unread) >= self.content_length
+
+    async def read(self) -> Any:
+        if (self.content_length or 0) > _MAX_MESSAGE_BYTES:
+            raise Problem(413, "request_entity_too_large", f"A message may have at most {_MAX_MESSAGE_BYTES} bytes.")
+        return await self.read_body(_MAX_MESSAGE_BYTES)
+
+    def check_size(self, size_bytes: int, exactly: bool = False) -> None:
+        """Refuses a body that is declared to be of another size, or to be larger."""
+        if (length := self.content_length) is not None and (length > size_bytes or (exactly and length < size_bytes)):
+            limit, over = "exactly" if exactly else "at most", "over " * (self.is_chunked and length > size_bytes)
+            raise invalid(f"The body has {over}{length} bytes, but must have {limit} {size_bytes}.")
+
+    async def read_body(self, size_bytes: int, exactly: bool = False) -> Bytes:
+        self.check_size(size_bytes, exactly)
+        connection = self.connection
+        connection.allow(_BODY_SILENCE_S)
+        if self.awaits_continue:
+            self.awaits_continue = False
+            await connection.send(b"HTTP/1.1 100 Continue\r\n\r\n")
+        try:
+            if self.is_chunked:
+                self.content_length = len(body := await connection.read_chunks(size_bytes))
+                self.check_size(size_bytes, exactly)
+            else:
+                body = await connection.read_exactly(self.content_length)
+        except TimeoutError as error:
+            self.keep_alive = False
+            raise unavailable("The body stopped arriving.") from error
+        self.has_unread_body, self.total_bytes = False, len(body)
+        return body
+
+    def head_of(self, response: web.StreamResponse) -> bytes:
+        self.is_answered = True
+        allow_origin(self, response)
+        if not self.keep_alive:
+            response.headers["Connection"] = "close"
+        response.headers["Content-Length"] = str(response.content_length or 0)
+        lines = [f"{name}: {value}\r\n" for name, value in response.headers.items()]
+        return "".join([_STATUS_LINES[response.status], *lines, "\r\n"]).encode()
+
+    @property
+    def _payload_writer(self) -> Any:  # type: ignore[override]
+        """This and the next are what `web.StreamResponse` needs. It must be given its length."""
+
+        async def write(piece: Bytes) -> None:
+            self.connection.allow(_READER_SILENCE_S)
+            await self.connection.send(b"", piece)
+
+        return SimpleNamespace(write=write, write_headers=lambda *_: asyncio.sleep(0), send_headers=lambda: None)
+
+    async def _prepare_hook(self, response: web.StreamResponse) -> None:
+        await self.connection.send(self.head_of(response))
+
+
+def route(method: str, path: str, handler: Callable[[Request], Awaitable[web.StreamResponse]]) -> web.RouteDef:
+    """For a handler that only this server can run."""
+    return web.route(method, path, handler)  # type: ignore[arg-type]
+
+
+PassOn = Callable[[socket.socket, bytes], None]
+
+
+class _Match(dict[str, str]):
+    http_exception: web.HTTPError | None = None
+    route: Any = SimpleNamespace(resource=None)
+    handler: Handler
+
+
+class Front:
+    def __init__(
+        self, routes: Iterable[web.RouteDef], wrappers: Sequence[Wrapper], pass_on: PassOn | None = None
+    ) -> None:
+        """A request passes each of `wrappers` in turn. A route's first part must be fixed.
+
+        `pass_on` gets each connection whose request begins like none of the routes, and the bytes that were read.
+        """
+        self.shed: PassOn | None = None
+        """While this is set, it gets some of the connections. Those with TLS are closed instead, to be dialled anew."""
+        self._pass_on = pass_on
+        self._routes: dict[str, list[tuple[Any, Any, web.RouteDef]]] = {}
+        for each in routes:
+            resource = web.UrlDispatcher().add_resource(each.path)
+            entry = (
+                resource.get_info().get("pattern") or re.compile(re.escape(each.path)),
+                SimpleNamespace(resource=resource),
+                each,
+            )
+            self._routes.setdefault(each.path.split("/")[1], []).append(entry)
+        self._handle: Any = lambda request: request.match_info.handler(request)
+        for wrapper in reversed([answer_preflight, *wrappers]):
+            self._handle = functools.partial(wrapper, handler=self._handle)  # type: ignore[call-arg]
+        self._connections = Connections(self._send_interims)
+        self._handled: dict[Connection, Request] = {}
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    def adopt(self, accepted: socket.socket, context: ssl.SSLContext | None, unread: bytes = b"") -> None:
+        """A connection that comes with `unread` bytes was in use elsewhere, and is plain."""
+        self._tasks.add(task := asyncio.create_task(self._serve(accepted, None if unread else context, unread)))
+        task.add_done_callback(self._tasks.discard)
+
+    async def aclose(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+        await self._connections.aclose()
+
+    async def _serve(self, accepted: socket.socket, context: ssl.SSLContext | None, unread: bytes) -> None:
+        connection = _Served(self._connections, self._handled)
+        connection.unread += unread
+        with contextlib.suppress(OSError):
+            await asyncio.get_running_loop().connect_accepted_socket(lambda: connection, accepted, ssl=context)
+            with contextlib.closing(connection.transport):
+                while await self._answer(connection):
+                    pass
+                await _discard(connection, 1 << 62)  # Or a sender would get a reset in place of the answer.
+
+    async def _answer(self, connection: Connection) -> bool:
+        """Returns whether another request may follow."""
+        connection.allow(_IDLE_S)
+        try:
+            request = Request(connection, head := await connection.read_head())
+            self._find_route(request)
+        except Problem as problem:
+            request = Request(connection, bytearray(b"GET / HTTP/1.0\r\n\r\n"))
+            await _send(request, problem_response(problem))
+            return False
+        if self._pass_on and request.path[1:].partition("/")[0] not in self._routes:
+            await self._hand_over(connection, head, self._pass_on)
+        if self.shed and random.random() < _SHED_SHARE:
+            if connection.is_secure:
+                request.keep_alive = False
+            else:
+                await self._hand_over(connection, head, self.shed)
+        self._handled[connection] = request
+        try:
+            response = await self._handle(request)
+        except Exception:
+            log.exception("Cannot answer %s %s", request.method, request.path)
+            if request.is_answered:
+                raise ConnectionAbortedError from None
+            response, request.keep_alive = web.Response(status=500), False
+        finally:
+            del self._handled[connection]
+        if response.prepared:
+            if not response.keep_alive:
+                raise ConnectionAbortedError
+            return bool(request.keep_alive and not request.has_unread_body)
+        is_withheld = request.awaits_continue and request.wants_interims
+        if request.has_unread_body and not is_withheld and (request.awaits_continue or request.is_chunked):
+            request.keep_alive = False  # There is no telling where the next request begins.
+        await _send(request, response)
+        if request.has_unread_body and not is_withheld and request.keep_alive:
+            await _discard(connection, request.content_length)
+        return bool(request.keep_alive)
+
+    async def _hand_over(self, connection: Connection, head: bytearray, pass_on: PassOn) -> NoReturn:
+        """The state of TLS cannot move to another process, so this one goes on decrypting for it."""
+
+        async def carry(source: Connection, target: Connection) -> None:
+            while True:
+                await target.send(b"", await source.read_some())
+
+        connection.unread[:0] = head
+        if connection.is_secure:
+            (near, far), onward = socket.socketpair(), Connection(self._connections)
+            with far:
+                await asyncio.get_running_loop().create_unix_connection(lambda: onward, sock=near)
+                pass_on(far, b"")
+            with contextlib.closing(onward.transport):
+                await run_together(carry(connection, onward), carry(onward, connection))
+        elif not (connection.transport.is_closing() or connection.transport.get_write_buffer_size()):
+            pass_on(connection.transport.get_extra_info("socket"), bytes(connection.unread))
+        raise ConnectionAbortedError
+
+    def _find_route(self, request: Request) -> None:
+        request.path = path = request.target.partition("?")[0]
+        if is_quoted := "%" in path or not path.startswith("/"):
+            try:
+                url = URL(request.target, encoded=True)
+            except ValueError as error:
+                raise Problem(400, "invalid", f"This is no URL: {error}.") from error
+            request.path, path = url.path, url.path_safe
+        request.match_info = match = _Match()
+        allowed = []
+        for pattern, found, each in self._routes.get(path[1:].partition("/")[0], ()):
+            if parts := pattern.fullmatch(path):
+                if request.method == each.method or (request.method, each.method) == ("HEAD", "GET"):
+                    match.update(parts.groupdict())
+                    for name, text in match.items() if is_quoted else ():
+                        match[name] = text.replace("%2F", "/").replace("%25", "%")
+                    match.route, match.handler = found, each.handler
+                    return
+                allowed.append(each.method)
+        match.http_exception = web.HTTPMethodNotAllowed(request.method, allowed) if allowed else web.HTTPNotFound()
+        match.handler = _refuse
+
+    def _send_interims(self) -> None:
+        """They tell a caller that waiting is not in vain, so it need not send its bytes elsewhere."""
+        for request in self._handled.values():
+            request.ticks += 1
+            is_due = request.wants_interims and request.ticks > 1 and not request.is_answered
+            if is_due and not request.transport.is_closing():
+                request.transport.write(b"HTTP/1.1 102 Processing\r\n\r\n")
+
+
+class _Served(Connection):
+    def __init__(self, among: Connections, handled: Mapping[Connection, Request]) -> None:
+        super().__init__(among)
+        self._handled, self._task = handled, asyncio.current_task()
+
+    def connection_lost(self, error: Exception | None) -> None:
+        super().connection_lost(error)
+        if self._task and self in self._handled and not self._handled[self].must_finish:
+            self._task.cancel()
+        self._task = None
+
+
+async def _send(request: Request, response: Any) -> None:
+    request.connection.allow(_READER_SILENCE_S)
+    await request.connection.send(request.head_of(response), (request.method != "HEAD" and response.body) or b"")
+
+
+async def _refuse(request: web.Request) -> web.StreamResponse:
+    raise request.match_info.http_exception  # type: ignore[misc]
+
+
+async def _discard(connection: Connection, left_bytes: int) -> None:
+    async with asyncio.timeout(_LINGER_S):
+        while left_bytes:
+            left_bytes -= len(await connection.read_some(left_bytes))
+
+
+@contextlib.contextmanager
+def accepting(node: Node, take: Callable[[socket.socket], None]) -> Iterator[None]:
+    """Listens as `node`. The event loop's own server accepts one connection in each turn, however many wait."""
+    loop = asyncio.get_running_loop()
+
+    def accept(listener: socket.socket) -> None:
+        try:
+            for _ in range(_BACKLOG):
+                take(listener.accept()[0])
+        except (BlockingIOError, ConnectionError):
+            pass
+        except OSError as error:
+            log.warning("Cannot accept a connection: %s.", error.strerror)
+            loop.remove_reader(listener)
+            stack.callback(loop.call_later(1, loop.add_reader, listener, accept, listener).cancel)
+
+    with contextlib.ExitStack() as stack:
+        for family, *_, address in set(socket.getaddrinfo(node.host, node.port, type=socket.SOCK_STREAM)):
+            listener = stack.enter_context(socket.create_server(address, family=family, backlog=_BACKLOG))
+            listener.setblocking(False)
+            listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)  # Its connections inherit both.
+            listener.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+            loop.add_reader(listener, accept, listener)
+            stack.callback(loop.remove_reader, listener)
+        yield

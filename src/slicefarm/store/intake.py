@@ -1,0 +1,67 @@
+"""What every process of a store has: the guard, the gate, and the routes by which frames, copies and slices come."""
+
+import contextlib
+from collections.abc import Awaitable, Callable, Iterable
+
+from aiohttp import web
+
+from slicefarm.access.guard import Guard
+from slicefarm.access.proofs import Proofs
+from slicefarm.access.register import Register
+from slicefarm.blobs.client import Stores
+from slicefarm.ledger.client import Ledger
+from slicefarm.model.config import ClusterConfig, StoreNode
+from slicefarm.model.credentials import LinkKey
+from slicefarm.model.messages import StoreOrders
+from slicefarm.net.front import Front, PassOn
+from slicefarm.net.keys import keys_of
+from slicefarm.net.loops import run_together
+from slicefarm.net.metrics import Meter
+from slicefarm.net.server import checks
+from slicefarm.net.tls import showing
+from slicefarm.store.commits import Commit, Saved
+from slicefarm.store.copies import Writer
+from slicefarm.store.gate import Gate
+from slicefarm.store.ingest import Ingest
+from slicefarm.store.receiving import Receiver
+from slicefarm.store.saving import Saver
+from slicefarm.store.tally import Tally
+from slicefarm.store.threads import Threads
+from slicefarm.store.urgency import Urgency
+
+_PACKER_THREADS = 16
+"""They never touch the disk, so a store whose disk hangs still passes frames on."""
+
+
+class Intake:
+    def __init__(
+        self,
+        config: ClusterConfig,
+        node: StoreNode,
+        stores: Stores,
+        ledger: Ledger,
+        writer: Writer,
+        commit: Callable[[Commit], Awaitable[Saved]],
+        meter: Meter,
+    ) -> None:
+        self._stores, self.writer, self.commit, self.meter = stores, writer, commit, meter
+        self.urgency, self.tally, self.orders = Urgency(), Tally(), StoreOrders([])
+        self._gate, self._saver = Gate(self.urgency, self.tally), Saver(writer, commit)
+        self._packers, self._register, keys = Threads(_PACKER_THREADS), Register(ledger), keys_of(config, node)
+        self._guard = Guard(keys, self._register, Proofs(ledger, LinkKey(keys.link_key)).holder_of)
+        self._ingest = Ingest(ledger, self._saver, self._gate, self.urgency, self.tally, self._packers, stores)
+        self.receiver = Receiver(self._gate, self.tally, writer)
+        self.context = showing(node, keys) if node.uses_tls else None
+
+    def front(self, more_routes: Iterable[web.RouteDef], pass_on: PassOn | None = None) -> Front:
+        routes = [*self._ingest.routes(), *self.receiver.routes(), *more_routes]
+        return Front(routes, [self.meter.measure, *checks(self._guard)], pass_on)
+
+    def obey(self, orders: StoreOrders) -> None:
+        self.orders, self._stores.down = orders, set(orders.stores_down)
+        self.urgency.hear(orders.order)
+
+    async def run(self) -> None:
+        with self._packers:
+            async with contextlib.aclosing(self._register):
+                await run_together(self._saver.run(), self._gate.run())

@@ -1,0 +1,84 @@
+"""Taking parcels from other nodes, once it is their turn and there is memory for them."""
+
+import contextlib
+from collections.abc import AsyncIterator
+
+from aiohttp import web
+
+from slicefarm.blobs.format import MAX_BLOB_BYTES, DamagedError
+from slicefarm.blobs.parcels import MOST_BLOBS, Parcel
+from slicefarm.blobs.protocol import BLOB_PATTERN, PRIORITY_HEADER, SCAN_ID_PATTERN, Priority
+from slicefarm.model.errors import unavailable
+from slicefarm.model.roles import forbidden
+from slicefarm.net.connections import TICK_S
+from slicefarm.net.front import Request, route
+from slicefarm.net.server import ROLE, message_response, parse
+from slicefarm.store.allowance import Allowance
+from slicefarm.store.copies import Writer
+from slicefarm.store.gate import Gate, Turn
+from slicefarm.store.tally import Tally
+
+PARCEL_PATH = f"/{{scan_id:{SCAN_ID_PATTERN}}}/{{label:{BLOB_PATTERN}(?:,{BLOB_PATTERN}){{0,{MOST_BLOBS - 1}}}}}"
+_RATIO_OF_ROLES = 8.0
+"""Roles are few, so each may take more of the allowance than a group may."""
+
+
+class Receiver:
+    def __init__(self, gate: Gate, tally: Tally, writer: Writer) -> None:
+        # Frames wait for their second copies, so with one allowance two busy stores could starve each other.
+        self._gate, self._tally, self._writer, self._allowance = gate, tally, writer, Allowance(ratio=_RATIO_OF_ROLES)
+
+    def routes(self) -> list[web.RouteDef]:
+        return [
+            route("PUT", "/copies" + PARCEL_PATH, self._put_copy),
+            route("PUT", "/pairs" + PARCEL_PATH, self._put_two_copies),
+            web.post("/greetings", _greet),
+        ]
+
+    async def _put_copy(self, request: Request) -> web.Response:
+        async with self.receiving(request) as (scan_id, parcel):
+            await self._writer.write_here(scan_id, parcel)
+        return message_response(None)
+
+    async def _put_two_copies(self, request: Request) -> web.Response:
+        require_kind(request, "slices")
+        async with self.receiving(request) as (scan_id, parcel):
+            return message_response(await self._writer.write_two(scan_id, parcel))
+
+    @contextlib.asynccontextmanager
+    async def receiving(self, request: Request) -> AsyncIterator[tuple[str, Parcel]]:
+        """Only a request that names its priority waits at the gate. A second copy never does."""
+        request.check_size(MAX_BLOB_BYTES)
+        scan_id, size_bytes, turn = request.match_info["scan_id"], request.content_length or MAX_BLOB_BYTES, None
+        if text := request.headers.get(PRIORITY_HEADER):
+            priority = parse(text, Priority, "The priority")
+            turn = Turn(priority, scan_id, size_bytes, is_silent=lambda: request.connection.silent_s > TICK_S)
+        try:
+            if turn:
+                await self._gate.enter(turn)
+            with self._allowance.holding(f"{request[ROLE]}s", size_bytes):
+                parcel = await read_parcel(request)
+                if turn:
+                    await self._gate.arrived(turn)
+                    self._tally.slice_bytes += len(parcel.body)
+                yield scan_id, parcel
+        finally:
+            if turn:
+                self._gate.leave(turn)
+
+
+async def read_parcel(request: Request) -> Parcel:
+    try:
+        return Parcel.checked(request.match_info["label"], await request.read_body(MAX_BLOB_BYTES))
+    except DamagedError as error:
+        raise unavailable(f"Damaged on the way: {error}.") from error
+
+
+def require_kind(request: web.Request, kind: str) -> None:
+    names = request.match_info["label"].split(",")
+    if request[ROLE] == "worker" and not all(name.startswith(f"{kind}.") for name in names):
+        raise forbidden("worker", f"put anything but {kind} here")
+
+
+async def _greet(_: web.Request) -> web.Response:
+    return message_response(None)

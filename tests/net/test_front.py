@@ -1,0 +1,138 @@
+"""The thin server and its caller, against each other and against raw bytes."""
+
+import asyncio
+import contextlib
+import itertools
+import os
+
+import pytest
+from aiohttp import web
+
+from slicefarm.model.config import Node
+from slicefarm.model.credentials import Credentials
+from slicefarm.model.errors import Problem, unavailable
+from slicefarm.net.certificates import authority_pem
+from slicefarm.net.front import Front, accepting, route
+from slicefarm.net.keys import server_keys
+from slicefarm.net.pool import Pool
+from slicefarm.net.server import checks
+from slicefarm.net.tls import showing, trusting
+
+MOST_BYTES = 5 << 20
+SECRET = Credentials("s" * 32)
+KEYS = server_keys(SECRET, "store", "127.0.0.1", ["127.0.0.1"])
+
+
+class Server:
+    def __init__(self, node):
+        self.node, self.accepted, self.cancelled, self.go_on = node, 0, asyncio.Event(), asyncio.Event()
+        self.go_on.set()
+
+    async def echo(self, request):
+        if request.match_info["word"] == "refuse":
+            raise unavailable("Busy.")
+        try:
+            await self.go_on.wait()
+        except asyncio.CancelledError:
+            self.cancelled.set()
+            raise
+        body = bytes(await request.read_body(MOST_BYTES))
+        return web.Response(body=request.match_info["word"].encode() + body)
+
+    async def raw(self, sent):
+        """All that comes back before the server hangs up, or falls silent."""
+        reader, writer = await asyncio.open_connection(self.node.host, self.node.port)
+        received = b""
+        with contextlib.closing(writer), contextlib.suppress(TimeoutError):
+            writer.write(sent)
+            while True:
+                async with asyncio.timeout(0.3 if received else 20):
+                    if not (piece := await reader.read(1 << 20)):
+                        break
+                received += piece
+        return received
+
+
+@pytest.fixture
+async def server(request, unused_tcp_port):
+    server = Server(Node(name="n", port=unused_tcp_port, data_dir="", tls=getattr(request, "param", False)))
+    front = Front([route("PUT", "/echo/{word}", server.echo)], checks(lambda request, handler: handler(request)))
+
+    def take(accepted):
+        server.accepted += 1
+        front.adopt(accepted, showing(server.node, KEYS) if server.node.tls else None)
+
+    async with contextlib.aclosing(front):
+        with accepting(server.node, take):
+            yield server
+
+
+@pytest.fixture
+async def put(server):
+    async with contextlib.aclosing(Pool(lambda _: "token", trusting(authority_pem(SECRET).decode()))) as pool:
+        yield lambda word, *body, **options: pool.request(
+            "PUT", server.node.url, f"/echo/{word}", *body, **{"timeout_s": 20} | options
+        )
+
+
+@pytest.mark.parametrize("server", [False, True], indirect=True)
+@pytest.mark.parametrize("awaits_turn", [False, True])
+async def test_bodies_of_any_size_and_refusals_share_one_connection(server, put, awaits_turn):
+    for size in (1, 1000, 65_000, 65_536, 70_000, 300_000, MOST_BYTES):
+        body = os.urandom(size)
+        assert bytes(await put("a%20b%2F", body, awaits_turn=awaits_turn)) == b"a b/" + body
+        with pytest.raises(Problem, match="Busy"):
+            await put("refuse", body, awaits_turn=awaits_turn)
+    with pytest.raises(Problem, match="must have at most"):
+        await put("a", bytes(MOST_BYTES + 1), awaits_turn=awaits_turn)
+    assert (await put("a"), server.accepted) == (b"a", 1)
+
+
+async def test_a_caller_waits_beyond_its_timeouts_for_a_turn_and_sends_nothing_meanwhile(server, put):
+    server.go_on.clear()
+    body = bytearray(b"early")
+    waiting = asyncio.create_task(put("a", body, awaits_turn=True, timeout_s=1, silence_s=1))
+    await asyncio.sleep(2)
+    body[:] = b"later"
+    server.go_on.set()
+    assert await waiting == b"alater"
+
+
+async def test_a_handler_is_cancelled_when_its_caller_leaves(server, put):
+    server.go_on.clear()
+    with pytest.raises(Problem, match="No answer"):
+        await put("a", b"body", timeout_s=0.2)
+    await server.cancelled.wait()
+
+
+PUT = b"PUT /echo/a HTTP/1.1\r\n"
+
+
+@pytest.mark.parametrize(
+    ("sent", "statuses", "ending"),
+    [
+        (PUT + b"Content-Length: 2\r\n\r\nxy" + PUT + b"Content-Length: 1\r\n\r\nz", [200, 200], b"az"),
+        (PUT + b"Transfer-Encoding: chunked\r\n\r\n2\r\nxy\r\n1\r\nz\r\n0\r\n\r\n", [200], b"axyz"),
+        (PUT + b"Transfer-Encoding: chunked\r\n\r\nno size\r\n", [422], b"}"),
+        (PUT + b"Connection: Upgrade\r\nUpgrade: h2c\r\nContent-Length: 1\r\n\r\nz", [200], b"az"),
+        (PUT + b"Expect: 100-continue\r\nContent-Length: 1\r\n\r\nz", [100, 200], b"az"),
+        (PUT + b"Content-Length: 1\r\nContent-Length: 2\r\n\r\nz" + PUT + b"\r\n", [400], b"}"),
+        (PUT + b"Content-Length: 1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n", [400], b"}"),
+        (PUT + b"Content-Length: -1\r\n\r\n", [400], b"}"),
+        (PUT + b"Content-Encoding: gzip\r\nContent-Length: 1\r\n\r\nz" + PUT + b"\r\n", [422, 200], b"a"),
+        (PUT + b"Long: " + b"x" * 200_000, [431], b"}"),
+        (b"\r\n\r\n", [400], b"}"),
+        (
+            b"PUT /echo/refuse HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 24\r\n\r\n" + PUT + b"\r\n",
+            [503],
+            b"}",
+        ),
+        (b"GET /echo/a HTTP/1.1\r\n\r\nHEAD /other HTTP/1.1\r\n\r\n", [405, 404], b"\r\n\r\n"),
+        (b"PUT http://host/echo/a?b HTTP/1.0\r\n\r\n" + PUT + b"\r\n", [200], b"a"),
+    ],
+    ids=itertools.count(),
+)
+async def test_what_other_clients_may_send(server, sent, statuses, ending):
+    received = await server.raw(sent)
+    assert [int(answer[:3]) for answer in received.split(b"HTTP/1.1 ")[1:]] == statuses
+    assert received.endswith(ending)

@@ -98,6 +98,7 @@ class Stage:
             self.tick(0.1)
 
     def tick(self, seconds):
+        self.farm.unix_s += seconds
         self.farm.time_passed(seconds)
         assert not self.farm.notes.errors, [note.fields for note in self.farm.notes if note.level > 30]
 
@@ -144,4 +145,5 @@ class Stage:
         self.farm.reruns_settled(self.farm.catalog.unsettled_reruns.copy())
 
     def fail_over(self):
-        self.farm = take_over(self.config, self.ledger, "second")
+        unix_s, self.farm = self.farm.unix_s, take_over(self.config, self.ledger, "second")
+        self.farm.unix_s = unix_s

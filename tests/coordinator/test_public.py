@@ -16,7 +16,7 @@ from tests.coordinator.stage import HOLDERS, Stage, settings, under
 async def test_a_status_counts_a_frame_that_no_store_reported(state, monkeypatch):
     stage, now_s = Stage(), 0.0
     scan = stage.accept("g/a", settings())
-    monkeypatch.setattr("slicefarm.coordinator.term.time", SimpleNamespace(monotonic=lambda: now_s))
+    monkeypatch.setattr("slicefarm.coordinator.term.time", SimpleNamespace(time=lambda: 0.0, monotonic=lambda: now_s))
 
     class Ledger:
         async def read_prefix(self, prefix):

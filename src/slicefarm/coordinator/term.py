@@ -54,6 +54,7 @@ class Term:
         self._manifests, self.salvage = ManifestReader(stores), Salvage(farm.fleet, stores)
         self._complaints = Complaints(log)
         self._over = False
+        farm.unix_s = time.time()
         self._write_due = asyncio.Event()
         self._next_write = asyncio.Event()
         self._being_written: list[Write] = []
@@ -222,6 +223,7 @@ class Term:
         while True:
             await asyncio.sleep(tick_s := _TICK_HOLDS * fleet.hold_s)
             elapsed_s, last = time.monotonic() - last, time.monotonic()
+            self.farm.unix_s += elapsed_s
             if self.fence.probably_leads:
                 self.farm.time_passed(min(elapsed_s, tick_s + _LONGEST_DELAY_S))
                 self.act()

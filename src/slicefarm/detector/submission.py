@@ -25,7 +25,7 @@ from slicefarm.detector.schedule import Exposure, Frame, frames_of
 from slicefarm.detector.stream import stream
 from slicefarm.engine.check import check_scan, refuse_wrong_angles, report_of
 from slicefarm.model.errors import Problem
-from slicefarm.model.scan import FRAME_KINDS, MAX_DEADLINE_S, FrameKind
+from slicefarm.model.scan import FRAME_KINDS, MAX_DEADLINE_S, FrameKind, ScanSettings
 from slicefarm.sources.source import Pixels, Source, read_frame
 
 log = logging.getLogger(__name__)
@@ -42,7 +42,7 @@ async def send_file(
     reuse: Reuse = _NOTHING,
 ) -> None:
     """Returns once every frame is saved. Running it again carries on with the same scan."""
-    settings = msgspec.structs.replace(await reuse.settings(client, source.settings), deadline_s=MAX_DEADLINE_S)
+    settings = await declared_settings(client, source, reuse)
     saved: list[Frame] = []
     if not await when_there_is_room(lambda: client.open(scan, settings)):
         await until_quiet(client, scan)
@@ -52,6 +52,10 @@ async def send_file(
         await reuse.send_frames(client, scan, settings, only=set(frames))
         own = [Exposure(kind, index, due_s=0.0) for kind, index in frames if kind not in reuse.lenders]
         await stream(client, scan, settings, own, read, time.time(), on_acknowledged, readers)
+
+
+async def declared_settings(client: AsyncClient, source: Source, reuse: Reuse) -> ScanSettings:
+    return msgspec.structs.replace(await reuse.settings(client, source.settings), deadline_s=MAX_DEADLINE_S)
 
 
 async def vet_angles(client: AsyncClient, source: Source, packed: bool = False, reuse: Reuse = _NOTHING) -> None:

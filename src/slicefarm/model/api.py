@@ -17,8 +17,10 @@ Resource = Literal["compute", "memory", "link", "disk", "stores"]
 ArchiveState = Literal["asked", "done"]
 
 
-class Accepted(msgspec.Struct, frozen=True):
+class Accepted(msgspec.Struct, frozen=True, omit_defaults=True):
     ingest: list[str]
+    expected_tail_s: float | None = None
+    """Admission's forecast, in a dry run for a scan that does not exist yet."""
 
 
 class Absent(msgspec.Struct, frozen=True):
@@ -54,6 +56,9 @@ class ScanStatus(msgspec.Struct, frozen=True):
     """It does without frames that were lost."""
     time_left_s: float | None = None
     """A forecast of the time until it is complete, while it runs."""
+    tail_s: float | None = None
+    """Once it is complete: the seconds from its last frame being saved to its last final slice."""
+    missed_deadline: bool | None = None
     warnings: list[str] = []
     findings: list[Finding] = []
     """Those of its report. Each is among the warnings too."""

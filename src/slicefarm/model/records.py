@@ -74,6 +74,9 @@ class Header(msgspec.Struct, frozen=True):
     format: int = FORMAT
     accepted_at: float | None = None
     """Unix time. Only shown to people."""
+    saved_at: float | None = None
+    """Unix time at which a leader first knew of all its frames. It too decides nothing."""
+    tail_s: float | None = None
     rerun_of: str | None = None
     reason: str | None = None
     """Why it failed. Earlier releases called such a scan cancelled."""

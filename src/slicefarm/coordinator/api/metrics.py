@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterable, Iterator
 from typing import get_args
 
-from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric, SummaryMetricFamily
 from prometheus_client.registry import Collector
 
 from slicefarm.coordinator.term import Term
@@ -54,6 +54,8 @@ class ClusterFigures(Collector):
         yield _metric("scans", "Scans ever accepted", ["phase"], phases)
         events = (([event], count) for event, count in status.counters.items())
         yield _metric("events_total", "Since this coordinator took over", ["event"], events)
+        completed = status.counters["completed_scans"]
+        yield SummaryMetricFamily("slicefarm_tail_seconds", "Of the scans it completed", completed, term.farm.tails_s)
 
 
 def _metric(name: str, text: str, labels: list[str], samples: Iterable[tuple[list[str], float]]) -> Metric:

@@ -14,27 +14,32 @@ from slicefarm.coordinator.api.reading import get_frame, get_packed, get_preview
 from slicefarm.coordinator.api.requests import count, scan_of, wait_s
 from slicefarm.coordinator.term import STATUS_LAG_S, Term
 from slicefarm.model.api import Accepted, Publications
-from slicefarm.model.errors import Problem
+from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.recipe import Rerun
 from slicefarm.model.scan import ScanSettings, scan_name
-from slicefarm.net.server import SCAN_PATH, json_response, read_json, requested_scan
+from slicefarm.net.server import SCAN_PATH, json_response, parse, read_json, requested_scan
 
 _PUBLICATIONS_A_PAGE = 2048
 
 
 async def put_scan(term: Term, request: web.Request) -> web.Response:
     farm, name, settings = term.farm, requested_scan(request), await read_json(request, ScanSettings)
-    if new := not await term.entry(name):
+    dry_run, tail_s, new = _is_dry_run(request), None, not await term.entry(name)
+    if new and dry_run:
+        tail_s = farm.dry_run_requested(name, settings)
+    elif new:
         farm.scan_requested(name, settings, secrets.token_hex(8), time.time())
     elif (scan := await term.scan(name)).origin or not scan.was_declared_as(settings):
         raise _name_taken(name)
     tier = [store for store in farm.config.stores if store.zone == "tier" and store.name not in farm.fleet.draining]
     tier.sort(key=lambda store: not farm.fleet.is_up(store.name))
-    return json_response(Accepted([store.url for store in tier]), 201 if new else 200)
+    return json_response(Accepted([store.url for store in tier], tail_s), 201 if new else 200)
 
 
 async def put_rerun(term: Term, request: web.Request) -> web.Response:
     farm, name = term.farm, scan_name(request.match_info["group"], request.match_info["rerun"])
+    if _is_dry_run(request):
+        raise invalid("A re-run has no dry run.")
     asked = await read_json(request, Rerun)
     source = await scan_of(term, request)
     if origin := source.origin:
@@ -106,6 +111,10 @@ async def _status(term: Term, request: web.Request, frames_lag_s: float = STATUS
     await term.look_for_frames(await scan_of(term, request), frames_lag_s)
     (status,) = await term.with_sources(term.farm.status(await scan_of(term, request)))
     return json_response(status)
+
+
+def _is_dry_run(request: web.Request) -> bool:
+    return bool(parse(request.query.get("dry_run", "false"), bool, "dry_run"))
 
 
 def _name_taken(name: str) -> Problem:

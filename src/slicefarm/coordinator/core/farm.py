@@ -11,7 +11,7 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from slicefarm.coordinator.core.admitting.admission import Admission
-from slicefarm.coordinator.core.admitting.queueing import take_place
+from slicefarm.coordinator.core.admitting.queueing import Place, take_place
 from slicefarm.coordinator.core.catalog import Catalog, Entry
 from slicefarm.coordinator.core.fleet import Fleet, Worker
 from slicefarm.coordinator.core.leases import blockage
@@ -53,6 +53,11 @@ class Farm:
         self.notes = Notes()
         self.admission = Admission(config, self.fleet, self.probes, self.notes)
         self.counters = Counter(duplicate_results=0, mismatched_results=0, expired_leases=0, backup_leases=0)
+        self.counters.update(completed_scans=0, missed_deadlines=0)
+        self.tails_s = 0.0
+        """The sum of those of the completed scans."""
+        self.unix_s = 0.0
+        """The shell advances it, through pauses too, so that tails can be timed across takeovers."""
         self._leasing = Leasing(catalog, self.fleet, config, self.changed, self.notes, self.counters)
         self.losses = Losses(catalog, self.notes)
         self.restoring = Restoring(catalog, self._leasing, self.losses, self.counters, engine)
@@ -76,6 +81,7 @@ class Farm:
         for scan in self.catalog.active():
             silence_s = max(self.config.stall_after_s, 3 / scan.settings.fps)
             silence_s *= _BUSY_STORES_PATIENCE if self.fleet.meters.stores_are_busy else 1
+            self._start_tail(scan)
             if scan.unsaved and now_s - scan.last_frame_s > silence_s:
                 self.catalog.change_phase(scan, "stalled")
                 self._release(scan)
@@ -97,10 +103,17 @@ class Farm:
         """For a name that is not taken."""
         self._accept(Scan(name, Header(new_id, "active", 0, self._engine, accepted_at=unix_s), settings, {}))
 
+    def dry_run_requested(self, name: str, settings: ScanSettings) -> float | None:
+        """Returns the tail that the scan could expect, or raises its refusal. Nobody waits or is moved for it."""
+        scan = Scan(name, Header("", "active", 0, self._engine, accepted_at=self.unix_s), settings, {})
+        return self.admission.expected_tail_s(scan, self._admit(scan, dry_run=True))
+
     def rerun_requested(self, name: str, source: Scan, asked: Rerun, new_id: str, unix_s: float = 0) -> None:
         """For a name that is not taken. The shell has looked for the source's unseen frames."""
         settings, origin = plan_rerun(source, asked, self.losses.to_do_without(source.name, asked.incomplete))
-        header = Header(new_id, "active", 0, self._engine, accepted_at=unix_s, rerun_of=source.name)
+        header = Header(
+            new_id, "active", 0, self._engine, accepted_at=unix_s, saved_at=self.unix_s, rerun_of=source.name
+        )
         scan = Scan(name, header, settings, {}, origin)
         scan.borrow_frames(source)
         self._accept(scan)
@@ -164,6 +177,7 @@ class Farm:
         if new and scan.header.phase == "stalled":
             self.catalog.change_phase(scan, "active")
         if new and not scan.unsaved:
+            self._start_tail(scan)
             self._leasing.wake_holders(scan)
             self._leasing.grant_search(scan)
 
@@ -224,6 +238,8 @@ class Farm:
         else:
             if result.check:  # First, so that a complete scan never lacks its report.
                 self.catalog.record_check(scan, result.check)
+            if len(scan.unpublished) == 1:
+                self._end_tail(scan)
             self.catalog.publish(scan, result.row, result.record)
             self.changed.add((scan.id, result.row))
             if scan.header.ended:
@@ -286,22 +302,42 @@ class Farm:
             scan.previews.stored(preview, self.fleet.now_s)
             self.changed.add((scan.id, preview.row))
 
-    def _accept(self, scan: Scan) -> None:
+    def _admit(self, scan: Scan, dry_run: bool = False) -> Place:
         if not self.admitting:
             raise unavailable("This coordinator has just taken over.")
+        stored_bytes, unix_s = self.catalog.stored_bytes(), scan.header.accepted_at or 0
+        stalled = self.catalog.indexes.count("stalled", scan.group)
+        return self.admission.admit(scan, self._moving_scans(), stored_bytes, unix_s, stalled, dry_run)
+
+    def _accept(self, scan: Scan) -> None:
         try:
-            stored_bytes, unix_s = self.catalog.stored_bytes(), scan.header.accepted_at or 0
-            stalled = self.catalog.indexes.count("stalled", scan.group)
-            place = self.admission.admit(scan, self._moving_scans(), stored_bytes, unix_s, stalled)
+            place = self._admit(scan)
         except Problem as refusal:
-            self.notes.add("scan_refused", f"Scan {scan.name!r} is refused. {refusal}", scan=scan.name, **refusal.extra)
-            self.counters["refused_scans"] += 1
+            if self.admitting:
+                text = f"Scan {scan.name!r} is refused. {refusal}"
+                self.notes.add("scan_refused", text, scan=scan.name, **refusal.extra)
+                self.counters["refused_scans"] += 1
             raise
         scan.last_frame_s = self.fleet.now_s
         for other in take_place(scan, place, self.catalog):
             self._let_pass(other, scan)
         self.notes.add("scan_accepted", f"Accepting scan {scan.name!r}, with the id {scan.id}.", scan=scan.name)
         self._leasing.grant()
+
+    def _start_tail(self, scan: Scan) -> None:
+        if not scan.unsaved and scan.header.saved_at is None and not scan.header.ended:
+            self.catalog.change_header(scan, saved_at=self.unix_s)
+
+    def _end_tail(self, scan: Scan) -> None:
+        """The header is saved with the last slice."""
+        self._start_tail(scan)
+        tail_s = round(max(0, self.unix_s - (scan.header.saved_at or 0)), 2)
+        scan.header, deadline_s = replace(scan.header, tail_s=tail_s), scan.settings.deadline_s
+        self.tails_s += tail_s
+        self.counters.update(completed_scans=1, missed_deadlines=tail_s > deadline_s)
+        if tail_s > deadline_s:
+            text = f"Scan {scan.name!r} missed its {deadline_s:g} s deadline, with a tail of {tail_s:g} s."
+            self.notes.add("deadline_missed", text, logging.WARNING, scan=scan.name, tail_s=tail_s)
 
     def _fail(self, scan: Scan, reason: str) -> None:
         scan.header = replace(scan.header, reason=reason)
@@ -352,4 +388,6 @@ class Farm:
         scan.previews, scan.source = Previews(), None
         self.changed.update([scan.id, *((scan.id, row) for row in scan.unpublished)])
         self.audits.add(scan.id)
-        self.notes.add(f"scan_{scan.header.phase}", f"Scan {scan.name!r} is {scan.header.phase}.", scan=scan.name)
+        phase = scan.header.phase
+        tail = {"tail_s": scan.header.tail_s} if phase == "complete" else {}
+        self.notes.add(f"scan_{phase}", f"Scan {scan.name!r} is {phase}.", logging.INFO, scan=scan.name, **tail)

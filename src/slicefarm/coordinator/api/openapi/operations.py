@@ -88,6 +88,7 @@ PARAMETERS: dict[str, tuple[Any, str]] = {
     "link": (str, "As in a redirect"),
     "signature": (str, "As in a redirect"),
     "wait": (Annotated[float, Meta(ge=0)], f"Seconds to hold the answer until it is ready. Cut to {MAX_WAIT_S:g}"),
+    "dry_run": (bool, "Gives the answer that the scan would get now, with `expected_tail_s`, and creates nothing"),
     "size": (Annotated[int, Meta(ge=1)], "Reduces the picture to at most this many pixels a side"),
     "after": (_Natural, "The last `seq` that is already known"),
     "match": (str, "A part of the name, in any case"),
@@ -124,6 +125,7 @@ OPERATIONS = [
         Accepted,
         "conflict deleted offset_axis overloaded",
         body=ScanSettings,
+        query="dry_run",
         creates=True,
     ),
     Operation(

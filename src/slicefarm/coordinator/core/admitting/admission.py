@@ -51,13 +51,20 @@ class Admission:
         return [refused.refusal for refused in reversed(self._refused.values())]
 
     def admit(
-        self, scan: Scan, earlier: list[Scan], stored_bytes: Mapping[str, float], unix_s: float, stalled: int
+        self,
+        scan: Scan,
+        earlier: list[Scan],
+        stored_bytes: Mapping[str, float],
+        unix_s: float,
+        stalled: int,
+        dry_run: bool,
     ) -> Place:
         """Returns its place among the earlier scans, or raises a 429 that names what is short.
 
         `stored_bytes` is by group, reservations included. `stalled` counts the stalled scans of its group.
         """
-        self._refused.pop(scan.name, None)
+        refused = {} if dry_run else self._refused
+        refused.pop(scan.name, None)
         try:
             check_geometry(scan.settings)
             if stalled >= MAX_STALLED_SCANS and not scan.origin:
@@ -69,10 +76,16 @@ class Admission:
         except Problem as problem:
             waiting = problem.extra.get("waiting_may_help", False) and problem.extra["resource"] != "share"
             refusal = Refusal(scan.name, unix_s, problem.detail)
-            self._refused[scan.name] = _Refused(refusal, self._fleet.now_s + waiting * _WAITING_S)
+            refused[scan.name] = _Refused(refusal, self._fleet.now_s + waiting * _WAITING_S)
             if len(self._refused) > _REFUSALS_KEPT:
                 del self._refused[next(iter(self._refused))]
             raise
+
+    def expected_tail_s(self, scan: Scan, place: Place) -> float | None:
+        with self._notes.surviving("forecasting"):
+            if outlook := self._outlook(scan, place.ahead, bad_data=False):
+                return round(outlook.tail_s([*place.ahead, scan]), 1)
+        return None
 
     def time_left_s(self, scan: Scan, queue: list[Scan]) -> float | None:
         """As admission reckons it, so on the long side."""

@@ -61,6 +61,11 @@ async def test_a_body_without_a_length_is_refused_once_it_is_too_long(server):
     assert await server.status("a", chunk * 4, Transfer_Encoding="chunked") == 413
 
 
+async def test_a_body_with_too_many_values_is_refused_before_it_is_decoded(server):
+    assert await server.status("a", b"1," * 100_000, Content_Length=200_000) == 200
+    assert await server.status("a", b"1," * 200_000, Content_Length=400_000) == 422
+
+
 async def test_one_group_s_unfinished_bodies_leave_room_for_others_and_are_dropped(server, monkeypatch):
     monkeypatch.setattr(bodies, "_ARRIVAL_S", 2.0)
     whole = bytes(bodies.MAX_JSON_BYTES)

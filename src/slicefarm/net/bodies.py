@@ -6,10 +6,12 @@ from collections import Counter
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.net.server import BODY, GROUP
 
 MAX_JSON_BYTES = 4_000_000
+_MOST_VALUES = 150_000
+"""The largest scan has a third fewer. Two million fit in a body, and would take 0.1 s to decode."""
 _ALL_BYTES = 16 * MAX_JSON_BYTES
 _ARRIVAL_S = 20.0
 
@@ -45,6 +47,8 @@ async def _read(request: web.Request) -> bytearray:
                 _checked(len(body))
     except TimeoutError as error:
         raise unavailable(f"The body did not arrive within {_ARRIVAL_S:g} s.") from error
+    if body.count(b",") > _MOST_VALUES:
+        raise invalid(f"A JSON body may have at most {_MOST_VALUES:,} values.")
     return body
 
 

@@ -31,6 +31,7 @@ from benchmarks.bare_cluster import BareCluster, bare_cluster
 from benchmarks.flags import chosen, flag, parser_for, run
 from benchmarks.observer import Observation, Watching, observe
 from benchmarks.sender import Sending, memory_for_frames, merged, send
+from benchmarks.usage import family_cpu_s
 from benchmarks.verifier import Verdict, verify
 from benchmarks.volumes import needed_bytes
 from benchmarks.workload import Workload
@@ -70,7 +71,7 @@ class Figures(msgspec.Struct, kw_only=True):
     verdict: Verdict | None = None
     done_s: float = math.inf
     cores: dict[str, tuple[float, float]]
-    """Of each role's busiest process: over the run, and in its busiest five seconds."""
+    """Of each role's busiest node: over the run, and in its busiest five seconds."""
     saturated_s: int
     """Seconds in which this machine had no cores to spare, so that the nodes slowed each other."""
     counters: dict[str, int]
@@ -96,7 +97,7 @@ class Figures(msgspec.Struct, kw_only=True):
         cores = ", ".join(f"{role} {mean:.2f} ({most:.2f})" for role, (mean, most) in self.cores.items())
         link = [f"{crossed:.2f} GB for {gb:.2f}" for crossed, gb in zip(self.link_gb, self.needed_gb, strict=True)]
         return (
-            f"{outcome}\nCores of one process (in its busiest {_BUSIEST_S} s): {cores}\n"
+            f"{outcome}\nCores of one node (in its busiest {_BUSIEST_S} s): {cores}\n"
             f"This machine's cores were saturated for {self.saturated_s} s. "
             f"The link carried {link[0]} of slices, and {link[1]} of frames\n"
             f"Repeated: {self.updates_repeated:.1%} of updates, {self.bytes_repeated:.1%} of bytes; "
@@ -162,7 +163,7 @@ class _Meters:
             group.create_task(self._keep_asking())
             while True:
                 for process, readings in self._cpu_s.items():
-                    readings.append(sum(process.cpu_times()[:2]))
+                    readings.append(family_cpu_s(process))
                 each = psutil.cpu_percent(percpu=True)
                 self._busy.append(statistics.mean(each[core] for core in os.sched_getaffinity(0)) / 100)
                 await asyncio.sleep(1)

@@ -8,13 +8,14 @@ import contextvars
 import functools
 import gc
 import ipaddress
+import socket
 import time
 from pathlib import Path
 from typing import Annotated, Any
 from unittest.mock import patch
 
-import aiohttp
 import typer
+import uvloop
 
 from slicefarm import engine
 from slicefarm.cli.logs import log_as_node
@@ -32,22 +33,31 @@ _SAMPLES_PER_S = 100e6
 _address = contextvars.ContextVar[str]("address")
 
 
+class _FromOwnAddress(uvloop.Loop):
+    """By its address the link knows whose queue a connection is in."""
+
+    async def sock_connect(self, sock: socket.socket, address: Any) -> None:
+        sock.bind((_address.get(), 0))
+        await super().sock_connect(sock, address)
+
+    async def create_connection(self, *arguments: Any, **options: Any) -> Any:
+        own = {} if options.get("sock") else {"local_addr": (_address.get(), 0)}
+        return await super().create_connection(*arguments, **options | own)
+
+
 def main(first: int, stop: int, within_s: float, config: Annotated[Path, typer.Option()]) -> None:
     raise_open_file_limit()
-    cluster, cpu_s, connector = load_config(config), time.process_time, aiohttp.TCPConnector.__init__
+    cluster, cpu_s = load_config(config), time.process_time
     log_as_node(f"workers-{first}", "worker", cluster.secret)
     cluster = for_role(cluster, "worker")
 
     async def be(number: int) -> None:
-        _address.set(str(_FIRST_ADDRESS + number))  # By this the link knows whose queue a connection is in.
+        _address.set(str(_FIRST_ADDRESS + number))
         await asyncio.sleep(within_s * (number - first) / (stop - first))
         await run_worker(cluster, f"worker-{number}", cluster.workers)
 
-    def from_own_address(self: aiohttp.TCPConnector, **options: Any) -> None:
-        connector(self, local_addr=(_address.get(), 0), **options)
-
     with (
-        patch.object(aiohttp.TCPConnector, "__init__", from_own_address),
+        patch.object(uvloop, "Loop", _FromOwnAddress),
         patch.object(engine, "fingerprint", functools.cache(engine.fingerprint)),
         patch.object(computing, "_burn_until", lambda deadline: time.sleep(max(0, deadline - time.monotonic()))),
         patch.object(computing.Computer, "_probe_samples_per_s", lambda _: _SAMPLES_PER_S),

@@ -12,6 +12,11 @@ import psutil
 from slicefarm.model.api import ClusterStatus, WorkerStatus
 
 
+def family_cpu_s(node: psutil.Process) -> float:
+    """With its children, such as etcd or a store's helpers."""
+    return sum(sum(member.cpu_times()[:2]) for member in (node, *node.children(recursive=True)))
+
+
 class LocalNodes:
     """The nodes in a cluster.json that are processes of this machine."""
 
@@ -27,7 +32,7 @@ class LocalNodes:
         totals: defaultdict[str, float] = defaultdict(float)
         for process, role in self._roles.items():
             with contextlib.suppress(psutil.Error):
-                totals[role] += sum(sum(member.cpu_times()[:2]) for member in (process, *process.children()))
+                totals[role] += family_cpu_s(process)
         return dict(totals)
 
     def resident_mb(self) -> dict[str, int]:

@@ -13,6 +13,7 @@ import msgspec
 import typer
 
 from checker.campaign import HISTORY, RUN_WITHIN_S, SCRATCH, Tally, describe, run_campaign
+from checker.crowd import crowd_cluster, run_crowd
 from checker.day import DAY_LAYOUT, PERIODS, run_day
 from checker.history import History
 from checker.judge import Verdict, judge
@@ -130,6 +131,19 @@ def shares(out: Out = RESULTS / "shares") -> None:
     with _recording(out) as history, _on_loopback(SHARES_LAYOUT, out) as cluster:
         asyncio.run(run_shares(cluster, history))
     _conclude(history, judge(history, also=SHARE_RULES))
+
+
+@app.command()
+def crowd(workers: int = 96, seed: int = 0, out: Out = RESULTS / "crowd") -> None:
+    """Send four beamlines to many workers behind a full link. With no fault, no work may be repeated."""
+
+    async def stream(file: Path) -> Verdict:
+        async with connect(msgspec.json.decode(file.read_bytes(), type=Access), history) as client:
+            return await run_crowd(client, seed)
+
+    with _recording(out) as history, crowd_cluster(workers, out) as file:
+        waste = asyncio.run(stream(file))
+    _conclude(history, judge(history) | waste)
 
 
 @app.command(name="judge")

@@ -7,6 +7,7 @@ import time
 import msgspec
 import psutil
 
+from benchmarks.usage import family_cpu_s
 from slicefarm.local.processes import Program
 
 _EVERY_S = 0.5
@@ -28,8 +29,7 @@ async def keep_sampling(programs: list[Program], start_at: float, samples: list[
         for name, process in processes.items():
             role = name.partition("-")[0]  # A machine may have several workers.
             with contextlib.suppress(psutil.Error):
-                family = [process, *process.children()] if role == "ledger" else [process]  # etcd is its child.
-                cpu_s[role] = cpu_s.get(role, 0) + sum(sum(member.cpu_times()[:2]) for member in family)
+                cpu_s[role] = cpu_s.get(role, 0) + family_cpu_s(process)
                 resident_mb[role] = process.memory_info().rss // 10**6
         busy_s = machine.user + machine.nice + machine.system + machine.irq + machine.softirq
         samples.append(Sample(time.time() - start_at, busy_s, cpu_s, resident_mb))

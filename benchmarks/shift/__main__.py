@@ -4,10 +4,8 @@ The seed decides the traffic. One resource is then capped, so that the traffic i
 Every slice is checked. docs/shift.md says how to measure another release.
 """
 
-import argparse
 import contextlib
 import functools
-import math
 import shutil
 import tempfile
 from collections.abc import Iterator
@@ -23,6 +21,7 @@ from benchmarks.shift.faults import FAULTS
 from benchmarks.shift.figures import Figures, figures
 from benchmarks.shift.ideal import Machines
 from benchmarks.shift.scientists import watch
+from benchmarks.shift.slow_cores import stores_on_few_cores
 from benchmarks.shift.slow_disk import stores_on_a_slow_disk
 from benchmarks.shift.traffic import Offer, draw_shift
 from slicefarm.detector.children import run_in_children
@@ -33,25 +32,33 @@ from slicefarm.model.errors import invalid
 _DETECTOR_PROCESSES = 8
 _BEFORE_THE_RUSH = 0.25
 """Of the shift."""
+SCARCE = ("compute", "link", "stores", "store-cpu")
+_STORE_CPU_S_A_BYTE = 5e-9
+"""For each byte of each copy. It is 1.5 times what a bare store needs for frames of 160 x 512."""
 
 
 @dataclass(frozen=True, kw_only=True)
 class Shift:
     seed: int = flag(0, "decides the traffic")
     load: float = flag(0.6, "the traffic over the capacity of the scarce resource")
-    scarce: str = flag("compute", "compute, link or stores; stores needs root, for a throttled loop device")
+    scarce: str = flag("compute", "compute, link, stores (their disk) or store-cpu; the last two need root")
     seconds: float = flag(40.0, "in which the scans are taken")
     deadline_s: float = flag(20.0, "of every scan; it is scaled with the shift, or overload would refuse nothing")
     workers: int = flag(20, "of one core each")
     stores: int = flag(3, "stores in the tier")
     data_in: Path = flag(Path("/dev/shm"), "where to keep the data meanwhile", Path)
+    fault: str = flag("", f"strikes when the most work is under way: {', '.join(FAULTS)}")
     compare: str = flag("", f"run again, and compare the tails: without-rush, or with one of {', '.join(FAULTS)}")
     all: bool = flag(False, "list every scan's tail")
     keep_logs: Path | None = flag(None, "copy the nodes' logs to this folder", Path)
 
     def __post_init__(self) -> None:
-        if self.scarce not in ("compute", "link", "stores") or self.compare not in ("", "without-rush", *FAULTS):
-            raise invalid("See --help for the values of --scarce and --compare.")
+        if (
+            self.scarce not in SCARCE
+            or self.fault not in ("", *FAULTS)
+            or self.compare not in ("", "without-rush", *FAULTS)
+        ):
+            raise invalid("See --help for the values of --scarce, --fault and --compare.")
 
     def machines(self, offers: list[Offer]) -> Machines:
         """Capacity goes by the sizes of exact slices, so that every release gets the same machines."""
@@ -62,7 +69,7 @@ class Shift:
             "compute": Machines(self.workers, updates_per_s=sum(offer.updates for offer in offers) / busy_s),
             "link": Machines(self.workers, link_bytes_per_s=max(frames_bytes, slices_bytes) / busy_s),
             "stores": Machines(self.workers, disk_bytes_per_s=2 * (frames_bytes + slices_bytes) / busy_s),
-        }[self.scarce]
+        }["stores" if self.scarce == "store-cpu" else self.scarce]
 
     @contextlib.contextmanager
     def cluster(self, machines: Machines) -> Iterator[Path]:
@@ -70,7 +77,7 @@ class Shift:
             workers=self.workers,
             worker_cores=1,
             stores=self.stores,
-            coordinators=3 if self.compare.endswith("leader") else 1,
+            coordinators=3 if "leader" in self.compare + self.fault else 1,
             gups=machines.updates_per_s / self.workers / 1e9 if self.scarce == "compute" else None,
             link_mb_s=machines.link_bytes_per_s / 1e6 if self.scarce == "link" else None,
         )
@@ -80,7 +87,10 @@ class Shift:
                 stack.enter_context(stores_on_a_slow_disk(folder, self.stores, machines.disk_bytes_per_s))
             if self.keep_logs:
                 stack.callback(shutil.copytree, folder / "farm/logs", self.keep_logs, dirs_exist_ok=True)
-            yield stack.enter_context(local_cluster(folder / "farm", plan))
+            cluster = stack.enter_context(local_cluster(folder / "farm", plan))
+            if self.scarce == "store-cpu":
+                stack.enter_context(stores_on_few_cores(cluster, machines.disk_bytes_per_s * _STORE_CPU_S_A_BYTE))
+            yield cluster
 
     def play(self, offers: list[Offer], machines: Machines, fault: str = "") -> Figures:
         limit_s = self.seconds + 6 * self.deadline_s
@@ -104,20 +114,18 @@ class Shift:
         return replace(found, shows_all=self.all)
 
 
-def _measure(flags: argparse.Namespace) -> Figures:
-    shift = chosen(Shift, flags)
+def measure(shift: Shift) -> Figures:
     offers = draw_shift(shift.seed, shift.seconds, shift.deadline_s)
     machines = shift.machines(offers)
     if not shift.compare:
-        return shift.play(offers, machines)
+        return shift.play(offers, machines, shift.fault)
     early = [offer for offer in offers if offer.start_s < _BEFORE_THE_RUSH * shift.seconds]
     calm = shift.play(early if shift.compare == "without-rush" else offers, machines)
-    troubled = shift.play(offers, machines, shift.compare if shift.compare in FAULTS else "")
-    tails_s = {tail.scan: tail.tail_s for tail in calm.tails}
-    more_s, scan = max((tail.tail_s - tails_s.get(tail.scan, math.inf), tail.scan) for tail in troubled.tails)
+    troubled = shift.play(offers, machines, shift.compare if shift.compare in FAULTS else shift.fault)
+    more_s, scan = troubled.most_growth(calm)
     comparison = f"Against a run without the {'fault' if shift.compare in FAULTS else 'rush'}: {more_s:+.2f} s, {scan}"
     return replace(troubled, comparison=comparison, wrong_slices=calm.wrong_slices + troubled.wrong_slices)
 
 
 if __name__ == "__main__":
-    run(parser_for(__doc__, Shift), _measure)
+    run(parser_for(__doc__, Shift), lambda flags: measure(chosen(Shift, flags)))

@@ -29,6 +29,9 @@ class Opening:
     refused_for: str | None = None
     acknowledgements_s: list[float] = field(default_factory=list)
     """From when each frame was due."""
+    saved_bytes: int = 0
+    bytes_in_vain: int = 0
+    """Of the tries that were refused or given up."""
 
 
 async def offer_scan(http: Http, path: str, body: object) -> tuple[Opening, list[str]]:
@@ -59,6 +62,8 @@ def detect(cluster: Path, offers: list[Offer], limit_s: float, agree_start: Call
                     answer = await http.ask("PUT", path, ingest[first:] + ingest[:first], pixels)
             finally:
                 opening.acknowledgements_s.append(time.time() - due_at)
+            opening.saved_bytes += len(pixels)
+            opening.bytes_in_vain += answer.tries_in_vain * len(pixels)
             if answer.status not in (200, 201):
                 raise Problem(answer.status, answer.json()["code"], f"{path}: {answer.json()['detail']}")
 

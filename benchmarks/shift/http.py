@@ -20,6 +20,7 @@ _SILENCE_S = 2.0
 class Answer(NamedTuple):
     status: int
     body: bytes
+    tries_in_vain: int
 
     def json(self) -> Any:
         return msgspec.json.decode(self.body)
@@ -43,7 +44,7 @@ class Http:
                     self._session.request(method, f"{url}/v1/{path}", data=body) as reply,
                 ):
                     if reply.status != 503:
-                        return Answer(reply.status, await reply.read())
+                        return Answer(reply.status, await reply.read(), tries)
             except (TimeoutError, aiohttp.ClientError):
                 self._silent_at[url] = time.monotonic()
             await asyncio.sleep(0.05)

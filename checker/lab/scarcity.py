@@ -1,12 +1,11 @@
 """Local clusters that are short of one resource other than cores."""
 
 import contextlib
-import json
-import os
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
+from benchmarks.shift.slow_cores import stores_on_few_cores
 from benchmarks.shift.slow_disk import stores_on_a_slow_disk
 from slicefarm.local.cluster import LocalPlan, local_cluster
 from slicefarm.model.config import WorkerSettings
@@ -15,8 +14,7 @@ _STORES = 3
 _LINK_MB_S, _DISK_BYTES_PER_S = 2.5, 8e6
 _MEMORY_MB, _GUPS_BESIDE_MEMORY = 2, 0.05
 """All workers together have room for the sums of about one scan."""
-_CPU = Path("/sys/fs/cgroup/cpu")
-_STORES_CORES, _PERIOD_US = 0.15, 20_000
+_STORES_CORES = 0.15
 
 
 @contextlib.contextmanager
@@ -36,25 +34,5 @@ def short_of(resource: str, workers: int, scratch: Path) -> Iterator[Path]:
             stack.enter_context(stores_on_a_slow_disk(folder, _STORES, _DISK_BYTES_PER_S))
         cluster_file = stack.enter_context(local_cluster(folder / "farm", plan))
         if resource == "stores":  # After the probes, so only traffic can tell.
-            nodes = json.loads(cluster_file.read_text())["nodes"]
-            stack.enter_context(_sharing_part_of_a_core([node["pid"] for node in nodes if node["role"] == "store"]))
+            stack.enter_context(stores_on_few_cores(cluster_file, _STORES_CORES))
         yield cluster_file
-
-
-@contextlib.contextmanager
-def _sharing_part_of_a_core(pids: list[int]) -> Iterator[None]:
-    own = next(
-        line for line in Path("/proc/self/cgroup").read_text().splitlines() if "cpu" in line.split(":")[1].split(",")
-    )
-    parent = _CPU / own.split(":")[2].lstrip("/")
-    (group := parent / f"checker-{os.getpid()}").mkdir()
-    try:
-        (group / "cpu.cfs_period_us").write_text(str(_PERIOD_US))
-        (group / "cpu.cfs_quota_us").write_text(str(round(_STORES_CORES * _PERIOD_US)))
-        for pid in pids:
-            (group / "cgroup.procs").write_text(str(pid))
-        yield
-    finally:
-        for member in (group / "cgroup.procs").read_text().split():
-            (parent / "cgroup.procs").write_text(member)
-        group.rmdir()

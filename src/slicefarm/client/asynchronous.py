@@ -113,6 +113,11 @@ class AsyncClient:
         self._open_scans[scan] = _OpenScan(settings, _decoded(answer.body, Accepted, f"PUT {path}").ingest)
         return answer.status == 201
 
+    async def dry_run(self, scan: str, settings: ScanSettings) -> float | None:
+        """Raises what `open` would, and creates nothing. Returns the expected tail, or None if the scan exists."""
+        answer = await self._ask(Accepted, "PUT", f"{scan_path(scan)}?dry_run=true", data=_json(settings))
+        return answer.expected_tail_s
+
     async def rerun(self, scan: str, name: str, changes: Rerun) -> ScanStatus:
         """Reconstructs the frames of `scan` again, as the scan `name` of the same group. It can be refused with 429."""
         group, _, own_name = name.rpartition("/")

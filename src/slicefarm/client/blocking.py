@@ -65,6 +65,7 @@ class Client:
             self._stop_loop()
 
     open = _blocking(AsyncClient.open)
+    dry_run = _blocking(AsyncClient.dry_run)
     put_frame = _blocking(AsyncClient.put_frame)
     put_bslz4_frame = _blocking(AsyncClient.put_bslz4_frame)
     rerun = _blocking(AsyncClient.rerun)

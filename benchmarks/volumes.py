@@ -7,7 +7,7 @@ import numpy as np
 
 from benchmarks.readers import read_slices
 from benchmarks.workload import Scan, Workload
-from slicefarm.blobs.bands import cut_band, pack_frame, row_shape
+from slicefarm.blobs.bands import pack_frame, row_shape
 from slicefarm.client import AsyncClient
 from slicefarm.model.scan import FRAME_KINDS
 from slicefarm.sources.source import read_frame
@@ -36,5 +36,5 @@ def _frames_bytes(scan: Scan) -> float:
         indexes = np.linspace(0, settings.count(kind), _SAMPLED_FRAMES, endpoint=False, dtype=int).tolist()
         frames = (read_frame(source, kind, index).data.cast("B") for index in indexes)
         blobs = (pack_frame("frame", frame, row_shape(settings)) for frame in frames)
-        total += settings.count(kind) * np.mean([len(cut_band(blob, range(settings.rows)) or b"") for blob in blobs])
-    return total
+        total += settings.count(kind) * np.mean(list(map(len, blobs)))
+    return float(total)

@@ -199,8 +199,9 @@ class _Meters:
 
 def measure(crowd: Crowd, workload: Workload, watching: Watching) -> Figures:
     assert watching.gups
-    watching, cores = replace(watching, gups=watching.gups * workload.scale**3), len(os.sched_getaffinity(0))
-    with running(crowd, workload.scale, watching.gups) as (cluster, processes):
+    gups = watching.gups * workload.scale**3
+    watching, cores = replace(watching, gups=gups), len(os.sched_getaffinity(0))
+    with running(crowd, workload.scale, gups) as (cluster, processes):
         start, means = CommonStart(crowd.senders + 2), (cores, memory_for_frames(None) / crowd.senders)
         shares = [Share(number, crowd.senders) for number in range(crowd.senders)]
         jobs: list[Callable[[], Any]] = [functools.partial(observe, cluster.file, workload, watching, start)]

@@ -102,8 +102,8 @@ class Workload:
         return self.scaled(self.rows, self.columns, self.angles, self.fps).changed(optics if self.paganin else {})
 
     def scaled(self, rows: int, columns: int, angles: int, fps: float) -> ScanSettings:
-        counts = [math.ceil(count * self.scale) for count in (columns, angles, self.flats, self.darks)]
-        settings = synthetic_settings(rows, *counts, fps=fps * self.scale, deadline_s=self.deadline_s)
+        columns, angles, flats, darks = (math.ceil(n * self.scale) for n in (columns, angles, self.flats, self.darks))
+        settings = synthetic_settings(rows, columns, angles, flats, darks, fps * self.scale, self.deadline_s)
         return settings.changed({"tolerance": self.tolerance})
 
     @functools.cached_property

@@ -44,8 +44,9 @@ class Extent(NamedTuple):
     size: int
 
     def read_at(self, size: int, offset: int) -> Bytes:
+        """A large blob that is read whole passes the page cache. Whoever reads parts is likely to come back."""
         size, offset = max(0, min(size, self.size - offset)), self.offset + offset
-        if size < DIRECT_BYTES:
+        if size < max(DIRECT_BYTES, self.size):
             return os.pread(self.descriptor, size, offset)
         skipped = offset % PAGE_BYTES
         memory = np.empty(lines.page_after(skipped + size) + PAGE_BYTES, np.uint8)

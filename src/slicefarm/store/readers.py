@@ -128,7 +128,7 @@ class ReaderService:
         size_bytes = max(
             2 * _PIECE_BYTES if link.packed_with is not None else _STRIP_BYTES, 4 * (link.size or 0) ** 2
         )  # A reduced picture is held whole.
-        size_bytes += READ_BYTES if link.packed_with else 0  # So are small blobs.
+        size_bytes += 0 if link.packed_with is None else READ_BYTES  # So are blobs up to that size.
         if not self._allowance.admits(owner, size_bytes):
             return self._send_elsewhere(link)
         with self._allowance.holding(owner, size_bytes):
@@ -230,6 +230,8 @@ def _parcel(reading: _Reading, base: str | None) -> tuple[str, int, Bytes, Itera
     index, beside = blob_format.read_index(link.blob, read_at), {}
     upper = above(link.blob, read_at, index, base) if base else None
     own_name, (head, first) = renamed(link.blob, "layers") if upper else link.blob, upper or (b"", 0)
+    if not upper and index.offsets[-1] <= READ_BYTES:
+        read_at = blob_format.in_memory(read_at(index.offsets[-1], 0))
     blob_format.verify(link.blob, read_at, first)
     for name in link.packed_with or ():
         with contextlib.suppress(NoCopyError):  # The reader asks for it again.

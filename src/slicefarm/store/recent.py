@@ -11,7 +11,7 @@ from slicefarm.store import _native
 
 _RECENT_BYTES = 256 << 20
 """Workers that keep up ask within about a second. More would only cost the first scan fresh pages."""
-_RECENT_S = 20.0
+_RECENT_S = 5.0
 """Nothing checks this memory here, so a copy that it damages must not hide the disk's for long."""
 
 

@@ -17,6 +17,7 @@ from checker.lab.system import PRIVATE, why_unprivileged
 from slicefarm.blobs.format import pack_blocks
 from slicefarm.model.errors import Problem
 from slicefarm.store.disk import Disk
+from slicefarm.store.drafts import Draft
 
 
 @functools.lru_cache(1000)
@@ -38,6 +39,13 @@ def power_cuts(volume, cuts=8):
             disk.write("5c", {name: blob_of(name) for name in names})
             kept.update(names)
 
+    def draft(disk):
+        while True:
+            blob, draft = blob_of(name := f"slices.{next(rows)}.abc"), Draft(disk, "5c", 1 << 20)
+            draft.append(blob[30 : len(blob) // 2])
+            draft.commit(name, blob[:30], blob[len(blob) // 2 :])
+            kept.add(name)
+
     def drop(disk):
         while True:
             listing = disk.listing("5c")
@@ -50,7 +58,7 @@ def power_cuts(volume, cuts=8):
     for _ in range(cuts):
         with ThreadPoolExecutor(5) as pool:
             disk, before = opened(volume), len(kept | dropped)
-            jobs = [pool.submit(job, disk) for job in (write, write, write, write, drop)]
+            jobs = [pool.submit(job, disk) for job in (write, write, write, draft, drop)]
             while len(kept | dropped) < before + 30 and not any(job.done() for job in jobs):
                 time.sleep(0.005)
             assert not any(job.done() for job in jobs)

@@ -67,16 +67,26 @@ class Disk(Shelf):
 
     def write(self, scan_id: str, blobs: Mapping[str, Bytes]) -> None:
         """Returns once all the blobs would survive a power loss. A reader sees each whole or not at all."""
-        self._folders.add(scan_id)
-        size_bytes = sum(map(len, blobs.values()))
+        with self.refusing():
+            self.used_pack(scan_id).append(blobs, self.taking_room(sum(map(len, blobs.values()))))
+        self.note_written(scan_id, blobs)
+
+    @contextlib.contextmanager
+    def refusing(self) -> Iterator[None]:
         try:
-            self._used_pack(scan_id).append(blobs, lambda: self._taking_room(size_bytes))
-            for name in blobs if self._damaged else ():
-                self._note_sound(scan_id, name)
+            yield
         except OSError as error:
             self._complaints.add("The disk refused a write", error.strerror)
             raise unavailable(f"The disk refused a write: {error.strerror}.") from error
-        self.written_bytes += size_bytes
+
+    def taking_room(self, size_bytes: int) -> Callable[[], contextlib.AbstractContextManager[None]]:
+        return functools.partial(self._taking_room, size_bytes)
+
+    def note_written(self, scan_id: str, names: Iterable[str]) -> None:
+        self._folders.add(scan_id)
+        with self.refusing():
+            for name in names if self._damaged else ():
+                self._note_sound(scan_id, name)
         self._on_write(scan_id)
 
     def has(self, scan_id: str, name: str) -> bool:
@@ -87,7 +97,7 @@ class Disk(Shelf):
 
     def held(self, scan_id: str, names: Iterable[str]) -> list[str]:
         """Those of them that it has a copy of. None, if the disk fails."""
-        pack = self._used_pack(scan_id)
+        pack = self.used_pack(scan_id)
         if pack.holds("") is None:
             with self._complaints.noting("Cannot read an index", OSError):
                 pack.names()
@@ -109,7 +119,7 @@ class Disk(Shelf):
         return self._pack(scan_id).names(reread)
 
     def listing(self, scan_id: str) -> Listing:
-        pack = self._used_pack(scan_id)
+        pack = self.used_pack(scan_id)
         with self._listing_lock:
             ticket = self._tickets[scan_id] = secrets.token_hex(8)
             names = pack.names()
@@ -125,7 +135,7 @@ class Disk(Shelf):
         with self._listing_lock:
             if self._tickets.get(scan_id) != ticket:
                 raise unavailable("The scan was listed again since, so its copies may be counted on.")
-            self._used_pack(scan_id).drop(names)
+            self.used_pack(scan_id).drop(names)
             for name in names:
                 self._note_sound(scan_id, name)
 
@@ -140,7 +150,7 @@ class Disk(Shelf):
             raise unavailable(f"Cannot erase {self._blobs / scan_id}: {error.strerror}.") from error
 
     def _places(self, scan_id: str, names: list[str]) -> list[tuple[str, list[Place]]]:
-        return [self._used_pack(scan_id).places(names)]
+        return [self.used_pack(scan_id).places(names)]
 
     def _pack(self, scan_id: str) -> Pack:
         with self._packs_lock:
@@ -148,7 +158,7 @@ class Disk(Shelf):
                 pack = self._packs[scan_id] = Pack(self._blobs / scan_id, functools.partial(self._note_fault, scan_id))
             return pack
 
-    def _used_pack(self, scan_id: str) -> Pack:
+    def used_pack(self, scan_id: str) -> Pack:
         self._in_use[scan_id] = (pack := self._pack(scan_id)), time.monotonic()
         return pack
 
@@ -159,7 +169,7 @@ class Disk(Shelf):
 
         def read_at(size: int, offset: int) -> Bytes:
             nonlocal extent
-            extent = extent or self._used_pack(scan_id).open(name, stack)
+            extent = extent or self.used_pack(scan_id).open(name, stack)
             return extent.read_at(size, offset)
 
         with contextlib.ExitStack() as stack:
@@ -202,6 +212,7 @@ class Disk(Shelf):
         with self._space_lock:
             self._promised_bytes += size_bytes
             self._unwatched_bytes -= size_bytes
+            self.written_bytes += size_bytes
             promised_bytes, is_watched = self._promised_bytes, self._unwatched_bytes < 0
         try:
             if is_watched and self._above_reserve_bytes() < promised_bytes:

@@ -3,7 +3,7 @@
     LABEL OFFSET SIZE BEFORE AFTER CRC
 
 BEFORE and AFTER count the bytes around the blob that belong to it: its own line, and padding. Folder format 2 had
-neither, and no lines in the pack. The label is the blob's name, or in the index also one of these:
+neither, and no lines in the pack. The label is the blob's name, or one of these:
 
     !NAME   The blob is torn or has rotted. It is listed as damaged until the ledger decides about it.
     ?       These bytes cannot be explained. They are kept until the scan is erased.
@@ -65,11 +65,18 @@ def lay_out(blobs: Mapping[str, Bytes], start: int, at: int) -> tuple[list[Bytes
         if size >= DIRECT_BYTES:  # Pages of memory that are also pages of the file reach the disk without a copy.
             offset += (np.frombuffer(blob, np.uint8).ctypes.data - offset) % PAGE_BYTES
         stop = offset + size if len(texts) < len(blobs) else page_after(offset + size)
-        texts.append(text := _text(name, offset, size, start, stop))
+        texts.append(text := text_of(name, offset, size, start, stop))
         pieces += (_MAGIC + text).rjust(offset - start, b"\0"), blob
         lines.append(Line(name, offset, size, start, stop, at, len(text) - 1))
         start, at = stop, at + len(text)
     return pieces, b"".join(texts), lines
+
+
+def heading(label: str, offset: int, size: int) -> tuple[bytes, int, Line]:
+    """For a blob with pages of its own: what stands before it in the pack, where that starts, and its line."""
+    start = (offset - _HEADER_BYTES - len(label)) // PAGE_BYTES * PAGE_BYTES
+    line = Line(label, offset, size, start, page_after(offset + size))
+    return (_MAGIC + text_of(*line[:5])).rjust(offset - start, b"\0"), start, line
 
 
 def freed(line: Line) -> bytes:
@@ -114,11 +121,12 @@ def examine(pack: int, gap: range, is_last: bool) -> Iterator[bytes]:
         position += own_bytes
         if found:
             if covered < found.start:
-                yield _text(label, covered, found.start - covered, covered, found.start)
-            yield _text(found.label if _is_sound(pack, found) else TORN + found.label, *found[1:5])
+                yield text_of(label, covered, found.start - covered, covered, found.start)
+            is_torn = found.label != FREE and not _is_sound(pack, found)
+            yield text_of(TORN * is_torn + found.label, *found[1:5])
             covered, position, label = found.stop, found.stop, FREE
     if covered < gap.stop:
-        yield _text(label, covered, gap.stop - covered, covered, gap.stop)
+        yield text_of(label, covered, gap.stop - covered, covered, gap.stop)
 
 
 def _next_data(pack: int, position: int, end: int) -> int:
@@ -139,7 +147,7 @@ def _is_sound(pack: int, line: Line) -> bool:
     return True
 
 
-def _text(label: str, offset: int, size: int, start: int, stop: int) -> bytes:
+def text_of(label: str, offset: int, size: int, start: int, stop: int) -> bytes:
     """Its numbers have fixed widths, since the offset depends on the line's own length."""
     text = b"%s %015d %09d %04d %04d" % (label.encode(), offset, size, offset - start, stop - offset - size)
     return _signed(text) + b"\n"

@@ -38,6 +38,18 @@ _fallocate = ctypes.CDLL(None).fallocate
 _fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64]
 
 
+_TakingRoom = Callable[[], contextlib.AbstractContextManager[None]]
+
+
+class _Write(NamedTuple):
+    pieces: list[Bytes]
+    start: int
+    text: bytes
+    """For the index."""
+    entries: list[Line]
+    direct: bool
+
+
 class Extent(NamedTuple):
     descriptor: int
     offset: int
@@ -74,6 +86,7 @@ class Pack:
         """When it was last read."""
         self._end = self._index_end = self._appending = 0
         self._folder_synced = self._has_unknown_bytes = False
+        self._rooms: set[Line] = set()
         self._being_read: list[Line] = []
         self._unused: list[Line] = []
         """Their lines are gone, and their space is not yet given back."""
@@ -89,14 +102,54 @@ class Pack:
             self._reclaim()
             return self._entries.keys() | self._loose
 
-    def append(
-        self, blobs: Mapping[str, Bytes], taking_room: Callable[[], contextlib.AbstractContextManager[None]]
-    ) -> None:
+    def append(self, blobs: Mapping[str, Bytes], taking_room: _TakingRoom) -> None:
         """Returns once all would survive a power loss. Several appends may write and sync their bytes at once."""
+
+        def plan() -> _Write:
+            pieces, text, entries = lines.lay_out(blobs, start := self._end, self._index_end)
+            self._end = entries[-1].stop
+            return _Write(pieces, start, text, entries, any(entry.size >= DIRECT_BYTES for entry in entries))
+
         try:
-            self._append(blobs, taking_room())
+            self._write(plan, taking_room)
         except FileNotFoundError:  # Someone removed a file. The failure has made it read the folder again.
-            self._append(blobs, taking_room())
+            self._write(plan, taking_room)
+
+    def reserve(self, before: int, size: int) -> Line:
+        """Sets room aside for a draft. It is lost if any write fails, or if the pack goes."""
+        with self._lock:
+            self._prepare()
+            room = Line(FREE, offset := self._end + before, size, self._end, lines.page_after(offset + size))
+            self._rooms.add(room)
+            self._end = room.stop
+            return room
+
+    def fill(
+        self, room: Line, pieces: list[Bytes], start: int, taking_room: _TakingRoom, blob: Line | None = None
+    ) -> None:
+        """Writes and syncs pages of the room. With `blob`, that is complete, and takes the room's place."""
+
+        def plan() -> _Write:
+            if room not in self._rooms:
+                raise OSError(errno.ESTALE, "The draft is gone")
+            if not blob:
+                return _Write(pieces, start, b"", [], direct=True)
+            self._rooms.remove(room)
+            text = b"\n" + lines.text_of(*blob[:5])
+            return _Write(pieces, start, text, list(lines.parse(text, self._index_end)), direct=True)
+
+        self._write(plan, taking_room)
+
+    def release(self, room: Line) -> None:
+        with self._lock:
+            if room in self._rooms:
+                self._rooms.remove(room)
+                self._unused.append(room)
+                self._reclaim()
+
+    def read(self, size: int, offset: int) -> bytes:
+        with _opened(self._pack, os.O_RDONLY) as pack:
+            return os.pread(pack, size, offset)
 
     def open(self, name: str, until: contextlib.ExitStack) -> Extent:
         """The bytes stay readable until the stack is closed, even if the blob is dropped. Closing never waits."""
@@ -137,42 +190,42 @@ class Pack:
     def erase(self, remove_folder: Callable[[Path], None]) -> None:
         with self._lock:
             self._entries, self._loose, self._version, self._unused = {}, set(), None, []
+            self._rooms.clear()
             remove_folder(self._folder)
 
-    def _append(self, blobs: Mapping[str, Bytes], taking_room: contextlib.AbstractContextManager[None]) -> None:
+    def _write(self, plan: Callable[[], _Write], taking_room: _TakingRoom) -> None:
         with self._lock:
-            if self._version is None or not self._folder_synced:
-                self._refresh()
-                self._create()
-            pieces, text, entries = lines.lay_out(blobs, self._end, at := self._index_end)
-            self._end, self._index_end = entries[-1].stop, at + len(text)
+            self._prepare()
+            (pieces, start, text, entries, direct), at = plan(), self._index_end
+            self._index_end += len(text)
             self._appending += 1
-        direct = any(entry.size >= DIRECT_BYTES for entry in entries)
         try:
-            with taking_room:
-                _native.append(
-                    os.fsencode(self._pack), pieces, entries[0].start, os.fsencode(self._index), text, at, direct
-                )
+            with taking_room():
+                _native.append(os.fsencode(self._pack), pieces, start, os.fsencode(self._index), text, at, direct)
         except BaseException:
             with self._lock, contextlib.suppress(OSError):  # What is left is examined when the folder is next read.
                 self._end_append()
-                self._version = None
+                self._version, self._rooms = None, set()
                 self._retire(entries)
                 self._refresh()
             raise
         with self._lock:
             self._end_append()
-            replaced = [self._entries[name] for name in blobs if name in self._entries]
-            self._entries.update(zip(blobs, entries, strict=True))
+            named = {entry.label: entry for entry in entries}
+            replaced = [self._entries[name] for name in named if name in self._entries]
+            self._entries.update(named)
             if replaced or self._loose:
-                self._retire(replaced, blobs)
+                self._retire(replaced, named)
 
     def _end_append(self) -> None:
         self._appending -= 1
         if not self._appending:
             self._lock.notify_all()
 
-    def _create(self) -> None:
+    def _prepare(self) -> None:
+        if self._version is not None and self._folder_synced:
+            return
+        self._refresh()
         self._folder.mkdir(exist_ok=True)
         for file in (self._pack, self._index):
             os.close(os.open(file, os.O_WRONLY | os.O_CREAT, 0o666))
@@ -214,7 +267,7 @@ class Pack:
 
     def _remove_if_empty(self) -> None:
         """Only if the index accounts for every byte of the pack, and none is needed."""
-        if not (self._entries or self._appending or self._has_unknown_bytes or self._version is None):
+        if not (self._entries or self._rooms or self._appending or self._has_unknown_bytes or self._version is None):
             self._folder_synced, self._unused, self._end, self._index_end = False, [], 0, 0
             for file in (PACK_FILE, INDEX_FILE):
                 (self._folder / file).unlink(missing_ok=True)
@@ -227,13 +280,14 @@ class Pack:
         version, size = _version_of(self._folder), _size(self._pack)
         if version == self._version and size <= self._end and _size(self._index) == self._index_end and not reread:
             return
-        self._folder_synced &= version == self._version
+        if version != self._version:  # It may be another pack now.
+            self._folder_synced, self._rooms = False, set()
         files, self._version, self._index_version = set[str](), None, _version_of(self._index)
         with contextlib.suppress(FileNotFoundError):
             files = {file.name for file in os.scandir(self._folder) if is_ours(file)}
         index = Path(self._index).read_bytes() if INDEX_FILE in files else b""
         found, self._index_end, self._has_unknown_bytes = list(lines.parse(index)), len(index), False
-        if gaps := list(lines.gaps(found, size)):
+        if gaps := list(lines.gaps([*found, *self._rooms], size)):
             found += self._examine(gaps, size)
         entries, replaced = dict[str, Line](), list[Line]()
         for line in found:
@@ -253,6 +307,7 @@ class Pack:
             self._on_fault(damaged)
         with contextlib.suppress(OSError):  # A disk that is read-only still serves what it has.
             self._retire(replaced)
+            self._reclaim()
             if files != self._loose:
                 self._remove_if_empty()
 
@@ -273,6 +328,7 @@ class Pack:
         with contextlib.suppress(OSError), _opened(self._index, os.O_WRONLY | os.O_CREAT) as index:
             os.pwrite(index, text, at)
         found = list(lines.parse(text, at))
+        self._unused += [line for line in found if line.label == FREE]  # Some are drafts.
         if unknown_bytes := sum(line.size for line in found if line.label == UNKNOWN):
             log.warning("%s has %d bytes that nothing describes. They are kept.", self._pack, unknown_bytes)
         return found

@@ -6,7 +6,7 @@ early, to *finishers* on the tier's side. The aim was a tail of 5 s.
 
 **Tiles reach it, with 4.4 s against 9.6, and are not adopted.** They add a third to a half to a scan's CPU, and they need
 so many cores in the tier that those cores do better as plain workers: 3.7 s, with no CPU added. All routes are in
-`experiments/early`, and [experiments/README.md](../experiments/README.md#returning-early) has the commands.
+`experiments/early` as of commit 2dd2adf. What needs no cluster is still there.
 
 ## The cheapest test: one row on one core
 

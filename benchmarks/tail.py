@@ -38,6 +38,7 @@ class Cluster:
     cluster: Path | None = flag(None, "use this running cluster, and ignore the other flags in this group", Path)
     data_in: Path = flag(Path(tempfile.gettempdir()), "where to keep the data meanwhile; /dev/shm is RAM", Path)
     workers: int = flag(4, "worker processes")
+    tier_workers: int = flag(0, "how many of those are on the stores' side of the link")
     worker_cores: int | None = flag(None, "cores of each worker (default: an even share)", int)
     worker_memory_mb: float | None = flag(None, "for each worker's sums", float)
     stores: int = flag(LocalPlan.stores, "stores in the tier")
@@ -58,6 +59,7 @@ class Cluster:
             raise invalid("--data-in must be a folder, and --placement either tier or nodes.")
         plan = LocalPlan(
             workers=self.workers,
+            tier_workers=self.tier_workers,
             worker_cores=self.worker_cores,
             stores=self.stores,
             coordinators=self.coordinators,
@@ -85,7 +87,8 @@ class Cluster:
         medium = max(mounts, key=lambda mount: len(mount.mountpoint)).fstype
         link = f"a relay caps the link at {self.link_mb_s:g} MB/s" if self.link_mb_s else "no cap on the link"
         return (
-            f"{self.workers} workers and {self.stores} stores on this machine, placement {self.placement}, "
+            f"{self.workers} workers ({self.tier_workers} in the tier) and {self.stores} stores on this machine, "
+            f"placement {self.placement}, "
             f"data in {self.data_in} ({medium}), {link}{' for both directions' if self.shared_link else ''}"
         )
 

@@ -36,6 +36,7 @@ Gups = Annotated[float | None, typer.Option(help="Cap a worker at this many 10^9
 def up(
     directory: Annotated[Path, typer.Option("--dir", help="Holds the data, the logs and cluster.json.")],
     workers: Annotated[int | None, typer.Option(help="Worker processes. Default: one for 4 cores, or 2.")] = None,
+    tier_workers: Annotated[int, typer.Option(help="How many of those are on the stores' side of the link.")] = 0,
     worker_cores: Annotated[int | None, typer.Option(help="Cores of each worker. Default: an even share.")] = None,
     stores: Annotated[int | None, typer.Option(help="Stores in the tier. Default: two for 4 cores, or 3.")] = None,
     coordinators: Annotated[int, typer.Option(help="More than one needs etcd on PATH.")] = LocalPlan.coordinators,
@@ -51,6 +52,7 @@ def up(
     cores, memory_bytes = len(os.sched_getaffinity(0)), total_bytes()
     plan = LocalPlan(
         workers=workers_for(cores, memory_bytes, worker_cores) if workers is None else workers,
+        tier_workers=tier_workers,
         worker_cores=worker_cores,
         stores=stores_for(cores, memory_bytes, directory) if stores is None else stores,
         coordinators=coordinators,
@@ -130,6 +132,7 @@ def ledger(config: ConfigFile, name: NodeName) -> None:
 def worker(
     config: ConfigFile,
     name: Annotated[str | None, typer.Option(help="A name that no other worker has. Default: the host name.")] = None,
+    zone: Annotated[Placement | None, typer.Option(help="tier, if it is on the stores' side of the link.")] = None,
     cores: Annotated[int | None, typer.Option(help="Cores to compute on.")] = None,
     gups: Gups = None,
     memory_mb: Annotated[float | None, typer.Option(help="Memory for running sums.")] = None,
@@ -141,6 +144,7 @@ def worker(
     cluster = _prepare(config, name, "worker")
     settings = _overridden(
         cluster.workers,
+        zone=zone,
         cores=cores,
         gups=gups,
         memory_mb=memory_mb,
@@ -152,7 +156,7 @@ def worker(
     _run(name, run_worker(cluster, name, settings))
 
 
-def _overridden(settings: WorkerSettings, **flags: float | None) -> WorkerSettings:
+def _overridden(settings: WorkerSettings, **flags: float | str | None) -> WorkerSettings:
     given = {field: value for field, value in flags.items() if value is not None}
     try:
         return msgspec.convert(msgspec.structs.asdict(settings) | given, WorkerSettings)

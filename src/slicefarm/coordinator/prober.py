@@ -61,7 +61,7 @@ class Prober:
 
     async def _link_rate(self, probe: Probe, fetching: bool, returning: bool) -> float:
         farm, tier = self._farm, self._term.running_tier()
-        workers = farm.fleet.workers_in_use()[: _WORKERS_A_STORE * len(tier)]
+        workers = farm.fleet.link_users()[: _WORKERS_A_STORE * len(tier)]
         stores = dict(zip((worker.report.boot for worker in workers), itertools.cycle(tier)))
         order = LinkProbe(secrets.token_hex(8), probe, fetching, returning, stores)
         farm.probes.answers, farm.fleet.link_probe = (answers := dict[str, Probed]()), order

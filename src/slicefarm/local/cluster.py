@@ -39,8 +39,10 @@ def local_cluster(directory: Path, plan: LocalPlan) -> Iterator[Path]:
         roles |= dict.fromkeys(workers, "worker")
         for name in roles:
             (folder.path / name).mkdir(mode=0o700, exist_ok=True)
+        in_tier = workers[plan.workers - plan.tier_workers :]
+        flags = {name: ["--name", name, *["--zone", "tier"] * (name in in_tier)] for name in roles}
         nodes = [
-            _program(folder, name, "slicefarm", role, "--name", name, config=folder.role_file(role))
+            _program(folder, name, "slicefarm", role, *flags[name], config=folder.role_file(role))
             for name, role in roles.items()
         ]
         link = _program(folder, "link", "slicefarm.local.relay", *(["--shared"] if plan.shared_link else []))

@@ -20,6 +20,8 @@ class LocalPlan:
     """The flags of `slicefarm up`, followed by settings for benchmarks and tests."""
 
     workers: int = 2
+    tier_workers: int = 0
+    """How many of those are on the stores' side of the link."""
     worker_cores: int | None = None
     """Defaults to an even share of the machine's."""
     stores: int = 3
@@ -46,6 +48,8 @@ class LocalPlan:
         for field, least in {"workers": 1, "stores": 2, "coordinators": 1}.items():
             if not least <= (count := getattr(self, field)) <= MAX_NODES_IN_A_ROLE:
                 raise invalid(f"--{field} is {count}, but must be from {least} to {MAX_NODES_IN_A_ROLE}.")
+        if not 0 <= self.tier_workers <= self.workers:
+            raise invalid(f"--tier-workers is {self.tier_workers}, but must be from 0 to the {self.workers} workers.")
         for field in ("worker_cores", "link_mb_s", "gups"):
             if (value := getattr(self, field)) is not None and not 0 < value < math.inf:
                 raise invalid(f"--{field.replace('_', '-')} is {value}, but must be a finite number above 0.")

@@ -81,6 +81,8 @@ class StoreNode(Node, frozen=True, kw_only=True):
 class WorkerSettings(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
     """Defaults for every worker. Workers listen on no port and need not be listed."""
 
+    zone: Placement = "nodes"
+    """`tier` for a worker on the stores' side of the link."""
     cores: Count | None = None
     """Defaults to all that the process may use."""
     memory_mb: Positive | None = None

@@ -89,6 +89,7 @@ class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
     boot: str
     """Differs with every start of a process."""
     engine: str
+    behind_link: bool = True
     cores: int
     memory_bytes: float
     staging_bytes: float = math.inf

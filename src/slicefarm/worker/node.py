@@ -70,11 +70,11 @@ _MOST_ERROR_LENGTH = 300
 async def run_worker(config: ClusterConfig, name: str, settings: WorkerSettings) -> None:
     keep_freed_memory()
     async with (
-        node_session(config, behind_link=True) as session,
-        contextlib.aclosing(LeaderLine(session, config, "nodes")) as leader,
+        node_session(config, behind_link=settings.zone == "nodes") as session,
+        contextlib.aclosing(LeaderLine(session, config, settings.zone)) as leader,
     ):
         with contextlib.ExitStack() as stack:
-            worker = _Worker(config, name, settings, Stores(session, config, "nodes"), leader, stack)
+            worker = _Worker(config, name, settings, Stores(session, config, settings.zone), leader, stack)
             try:
                 await worker.run()
             finally:
@@ -93,6 +93,7 @@ class _Worker:
     ) -> None:
         self._name, self._boot, self._engine = name, secrets.token_hex(8), engine.fingerprint()
         self._cores = settings.cores or len(os.sched_getaffinity(0))
+        self._behind_link = settings.zone == "nodes"
         self._memory = MemoryBudget.of(settings, allowed_bytes(share=settings.limit_share))
         self._reserve_bytes = self._memory.reserve_bytes(settings, self._cores)
         settings = replace(settings, staging_mb=self._memory.staging_bytes / 1e6)
@@ -100,7 +101,7 @@ class _Worker:
         self._leader, self._stores = leader, stores
         self._fetcher = Fetcher(self._stores, self._usage)
         self._computer = Computer(self._cores, settings.gups, self._usage, stack)
-        self._returner = Returner(name, config.placement, self._stores, self._usage)
+        self._returner = Returner(name, config.placement if self._behind_link else "tier", self._stores, self._usage)
         self._packers = stack.enter_context(ThreadPoolExecutor(self._cores))
         self._layering = Layering(stores, self._computer, self._packers, self._usage, self._memory.returning_bytes / 2)
         self._checker = Checker(stack.enter_context(ThreadPoolExecutor(1)))
@@ -319,6 +320,7 @@ class _Worker:
             name=self._name,
             boot=self._boot,
             engine=self._engine,
+            behind_link=self._behind_link,
             cores=self._cores,
             memory_bytes=self._memory.sums_bytes,
             staging_bytes=self._memory.staging_bytes,

@@ -20,7 +20,7 @@ _BAND_S, _SLICE_S = 10e-6, 300e-6
 _SPARE_ADDING, _SPARE_FETCHING, _SPARE_RETURNING = 2, 1.25, 4
 """A team is planned as if each took this many times as long, since machines and paths differ that much."""
 _WORTH_LAYERS_S, _WORTH_LAYERS_A_SLICE_S, _LATEST_FIRST_CUT = 1.0, 0.0005, 0.9
-_LAYERED_TAIL = 0.45
+LAYERED_TAIL = 0.45
 """Of the time that whole slices take on the link."""
 _WORTH_MORE_WORKERS, _WORTH_MORE_WORKERS_S = 1.03, 0.1
 
@@ -35,8 +35,9 @@ class Costs:
 
     @classmethod
     def of(cls, settings: ScanSettings, worker: WorkerReport, link_bytes_per_s: float = math.inf) -> "Costs":
-        """For a worker that has so much of the link."""
-        return cls(settings, worker.speed, min(CORE_BYTES_PER_S * worker.cores, link_bytes_per_s))
+        """For a worker that has so much of the link, if it is behind it."""
+        path_bytes_per_s = link_bytes_per_s if worker.behind_link else math.inf
+        return cls(settings, worker.speed, min(CORE_BYTES_PER_S * worker.cores, path_bytes_per_s))
 
     def fetching_s(self, rows: int, angles: float) -> float:
         band_bytes = self.settings.band_rows(rows) * self.settings.row_bytes * FRAME_PACKING
@@ -86,7 +87,7 @@ def fewest_shares(
     """
     settings, left_s, is_cold = scan.settings, scan.arrival.left_s, scan.is_cold
     alone, total_ahead_s = Costs.of(settings, usual), list(accumulate(ahead_s))
-    returned = _LAYERED_TAIL if goes_in_layers(scan, link_bytes_per_s) else 1
+    returned = LAYERED_TAIL if goes_in_layers(scan, link_bytes_per_s) else 1
 
     def tail_s(shares: int) -> float:
         workers, height = min(shares, len(ahead_s)), math.ceil(rows / shares)

@@ -123,7 +123,7 @@ class Fleet:
         busy = sum(bool(worker.leases) for worker in self.workers.values())
         self.hold_s = min(_LONGEST_HOLD_S, max(HEARTBEAT_S, busy / _BUSY_REPORTS_PER_S))
         self._idle_hold_s = min(_LONGEST_HOLD_S, max(self.hold_s, len(self.workers) / _IDLE_REPORTS_PER_S))
-        on_time = [worker.report for worker in self.healthy_workers() if not worker.late]
+        on_time = [worker.report for worker in self.healthy_workers() if not worker.late and worker.report.behind_link]
         troubled = held_up or any(not self.stores[name].lost for name in self.stores_down)
         self.meters.time_passed(elapsed_s, on_time, self.store_cores(), troubled)
         newly_lost = [s for s in self.stores.values() if not s.lost and self.now_s - s.heard_s > STORE_LOST_S]
@@ -137,8 +137,9 @@ class Fleet:
         hold_s = self.hold_s if worker.leases else self._idle_hold_s
         return hold_s - share * (hold_s - HEARTBEAT_S) / 3
 
-    def windows_of(self, scan: Scan) -> Windows:
-        return self.windows.get(scan.id, Windows())
+    def windows_of(self, scan: Scan, worker: Worker | None = None) -> Windows:
+        """They do not bind a worker on the stores' side of the link."""
+        return Windows() if worker and not worker.report.behind_link else self.windows.get(scan.id, Windows())
 
     def leases_by_scan(self) -> defaultdict[str, list[tuple[Worker, Lease]]]:
         leases = defaultdict[str, list[tuple[Worker, Lease]]](list)
@@ -155,6 +156,9 @@ class Fleet:
 
     def workers_in_use(self) -> list[Worker]:
         return [worker for worker in self.healthy_workers() if worker.report.name not in self.draining]
+
+    def link_users(self) -> list[Worker]:
+        return [worker for worker in self.workers_in_use() if worker.report.behind_link]
 
     def workers_counted_on(self) -> list[Worker]:
         """For admission. One that has just left is taken to be restarting, until its leases would have run out."""

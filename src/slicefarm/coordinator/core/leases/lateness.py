@@ -60,7 +60,7 @@ class Lateness:
     def _due(self, worker: Worker) -> tuple[str, float] | None:
         """The id of the first scan that it should be getting on with, and for how long it may show no progress."""
         for lease in worker.leases.values():
-            windows = self._fleet.windows_of(scan := self._scan_of(lease.task.scan_id))
+            windows = self._fleet.windows_of(scan := self._scan_of(lease.task.scan_id), worker)
             if lease.is_summed(scan) and windows.returning > 1:
                 step_s = self._costs(worker, lease, scan, returning=True).returning_s
             elif lease.is_behind(scan) and windows.fetching > 1:
@@ -72,6 +72,6 @@ class Lateness:
 
     def _costs(self, worker: Worker, lease: Lease | None, scan: Scan, returning: bool) -> Costs:
         """At the rate that it was granted, and the speed that it had when it got the lease."""
-        windows = self._fleet.windows_of(scan)
+        windows = self._fleet.windows_of(scan, worker)
         granted = max(1, windows.returning if returning else windows.fetching) / WINDOW_S
         return Costs.of(scan.settings, lease.report if lease else worker.report, granted)

@@ -20,7 +20,7 @@ def orders_for(worker: Worker, open_scans: Mapping[str, Scan], fleet: Fleet, ter
     scans = {task.scan_id: open_scans[task.scan_id] for task in worker.leases}
     scans |= {scan.id: scan for scan in open_scans.values() if scan.searchers and _searches(worker, scan)}
     cursors = worker.report.cursors if worker.report.term == term else {}
-    news = [_news(worker, scan, cursors.get(scan.id), fleet.windows_of(scan)) for scan in scans.values()]
+    news = [_news(worker, scan, cursors.get(scan.id), fleet.windows_of(scan, worker)) for scan in scans.values()]
     return WorkerOrders(term, list(worker.leases), news, fleet.stores_to_avoid, fleet.hold_of(worker), fleet.link_probe)
 
 

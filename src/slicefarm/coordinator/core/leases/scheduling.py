@@ -11,13 +11,21 @@ Leases only steer work. Nothing here can change a result.
 import math
 import statistics
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 
-from slicefarm.coordinator.core.costs import LOOKAHEAD_S, Costs, fewest_shares, fitting_rows, task_bytes
+from slicefarm.coordinator.core.costs import (
+    LAYERED_TAIL,
+    LOOKAHEAD_S,
+    Costs,
+    fewest_shares,
+    fitting_rows,
+    goes_in_layers,
+    task_bytes,
+)
 from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
 from slicefarm.coordinator.core.leases.loads import Load
 from slicefarm.coordinator.core.leases.rows import WaitingRows
@@ -78,13 +86,17 @@ def _takers(scan: Scan, fleet: Fleet, rows: WaitingRows) -> list[Worker]:
     return [worker for worker in trusted if not worker.late] or ([] if rows.held_by_late else trusted)
 
 
+def _on_link(loads: Iterable[Load]) -> int:
+    return max(1, sum(load.worker.report.behind_link for load in loads))
+
+
 class _Deal:
     """One scan's part in a round."""
 
     def __init__(self, scan: Scan, leases: list[tuple[Load, Lease]], link_bytes_per_s: float) -> None:
         self._scan, self._settings, self._leases, self._link = scan, scan.settings, leases, link_bytes_per_s
         self._left_s, self._ready_angles = scan.arrival.left_s, scan.ready_angles
-        self._share = link_bytes_per_s / max(1, len({load for load, lease in leases if not lease.is_summed(scan)}))
+        self._share = link_bytes_per_s / _on_link({load for load, lease in leases if not lease.is_summed(scan)})
         self._own_s, self._ready_s = defaultdict[Load, float](float), defaultdict[Load, float](float)
         self._own_rows = defaultdict[Load, int](int)
         """These three are each worker's part of this scan."""
@@ -103,7 +115,7 @@ class _Deal:
             return
         ahead_s = {load: load.ahead_of(scan) for load in takers}
         team, height = self._pick_team(len(rows), ahead_s)
-        self._share = min(self._share, self._link / len(team))
+        self._share = min(self._share, self._link / _on_link(team))
         unit, most = self._task_sizes(height, Costs.of(settings, team[len(team) // 2].worker.report, self._share))
         unit, most = min(unit, fixed_rows or unit), fixed_rows or most
         for load, units in zip(team, self._quotas(team, ahead_s, rows.units(unit), unit), strict=True):
@@ -132,17 +144,22 @@ class _Deal:
             self._ready_s[load] += angle_s * max(0, self._ready_angles - added)
 
     def _pick_team(self, waiting_rows: int, ahead_s: dict[Load, float]) -> tuple[list[Load], int]:
-        """With each one's rows. Those that are working through the scan's frames stay, and the least busy join them."""
+        """With each one's rows. Those that are working through the scan's frames stay, and the least busy join them.
+
+        A scan that needs much of the link also gets every worker that is not behind it.
+        """
         behind = [(load, lease) for load, lease in self._leases if lease.is_behind(self._scan) and not load.worker.late]
         members, rows = {load for load, _ in behind}, waiting_rows + sum(len(lease.rows) for _, lease in behind)
-        loads = sorted(ahead_s, key=lambda load: (load not in members, ahead_s[load], load.held_bytes))
+        fills_link = rows * self._settings.packed_slice_bytes > self._link * _TASK_S
+        first = members | {load for load in ahead_s if fills_link and not load.worker.report.behind_link}
+        loads = sorted(ahead_s, key=lambda load: (load not in first, ahead_s[load], load.held_bytes))
         usual = sorted((load.worker.report for load in loads), key=lambda report: report.speed.gups(2048))
         free_bytes = statistics.median_high(load.free_bytes for load in loads)
         most_rows = fitting_rows(self._settings, max(free_bytes, usual[len(usual) // 2].memory_bytes / 4))
         summing = sum(len(lease.rows) for _, lease in self._leases if not lease.is_summed(self._scan))
         link = self._link * max(0.25, rows / (waiting_rows + summing))  # Those that keep up need their part.
         shares = fewest_shares(self._scan, rows, most_rows, usual[len(usual) // 2], [ahead_s[x] for x in loads], link)
-        return loads[: max(shares, len(members))], math.ceil(rows / shares)
+        return loads[: max(shares + len(first - members), len(first))], math.ceil(rows / shares)
 
     def _task_sizes(self, height: int, usual: Costs) -> tuple[int, int]:
         """The unit in which rows are shared out, and the most rows in a task."""
@@ -159,7 +176,7 @@ class _Deal:
     def _quotas(self, team: list[Load], ahead_s: dict[Load, float], units: int, unit: int) -> list[int]:
         """So that all would finish together. While workers keep up, only returning is left to even out."""
         costs, not_before_s = [self._costs(load) for load in team], self._left_s * self._scan.is_cold
-        returning_s = statistics.median_low(cost.returning_s for cost in costs)
+        returning_s = self._returning_s(team)
         summing_s = np.array([cost.summing_s(unit, self._settings.angles) for cost in costs])
         held_s = returning_s * np.array([self._own_rows[load] for load in team])
         free_at_s = held_s + [max(ahead_s[load], not_before_s) + self._own_s[load] for load in team]
@@ -171,12 +188,21 @@ class _Deal:
             done: NDArray[np.float64] = np.floor(np.minimum(summed, returned)).clip(0, room)
             return done
 
-        early_s, late_s = 0.0, self._left_s + free_at_s.max() + (units + 1) * (summing_s.max() + unit * returning_s)
-        while late_s - early_s > returning_s / 100:
+        early_s, late_s = 0.0, self._left_s + free_at_s.max() + (units + 1) * (summing_s + unit * returning_s).max()
+        while late_s - early_s > returning_s.min() / 100:
             middle_s = (early_s + late_s) / 2
             early_s, late_s = (early_s, middle_s) if done_by(middle_s).sum() >= units else (middle_s, late_s)
         sure, tied = done_by(early_s), done_by(late_s) - done_by(early_s)
         return [int(each) for each in sure + tied * (tied.cumsum() - tied < units - sure.sum())]
+
+    def _returning_s(self, team: list[Load]) -> NDArray[np.float64]:
+        """For each one's slices. Workers on one side of the link count as alike, so that noise moves no rows."""
+        share = self._share / (LAYERED_TAIL if goes_in_layers(self._scan, self._link) else 1)
+        behind = np.array([load.worker.report.behind_link for load in team])
+        each_s = np.array([Costs.of(self._settings, load.worker.report, share).returning_s for load in team])
+        for side in (behind, ~behind):
+            each_s[side] = statistics.median_low(each_s[side].tolist() or [0])
+        return each_s
 
     def _lenders(self, load: Load) -> list[Lease]:
         """A slow detector's sums can be made again in good time, so they must not keep a ready scan out of memory."""

@@ -25,9 +25,9 @@ _FULL = 0.5
 def grant_windows(scans: Sequence[Scan], fleet: Fleet) -> dict[str, Windows]:
     """By the scan's id. `scans` are in the order of the queue."""
     waiting = defaultdict[tuple[str, int], list[float]](list)
-    for worker in fleet.healthy_workers():
+    for worker in (worker for worker in fleet.healthy_workers() if worker.report.behind_link and not worker.late):
         most_bytes = WINDOW_S * CORE_BYTES_PER_S * worker.report.cores
-        for scan_id, sizes in worker.report.waiting_bytes.items() if not worker.late else ():
+        for scan_id, sizes in worker.report.waiting_bytes.items():
             for way, size_bytes in enumerate(sizes):
                 waiting[scan_id, way].append(min(size_bytes, most_bytes))
     rates, flows = fleet.transfer_rates(), fleet.meters.link_flows(lately=True)

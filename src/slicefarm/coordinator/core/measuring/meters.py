@@ -63,9 +63,11 @@ class Meters:
         return Rates(tuple(rates), self.link_is_shared, self._config.link_mb_s)
 
     def worker_reported(self, before: WorkerReport, report: WorkerReport) -> None:
-        self.workers.add_growth(before.usage, report.usage, "compute_s", "starved_s", "fetched_bytes", "returned_bytes")
-        self.workers.add_growth(before, report, "cpu_s")
-        self._lately.add_growth(before.usage, report.usage, "fetched_bytes", "returned_bytes")
+        self.workers.add_growth(before.usage, report.usage, "compute_s")
+        if report.behind_link:
+            self.workers.add_growth(before.usage, report.usage, "starved_s", "fetched_bytes", "returned_bytes")
+            self.workers.add_growth(before, report, "cpu_s")
+            self._lately.add_growth(before.usage, report.usage, "fetched_bytes", "returned_bytes")
 
     def store_reported(self, before: StoreReport | None, report: StoreReport) -> None:
         """For a store of the tier. `before` is the last report of the same process."""

@@ -33,7 +33,7 @@ class Probes:
         self._is_spread = len({store.host for store in config.stores}) > 1
         """Its disks and link may be too fast for a short probe, so a thorough one follows."""
         self._nodes: tuple[set[str], int] = set(), 0
-        """The boots of the tier's stores, and the number of workers."""
+        """The boots of the tier's stores, and the number of workers behind the link."""
         self._changed_s = 0.0
         self._probed_stores, self._probed_workers = set[str](), 0
         self._doubted = set[Subject]()
@@ -95,4 +95,4 @@ class Probes:
 
     def _present(self) -> tuple[set[str], int]:
         fleet = self._fleet
-        return {store.report.boot for store in fleet.tier_in_use() if store.report}, len(fleet.workers_in_use())
+        return {store.report.boot for store in fleet.tier_in_use() if store.report}, len(fleet.link_users())

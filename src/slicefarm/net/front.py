@@ -182,7 +182,7 @@ class Front:
             resource = web.UrlDispatcher().add_resource(each.path)
             entry = (
                 resource.get_info().get("pattern") or re.compile(re.escape(each.path)),
-                SimpleNamespace(resource=resource),
+                SimpleNamespace(resource=SimpleNamespace(canonical=resource.canonical)),
                 each,
             )
             self._routes.setdefault(each.path.split("/")[1], []).append(entry)

@@ -28,6 +28,8 @@ class Guard:
     def __init__(self, keys: Keys, register: Register, holder_of: Callable[[str], Awaitable[Holder | None]]) -> None:
         """`holder_of` tells whose a token is, if the cluster made it."""
         self._keys, self._links, self._register, self._holder_of = keys, LinkKey(keys.link_key), register, holder_of
+        self._known: dict[str, Holder | None] = {}
+        """By the header that showed them, the tokens that the cluster made. That saves hashing one for each frame."""
 
     async def __call__(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         holder = await self._identify(request)
@@ -54,9 +56,14 @@ class Guard:
                 return None
             holder = unseal(self._links, signature, f"link {link}")
         elif path.startswith("/v1/") or path == "/metrics":
-            if self._keys.caller(token := bearer_token(request)) == "operator":
+            if (shown := request.headers.get("Authorization", "")) in self._known:
+                return self._known[shown]
+            is_operator = self._keys.caller(token := bearer_token(request)) == "operator"
+            holder = None if is_operator else await self._holder_of(token)
+            if (is_operator or holder) and shown == f"Bearer {token}":
+                self._known[shown] = holder
+            if is_operator:
                 return None
-            holder = await self._holder_of(token)
         else:
             if path != "/" and not path.startswith("/page/"):
                 admit_node(request, self._keys)

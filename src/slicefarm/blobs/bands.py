@@ -25,14 +25,12 @@ def row_shape(settings: ScanSettings) -> RowShape:
 
 
 def pack_frame(name: str, pixels: Bytes, shape: RowShape) -> memoryview:
-    size_bytes = memoryview(pixels).nbytes
-    ends = np.empty(size_bytes // (shape[0] * shape[1]), "<u4")
-    first = blob_format.index_bytes(len(ends))
-    blob = np.empty(first + len(ends) * _native.room(shape), np.uint8)
-    blob.resize(first + _native.pack(name, shape, 0, pixels, ends, blob[first:]), refcheck=False)
-    packed = blob.data
-    packed[:first] = blob_format.pack_index(name, blob_format.ROWS_MAGICS[shape[1]], size_bytes, ends.tobytes())
-    return packed
+    rows = (size_bytes := memoryview(pixels).nbytes) // (shape[0] * shape[1])
+    ends, first = bytearray(4 * rows), blob_format.index_bytes(rows)
+    blob = np.empty(first + rows * _native.room(shape), np.uint8).data
+    end = first + _native.pack(name, shape, 0, pixels, ends, blob[first:])
+    blob[:first] = blob_format.pack_index(name, blob_format.ROWS_MAGICS[shape[1]], size_bytes, bytes(ends))
+    return blob[:end]
 
 
 def read_band(name: str, read_at: ReadAt, shape: RowShape, rows: range) -> Band | None:

@@ -10,11 +10,11 @@ _FRAME_RECORD = re.compile(r"data/(?P<scan_id>[0-9a-f]+)/records/(projections|fl
 
 
 def require_permitted(caller: Role, txn: Txn) -> None:
-    if caller != "coordinator" and (txn.delete_prefixes or not all(_adds_a_frame(txn, key) for key in txn.put)):
+    if caller != "coordinator" and (txn.delete_prefixes or not _only_adds_frames(txn)):
         raise forbidden(caller, "change the ledger, except to add the record of a frame to an open scan")
 
 
-def _adds_a_frame(txn: Txn, key: str) -> bool:
-    if not (found := _FRAME_RECORD.fullmatch(key)):
-        return False
-    return txn.expect.get(key, b"") is None and txn.expect.get(ScanKeys(found["scan_id"]).open) == OPEN
+def _only_adds_frames(txn: Txn) -> bool:
+    scan_ids = {found and found["scan_id"] for found in map(_FRAME_RECORD.fullmatch, txn.put)}
+    are_open = all(scan_id and txn.expect.get(ScanKeys(scan_id).open) == OPEN for scan_id in scan_ids)
+    return are_open and dict.fromkeys(txn.put).items() <= txn.expect.items()

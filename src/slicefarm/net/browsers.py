@@ -18,16 +18,20 @@ def admit_browsers(app: web.Application) -> None:
     async def on_prepare(request: web.Request, response: web.StreamResponse) -> None:
         allow_origin(request, response)
 
-    app.middlewares.insert(0, answer_preflight)
+    app.middlewares.insert(0, _answer_preflight)
     app.on_response_prepare.append(on_prepare)
 
 
 @web.middleware
-async def answer_preflight(request: web.Request, handler: Handler) -> web.StreamResponse:
+async def _answer_preflight(request: web.Request, handler: Handler) -> web.StreamResponse:
+    return preflight_answer(request) or await handler(request)
+
+
+def preflight_answer(request: web.Request) -> web.StreamResponse | None:
     """A browser asks before it sends a token, so this comes before the token check."""
     if request.method == "OPTIONS" and "Access-Control-Request-Method" in request.headers:
         return web.Response(status=204, headers=_PREFLIGHT)
-    return await handler(request)
+    return None
 
 
 def allow_origin(request: web.Request, response: web.StreamResponse) -> None:

@@ -148,14 +148,14 @@ class Connection(asyncio.BufferedProtocol):
 
     async def send(self, head: bytes, body: Bytes = b"") -> None:
         """A large body goes in pieces, without copies, so that a cancelled request stops using the network."""
-        view, step = memoryview(body), TLS_PIECE_BYTES if self.is_secure else _PIECE_BYTES
-        for start in range(0, len(view) or 1, step):
+        step = TLS_PIECE_BYTES if self.is_secure else _PIECE_BYTES
+        for start in range(0, len(body) or 1, step):
             if self.transport.is_closing():
                 raise ConnectionResetError("The connection was closed")
-            if len(view) < _UNREAD_BYTES:  # One packet, and one TLS record.
-                self.transport.write(head + view)
+            if len(body) < _UNREAD_BYTES:  # That saves a packet and a TLS record.
+                self.transport.write(head + body)
             else:
-                self.transport.writelines([view[start : start + step]] if start else [head, view[:step]])
+                self.transport.writelines([b"" if start else head, memoryview(body)[start : start + step]])
             while self._is_writing_paused:
                 await self._wait()
 

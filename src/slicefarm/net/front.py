@@ -19,12 +19,12 @@ from typing import TYPE_CHECKING, Any, NoReturn
 import httptools
 from aiohttp import HttpVersion11, web
 from aiohttp.typedefs import Handler
-from multidict import CIMultiDict
+from multidict import CIMultiDict, CIMultiDictProxy
 from yarl import URL
 
 from slicefarm.model.config import Node
 from slicefarm.model.errors import Problem, invalid, unavailable
-from slicefarm.net.browsers import allow_origin, answer_preflight
+from slicefarm.net.browsers import allow_origin, preflight_answer
 from slicefarm.net.connections import PROCESSING, Bytes, Connection, Connections
 from slicefarm.net.loops import run_together
 from slicefarm.net.server import Wrapper, problem_response
@@ -35,12 +35,38 @@ _IDLE_S, _BODY_SILENCE_S, _READER_SILENCE_S, _LINGER_S = 3600, 20, 30, 10
 _MAX_MESSAGE_BYTES = 16_000_000
 _BACKLOG = 4096
 _SHED_SHARE = 1 / 16
+_REMEMBERED_BYTES = 1024
+_REQUEST_LINE = re.compile(rb"(?:\r\n)?([A-Z]+) ([^\0- \x7f]+) HTTP/1\.([01])\r\n")
 _STATUS_LINES = {status.value: f"HTTP/1.1 {status.value} {status.phrase}\r\n" for status in HTTPStatus}
 
 if TYPE_CHECKING:
     _Base = web.Request
 else:
     _Base = dict
+
+
+class _Fields:
+    """A request's headers, which a sender repeats for every frame."""
+
+    def __init__(self, text: bytes) -> None:
+        self._found = CIMultiDict[str]()
+        try:
+            httptools.HttpRequestParser(self).feed_data(b"PUT / HTTP/1.1\r\n" + text)
+        except httptools.HttpParserUpgrade:
+            pass  # A server may ignore that wish.
+        except httptools.HttpParserError as error:
+            raise Problem(400, "invalid", f"The headers are not valid: {error}.") from error
+        self.headers = headers = CIMultiDictProxy(self._found)
+        self.content_length = None if "Transfer-Encoding" in headers else int(headers.get("Content-Length", 0))
+        self.awaits_continue = self.content_length != 0 and headers.get("Expect", "").lower() == "100-continue"
+        wish = headers.get("Connection", "").lower()
+        self.keep_alive, self.wants_interims = "close" not in wish, PROCESSING in wish
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        self._found.add(name.decode(), value.decode("latin-1").rstrip(" \t"))
+
+
+_remembered_fields = functools.lru_cache(maxsize=1024)(_Fields)
 
 
 class Request(_Base):
@@ -62,29 +88,16 @@ class Request(_Base):
     """Otherwise the handler is cancelled if the caller leaves."""
 
     def __init__(self, connection: Connection, head: bytearray) -> None:
-        self.connection, self.transport, self.target, self.headers = connection, connection.transport, "", CIMultiDict()
-        parser = httptools.HttpRequestParser(self)
-        try:
-            parser.feed_data(head)
-        except httptools.HttpParserUpgrade:
-            pass  # A server may ignore that wish.
-        except httptools.HttpParserError as error:
-            raise Problem(400, "invalid", f"This is no HTTP request: {error}.") from error
-        if not self.target:
-            raise Problem(400, "invalid", "The request is empty.")
-        self.method, self.is_chunked = parser.get_method().decode(), "Transfer-Encoding" in self.headers
-        self.content_length = None if self.is_chunked else int(self.headers.get("Content-Length", 0))
-        self.body_exists = self.has_unread_body = self.content_length != 0
-        self.awaits_continue = self.body_exists and self.headers.get("Expect", "").lower() == "100-continue"
-        wish = self.headers.get("Connection", "").lower()
-        self.keep_alive = "close" not in wish and parser.get_http_version() == "1.1"
-        self.wants_interims = PROCESSING in wish
-
-    def on_url(self, part: bytes) -> None:
-        self.target += part.decode(errors="surrogateescape")
-
-    def on_header(self, name: bytes, value: bytes) -> None:
-        self.headers.add(name.decode(), value.decode("latin-1").rstrip(" \t"))
+        if not (line := _REQUEST_LINE.match(head)):
+            raise Problem(400, "invalid", "This is no HTTP/1 request.")
+        rest = bytes(head[line.end() :])
+        fields = _remembered_fields(rest) if len(rest) < _REMEMBERED_BYTES else _Fields(rest)
+        self.connection, self.transport, self.headers = connection, connection.transport, fields.headers
+        self.method, self.target = line[1].decode(), line[2].decode(errors="surrogateescape")
+        self.content_length, self.is_chunked = fields.content_length, fields.content_length is None
+        self.body_exists = self.has_unread_body = fields.content_length != 0
+        self.awaits_continue, self.wants_interims = fields.awaits_continue, fields.wants_interims
+        self.keep_alive = fields.keep_alive and line[3] == b"1"
 
     @property
     def query(self) -> Any:
@@ -187,7 +200,7 @@ class Front:
             )
             self._routes.setdefault(each.path.split("/")[1], []).append(entry)
         self._handle: Any = lambda request: request.match_info.handler(request)
-        for wrapper in reversed([answer_preflight, *wrappers]):
+        for wrapper in reversed(wrappers):
             self._handle = functools.partial(wrapper, handler=self._handle)  # type: ignore[call-arg]
         self._connections = Connections(self._send_interims)
         self._handled: dict[Connection, Request] = {}
@@ -233,7 +246,7 @@ class Front:
                 await self._hand_over(connection, head, self.shed)
         self._handled[connection] = request
         try:
-            response = await self._handle(request)
+            response = preflight_answer(request) or await self._handle(request)
         except Exception:
             log.exception("Cannot answer %s %s", request.method, request.path)
             if request.is_answered:
@@ -315,9 +328,9 @@ class _Served(Connection):
         self._task = None
 
 
-async def _send(request: Request, response: Any) -> None:
+def _send(request: Request, response: Any) -> Awaitable[None]:
     request.connection.allow(_READER_SILENCE_S)
-    await request.connection.send(request.head_of(response), (request.method != "HEAD" and response.body) or b"")
+    return request.connection.send(request.head_of(response), (request.method != "HEAD" and response.body) or b"")
 
 
 async def _refuse(request: web.Request) -> web.StreamResponse:

@@ -66,12 +66,12 @@ class Pool:
             connection.allow(silence_s)
             if awaits_turn:
                 await connection.send(head)
-                answer, head = await _Answer.read(connection, until=100), b""
+                answer, head = await _read_answer(connection, until=100), b""
             async with asyncio.timeout(timeout_s):
                 if not awaits_turn or answer.status == 100:
                     with contextlib.suppress(ConnectionError):  # It may have answered before it hung up.
                         await connection.send(head, body)
-                    answer = await _Answer.read(connection)
+                    answer = await _read_answer(connection)
                 if method == "HEAD":
                     content: Bytes = b""
                 elif b"transfer-encoding" in answer:
@@ -128,19 +128,22 @@ class Pool:
 class _Answer(dict[bytes, bytes]):
     """Its headers, in lower case."""
 
-    def __init__(self, head: bytearray) -> None:
+    def __init__(self, head: bytes) -> None:
         (parser := httptools.HttpResponseParser(self)).feed_data(head)
         self.status, self.keeps_alive = parser.get_status_code(), self.get(b"connection", b"").lower() != b"close"
 
     def on_header(self, name: bytes, value: bytes) -> None:
         self[name.lower()] = value
 
-    @classmethod
-    async def read(cls, connection: Connection, until: int = 200) -> "_Answer":
-        """Passes over interim answers, but for `until`."""
-        while (answer := cls(await connection.read_head())).status < 200 and answer.status != until:
-            pass
-        return answer
+
+_parsed = functools.lru_cache(maxsize=64)(_Answer)
+
+
+async def _read_answer(connection: Connection, until: int = 200) -> _Answer:
+    """Passes over interim answers, but for `until`."""
+    while (answer := _parsed(bytes(await connection.read_head()))).status < 200 and answer.status != until:
+        pass
+    return answer
 
 
 def no_answer(peer: object, cause: Exception) -> Problem:

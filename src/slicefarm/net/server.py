@@ -167,10 +167,10 @@ async def _answering_problems(request: web.Request, handler: Handler) -> web.Str
         return web.Response(status=CALLER_LEFT)  # Nobody hears this, and it is no error of ours.
 
 
-async def _refusing_encodings(request: web.Request, handler: Handler) -> web.StreamResponse:
+def _refusing_encodings(request: web.Request, handler: Handler) -> Awaitable[web.StreamResponse]:
     if request.headers.get("Content-Encoding", "").lower() not in ("", "identity", "bslz4"):
         raise invalid("A body cannot be encoded, except that a frame may have `Content-Encoding: bslz4`.")
-    return await handler(request)
+    return handler(request)
 
 
 async def _sending_in_pieces(request: web.Request, handler: Handler) -> web.StreamResponse:

@@ -12,7 +12,7 @@ from slicefarm.model.records import OPEN, Record, ScanKeys
 from slicefarm.store.heartbeat import Outbox
 
 _MOST_RECORDS = 1000
-_OVERTAKE_AFTER_S = 0.05
+_OVERTAKE_AFTER_S, _GATHER_S = 0.05, 0.01
 
 
 class Commit(msgspec.Struct, frozen=True):
@@ -36,7 +36,7 @@ class Saved(msgspec.Struct, frozen=True):
 class Committer:
     def __init__(self, ledger: Ledger, outbox: Outbox) -> None:
         self._ledger, self._outbox = ledger, outbox
-        self._batcher = Batcher(self._commit_all, _OVERTAKE_AFTER_S)
+        self._batcher = Batcher(self._commit_all, _OVERTAKE_AFTER_S, _GATHER_S)
         self.commit, self.run = self._batcher.submit, self._batcher.run
 
     async def _commit_all(self, commits: list[Commit]) -> Sequence[Saved | Problem]:

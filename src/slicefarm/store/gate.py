@@ -83,9 +83,9 @@ class Turn:
     size_bytes: int
     group: str | None = None
     """That of a frame's sender. Workers have none."""
+    has_arrived: bool = False
     is_silent: Callable[[], bool] = lambda: True
     """Whether its body has stopped coming. Only a worker's may take long and still count, since the link is shared."""
-    has_arrived: bool = False
     since_s: float = 0
     is_counted: bool = False
     granted: asyncio.Future[bool] | None = None

@@ -34,6 +34,8 @@ class _Scan(NamedTuple):
     header: Header
     settings: ScanSettings
     pace: Pace
+    plain: Layout
+    """That of most requests."""
 
 
 class Ingest:
@@ -59,16 +61,16 @@ class Ingest:
             raise
 
     async def _save(self, request: Request, name: str, scan: _Scan) -> web.Response:
-        (header, settings, pace), kind, slots = scan, request.match_info["kind"], list[str]()
+        (header, settings, pace, layout), kind, slots = scan, request.match_info["kind"], list[str]()
         if header.rerun_of:
             raise invalid(f"{name!r} is a re-run, and takes no frames.")
         for text in request.match_info["index"].split(","):
             slots.append(settings.frame_slot(kind, index := parse(text, int, "The frame's index")))
-        layout = Layout(settings, len(slots), request.headers)
+        if len(slots) > 1 or "Content-Encoding" in request.headers:
+            layout = Layout(settings, len(slots), request.headers)
         request.check_size(layout.most_bytes, layout.is_exact)
         priority = pace.priority(kind, index, time.monotonic())
-        turn = Turn(priority, header.id, layout.pixel_bytes, request.match_info["group"])
-        turn.has_arrived = request.has_arrived
+        turn = Turn(priority, header.id, layout.pixel_bytes, request.match_info["group"], request.has_arrived)
         try:
             await self._gate.enter(turn)
             frames = await self._receive(request, turn, layout, slots)
@@ -127,7 +129,7 @@ class Ingest:
     async def _look_up(self, name: str) -> _Scan:
         header, values = await self._read(name)
         settings = msgspec.msgpack.decode(values[ScanKeys(header.id).settings], type=ScanSettings)
-        scan = self._scans.get(name) or _Scan(header, settings, Pace(settings))
+        scan = self._scans.get(name) or _Scan(header, settings, Pace(settings), Layout(settings, 1, {}))
         self._urgency.meet(header.id, header.order)
         if not header.ended:
             self._scans[name] = scan

@@ -29,8 +29,7 @@ class _Batch:
     since_s: float = field(default_factory=time.monotonic)
     frames: list[Frame] = field(default_factory=list)
     size_bytes: int = 0
-    done: asyncio.Event = field(default_factory=asyncio.Event)
-    outcome: Saved | Problem = field(init=False)
+    waiters: list[asyncio.Future[Saved | Problem]] = field(default_factory=list)
 
 
 class Saver:
@@ -38,7 +37,7 @@ class Saver:
         self._writer, self._commit = writer, commit
         self._gathering: dict[str, _Batch] = {}
         self._wanted = asyncio.Event()
-        self._tasks = asyncio.TaskGroup()
+        self._tasks, self._loop = asyncio.TaskGroup(), asyncio.get_running_loop()
 
     async def save(self, scan_id: str, frames: list[Frame]) -> Saved:
         """The answer may cover other frames too."""
@@ -50,8 +49,8 @@ class Saver:
         if size_bytes >= SMALL_BYTES or batch.size_bytes >= _PARCEL_BYTES:
             self._send_off(scan_id)
         self._wanted.set()
-        await batch.done.wait()
-        if isinstance(outcome := batch.outcome, Problem):
+        batch.waiters.append(waiter := self._loop.create_future())
+        if isinstance(outcome := await waiter, Problem):
             raise Problem(outcome.status, outcome.code, outcome.detail)
         return outcome
 
@@ -77,7 +76,9 @@ class Saver:
             blobs = {blob_name(frame.slot, frame.digest): frame.blob for frame in batch.frames}
             holders = await self._writer.write_two(scan_id, Parcel.of(blobs))
             records = {frame.slot: Record(frame.digest, holders) for frame in reversed(batch.frames)}
-            batch.outcome = await self._commit(Commit(scan_id, records))
+            outcome: Saved | Problem = await self._commit(Commit(scan_id, records))
         except Problem as problem:
-            batch.outcome = Problem(problem.status, problem.code, problem.detail)  # Without the traceback.
-        batch.done.set()
+            outcome = Problem(problem.status, problem.code, problem.detail)  # Without the traceback.
+        for waiter in batch.waiters:
+            if not waiter.done():
+                waiter.set_result(outcome)

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TypeVar
 
 from slicefarm.store.tally import Stopwatch
@@ -27,9 +27,14 @@ class Threads(ThreadPoolExecutor):
             self.busy.set_running(True)
         else:
             await self._wait(loop.create_future(), rank)
-        running = self.submit(work)
-        running.add_done_callback(lambda _: loop.call_soon_threadsafe(self._pass_on))
-        return await asyncio.wrap_future(running)
+        outcome: asyncio.Future[T] = loop.create_future()
+        self.submit(work).add_done_callback(lambda ran: loop.call_soon_threadsafe(self._finish, ran, outcome))
+        return await outcome
+
+    def _finish(self, ran: Future[T], outcome: asyncio.Future[T]) -> None:
+        self._pass_on()
+        if not outcome.done():
+            outcome.set_exception(error) if (error := ran.exception()) else outcome.set_result(ran.result())
 
     async def _wait(self, turn: asyncio.Future[None], rank: int) -> None:
         self._waiting[turn] = rank

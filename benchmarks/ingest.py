@@ -7,6 +7,8 @@ import argparse
 import asyncio
 import contextlib
 import functools
+import itertools
+import os
 import tempfile
 import time
 from collections.abc import Callable
@@ -15,6 +17,7 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+import psutil
 import uvloop
 from yarl import URL
 
@@ -43,6 +46,7 @@ class Load:
     seconds: float = flag(8.0, "for which frames are sent")
     workers: int = flag(20, "of one core each")
     stores: int = flag(3, "stores in the tier")
+    store_cores: int = flag(4, "that each store is held to")
     disk_mb_s: float = flag(0.0, "what all stores' disks take together, if limited; it needs root")
     data_in: Path = flag(Path("/dev/shm"), "where to keep the data meanwhile", Path)
 
@@ -131,13 +135,24 @@ def _send(cluster: Path, load: Load, scan: tuple[str, float, list[str]], agree_s
     return sent
 
 
+def _hold_stores(cluster: Path, cores_each: int) -> None:
+    cores = itertools.cycle(sorted(os.sched_getaffinity(0)))
+    for node in msgspec.json.decode(cluster.read_bytes())["nodes"]:
+        if node["role"] == "store":
+            own, store = list(itertools.islice(cores, cores_each)), psutil.Process(node["pid"])
+            for thread in (thread for process in (store, *store.children()) for thread in process.threads()):
+                with contextlib.suppress(ProcessLookupError):
+                    os.sched_setaffinity(thread.id, own)
+
+
 def _measure(flags: argparse.Namespace) -> Figures:
     load = chosen(Load, flags)
-    plan = LocalPlan(workers=load.workers, worker_cores=1, stores=load.stores)
+    plan = LocalPlan(workers=load.workers, worker_cores=1, stores=load.stores, store_cores=load.store_cores)
     with tempfile.TemporaryDirectory(prefix="slicefarm-", dir=load.data_in) as name, contextlib.ExitStack() as stack:
         if load.disk_mb_s:
             stack.enter_context(stores_on_a_slow_disk(Path(name), load.stores, load.disk_mb_s * 1e6))
         cluster = stack.enter_context(local_cluster(Path(name) / "farm", plan))
+        _hold_stores(cluster, load.store_cores)
         scans = uvloop.run(_open(cluster, load))
         start, before = CommonStart(len(scans)), LocalNodes(cluster).cpu_s()
         sent = run_in_children([functools.partial(_send, cluster, load, scan, start) for scan in scans])

@@ -33,7 +33,7 @@ def lay_out(directory: Path, plan: LocalPlan, previous: ClusterConfig | None, po
         ledgers = [LedgerNode(**place("ledger-0"))]
     coordinators = [Node(**place(name)) for name in numbered("coordinator", plan.coordinators)]
     homes = _store_homes(plan)
-    store_cores = max(1, len(os.sched_getaffinity(0)) // len(homes))
+    store_cores = plan.store_cores or max(1, len(os.sched_getaffinity(0)) // len(homes))
     stores = [
         StoreNode(**place(name), machine=machine, zone=zone, disk_share=1 / len(homes), cores=store_cores)
         for name, (machine, zone) in homes.items()

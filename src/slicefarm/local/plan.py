@@ -37,6 +37,8 @@ class LocalPlan:
     """Whether `link_mb_s` caps the sum of both directions, rather than each."""
     worker_settings: WorkerSettings | None = None
     """Where it leaves cores, memory or gups open, they follow from the fields above and the machine."""
+    store_cores: int | None = None
+    """Defaults to an even share of the machine's."""
     task_rows: int | None = None
     stall_after_s: float | None = None
     archive_after_s: float | None = None

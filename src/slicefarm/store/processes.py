@@ -48,9 +48,9 @@ _FOR_ANY, _FOR_THE_OWNER, _PRIVATE = b"a", b"o", b"p"
 """Says what a connection is that goes through a channel. A private one is a helper's own."""
 _MOST_UNREAD_BYTES = 1 << 18
 _REPORT_EVERY_S, _IDLE_REPORT_EVERY_S = 0.1, 0.5
-_IDLE_LOAD, _BUSY_LOAD, _FULL_LOAD = 0.02, 0.5, 0.7
+_IDLE_LOAD, _BUSY_LOAD, _FULL_LOAD = 0.02, 0.65, 0.8
 """Shares of a core that an event loop takes. A busy one gets no new connections, and a full one sheds some."""
-_LOAD_OF_A_CONNECTION = 0.005
+_LOAD_OF_A_CONNECTION = 0.001
 """Counted until the next report, so that a burst of connections is spread."""
 _TIMEOUT_S = 65.0
 

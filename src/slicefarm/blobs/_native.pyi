@@ -11,7 +11,15 @@ _Strip: TypeAlias = tuple[int, int, float, int, bytes]  # The fields of a Strip,
 def room(shape: _Shape, /) -> int:
     """What `pack` needs for each row."""
 
-def pack(name: str, shape: _Shape, first_row: int, pixels: _Bytes, ends: NDArray[Any], packed: NDArray[Any], /) -> int:
+def pack(
+    name: str,
+    shape: _Shape,
+    first_row: int,
+    pixels: _Bytes,
+    ends: NDArray[Any] | bytearray,
+    packed: NDArray[Any] | memoryview,
+    /,
+) -> int:
     """Fills `ends` with where each row ends, as uint32, and returns the last of them."""
 
 def is_sound(name: str, shape: _Shape, first_row: int, rows: int, band: _Bytes, /) -> bool: ...

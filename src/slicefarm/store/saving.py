@@ -49,8 +49,8 @@ class Saver:
         if size_bytes >= SMALL_BYTES or batch.size_bytes >= _PARCEL_BYTES:
             self._send_off(scan_id)
         self._wanted.set()
-        batch.waiters.append(waiter := self._loop.create_future())
-        if isinstance(outcome := await waiter, Problem):
+        batch.waiters.append(self._loop.create_future())
+        if isinstance(outcome := await batch.waiters[-1], Problem):
             raise Problem(outcome.status, outcome.code, outcome.detail)
         return outcome
 

@@ -55,14 +55,12 @@ class Saboteur:
 
     async def leave_last_copies(self) -> None:
         stores = [process for process in self._cluster.role("store") if process.node.zone == "tier"]
-        with self._recorded("last_copy", stores, ""):
-            for process in stores:
-                process.signal(signal.SIGSTOP)
-            folders, rng = [process.disk.data_dir for process in stores], random.Random(repr(self._plan))
-            damaged = await asyncio.to_thread(leave_last_copies, folders, self._cluster.archive.data_dir, rng)
-            for process in stores:
-                process.kill()  # A store that starts again has every scan compared with what it holds.
-                process.start()
+        spare = (rng := random.Random(repr(self._plan))).choice(stores)
+        with self._recorded("last_copy", [spare], ""):
+            spare.kill()  # Its return has every scan compared with what it holds.
+            places = [process.disk.data_dir for process in stores], spare.disk.data_dir, self._cluster.archive.data_dir
+            damaged = await asyncio.to_thread(leave_last_copies, *places, rng)
+            spare.start()
             await self._cluster.wait_for_repair(self._client, damaged, tidy=True)
 
     async def _remember_disks(self) -> None:

@@ -13,21 +13,22 @@ from checker.lab.copies import StoredCopy, copies_in
 _Copies = defaultdict[tuple[str, str], list[StoredCopy | Path]]
 
 
-def leave_last_copies(stores: list[Path], archive: Path, rng: random.Random) -> dict[StoredCopy | Path, bytes]:
-    """One as a third copy on the stores, and one as a leftover of an archived scan. Returns what was damaged."""
+def leave_last_copies(
+    stores: list[Path], spare: Path, archive: Path, rng: random.Random
+) -> dict[StoredCopy | Path, bytes]:
+    """On the `spare` store: a third copy, and a leftover of an archived scan. Returns what was damaged."""
     stored, archived = _Copies(list), _Copies(list)
-    for held in sorted(copy for store in stores for copy in copies_in(store)):
+    for held in sorted(copy for store in stores if store != spare for copy in copies_in(store)):
         stored[held.folder.name, held.name].append(held)
     for file in sorted(archive.glob("**/*.*.*")):
         archived[file.parent.name, file.name].append(file)
     damaged: dict[StoredCopy | Path, bytes] = {}
     for pairs in (stored, archived):
+        keys = [key for key, copies in pairs.items() if len(copies) == 2]
         # A slice could be computed again, which would hide its loss.
-        if frames := [key for key, copies in pairs.items() if len(copies) == 2 and key[1].startswith("projections")]:
+        if frames := [key for key in keys if key[1].startswith("projections")] or keys:
             scan_id, name = key = rng.choice(frames)
-            holders = {copy.folder.parents[1] for copy in pairs[key] if isinstance(copy, StoredCopy)}
-            folder = rng.choice([store for store in stores if store not in holders]) / "blobs" / scan_id
-            folder.mkdir(exist_ok=True)
+            (folder := spare / "blobs" / scan_id).mkdir(exist_ok=True)
             (folder / name).write_bytes(sound := pairs[key][0].read_bytes())
             for copy in pairs[key]:
                 damaged[copy] = sound[:-1] + bytes([sound[-1] ^ 1])

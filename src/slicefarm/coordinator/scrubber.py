@@ -17,7 +17,7 @@ from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import MANIFEST_SLOT, blob_name, blob_slot
 from slicefarm.net.complaints import Complaints
-from slicefarm.net.loops import Bell, run_together
+from slicefarm.net.loops import run_together
 
 log = logging.getLogger(__name__)
 
@@ -31,24 +31,20 @@ _SCANS_TO_KNOW_IT_BY = 21
 class Scrubber:
     def __init__(self, term: Term, stores: Stores) -> None:
         self._term, self._farm, self._stores = term, term.farm, stores
-        self._complaints, self._news = Complaints(log), Bell()
+        self._complaints = Complaints(log)
         stores.archive_identity = self._farm.catalog.archive_identity or archive_identity(self._farm.config.secret)
-        self._suspects: dict[str, None] = {}
         self._troubled: dict[str, list[str] | None] = dict.fromkeys(self._farm.losses.lost)
         """The blobs that were lost at the last check, by the scan's name. None stands for all."""
 
     def suspect(self, name: str) -> None:
         """A store could not read one of its files."""
-        if name not in self._troubled:
-            self._suspects[name] = None
-            self._news.ring()
+        self._troubled.setdefault(name, None)
 
     async def run(self) -> None:
         if not self._farm.config.archive_dir:
             await asyncio.Event().wait()
         await self._claim()
-        loops = self._keep_scrubbing(), self._keep_checking_suspects(), self._keep_checking_troubled()
-        await run_together(*loops)
+        await run_together(self._keep_scrubbing(), self._keep_checking_troubled())
 
     async def vouches_for(self, name: str, blobs: list[str]) -> bool:
         """Whether the archive has just been read, and has two sound copies of each of these that the scan needs."""
@@ -82,13 +78,6 @@ class Scrubber:
                         if header.in_archive and not await self._try(name, paced=listed == "list"):
                             await asyncio.sleep(_RETRY_S)
             await _rest(began, _LEAST_REST_S)
-
-    async def _keep_checking_suspects(self) -> None:
-        while True:
-            name = await self._news.until(lambda: next(iter(self._suspects), None))
-            await self._try(name)
-            del self._suspects[name]
-            await asyncio.sleep(_RETRY_S)
 
     async def _keep_checking_troubled(self) -> None:
         while True:
@@ -161,7 +150,7 @@ class Scrubber:
         farm.restoring.audited(scan, source, [blob_slot(blob) for blob in lost], ())
         if lost:
             self._troubled[scan.name] = lost
-        else:
+        elif not only or self._troubled.get(scan.name):  # A whole check that is due stays so.
             self._troubled.pop(scan.name, None)
 
     async def _collect_from_stores(self, scan: Scan, lost: list[str]) -> None:

@@ -9,6 +9,7 @@ from slicefarm.coordinator.core.checks import Checks
 from slicefarm.coordinator.core.leases.failures import Failures
 from slicefarm.coordinator.core.measuring.packing import Packing
 from slicefarm.coordinator.core.previews import Previews
+from slicefarm.coordinator.core.unsaved import Unsaved
 from slicefarm.model.api import Publication, ScanState, ScanStatus
 from slicefarm.model.blanks import blank_digest, skipping_blanks
 from slicefarm.model.messages import Task
@@ -46,7 +47,7 @@ class Scan:
         self.records: dict[str, Record] = {}
         self.folded = False
         """These very records are in its manifest."""
-        self.unsaved = {} if origin else {frame: position for position, frame in enumerate(settings.frame_slots())}
+        self.unsaved = Unsaved(settings, has_frames=not origin)
         self.feed: list[tuple[int, Record]] = []
         """Frames by position, in the order heard of. Workers follow it with a cursor."""
         self.publications: list[Publication] = []
@@ -62,9 +63,8 @@ class Scan:
         self.previews = Previews()
         self.failures = Failures()
         self.frame_packing, self.slice_packing = Packing(), Packing()
-        self._borrowed: dict[int, int] = {}
+        self._borrowed: dict[int | None, int] = {}
         """Positions here, by those in the source."""
-        self._positions = self.unsaved.copy()
         for place, record in sorted(records.items(), key=lambda item: item[1].seq):
             self.remember(place, record)
         self.arrival = Arrival(settings.fps, len(self.unsaved))
@@ -123,8 +123,7 @@ class Scan:
         """How many projections can be added in order, with no gap before them."""
         if self.settings.center is None:
             return 0
-        first_gap = next(iter(self.unsaved.values()), self.settings.frames)
-        return max(0, first_gap - self.settings.position("projections", 0))
+        return max(0, self.unsaved.first_position - self.settings.position("projections", 0))
 
     @property
     def is_cold(self) -> bool:
@@ -141,20 +140,20 @@ class Scan:
 
     @property
     def _lacks_references(self) -> bool:
-        references = self.settings.position("projections", 0)
-        return next(iter(self.unsaved.values()), references) < references
+        return self.unsaved.first_position < self.settings.position("projections", 0)
 
     def remember(self, place: str, record: Record) -> None:
         """Takes in a new record, or new holders for a known one."""
         known = place in self.records
         self.records[place], self.folded = record, False
-        if place in self._positions:
-            self.feed.append((self._positions[place], record))
+        if (position := self.unsaved.position(place)) is not None:
+            self.feed.append((position, record))
             if not known and record.digest == blank_digest(self.declared.rows, self.declared.row_bytes):
-                self.blanks.add(self._positions[place])
+                self.blanks.add(position)
                 self._has_new_blanks = True
-            if self.unsaved.pop(place, None) is not None and not self.unsaved:
-                self.inputs = inputs_digest(self.records[frame] for frame in self._positions)
+            self.unsaved.strike(position)
+            if not known and not self.unsaved:
+                self.inputs = inputs_digest(self.records[frame] for frame in self.declared.frame_slots())
         elif not known:
             row = int(place.removeprefix("slices/"))
             self.unpublished.remove(row)
@@ -173,7 +172,7 @@ class Scan:
     def borrow_frames(self, source: "Scan") -> None:
         assert self.origin
         slots = list(self.origin.frame_slots(self.settings))
-        self.source, self._borrowed = source, {source._positions[frame]: here for here, frame in enumerate(slots)}
+        self.source, self._borrowed = source, {source.unsaved.position(frame): here for here, frame in enumerate(slots)}
         self.inputs = inputs_digest(source.records[frame] for frame in slots)
 
     def frames_after(self, cursor: int) -> tuple[list[tuple[int, Record]], int]:

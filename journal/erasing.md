@@ -32,15 +32,19 @@ Each manifest has a random name, and every re-run or repair writes a new one. A 
 holders in it. But holders are hints, and an ended scan's digests never change, so **any** manifest of the scan will do.
 
 A backup from before 0.5.0 has no manifest at all. A copy on every store would not help there either. So frames and slices are then found by their
-blobs' names. That is done only if every store answers and one digest claims the slot. A frame that lost its slot to other pixels could still be served,
-if it outlived its audit on a silent store, and both copies of the winner and of the manifest were lost too. Ruling that out takes a checksum for each slot in
-the ledger, which is what manifests were moved out to avoid. The recipe and the order of publications are not guessed.
+blobs' names. My first rule served a slot that only one digest claimed. A review showed that it could give wrong pixels in silence: a frame that lost its
+slot to another may survive in a backup when the winner does not. Counting the blobs would not catch that. So the header now has a digest of the names of each
+kind, 90 bytes in all, and a kind is served only if it matches. The price is that one missing projection hides the others. A checksum for each slot would not,
+but that is the bulk which manifests were moved out of the ledger to avoid. The recipe and the order of publications are not guessed.
 
 ## Two proofs that were too weak
 
 A listing calls a copy sound until something has read it. So a third copy was dropped in favour of two that might have rotted, and a store's copies of an
 archived scan were erased on the ledger's word, however old. Both matter more now that a resent frame is saved again: it would have been acknowledged, and
 then dropped. The copies that stay are now read first. That costs two reads for each copy that is dropped, and nothing for a scan that has just been archived.
+
+The checker's `last_copy` attacks both. Its first form restarted every store, and 0.5.0 passed: a store scrubs as it starts, so the rot was found in time.
+With only the spare store restarted, 0.5.0 lost a frame in three seeds of three. In one of them `unmount` also cost it a whole scan.
 
 ## A description that is still JSON
 

@@ -76,7 +76,7 @@ def test_a_backup_from_before_a_rerun_restores_the_scan(start_farm, tmp_path):
 
 
 @pytest.mark.parametrize("in_archive", [False, True], ids=["stores", "archive"])
-def test_without_any_manifest_frames_and_slices_are_read_unless_two_claim_one_place(start_farm, tmp_path, in_archive):
+def test_without_any_manifest_frames_and_slices_are_read_but_never_a_contested_one(start_farm, tmp_path, in_archive):
     farm = start_farm(workers=1, archive_dir=(folder := tmp_path / "archive"))
     farm.run(scan := random_scan())
     settled(farm)
@@ -86,16 +86,17 @@ def test_without_any_manifest_frames_and_slices_are_read_unless_two_claim_one_pl
     farm.kill("coordinator-0")
     copies = list(folder.glob("[0-9a-f]*/*")) if in_archive else blobs_on(farm)
     single = next(copy for copy in copies if copy.name.startswith("flats.0."))
-    for copy in [*manifests(farm), *folder.glob("**/manifest.*"), *[single] * (not in_archive)]:
+    winners = [copy for copy in copies if copy.name.startswith("darks.0.")]
+    for copy in [*manifests(farm), *folder.glob("**/manifest.*"), *winners, *[single] * (not in_archive)]:
         copy.unlink()
     rival = blob_name("darks/0", "0" * 32)
     ((single.parent if in_archive else single.folder) / rival).write_bytes(pack_blocks(rival, bytes(64), 64, 2))
     farm.restart("coordinator-0")
 
     lost = eventually(lambda: farm.status(scan)["lost"])
-    assert (lost["frames"], lost["slices"], lost["some"]) == (1, 0, ["manifest/0"])
+    assert (lost["frames"], lost["slices"], lost["some"]) == (2, 0, ["manifest/0"])
     assert farm.http.get(f"{farm.endpoints[0]}{scan_path(scan.name)}/darks/0").status_code == 503
-    for kind, index in scan.slots[1:]:
+    for kind, index in scan.slots[2:]:
         assert farm.get(f"{scan_path(scan.name)}/{kind}/{index}").content == scan.frames[kind][index].tobytes()
     assert [farm.slice(scan.name, row).tobytes() for row in range(scan.rows)] == [s.tobytes() for s in scan.reference]
     eventually(lambda: in_archive or [copy.name for copy in blobs_on(farm)].count(single.name) == 2)

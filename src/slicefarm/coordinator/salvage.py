@@ -1,12 +1,12 @@
 """What can still be had of a scan whose manifest is missing.
 
 An ended scan's digests never change, so any earlier manifest of it will do, such as one from a backup. With none at all
-its recipe is lost, but each blob's name still tells its slot and its digest.
+its recipe is lost, but each blob's name still tells its slot and its digest, and the header can prove those names.
 """
 
 import contextlib
 import time
-from collections import Counter, defaultdict
+from collections import defaultdict
 
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.manifests import ManifestReader
@@ -14,14 +14,14 @@ from slicefarm.blobs.protocol import Listing
 from slicefarm.coordinator.canvass import Canvass
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.model.errors import Problem
-from slicefarm.model.records import MANIFEST_SLOT, Header, Record, blob_slot
+from slicefarm.model.records import MANIFEST_SLOT, Header, Record, blob_slot, contents_of
 
 _FRESH_S = 1.0
 
 
 class Salvage:
     def __init__(self, fleet: Fleet, stores: Stores) -> None:
-        self._fleet, self._stores, self._canvass = fleet, stores, Canvass(fleet)
+        self._stores, self._canvass = stores, Canvass(fleet)
         self._latest: dict[str, tuple[float, dict[str, Listing]]] = {}
 
     async def listings(self, header: Header) -> dict[str, Listing]:
@@ -41,7 +41,7 @@ class Salvage:
         return None
 
     async def records(self, header: Header, reader: str) -> dict[str, Record]:
-        """Only where there can be no doubt: every store has answered, and the slot has one digest, sound or not.
+        """Of each kind whose blobs are exactly those that the header vouches for. A store may also have contested ones.
 
         `reader` is a store that reaches the archive.
         """
@@ -49,17 +49,13 @@ class Salvage:
         if header.in_archive:
             with contextlib.suppress(Problem):
                 holders |= {blob: [] for blob in await self._stores.list_archived_blobs(reader, header.id)}
-        elif (listings := await self.listings(header)).keys() == self._fleet.stores.keys():
-            for store, listing in listings.items():
+        else:
+            for store, listing in (await self.listings(header)).items():
                 damaged |= listing.damaged
                 for blob in listing.sound:
                     holders[blob].append(store)
-        digests = Counter(map(blob_slot, holders.keys() | damaged))
-        return {
-            slot: _record(blob, stores)
-            for blob, stores in holders.items()
-            if digests[slot := blob_slot(blob)] == 1 and "/" in slot and slot != MANIFEST_SLOT
-        }
+        proven = dict(contents_of(holders.keys() | damaged).items() & header.contents.items())
+        return {blob_slot(blob): _record(blob, on) for blob, on in holders.items() if blob.partition(".")[0] in proven}
 
 
 def _record(blob: str, holders: list[str]) -> Record:

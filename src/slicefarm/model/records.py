@@ -28,6 +28,7 @@ ended/GROUP/NAME/             the header of an ended one, until its values have 
 totals/GROUP                  the group's `Totals`
 """
 
+import itertools
 import zlib
 from collections.abc import Container, Iterable, Mapping
 from typing import Literal
@@ -93,6 +94,8 @@ class Header(msgspec.Struct, frozen=True):
     """The archive was seen to hold two copies of it. Release 0.4.0 wrote one."""
     layout: str | None = None
     """A digest of what each store held of it, when an audit last found it whole."""
+    contents: dict[str, str] = {}
+    """Its `contents_of`, once it is folded. They tell its own blobs from any others, should its manifest be lost."""
     predates_rounding: bool = True
     """It was accepted by 0.4.0 or earlier. Its slices are neither rounded nor stitched, whatever its settings imply."""
 
@@ -201,6 +204,12 @@ def digest_of(*parts: bytes | bytearray | memoryview) -> str:
 def inputs_digest(frames: Iterable[Record]) -> str:
     """Names the exact frames that a slice was computed from. Give them in order of position."""
     return digest_of("".join(frame.digest for frame in frames).encode())
+
+
+def contents_of(blobs: Iterable[str]) -> dict[str, str]:
+    """For each kind of blob, a digest of all these names."""
+    by_kind = itertools.groupby(sorted(blobs), lambda blob: blob.partition(".")[0])
+    return {kind: digest_of(" ".join(names).encode())[:12] for kind, names in by_kind}
 
 
 def blob_name(slot: str, digest: str) -> str:

@@ -34,6 +34,8 @@ from slicefarm.model.records import (
     Phase,
     Record,
     ScanKeys,
+    blob_name,
+    contents_of,
     encode_manifest,
 )
 from slicefarm.model.report import RowCheck
@@ -154,7 +156,7 @@ class Catalog:
             stalled, told = header.phase == "stalled", header.summary
             if stalled and (not scan.unsaved or (told and len(scan.records) > told.saved_frames)):
                 self.change_phase(scan, "active")
-            elif (stalled and not told) or header.has_stale_summary:
+            elif (stalled and not told) or header.has_stale_summary or (scan.folded and not header.contents):
                 self.change_header(scan)
         return scan
 
@@ -263,6 +265,9 @@ class Catalog:
         if scan.header.phase == "deleted":
             return
         summary = scan.status(listing_frames=False) if scan.folded or scan.header.phase == "stalled" else None
+        if scan.folded and not scan.header.contents:
+            blobs = (blob_name(place, record.digest) for place, record in scan.records.items())
+            scan.header = replace(scan.header, contents=contents_of(blobs))
         scan.header = replace(scan.header, size_bytes=scan.size_bytes, format=FORMAT, summary=summary)
         before = known.header if (known := self.entry(scan.name)) else None
         entry = self._entry_of[scan] = self.enter(scan.name, scan.header)

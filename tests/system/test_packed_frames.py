@@ -37,3 +37,26 @@ def test_a_body_that_is_not_one_packed_frame_is_refused_and_spoils_nothing(farm)
         assert problem_code(reply, 422) == "invalid"
     farm.send(scan, scan.slots)
     farm.check(scan)
+
+
+@pytest.mark.parametrize("packed", [False, True])
+def test_several_frames_share_a_request(farm, packed):
+    farm.open(scan := random_scan())
+    frames = scan.frames["projections"]
+
+    def put(indexes, sources, sizes=None):
+        bodies = [hdf5_chunk(frames[n], "bslz4") if packed else frames[n].tobytes() for n in sources]
+        headers = {"Content-Encoding": "bslz4", "Slicefarm-Sizes": sizes or ",".join(str(len(b)) for b in bodies)}
+        path = f"{scan_path(scan.name)}/projections/{indexes}"
+        return farm.ask("PUT", path, farm.ingest, data=b"".join(bodies), headers=headers if packed else {})
+
+    reply = put("5,2,9", [5, 2, 9])
+    assert (reply.status_code, reply.json()) == (201, {"digests": [digest_of(frames[n].tobytes()) for n in (5, 2, 9)]})
+    assert [put("2,5", [2, 5]).status_code, put("2,3,3", [2, 3, 3]).status_code] == [200, 201]
+    assert "projections/5" in put("4,5", [4, 6]).json()["detail"]
+    assert problem_code(put("6,6", [6, 7]), 409) == "conflict"
+    refused = [("0,1", [0]), ("0,1", [0, 1, 2]), ("0,", [0, 1]), ("0,99999", [0, 1]), (",".join("0" * 65), [0] * 65)]
+    for arguments in refused + [("0,1", [0, 1], sizes) for sizes in ("1,x", "-1,5", "9,9") if packed]:
+        assert problem_code(put(*arguments), 422) == "invalid"
+    farm.send(scan, scan.slots)
+    farm.check(scan)

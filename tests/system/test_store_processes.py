@@ -1,0 +1,85 @@
+"""Stores of three processes each, which take connections by chance and shed them all the time."""
+
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import psutil
+import pytest
+
+from slicefarm import Client
+from slicefarm.model.scan import ScanSettings
+from slicefarm.store.processes import Loads
+from tests.access.test_groups import member
+from tests.system.farm import scan_path
+from tests.system.scans import random_scan
+from tests.waiting import eventually
+
+BY_CHANCE = """
+import random, sys
+if "store" in sys.orig_argv:
+    from slicefarm.store.processes import Loads
+    Loads.choose, Loads.should_shed = lambda _: random.choice([0, 1, 1, 2, 2]), lambda *_: True
+"""
+
+
+@pytest.fixture
+def start(start_farm, tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(BY_CHANCE)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), os.pathsep)
+    return lambda **plan: start_farm(store_cores=3, **plan)
+
+
+def frames_counted(farm):
+    texts = [farm.http.get(f"{url}/metrics").text for url in farm.ingest]
+    lines = [line for text in texts for line in text.splitlines() if '{index}",status="201"' in line]
+    return sum(float(line.split()[-1]) for line in lines)
+
+
+def test_any_process_takes_frames_and_reads_on_the_same_connections(start):
+    farm = start()
+    with member(farm) as group:
+        group.run(scan := random_scan(f"{group.group}/scan", angles=200))
+        assert group.put(scan, "projections", 7).status_code == 200
+        assert group.put(scan, "projections", 7, scan.frames["projections"][8].tobytes()).status_code == 409
+        group.open(other := random_scan(f"{group.group}/other"))
+        assert farm.ask("PUT", scan_path("nobody/none") + "/flats/0", group.ingest).status_code == 404
+        assert group.ask("PUT", scan_path("nobody/none") + "/flats/0", group.ingest).status_code == 403
+        farm.ingest = group.ingest
+        eventually(lambda: frames_counted(farm) == len(scan.slots))
+        group.send(other, other.slots)
+        group.check(other)
+
+
+def test_with_tls_a_helper_decrypts_for_the_owner(start):
+    farm, scan = start(tls=True), random_scan(rows=160, columns=512, angles=20)
+    with Client.from_file(farm.file) as client, ThreadPoolExecutor(8) as senders:
+        client.open(scan.name, ScanSettings(**scan.settings | {"angles_deg": tuple(scan.settings["angles_deg"])}))
+        list(senders.map(lambda slot: client.put_frame(scan.name, *slot, scan.frames[slot[0]][slot[1]]), scan.slots))
+        np.testing.assert_array_equal(client.volume(scan.name), scan.reference)
+
+
+@pytest.mark.parametrize("victim", [0, 2])
+def test_a_store_ends_as_a_whole_and_the_others_carry_on(start, victim):
+    farm = start()
+    farm.open(scan := random_scan())
+    farm.send(scan, scan.slots[:20])
+    processes = [owner := psutil.Process(farm.nodes["store-0"]["pid"]), *owner.children()]
+    assert [os.getpgid(process.pid) for process in processes] == [owner.pid] * 3
+    processes[victim].send_signal(signal.SIGKILL)
+    eventually(lambda: not any(each.is_running() and each.status() != psutil.STATUS_ZOMBIE for each in processes))
+    farm.send(scan, scan.slots[20:])
+    farm.check(scan)
+
+
+def test_connections_go_to_the_first_process_that_is_not_busy_and_leave_a_full_one_only_for_a_better():
+    loads = Loads(3)
+    for shares, chosen, shedding in [
+        ([0.5, 0, 0], 0, []),
+        ([0.7, 0.5, 0], 1, []),
+        ([0.9, 0.7, 0], 2, [0]),
+        ([1, 0.9, 0.95], 1, []),
+    ]:
+        loads.shares = shares
+        assert ([number for number in range(3) if loads.should_shed(number)], loads.choose()) == (shedding, chosen)

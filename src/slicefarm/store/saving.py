@@ -46,7 +46,7 @@ class Saver:
         batch = self._gathering.get(scan_id) or self._gathering.setdefault(scan_id, _Batch())
         batch.frames += frames
         batch.size_bytes += (size_bytes := sum([len(frame.blob) for frame in frames]))
-        if size_bytes >= SMALL_BYTES or batch.size_bytes >= _PARCEL_BYTES:
+        if size_bytes >= SMALL_BYTES or len(frames) >= _FEW_FRAMES or batch.size_bytes >= _PARCEL_BYTES:
             self._send_off(scan_id)
         self._wanted.set()
         batch.waiters.append(self._loop.create_future())

@@ -76,6 +76,7 @@ describe it as it is.
 - [roles](roles.md): A credential for each role.
 - [tls](tls.md): Certificates that need no keeping, and what TLS costs.
 - [link-relay](link-relay.md): The capped link of a local cluster.
+- [local-collapse](local-collapse.md): Making the collapse of many workers happen on one machine.
 - [local-ports](local-ports.md): Keeping a local cluster's ports its own.
 - [other-pythons](other-pythons.md): Running on conda-forge's Python and on 3.14.
 

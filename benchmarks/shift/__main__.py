@@ -5,6 +5,7 @@ Every slice is checked. docs/shift.md says how to measure another release.
 """
 
 import contextlib
+import dataclasses
 import functools
 import shutil
 import tempfile
@@ -32,9 +33,8 @@ from slicefarm.model.errors import invalid
 _DETECTOR_PROCESSES = 8
 _BEFORE_THE_RUSH = 0.25
 """Of the shift."""
+_AMPLE_LOAD = 0.05
 SCARCE = ("compute", "link", "stores", "store-cpu")
-_STORE_CPU_S_A_BYTE = 5e-9
-"""For each byte of each copy. It is 1.5 times what a bare store needs for frames of 160 x 512."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -73,6 +73,7 @@ class Shift:
 
     @contextlib.contextmanager
     def cluster(self, machines: Machines) -> Iterator[Path]:
+        stores_cores = self._stores_cores() if self.scarce == "store-cpu" else None
         plan = LocalPlan(
             workers=self.workers,
             worker_cores=1,
@@ -88,9 +89,13 @@ class Shift:
             if self.keep_logs:
                 stack.callback(shutil.copytree, folder / "farm/logs", self.keep_logs, dirs_exist_ok=True)
             cluster = stack.enter_context(local_cluster(folder / "farm", plan))
-            if self.scarce == "store-cpu":
-                stack.enter_context(stores_on_few_cores(cluster, machines.disk_bytes_per_s * _STORE_CPU_S_A_BYTE))
+            if stores_cores:
+                stack.enter_context(stores_on_few_cores(cluster, stores_cores))
             yield cluster
+
+    def _stores_cores(self) -> float:
+        ample = dataclasses.replace(self, scarce="link", load=_AMPLE_LOAD, fault="", compare="", keep_logs=None)
+        return _stores_cpu_s(ample) / (self.seconds * self.load)
 
     def play(self, offers: list[Offer], machines: Machines, fault: str = "") -> Figures:
         limit_s = self.seconds + 6 * self.deadline_s
@@ -112,6 +117,14 @@ class Shift:
         )
         found = figures(setup, offers, machines, openings, seen, wrong_answers(offers, seen))
         return replace(found, shows_all=self.all)
+
+
+@functools.cache
+def _stores_cpu_s(ample: Shift) -> float:
+    """What this release's stores need for the whole shift, going by the scans that they take when nothing is short."""
+    found, offers = measure(ample), draw_shift(ample.seed, ample.seconds, ample.deadline_s)
+    sizes = {offer.name: offer.frames_bytes + offer.slices_bytes for offer in offers if not offer.abandoned}
+    return found.cpu_s["store"] * sum(sizes.values()) / sum(sizes[tail.scan] for tail in found.tails)
 
 
 def measure(shift: Shift) -> Figures:

@@ -55,15 +55,17 @@ def detect(cluster: Path, offers: list[Offer], limit_s: float, agree_start: Call
         openings[offer.name], ingest = opening, _ = await offer_scan(http, offer.name, offer.declared)
         connections = asyncio.Semaphore(_CONNECTIONS)
 
+        def count_in_vain() -> None:
+            opening.bytes_in_vain += offer.settings.frame_bytes
+
         async def send(exposure: Exposure, pixels: bytes, due_at: float) -> None:
             first, path = exposure.frame % len(ingest), f"scans/{offer.name}/{exposure.kind}/{exposure.frame}"
             try:
                 async with connections:
-                    answer = await http.ask("PUT", path, ingest[first:] + ingest[:first], pixels)
+                    answer = await http.ask("PUT", path, ingest[first:] + ingest[:first], pixels, failed=count_in_vain)
             finally:
                 opening.acknowledgements_s.append(time.time() - due_at)
             opening.saved_bytes += len(pixels)
-            opening.bytes_in_vain += answer.tries_in_vain * len(pixels)
             if answer.status not in (200, 201):
                 raise Problem(answer.status, answer.json()["code"], f"{path}: {answer.json()['detail']}")
 

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -20,7 +20,6 @@ _SILENCE_S = 2.0
 class Answer(NamedTuple):
     status: int
     body: bytes
-    tries_in_vain: int
 
     def json(self) -> Any:
         return msgspec.json.decode(self.body)
@@ -32,9 +31,15 @@ class Http:
         self._silent_at: dict[str, float] = {}
 
     async def ask(
-        self, method: str, path: str, urls: list[str] | None = None, body: Any = None, held_s: float = 0
+        self,
+        method: str,
+        path: str,
+        urls: list[str] | None = None,
+        body: Any = None,
+        held_s: float = 0,
+        failed: Callable[[], object] = lambda: None,
     ) -> Answer:
-        """It is tried until it is answered."""
+        """It is tried until it is answered. `failed` is called for each other try."""
         recently = time.monotonic() - _SILENCE_S
         urls = sorted(urls or self._endpoints, key=lambda url: self._silent_at.get(url, 0) > recently)
         for tries, url in enumerate(itertools.cycle(urls)):
@@ -44,9 +49,10 @@ class Http:
                     self._session.request(method, f"{url}/v1/{path}", data=body) as reply,
                 ):
                     if reply.status != 503:
-                        return Answer(reply.status, await reply.read(), tries)
+                        return Answer(reply.status, await reply.read())
             except (TimeoutError, aiohttp.ClientError):
                 self._silent_at[url] = time.monotonic()
+            failed()
             await asyncio.sleep(0.05)
         raise AssertionError
 

@@ -34,7 +34,8 @@ def test_a_tail_includes_a_takeover_and_lasts_through_the_next():
     stage.finish(stage.farm.catalog.open[scan.id])
     stage.settle()
     stage.fail_over()
-    assert stage.farm.catalog.in_memory(scan.id).header.tail_s == 6
+    status = stage.farm.status(stage.farm.catalog.in_memory(scan.id))
+    assert (status.tail_s, status.missed_deadline) == (6, True)
 
 
 def test_a_reruns_tail_runs_from_its_acceptance():

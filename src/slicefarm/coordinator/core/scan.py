@@ -229,6 +229,8 @@ class Scan:
             rerun_of=self.header.rerun_of,
             is_sweep=bool(origin and origin.asked.sweep),
             incomplete=settings.lost_frames > 0,
+            tail_s=(tail_s := self.header.tail_s),
+            missed_deadline=None if tail_s is None else tail_s > settings.deadline_s,
             warnings=self.warnings(),
             findings=self.report().findings,
             archive=self.header.archive,

@@ -1,0 +1,39 @@
+import time
+
+import msgspec
+import pytest
+
+from slicefarm import Client
+from slicefarm.model.errors import Problem
+from slicefarm.model.scan import ScanSettings
+from tests.system.farm import problem_code, scan_path
+from tests.system.scans import random_scan
+
+
+def test_a_dry_run_gets_the_answer_of_the_real_request_and_creates_nothing(farm):
+    scan = random_scan()
+    path = scan_path(scan.name)
+    dry = farm.ask("PUT", f"{path}?dry_run=true", json=scan.settings)
+    assert (dry.status_code, dry.json().keys()) == (201, {"ingest", "expected_tail_s"})
+    assert problem_code(farm.ask("PUT", f"{path}?dry_run=perhaps", json=scan.settings), 422) == "invalid"
+    with Client.from_file(farm.file) as client:
+        settings = msgspec.convert(scan.settings, ScanSettings)
+        assert 0 <= client.dry_run(scan.name, settings) < settings.deadline_s
+        assert problem_code(farm.ask("GET", path), 404) == "unknown_scan"
+        farm.run(scan)
+        assert client.dry_run(scan.name, settings) is None
+        with pytest.raises(Problem, match="exists with other settings"):
+            client.dry_run(scan.name, settings.changed({"fps": 7}))
+    assert problem_code(farm.ask("PUT", f"{path}/reruns/dry?dry_run=true", json={}), 422) == "invalid"
+
+
+def test_the_tail_is_in_the_status_the_list_and_the_metrics(farm):
+    scan, began = random_scan(), time.monotonic()
+    farm.run(scan)
+    status = farm.status(scan)
+    assert 0 <= status["tail_s"] < time.monotonic() - began + 1
+    assert status["missed_deadline"] is False
+    group, _, name = scan.name.partition("/")
+    assert farm.get(f"/v1/scans/{group}?match={name}").json()["scans"][0]["tail_s"] == status["tail_s"]
+    metrics = "".join(farm.ask("GET", "/metrics", [url]).text for url in farm.endpoints)
+    assert "slicefarm_tail_seconds_sum" in metrics and 'event="missed_deadlines"' in metrics

@@ -1,10 +1,12 @@
 """Prints, for each kind of scan, what the check found in random scans of that kind, and how well it placed the axis.
 
-python -m experiments.checks [--seeds 20] [--first-seed 0] [--only WORDS] [--data ../shared/data]
+python -m experiments.checks [--seeds 20] [--first-seed 0] [--only PATTERN] [--data ../shared/data]
 """
 
 import argparse
+import contextlib
 import itertools
+import re
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
@@ -12,8 +14,10 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
-from experiments.checks.scans import FAULTY, GOOD, random_scan
+from experiments.checks.scans import FAULTY, GOOD, TROUBLED, random_scan
+from slicefarm.engine import find_center
 from slicefarm.engine.check import check_scan, report_of
+from slicefarm.model.errors import Problem
 from slicefarm.model.report import Report
 from slicefarm.model.scan import ScanSettings
 from slicefarm.sources.files import Choices, open_scan
@@ -26,12 +30,15 @@ def report(source: Source, settings: ScanSettings | None = None) -> Report:
     return report_of(check_scan(settings, source.read_band), settings.rows, settings.center)
 
 
-def trial(name: str, seed: int) -> tuple[list[str], float, float]:
-    """The findings, and the errors of the centre and the tilt."""
-    scan = (GOOD.get(name) or FAULTY[name][0])(random_scan(seed))
-    found = report(scan)
+def trial(name: str, seed: int) -> tuple[list[str], float, float, float]:
+    """The findings, the errors of the centre and the tilt, and for a good scan that of the search for its centre."""
+    scan = ((GOOD | TROUBLED).get(name) or FAULTY[name][0])(random_scan(seed))
+    found, searched = report(scan), np.nan
     center, tilt_deg = (np.nan if value is None else value for value in (found.center, found.tilt_deg))
-    return [finding.code for finding in found.findings], abs(center - scan.center), abs(tilt_deg - scan.tilt_deg)
+    with contextlib.suppress(Problem):
+        searched = np.nan if name in FAULTY else find_center(scan.settings, scan.read_band).center
+    errors = abs(center - scan.center), abs(tilt_deg - scan.tilt_deg), abs(searched - scan.center)
+    return [finding.code for finding in found.findings], *errors
 
 
 def worst(errors: tuple[float, ...]) -> str:
@@ -73,15 +80,17 @@ def main() -> None:
     parser.add_argument("--processes", type=int, default=4)
     given = parser.parse_args()
     seeds, totals = range(given.first_seed, given.first_seed + given.seeds), Counter[str]()
-    print("| Scan | Wrong | Findings | Centre's error, px (known) | Tilt's error, degrees |\n|---|---|---|---|---|")
+    print("| Scan | Wrong | Findings | Centre's error, px (known) | Tilt's, degrees | The search's, px | Over 1 px |")
     with ProcessPoolExecutor(given.processes) as pool:
-        for name in (name for name in [*GOOD, *FAULTY] if given.only in name):
-            codes, centers, tilts = zip(*pool.map(trial, [name] * len(seeds), seeds), strict=True)
+        for name in (name for name in [*GOOD, *TROUBLED, *FAULTY] if re.search(given.only, name)):
+            codes, *errors = zip(*pool.map(trial, [name] * len(seeds), seeds), strict=True)
             kind = "false alarms" if name in GOOD else "misses, wide" if name.startswith("wide:") else "misses"
-            wrong = sum(bool(some) if name in GOOD else FAULTY[name][1].isdisjoint(some) for some in codes)
+            kind, off = "false alarms, troubled" if name in TROUBLED else kind, sum(error > 1 for error in errors[2])
+            wrong = sum(FAULTY[name][1].isdisjoint(some) if name in FAULTY else bool(some) for some in codes)
             totals.update({kind: wrong, f"{kind}: scans": len(seeds), f"{kind}: silent": codes.count([])})
+            totals.update({f"{kind}: centres": off, f"{kind}: refused": sum("wrong_angles" in some for some in codes)})
             found = ", ".join(f"{code} {n}" for code, n in Counter(c for some in codes for c in some).most_common())
-            print(f"| {name} | {wrong} | {found} | {worst(centers)} | {worst(tilts)} |", flush=True)
+            print(f"| {name} | {wrong} | {found} | {' | '.join(map(worst, errors))} | {off} |", flush=True)
     print(dict(totals))
     for shape in ((8, 32, 24), (16, 64, 60), (128, 256, 400), (2048, 2048, 3000)) if given.data else ():
         print(f"synthetic {shape}: {report(SyntheticScan(synthetic_settings(*shape)))}")

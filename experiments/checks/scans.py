@@ -1,10 +1,13 @@
 """Random scans of ellipsoids, with the troubles of real beamlines and with faults. No code is shared with the check."""
 
+import functools
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from typing import Any
 
 import numpy as np
+from scipy.ndimage import gaussian_filter, maximum_filter
+from scipy.special import expit
 
 from slicefarm.model.scan import FrameKind, ScanSettings
 
@@ -44,6 +47,12 @@ class Made:
     grains_move: Course = np.zeros_like
     spoil: Callable[[np.ndarray], np.ndarray] = np.asarray
     """Changes the transmissions of a row, (projection, column)."""
+    lit: Callable[[np.ndarray, float], np.ndarray | float] = lambda across, up: 1
+    """The share of the beam that reaches each place. Both coordinates run from -1 to 1."""
+    glow: float = 0
+    """The share of a row's mean light that is spread over all of it."""
+    rise_of_stripes: float = 0
+    """How far the beam's own stripes move during the scan, in their heights. Half of the flats come after it."""
 
     def but(self, **changes: Any) -> "Made":
         return replace(self, **changes)
@@ -64,7 +73,12 @@ class Made:
         )
 
     def read_band(self, kind: FrameKind, frames: Any, rows: range) -> np.ndarray:
-        return np.stack([self._counts(kind, row)[list(frames)] for row in rows], axis=1)
+        self._made.update({(kind, row): self._counts(kind, row) for row in rows if (kind, row) not in self._made})
+        return np.stack([self._made[kind, row][list(frames)] for row in rows], axis=1)
+
+    @functools.cached_property
+    def _made(self) -> dict[tuple[FrameKind, int], np.ndarray]:
+        return {}
 
     def _counts(self, kind: FrameKind, row: int) -> np.ndarray:
         count, across = self.settings.count(kind), np.linspace(-1, 1, self.columns)
@@ -75,6 +89,11 @@ class Made:
         if kind == "projections":
             light *= (1 - self.drift * time) * (1 + self.drift / 2 * time * (across + stripes / 4))
             light *= self.spoil(np.exp(-self._integrals(row, time)))
+        if self.rise_of_stripes:
+            first, second = gaussian_filter(own.normal(size=(2, self.columns)), (0, self.columns / 30))
+            moved = self.rise_of_stripes * (time.round() if kind == "flats" else time)
+            light *= np.exp(0.12 * (first * np.cos(moved) + second * np.sin(moved)) / np.std([first, second]))
+        light = light * self.lit(across, (2 * row + 1) / self.rows - 1) + self.glow * light.mean(axis=1, keepdims=True)
         return np.asarray(np.minimum(rng.poisson(light) + rng.normal(100, 2, light.shape), 65535), np.uint16)
 
     def _integrals(self, row: int, time: np.ndarray) -> np.ndarray:
@@ -143,9 +162,97 @@ def _interlaced(scan: Made) -> Made:
     return scan.but(angles=np.r_[scan.angles[::2], scan.angles[1::2]])
 
 
+def _half_acquisition(scan: Made) -> Made:
+    return _turns(scan, 1).but(center_px=0.4 * scan.columns, size=1.2, given_px=None)
+
+
+def slits(scan: Made, first: float = -0.9, last: float = 0.85) -> Made:
+    """Some are sharp and some soft, some askew, and some glow."""
+    rng = _rng(scan)
+    steep, askew = scan.columns / 2 / rng.choice([0.2, 1, 2]), rng.choice([0, 0.02])
+
+    def lit(across: np.ndarray, up: float) -> np.ndarray:
+        return np.asarray(expit(steep * (across - first + askew * up)) * expit(steep * (last - across - askew * up)))
+
+    return scan.but(lit=lit, glow=rng.choice([0, 0.003, 0.01, 0.03]))
+
+
+def _stripes(scan: Made, count: int) -> Made:
+    """Dark or bright, and not in the flats."""
+    rng, columns = _rng(scan), np.arange(scan.columns)
+    places, widths = rng.uniform(0.1, 0.9, (count, 1)) * scan.columns, rng.uniform(1.5, 6, (count, 1))
+    depths = rng.uniform(0.05, 0.25, (count, 1)) * rng.choice([-1, 0.6], (count, 1))
+    return scan.but(spoil=lambda t: t * (1 + depths * np.exp(-(((columns - places) / widths) ** 2) / 2)).prod(axis=0))
+
+
+def _tube(scan: Made) -> Made:
+    """A furnace's, which stands still beside the axis and is not in the flats."""
+    rng = _rng(scan)
+    across = np.linspace(-1, 1, scan.columns) - 2 * scan.center_px / scan.columns + rng.uniform(0.02, 0.08)
+    outer, inner = (np.sqrt(np.maximum(radius**2 - across**2, 0)) for radius in (0.8, rng.uniform(0.7, 0.77)))
+    return scan.but(size=0.4, spoil=lambda t, density=rng.uniform(0.5, 2): t * np.exp(density * (inner - outer)))
+
+
+def _spots(scan: Made, share: float) -> Made:
+    def spoil(transmission: np.ndarray) -> np.ndarray:
+        rng = np.random.default_rng(int(transmission.sum() * 1e3))
+        spots = (rng.random(transmission.shape) < share) * rng.uniform(0.3, 5, transmission.shape)
+        return np.asarray(transmission + maximum_filter(spots, (1, 1 + scan.seed % 4)))
+
+    return scan.but(spoil=spoil)
+
+
+def _diffracting(scan: Made) -> Made:
+    """In any view, a few grains may take more of the beam. Their shadows are the same in all rows."""
+    rng, shape = _rng(scan), (3, len(scan.angles), 1)
+    across = np.linspace(-1, 1, scan.columns) - rng.uniform(-0.7, 0.7, shape) * min(scan.size, 1.2)
+    grains = np.sqrt(np.maximum(1 - (across / rng.uniform(0.02, 0.07, shape)) ** 2, 0))
+    shadows = (grains * rng.uniform(0.05, 0.3, shape) * (rng.random(shape) < rng.uniform(0.05, 0.4))).sum(axis=0)
+    return scan.but(spoil=lambda t: t * np.exp(-shadows))
+
+
+def _refilled(scan: Made) -> Made:
+    time, rng = np.linspace(0, 1, len(scan.angles))[:, None], _rng(scan)
+    when, factor = rng.uniform(0.1, 0.9), rng.uniform(0.3, 0.8)
+    beams = np.where(time < when, factor, 1), np.where(time < when, 1, 1 / factor), factor ** (3.3 * time % 1)
+    return scan.but(spoil=lambda t: t * beams[scan.seed % 3])
+
+
+def _round(scan: Made) -> Made:
+    return scan.but(off_axis=0, flatness=1, grains=scan.seed % 2 * 12)
+
+
+def _faint(scan: Made) -> Made:
+    return scan.but(attenuation=0.15, grains=30)
+
+
+_TROUBLES: dict[str, Callable[[Made], Made]] = {
+    "slits": slits,
+    "slits over most rows": lambda s: s.but(lit=lambda _, up: abs(up - 0.2) < 0.3, glow=s.seed % 2 * 0.01),
+    "gaps between sensors": lambda s: s.but(lit=lambda across, up: (abs(across - 0.31) > 0.02) * (abs(up) > 0.2)),
+    "a stripe": lambda s: _stripes(s, 1),
+    "five stripes": lambda s: _stripes(s, 5),
+    "a furnace": _tube,
+    "white spots": lambda s: _spots(s, 2e-4),
+    "many white spots": lambda s: _spots(s, 3e-3),
+    "diffraction": _diffracting,
+    "a refill": _refilled,
+    "moving stripes": lambda s: s.but(rise_of_stripes=_rng(s).uniform(0.1, 0.8)),
+}
+_SAMPLES = {"plain": lambda s: s, "faint": _faint, "round": _round, "wide": _wide, "full turn": lambda s: _turns(s, 1)}
+TROUBLED: dict[str, Callable[[Made], Made]] = {
+    f"{trouble}: {sample}": lambda s, spoil=spoil, make=make: spoil(make(s))
+    for trouble, spoil in _TROUBLES.items()
+    for sample, make in _SAMPLES.items()
+} | {
+    "slits: half acquisition": lambda s: slits(_half_acquisition(s).but(center_px=0.3 * s.columns, grains=60), -2),
+    "a stripe: half acquisition": lambda s: _stripes(_half_acquisition(s).but(grains=60), 1),
+}
+"""Good scans too, whose troubles are the beamline's."""
+
 GOOD: dict[str, Callable[[Made], Made]] = {
     "clean": lambda s: s,
-    "on the axis": lambda s: s.but(off_axis=0, flatness=1, grains=s.seed % 2 * 12),
+    "on the axis": _round,
     "noisy, 100 counts": lambda s: s.but(counts=100),
     "very noisy, 15 counts": lambda s: s.but(counts=15),
     "faint": lambda s: s.but(attenuation=0.04),
@@ -166,7 +273,7 @@ GOOD: dict[str, Callable[[Made], Made]] = {
     "wide, full turn": lambda s: _turns(_wide(s), 1),
     "full turn": lambda s: _turns(s, 1),
     "full turn, axis off the middle": lambda s: _turns(s, 1).but(center_px=0.2 * s.columns, size=0.8),
-    "half acquisition": lambda s: _turns(s, 1).but(center_px=0.4 * s.columns, size=1.2, given_px=None),
+    "half acquisition": _half_acquisition,
     "three turns of a still sample": lambda s: _turns(s, 3).but(drift=0.05),
     "three turns, in a drifting beam": lambda s: _turns(s, 3).but(drift=0.3, flicker=0.01),
     "three turns, with a stage that creeps by 0.4 pixels": lambda s: _turns(s, 3).but(shift_px=lambda t: 0.4 * t - 0.2),

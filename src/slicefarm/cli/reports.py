@@ -3,9 +3,10 @@
 import time
 
 from slicefarm.model.api import ClusterStatus, Refusal, ScanList, ScanStatus
+from slicefarm.model.phase import optics_of
 from slicefarm.model.recipe import Recipe
 from slicefarm.model.report import Report
-from slicefarm.model.scan import FRAME_KINDS, ScanSettings
+from slicefarm.model.scan import FRAME_KINDS
 from slicefarm.model.selection import runs_of
 
 _MOST_RUNS = 20
@@ -43,7 +44,7 @@ def scan_report(scan: str, status: ScanStatus, recipe: Recipe) -> str:
         ["Slices", f"{status.final_slices:,} of {status.rows:,} final{size}"],
         ["Centre", _center(recipe)],
         ["Filter", settings.filter + ", sharp" * settings.sharp + ", with ring removal" * settings.remove_rings],
-        ["Phase", _phase(settings) if settings.paganin else ""],
+        ["Phase", f"Paganin, with {optics_of(settings)}" if settings.paganin else ""],
         ["Rounding", f"within {settings.tolerance:g} of a slice's RMS" if settings.tolerance else "none"],
     ]
     for kind in FRAME_KINDS:
@@ -56,14 +57,11 @@ def scan_report(scan: str, status: ScanStatus, recipe: Recipe) -> str:
         )
         facts += (["Without", f"{kind} {runs(lost)}"] for kind, lost in origin.missing_frames.items() if lost)
     facts += (["Warning", printable(warning)] for warning in status.warnings)
+    facts += (["Note", printable(note)] for note in recipe.report.notes)
     if status.state in ("stalled", "cancelled") and status.saved_frames < status.frames and not status.rerun_of:
         resend = "Send the missing frames, or use" if status.state == "stalled" else "Use"
         facts.append(["Next", f"{resend} the saved ones with `slicefarm rerun --incomplete`."])
     return "\n".join(_aligned([fact for fact in facts if fact[1]]))
-
-
-def _phase(settings: ScanSettings) -> str:
-    return f"Paganin, with delta/beta {settings.paganin:g}, {settings.energy_kev:g} keV and {settings.distance_mm:g} mm"
 
 
 def check_report(report: Report) -> str:
@@ -77,6 +75,7 @@ def check_report(report: Report) -> str:
     facts = [["Checked", f"{report.projections:,} projections of {len(report.rows)} rows"]]
     facts += ([name, "unknown" if value is None else f"{value:g}{unit}"] for name, value, unit in figures)
     facts += [[finding.code, printable(finding.detail)] for finding in report.findings] or [["Findings", "none"]]
+    facts += (["Note", printable(note)] for note in report.notes)
     return "\n".join(_aligned(facts))
 
 

@@ -15,7 +15,8 @@ from slicefarm.cli.processing import OF_ONE_SCAN, with_recipe_flags
 from slicefarm.model.config import CLUSTER_VARIABLE
 from slicefarm.model.errors import invalid
 from slicefarm.model.paths import is_file
-from slicefarm.model.recipe import CenterSearch, Recipe, Sweep
+from slicefarm.model.phase import optics_of
+from slicefarm.model.recipe import Recipe, Sweep
 from slicefarm.model.report import Report
 from slicefarm.model.scan import ScanSettings
 
@@ -126,8 +127,7 @@ def reconstruct(
             settings = part.about_its_middle(settings)
             pictures = Pictures(folder, printable(str(file.resolve())), part)
             flaws, report = write_sweep(source, settings, part, pool, out), Report()
-    _tell_center(search)
-    made = write_recipe(file, settings, part, search, flaws, report, out)
+    _tell(made := write_recipe(file, settings, part, search, flaws, report, out))
     warn(warning for warning in made.warnings if warning not in settings.notes)
     typer.echo(f"Wrote {made.settings.rows} slices of {settings.slice_columns} x {settings.slice_columns} to {out}.")
     if pictures:
@@ -187,7 +187,7 @@ def submit(
 
     with open_scan(file, _choices(locals() | {"reused": frozenset(reuse.lenders)})) as source:
         made = run_loop(run(source))
-    _tell_center(made.search)
+    _tell(made)
     warn(warning for warning in made.warnings if warning not in source.settings.notes)
     typer.echo(f"All {source.settings.rows} slices of {scan} are final.")
 
@@ -209,8 +209,14 @@ def warn(warnings: Iterable[str]) -> None:
         typer.echo(f"Warning: {printable(warning)}", err=True)
 
 
-def _tell_center(search: CenterSearch | None) -> None:
-    if search and search.by_row:
+def _tell(made: Recipe) -> None:
+    from slicefarm.cli.reports import printable
+
+    if made.settings.paganin:
+        typer.echo(f"Phase retrieval used {optics_of(made.settings)}.")
+    for note in made.report.notes:
+        typer.echo(f"Note: {printable(note)}")
+    if (search := made.search) and search.by_row:
         typer.echo(
             f"Found the centre at {search.center:g}, with a spread of {search.spread:g} over {len(search.by_row)} rows."
         )

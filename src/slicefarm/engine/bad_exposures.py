@@ -7,7 +7,7 @@ import math
 
 import numpy as np
 
-from slicefarm.engine.medians import middle, scatter
+from slicefarm.engine.medians import median_of_three, middle, scatter
 from slicefarm.engine.saturation import declared_ceiling
 from slicefarm.engine.verdicts import FILL, GOOD, LIT, NO_BEAM, SAMPLE
 from slicefarm.model.scan import ScanSettings
@@ -20,6 +20,9 @@ IN_THE_BEAM = 0.3
 """Of the row's upper quartile. Flats are compared only where there is so much beam."""
 NARROW_DIP, WIDE_DIP, SPREAD, SIGMAS = 0.03, 0.08, 0.3, 6
 """How far the ratio of two flats must stray from a constant, beyond so many times its noise, to show a sample."""
+TEXTURES, PLAIN_TEXTURE, RISES, MOST_STRIPES = 2, 0.08, 8, 0.4
+"""The beam's own stripes may move between flats. That explains a dip of so many times their depth beyond a plain
+beam's, of so many times what the ratio rises elsewhere, and of this much at most."""
 MUCH_DIMMER = 0.55
 """Such a flat may be behind a sample that is wider than the view, and then strays little."""
 MOST_NOISE = 0.2
@@ -108,26 +111,42 @@ def _compare(
     # Columns two apart differ even where some are copies.
     noise = np.maximum(scatter(ratios[..., 2:] - ratios[..., :-2]) / math.sqrt(2), least_noise / middle(reference))
     noise, ratios = (noise / usual)[..., 0] * np.sqrt(width / np.maximum(distinct, 1)), ratios / usual
-    first, second, third = (ratios[..., start::PART_COLUMNS] for start in range(PART_COLUMNS))
-    parts = np.maximum(np.minimum(first, second), np.minimum(np.maximum(first, second), third))  # Without zingers.
-    wide_dip = np.where(usual[..., 0] < MUCH_DIMMER, NARROW_DIP / 2, WIDE_DIP)
-    found = _shadows(parts, wide_dip, SIGMAS * 0.7 * noise)
+    parts = _parts(ratios)
+    dimmer, own = usual[..., 0] < MUCH_DIMMER, _joined(_parts(reference))
+    bends = own[:, 4:] - 2 * own[:, 2:-2] + own[:, :-4]
+    texture = np.ptp(bends, axis=1) / middle(own)[:, 0] if bends.size else 0
+    # Unlike a sample, stripes that move also brighten: beyond the reference, or between two dips.
+    dips = np.maximum(np.minimum.accumulate(parts, axis=2), np.minimum.accumulate(parts[..., ::-1], axis=2)[..., ::-1])
+    rises = np.maximum(parts - dips, parts * np.minimum(usual, 1) - 1).max(axis=2) - SIGMAS / 2 * noise
+    stripes = np.clip(np.minimum(TEXTURES * (texture - PLAIN_TEXTURE), RISES * rises), 0, MOST_STRIPES) * ~dimmer
+    wide_dip = np.where(dimmer, NARROW_DIP / 2, WIDE_DIP)
+    found = _shadows(parts, wide_dip, SIGMAS * 0.7 * noise, stripes)
     if parts.shape[2] >= 8 * JOINED:  # Wider parts show a wide sample through more noise.
-        joined = sum(parts[..., start::JOINED][..., : parts.shape[2] // JOINED] for start in range(JOINED))
-        found |= _shadows(np.asarray(joined) / JOINED, wide_dip, SIGMAS * 0.7 * noise / math.sqrt(JOINED))
+        found |= _shadows(_joined(parts), wide_dip, SIGMAS * 0.7 * noise / math.sqrt(JOINED), stripes)
     shadowed, reverse = found & (noise < MOST_NOISE)
     return shadowed, reverse
 
 
-def _shadows(parts: np.ndarray, wide_dip: np.ndarray, noise: np.ndarray) -> np.ndarray:
+def _parts(values: np.ndarray) -> np.ndarray:
+    """Without zingers."""
+    return median_of_three(*(values[..., start::PART_COLUMNS] for start in range(PART_COLUMNS)))
+
+
+def _joined(parts: np.ndarray) -> np.ndarray:
+    return np.asarray(sum(parts[..., k::JOINED][..., : parts.shape[-1] // JOINED] for k in range(JOINED)) / JOINED)
+
+
+def _shadows(parts: np.ndarray, wide_dip: np.ndarray, noise: np.ndarray, stripes: np.ndarray) -> np.ndarray:
     parts = parts[..., 1:-1]  # A slit's edge may have moved.
     dip, bump = 1 - parts.min(axis=2), parts.max(axis=2) - 1
     left, right = parts[..., :1], parts[..., -1:]
     sag = (left + (right - left) * (np.arange(parts.shape[2]) / (parts.shape[2] - 1)) - parts).max(axis=2)
-    narrow = (dip > NARROW_DIP + noise) & (dip > 5 * (bump - noise / 2))
+    narrow = (dip > NARROW_DIP + noise + stripes) & (dip > 5 * (bump - noise / 2))
     level_ends = np.maximum(left, right)[..., 0] - 1 < bump / 4
     reverse = (bump > NARROW_DIP + noise) & (bump > 5 * (dip - noise / 2)) & level_ends
-    return np.array([narrow | (sag > wide_dip + noise) | (dip + bump > SPREAD + 2 * noise), reverse])
+    return np.array(
+        [narrow | (sag > wide_dip + noise + stripes) | (dip + bump > SPREAD + 2 * noise + stripes), reverse]
+    )
 
 
 def _upper_quartile(values: np.ndarray) -> np.ndarray:

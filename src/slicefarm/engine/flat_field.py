@@ -1,8 +1,9 @@
-"""The dark and the gain of each pixel, and which pixels are bad. A pixel is only ever compared with its own row."""
+"""The dark and the gain of each pixel, and which are bad or unlit. A pixel is only ever compared with its own row."""
 
 from typing import NamedTuple
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 
 from slicefarm.engine import _native
 from slicefarm.engine.bad_exposures import judge_exposures
@@ -21,6 +22,10 @@ WEAK, STRONG, HOT = 0.5, 0.25, 0.1
 """As shares of the neighbours' beam: how far a pixel's beam may be under or over theirs, and its dark over theirs."""
 UNLIT = 0.002
 """Of the beam in the row's upper quartile."""
+SHADED, GAP_GLOW = 0.2, 0.04
+"""Stray light is under these shares of the beam: behind a slit or in a whole row, and between lit columns."""
+SLIT_WITHIN, LEAST_SLIT_COLUMNS = 0.1, 12
+"""A slit's edge rises within this share of the width, or so many columns. A beam that only fades is slower."""
 STUCK_FLATS, STUCK_COUNTS = 5, 8
 """So many equal flats are no accident where the row's other pixels vary by so many counts."""
 NEARLY_FULL, WIDEST_GAP = 0.9, 0.25
@@ -39,6 +44,19 @@ class FlatField(NamedTuple):
         lines = np.empty(frames.shape, np.float32)
         _native.correct(instruction_sets()[0], readable(frames), *self, lines)
         return lines
+
+    def part(self, rows: slice) -> "FlatField":
+        return FlatField(*(table[rows] for table in self))
+
+    def lit(self) -> list[range]:
+        """Each row's columns, from the first that measures anything to the last. A row with none has them all."""
+        good = ~np.isnan(self.gain)
+        return list(map(range, good.argmax(axis=1), good.shape[1] - good[:, ::-1].argmax(axis=1)))
+
+    def beams(self) -> np.ndarray:
+        """The counts of each row's open beam, as the upper quartile of its good pixels. It is 0 if it has none."""
+        ranks = (~np.isnan(self.gain)).sum(axis=1) // 4
+        return np.asarray(np.nan_to_num(1 / np.sort(self.gain)[np.arange(len(ranks)), ranks]))
 
 
 def readable(frames: np.ndarray) -> np.ndarray:
@@ -118,7 +136,22 @@ def _unlike_neighbours(beam: np.ndarray, dark: np.ndarray) -> np.ndarray:
     odd_beam &= np.abs(brighter) > OUTLIER_STEPS * scatter(np.diff(beam))
     hot = (hotter > HOT * usual) & (hotter > OUTLIER_STEPS * scatter(np.diff(dark)))
     bright = np.sort(usual)[:, [usual.shape[1] * 3 // 4]]
-    return np.asarray(odd_beam | hot | (beam < UNLIT * bright))
+    from_left, from_right = np.maximum.accumulate(usual, axis=1), np.maximum.accumulate(usual[:, ::-1], axis=1)
+    between = np.minimum(from_left, from_right[:, ::-1])
+    unlit = (beam < UNLIT * bright) | _behind_slit(from_left) | _behind_slit(from_right)[:, ::-1]
+    if (gap := usual < GAP_GLOW * between).any():
+        beside = sliding_window_view(np.pad(gap, [(0, 0), (NEIGHBOURS,) * 2]), 2 * NEIGHBOURS + 1, axis=1).any(axis=2)
+        unlit |= beside & (beam < (1 - SHADED) * between)
+    return np.asarray(odd_beam | hot | unlit)
+
+
+def _behind_slit(rising: np.ndarray) -> np.ndarray:
+    """`rising` is the most beam up to each column. The half shadow counts too, since it changes if the slit moves."""
+    columns = np.arange(rising.shape[1])
+    ahead = rising[:, np.minimum(columns + max(LEAST_SLIT_COLUMNS, int(SLIT_WITHIN * len(columns))), columns[-1])]
+    foot = np.where(rising < SHADED * ahead, columns, -1).max(axis=1, keepdims=True)
+    halfway = (rising < np.take_along_axis(ahead, foot, 1) / 2).sum(axis=1, keepdims=True)
+    return np.asarray((foot >= 0) & (columns < 2 * halfway - foot))
 
 
 def _gaps(full: np.ndarray, nearly_full: np.ndarray) -> np.ndarray:

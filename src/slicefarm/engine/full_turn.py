@@ -1,12 +1,12 @@
 """Scans of more than half a turn whose axis is off the middle, so that some rays are seen twice and others once."""
 
 import math
-from collections.abc import Sequence
 
 import numpy as np
 
 from slicefarm.engine.angles import SAME_DIRECTION_DEG, angle_weights
 from slicefarm.model.errors import Problem
+from slicefarm.model.phase import check_optics
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.wedges import arc_deg
 
@@ -20,6 +20,7 @@ HARMLESS_GAP_DEG, HARMLESS_GAP_STEPS = 5, 4
 
 def check_geometry(settings: ScanSettings) -> None:
     """Refuses a scan that could only be reconstructed wrongly."""
+    check_optics(settings, settings.columns)
     if settings.center is not None:
         check_axis(settings, settings.center)
 
@@ -47,9 +48,9 @@ def is_stitched(settings: ScanSettings, center: float) -> bool:
     return settings.view_columns_about(center) > settings.columns
 
 
-def is_one_sided(settings: ScanSettings, center: float) -> bool:
+def is_one_sided(settings: ScanSettings, center: float, lit: range) -> bool:
     """Whether opposite projections have different shares, so that neither can stand in for the other."""
-    off_centre = abs((settings.columns - 1) / 2 - center) > CENTRED_WITHIN * settings.columns
+    off_centre = abs((lit[0] + lit[-1]) / 2 - center) > CENTRED_WITHIN * settings.columns
     return off_centre and arc_deg(settings.angles_deg) >= OVERLAP_FROM_ARC_DEG
 
 
@@ -76,19 +77,12 @@ def redundancy_weights(degrees: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     return (arcs / repeats)[direction] * (math.pi / math.fsum(arcs)), (2 * alone / arcs)[direction]
 
 
-def column_shares(settings: ScanSettings, centers: Sequence[float]) -> np.ndarray:
-    """Factors, (centre, column), with which a ray and its opposite always add up to 2.
+def column_shares(columns: int, center: float, lit: range) -> np.ndarray:
+    """Factors with which a ray and its opposite always add up to 2.
 
-    They fall smoothly to 0 at the edge nearer to the axis, and are 2 where the opposite ray misses the detector.
+    They fall smoothly to 0 at the end of `lit` that is nearer to the axis, and are 2 where the opposite ray is unlit.
     """
-    columns = settings.columns
-    shares = np.ones((len(centers), columns), np.float32)
-    for share, center in zip(shares, centers, strict=True):
-        if is_one_sided(settings, center):
-            offset = (columns - 1) / 2 - center
-            margin = max(min(center, columns - 1 - center), 1)
-            beyond = (np.arange(columns) - center) * np.sign(offset)
-            ramp = min(margin, 2 * abs(offset))
-            rise = np.clip((np.abs(beyond) - margin) / ramp + 1, 0, 1)
-            share[:] = 1 + np.sign(beyond) * rise * rise * (3 - 2 * rise)
-    return shares
+    offset, margin = (lit[0] + lit[-1]) / 2 - center, max(min(center - lit[0], lit[-1] - center), 1)
+    beyond = (np.arange(columns) - center) * np.sign(offset)
+    rise = np.clip((np.abs(beyond) - margin) / min(margin, 2 * abs(offset)) + 1, 0, 1)
+    return np.asarray(1 + np.sign(beyond) * rise * rise * (3 - 2 * rise), np.float32)

@@ -12,6 +12,10 @@ def middle(values: np.ndarray) -> np.ndarray:
     return np.sort(values)[..., index : index + 1].copy()
 
 
+def median_of_three(first: np.ndarray, second: np.ndarray, third: np.ndarray) -> np.ndarray:
+    return np.asarray(np.maximum(np.minimum(first, second), np.minimum(np.maximum(first, second), third)))
+
+
 def running_median(values: np.ndarray, reach: int) -> np.ndarray:
     """Of each value and `reach` neighbours on either side. Past the ends, the neighbours are mirror images."""
     padded = np.pad(values, [(0, 0)] * (values.ndim - 1) + [(reach, reach)], "reflect")

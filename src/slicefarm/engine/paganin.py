@@ -2,17 +2,20 @@
 
 Along a row the filter is a product in the Fourier domain. Across rows it is a sum with fixed weights for each
 frequency, over the row's own margins and no further. So a row is the same whichever rows are filtered with it.
+Rows that get no beam take no part, and the others make up for their weight.
 """
 
 import functools
+import itertools
 import math
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
 from slicefarm.engine import _native
 from slicefarm.engine.angles import cos_sin
-from slicefarm.engine.flat_field import FlatField, readable
+from slicefarm.engine.flat_field import SHADED, FlatField, readable
 from slicefarm.engine.fourier import fft_size, twiddles
 from slicefarm.engine.threads import Threads
 from slicefarm.engine.verdicts import READING
@@ -36,9 +39,13 @@ class Retrieval:
 
     def __init__(self, settings: ScanSettings, field: FlatField, own: slice, threads: Threads) -> None:
         self._tables = _tables(settings.columns, decay_pixels(settings), settings.margin_rows)
-        self.raw_field, self._own, self._threads = field, own, threads
+        self.raw_field, self._threads = field, threads
         self.ceiling = field.ceiling[own]
-        gain = field.gain[own] * 0 + 1  # Bad pixels stay so.
+        self._stretches = list(_stretches(field.beams(), own, settings.margin_rows))
+        lit = np.concatenate(
+            [counted[rows.start - band.start :][: len(rows)] for rows, band, counted in self._stretches]
+        )
+        gain = field.gain[own] * 0 + np.where(lit, 1, np.float32(np.nan))[:, None]  # Bad pixels stay so.
         self.field = FlatField(np.zeros_like(gain), gain, np.full_like(self.ceiling, np.inf))
         """For the frames that `filtered` gives."""
 
@@ -53,17 +60,43 @@ class Retrieval:
         return lines.reshape(-1, ones.shape[1])
 
     def _filtered(self, frames: np.ndarray, field: FlatField) -> tuple[np.ndarray, np.ndarray]:
-        frames, shape = readable(frames), (len(frames), len(self.ceiling))
-        lines, readings = np.empty((*shape, frames.shape[2]), np.float32), np.empty(shape, READING)
-        step = math.ceil(len(frames) / self._threads.count)
+        frames, step = readable(frames), math.ceil(len(frames) / self._threads.count)
 
-        def retrieve(first: int) -> None:
-            some, name = slice(first, first + step), self._threads.instruction_set
-            _native.retrieve(name, frames[some], *field, *self._tables, self._own.start, readings[some], lines[some])
+        def retrieve(rows: range, band: slice, counted: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+            dark, gain, ceiling = field.part(band)
+            tables = dark, np.where(counted[:, None], gain, np.float32(np.nan)), ceiling, *self._tables
+            lines = np.empty((len(frames), len(rows), frames.shape[2]), np.float32)
+            readings, name = np.empty(lines.shape[:2], READING), self._threads.instruction_set
 
-        with ThreadPoolExecutor(self._threads.count) as pool:
-            list(pool.map(retrieve, range(0, len(frames), step)))
+            def run(some: slice) -> None:
+                _native.retrieve(
+                    name, frames[some, band], *tables, rows.start - band.start, readings[some], lines[some]
+                )
+
+            with ThreadPoolExecutor(self._threads.count) as pool:
+                list(pool.map(run, (slice(first, first + step) for first in range(0, len(frames), step))))
+            return lines, readings
+
+        parts = zip(*itertools.starmap(retrieve, self._stretches), strict=True)
+        lines, readings = (np.concatenate(some, axis=1) if some[1:] else some[0] for some in parts)
         return lines, readings
+
+
+def _stretches(beams: np.ndarray, own: slice, margin: int) -> Iterator[tuple[range, slice, np.ndarray]]:
+    """Runs of the own rows that agree on which rows are lit, each with its band and a mark for those of it that are.
+
+    Stray light looks like a weak beam, so each row goes by the brightest within its own margins.
+    """
+    first, lit = own.start, np.zeros(0, bool)
+    for row in range(own.start, own.stop + 1):
+        top, start = max(0, row - margin), max(0, first - margin)
+        near = beams[top : row + margin + 1]
+        seen, known = near > SHADED * near.max(), lit[top - start :]
+        if row < own.stop and np.array_equal(seen[: len(known)], known):
+            lit = np.r_[lit, seen[len(known) :]]
+        else:
+            yield range(first, row), slice(start, start + len(lit)), lit
+            first, lit = row, seen
 
 
 @functools.lru_cache(8)

@@ -10,7 +10,7 @@ from slicefarm.engine.threads import Threads
 from slicefarm.model.processing import DEFAULT_TOLERANCE, FilterName
 from slicefarm.model.scan import FRAME_KINDS, ScanSettings
 
-VERSION = "fourier-5"
+VERSION = "fourier-6"
 """Change it with anything that changes a slice's bytes."""
 
 ROWS, COLUMNS, ANGLES = 5, 101, 21
@@ -25,6 +25,8 @@ def fingerprint(instruction_set: str | None = None) -> str:
     frames = {"darks": noise[:2] // 16, "flats": noise[2:5] + 2000, "projections": noise.copy()}
     frames["projections"][::3, :, 40] = 65535
     frames["projections"][[0, 9, 19], 3:], frames["darks"][1, 4] = 0, noise[2, 4] + 2000  # Some bad frames.
+    for some in ("flats", "projections"):
+        frames[some][..., :6] = frames["darks"][:1, :, :6] + 30  # A slit.
     recipes: list[tuple[FilterName, float]] = [*((name, 0) for name in get_args(FilterName)), ("shepp", 20)]
     digest = xxhash.xxh3_64()
     with Threads(1, instruction_set) as threads:

@@ -3,8 +3,8 @@
 import itertools
 import math
 import threading
-from collections.abc import Sequence
-from typing import Any
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Any, TypeVar
 
 import numpy as np
 
@@ -31,6 +31,7 @@ PASS_PIXELS = 1 << 22
 """Projections are filtered and summed in passes of about this many pixels, which bounds the scratch memory."""
 CACHE_LINE_FLOATS = 16
 _NONE = np.empty((0, 0))
+_T = TypeVar("_T")
 
 Margins = tuple[int, int]
 """How many rows the frames have above a sum's own, and below them. See `ScanSettings.with_margins`."""
@@ -63,17 +64,6 @@ class _Sums:
         settings = settings.chosen  # Frames that are not used are dropped as they come in.
         self._settings, self._rows, self._threads = settings, rows, threads
         self._centers = list(map(float, centers))  # A numpy float32 would round differently.
-        self._plans = [
-            plan_for(settings.columns, settings.slice_columns, settings.angles_deg, is_one_sided(settings, c))
-            for c in self._centers
-        ]
-        firsts = [k for k, plan in enumerate(self._plans) if k == 0 or plan is not self._plans[k - 1]]
-        self._alike = [slice(first, stop) for first, stop in itertools.zip_longest(firsts, firsts[1:])]
-        """Sums of one plan."""
-        self._response = np.stack(
-            [response(settings.filter, settings.sharp, settings.slice_columns, c) for c in self._centers]
-        )
-        self._shares = column_shares(settings, self._centers)
         self._summed = 0
         self._exposures = {kind: Exposures(self._band_rows, settings.columns) for kind in ("darks", "flats")}
         self._field: FlatField | None = None
@@ -82,18 +72,37 @@ class _Sums:
         self._clipped = np.zeros((settings.angles, rows), np.uint16)
         self._stripes = Stripes(settings, self._band_rows) if settings.remove_rings else None
         count = rows * len(centers)
-        self._drifts = {
-            k: Drift(plan, self._shares[k], rows) for k, plan in enumerate(self._plans) if plan.period_deg == 360
-        }
-        self._unseen = {
-            k: UnseenRays(settings, self._centers[k], plan, self._shares[k], rows)
-            for k, plan in enumerate(self._plans)
-            if plan.unpaired.any()
-        }
         self._continued = np.zeros(count, int)
-        self._screen = Screen(settings, self._plans * rows)
         self._sums = threads.memory.zeros(count * floats_per_sum(settings.slice_columns)).reshape(count, -1)
         self._changing = threading.Lock()
+
+    def _arrange(self, lit: list[range]) -> None:
+        """Weighs each sum's columns and angles, once the flats have shown which columns of each row are lit."""
+        settings, columns = self._settings, self._settings.columns
+        pairs = list(itertools.product(self._centers, lit))
+        one_sided = {pair: is_one_sided(settings, *pair) for pair in set(pairs)}
+        views = [(center, span if one_sided[center, span] else None) for center, span in pairs]
+        self._plans: list[Plan] = []
+        self._off_middle: list[tuple[slice, Drift, UnseenRays | None, np.ndarray]] = []
+        """Sums of one centre and one span, with what watches them and their filter's response."""
+        tables = {}
+        for sums, (center, span) in _runs(views):
+            plan, rows = plan_for(columns, settings.slice_columns, settings.angles_deg, bool(span)), len(views[sums])
+            shares = column_shares(columns, center, span) if span else np.ones(columns, np.float32)
+            tables[center, span] = own, _ = (
+                response(settings.filter, settings.sharp, settings.slice_columns, center),
+                shares,
+            )
+            self._plans += [plan] * rows
+            if span:
+                unseen = UnseenRays(settings, center, span, plan, shares, rows) if plan.unpaired.any() else None
+                self._off_middle.append((sums, Drift(plan, shares, rows), unseen, own))
+        self._alike = []
+        """Sums of one plan, with a response and shares for all of them or for each."""
+        for sums, plan in _runs(self._plans):
+            some = views[sums] if len(set(views[sums])) > 1 else views[sums][:1]
+            self._alike.append((sums, plan, [np.stack(each) for each in zip(*map(tables.get, some), strict=True)]))
+        self._screen = Screen(settings, self._plans)
 
     @property
     def projections(self) -> int:
@@ -116,7 +125,9 @@ class _Sums:
     def flaws(self, row: int) -> Flaws:
         """What was mended and left out so far."""
         self._check_row(row)
-        bad_pixels = np.isnan(self._field.gain[row]).sum() if self._field else 0
+        if not self._field:
+            return Flaws()
+        bad_pixels = np.isnan(self._field.gain[row]).sum()
         own = row % self._rows
         verdicts = {kind: some[:, own] for kind, some in self._verdicts.items()}
         verdicts["projections"] = self._screen.verdicts[:, row]
@@ -142,12 +153,20 @@ class _Sums:
         with self._changing:
             return self._invert(row), self.projections
 
-    def _invert(self, row: int) -> np.ndarray:
-        shape, plan = (self._settings.slice_columns,) * 2, self._plans[row % len(self._plans)]
+    def estimate(self, row: int) -> Rounded:
+        """What the projections so far add to the slice, without making up for those to come."""
+        self._check_row(row)
+        with self._changing:
+            image = self._invert(row, scale=1.0)
+        return rounded(image, self._settings.tolerance)
+
+    def _invert(self, row: int, scale: float | None = None) -> np.ndarray:
+        shape = (self._settings.slice_columns,) * 2
         if not self._summed:
             return np.zeros(shape, np.float32)
+        plan = self._plans[row]
         image, workspace = np.empty(shape, np.float32), _aligned(_native.workspace_floats(plan.native))
-        scale = plan.scale(self._summed, self._screen.lost_weight(row))
+        scale = scale or plan.scale(self._summed, self._screen.lost_weight(row))
         _native.invert(self._threads.instruction_set, plan.native, self._sums[row], scale, image, workspace)
         return image
 
@@ -177,6 +196,7 @@ class _Sums:
                 self._retrieval = Retrieval(self._settings, field, self._own, self._threads)
                 field, saturated = self._retrieval.field, saturated[self._own]
                 verdicts = {kind: some[:, self._own] for kind, some in verdicts.items()}
+            self._arrange(field.lit())
             self._field = FlatField(*(np.repeat(table, len(self._centers), axis=0) for table in field))
             self._verdicts, self._saturated, self._exposures = verdicts, saturated, {}
         while len(frames):
@@ -207,49 +227,42 @@ class _Sums:
                 self._sums[:] = 0
                 self._spread(frames, 0, field, good)
         if self._stripes and not self._retrieval:
-            self._stripes.watch(frames, self._field_about(0, field), screen.good[:, : self._rows])
+            self._stripes.watch(frames, field.part(slice(self._rows)), screen.good[:, : self._rows])
         if self._stripes and not self._stripes.wanted:
             factors, self._stripes = self._stripes.factors(self._centers), None
             field = self._cancel(self._retrieval.blurred(factors) if self._retrieval else factors, field)
         if self._summed == self._settings.angles:
             for angle, frame, weights in screen.stand_ins():
                 self._spread(frame[None], angle, field, weights[None])
-            self._level(field)
-            while self._unseen:
-                self._add_unseen(*self._unseen.popitem())
+            self._finish_off_middle(field)
         return field
 
-    def _field_about(self, center: int, field: FlatField) -> FlatField:
-        return FlatField(*(table[center * self._rows :][: self._rows] for table in field))
-
     def _watch_off_middle(self, frames: np.ndarray, field: FlatField) -> None:
-        step = max(1, STEP_PIXELS // (self._rows * self._settings.columns))
-        for (center, drift), start in itertools.product(self._drifts.items(), range(0, len(frames), step)):
-            lines = -self._field_about(center, field).logarithms(frames[start : start + step])
-            angles = slice(self._summed + start, self._summed + start + len(lines))
-            drift.watch(angles, lines)
-            if center in self._unseen:
-                self._unseen[center].watch(angles, lines)
+        frames = np.broadcast_to(frames, (len(frames), *field.gain.shape))
+        for sums, drift, unseen, _ in self._off_middle:
+            step = max(1, STEP_PIXELS // field.gain[sums].size)
+            for start in range(0, len(frames), step):
+                lines = -field.part(sums).logarithms(frames[start : start + step, sums])
+                angles = slice(self._summed + start, self._summed + start + len(lines))
+                drift.watch(angles, lines)
+                if unseen:
+                    unseen.watch(angles, lines)
 
-    def _level(self, field: FlatField) -> None:
-        """Takes each projection's excess away again, as so many times a line of p = 1."""
-        excesses = np.zeros(self._screen.verdicts.shape if self._drifts else 0)
-        while self._drifts:
-            center, drift = self._drifts.popitem()
-            sums = slice(center * self._rows, (center + 1) * self._rows)
+    def _finish_off_middle(self, field: FlatField) -> None:
+        """Takes each projection's excess away again, as so many times a line of p = 1, and adds the unseen rays."""
+        watched, self._off_middle = self._off_middle, []
+        excesses = np.zeros(self._screen.verdicts.shape if watched else 0)
+        for sums, drift, _, _ in watched:
             excesses[:, sums] = drift.excesses(self._screen.good[:, sums])
         if excesses.any():
             self._spread_gain(np.full_like(field.gain, 1 / math.e), field, -excesses)
-
-    def _add_unseen(self, center: int, unseen: UnseenRays) -> None:
-        sums, ones = (
-            slice(center * self._rows, (center + 1) * self._rows),
-            np.ones((self._rows, self._settings.columns), np.float32),
-        )
-        tables = 0 * ones, ones, np.inf * ones[:, 0], self._response[center], ones[0]
-        for first, frames, factors in unseen.projections(self._screen.good[:, sums]):
-            self._add_natively(unseen.opposite, first, frames, tables, factors, _NONE, self._sums[sums])
-        self._continued[sums] = unseen.continued
+        for sums, _, unseen, filtering in watched:
+            if unseen:
+                ones = np.ones_like(field.gain[sums])
+                tables = 0 * ones, ones, np.inf * ones[:, 0], filtering, ones[0]
+                for first, frames, factors in unseen.projections(self._screen.good[:, sums]):
+                    self._add_natively(unseen.opposite, first, frames, tables, factors, _NONE, self._sums[sums])
+                self._continued[sums] = unseen.continued
 
     def _cancel(self, factors: np.ndarray, field: FlatField) -> FlatField:
         """Multiplies every projection by `factors`: those to come through the gain, and those that are already in the
@@ -278,14 +291,14 @@ class _Sums:
         """
         step = max(16, PASS_PIXELS // field.gain.size)
         readings = np.empty((len(frames), len(self._sums)), READING)
-        for start, sums in itertools.product(range(0, len(frames), step), self._alike):
+        for start, (sums, plan, tables) in itertools.product(range(0, len(frames), step), self._alike):
             angles = slice(start, start + step)
             part = readable(frames[angles])
             readings[angles, sums] = self._add_natively(
-                self._plans[sums.start],
+                plan,
                 first_angle + start,
                 np.broadcast_to(part, (len(part), *field.gain.shape))[:, sums],
-                [table[sums] for table in (*field, self._response, self._shares)],
+                [*field.part(sums), *tables],
                 weights[angles, sums],
                 histories[sums],
                 self._sums[sums],
@@ -337,6 +350,13 @@ class SweepSum(_Sums):
 def check_centers(settings: ScanSettings, centers: Sequence[float]) -> None:
     if not len(centers) or not all(0 <= center <= settings.columns - 1 for center in centers):
         raise invalid(f"A sweep needs one or more centres, each from 0 to {settings.columns - 1}.")
+
+
+def _runs(items: Iterable[_T]) -> Iterator[tuple[slice, _T]]:
+    """The places of each run of equal items."""
+    stop = 0
+    for item, run in itertools.groupby(items):
+        yield slice(stop, stop := stop + len(list(run))), item
 
 
 def _aligned(count: int) -> np.ndarray:

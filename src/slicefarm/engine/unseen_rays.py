@@ -29,10 +29,13 @@ STEP_PIXELS = 1 << 18
 class UnseenRays:
     """For some rows about one centre. Its arrays are (projection, row)."""
 
-    def __init__(self, settings: ScanSettings, center: float, plan: Plan, shares: np.ndarray, rows: int) -> None:
-        self._plan, self._shares, columns = plan, shares, settings.columns
-        self._near = 0 if 2 * center < columns - 1 else columns - 1
-        self._beyond = np.maximum((np.arange(columns) - 2 * center + self._near) * (-1 if self._near else 1), 0)
+    def __init__(
+        self, settings: ScanSettings, center: float, lit: range, plan: Plan, shares: np.ndarray, rows: int
+    ) -> None:
+        self._plan, self._lit, columns = plan, slice(lit.start, lit.stop), settings.columns
+        self._shares, self._ends_near = shares[self._lit], 2 * center >= lit[0] + lit[-1]
+        near, outwards = (lit[-1], -1) if self._ends_near else (lit[0], 1)
+        self._beyond = np.maximum((np.arange(columns) - 2 * center + near) * outwards, 0)
         """How far each column, seen from the opposite side, is beyond the near edge."""
         self._alone = np.flatnonzero(plan.unpaired)
         opposites_deg = tuple((plan.directions_deg[self._alone] + 180).tolist())
@@ -44,7 +47,8 @@ class UnseenRays:
         """How many projections of each row were continued."""
 
     def watch(self, angles: slice, lines: np.ndarray) -> None:
-        from_far, strip = lines if self._near else lines[..., ::-1], max(1, len(self._shares) // 32)
+        lines = lines[..., self._lit]
+        from_far, strip = lines if self._ends_near else lines[..., ::-1], max(1, len(self._shares) // 32)
         self._far_edges[angles] = far_edge = total(from_far[..., :strip]) / strip
         self._far_slopes[angles] = total(from_far[..., strip : 2 * strip]) / strip - far_edge
         self._shadows[angles] = from_far[..., -EDGE_COLUMNS:].min(axis=2) - far_edge

@@ -12,6 +12,9 @@ _MARGIN_DECAYS = 5.5
 """The kernel falls by a factor of e in each decay length. Ending it here changes no frequency by a percent."""
 LEAST_REACH = 6
 """However short the decay is, the kernel rings for a few pixels."""
+_USUAL_KEV = 0.25, 1000
+_FAR_MM, _FARTHEST_MM, _WIDEST_FRINGE, _FINEST_FRINGE, _LEAST_DECAY = 2000, 50_000, 10, 0.1, 0.5
+"""The last three are in pixels. Only a microscope resolves fringes so finely, and its distances are short."""
 
 
 def decay_pixels(recipe: Processing) -> float:
@@ -27,6 +30,35 @@ def decay_pixels(recipe: Processing) -> float:
     what = "The phase filter's width in pixels, which follows from paganin, energy_kev, distance_mm and pixel_size_um,"
     require_within(what, round(pixels, 1), 0, _MOST_DECAY_PIXELS)
     return pixels
+
+
+def optics_of(recipe: Processing) -> str:
+    return (
+        f"delta/beta {recipe.paganin:g}, {recipe.energy_kev:g} keV, {recipe.distance_mm:g} mm and pixels of "
+        f"{recipe.pixel_size_um:g} um, for a filter {decay_pixels(recipe):.3g} pixels wide"
+    )
+
+
+def check_optics(recipe: Processing, columns: int) -> None:
+    """Refuses what a wrong unit makes of any of the values. Scans that are stored already are not held to this."""
+    if not (recipe.paganin and recipe.energy_kev and recipe.distance_mm):
+        return
+    decay = decay_pixels(recipe)
+    fringe = decay * math.sqrt(4 * math.pi / recipe.paganin)
+    if not _USUAL_KEV[0] <= recipe.energy_kev <= _USUAL_KEV[1]:
+        why = "X-ray tomography has no such energy"
+    elif recipe.distance_mm > (_FAR_MM if fringe > _WIDEST_FRINGE else _FARTHEST_MM):
+        why = "the distance is far beyond the near field"
+    elif decay > columns / 2:
+        why = "that blurs the whole detector"
+    elif fringe < _FINEST_FRINGE and decay < _LEAST_DECAY:
+        why = "such pixels show no fringes at that distance"
+    else:
+        return
+    raise invalid(
+        f"Phase retrieval would use {optics_of(recipe)}, but {why}. Is a unit wrong? Give the true energy, distance or "
+        "pixel size with --energy-kev, --distance-mm or --pixel-size-um."
+    )
 
 
 def margin_rows(recipe: Processing) -> int:

@@ -42,6 +42,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     sample_offset: float | None = None
     """In pixels, from the axis to the sample's centre of mass."""
     findings: list[Finding] = []
+    notes: list[str] = []
+    """What is ordinary, and so no warning, but bears on how to read the slices."""
     rows: list[int] = []
     """Those that were checked."""
     projections: int = 0
@@ -74,11 +76,21 @@ class RowCheck(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The sample looks different from different sides, so it can tell on the angles."""
     by_mass: Estimate | None = None
     by_mirror: Estimate | None = None
+    by_turning: Estimate | None = None
+    """From the difference of opposite views, which has nothing that stands still."""
     offset: tuple[float, float] | None = None
     """The centre of mass, as x and y in the slice."""
     symptoms: dict[Symptom, float] = {}
     """Each with its size."""
     blocked: Runs = ()
+    beam: float = 0
+    """The counts of the open beam."""
+    lit: Run | None = None
+    """The first and the last column that get the beam, if many others do not."""
+    has_still_part: bool = False
+    """Something in view does not turn, and is not in the flats."""
+    is_wide: bool = False
+    """The sample is wider than the view."""
 
 
 def checked_rows(rows: int) -> list[int]:

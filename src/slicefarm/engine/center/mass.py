@@ -18,9 +18,9 @@ _WORST_ERROR = 0.4
 
 
 @np.errstate(all="ignore")
-def mass_match(angles_deg: np.ndarray, lines: np.ndarray) -> Match | None:
+def mass_match(angles_deg: np.ndarray, lines: np.ndarray, lit: range) -> Match | None:
     """`lines` is ln T, (frame, column), from all over the scan."""
-    lines = np.rint(lines.astype(np.float64) * -FIXED_ONE) / FIXED_ONE
+    lines = np.rint(lines[:, lit.start : lit.stop].astype(np.float64) * -FIXED_ONE) / FIXED_ONE
     if not (moments := len(lines) >= _LEAST_FRAMES and lines.shape[1] >= 24 and moments_of(lines, noise_of(lines))):
         return None
     used = moments.contained & (np.abs(moments.mass / np.median(moments.mass) - 1) < _ODD_MASS)
@@ -34,7 +34,7 @@ def mass_match(angles_deg: np.ndarray, lines: np.ndarray) -> Match | None:
     error = np.sqrt(_dot(left, left) / (count - 3) * (1 + count / 8) / weight)
     center = _dot(position, level) / weight
     is_sure = error < _WORST_ERROR and 0 < center < lines.shape[1] - 1
-    return Match(float(center), math.inf, float(error)) if is_sure else None
+    return Match(lit.start + float(center), math.inf, float(error)) if is_sure else None
 
 
 def _without(values: np.ndarray, term: np.ndarray) -> np.ndarray:

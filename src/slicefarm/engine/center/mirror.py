@@ -26,6 +26,7 @@ class Match:
     error: float
     """The standard error that the mismatch implies, in columns."""
     correlation: float = 0
+    blur: int = 0
 
 
 def mirror_match(lines: np.ndarray, blur: int) -> Match | None:
@@ -33,6 +34,7 @@ def mirror_match(lines: np.ndarray, blur: int) -> Match | None:
     slopes = _slopes(lines, blur)
     if not slopes.any():
         return None
+    slopes = np.rint(slopes * (LEVELS / int(np.abs(slopes).max()))).astype(np.int64)
     correlation, overlap = _correlations(slopes)
     samples = np.maximum(overlap / (1.5 * blur) - 1, 0) * lines.shape[1]
     explained = np.clip(correlation, 0, BEST_CORRELATION)
@@ -47,7 +49,15 @@ def mirror_match(lines: np.ndarray, blur: int) -> Match | None:
     curvature = (top - before) + (top - after)
     error = math.sqrt(2 * (1 - explained[peak]) / (curvature * top * samples[peak])) / 2
     lost = lines.shape[-1] - slopes.shape[-1]
-    return Match((peak + (after - before) / (2 * curvature) + lost) / 2, float(evidence[peak]), error, top)
+    return Match((peak + (after - before) / (2 * curvature) + lost) / 2, float(evidence[peak]), error, top, blur)
+
+
+def mismatch(lines: np.ndarray, match: Match) -> float:
+    """How far the two sides are from being mirror images about this centre, as a sum of squares."""
+    slopes = _slopes(lines, match.blur)
+    pairing = round(2 * match.center) - (lines.shape[-1] - slopes.shape[-1])
+    front, back = slopes[..., max(pairing - slopes.shape[-1] + 1, 0) : pairing + 1]
+    return math.fsum(((front + back[..., ::-1]).astype(float) ** 2).ravel())
 
 
 def _slopes(lines: np.ndarray, blur: int) -> np.ndarray:
@@ -57,8 +67,7 @@ def _slopes(lines: np.ndarray, blur: int) -> np.ndarray:
     for _ in range(2):
         totals = _totals(values)
         values = totals[..., blur:] - totals[..., :-blur]
-    scale = LEVELS / max(int(np.abs(values).max(initial=0)), 1)
-    return np.asarray(np.rint(values * scale), np.int64)
+    return np.asarray(values)
 
 
 def _correlations(slopes: np.ndarray) -> tuple[np.ndarray, np.ndarray]:

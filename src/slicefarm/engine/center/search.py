@@ -2,30 +2,32 @@
 
 A full turn whose halves may overlap only a little is searched again, from many more directions.
 Where a half turn stops short, the views have to be extrapolated. The centre of mass then decides, if it can.
+Answers that the turning part of the views contradicts are dropped.
 """
 
 import functools
 import math
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
 from slicefarm.engine.center.looks import Looks
 from slicefarm.engine.center.mass import mass_match
-from slicefarm.engine.center.mirror import Match, mirror_match
-from slicefarm.engine.center.verdict import no_verdict, verdict
+from slicefarm.engine.center.matching import ROW_EVIDENCE, Facing, least_blur
+from slicefarm.engine.center.mirror import Match
+from slicefarm.engine.center.verdict import no_verdict, uncontradicted, verdict
 from slicefarm.engine.center.views import Opposites, meeting_directions
 from slicefarm.engine.chosen import reading_chosen
-from slicefarm.engine.flat_field import Exposures, flat_field
+from slicefarm.engine.flat_field import GAP_GLOW, SHADED, Exposures, flat_field
 from slicefarm.engine.full_turn import check_axis, is_stitched, refuse_if_full_turn
 from slicefarm.engine.medians import middle, running_median, scatter
 from slicefarm.model.recipe import CenterSearch
 from slicefarm.model.scan import BLOCK_ROWS, FrameKind, ScanSettings
 
 ReadBand = Callable[[FrameKind, Sequence[int], range], np.ndarray]
-Views = dict[Opposites, np.ndarray]
 
 FIRST_BLOCKS, MORE_BLOCKS, ENOUGH_ROWS = 16, 24, 3
 """More blocks are read only if too few rows of the first show anything."""
@@ -34,11 +36,22 @@ MOST_RESTARTS, EXACT_RESTARTS = 5, 3
 MOST_EXPOSURES: dict[FrameKind, int] = {"darks": 5, "flats": 10}
 FRAMES_IN_A_VIEW, MOST_FRAMES = (2, 8, 32), 96
 FEW_DIRECTIONS, MANY_DIRECTIONS = 4, 48
-ROW_EVIDENCE, JOINT_EVIDENCE = 14, 11
+JOINT_EVIDENCE = 11
 WIDEST_GAP_DEG, WIDEST_WEIGHED_GAP_DEG = 30, 80
 USUAL_GAP_STEPS, WEIGHED_FRAMES = 1.5, 32
+_WAYS = "by_mirror", "by_mass"
 LOPSIDED = 0.05
 """In ln T: the least difference between the detector's two edges that is taken for a sample."""
+
+
+class _Row(NamedTuple):
+    """Some neighbouring rows, averaged against noise."""
+
+    facing: Facing
+    beam: float
+    by_mirror: Match | None
+    by_turning: Match | None
+    by_mass: Match | None
 
 
 class _BadFramesError(Exception):
@@ -77,32 +90,34 @@ def _search(
 ) -> tuple[CenterSearch, int]:
     """Also gives the side of the detector that the sample runs off, as `_lopsidedness` does."""
     directions, gap_deg = meeting_directions(settings.angles_deg, most_directions)
-    match_of = best_match if most_directions == FEW_DIRECTIONS else clearest_match
+    match_of = Facing.best_match if most_directions == FEW_DIRECTIONS else Facing.clearest_match
     too_short = no_verdict(settings.columns, f"the angles are {gap_deg:.0f} degrees short of half a turn")
     if gap_deg > WIDEST_WEIGHED_GAP_DEG:
         return too_short, 0
     choices = view_choices(settings.angles_deg, directions, settings.columns)
     first = _spread_over(range(settings.blocks), FIRST_BLOCKS)
     more = _spread_over(sorted(set(range(settings.blocks)) - set(first)), MORE_BLOCKS)
-    seen: list[Views] = []
-    rows: dict[int, Match] = {}
-    by_mass: dict[int, Match] = {}
+    seen: dict[int, _Row] = {}
     weighed = _spread_over(range(settings.angles), WEIGHED_FRAMES * (gap_deg > USUAL_GAP_STEPS * 180 / settings.angles))
     looks = Looks(settings.angles, widely)
-    read = functools.partial(_read_views, settings, read_band, choices, looks, weighed)
+    read = functools.partial(_read_rows, settings, read_band, choices, looks, weighed, match_of)
     with ThreadPoolExecutor(READERS) as readers:
         for blocks in (first, more):
-            if len(rows | by_mass) >= ENOUGH_ROWS:
+            if sum(bool(own.by_mirror or own.by_mass) for own in seen.values()) >= ENOUGH_ROWS:
                 break
-            for block in readers.map(read, blocks):
-                for row, (views, own_mass) in block.items():
-                    seen.append(views)
-                    for matches, match in ((rows, match_of(views, ROW_EVIDENCE)), (by_mass, own_mass)):
-                        matches.update({row: match} if match else {})
+            seen |= {row: own for block in readers.map(read, blocks) for row, own in block.items()}
+            brightest = max(own.beam for own in seen.values())
+            seen = {row: own for row, own in seen.items() if own.beam >= GAP_GLOW * brightest}
             if screening and (bad := looks.bad_frames()) and len(set(np.delete(settings.angles_deg, bad))) > 1:
                 raise _BadFramesError(bad)
 
-    together = {choice: np.concatenate([views[choice] for views in seen], axis=1) for choice in choices}
+    together = Facing.joined([own.facing for own in seen.values()])
+    turning = {row: own.by_turning for row, own in seen.items() if own.by_turning}
+    if len(turning) < ENOUGH_ROWS <= len(seen) and (joint := together.turning_match()):
+        turning = {settings.rows // 2: joint}
+    rows, by_mass = ({row: match for row, own in seen.items() if (match := getattr(own, by))} for by in _WAYS)
+    slack = settings.columns / 2 * math.radians(gap_deg) / 2
+    rows, by_mass = uncontradicted(rows, turning, slack) or turning, uncontradicted(by_mass, turning, slack)
     if 2 * len(by_mass) > len(rows):
         search = verdict(list(by_mass.values()), by_mass, 0, settings.columns)
     elif gap_deg > WIDEST_GAP_DEG:
@@ -113,69 +128,49 @@ def _search(
         search = verdict([joint], rows, gap_deg, settings.columns)
     else:
         search = no_verdict(settings.columns, "no row shows a sample that looks the same from opposite sides")
-    return search, _lopsidedness(together[choices[-1]])
+    return search, _lopsidedness(together.views[choices[-1]][..., together.lit.start : together.lit.stop])
 
 
 def view_choices(angles_deg: Sequence[float], directions: list[float], columns: int) -> list[Opposites]:
     """Views fitted through few projections, and through more where the steps are fine enough."""
     counts = [count for count in FRAMES_IN_A_VIEW if 2 * count * len(directions) <= MOST_FRAMES] or [2]
     first, *others = (Opposites(angles_deg, directions, count) for count in counts)
-    return [first, *(choice for choice in others if _least_blur(choice, columns) <= columns / 16)]
+    return [first, *(choice for choice in others if least_blur(choice, columns) <= columns / 16)]
 
 
-def _read_views(
-    settings: ScanSettings, read_band: ReadBand, choices: list[Opposites], looks: Looks, weighed: list[int], block: int
-) -> dict[int, tuple[Views, Match | None]]:
-    """Neighbouring rows are averaged against noise, and the middle one stands for them."""
+def _read_rows(
+    settings: ScanSettings,
+    read_band: ReadBand,
+    choices: list[Opposites],
+    looks: Looks,
+    weighed: list[int],
+    match_of: Callable[[Facing, float], Match | None],
+    block: int,
+) -> dict[int, _Row]:
+    """By the middle row of each group."""
     rows = range(settings.rows)[block * BLOCK_ROWS :][:BLOCK_ROWS]
     exposures = {kind: Exposures(len(rows), settings.columns) for kind in MOST_EXPOSURES}
     for kind, most in MOST_EXPOSURES.items():
         if settings.count(kind):
             exposures[kind].add(read_band(kind, _spread_over(range(settings.count(kind)), most), rows))
-    screened = sorted({frame for choice in choices for frame in choice.frames}.union(looks.wanted))
+    viewed = sorted({frame for choice in choices for frame in choice.frames})
+    screened = sorted({*viewed, *looks.wanted})
     frames = sorted({*screened, *weighed})
-    lines = flat_field(settings, *exposures.values()).logarithms(read_band("projections", frames, rows))
+    field = flat_field(settings, *exposures.values())
+    lines, spans, beams = field.logarithms(read_band("projections", frames, rows)), field.lit(), field.beams()
     found = {}
     for group in np.array_split(np.arange(len(rows)), math.ceil(len(rows) / math.ceil(settings.rows / 4))):
+        group = group[beams[group] >= SHADED * beams[group].max()]
+        lit = range(max(spans[row].start for row in group), min(spans[row].stop for row in group))
+        lit = lit or spans[group[0]]
         # The median drops narrow stripes, each of which is its own mirror image.
         averages = running_median(_mean(lines[:, row] for row in group), min(2, settings.columns // 32))
-        by_frame = dict(zip(frames, averages.astype(np.float64), strict=True))
         looks.add(screened, averages[np.searchsorted(frames, screened)])
-        by_mass = mass_match(np.take(settings.angles_deg, weighed), averages[np.searchsorted(frames, weighed)])
-        found[rows[group[len(group) // 2]]] = {choice: choice.views(by_frame) for choice in choices}, by_mass
+        facing = Facing.of(choices, settings.angles_deg, viewed, averages[np.searchsorted(frames, viewed)], lit)
+        by_mass = mass_match(np.take(settings.angles_deg, weighed), averages[np.searchsorted(frames, weighed)], lit)
+        matches = match_of(facing, ROW_EVIDENCE), facing.turning_match(), by_mass
+        found[rows[group[len(group) // 2]]] = _Row(facing, beams[group].max(), *matches)
     return found
-
-
-def best_match(views: Views, least_evidence: float) -> Match | None:
-    """Few frames and little blur suit a sharp sample, and more of both a noisy one. The most precise match wins."""
-    return min(_matches(views, least_evidence), key=lambda match: match.error, default=None)
-
-
-def clearest_match(views: Views, least_evidence: float) -> Match | None:
-    """In a half acquisition, a smooth sample's slope is evidence at any blur, and noise makes sharp peaks anywhere.
-    So a precise match counts only if it agrees with the one that leaves the least unexplained."""
-    if not (matches := _matches(views, least_evidence)):
-        return None
-    clearest = max(matches, key=lambda match: match.correlation)
-    agreeing = (match for match in matches if abs(match.center - clearest.center) <= max(0.5, clearest.error))
-    return min(agreeing, key=lambda match: match.error)
-
-
-def _matches(views: Views, least_evidence: float) -> list[Match]:
-    matches = []
-    for choice, lines in views.items():
-        widest = max(1, lines.shape[-1] // 10)
-        blur = min(widest, _least_blur(choice, lines.shape[-1]))
-        while blur <= widest:
-            if (match := mirror_match(lines, blur)) and match.evidence >= least_evidence:
-                matches.append(match)
-            blur *= 2
-    return matches
-
-
-def _least_blur(choice: Opposites, columns: int) -> int:
-    """How far a detail near the rim moves within the views' reach."""
-    return max(1 + (columns >= 64), round(choice.reach_deg * math.pi / 180 * columns * 0.4))
 
 
 def _lopsidedness(views: np.ndarray) -> int:

@@ -40,6 +40,17 @@ def verdict(matches: list[Match], rows: dict[int, Match], gap_deg: float, column
     )
 
 
+def uncontradicted(rows: dict[int, Match], turning: dict[int, Match], slack: float) -> dict[int, Match]:
+    """The rows that agree with what turns, to within `slack` columns and its errors. None do, if many do not."""
+    if not turning:
+        return rows
+    matches = list(turning.values())
+    own, error = verdict(matches, turning, 0, 0), statistics.median(match.error for match in matches)
+    allowed = SURE_WITHIN / 2 + slack + 3 * error / math.sqrt(len(matches))
+    agreeing = {row: match for row, match in rows.items() if abs(match.center - own.center) <= allowed + own.spread / 2}
+    return agreeing if 2 * len(agreeing) > len(rows) else {}
+
+
 def no_verdict(columns: int, reason: str) -> CenterSearch:
     center = (columns - 1) / 2
     doubt = f"No centre was found, because {reason}. The detector's middle, {center:g}, is used."

@@ -22,7 +22,7 @@ _LEAST_PAIRS = 12
 _LEAST_VARIATION, _LEAST_OVER_NOISE = 0.015**2, 10
 _LEAST_CONTRAST = 0.01**2
 _LEAST_IN_A_TURN, _MOST_TURNS = 32, 64
-_JUMP_WINDOW = 7
+_JUMP_WINDOW, _MISSED_OUTLIERS = 7, 0.1
 _BEAM_PATTERNS, _LEAST_MOVE = 2, 0.1
 """So many patterns that stand still are put down to the beam, and a change must match a move by so many bins."""
 
@@ -40,10 +40,15 @@ class Steps(NamedTuple):
 
 
 class Views:
-    def __init__(self, angles_deg: np.ndarray, lines: np.ndarray, flat_lines: np.ndarray) -> None:
+    def __init__(self, angles_deg: np.ndarray, lines: np.ndarray, flat_lines: np.ndarray, outliers: np.ndarray) -> None:
+        """`outliers` is what was taken out of some lines. Others that are like them may have been missed."""
         self.angles_deg = angles_deg
         gaps = np.diff(np.unique(np.mod(angles_deg, 360).round(3)))
         self.step_deg = float(np.quantile(gaps, 0.75)) if len(gaps) else 360.0
+        self.missed_deg = np.abs(np.mod(np.abs(angles_deg - angles_deg[0]), 360) - 180)
+        """How far each projection is from being opposite the first."""
+        near = self.missed_deg.min() <= min(_WIDEST_STEP_DEG, 2 * self.step_deg)
+        self.opposite = int(self.missed_deg.argmin()) if near else None
         bins = np.clip(1 / math.radians(self.step_deg), _LEAST_BINS, _MOST_BINS)
         self.bin = max(1, round(lines.shape[1] / bins))
         """The sinogram's bins to a coarse one."""
@@ -53,14 +58,21 @@ class Views:
         # Photon noise shows in the finest detail, and a flickering beam in the flats.
         fine = np.diff(np.diff(lines[:: math.ceil(len(lines) / 64)], axis=0), 3)
         self.noise = float(np.median(fine * fine)) / 0.455 / 20 / self.bin * 3 / 8
+        self.drift = 0.0
+        """How far the flats differ from each other over a good part of the row, in p."""
         if len(flat_lines) > 1:
+            self.drift = float(np.ptp(_levelled(binned(flat_lines, flat_lines.shape[1] // 8)), axis=0).max())
             flicker = _levelled(np.diff(_smoothed(binned(flat_lines, self.bin)), axis=0)).var(axis=1)
             self.noise = max(self.noise, float(np.quantile(flicker, 0.75)))
+        taken = _smoothed(binned(outliers, self.bin)).var(axis=1) if len(outliers) else np.zeros(1)
+        self.noise += _MISSED_OUTLIERS * float(taken.sum()) / len(lines)
+        self._outlier = float(np.quantile(taken, 0.9))
         self.varies = self.variation > max(_LEAST_VARIATION, _LEAST_OVER_NOISE * self.noise)
         contrast = float(_levelled(self.lines.mean(axis=0)[None]).var())
         self.has_sample = self.varies or contrast > max(_LEAST_CONTRAST, self.noise, 2 * self.variation)
-        self.sharpness = float(np.gradient(self.lines, axis=1).var(axis=1).mean())
-        """The difference that a shift by one coarse bin makes."""
+        slopes = np.gradient(self.lines, axis=1)
+        self.sharpness, self.turning_sharpness = float(slopes.var(axis=1).mean()), float(slopes.var(axis=0).mean())
+        """The difference that a shift by one coarse bin makes, of the whole picture or of what turns in it."""
 
     @functools.cached_property
     def turns(self) -> list[np.ndarray]:
@@ -129,7 +141,9 @@ class Views:
         """The projections that differ from their neighbour far more than those around them do."""
         rim = self.sharpness * (self.lines.shape[1] / 2 * math.radians(self.step_deg)) ** 2
         usual = np.maximum(running_median(steps.whole, _JUMP_WINDOW // 2), max(self.noise, rim / 10))
-        return np.asarray(steps.later[steps.whole > np.maximum(25 * usual, 0.03 * self.variation)])
+        return np.asarray(
+            steps.later[steps.whole > np.maximum(25 * usual, max(0.03 * self.variation, 3 * self._outlier))]
+        )
 
     def jolts(self, steps: Steps) -> np.ndarray:
         """How much further each step shifts the picture than those around it do, or 0 if that is nothing unusual."""
@@ -137,13 +151,22 @@ class Views:
         usual = max(float(np.quantile(beyond, 0.9)), math.sqrt(self.noise / self.sharpness / self.lines.shape[1]))
         return np.asarray(beyond * (beyond > 10 * usual) * (steps.shape < steps.whole / 2))
 
-    def mirror_misfits(self, index: int, others: np.ndarray, least_overlap: float) -> np.ndarray:
-        """How much each of the others differs from this projection's mirror image, about the axis that suits best."""
-        bins, lines = self.lines.shape[1], self.lines[others].astype(np.float64)
+    def has_still_part(self, opposite: int) -> bool:
+        """Whether this projection is no mirror image of the first, although what differs between them mirrors."""
+        difference = self.lines[0] - self.lines[opposite]
+        whole = self.mirror_misfits(self.lines[0], self.lines[[opposite]], 0.5)[0]
+        turning = self.mirror_misfits(difference, -difference[None], 0.5)[0]
+        turns = self.difference(0, opposite) > self.variation / 10
+        return bool(turns and whole > 3 * self.noise + 5 * turning + self.variation / 20)
+
+    @staticmethod
+    def mirror_misfits(line: np.ndarray, others: np.ndarray, least_overlap: float) -> np.ndarray:
+        """How much each of the others differs from this line's mirror image, about the axis that suits best."""
+        bins, lines = len(line), others.astype(np.float64)
         u, reach = np.arange(bins), min(bins * (1 - least_overlap), bins - 5)
         places = bins - 1 - u + np.arange(-reach, reach, 0.25)[:, None]  # (axis, bin)
         overlap = (places >= 0) & (places <= bins - 1)
-        mirrored, count = np.interp(places, u, self.lines[index]) * overlap, overlap.sum(axis=1, keepdims=True)
+        mirrored, count = np.interp(places, u, line) * overlap, overlap.sum(axis=1, keepdims=True)
         squares = (lines * lines) @ overlap.T - 2 * lines @ mirrored.T + (mirrored * mirrored).sum(axis=1)
         ramp = (u - overlap @ u[:, None] / count) * overlap
         for drift in (overlap / np.sqrt(count), ramp / np.linalg.norm(ramp, axis=1, keepdims=True)):

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from slicefarm.engine.flat_field import GAP_GLOW
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import Flaws, Origin
 from slicefarm.model.report import Code, Estimate, Finding, Report, RowCheck, Runs, Symptom
@@ -76,7 +77,7 @@ _WORDS: dict[Symptom, tuple[Code, str]] = {
     "unmirrored": (
         "motion",
         "Projections from opposite sides are not mirror images. The angles are off, or the sample moved, as in a "
-        "helical scan, or it changed, or the flats show it.",
+        "helical scan, or it changed, or the flats show it, or something in view does not turn.",
     ),
     "leaves": (
         "leaves_view",
@@ -98,6 +99,9 @@ class _Line(NamedTuple):
 
 def report_of(checks: Collection[RowCheck], rows: int, given_center: float | None) -> Report:
     """For a scan of this many rows. `given_center` is the one that the slices are made with."""
+    rows_checked, projections = sorted(c.row for c in checks), min((c.projections for c in checks), default=0)
+    brightest = max((check.beam for check in checks), default=0)
+    checks = [check for check in checks if check.beam >= GAP_GLOW * brightest]
     findings = list(_symptoms(checks))
     sound = all(finding.code == "leaves_view" for finding in findings)
     center, tilt_deg, of_axis = _axis(checks, rows, given_center) if sound else (None, None, [])
@@ -110,8 +114,9 @@ def report_of(checks: Collection[RowCheck], rows: int, given_center: float | Non
         tilt_deg=None if tilt_deg is None else round(tilt_deg, 3),
         sample_offset=None if offset is None else round(offset, 2),
         findings=findings + of_axis,
-        rows=sorted(check.row for check in checks),
-        projections=min((check.projections for check in checks), default=0),
+        notes=list(_notes(checks, sound)),
+        rows=rows_checked,
+        projections=projections,
     )
 
 
@@ -139,6 +144,20 @@ def refuse_wrong_angles(report: Report) -> None:
     for finding in report.findings:
         if finding.code == "wrong_angles":
             raise Problem(422, finding.code, f"{finding.detail} To use them all the same, add --trust-angles.")
+
+
+def _notes(checks: Collection[RowCheck], sound: bool) -> Iterator[str]:
+    samples = [check for check in checks if check.has_sample]
+    if 2 * len(spans := [check.lit for check in checks if check.lit]) > len(checks):
+        first, last = map(statistics.median_low, zip(*spans, strict=True))
+        yield f"Only about columns {first} to {last} get the beam. The others, as behind a slit, are not used."
+    if 2 * sum(check.is_wide for check in samples) > len(samples):
+        yield (
+            "The sample is wider than the field of view, so grey values are shifted, most of all near the rim. Compare "
+            "them only with those nearby."
+        )
+    if sound and 2 * sum(check.has_still_part for check in samples) > len(samples):
+        yield "Something in view does not turn and is not in the flats, such as a stripe or a tube. It draws rings."
 
 
 def _blocked(projections: Runs) -> Finding:
@@ -194,6 +213,10 @@ def _axis(
     """Centres of mass are the more precise, and are known sooner. Mirror images are the less biased."""
     by_mass = {check.row: check.by_mass for check in checks if check.by_mass and _is_known(check.by_mass)}
     by_mirror = {check.row: check.by_mirror for check in checks if check.by_mirror and _is_known(check.by_mirror)}
+    turning = {check.row: check.by_turning for check in checks if check.by_turning}
+    if len(turning) > 1 or any(map(_is_known, turning.values())):
+        by_mass, by_mirror = (_uncontradicted(some, _line(turning, rows), rows) for some in (by_mass, by_mirror))
+        by_mirror = by_mirror if by_mass or by_mirror else turning
     lines = [_line(some, rows) for some in (by_mass, by_mirror) if 3 * len(some) > len(by_mass) + len(by_mirror)]
     if not lines:
         return None, None, []
@@ -210,12 +233,26 @@ def _axis(
         abs(line.center - given) > max(_HARMLESS, 0.7 + _SIGMAS * line.error) for line in lines
     ):
         detail = f"The frames put the axis at column {center:.2f}, but the slices are made with {given:g}."
-        findings.append(Finding("wrong_center", f"{detail} Re-run with the centre {center:.2f}."))
+        advice = f"Re-run with the centre {center:.2f}."
+        if not turning and not any(check.varies for check in checks):
+            advice = "But nothing is seen to turn, so that may be the middle of a tube or a stripe. Try a sweep."
+        findings.append(Finding("wrong_center", f"{detail} {advice}"))
     if (abs(slope) - _SIGMAS * slope_error) * rows > _HARMLESS:
         detail = f"The axis is tilted by {tilt_deg:.2f} degrees, so its column changes by {slope * rows:.1f}"
         findings.append(Finding("tilt", f"{detail} over the rows. Slices far from the middle row are blurred."))
     known = slope_error < math.radians(_KNOWN_TILT_DEG)
     return center if error <= _KNOWN_WITHIN else None, tilt_deg if known else None, findings
+
+
+def _uncontradicted(estimates: dict[int, Estimate], turning: _Line, rows: int) -> dict[int, Estimate]:
+    """Something that stands still draws an estimate towards itself. If it has drawn many, none is trusted."""
+    agreeing = {}
+    for row, own in estimates.items():
+        up = row - (rows - 1) / 2
+        error = math.hypot(turning.error, own.noise, min(turning.slope_error, 0.02) * up)
+        if abs(own.center - turning.center - turning.slope * up) <= _HARMLESS / 4 + _SIGMAS * error:
+            agreeing[row] = own
+    return agreeing if 4 * len(agreeing) > 3 * len(estimates) else {}
 
 
 def _line(estimates: dict[int, Estimate], rows: int) -> _Line:

@@ -4,10 +4,12 @@ import math
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
-from slicefarm.engine.center.search import ROW_EVIDENCE, best_match, clearest_match
+from slicefarm.engine.center.matching import ROW_EVIDENCE, Facing
+from slicefarm.engine.center.mirror import Match
 from slicefarm.engine.check.agreement import Views
-from slicefarm.engine.check.sinogram import Sinogram
+from slicefarm.engine.check.sinogram import Sinogram, binned
 from slicefarm.engine.full_turn import is_one_sided, is_stitched
 from slicefarm.engine.medians import running_median
 from slicefarm.engine.moments import (
@@ -20,6 +22,7 @@ from slicefarm.engine.moments import (
     noise_of,
     tolerance,
 )
+from slicefarm.engine.outliers import without_outliers
 from slicefarm.model.report import Estimate, RowCheck, Symptom
 from slicefarm.model.selection import runs_of
 from slicefarm.model.wedges import arc_deg
@@ -27,13 +30,16 @@ from slicefarm.model.wedges import arc_deg
 Symptoms = dict[Symptom, float]
 
 LEAST_PROJECTIONS, LEAST_COLUMNS = 16, 24
-_MOST_RUNS = 100
+_MOST_RUNS, _MOSTLY_LIT = 100, 0.97
 _LEAST_RESIDUAL = 0.35
 """In columns. Good stages stay below it."""
 _LEAST_JOLT = 2
+_DARKER = 2
+"""In p = -ln T, as in native/engine.h."""
 _LEAST_STRETCH, _PLAIN_STRETCH = 0.025, 0.08
 _CLEAR_OVERLAP = 0.95
 """A few directions of a half acquisition often match by chance, but not with this correlation."""
+_SWAYED_BY_STILL_PARTS = {"scale", "stretch", "unmirrored"}
 _SHORT_ARC_DEG = 7
 """A full turn in radians is less."""
 
@@ -42,32 +48,39 @@ _SHORT_ARC_DEG = 7
 def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = None) -> RowCheck:
     """Judges the projections so far. Other angles than the scan's own may be tried."""
     settings, lines = sinogram.settings, sinogram.lines
-    if len(lines) < LEAST_PROJECTIONS or settings.columns < LEAST_COLUMNS:
-        return RowCheck(row=row, projections=len(lines))
+    lit = (sinogram.lit[0], sinogram.lit[-1]) if len(sinogram.lit) < _MOSTLY_LIT * settings.columns else None
+    plain = RowCheck(row=row, projections=len(lines), beam=sinogram.beam, lit=lit)
+    if len(lines) < LEAST_PROJECTIONS or len(sinogram.lit) < LEAST_COLUMNS:
+        return plain
     if symptoms := _unlike_transmissions(lines):
-        return RowCheck(row=row, projections=len(lines), has_sample=True, symptoms=symptoms)
+        return replace(plain, has_sample=True, symptoms=symptoms)
     planned = np.array(settings.angles_deg if angles_deg is None else angles_deg, np.float64)
+    raw, lines = lines, without_outliers(planned[: len(lines)], lines)
+    outliers = lines[:0] if lines is raw else (raw - lines)[(raw != lines).any(axis=1)]
     odd = _odd_projections(lines)
     runs = runs_of(sinogram.numbers[index] for index in np.flatnonzero(odd).tolist())[:_MOST_RUNS]
     used = np.flatnonzero(~odd)
     if len(used) < LEAST_PROJECTIONS:
-        return RowCheck(row=row, projections=len(lines), blocked=runs)
+        return replace(plain, blocked=runs)
     angles, lines = planned[used], lines[used] if len(used) < len(lines) else lines
-    views = Views(angles, lines, sinogram.flat_lines)
+    views = Views(angles, lines, sinogram.flat_lines, outliers)
     if not views.has_sample:
-        return RowCheck(row=row, projections=sinogram.projections, blocked=runs)
+        return replace(plain, blocked=runs)
     moments = moments_of(lines, noise_of(lines))
-    by_mass = offset = by_mirror = None
+    by_mass = offset = by_mirror = by_turning = None
+    still = False
     contained = moments and moments.contained.mean() > 0.9 and moments.contained.sum() >= LEAST_PROJECTIONS
     if moments and contained:
         symptoms, by_mass, offset = _judge_moments(sinogram, views, moments)
     opposites = {frame for choice in sinogram.opposites for frame in choice.frames}
-    if angles_deg is None and not _settles(by_mass, settings.center) and opposites.issubset(used.tolist()):
-        by_mirror = _mirror_center(sinogram)
+    if angles_deg is None and opposites and opposites.issubset(used.tolist()):
+        by_mirror, by_turning, still = _mirror_centers(sinogram, _settles(by_mass, settings.center))
+    axis = by_turning or by_mirror
+    center, far_side = axis.center if axis and settings.center is None else settings.center, None
+    if center is not None and is_one_sided(settings, center, sinogram.lit):
+        far_side = int(2 * center < sinogram.lit[0] + sinogram.lit[-1])
     if moments and not contained:
-        center = by_mirror.center if by_mirror and settings.center is None else settings.center
-        off_middle = center is not None and is_one_sided(settings, center)
-        symptoms = _judge_edges(moments, int(2 * (center or 0) < settings.columns) if off_middle else None)
+        symptoms = _judge_edges(moments, far_side)
     if views.varies:
         of_views = _judge_views(sinogram, views, used, arc_deg(planned.tolist()))
         if "scale" in symptoms:  # With the wrong scale, one turn looks like several that differ.
@@ -77,13 +90,19 @@ def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = N
             if not abs(1 + width.share - of_views["stretch"]) / 5 < width.error < _PLAIN_STRETCH:
                 del of_views["stretch"]
         symptoms = of_views | symptoms
-    return RowCheck(
-        row=row,
-        projections=sinogram.projections,
+        still = still or ((opposite := views.opposite) is not None and views.has_still_part(opposite))
+    if still:  # It is weighed and mirrored with the sample. What turns does mirror, so the angles' scale is right.
+        symptoms = {symptom: size for symptom, size in symptoms.items() if symptom not in _SWAYED_BY_STILL_PARTS}
+        by_mass, offset, by_mirror = None, None, by_mirror if by_turning else None
+    return replace(
+        plain,
         has_sample=True,
         varies=views.varies,
         by_mass=by_mass,
         by_mirror=by_mirror,
+        by_turning=by_turning,
+        has_still_part=still,
+        is_wide=not contained and _is_wide(lines, far_side),
         offset=offset,
         symptoms={symptom: float(size) for symptom, size in symptoms.items()},
         blocked=runs,
@@ -92,17 +111,27 @@ def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = N
 
 def _unlike_transmissions(lines: np.ndarray) -> Symptoms:
     """A sample dims the beam. It is never much brighter than the flats, than air or than an opaque surround."""
-    usual = np.median(lines[:: math.ceil(len(lines) / 32)], axis=0)
+    some = lines[:: math.ceil(len(lines) / 32)]
+    usual = np.median(some, axis=0)
     edge = max(1, len(usual) // 32)
     sides, brightest = min(usual[:edge].mean(), usual[-edge:].mean()), float(np.quantile(usual, 0.1))
     outshines = (sides > -0.1 and brightest < -0.25) or (sides > 0.5 and np.quantile(usual, 0.04) < -0.25)
     if outshines or (sides > 3 and sides - brightest > 2):
         return {"inverted": 1}
-    return {"bright": math.exp(-brightest)} if np.quantile(usual, 0.25) < -math.log(1.7) else {}
+    always = np.quantile(np.quantile(some, 0.25, axis=1), 0.95) < -math.log(1.7)  # A refill brightens only the rest.
+    return {"bright": math.exp(-brightest)} if always else {}
 
 
 def _odd_projections(lines: np.ndarray) -> np.ndarray:
-    """Marks those that hold far more than the sample, or far less."""
+    """Marks those that hold far more than the sample, or far less. A beam that is only weaker or stronger shifts a
+    whole line, which does a slice no harm until it is nearly gone."""
+    if (odd := _odd_levels(lines)).any():
+        air = binned(lines, max(1, lines.shape[1] // 32)).min(axis=1)
+        odd &= _odd_levels(lines - air[:, None]) | (air > np.quantile(air, 0.4) + _DARKER)
+    return odd
+
+
+def _odd_levels(lines: np.ndarray) -> np.ndarray:
     level = lines.mean(axis=1)
     usual = float(np.quantile(level, 0.4))
     scatter = float(np.quantile(np.abs(level - usual), 0.4))
@@ -122,20 +151,19 @@ def _settles(estimate: Estimate | None, given: float | None) -> bool:
     return math.hypot(estimate.noise, estimate.bias) < 0.25 and (given is None or abs(estimate.center - given) < 1)
 
 
-def _mirror_center(sinogram: Sinogram) -> Estimate | None:
-    frames, reach = list(sinogram.full_lines), min(2, sinogram.settings.columns // 32)
-    if not frames:
-        return None
-    lines = running_median(np.stack(list(sinogram.full_lines.values())), reach).astype(np.float64)
-    by_frame = dict(zip(frames, lines, strict=True))
-    views = {choice: choice.views(by_frame) for choice in sinogram.opposites}
-    match = best_match(views, ROW_EVIDENCE)
-    if match and is_stitched(sinogram.settings, match.center):
-        match = clearest_match(views, ROW_EVIDENCE)
+def _mirror_centers(sinogram: Sinogram, settled: bool) -> tuple[Estimate | None, Estimate | None, bool]:
+    """By the opposite views, unless the centre is `settled`, and by what turns. Also whether something stands still."""
+    settings, frames, columns = sinogram.settings, sorted(sinogram.full_lines), sinogram.settings.columns
+    lines = running_median(np.stack([sinogram.full_lines[frame] for frame in frames]), min(2, columns // 32))
+    facing = Facing.of(sinogram.opposites, settings.angles_deg, frames, lines, sinogram.lit)
+    bias = 0.1 + columns / 2 * math.radians(sinogram.opposites[0].reach_deg) / 25
+    turning, match = facing.turning_match(), None if settled else facing.best_match(ROW_EVIDENCE)
+    if match and is_stitched(settings, match.center):
+        match = facing.clearest_match(ROW_EVIDENCE)
         if match and match.correlation < _CLEAR_OVERLAP:  # It shows only on which side the axis is.
-            return Estimate(match.center, sinogram.settings.columns / 4, sinogram.settings.columns / 4)
-    rim = sinogram.settings.columns / 2 * math.radians(sinogram.opposites[0].reach_deg)
-    return Estimate(match.center, match.error, 0.1 + rim / 25) if match else None
+            match = Match(match.center, match.evidence, columns / 4)
+    by_mirror, by_turning = (Estimate(some.center, some.error, bias) if some else None for some in (match, turning))
+    return by_mirror, by_turning, bool(turning and facing.has_still_part(turning))
 
 
 def _judge_moments(
@@ -144,10 +172,11 @@ def _judge_moments(
     seen = moments.contained
     angles, mass, position = views.angles_deg[seen], moments.mass[seen], moments.position[seen]
     size, bins, symptoms = sinogram.bin, sinogram.lines.shape[1], Symptoms()
-    if change := mass_change(angles, mass):
+    doubt = views.drift * 4 * moments.width / mass.mean()  # The share of the mass that the beam's pattern may fake.
+    if (change := mass_change(angles, mass)) > 2 * doubt:
         symptoms["mass"] = change
     path = fit_path(angles, position)
-    allowed = max(_LEAST_RESIDUAL / size, bins / 2000, 2 * tolerance(mass, moments.width))
+    allowed = max(_LEAST_RESIDUAL / size, bins / 2000, 2 * tolerance(mass, moments.width), doubt * moments.width)
     if path.residual > allowed:
         turns = [turn[seen[turn]] for turn in views.turns if seen[turn].sum() > 3]
         within = [fit_path(views.angles_deg[turn], moments.position[turn]).residual for turn in turns]
@@ -208,6 +237,18 @@ def _judge_edges(moments: Moments, only_side: int | None) -> Symptoms:
     return {"leaves": out.mean()} if low < 0.6 * high else {}
 
 
+def _is_wide(lines: np.ndarray, only_side: int | None) -> bool:
+    """Whether the detector's edges are mostly in the sample's shadow, as far as a weak beam can be told from one.
+
+    Air is level and the same at every angle. A sample that crosses an edge slopes there, or changes as it turns.
+    """
+    parts = binned(lines[:: math.ceil(len(lines) / 64)], max(1, lines.shape[1] // 24))
+    ends = np.stack([parts[:, :3], parts[:, :-4:-1]])[np.s_[:] if only_side is None else [only_side]]
+    depth, uneven = np.median(ends[..., 0], axis=1), np.median(np.abs(ends[..., 2] - ends[..., 0]), axis=1)
+    first_step = np.median(np.abs(ends[..., 1] - ends[..., 0]), axis=1)
+    return bool(((depth > max(0.02, 0.2 * np.median(parts.max(axis=1)))) & (first_step > uneven / 4)).any())
+
+
 def _judge_views(sinogram: Sinogram, views: Views, used: np.ndarray, arc: float) -> Symptoms:
     bins = views.lines.shape[1]
     if arc < _SHORT_ARC_DEG and views.variation > views.sharpness * (bins / 2 * math.radians(arc)) ** 2 / 6:
@@ -232,18 +273,18 @@ def _judge_views(sinogram: Sinogram, views: Views, used: np.ndarray, arc: float)
 def _judge_opposites(views: Views, arc: float, jumps: bool) -> Symptoms:
     """If the projection that should mirror the first does not, the one that does tells the angles' scale."""
     apart = np.abs(views.angles_deg - views.angles_deg[0])
-    missed = np.abs(np.mod(apart, 360) - 180)
-    if missed.min() > min(4.5, 2 * views.step_deg):
+    missed = views.missed_deg
+    if views.opposite is None:
         return {}
     overlap = 0.1 if arc > 270 and not jumps else 0.5  # A full turn may have its axis near an edge.
-    misfit = views.mirror_misfits(0, missed.argmin()[None], overlap)[0]
-    rim = views.sharpness * (views.lines.shape[1] / 2 * math.radians(missed.min())) ** 2
+    misfit = views.mirror_misfits(views.lines[0], views.lines[[missed.argmin()]], overlap)[0]
+    rim = views.turning_sharpness * (views.lines.shape[1] / 2 * math.radians(missed.min())) ** 2
     if views.difference(0, int(missed.argmin())) < min(misfit / 3 - views.noise, 0.05 * views.variation + 2 * rim):
         return {"scale": 2} if misfit > 0.03 * views.variation + 2 * rim else {}
-    if (unexplained := (misfit - 3 * views.noise - 2 * rim) / views.variation) < 0.01:
+    if (unexplained := (misfit - 3 * views.noise - 2 * rim - views.drift**2) / views.variation) < 0.01:
         return {}
     others = np.arange(len(apart))[:: math.ceil(len(apart) / 720)][::-1]
-    misfits = views.mirror_misfits(0, others, 0.5)
+    misfits = views.mirror_misfits(views.lines[0], views.lines[others], 0.5)
     best = others[misfits.argmin()]
     is_better = misfits.min() < min(misfit / 5, 0.1 * views.variation) and missed[best] > 5 and apart[best] > 20
     if unexplained > 0.15:

@@ -22,6 +22,8 @@ class Sinogram:
         self.numbers = settings.used("projections")
         """What the scan calls each projection here."""
         self.settings = settings = settings.chosen
+        self.lit, self.beam = range(settings.columns), 0.0
+        """The columns that the flats show to be lit, which are the only ones that are binned, and their counts."""
         self.bin = math.ceil(settings.columns / MOST_BINS)
         """Columns to a bin."""
         self.projections = 0
@@ -29,20 +31,20 @@ class Sinogram:
         self.full_lines: dict[int, np.ndarray] = {}
         """ln T of every column, for the projections that `opposites` need."""
         self._wanted = {frame for choice in self.opposites for frame in choice.frames}
-        self._lines = np.empty((settings.angles, settings.columns // self.bin), np.float32)
+        self._lines = np.empty((0, 0), np.float32)
+        self.flat_lines = self._lines
+        """Some flats, taken as projections. They show how much the beam itself flickers and drifts."""
         self._exposures = {kind: Exposures(1, settings.columns) for kind in ("darks", "flats")}
-        self._flats: list[np.ndarray] = []
 
     def add(self, kind: FrameKind, frames: np.ndarray) -> None:
         """Takes the row of the next frames of this kind, as (frame, 1, column)."""
         if kind != "projections":
             self._exposures[kind].add(frames)
-            self._flats += list(frames[: _MOST_FLATS - len(self._flats)].copy()) if kind == "flats" else []
             return
         logarithms, first = self._field.logarithms(frames)[:, 0], self.projections
         for index in self._wanted.intersection(range(first, first + len(frames))):
             self.full_lines[index] = logarithms[index - first].copy()
-        self._lines[first : first + len(frames)] = -binned(logarithms, self.bin)
+        self._lines[first : first + len(frames)] = self._binned(logarithms)
         self.projections += len(frames)
 
     def so_far(self) -> "Sinogram":
@@ -56,17 +58,21 @@ class Sinogram:
         """(projection, bin), so far."""
         return self._lines[: self.projections]
 
-    @property
-    def flat_lines(self) -> np.ndarray:
-        """Some flats, taken as projections. They show how much the beam itself flickers."""
-        return -binned(self._field.logarithms(np.stack(self._flats))[:, 0], self.bin) if self._flats else self.lines[:0]
-
     def column(self, bins: float) -> float:
-        return bins * self.bin + (self.bin - 1) / 2
+        return self.lit.start + bins * self.bin + (self.bin - 1) / 2
+
+    def _binned(self, logarithms: np.ndarray) -> np.ndarray:
+        return -binned(logarithms[:, self.lit.start : self.lit.stop], self.bin)
 
     @functools.cached_property
     def _field(self) -> FlatField:
-        return flat_field(self.settings, *self._exposures.values())
+        field, flats = flat_field(self.settings, *self._exposures.values()), self._exposures["flats"].frames
+        self.lit, self.beam = field.lit()[0], float(field.beams()[0])
+        self.bin = math.ceil(len(self.lit) / MOST_BINS)
+        self._lines = np.empty((self.settings.angles, len(self.lit) // self.bin), np.float32)
+        if len(flats):
+            self.flat_lines = self._binned(field.logarithms(flats[:: math.ceil(len(flats) / _MOST_FLATS)])[:, 0])
+        return field
 
 
 def binned(lines: np.ndarray, size: int) -> np.ndarray:

@@ -22,18 +22,25 @@ INLINE Point *group_of(const Retrieval *task, int row) {
 
 INLINE int padding_of(const Retrieval *task) { return (task->fft.size - (task->frames.columns + 1) / 2) / 2; }
 
-/* Writes T with its edge values repeated. A line of fill values becomes zeros, and leaves its own result as it is. */
+/* NaN if no pixel of the row is good. */
+static inline float first_gain(const Frames *frames, int row) {
+    const float *gain = frames->gain + (size_t)row * frames->columns, *last = gain + frames->columns - 1;
+    while (gain < last && isnan(*gain)) gain++;
+    return *gain;
+}
+
+/* Writes T with its edge values repeated. A line that measures nothing becomes zeros, and is its own result. */
 TARGET static void read_padded(const Retrieval *task, int angle, int row, float *restrict padded) {
     const int columns = task->frames.columns, own = row - task->first_row;
     float *line = padded + padding_of(task);
     const Reading reading = correct_and_measure(&task->frames, angle, row, line);
     for (int column = 0; column < columns; column++) line[column] = exponential(line[column]);
+    task->counted[row] = reading.blank != FILL && !isnan(first_gain(&task->frames, row));
     if (own >= 0 && own < task->rows) {
         const size_t place = (size_t)angle * task->rows + own;
         task->readings[place] = reading;
-        if (reading.blank == FILL) memcpy(task->lines + place * columns, line, columns * sizeof *line);
+        if (!task->counted[row]) memcpy(task->lines + place * columns, line, columns * sizeof *line);
     }
-    task->counted[row] = reading.blank != FILL;
     if (!task->counted[row]) memset(line, 0, columns * sizeof *line);
     const float left = line[0], right = line[columns - 1];
     for (float *before = padded; before < line; before++) *before = left;
@@ -73,24 +80,36 @@ INLINE void repeat_edges(const Retrieval *task, float *values, int count) {
         values[row] = values[task->frames.rows - 1];
 }
 
-/* Filters one frequency across the rows. It is written to its mirror's place, so that a forward FFT leads back. */
-INLINE void filter_frequency(const Retrieval *task, int k, const float *weights, int count) {
+/* What `around` gives where every row counts. */
+INLINE float whole_weight(const float *weights, int count) {
+    float sum = 0;
+    for (int distance = count - 1; distance > 0; distance--) sum += 2 * weights[distance];
+    return sum + weights[0];
+}
+
+/* Filters one frequency across the rows. It is written to its mirror's place, so that a forward FFT leads back.
+ * If some rows do not count, the others are scaled to make up for them: by exactly 1 where none is within reach. */
+INLINE void filter_frequency(const Retrieval *task, int k, const float *weights, int count, bool all_count) {
     const int size = task->fft.size, first = clamped(task->first_row - count, task->frames.rows) / LANES * LANES;
     for (int row = first; row < smaller(task->first_row + task->rows + count, task->frames.rows); row += LANES) {
         const Point *point = group_of(task, row) + task->fft.place[k];
         store(task->re + row, point->re), store(task->im + row, point->im);
     }
     repeat_edges(task, task->re, count), repeat_edges(task, task->im, count);
-    for (int own = 0, row = task->first_row; own < task->rows; own += LANES, row += LANES)
-        group_of(task, (int)round_up(task->frames.rows, LANES) + own)[k ? size - k : 0] =
-            (Point){around(task->re + row, weights, count), around(task->im + row, weights, count)};
+    for (int own = 0, row = task->first_row; own < task->rows; own += LANES, row += LANES) {
+        Point sum = {around(task->re + row, weights, count), around(task->im + row, weights, count)};
+        if (!all_count) {
+            const Floats scale = whole_weight(weights, count) / around(task->counted + row, weights, count);
+            sum.re *= scale, sum.im *= scale;
+        }
+        group_of(task, (int)round_up(task->frames.rows, LANES) + own)[k ? size - k : 0] = sum;
+    }
 }
 
-/* Dividing by the weight of the rows that counted makes up for those that did not. */
 TARGET static void restore_rows(const Retrieval *task, int angle, int first_own) {
     const int columns = task->frames.columns, half = (columns + 1) / 2, row = task->first_row + first_own;
     const int *place = task->fft.place + padding_of(task), rows = smaller(LANES, task->rows - first_own);
-    const Floats scale = 1 / (around(task->counted + row, task->weights, task->counts[0]) * (float)task->fft.size);
+    const float scale = 1 / (whole_weight(task->weights, task->counts[0]) * (float)task->fft.size);
     Point *points = group_of(task, (int)round_up(task->frames.rows, LANES) + first_own);
     const size_t stride = padded_floats(task), right = round_up(half, LANES);
     transform(&task->fft, points);
@@ -116,11 +135,13 @@ TARGET static void restore_rows(const Retrieval *task, int angle, int first_own)
 
 TARGET static void retrieve(const Retrieval *task, int angle) {
     for (int row = 0; row < task->frames.rows; row += LANES) transform_rows(task, angle, row);
+    bool all_count = true;
+    for (int row = 0; row < task->frames.rows; row++) all_count &= task->counted[row] != 0;
+    repeat_edges(task, task->counted, task->counts[0]);
     const float *weights = task->weights;
     for (int k = 0; 2 * k <= task->fft.size; weights += task->counts[k++]) {
-        filter_frequency(task, k, weights, task->counts[k]);
-        if (k && 2 * k < task->fft.size) filter_frequency(task, task->fft.size - k, weights, task->counts[k]);
+        filter_frequency(task, k, weights, task->counts[k], all_count);
+        if (k && 2 * k < task->fft.size) filter_frequency(task, task->fft.size - k, weights, task->counts[k], all_count);
     }
-    repeat_edges(task, task->counted, task->counts[0]);
     for (int own = 0; own < task->rows; own += LANES) restore_rows(task, angle, own);
 }

@@ -96,6 +96,11 @@ def assemble(
     written = present if recorded else filled
     readings = Angles(contents, angles, np.array(written), is_projection, choices).readings()
     pixel_size_um = _pixel_size_um(contents, choices, own)
+    if (times := contents.magnification()) > 1:
+        contents.notes.append(
+            f"The beam spreads from its source and magnifies {times:.3g} times, so the file's distance and its "
+            "detector's pixel size are divided by that. The rays are taken as parallel, which suits only a narrow cone."
+        )
     if not choices.as_stored:
         contents.refuse_motion(pixel_size_um)
 

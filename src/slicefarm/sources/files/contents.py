@@ -163,6 +163,10 @@ class Contents:
         """`energy_kev` and `distance_mm`, as far as the file gives them with their units."""
         return {}
 
+    def magnification(self) -> float:
+        """By which the two above are corrected already, if the beam spreads."""
+        return 1
+
     def own_center(self) -> float | None:
         """A centre that slicefarm recorded."""
         recorded = self.recorded()

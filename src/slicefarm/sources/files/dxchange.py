@@ -24,7 +24,8 @@ _PIXEL_SIZES = (  # The detector's plain pixel_size is the camera's, before the 
     "/measurement/instrument/detector/x_actual_pixel_size",
 )
 _ENERGIES = tuple(f"/measurement/instrument/{name}" for name in ("monochromator/energy", "source/beam_energy"))
-_DISTANCES = ("/measurement/instrument/sample/detector_distance",)  # A motor's position may count from anywhere.
+_SOURCE = "/measurement/instrument/source/distance"
+_DISTANCE = "/measurement/instrument/sample/detector_distance"  # A motor's position may count from anywhere.
 
 
 def is_dxchange(file: h5py.File) -> bool:
@@ -81,10 +82,15 @@ class Dxchange(Contents):
         return hdf5.number(self._file, _LEVELS[kind])
 
     def pixel_size_um(self) -> float | None:
-        return hdf5.pixel_size_um(self._file, _PIXEL_SIZES, self.notes)
+        return hdf5.pixel_size_um(
+            self._file, _PIXEL_SIZES, self.notes, dict.fromkeys(_PIXEL_SIZES[:2], self.magnification())
+        )
 
     def optics(self) -> dict[str, float]:
-        return hdf5.optics(self._file, _ENERGIES, _DISTANCES)
+        return hdf5.optics(self._file, _ENERGIES, hdf5.distance_mm(self._file, _DISTANCE) / self.magnification())
+
+    def magnification(self) -> float:
+        return hdf5.magnification(hdf5.distance_mm(self._file, _SOURCE), hdf5.distance_mm(self._file, _DISTANCE))
 
     def own_center(self) -> float | None:
         return super().own_center() if self.recorded() else hdf5.number(self._file, _SIMULATED_CENTER)

@@ -4,7 +4,7 @@ import contextlib
 import functools
 import os
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path, PurePosixPath
 from typing import TypeGuard
@@ -22,6 +22,7 @@ FAILURES = (RuntimeError, KeyError, ValueError, TypeError)
 """What h5py raises for a damaged file, beside OSError."""
 _MAX_LIST = 1 << 22
 _MAX_LINKS = 16
+_LEAST_SPREAD = 0.02
 _UNITS_PER_KEV = {"ev": 1000, "kev": 1}
 
 
@@ -155,28 +156,39 @@ def number(group: h5py.Group, name: str) -> float | None:
     return float(distinct[0]) if len(distinct) == 1 and np.isfinite(distinct[0]) else None
 
 
-def pixel_size_um(group: h5py.Group, names: tuple[str, ...], notes: list[str]) -> float | None:
-    """From the first of these fields that has a size."""
+def pixel_size_um(
+    group: h5py.Group, names: tuple[str, ...], notes: list[str], magnified: Mapping[str, float]
+) -> float | None:
+    """From the first of these fields that has a size. Some measure an image that the beam has `magnified`."""
     for name in names:
         if size := number(group, name):
             if (size_um := in_micrometres(size, units(group[name]))) is None:
                 notes.append(f"{name} has no usable size and units. Give --pixel-size-um to record one.")
-            return size_um
+            return size_um and float(f"{size_um / magnified.get(name, 1):.7g}")
     return None
 
 
-def optics(group: h5py.Group, energies: tuple[str, ...], distances: tuple[str, ...]) -> dict[str, float]:
-    """From the first of each kind of field that has a value. One without known units is never guessed at."""
-
-    def first(names: tuple[str, ...]) -> tuple[float, str]:
-        return next(((value, units(group[name])) for name in names if (value := number(group, name))), (0, ""))
-
-    (energy, unit), (length, length_unit) = first(energies), first(distances)
-    found = {
-        "energy_kev": float(f"{energy / _UNITS_PER_KEV.get(unit.strip().lower(), np.inf):.7g}"),
-        "distance_mm": (in_micrometres(abs(length), length_unit, most=1e9) or 0) / 1000,  # Its sign is a direction.
-    }
+def optics(group: h5py.Group, energies: tuple[str, ...], distance_mm: float) -> dict[str, float]:
+    """From the first field that has an energy. A value without known units is never guessed at."""
+    energy, unit = _first(group, energies)
+    kev = energy / _UNITS_PER_KEV.get(unit.strip().lower(), np.inf)
+    found = {"energy_kev": float(f"{kev:.7g}"), "distance_mm": float(f"{distance_mm:.7g}")}
     return {name: value for name, value in found.items() if SETTINGS[name][1].allows(value)}
+
+
+def distance_mm(group: h5py.Group, *names: str) -> float:
+    """From the first of these fields that has one, or else 0. Its sign is a direction."""
+    length, unit = _first(group, names)
+    return (in_micrometres(abs(length), unit, most=1e9) or 0) / 1000
+
+
+def magnification(source_mm: float, detector_mm: float) -> float:
+    """Of a beam that spreads from a point. The far source of a synchrotron's parallel beam does not count."""
+    return 1 + detector_mm / source_mm if detector_mm > _LEAST_SPREAD * source_mm > 0 else 1
+
+
+def _first(group: h5py.Group, names: tuple[str, ...]) -> tuple[float, str]:
+    return next(((value, units(group[name])) for name in names if (value := number(group, name))), (0, ""))
 
 
 def units(dataset: h5py.Dataset) -> str:

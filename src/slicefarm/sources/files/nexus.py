@@ -70,7 +70,9 @@ class KeyedFrames(Contents):
 
     def pixel_size_um(self) -> float | None:
         across, down = (
-            hdf5.pixel_size_um(self._entry, (f"sample/{name}", f"{_DETECTOR}/{name}"), self.notes)
+            hdf5.pixel_size_um(
+                self._entry, (f"sample/{name}", own := f"{_DETECTOR}/{name}"), self.notes, {own: self.magnification()}
+            )
             for name in ("x_pixel_size", "y_pixel_size")
         )
         if across and down and across != down:
@@ -79,7 +81,14 @@ class KeyedFrames(Contents):
 
     def optics(self) -> dict[str, float]:
         energies = "instrument/beam/incident_energy", "beam/incident_energy", "instrument/monochromator/energy"
-        return hdf5.optics(self._entry, energies, ("sample/propagation_distance", f"{_DETECTOR}/distance"))
+        behind_mm = hdf5.distance_mm(self._entry, f"{_DETECTOR}/distance") / self.magnification()
+        return hdf5.optics(
+            self._entry, energies, hdf5.distance_mm(self._entry, "sample/propagation_distance") or behind_mm
+        )
+
+    def magnification(self) -> float:
+        parts = "instrument/source", _DETECTOR
+        return hdf5.magnification(*(hdf5.distance_mm(self._entry, f"{part}/distance") for part in parts))
 
     def flips(self) -> Flips:
         return nexus_geometry.flips(self._entry, self.notes)

@@ -1,0 +1,59 @@
+"""Takes out what shows in one projection only, such as a white spot or the shadow of a grain that diffracts.
+
+The centre search and the check use this. Slices do not.
+
+A detail of the sample is in the neighbouring projections too, no further away than the rim moves. Details that are out
+of place for another reason, such as wrong angles, leave a line's sum alone. So a row is changed only if that steadies
+its sums.
+"""
+
+import math
+
+import numpy as np
+
+from slicefarm.engine.drift import total
+from slicefarm.engine.medians import median_of_three, middle, scatter
+
+_SIGMAS, _MOST_CHANGED, _STEADIER = 3, 0.15, 0.7
+_WIDEST_STEP_DEG = 4.5
+_SAMPLED = 32
+
+
+def without_outliers(angles_deg: np.ndarray, lines: np.ndarray) -> np.ndarray:
+    """`lines` is ln T or its negative, as (projection, column). They may be in any order, and far apart."""
+    if len(lines) < 4:
+        return lines
+    near, apart_deg = _nearest_three(angles_deg)
+    if (step_deg := middle(apart_deg[0]).item()) > _WIDEST_STEP_DEG:
+        return lines
+    some = lines[:, :: lines.shape[1] // _SAMPLED + 1]
+    changes = some - some[near]
+    beams = middle(changes)  # How much the beam has changed since each neighbour.
+    noise = middle(scatter(np.diff(changes[0]))[:, 0]).item() / 2
+    reach = 1 + math.ceil(lines.shape[1] * math.radians(step_deg))
+    least, most = (median_of_three(*_widened(lines, reach, pick)[near] + beams) for pick in (np.minimum, np.maximum))
+    odd = (lines < least - _SIGMAS * noise) | (lines > most + _SIGMAS * noise)
+    odd &= (apart_deg[2] <= 4 * step_deg)[:, None]
+    if not 0 < np.count_nonzero(odd) < _MOST_CHANGED * odd.size:
+        return lines
+    mended = np.where(_widened(odd, reach, np.maximum), median_of_three(*lines[near] + beams), lines)
+    before, after = (sums - sums[near[0]] - beams[0, :, 0] * lines.shape[1] for sums in map(total, (lines, mended)))
+    return mended if math.fsum(after * after) < _STEADIER * math.fsum(before * before) else lines
+
+
+def _nearest_three(angles_deg: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """Their indexes and their distances, each as (neighbour, projection)."""
+    order = np.argsort(np.mod(angles_deg, 360), kind="stable")
+    steps = np.array([1, -1, 2, -2, 3, -3])[: len(order) - 1, None]
+    others = order[(np.argsort(order) + steps) % len(order)]
+    apart = np.abs(np.mod(angles_deg[others] - angles_deg + 180, 360) - 180)
+    nearest = np.argsort(apart, axis=0, kind="stable")[:3]
+    return np.take_along_axis(others, nearest, 0), np.take_along_axis(apart, nearest, 0)
+
+
+def _widened(lines: np.ndarray, reach: int, pick: np.ufunc) -> np.ndarray:
+    """The least or the most within `reach` columns."""
+    lines, width = np.pad(lines, [(0, 0), (reach, reach)], "edge"), 1
+    while step := min(width, 2 * reach + 1 - width):
+        lines, width = pick(lines[:, step:], lines[:, :-step]), width + step
+    return lines

@@ -6,7 +6,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from experiments.checks.scans import FAULTY, GOOD, Made, random_scan
+from experiments.checks.scans import FAULTY, GOOD, TROUBLED, Made, random_scan
 from slicefarm import engine
 from slicefarm.engine.check import Sinogram, check_scan, examine, listing_frames, report_of, supported_angles
 from slicefarm.model.recipe import Flaws, Origin, Rerun
@@ -29,6 +29,31 @@ def codes(found):
 @pytest.mark.parametrize("kind", GOOD)
 def test_a_good_scan_has_no_finding(kind):
     assert report(GOOD[kind](SCAN)).findings == []
+
+
+@pytest.mark.parametrize("kind", [kind for kind in TROUBLED if not kind.endswith(("round", "full turn"))])
+def test_the_troubles_of_a_beamline_raise_no_alarm_and_do_not_move_the_centre(kind):
+    scan = TROUBLED[kind](random_scan(2).but(rows=16))
+    assert report(scan).findings == []
+    assert engine.find_center(scan.settings, scan.read_band).center == pytest.approx(scan.center, abs=0.5)
+
+
+@pytest.mark.parametrize(
+    ("kind", "words"),
+    [
+        ("clean", []),
+        ("drifting beam", []),
+        ("half acquisition", []),
+        ("wide", ["wider than the field of view"]),
+        ("just wider than the view", ["wider than the field of view"]),
+        ("slits: plain", ["get the beam"]),
+        ("a furnace: plain", ["does not turn"]),
+    ],
+)
+def test_what_is_ordinary_but_bears_on_the_slices_gets_a_note(kind, words):
+    notes = report((GOOD | TROUBLED)[kind](random_scan(2))).notes
+    assert len(notes) == len(words)
+    assert all(some in note for some, note in zip(words, notes, strict=True))
 
 
 @pytest.mark.parametrize(

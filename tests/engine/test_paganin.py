@@ -71,7 +71,7 @@ def digest():
 
 def test_the_bytes_are_pinned_whatever_features_numpy_and_libm_use():
     """If they have to change, so must the engine's version."""
-    assert digest() == without_cpu_features(f"from {__name__} import digest; print(digest())") == "5b29bd1d075f660b"
+    assert digest() == without_cpu_features(f"from {__name__} import digest; print(digest())") == "5dbead93d5c994ae"
 
 
 def test_a_range_of_rows_and_a_sweep_have_the_bytes_of_the_whole():

@@ -13,7 +13,7 @@ from slicefarm.engine import RunningSum, Threads, fingerprint, instruction_sets,
 from slicefarm.model.scan import FRAME_KINDS, PIXEL_BYTES
 from tests.engine.scans import noisy_scan, slices_of
 
-FINGERPRINT = "fourier-5:6ea24934cbdc4989"
+FINGERPRINT = "fourier-6:34a151313a687b79"
 """If a change alters this, it alters slices: give the engine a new version too."""
 
 
@@ -62,7 +62,7 @@ angles, columns = np.arange(32) * 5.3, np.arange(2048)
 for seed in range(5):
     squares = 300**2 - (columns - 1000.3 - 200 * cos_sin(angles + seed)[0][:, None]) ** 2
     lines = np.sqrt(squares.clip(0)) / -300 + np.random.default_rng(seed).random(squares.shape) / 50 - columns / 1e5
-    print(mass_match(angles, lines.astype(np.float32)))
+    print(mass_match(angles, lines.astype(np.float32), range(lines.shape[1])))
 """
     exec(program, {})
     printed = capsys.readouterr().out.strip()

@@ -138,3 +138,19 @@ def test_the_header_of_a_real_scan_names_its_missing_frames_and_reads_them_once_
     assert read.projections[:, 0, 0].tolist() == list(range(11, 102))
     assert read.flats[:, 0, 0].tolist() == [*range(6, 11), *range(102, 107)]
     assert read.settings.angles_deg[::90] == pytest.approx((-89.1, 90.9), abs=0.01)
+
+
+@pytest.mark.parametrize(
+    ("more", "distance_mm", "pixel_size_um"),
+    [
+        ({"instrument/source/distance": (-0.125, "m")}, 100, 2),
+        ({"instrument/source/distance": (125, "mm"), "sample/x_pixel_size": (2.1, "um")}, 100, 2.1),
+        ({"instrument/source/distance": (125, "mm"), "sample/propagation_distance": (90, "mm")}, 90, 2),
+        ({"instrument/source/distance": (-145, "m")}, 500, 10),
+    ],
+)
+def test_a_beam_that_spreads_shortens_the_distance_and_the_pixels(h5, more, distance_mm, pixel_size_um):
+    nxtomo(h5, distance=(0.5, "m"), x_pixel_size=(10, "um"))
+    read = Read(write_hdf5(h5, {f"entry0000/{name}": value for name, value in more.items()}, "a"))
+    assert (read.settings.distance_mm, read.settings.pixel_size_um) == (distance_mm, pixel_size_um)
+    assert ("magnifies 5 times" in read.notes) == (distance_mm < 500)

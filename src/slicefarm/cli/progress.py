@@ -1,11 +1,13 @@
 """Progress bars, which appear only on a terminal."""
 
 from collections.abc import Callable
+from typing import TYPE_CHECKING
 
 from rich.console import Console
 from rich.progress import BarColumn, MofNCompleteColumn, Progress, TextColumn, TimeElapsedColumn, TimeRemainingColumn
 
-from slicefarm.client import AsyncClient
+if TYPE_CHECKING:  # `reconstruct` needs no client, whose import takes a tenth of a second.
+    from slicefarm.client import AsyncClient
 
 _REFRESH_S = 0.25
 
@@ -28,7 +30,7 @@ def counter(bars: Progress, description: str) -> Callable[[int, int], None]:
     return lambda done, total: bars.update(bar, completed=done, total=total)
 
 
-async def follow(client: AsyncClient, scan: str, bars: Progress) -> None:
+async def follow(client: "AsyncClient", scan: str, bars: Progress) -> None:
     """Shows a scan's final slices until it is complete."""
     slices = bars.add_task("Slices final", total=None)
     while True:

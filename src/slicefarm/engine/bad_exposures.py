@@ -10,9 +10,10 @@ import numpy as np
 from slicefarm.engine.medians import median_of_three, middle, scatter
 from slicefarm.engine.saturation import declared_ceiling
 from slicefarm.engine.verdicts import FILL, GOOD, LIT, NO_BEAM, SAMPLE
+from slicefarm.model.blanks import JUDGED_COLUMNS
 from slicefarm.model.scan import ScanSettings
 
-FEWEST_COLUMNS, MOST_PARTS, PART_COLUMNS, JOINED = 16, 48, 3, 4
+MOST_PARTS, PART_COLUMNS, JOINED = 48, 3, 4
 LIT_SHARE, LIT_SIGMAS = 0.01, 4
 """A lit dark is above the others by this share of the beam, and by this many times a pixel's noise."""
 DIM_SHARE = 0.135
@@ -31,7 +32,7 @@ MOST_NOISE = 0.2
 
 def judge_exposures(settings: ScanSettings, darks: np.ndarray, flats: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     on_darks, on_flats = (np.full(frames.shape[:2], GOOD, np.uint8) for frames in (darks, flats))
-    if settings.keep_bad_frames or settings.columns < FEWEST_COLUMNS:
+    if settings.keep_bad_frames or settings.columns < JUDGED_COLUMNS:
         return on_darks, on_flats
     count = min(MOST_PARTS, settings.columns // PART_COLUMNS) * PART_COLUMNS
     columns = (2 * np.arange(count) + 1) * settings.columns // (2 * count)

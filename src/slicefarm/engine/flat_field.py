@@ -49,9 +49,10 @@ class FlatField(NamedTuple):
         return FlatField(*(table[rows] for table in self))
 
     def lit(self) -> list[range]:
-        """Each row's columns, from the first that measures anything to the last. A row with none has them all."""
-        good = ~np.isnan(self.gain)
-        return list(map(range, good.argmax(axis=1), good.shape[1] - good[:, ::-1].argmax(axis=1)))
+        """Each row's columns, without those behind a slit. A few dead pixels make no slit, and nor does a dead row."""
+        good = ~np.isnan(self.gain) | (np.isfinite(self.gain).sum(axis=1, keepdims=True) < LEAST_SLIT_COLUMNS)
+        first, last = (np.where(some < NEIGHBOURS, 0, some) for some in (good.argmax(1), good[:, ::-1].argmax(1)))
+        return list(map(range, first, good.shape[1] - last))
 
     def beams(self) -> np.ndarray:
         """The counts of each row's open beam, as the upper quartile of its good pixels. It is 0 if it has none."""

@@ -14,7 +14,7 @@ import numpy as np
 from slicefarm.engine.drift import total
 from slicefarm.engine.medians import median_of_three, middle, scatter
 
-_SIGMAS, _MOST_CHANGED, _STEADIER = 3, 0.15, 0.7
+_SIGMAS, _MOST_CHANGED, _STEADIER = 3, 0.2, 0.7
 _WIDEST_STEP_DEG = 4.5
 _SAMPLED = 32
 
@@ -31,14 +31,19 @@ def without_outliers(angles_deg: np.ndarray, lines: np.ndarray) -> np.ndarray:
     beams = middle(changes)  # How much the beam has changed since each neighbour.
     noise = middle(scatter(np.diff(changes[0]))[:, 0]).item() / 2
     reach = 1 + math.ceil(lines.shape[1] * math.radians(step_deg))
-    least, most = (median_of_three(*_widened(lines, reach, pick)[near] + beams) for pick in (np.minimum, np.maximum))
-    odd = (lines < least - _SIGMAS * noise) | (lines > most + _SIGMAS * noise)
-    odd &= (apart_deg[2] <= 4 * step_deg)[:, None]
-    if not 0 < np.count_nonzero(odd) < _MOST_CHANGED * odd.size:
-        return lines
-    mended = np.where(_widened(odd, reach, np.maximum), median_of_three(*lines[near] + beams), lines)
-    before, after = (sums - sums[near[0]] - beams[0, :, 0] * lines.shape[1] for sums in map(total, (lines, mended)))
-    return mended if math.fsum(after * after) < _STEADIER * math.fsum(before * before) else lines
+
+    def mended(some: np.ndarray | slice) -> np.ndarray:
+        own, others = lines[some], lines[near[:, some]] + beams[:, some]
+        least, most = (median_of_three(*_widened(others, reach, pick)) for pick in (np.minimum, np.maximum))
+        odd = (own < least - _SIGMAS * noise) | (own > most + _SIGMAS * noise)
+        odd &= ((odd.mean(axis=1) < _MOST_CHANGED) & (apart_deg[2, some] <= 4 * step_deg))[:, None]
+        return np.where(_widened(odd, reach, np.maximum), median_of_three(*others), own)
+
+    sums = total(lines)
+    usual = median_of_three(*sums[near] + beams[..., 0] * lines.shape[1])
+    suspects = np.argsort(np.abs(sums - usual), kind="stable")[-_SAMPLED:]
+    before, after = sums[suspects] - usual[suspects], total(mended(suspects)) - usual[suspects]
+    return mended(slice(None)) if math.fsum(after * after) < _STEADIER * math.fsum(before * before) else lines
 
 
 def _nearest_three(angles_deg: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
@@ -53,7 +58,7 @@ def _nearest_three(angles_deg: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
 
 def _widened(lines: np.ndarray, reach: int, pick: np.ufunc) -> np.ndarray:
     """The least or the most within `reach` columns."""
-    lines, width = np.pad(lines, [(0, 0), (reach, reach)], "edge"), 1
+    lines, width = np.pad(lines, [(0, 0)] * (lines.ndim - 1) + [(reach, reach)], "edge"), 1
     while step := min(width, 2 * reach + 1 - width):
-        lines, width = pick(lines[:, step:], lines[:, :-step]), width + step
+        lines, width = pick(lines[..., step:], lines[..., :-step]), width + step
     return lines

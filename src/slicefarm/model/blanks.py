@@ -1,6 +1,8 @@
 """Flats and projections of nothing but zeros. They are places that were never filled, in a file or in a stream.
 
 A file's reader, the coordinator and the workers all skip them by this one rule, so every route gives the same bytes.
+Skipping a projection changes the weights of those before it, so a live scan's sums must begin again. A lone one is not
+worth that: the engine leaves it out as a bad frame, and its neighbours take its weight.
 Darks of zeros are normal for a counting detector.
 """
 
@@ -16,6 +18,8 @@ from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings
 from slicefarm.model.selection import runs
 
 SKIPPED_KINDS: tuple[FrameKind, ...] = ("flats", "projections")
+JUDGED_COLUMNS, _MANY_ANGLES = 16, 64
+"""The engine judges no narrower frames. With fewer angles, beginning again costs next to nothing."""
 
 
 @functools.lru_cache(maxsize=256)
@@ -24,11 +28,16 @@ def blank_digest(rows: int, row_bytes: int) -> str:
     return digest_of(*[bytes(row_bytes)] * rows)
 
 
-def skipping_blanks(settings: ScanSettings, positions: Collection[int]) -> ScanSettings:
+def skipping_blanks(settings: ScanSettings, positions: Collection[int], lone_too: bool = False) -> ScanSettings:
     """The frames at these positions are blank. If a kind cannot do without them, the engine warns of no beam."""
     for kind in SKIPPED_KINDS:
         first, field = settings.position(kind, 0), f"skip_{kind}"
         blank = {position - first for position in positions if 0 <= position - first < settings.count(kind)}
+        is_judged = (
+            settings.columns >= JUDGED_COLUMNS and settings.angles >= _MANY_ANGLES and not settings.keep_bad_frames
+        )
+        if kind == "projections" and is_judged and not lone_too:
+            blank = {index for index in blank if index - 1 in blank or index + 1 in blank}
         if not blank <= set(skipped := getattr(settings, field)):
             note = f"Counting from 0, these {kind} hold nothing but zeros, and are skipped: {runs(blank)}."
             notes = tuple(dict.fromkeys([*settings.notes, note]))[:MAX_NOTES]

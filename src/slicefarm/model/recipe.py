@@ -22,7 +22,7 @@ _NO_BEAM_SHARE = 0.5
 
 Reason = Literal["fill", "no_beam", "no_sample", "lit", "sample"]
 _REASONS: dict[Reason, str] = {
-    "fill": "holding fill values instead of counts",
+    "fill": "holding fill values instead of counts, such as nothing but zeros",
     "no_beam": "having no or almost no beam",
     "no_sample": "showing no sample, like a flat",
     "lit": "being lit, unlike the other darks",

@@ -21,7 +21,7 @@ ROW_EVIDENCE = 14
 TURNING_EVIDENCE, TURNING_CORRELATION = 2 * 12, 0.6
 """A difference meets each of its columns twice, which doubles the evidence."""
 STILL_MISMATCH = 3
-PRECISE, VAGUE = 0.1, 2
+PRECISE, VAGUE = 0.2, 2
 """In columns. A beam that drifts also differs between the two sides, but matches only vaguely."""
 
 
@@ -58,8 +58,9 @@ class Facing(NamedTuple):
         agreeing = (match for match in matches if abs(match.center - clearest.center) <= max(0.5, clearest.error))
         return min(agreeing, key=lambda match: match.error)
 
-    def turning_match(self) -> Match | None:
-        """Of the differences alone. There is none if the sample looks alike from both sides."""
+    def turning_match(self, *rivals: float | None) -> Match | None:
+        """Of the differences alone. There is none if the sample looks alike from both sides, or if they are so smooth
+        that they fit a rival centre, far away, about as well."""
         differences = Facing({choice: views - views[::-1] for choice, views in self.views.items()}, self.lit)
         best = None
         for match in differences._matches(TURNING_EVIDENCE):
@@ -67,13 +68,21 @@ class Facing(NamedTuple):
                 best = match
                 if match.error < PRECISE:
                     break
-        return best and replace(best, error=best.error * math.sqrt(2))
+        if not best:
+            return None
+        far = (rival for rival in rivals if rival is not None and abs(rival - best.center) > best.blur)
+        if any(self._mismatch(-1, rival, best.blur) < 2 * self._mismatch(-1, best.center, best.blur) for rival in far):
+            return None
+        return replace(best, error=best.error * math.sqrt(2))
 
     def has_still_part(self, turning: Match) -> bool:
         """Whether the views' sum mirrors much worse than their difference. Noise and motion spoil both alike."""
+        of_sum, of_difference = (self._mismatch(sign, turning.center, turning.blur) for sign in (1, -1))
+        return of_sum > STILL_MISMATCH * of_difference
+
+    def _mismatch(self, sign: int, center: float, blur: int) -> float:
         views = next(iter(self.views.values()))[..., self.lit.start : self.lit.stop]
-        turning = replace(turning, center=turning.center - self.lit.start)
-        return mismatch(views + views[::-1], turning) > STILL_MISMATCH * mismatch(views - views[::-1], turning)
+        return mismatch(views + sign * views[::-1], center - self.lit.start, blur)
 
     def _matches(self, least_evidence: float) -> Iterator[Match]:
         widest = max(1, len(self.lit) // 10)

@@ -52,12 +52,12 @@ def mirror_match(lines: np.ndarray, blur: int) -> Match | None:
     return Match((peak + (after - before) / (2 * curvature) + lost) / 2, float(evidence[peak]), error, top, blur)
 
 
-def mismatch(lines: np.ndarray, match: Match) -> float:
-    """How far the two sides are from being mirror images about this centre, as a sum of squares."""
-    slopes = _slopes(lines, match.blur)
-    pairing = round(2 * match.center) - (lines.shape[-1] - slopes.shape[-1])
+def mismatch(lines: np.ndarray, center: float, blur: int) -> float:
+    """How far the two sides are from being mirror images about this centre, as a mean square."""
+    slopes = _slopes(lines, blur).astype(float)
+    pairing = max(round(2 * center) - (lines.shape[-1] - slopes.shape[-1]), -1)
     front, back = slopes[..., max(pairing - slopes.shape[-1] + 1, 0) : pairing + 1]
-    return math.fsum(((front + back[..., ::-1]).astype(float) ** 2).ravel())
+    return math.fsum(((front + back[..., ::-1]) ** 2).ravel()) / front.size if front.size else math.inf
 
 
 def _slopes(lines: np.ndarray, blur: int) -> np.ndarray:

@@ -113,11 +113,12 @@ def _search(
 
     together = Facing.joined([own.facing for own in seen.values()])
     turning = {row: own.by_turning for row, own in seen.items() if own.by_turning}
-    if len(turning) < ENOUGH_ROWS <= len(seen) and (joint := together.turning_match()):
-        turning = {settings.rows // 2: joint}
     rows, by_mass = ({row: match for row, own in seen.items() if (match := getattr(own, by))} for by in _WAYS)
+    if len(turning) < min(ENOUGH_ROWS, len(seen)):  # A few may have matched by chance.
+        joint = together.turning_match(verdict(list(rows.values()), rows, 0, 0).center if rows else None)
+        turning = {settings.rows // 2: joint} if joint else {}
     slack = settings.columns / 2 * math.radians(gap_deg) / 2
-    rows, by_mass = uncontradicted(rows, turning, slack) or turning, uncontradicted(by_mass, turning, slack)
+    rows, by_mass = rows and (uncontradicted(rows, turning, slack) or turning), uncontradicted(by_mass, turning, slack)
     if 2 * len(by_mass) > len(rows):
         search = verdict(list(by_mass.values()), by_mass, 0, settings.columns)
     elif gap_deg > WIDEST_GAP_DEG:
@@ -125,7 +126,9 @@ def _search(
     elif rows:
         search = verdict(list(rows.values()), rows, gap_deg, settings.columns)
     elif joint := match_of(together, JOINT_EVIDENCE):
-        search = verdict([joint], rows, gap_deg, settings.columns)
+        search = verdict(
+            list((uncontradicted({0: joint}, turning, slack) or turning).values()), rows, gap_deg, settings.columns
+        )
     else:
         search = no_verdict(settings.columns, "no row shows a sample that looks the same from opposite sides")
     return search, _lopsidedness(together.views[choices[-1]][..., together.lit.start : together.lit.stop])
@@ -162,13 +165,14 @@ def _read_rows(
     for group in np.array_split(np.arange(len(rows)), math.ceil(len(rows) / math.ceil(settings.rows / 4))):
         group = group[beams[group] >= SHADED * beams[group].max()]
         lit = range(max(spans[row].start for row in group), min(spans[row].stop for row in group))
-        lit = lit or spans[group[0]]
+        lit = lit if 2 * len(lit) > len(spans[group[0]]) else spans[group[0]]
         # The median drops narrow stripes, each of which is its own mirror image.
         averages = running_median(_mean(lines[:, row] for row in group), min(2, settings.columns // 32))
         looks.add(screened, averages[np.searchsorted(frames, screened)])
         facing = Facing.of(choices, settings.angles_deg, viewed, averages[np.searchsorted(frames, viewed)], lit)
         by_mass = mass_match(np.take(settings.angles_deg, weighed), averages[np.searchsorted(frames, weighed)], lit)
-        matches = match_of(facing, ROW_EVIDENCE), facing.turning_match(), by_mass
+        by_mirror = match_of(facing, ROW_EVIDENCE)
+        matches = by_mirror, facing.turning_match(by_mirror.center if by_mirror else None), by_mass
         found[rows[group[len(group) // 2]]] = _Row(facing, beams[group].max(), *matches)
     return found
 

@@ -41,14 +41,12 @@ def verdict(matches: list[Match], rows: dict[int, Match], gap_deg: float, column
 
 
 def uncontradicted(rows: dict[int, Match], turning: dict[int, Match], slack: float) -> dict[int, Match]:
-    """The rows that agree with what turns, to within `slack` columns and its errors. None do, if many do not."""
-    if not turning:
+    """The rows, unless their verdict is further from that of what turns than `slack` columns and the errors allow."""
+    if not turning or not rows:
         return rows
-    matches = list(turning.values())
-    own, error = verdict(matches, turning, 0, 0), statistics.median(match.error for match in matches)
-    allowed = SURE_WITHIN / 2 + slack + 3 * error / math.sqrt(len(matches))
-    agreeing = {row: match for row, match in rows.items() if abs(match.center - own.center) <= allowed + own.spread / 2}
-    return agreeing if 2 * len(agreeing) > len(rows) else {}
+    usual, own = (verdict(list(some.values()), some, 0, 0) for some in (rows, turning))
+    error = statistics.median(match.error for match in turning.values()) / math.sqrt(len(turning))
+    return rows if abs(usual.center - own.center) <= SURE_WITHIN / 2 + slack + 3 * error + own.spread / 2 else {}
 
 
 def no_verdict(columns: int, reason: str) -> CenterSearch:

@@ -157,11 +157,12 @@ def _mirror_centers(sinogram: Sinogram, settled: bool) -> tuple[Estimate | None,
     lines = running_median(np.stack([sinogram.full_lines[frame] for frame in frames]), min(2, columns // 32))
     facing = Facing.of(sinogram.opposites, settings.angles_deg, frames, lines, sinogram.lit)
     bias = 0.1 + columns / 2 * math.radians(sinogram.opposites[0].reach_deg) / 25
-    turning, match = facing.turning_match(), None if settled else facing.best_match(ROW_EVIDENCE)
+    match = None if settled else facing.best_match(ROW_EVIDENCE)
     if match and is_stitched(settings, match.center):
         match = facing.clearest_match(ROW_EVIDENCE)
         if match and match.correlation < _CLEAR_OVERLAP:  # It shows only on which side the axis is.
             match = Match(match.center, match.evidence, columns / 4)
+    turning = facing.turning_match(settings.center, match.center if match else None)
     by_mirror, by_turning = (Estimate(some.center, some.error, bias) if some else None for some in (match, turning))
     return by_mirror, by_turning, bool(turning and facing.has_still_part(turning))
 

@@ -31,6 +31,7 @@ from slicefarm.sources.files.angle_steps import TURN_RAD, Degrees
 from slicefarm.sources.files.angles import Angles
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import READERS, AngleList, Contents, Flips, Frame, Frames, Stack, listed, runs
+from slicefarm.sources.files.hdf5_frames import read_together
 from slicefarm.sources.files.pixels import are_unsigned, convert, pixel_type
 from slicefarm.sources.files.readings import choose
 from slicefarm.sources.files.views import viewed
@@ -54,9 +55,12 @@ class FileScan:
         """How many threads it pays to read with."""
 
     def read_band(self, kind: FrameKind, frames: Sequence[int], rows: range) -> Pixels:
-        band = np.empty((len(frames), len(rows), self.settings.columns), self.settings.dtype)
-        for out, index in zip(band, frames, strict=True):
-            convert(self._frames[kind][index].read(rows), out)
+        some, dtype = [self._frames[kind][index] for index in frames], self.settings.dtype
+        if (together := read_together(some, rows)) is not None and together.dtype == dtype:
+            return together
+        band = np.empty((len(frames), len(rows), self.settings.columns), dtype)
+        for out, frame in zip(band, some, strict=True):
+            convert(frame.read(rows), out)
         return band
 
 
@@ -119,7 +123,7 @@ def assemble(
                 f"{_place(frame.stack)} has frames of {_size(frame.stack)}, but {_place(first)} of {_size(first)}."
             )
     for frame in frames["projections"]:
-        if frame.stack.dtype.name != first.dtype.name:
+        if frame.stack is not first and frame.stack.dtype.name != first.dtype.name:
             raise invalid(
                 f"{frame.stack.name} has {frame.stack.dtype.name} pixels, but {first.name} {first.dtype.name}."
             )
@@ -225,7 +229,10 @@ def _without_blanks(stored: Frames) -> list[int]:
     present = {index: frame for index, frame in enumerate(stored) if frame}
     sizes = [frame.packed_bytes for frame in present.values()]
     small = max(1024, max(sizes) // 4, min(sizes))
-    return [index for index, frame in present.items() if frame.packed_bytes > small or not frame.is_blank()] or [
+    middle = next(iter(present.values())).stack.frame_shape[0] // 2
+    rows = read_together(list(present.values()), range(middle, middle + 1))
+    filled = np.greater(sizes, small) if rows is None else rows.any(axis=(1, 2))
+    return [index for index, known in zip(present, filled, strict=True) if known or not present[index].is_blank()] or [
         *present
     ]
 

@@ -102,6 +102,17 @@ class DatasetStack:
         return pixels
 
 
+def read_together(frames: Sequence[Frame], rows: range) -> Pixels | None:
+    """In one call, if they follow each other in one plain dataset. A call costs as much as copying 100 kB."""
+    stack, first = frames[0][:2] if frames else (None, 0)
+    if not isinstance(stack, DatasetStack) or stack.packed:
+        return None
+    if any(frame.stack is not stack or frame.number != number for number, frame in enumerate(frames, first)):
+        return None
+    with reading(stack.path, *hdf5.FAILURES):
+        return np.ascontiguousarray(stack._select(range(first, first + len(frames)), rows))
+
+
 def frames_of(
     dataset: h5py.Dataset, files: hdf5.Hdf5Files, wanted: Sequence[int] | None = None, nesting: int = 0
 ) -> Frames:

@@ -11,7 +11,7 @@ from slicefarm.sources.source import Pixels
 
 def pixel_type(frames: Mapping[FrameKind, Sequence[Frame]], notes: list[str]) -> PixelType:
     """The projections' own type if the cluster takes it and it holds every flat and dark. Otherwise float32."""
-    types = {kind: sorted({frame.stack.dtype.name for frame in some}) for kind, some in frames.items()}
+    types = {kind: sorted({dtype.name for dtype in {f.stack.dtype for f in some}}) for kind, some in frames.items()}
     own = types["projections"][0]
     references = (*frames["flats"], *frames["darks"])
     if own in PIXEL_BYTES and all(_fits(frame, own) for frame in references):

@@ -89,7 +89,7 @@ class Restoring:
         stand_in = copy.copy(scan)
         stand_in.header = replace(scan.header, phase="active", order=sys.maxsize, engine=self._engine)
         stand_in.unpublished, stand_in.awaited = rows, dict.fromkeys(rows, math.inf)
-        stand_in.failures = Failures()
+        stand_in.failures, stand_in.declared = Failures(), scan.settings  # Its own engine chose the frames to skip.
         if source is not scan:
             stand_in.borrow_frames(source)
         self._stand_ins[scan.id], self._originals[scan.id] = stand_in, scan

@@ -190,7 +190,8 @@ def _tube(scan: Made) -> Made:
     rng = _rng(scan)
     across = np.linspace(-1, 1, scan.columns) - 2 * scan.center_px / scan.columns + rng.uniform(0.02, 0.08)
     outer, inner = (np.sqrt(np.maximum(radius**2 - across**2, 0)) for radius in (0.8, rng.uniform(0.7, 0.77)))
-    return scan.but(size=0.4, spoil=lambda t, density=rng.uniform(0.5, 2): t * np.exp(density * (inner - outer)))
+    walls = np.exp(rng.uniform(0.5, 2) * (inner - outer))
+    return scan.but(size=0.4, spoil=lambda t: t * walls)
 
 
 def _spots(scan: Made, share: float) -> Made:

@@ -19,9 +19,9 @@ _WIDEST_STEP_DEG = 4.5
 _SAMPLED = 32
 
 
-def without_outliers(angles_deg: np.ndarray, lines: np.ndarray) -> np.ndarray:
+def without_outliers(angles_deg: np.ndarray, lines: np.ndarray, passes: int = 2) -> np.ndarray:
     """`lines` is ln T or its negative, as (projection, column). They may be in any order, and far apart."""
-    if len(lines) < 4:
+    if len(lines) < 4 or not passes:
         return lines
     near, apart_deg = _nearest_three(angles_deg)
     if (step_deg := middle(apart_deg[0]).item()) > _WIDEST_STEP_DEG:
@@ -40,10 +40,13 @@ def without_outliers(angles_deg: np.ndarray, lines: np.ndarray) -> np.ndarray:
         return np.where(_widened(odd, reach, np.maximum), median_of_three(*others), own)
 
     sums = total(lines)
-    usual = median_of_three(*sums[near] + beams[..., 0] * lines.shape[1])
-    suspects = np.argsort(np.abs(sums - usual), kind="stable")[-_SAMPLED:]
-    before, after = sums[suspects] - usual[suspects], total(mended(suspects)) - usual[suspects]
-    return mended(slice(None)) if math.fsum(after * after) < _STEADIER * math.fsum(before * before) else lines
+    by_beam = beams[0, :, 0] * lines.shape[1]
+    suspects = np.argsort(np.abs(steps := sums - sums[near[0]] - by_beam), kind="stable")[-_SAMPLED:]
+    before, after = steps[suspects], total(mended(suspects)) - total(mended(near[0, suspects])) - by_beam[suspects]
+    mostly_better = (np.abs(after) < np.abs(before) / 2).sum() > 2 + 2 * (np.abs(after) > 2 * np.abs(before)).sum()
+    if not (mostly_better or math.fsum(after * after) < _STEADIER * math.fsum(before * before)):
+        return lines
+    return without_outliers(angles_deg, mended(slice(None)), passes - 1)  # Some hid behind those of their neighbours.
 
 
 def _nearest_three(angles_deg: np.ndarray) -> tuple[np.ndarray, np.ndarray]:

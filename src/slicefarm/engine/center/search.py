@@ -39,7 +39,6 @@ FEW_DIRECTIONS, MANY_DIRECTIONS = 4, 48
 JOINT_EVIDENCE = 11
 WIDEST_GAP_DEG, WIDEST_WEIGHED_GAP_DEG = 30, 80
 USUAL_GAP_STEPS, WEIGHED_FRAMES = 1.5, 32
-_WAYS = "by_mirror", "by_mass"
 LOPSIDED = 0.05
 """In ln T: the least difference between the detector's two edges that is taken for a sample."""
 
@@ -49,8 +48,6 @@ class _Row(NamedTuple):
 
     facing: Facing
     beam: float
-    by_mirror: Match | None
-    by_turning: Match | None
     by_mass: Match | None
 
 
@@ -98,22 +95,25 @@ def _search(
     first = _spread_over(range(settings.blocks), FIRST_BLOCKS)
     more = _spread_over(sorted(set(range(settings.blocks)) - set(first)), MORE_BLOCKS)
     seen: dict[int, _Row] = {}
+    rows, turning, by_mass = (dict[int, Match]() for _ in range(3))
     weighed = _spread_over(range(settings.angles), WEIGHED_FRAMES * (gap_deg > USUAL_GAP_STEPS * 180 / settings.angles))
     looks = Looks(settings.angles, widely)
-    read = functools.partial(_read_rows, settings, read_band, choices, looks, weighed, match_of)
+    read = functools.partial(_read_rows, settings, read_band, choices, looks, weighed)
     with ThreadPoolExecutor(READERS) as readers:
         for blocks in (first, more):
-            if sum(bool(own.by_mirror or own.by_mass) for own in seen.values()) >= ENOUGH_ROWS:
+            if len(rows | by_mass) >= ENOUGH_ROWS:
                 break
-            seen |= {row: own for block in readers.map(read, blocks) for row, own in block.items()}
-            brightest = max(own.beam for own in seen.values())
-            seen = {row: own for row, own in seen.items() if own.beam >= GAP_GLOW * brightest}
+            new = {row: own for block in readers.map(read, blocks) for row, own in block.items()}
+            brightest = max((own.beam for own in (seen | new).values()), default=0)
+            for row, own in ((row, own) for row, own in new.items() if own.beam >= GAP_GLOW * brightest):
+                seen[row], usual = own, match_of(own.facing, ROW_EVIDENCE)
+                of_turning = own.facing.turning_match(usual.center if usual else None)
+                for matches, match in ((rows, usual), (turning, of_turning), (by_mass, own.by_mass)):
+                    matches.update({row: match} if match else {})
             if screening and (bad := looks.bad_frames()) and len(set(np.delete(settings.angles_deg, bad))) > 1:
                 raise _BadFramesError(bad)
 
     together = Facing.joined([own.facing for own in seen.values()])
-    turning = {row: own.by_turning for row, own in seen.items() if own.by_turning}
-    rows, by_mass = ({row: match for row, own in seen.items() if (match := getattr(own, by))} for by in _WAYS)
     if len(turning) < min(ENOUGH_ROWS, len(seen)):  # A few may have matched by chance.
         joint = together.turning_match(verdict(list(rows.values()), rows, 0, 0).center if rows else None)
         turning = {settings.rows // 2: joint} if joint else {}
@@ -147,7 +147,6 @@ def _read_rows(
     choices: list[Opposites],
     looks: Looks,
     weighed: list[int],
-    match_of: Callable[[Facing, float], Match | None],
     block: int,
 ) -> dict[int, _Row]:
     """By the middle row of each group."""
@@ -171,9 +170,7 @@ def _read_rows(
         looks.add(screened, averages[np.searchsorted(frames, screened)])
         facing = Facing.of(choices, settings.angles_deg, viewed, averages[np.searchsorted(frames, viewed)], lit)
         by_mass = mass_match(np.take(settings.angles_deg, weighed), averages[np.searchsorted(frames, weighed)], lit)
-        by_mirror = match_of(facing, ROW_EVIDENCE)
-        matches = by_mirror, facing.turning_match(by_mirror.center if by_mirror else None), by_mass
-        found[rows[group[len(group) // 2]]] = _Row(facing, beams[group].max(), *matches)
+        found[rows[group[len(group) // 2]]] = _Row(facing, beams[group].max(), by_mass)
     return found
 
 

@@ -231,7 +231,7 @@ def _without_blanks(stored: Frames) -> list[int]:
     small = max(1024, max(sizes) // 4, min(sizes))
     middle = next(iter(present.values())).stack.frame_shape[0] // 2
     rows = read_together(list(present.values()), range(middle, middle + 1))
-    filled = np.greater(sizes, small) if rows is None else rows.any(axis=(1, 2))
+    filled = [size > small for size in sizes] if rows is None else map(np.any, rows)
     return [index for index, known in zip(present, filled, strict=True) if known or not present[index].is_blank()] or [
         *present
     ]

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from slicefarm.coordinator.core.costs import Costs
 from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
 from slicefarm.coordinator.core.scan import Scan
-from slicefarm.model.messages import WINDOW_S
+from slicefarm.model.messages import HEARTBEAT_S, WINDOW_S
 
 _MARGIN = 3
 """A worker keeps up if it takes no more than this many times as long as was expected when it got the lease."""
@@ -21,7 +21,7 @@ _STEPS_UNDER_WAY = 4
 _FORGIVING = 0.5
 """Seconds for each second without work."""
 _WHILE_STORES_ARE_BUSY = 0.25
-"""Of a second. Their gates make some workers wait longer than others."""
+"""Of a second. Their gates make some workers wait longer than others, and so does a store that has just stopped."""
 _WORKERS_A_LATE_ONE = 16
 
 
@@ -42,7 +42,9 @@ class Lateness:
         workers, leases = self._fleet.healthy_workers(), self._fleet.leases_by_scan()
         self._peers = {scan: {*self._peers.get(scan, ()), *(w for w, _ in held)} for scan, held in leases.items()}
         due = {worker: found for worker in workers if (found := self._due(worker))}
-        falling = _WHILE_STORES_ARE_BUSY if self._fleet.meters.stores_are_busy else 1
+        silences_s = (self._fleet.now_s - store.heard_s for store in self._fleet.tier_in_use())
+        held_up = self._fleet.meters.stores_are_busy or max(silences_s, default=0) > 2 * HEARTBEAT_S
+        falling = _WHILE_STORES_ARE_BUSY if held_up else 1
         for worker in workers:
             worker.behind_s = max(0, worker.behind_s + elapsed_s * (falling if worker in due else -_FORGIVING))
         peers = {scan: [w.behind_s for w in all_ if self._fleet.is_healthy(w)] for scan, all_ in self._peers.items()}

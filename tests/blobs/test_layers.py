@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 
 from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.format import DamagedError
-from slicefarm.blobs.layers import above, base_of, join, renamed
+from slicefarm.blobs.layers import above, base_of, joint_index, renamed
 from slicefarm.blobs.slices import pack_slice, unpack_slice
 from slicefarm.blobs.strips import Estimate
 from slicefarm.engine.rounding import rounded
@@ -26,7 +26,9 @@ def packed_layers(tops):
 
 def joined(layers):
     name = renamed(layers[-1].name, "slices")
-    return name, join(name, [(layer.name, layer.blob) for layer in layers])
+    indexes = [blob_format.verify(layer.name, blob_format.in_memory(layer.blob)) for layer in layers]
+    blocks = (layer.blob[index.offsets[0] :] for layer, index in zip(layers, indexes, strict=True))
+    return name, b"".join([joint_index(name, indexes), *blocks])
 
 
 def assert_adds_up(tops):
@@ -37,8 +39,8 @@ def assert_adds_up(tops):
     assert saved(unpack_slice(name, blob)) == b"".join(blob_format.unpack(name, read_at, index)) == file
     assert [base_of(layer.name, layer.blob) for layer in layers] == [None, *(layer.name for layer in layers[:-1])]
     for top, layer in zip(tops[:-1], layers, strict=False):
-        head, first = above(name, read_at, index, layer.digest)
-        upper = head + blob[index.offsets[first] :]
+        head, start = above(name, read_at, index, layer.digest)
+        upper = head + blob[start:]
         assert saved(unpack_slice(layers[-1].name, upper, top.image.copy(), layer.digest)) == file
     assert above(name, read_at, index, "ab" * 16) is None
 

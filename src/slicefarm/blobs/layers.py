@@ -7,6 +7,7 @@ layers below it. So a slice's last layer has the slice's digest, and each layer 
 import itertools
 import struct
 from collections.abc import Sequence
+from dataclasses import replace
 
 from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.format import CHECKSUM_BYTES, STRIPS_MAGIC, Bytes, DamagedError, Index, ReadAt
@@ -31,18 +32,20 @@ def base_of(name: str, blob: Bytes) -> str | None:
     return renamed(name, "layers", digest) if digest else None
 
 
-def join(name: str, layers: Sequence[tuple[str, Bytes]]) -> bytes:
-    """Takes the lowest layer first."""
-    indexes = [blob_format.read_index(own_name, blob_format.in_memory(blob)) for own_name, blob in layers]
-    blocks = (memoryview(blob)[index.offsets[0] :] for (_, blob), index in zip(layers, indexes, strict=True))
-    return b"".join([_index(name, indexes[0].payload_bytes, [index.offsets for index in indexes]), *blocks])
+def joint_index(name: str, layers: Sequence[Index]) -> bytes:
+    """For a blob of these layers' blocks end to end, the lowest first."""
+    sizes = (stop - start for layer in layers for start, stop in itertools.pairwise(layer.offsets))
+    ends = list(itertools.accumulate(sizes))
+    return blob_format.pack_index(name, STRIPS_MAGIC, layers[0].payload_bytes, struct.pack(f"<{len(ends)}I", *ends))
 
 
 def above(name: str, read_at: ReadAt, index: Index, base: str) -> tuple[bytes, int] | None:
-    """For the layers that lie on the estimate with this digest: their index as one layer, and their first block."""
+    """For the layers that lie on the estimate with this digest: an index of their own, and where they start."""
     for place in range(index.blocks) if index.magic == STRIPS_MAGIC else ():
         if _base(name, read_at, index, place) == base:
-            return _index(renamed(name, "layers"), index.payload_bytes, [index.offsets[place:]]), place
+            return joint_index(renamed(name, "layers"), [replace(index, offsets=index.offsets[place:])]), index.offsets[
+                place
+            ]
     return None
 
 
@@ -50,8 +53,3 @@ def _base(name: str, read_at: ReadAt, index: Index, place: int) -> str:
     """It reads only the strip's header, and so checks nothing."""
     with blob_format.decoding(name):
         return Strip.parse(memoryview(read_at(STRIP_HEADER_BYTES, index.offsets[place] + CHECKSUM_BYTES))).base
-
-
-def _index(name: str, payload_bytes: int, offsets: Sequence[Sequence[int]]) -> bytes:
-    ends = list(itertools.accumulate(stop - start for some in offsets for start, stop in itertools.pairwise(some)))
-    return blob_format.pack_index(name, STRIPS_MAGIC, payload_bytes, struct.pack(f"<{len(ends)}I", *ends))

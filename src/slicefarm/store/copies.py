@@ -4,21 +4,20 @@ import abc
 import asyncio
 import contextlib
 from collections import deque
-from collections.abc import Awaitable, Callable, Container, Mapping
-from types import MappingProxyType
+from collections.abc import Callable, Coroutine
+from typing import Any, TypeVar
 
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.parcels import Parcel
 from slicefarm.model.config import StoreNode, one_a_machine
-from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.errors import unavailable
 from slicefarm.net.hedging import Hedger
 from slicefarm.store.disk import Disk
 from slicefarm.store.recent import RecentFrames
 from slicefarm.store.shelf import NoCopyError
 from slicefarm.store.threads import Threads
 
-Shortcuts = Mapping[str, Callable[[], Awaitable[object]]]
-"""By store, a way to have it sync a parcel without being sent all of it."""
+T = TypeVar("T")
 
 _SAMPLED_PARCELS = 16
 _DISK_SILENCE_S = 60.0
@@ -34,30 +33,27 @@ class Writer(abc.ABC):
     @abc.abstractmethod
     async def write_here(self, scan_id: str, parcel: Parcel) -> None: ...
 
-    async def write_two(
-        self, scan_id: str, parcel: Parcel, shortcuts: Shortcuts = MappingProxyType({})
-    ) -> tuple[str, ...]:
+    async def write_two(self, scan_id: str, parcel: Parcel) -> tuple[str, ...]:
         """Returns the two stores that synced all of it. This one is among them unless its disk is full or slow."""
         for kind in ("projections", "slices"):
             if sizes := [len(blob) for name, blob in parcel.blobs.items() if name.startswith(kind)]:
                 self.packed.append((scan_id, kind == "slices", len(sizes), sum(sizes)))
 
         async def write(store: str) -> None:
-            if store in shortcuts:
-                with contextlib.suppress(Problem):
-                    await shortcuts[store]()
-                    return
             if store == self._node.name:
                 await self.write_here(scan_id, parcel)
             else:
                 await self._stores.put_copy(store, scan_id, parcel)
 
-        return tuple(await self._hedger.ask(self._candidates(shortcuts), write, len(parcel.body), need=2))
+        return await self.on_two(write, len(parcel.body))
 
-    def _candidates(self, preferred: Container[str]) -> list[str]:
+    async def on_two(
+        self, write: Callable[[str], Coroutine[Any, Any, None]], size_bytes: int, peer: str = ""
+    ) -> tuple[str, ...]:
+        """Calls `write` for this store, then the peer, then others, until two on different machines have succeeded."""
         stores = self._hedger.best_first(self._stores.in_zone(self._node.zone))
-        stores.sort(key=lambda store: (self._hedger.suspects(store), store != self._node.name, store not in preferred))
-        return one_a_machine(stores, self._stores.nodes)
+        stores.sort(key=lambda store: (self._hedger.suspects(store), store != self._node.name, store != peer))
+        return tuple(await self._hedger.ask(one_a_machine(stores, self._stores.nodes), write, size_bytes, need=2))
 
 
 class CopyWriter(Writer):
@@ -71,12 +67,16 @@ class CopyWriter(Writer):
         self.disk_bytes, self.disk_busy = 0, pool.busy
 
     async def write_here(self, scan_id: str, parcel: Parcel) -> None:
+        await self.on_disk(lambda: self._write_or_keep(scan_id, parcel), len(parcel.body))
+
+    async def on_disk(self, work: Callable[[], T], written_bytes: int) -> T:
         try:
             async with asyncio.timeout(_DISK_SILENCE_S):
-                await self._pool.run(lambda: self._write_or_keep(scan_id, parcel))
+                outcome = await self._pool.run(work)
         except TimeoutError as error:
             raise unavailable("The disk does not answer.") from error
-        self.disk_bytes += len(parcel.body)
+        self.disk_bytes += written_bytes
+        return outcome
 
     def _write_or_keep(self, scan_id: str, parcel: Parcel) -> None:
         """A sound copy is never replaced by other bytes. It is written again, since it may be a loose file."""

@@ -1,94 +1,170 @@
-"""Keeping slices' early layers in memory, and joining them with the last one into an ordinary slice.
+"""Keeping slices' early layers in drafts on the disk, and making each draft an ordinary slice with the last layer.
 
-Early layers are no part of the commit rule. The joined slice is synced on two machines like any other.
+Early layers are no part of the commit rule, and a restart forgets them. The slice is synced on two machines like any
+other, but by then only its index and its last layer remain to be written.
 """
 
 import asyncio
 import contextlib
+import functools
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
 
-import psutil
 from aiohttp import web
 
+from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.client import Stores
-from slicefarm.blobs.format import Bytes, DamagedError
-from slicefarm.blobs.layers import base_of, join, renamed
+from slicefarm.blobs.format import DamagedError, Index, ReadAt
+from slicefarm.blobs.layers import base_of, joint_index, renamed
 from slicefarm.blobs.parcels import Parcel
 from slicefarm.blobs.protocol import SCAN_ID_PATTERN
-from slicefarm.model.config import ClusterConfig, StoreNode
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.net.front import Request, route
-from slicefarm.net.memory_limit import allowed_bytes
 from slicefarm.net.server import message_response
 from slicefarm.store.copies import CopyWriter
 from slicefarm.store.disk import Disk
-from slicefarm.store.readers import Previews
+from slicefarm.store.drafts import Draft
 from slicefarm.store.receiving import Receiver
+from slicefarm.store.shelf import NoCopyError
 
 _PATH = rf"/{{scan_id:{SCAN_ID_PATTERN}}}/{{label:layers\.[0-9]+\.[0-9a-f]+}}"
 _PEER_PATIENCE_S = 2.0
-_MEMORY_SHARE = 0.3
+_UNUSED_S = 30.0
+_ROOM_FACTOR = 4
+"""All of a slice's layers may have so many times the bytes of the first."""
 _FREE_DISK_FACTOR = 10
 """Layered slices take more room than admission has set aside, so a disk that is nearly full takes none."""
 
 
-def room_for_layers(config: ClusterConfig, node: StoreNode) -> Previews:
-    neighbours = sum(store.host == node.host for store in config.stores)
-    return Previews(int(_MEMORY_SHARE * min(allowed_bytes(), psutil.virtual_memory().total / neighbours)))
+@dataclass(eq=False)
+class _Stack:
+    """One row's layers."""
+
+    draft: Draft | None = None
+    indexes: dict[str, Index] = field(default_factory=dict)
+    """By name, the lowest first."""
+    is_busy: bool = True
+    """A layer is being added. If that fails, the stack stays so until it expires."""
+    touched_s: float = field(default_factory=time.monotonic)
+
+    def layer(self, name: str) -> bytes:
+        """As it came. It blocks."""
+        assert self.draft
+        sizes = [index.offsets[-1] - index.offsets[0] for index in list(self.indexes.values())]
+        place = list(self.indexes).index(name)
+        return b"".join([joint_index(name, [self.indexes[name]]), self.draft.read_at(sizes[place], sum(sizes[:place]))])
 
 
 class LayerService:
     """Workers name a `peer` for the second copy, which may be empty. A store that passes a layer on names none."""
 
-    def __init__(
-        self, name: str, held: Previews, disk: Disk, writer: CopyWriter, receiver: Receiver, stores: Stores
-    ) -> None:
-        self._name, self._held, self._disk, self._writer = name, held, disk, writer
-        self._receiver, self._stores = receiver, stores
+    def __init__(self, name: str, disk: Disk, writer: CopyWriter, receiver: Receiver, stores: Stores) -> None:
+        self._name, self._disk, self._writer, self._receiver, self._stores = name, disk, writer, receiver, stores
+        self._stacks: dict[_Stack, str] = {}
+        """Each with its scan's id."""
+        self._by_layer: dict[tuple[str, str], _Stack] = {}
 
     def routes(self) -> list[web.RouteDef]:
         return [route("PUT", "/layers" + _PATH, self._keep), route("PUT", "/joins" + _PATH, self._join)]
 
+    @contextlib.contextmanager
+    def reading(self, scan_id: str, name: str) -> Iterator[ReadAt]:
+        """Like a shelf's, for an early layer."""
+        if not (stack := self._by_layer.get((scan_id, name))):
+            raise NoCopyError(name)
+        blob = functools.cache(lambda: stack.layer(name))
+        try:
+            yield lambda size, offset: memoryview(blob())[offset : offset + size]
+        except (Problem, DamagedError) as error:
+            raise NoCopyError(name) from error
+
+    async def keep_expiring(self, is_active: Callable[[str], bool]) -> None:
+        """Gives back the room of the layers that no slice has used, once their scan is over."""
+        while True:
+            await asyncio.sleep(1)
+            for stack, scan_id in list(self._stacks.items()):
+                if time.monotonic() - stack.touched_s > _UNUSED_S and not is_active(scan_id):
+                    self._forget(scan_id, stack)
+                    with contextlib.suppress(Problem):
+                        await self._writer.on_disk(stack.draft.abandon, 0) if stack.draft else None
+
     async def _keep(self, request: Request) -> web.Response:
         """Answers with the stores that have this layer and all below it."""
-        async with self._receiver.receiving(request) as (scan_id, parcel):
-            self._chain(scan_id, parcel)
-            size_bytes, holders = self._held.size_bytes + len(parcel.body), [self._name]
-            if size_bytes > min(self._held.limit_bytes, self._disk.last_free_bytes / _FREE_DISK_FACTOR):
+        async with self._receiver.receiving(request) as (scan_id, layer):
+            held_bytes = len(layer.body) + sum(stack.draft.size for stack in self._stacks if stack.draft)
+            if _FREE_DISK_FACTOR * held_bytes > self._disk.last_free_bytes:
                 raise unavailable("This store has no room for early layers.")
-            self._held.keep(scan_id, parcel.label, parcel.body)
-            if peer := self._peer(request):
+            peer, (stack, index) = self._peer(request), self._take(scan_id, layer)
+            if layer.label in stack.indexes:
+                raise unavailable(f"{layer.label} is in the draft already.")
+
+            def append() -> None:
+                stack.draft = stack.draft or Draft(self._disk, scan_id, _ROOM_FACTOR * len(layer.body))
+                stack.draft.append(memoryview(layer.body)[index.offsets[0] :])
+
+            await self._writer.on_disk(append, len(layer.body))
+            stack.indexes[layer.label], stack.is_busy, holders = index, False, [self._name]
+            self._by_layer[scan_id, layer.label] = stack
+            if peer:
                 with contextlib.suppress(Problem, TimeoutError):
                     async with asyncio.timeout(_PEER_PATIENCE_S):
-                        await self._stores.put(peer, request.path, parcel.body)
+                        await self._stores.put(peer, request.path, layer.body)
                     holders.append(peer)
         return message_response(holders)
 
     async def _join(self, request: Request) -> web.Response:
         """Answers with the stores that synced the slice. The peer gets the last layer, and any other store all."""
         async with self._receiver.receiving(request) as (scan_id, last):
-            chain, name, peer = self._chain(scan_id, last), renamed(last.label, "slices"), self._peer(request)
-            whole = Parcel.of({name: join(name, chain)})
-            if "peer" in request.query:
-                shortcuts = {peer: lambda: self._stores.put(peer, request.path, last.body)} if peer else {}
-                holders = await self._writer.write_two(scan_id, whole, shortcuts)
-            else:
-                await self._writer.write_here(scan_id, whole)
-                holders = (self._name,)
-        for layer, _ in chain:
-            self._held.drop(scan_id, layer)
-        return message_response(holders)
+            peer, (stack, index), name = self._peer(request), self._take(scan_id, last), renamed(last.label, "slices")
+            if not (draft := stack.draft):
+                raise invalid(f"{last.label} lies on no other layer.")
+            early_bytes, tail = draft.size, memoryview(last.body)[index.offsets[0] :]
+            head = joint_index(name, [*stack.indexes.values(), index])
 
-    def _chain(self, scan_id: str, top: Parcel) -> list[tuple[str, Bytes]]:
-        """This layer and those that it lies on, the lowest first."""
-        chain = dict(top.blobs)
+            @functools.cache
+            def whole() -> Parcel:
+                try:
+                    return Parcel.checked(name, b"".join([head, draft.read_at(early_bytes, 0), tail]))
+                except DamagedError as error:
+                    raise unavailable(f"An early layer was lost: {error}.") from error
+
+            async def write(store: str) -> None:
+                if store == self._name:
+                    await self._writer.on_disk(lambda: draft.commit(name, head, tail), len(tail))
+                    return self._forget(scan_id, stack)
+                with contextlib.suppress(Problem):
+                    if store == peer:
+                        await self._stores.put(peer, request.path, last.body)
+                        return None
+                return await self._stores.put_copy(store, scan_id, await self._writer.on_disk(whole, 0))
+
+            if "peer" not in request.query:
+                await write(self._name)
+                return message_response([self._name])
+            self._writer.packed.append((scan_id, True, 1, early_bytes))  # A whole slice has about as many.
+            return message_response(await self._writer.on_two(write, len(tail), peer))
+
+    def _take(self, scan_id: str, layer: Parcel) -> tuple[_Stack, Index]:
+        """The stack that this layer goes on, for this caller alone, and the layer's index."""
         try:
-            while base := base_of(*next(reversed(chain.items()))):
-                if base in chain or not (blob := self._held.get(scan_id, base)):
-                    raise unavailable(f"This store lacks {base}.")
-                chain[base] = blob
+            base = base_of(layer.label, layer.body)
         except DamagedError as error:
             raise invalid(f"{error}.") from error
-        return list(reversed(chain.items()))
+        if not base:
+            stack = _Stack()
+        elif (found := self._by_layer.get((scan_id, base))) and not found.is_busy and list(found.indexes)[-1] == base:
+            stack = found
+        else:
+            raise unavailable(f"This store has no draft that ends with {base}.")
+        stack.is_busy, stack.touched_s, self._stacks[stack] = True, time.monotonic(), scan_id
+        return stack, blob_format.read_index(layer.label, blob_format.in_memory(layer.body))
+
+    def _forget(self, scan_id: str, stack: _Stack) -> None:
+        self._stacks.pop(stack, None)
+        for name in stack.indexes:
+            if self._by_layer.get((scan_id, name)) is stack:
+                del self._by_layer[scan_id, name]
 
     def _peer(self, request: web.Request) -> str:
         if (peer := request.query.get("peer", "")) and (peer == self._name or peer not in self._stores.nodes):

@@ -29,7 +29,7 @@ from slicefarm.store.disk import Disk
 from slicefarm.store.heartbeat import Outbox, keep_reporting
 from slicefarm.store.housekeeping import keep_measuring, keep_scrubbing
 from slicefarm.store.intake import Intake
-from slicefarm.store.layers import LayerService, room_for_layers
+from slicefarm.store.layers import LayerService
 from slicefarm.store.metrics import StoreFigures
 from slicefarm.store.peers import PeerService
 from slicefarm.store.probes import ProbeService
@@ -56,7 +56,7 @@ async def _own(
     config: ClusterConfig, node: StoreNode, recent: RecentFrames, channels: dict[int, socket.socket]
 ) -> None:
     claim_folder(Path(node.data_dir))
-    outbox, previews, layers = Outbox(), Previews(), room_for_layers(config, node)
+    outbox, previews = Outbox(), Previews()
     archive = Path(config.archive_dir) if config.archive_dir and node.zone == "tier" else None
     disk = Disk(Path(node.data_dir), outbox.copy_written, outbox.to_repair.add)
     archived = ArchiveShelf(archive, outbox.to_repair.add) if archive else None
@@ -73,11 +73,12 @@ async def _own(
             stores, committer = Stores(session, config, node.zone), Committer(ledger, outbox)
             writer = CopyWriter(node, disk, stores, write_pool, recent)
             intake = Intake(config, node, stores, ledger, writer, committer.commit, Meter(StoreFigures(disk)))
+            layers = LayerService(node.name, disk, writer, intake.receiver, stores)
             readers = ReaderService(config, disk, previews, read_pool, archived, layers)
             bands = BandService(recent, disk, band_pool, intake.urgency, intake.tally, archived).routes()
             routes = [
                 *PeerService(disk, intake.receiver, previews, stores).routes(),
-                *LayerService(node.name, layers, disk, writer, intake.receiver, stores).routes(),
+                *layers.routes(),
                 *bands,
                 *readers.routes(),
                 *ProbeService(Path(node.data_dir), disk).routes(),
@@ -95,6 +96,7 @@ async def _own(
                         intake.tally.keep_timing_the_loop(),
                         keep_measuring(disk),
                         readers.keep_expiring(intake.urgency.is_listed),
+                        layers.keep_expiring(intake.urgency.is_listed),
                         keep_scrubbing(disk),
                         stores.keep_connected(node.zone),
                     )

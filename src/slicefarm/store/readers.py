@@ -36,6 +36,7 @@ from slicefarm.net.tls import TLS_PIECE_BYTES
 from slicefarm.store.allowance import Allowance
 from slicefarm.store.archive_shelf import ArchiveShelf
 from slicefarm.store.disk import Disk
+from slicefarm.store.layers import LayerService
 from slicefarm.store.shelf import NoCopyError, Shelf
 
 T = TypeVar("T")
@@ -49,13 +50,13 @@ _PIECE_BYTES, _STRIP_BYTES = 1 << 20, 4 * STRIP_PIXELS
 
 
 class Previews:
-    """The pictures or early layers that were used last, in memory only."""
+    """The pictures that were used last, in memory only."""
 
     def __init__(self, limit_bytes: int = _PREVIEW_BYTES, clock: Callable[[], float] = time.monotonic) -> None:
-        self.limit_bytes, self._clock = limit_bytes, clock
+        self._limit_bytes, self._clock = limit_bytes, clock
         self._blobs: OrderedDict[tuple[str, str], Bytes] = OrderedDict()
         self._used_at: dict[str, float] = {}
-        self.size_bytes = 0
+        self._size_bytes = 0
 
     def get(self, scan_id: str, name: str) -> Bytes | None:
         if blob := self._blobs.get((scan_id, name)):
@@ -64,21 +65,18 @@ class Previews:
         return blob
 
     def keep(self, scan_id: str, name: str, blob: Bytes) -> None:
-        self.size_bytes += len(blob) - len(self._blobs.pop((scan_id, name), b""))
+        self._size_bytes += len(blob) - len(self._blobs.pop((scan_id, name), b""))
         self._blobs[scan_id, name], self._used_at[scan_id] = blob, self._clock()
-        while self.size_bytes > self.limit_bytes and len(self._blobs) > 1:
-            self.size_bytes -= len(self._blobs.popitem(last=False)[1])
-
-    def drop(self, scan_id: str, name: str) -> None:
-        self.size_bytes -= len(self._blobs.pop((scan_id, name), b""))
+        while self._size_bytes > self._limit_bytes and len(self._blobs) > 1:
+            self._size_bytes -= len(self._blobs.popitem(last=False)[1])
 
     def forget(self, scan_id: str) -> None:
         self._used_at.pop(scan_id, None)
         for key in [key for key in self._blobs if key[0] == scan_id]:
-            self.drop(*key)
+            self._size_bytes -= len(self._blobs.pop(key))
 
     def expire(self, is_active: Callable[[str], bool]) -> None:
-        """Forgets the scans that have ended, once nobody asks for their blobs."""
+        """Forgets the scans that have ended, once nobody looks at their pictures."""
         for scan_id, used_at in list(self._used_at.items()):
             if self._clock() - used_at > _UNUSED_S and not is_active(scan_id):
                 self.forget(scan_id)
@@ -104,13 +102,12 @@ class ReaderService:
         previews: Previews,
         pool: ThreadPoolExecutor,
         archive: ArchiveShelf | None = None,
-        layers: Previews | None = None,
+        layers: LayerService | None = None,
     ) -> None:
-        self._archive = archive
+        self._archive, self._layers = archive, layers
         self._config, self._disk, self._previews, self._pool = config, disk, previews, pool
         self._links = LinkKey(config.keys.link_key) if config.keys else Credentials(config.secret).links
         self._allowance = Allowance()
-        self._layers = layers or Previews()
         self._reductions, self._reducing = Previews(_REDUCED_BYTES), asyncio.Lock()
 
     def routes(self) -> list[web.RouteDef]:
@@ -119,16 +116,14 @@ class ReaderService:
     async def keep_expiring(self, is_active: Callable[[str], bool]) -> None:
         while True:
             await asyncio.sleep(1)
-            for held in (self._previews, self._layers, self._reductions):
-                held.expire(is_active)
+            self._previews.expire(is_active)
+            self._reductions.expire(is_active)
 
     async def _get(self, request: web.Request) -> web.StreamResponse:
         link = Link.from_text(request.match_info["link"])
         owner = request.get(GROUP) or link.scan_id  # The operator reads for every group.
-        size_bytes = max(
-            2 * _PIECE_BYTES if link.packed_with is not None else _STRIP_BYTES, 4 * (link.size or 0) ** 2
-        )  # A reduced picture is held whole.
-        size_bytes += 0 if link.packed_with is None else READ_BYTES  # So are blobs up to that size.
+        size_bytes = _STRIP_BYTES if link.packed_with is None else 2 * _PIECE_BYTES + READ_BYTES
+        size_bytes = max(size_bytes, 4 * (link.size or 0) ** 2)  # A reduced picture is held whole.
         if not self._allowance.admits(owner, size_bytes):
             return self._send_elsewhere(link)
         with self._allowance.holding(owner, size_bytes):
@@ -144,7 +139,9 @@ class ReaderService:
             return response
 
     def _source(self, link: Link) -> tuple[Shelf, contextlib.AbstractContextManager[ReadAt], _Run]:
-        if blob := self._previews.get(link.scan_id, link.blob) or self._layers.get(link.scan_id, link.blob):
+        if self._layers and link.blob.startswith("layers."):
+            return self._disk, self._layers.reading(link.scan_id, link.blob), self._in_thread
+        if blob := self._previews.get(link.scan_id, link.blob):
             return self._disk, contextlib.nullcontext(blob_format.in_memory(blob)), self._in_thread
         looks_in_archive = link.archived or len(link.holders) == 1
         if self._archive and looks_in_archive and not self._disk.has(link.scan_id, link.blob):
@@ -183,7 +180,7 @@ class ReaderService:
             index = await run(lambda: blob_format.read_index(link.blob, read_at))
             if index.payload_bytes > NPY_HEADER_BYTES + 4 * link.size**2:
                 file = await self._reduction(reading, link.size, index)
-                blocks = _in_pieces(blob_format.in_memory(file), 0, len(file))
+                blocks = _in_pieces(blob_format.in_memory(file), len(file))
                 return len(file), next(blocks), blocks
         return await run(begin)
 
@@ -228,23 +225,22 @@ def _parcel(reading: _Reading, base: str | None) -> tuple[str, int, Bytes, Itera
     """The label, the size in bytes, the first piece and the others. Only the link's own blob has to be there."""
     link, shelf, read_at, _ = reading
     index, beside = blob_format.read_index(link.blob, read_at), {}
-    upper = above(link.blob, read_at, index, base) if base else None
-    own_name, (head, first) = renamed(link.blob, "layers") if upper else link.blob, upper or (b"", 0)
-    if not upper and index.offsets[-1] <= READ_BYTES:
-        read_at = blob_format.in_memory(read_at(index.offsets[-1], 0))
-    blob_format.verify(link.blob, read_at, first)
-    for name in link.packed_with or ():
+    head, start = (base and above(link.blob, read_at, index, base)) or (b"", 0)
+    name, size_bytes = renamed(link.blob, "layers") if head else link.blob, len(head) + index.offsets[-1] - start
+    if head or size_bytes <= READ_BYTES:
+        blob = read_at(size_bytes - len(head), start)
+        read_at = blob_format.in_memory(head + blob if head else blob)
+    blob_format.verify(name, read_at)
+    for other in link.packed_with or ():
         with contextlib.suppress(NoCopyError):  # The reader asks for it again.
-            if shelf.has(link.scan_id, name):
-                beside[name] = shelf.read_whole(link.scan_id, name)
-    start, stop = index.offsets[first] if upper else 0, index.offsets[-1]
-    blocks = itertools.chain([head] if upper else [], _in_pieces(read_at, start, stop), beside.values())
-    size_bytes = len(head) + stop - start + sum(map(len, beside.values()))
-    return ",".join([own_name, *beside]), size_bytes, _next_piece(blocks), blocks
+            if shelf.has(link.scan_id, other):
+                beside[other] = shelf.read_whole(link.scan_id, other)
+    blocks = itertools.chain(_in_pieces(read_at, size_bytes), beside.values())
+    return ",".join([name, *beside]), size_bytes + sum(map(len, beside.values())), _next_piece(blocks), blocks
 
 
-def _in_pieces(read_at: ReadAt, start: int, stop: int) -> Iterator[Bytes]:
-    return (read_at(min(_PIECE_BYTES, stop - at), at) for at in range(start, stop, _PIECE_BYTES))
+def _in_pieces(read_at: ReadAt, size_bytes: int) -> Iterator[Bytes]:
+    return (read_at(min(_PIECE_BYTES, size_bytes - start), start) for start in range(0, size_bytes, _PIECE_BYTES))
 
 
 def _next_piece(blocks: Iterator[Bytes]) -> Bytes:

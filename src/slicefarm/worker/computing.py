@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from slicefarm.blobs.bands import unpack_bands
 from slicefarm.engine import RunningSum, SweepSum, Threads
-from slicefarm.engine.rounding import Rounded, rounded
+from slicefarm.engine.rounding import Rounded
 from slicefarm.engine.running_sum import margins_of
 from slicefarm.model.messages import Usage
 from slicefarm.model.recipe import Flaws
@@ -70,8 +70,7 @@ class Computer:
 
     def estimate(self, job: Job[Pixels], row: int) -> Rounded:
         """Any thread may call this, once the job has projections. It waits for a chunk that is being added."""
-        image, projections = self._sums[job].preview(row - job.task.start)
-        return rounded(image * np.float32(projections / job.scan.settings.angles), job.scan.settings.tolerance)
+        return self._sums[job].estimate(row - job.task.start)
 
     def flaws(self, job: Job[Pixels], row: int) -> Flaws:
         return self._sums[job].flaws(row - job.task.start)

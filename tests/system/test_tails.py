@@ -1,11 +1,13 @@
 import time
 
+import h5py
 import msgspec
 import pytest
 
 from slicefarm import Client
 from slicefarm.model.errors import Problem
 from slicefarm.model.scan import ScanSettings
+from tests.system.commands import slicefarm
 from tests.system.farm import problem_code, scan_path
 from tests.system.scans import random_scan
 
@@ -37,3 +39,15 @@ def test_the_tail_is_in_the_status_the_list_and_the_metrics(farm):
     assert farm.get(f"/v1/scans/{group}?match={name}").json()["scans"][0]["tail_s"] == status["tail_s"]
     metrics = "".join(farm.ask("GET", "/metrics", [url]).text for url in farm.endpoints)
     assert "slicefarm_tail_seconds_sum" in metrics and 'event="missed_deadlines"' in metrics
+    assert "with a tail of" in slicefarm("status", scan.name, "--cluster", farm.file).stdout
+
+
+def test_submit_sends_nothing_in_a_dry_run(farm, tmp_path):
+    scan = random_scan()
+    with h5py.File(file := tmp_path / "scan.h5", "w") as h5:
+        for kind, name in {"projections": "data", "flats": "data_white", "darks": "data_dark"}.items():
+            h5[f"exchange/{name}"] = scan.frames[kind]
+        h5["exchange/theta"] = scan.settings["angles_deg"]
+    ran = slicefarm("submit", file, "--cluster", farm.file, "--scan", scan.name, "--trust-angles", "--dry-run")
+    assert (ran.returncode, "would be accepted, with an expected tail of" in ran.stdout) == (0, True), ran.stderr
+    assert problem_code(farm.ask("GET", scan_path(scan.name)), 404) == "unknown_scan"

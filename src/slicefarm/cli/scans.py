@@ -142,6 +142,7 @@ def submit(
     cluster: Cluster,
     scan: Annotated[str, typer.Option(metavar="GROUP/NAME", help="The name for the scan.")],
     patience_s: PatienceS = 60,
+    dry_run: Annotated[bool, typer.Option("--dry-run", help="Only ask whether it would be accepted now.")] = False,
     center_from: Annotated[str | None, _option(_REUSE, "GROUP/NAME", "Use that scan's centre.")] = None,
     flats_from: Annotated[str | None, _option(_REUSE, "GROUP/NAME", "Use that scan's flats.")] = None,
     darks_from: Annotated[str | None, _option(_REUSE, "GROUP/NAME", "Use that scan's darks.")] = None,
@@ -166,7 +167,7 @@ def submit(
     from slicefarm.cli.progress import follow, progress_bars
     from slicefarm.client import AsyncClient
     from slicefarm.client.reuse import Reuse
-    from slicefarm.detector.submission import send_file, vet_angles
+    from slicefarm.detector.submission import declared_settings, send_file, vet_angles
     from slicefarm.net.event_loop import run_loop
     from slicefarm.sources.files import FileScan, open_scan
 
@@ -179,6 +180,15 @@ def submit(
             warn(source.settings.notes)
             if not trust_angles:
                 await vet_angles(client, source, source.packed, reuse)
+            if dry_run:
+                tail_s = await client.dry_run(scan, await declared_settings(client, source, reuse))
+                outcome = (
+                    "exists with these settings"
+                    if tail_s is None
+                    else f"would be accepted, with an expected tail of {tail_s:g} s"
+                )
+                typer.echo(f"{scan} {outcome}. Nothing was sent.")
+                raise typer.Exit
             with progress_bars() as bars:
                 frames = bars.add_task("Frames saved", total=source.settings.frames)
                 await send_file(client, scan, source, lambda: bars.advance(frames), source.readers, reuse)

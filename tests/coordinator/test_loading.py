@@ -10,7 +10,8 @@ from slicefarm.coordinator.leadership import DeposedError, Standby
 from slicefarm.coordinator.loading import Loader
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import unavailable
-from slicefarm.model.records import ACTIVE_PREFIX, LEADER_KEY
+from slicefarm.model.recipe import CenterSearch
+from slicefarm.model.records import ACTIVE_PREFIX, LEADER_KEY, Record, ScanKeys
 from tests.coordinator.memory_ledger import MemoryLedger
 from tests.coordinator.stage import ENGINE, Stage, settings
 
@@ -51,6 +52,21 @@ async def test_a_standby_has_the_catalog_when_it_wins_without_another_call(takeo
     calls = len(takeover.ledger.history)
     assert list((await takeover.loader.finish(fence)).open) == [takeover.scan.id]
     assert len(takeover.ledger.history) == calls
+
+
+async def test_settings_that_a_standby_has_read_ahead_are_not_read_again(takeover, monkeypatch):
+    monkeypatch.setattr("slicefarm.coordinator.loading._READ_AHEAD_S", 0)
+    reading, key = asyncio.create_task(takeover.loader.keep_reading_settings()), ScanKeys(takeover.scan.id).settings
+    while not takeover.loader._settings:
+        await asyncio.sleep(0)
+    reading.cancel()
+    takeover.ledger.served.clear()
+    takeover.stage.farm.catalog.record_search(takeover.scan, search := CenterSearch(center=3, spread=0))
+    takeover.stage.farm.catalog.publish(takeover.scan, 5, Record("d5", ("s0", "s1")))
+    takeover.stage.settle()
+    (scan,) = (await takeover.loader.finish(await takeover.win())).open.values()
+    assert (scan.declared, scan.search, scan.records) == (takeover.scan.declared, search, takeover.scan.records)
+    assert key not in takeover.ledger.served
 
 
 async def test_a_leaders_write_during_the_head_start_is_not_missed(takeover):

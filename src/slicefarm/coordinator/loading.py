@@ -6,6 +6,7 @@ and the totals, however long the history is.
 """
 
 import asyncio
+import contextlib
 import math
 import time
 
@@ -16,6 +17,7 @@ from slicefarm.coordinator.history import read_keys
 from slicefarm.coordinator.leadership import Fence
 from slicefarm.coordinator.migration import build_indexes
 from slicefarm.ledger.client import Ledger
+from slicefarm.model.errors import Problem
 from slicefarm.model.records import (
     ACTIVE_PREFIX,
     ARCHIVE_KEY,
@@ -24,12 +26,16 @@ from slicefarm.model.records import (
     HEADERS_PREFIX,
     LOST_PREFIX,
     TOTALS_PREFIX,
+    Header,
     ScanKeys,
     check_format,
     headers_in,
 )
 
 _BEAT_S = 0.3
+_READ_AHEAD_S = 1.0
+_LARGE_READS_AT_ONCE = 8
+"""Beats would wait behind more, until they timed out."""
 
 
 class Loader:
@@ -38,6 +44,19 @@ class Loader:
         self._reading: asyncio.Task[Catalog | None] | None = None
         self.began_at = -math.inf
         self._ended_at = math.inf
+        self._settings: dict[str, bytes] = {}
+        self._large_reads = asyncio.Semaphore(_LARGE_READS_AT_ONCE)
+
+    async def keep_reading_settings(self) -> None:
+        """For a standby. Those of the active scans can be 50 MB, and they never change, so they are read ahead."""
+        while True:
+            await asyncio.sleep(_READ_AHEAD_S)
+            with contextlib.suppress(Problem):  # A takeover reads whatever is lacking.
+                active = headers_in(await self._ledger.read_prefix(ACTIVE_PREFIX))
+                keys = {ScanKeys(header.id).settings for header in active.values()}
+                self._settings = {key: self._settings[key] for key in keys & self._settings.keys()}
+                for key in keys - self._settings.keys():
+                    self._settings.update(await read_keys(self._ledger, [key]))
 
     def begin(self) -> asyncio.Task[Catalog | None]:
         """Unless a reading is under way, or has succeeded."""
@@ -88,7 +107,7 @@ class Loader:
         catalog, headers = Catalog(totals | lost | others), headers_in(active)
         sources = {HEADERS_PREFIX + header.rerun_of for header in headers.values() if header.rerun_of}
         headers |= headers_in(await read_keys(ledger, list(sources)))
-        values = await asyncio.gather(*(ledger.read_prefix(ScanKeys(each.id).everything) for each in headers.values()))
+        values = await asyncio.gather(*map(self._values, headers.values()))
         loaded = []  # The catalog holds a re-run's source only weakly until the two are linked.
         for name, each in zip(headers, values, strict=True):
             loaded.append(catalog.load(catalog.enter(name, headers[name]), each))
@@ -96,3 +115,12 @@ class Loader:
         catalog.load_open(headers, dict(zip(headers, values, strict=True)))
         self._ended_at = time.monotonic()
         return catalog
+
+    async def _values(self, header: Header) -> dict[str, bytes]:
+        keys, ledger = ScanKeys(header.id), self._ledger
+        if header.ended or not (settings := self._settings.get(keys.settings)):
+            async with self._large_reads:
+                return await ledger.read_prefix(keys.everything)
+        others = read_keys(ledger, [keys.origin, keys.search, keys.checks])
+        found = await asyncio.gather(others, ledger.read_prefix(keys.records))
+        return {keys.settings: settings} | found[0] | found[1]

@@ -77,7 +77,11 @@ class _Coordinator:
     async def run(self) -> None:
         hold_back_s = 0.0
         while True:
-            fence = await self._standby.win(hold_back_s)
+            reading_ahead = asyncio.create_task(self._loader.keep_reading_settings())
+            try:
+                fence = await self._standby.win(hold_back_s)
+            finally:
+                reading_ahead.cancel()
             log.info("Leading, in term %s.", fence.term, extra={"event": "leading", "term": fence.term})
             try:
                 await self._lead(fence)

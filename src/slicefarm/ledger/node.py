@@ -40,12 +40,7 @@ async def run_ledger(config: ClusterConfig, name: str) -> None:
     async def status(_: web.Request) -> web.Response:
         return message_response(await back_end.status())
 
-    async def ping(_: web.Request) -> web.Response:
-        return web.Response(status=204)
-
-    routes = [web.get(TRUNK_PATH, trunk), web.post("/status", status)]
-    routes += [web.post("/txn", txn), web.get("/ping", ping)]  # Nodes of 0.3 call these, during a rolling upgrade.
-    routes += back_end.routes()
+    routes = [web.get(TRUNK_PATH, trunk), web.post("/txn", txn), web.post("/status", status), *back_end.routes()]
     # The port is taken first, so that a second copy of this node stops before it touches the disk.
     async with serving(node, keys_of(config, node), routes, 2 * MAX_BYTES):
         claim_folder(Path(node.data_dir))

@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import sqlite3
+import struct
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NoReturn
@@ -43,6 +45,14 @@ CREATE TABLE IF NOT EXISTS records (key BLOB PRIMARY KEY, sealed BLOB NOT NULL) 
 CREATE TABLE IF NOT EXISTS callers (name TEXT PRIMARY KEY, stamp INTEGER NOT NULL, round INTEGER NOT NULL);
 CREATE TABLE IF NOT EXISTS alarm (finder TEXT NOT NULL);
 """
+_FROM_KEY = "SELECT * FROM records WHERE key >= ? ORDER BY key LIMIT ?"
+_BEFORE_KEY = "SELECT * FROM records WHERE key < ? ORDER BY key DESC LIMIT ?"
+_CALLERS, _CALLER = b"\xff", struct.Struct("<QQ")
+"""Each caller's stamp and round are a record beyond all keys. Up to 0.5.0 they were in `callers`, with no checksum."""
+
+
+class _Database(sqlite3.Connection):
+    loss_accepted = False
 
 
 class SqliteLedger:
@@ -82,18 +92,21 @@ class SqliteLedger:
             await run_together(self._commits.run(), keep_room())
 
 
-def _open(data_dir: Path) -> sqlite3.Connection:
+def _open(data_dir: Path) -> _Database:
     path = data_dir / "ledger.sqlite"
     try:
         with contextlib.ExitStack() as on_failure:
             data_dir.mkdir(parents=True, exist_ok=True)
             sync_directory(data_dir.parent)
-            database = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
+            database = sqlite3.connect(path, isolation_level=None, check_same_thread=False, factory=_Database)
             on_failure.callback(database.close)
             database.executescript(_SETUP)
             if (verdict := database.execute("PRAGMA quick_check(1)").fetchone()[0]) != "ok":
                 raise sqlite3.DatabaseError(verdict)
+            _seal_callers(database)
             if exists(data_dir / ACCEPT_LOSS_FILE):
+                database.loss_accepted = True
+                _forget_damaged_callers(database)
                 database.execute("DELETE FROM alarm")
                 (data_dir / ACCEPT_LOSS_FILE).unlink()
                 log.warning("The operator has accepted any loss of data.")
@@ -108,8 +121,24 @@ def _open(data_dir: Path) -> sqlite3.Connection:
     return database
 
 
-def _audit(database: sqlite3.Connection) -> None:
-    """A record whose key is damaged is never found, so no later read would meet its checksum."""
+def _seal_callers(database: _Database) -> None:
+    with database:
+        database.execute("BEGIN IMMEDIATE")
+        callers = database.execute("SELECT name, stamp, round FROM callers").fetchall()
+        _put(database, {_CALLERS + name.encode(): _CALLER.pack(*numbers) for name, *numbers in callers})
+        database.execute("DELETE FROM callers WHERE name IS NOT NULL")
+
+
+def _forget_damaged_callers(database: _Database) -> None:
+    for key, sealed in database.execute(_FROM_KEY, [_CALLERS, -1]).fetchall():
+        try:
+            unseal(key, sealed)
+        except DamagedError:
+            database.execute("DELETE FROM records WHERE key = ?", [key])
+
+
+def _audit(database: _Database) -> None:
+    """Damage is reported at once, while there may still be a backup, and not when it is next read."""
     for key, sealed in database.execute("SELECT * FROM records"):
         if not (isinstance(key, bytes) and isinstance(sealed, bytes)):
             raise DamagedError("A record is of the wrong type.")
@@ -120,7 +149,7 @@ def _audit(database: sqlite3.Connection) -> None:
     database.execute("ROLLBACK")
 
 
-def _commit(database: sqlite3.Connection, requests: list[Request]) -> list[Reply | Problem]:
+def _commit(database: _Database, requests: list[Request]) -> list[Reply | Problem]:
     try:
         with database:
             database.execute("BEGIN IMMEDIATE")
@@ -130,18 +159,18 @@ def _commit(database: sqlite3.Connection, requests: list[Request]) -> list[Reply
         return [unavailable(f"The ledger cannot commit: {error}.")] * len(requests)
 
 
-def _answer(database: sqlite3.Connection, request: Request) -> Reply | Problem:
+def _answer(database: _Database, request: Request) -> Reply | Problem:
     if alarm := database.execute("SELECT finder FROM alarm").fetchone():
         return rolled_back(alarm[0])
-    known = database.execute("SELECT stamp, round FROM callers WHERE name = ?", [request.caller]).fetchone()
-    stamp, latest_round = known or (0, 0)
-    if stamp < request.floor:
-        database.execute("INSERT INTO alarm VALUES (?)", [request.caller])
-        return rolled_back(request.caller)
-    if request.round < latest_round:
-        return Superseded(latest_round)
-    database.execute("REPLACE INTO callers VALUES (?, ?, ?)", [request.caller, stamp + 1, request.round])
     try:
+        known = _get(database, caller := _CALLERS + request.caller.encode())
+        stamp, latest_round = _CALLER.unpack(known) if known else (0, 0)
+        if stamp < request.floor:
+            database.execute("INSERT INTO alarm VALUES (?)", [request.caller])
+            return rolled_back(request.caller)
+        if request.round < latest_round:
+            return Superseded(latest_round)
+        _put(database, {caller: _CALLER.pack(stamp + 1, request.round)})
         succeeded = _write(database, request.txn)
         return Applied(stamp + 1, succeeded, _read(database, request.txn))
     except DamagedError as error:
@@ -149,27 +178,45 @@ def _answer(database: sqlite3.Connection, request: Request) -> Reply | Problem:
         return Problem(503, "ledger_damaged", f"The ledger's disk is damaged. {error}")
 
 
-def _write(database: sqlite3.Connection, txn: Txn) -> bool:
-    if any(_get(database, key) != value for key, value in txn.expect.items()):
+def _write(database: _Database, txn: Txn) -> bool:
+    if any(_get(database, key.encode()) != value for key, value in txn.expect.items()):
         return False
     ranges = [key_range(prefix.encode()) for prefix in txn.delete_prefixes]
+    records = {key.encode(): value for key, value in txn.put.items()}
+    for key in itertools.chain(records, *ranges):
+        _check_around(database, key)
     database.executemany("DELETE FROM records WHERE key >= ? AND key < ?", ranges)
-    records = [(key.encode(), seal(key.encode(), value)) for key, value in txn.put.items()]
-    database.executemany("REPLACE INTO records VALUES (?, ?)", records)
+    _put(database, records)
     return True
 
 
-def _read(database: sqlite3.Connection, txn: Txn) -> dict[str, bytes]:
-    values = {key: value for key in txn.read if (value := _get(database, key)) is not None}
+def _put(database: _Database, records: dict[bytes, bytes]) -> None:
+    database.executemany("REPLACE INTO records VALUES (?, ?)", [(k, seal(k, value)) for k, value in records.items()])
+
+
+def _read(database: _Database, txn: Txn) -> dict[str, bytes]:
+    values = {key: value for key in txn.read if (value := _get(database, key.encode())) is not None}
     if txn.page:
-        bounds = [txn.page.start.encode(), key_range(txn.page.prefix.encode())[1], PAGE_KEYS]
-        for key, sealed in database.execute(
-            "SELECT * FROM records WHERE key >= ? AND key < ? ORDER BY key LIMIT ?", bounds
-        ):
+        _check_around(database, start := txn.page.start.encode())
+        end = key_range(txn.page.prefix.encode())[1]
+        for key, sealed in database.execute(_FROM_KEY, [start, PAGE_KEYS]):
+            if key >= end:
+                if not database.loss_accepted:  # A damaged key can look like the end.
+                    unseal(key, sealed)
+                break
             values[key.decode()] = unseal(key, sealed)
     return values
 
 
-def _get(database: sqlite3.Connection, key: str) -> bytes | None:
-    row = database.execute("SELECT sealed FROM records WHERE key = ?", [key.encode()]).fetchone()
-    return unseal(key.encode(), row[0]) if row else None
+def _get(database: _Database, key: bytes) -> bytes | None:
+    if row := database.execute("SELECT sealed FROM records WHERE key = ?", [key]).fetchone():
+        return unseal(key, row[0])
+    _check_around(database, key)
+    return None
+
+
+def _check_around(database: _Database, key: bytes) -> None:
+    """A damaged key can lead a search astray. It has not, if the records on both sides of where it ends are sound."""
+    for query in () if database.loss_accepted else (_BEFORE_KEY, _FROM_KEY):
+        for neighbour in database.execute(query, [key, 1]):
+            unseal(*neighbour)

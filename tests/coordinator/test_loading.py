@@ -24,7 +24,8 @@ class Takeover:
         self.scan = self.stage.accept("g/a", settings())
         self.stage.settle()
         self.ledger = MemoryLedger(self.stage.ledger)
-        self.old = await Standby(self.ledger, "old", Loader(self.ledger)).win()
+        self.old = await Standby(self.ledger, "old", loader := Loader(self.ledger)).win()
+        loader.abandon()  # Or its reads would count as the new leader's.
         self.loader = Loader(self.ledger)
         return self
 
@@ -57,7 +58,7 @@ async def test_a_standby_has_the_catalog_when_it_wins_without_another_call(takeo
 async def test_settings_that_a_standby_has_read_ahead_are_not_read_again(takeover, monkeypatch):
     monkeypatch.setattr("slicefarm.coordinator.loading._READ_AHEAD_S", 0)
     reading, key = asyncio.create_task(takeover.loader.keep_reading_settings()), ScanKeys(takeover.scan.id).settings
-    while not takeover.loader._settings:
+    while key not in takeover.ledger.served:
         await asyncio.sleep(0)
     reading.cancel()
     takeover.ledger.served.clear()

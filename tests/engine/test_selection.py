@@ -57,6 +57,7 @@ def test_a_time_series_splits_into_turns(angles, lengths):
         ({"skip_flats": (0, 1, 2, 3)}, "All the scan's flats"),
         ({"pick_projections": (3,), "skip_projections": (3,)}, "All the scan's projections"),
         ({"turn": 99}, "numbered from 0"),
+        ({"turn": -1}, "numbered from 0"),
         ({"turn": 0, "pick_projections": (1,)}, "only one of"),
     ],
 )

@@ -113,6 +113,11 @@ class Header(msgspec.Struct, frozen=True):
         return not self.engine.startswith(("float-1:", "fourier-1:", "fourier-2:", "fourier-3:"))
 
     @property
+    def skips_lone_blanks(self) -> bool:
+        """Later engines than that of release 0.5.0 leave a lone projection of zeros out by themselves."""
+        return self.engine.startswith(("fourier-4:", "fourier-5:"))
+
+    @property
     def has_stale_summary(self) -> bool:
         """Release 0.5.0 could store a wrong width and wrong warnings for a scan of 0.4.0. Loading it mends that."""
         return self.predates_rounding and self.format < 4 and self.summary is not None

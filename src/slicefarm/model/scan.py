@@ -105,7 +105,7 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
         if self.turn is not None:
             if self.pick_projections:
                 raise invalid("Give only one of turn and pick_projections.")
-            if not 0 <= self.turn < (count := len(turns(self.angles_deg))):
+            if self.turn not in range(count := len(turns(self.angles_deg))):
                 raise invalid(f"turn is {self.turn}, but the scan's turns are numbered from 0 to {count - 1}.")
         for kind in ("flats", "projections"):
             if self.count(kind) and not self.used(kind):

@@ -36,7 +36,8 @@ class Scan:
         self.declared = self._settings = settings
         self.blanks: set[int] = set()
         """The positions of its own frames of zeros."""
-        self._has_new_blanks = False
+        self._skipping: tuple[int, str] | None = None
+        """How many blanks its settings were worked out for, and by which engine's rule."""
         self.search: CenterSearch | None = None
         self.searchers: dict[str, float] = {}
         """When each worker, by its boot, was asked to find the centre."""
@@ -72,9 +73,10 @@ class Scan:
     @property
     def settings(self) -> ScanSettings:
         """As declared, but with a centre that was searched for and is in the ledger, and skipping frames of zeros."""
-        if self._has_new_blanks and self.header.skips_blanks:
+        if self.blanks and self.header.skips_blanks and self._skipping != (len(self.blanks), self.header.engine):
             centered = replace(self.declared, center=self._settings.center)
-            self._settings, self._has_new_blanks = skipping_blanks(centered, self.blanks), False
+            self._settings = skipping_blanks(centered, self.blanks, self.header.skips_lone_blanks)
+            self._skipping = len(self.blanks), self.header.engine
         return self._settings
 
     @property
@@ -150,7 +152,6 @@ class Scan:
             self.feed.append((position, record))
             if not known and record.digest == blank_digest(self.declared.rows, self.declared.row_bytes):
                 self.blanks.add(position)
-                self._has_new_blanks = True
             self.unsaved.strike(position)
             if not known and not self.unsaved:
                 self.inputs = inputs_digest(self.records[frame] for frame in self.declared.frame_slots())

@@ -31,12 +31,12 @@ def report(source: Source, settings: ScanSettings | None = None) -> Report:
 
 
 def trial(name: str, seed: int) -> tuple[list[str], float, float, float]:
-    """The findings, the errors of the centre and the tilt, and for a good scan that of the search for its centre."""
+    """The findings, the errors of the centre and the tilt, and for a troubled scan that of the search for its centre."""
     scan = ((GOOD | TROUBLED).get(name) or FAULTY[name][0])(random_scan(seed))
-    found, searched = report(scan), np.nan
+    found, searched, thin = report(scan), np.nan, scan.but(rows=16)
     center, tilt_deg = (np.nan if value is None else value for value in (found.center, found.tilt_deg))
     with contextlib.suppress(Problem):
-        searched = np.nan if name in FAULTY else find_center(scan.settings, scan.read_band).center
+        searched = find_center(thin.settings, thin.read_band).center if name in TROUBLED else np.nan
     errors = abs(center - scan.center), abs(tilt_deg - scan.tilt_deg), abs(searched - scan.center)
     return [finding.code for finding in found.findings], *errors
 

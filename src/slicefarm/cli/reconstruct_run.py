@@ -12,11 +12,19 @@ from slicefarm import engine
 from slicefarm.cli.progress import progress_bars
 from slicefarm.cli.reports import printable
 from slicefarm.engine.check import check_scan, listing_frames, refuse_wrong_angles, report_of
-from slicefarm.export.record import pretty_json
-from slicefarm.export.sweep import Pictures
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.paths import exists, is_dir, is_file
-from slicefarm.model.recipe import SOFTWARE, CenterSearch, Flaws, Origin, Recipe, Rerun, Sweep, warnings_about
+from slicefarm.model.recipe import (
+    SOFTWARE,
+    CenterSearch,
+    Flaws,
+    Origin,
+    Recipe,
+    Rerun,
+    Sweep,
+    pretty_json,
+    warnings_about,
+)
 from slicefarm.model.report import Report
 from slicefarm.model.scan import ScanSettings
 from slicefarm.sources.files import FileScan
@@ -104,13 +112,6 @@ def write_sweep(scan: FileScan, settings: ScanSettings, sweep: Sweep, threads: e
 def _write(slices: Iterable[np.ndarray], count: int, settings: ScanSettings, out: Path) -> None:
     with progress_bars() as bars:
         write_volume(bars.track(slices, count, description="Slices"), count, settings.slice_columns, out)
-
-
-def save_pictures(sweep: Path, pictures: Pictures) -> None:
-    """The middle one goes first, since it sets the contrast."""
-    slices = np.load(sweep, "r")
-    for index in sorted(range(len(slices)), key=lambda index: index != len(slices) // 2):
-        pictures.save(index, slices[index])
 
 
 def _by_bands(

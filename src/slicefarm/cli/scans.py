@@ -98,14 +98,12 @@ def reconstruct(
     from slicefarm import engine
     from slicefarm.cli.reconstruct_run import (
         require_free,
-        save_pictures,
         with_center,
         write_recipe,
         write_rows,
         write_sweep,
     )
     from slicefarm.cli.reports import printable
-    from slicefarm.export.sweep import Pictures, plan_sweep
     from slicefarm.sources.files import open_scan
 
     if sweep is not None and rows is not None:
@@ -122,6 +120,8 @@ def reconstruct(
         if sweep is None:
             settings, search, flaws, report = write_rows(source, chosen, pool, out, trust_angles)
         else:
+            from slicefarm.export.sweep import Pictures, plan_sweep  # With the client, a tenth of a second.
+
             settings, search = with_center(source, out.parent)
             part = plan_sweep(settings, sweep, recipe.get("center"), sweep_width, sweep_step)
             settings = part.about_its_middle(settings)
@@ -131,7 +131,7 @@ def reconstruct(
     warn(warning for warning in made.warnings if warning not in settings.notes)
     typer.echo(f"Wrote {made.settings.rows} slices of {settings.slice_columns} x {settings.slice_columns} to {out}.")
     if pictures:
-        save_pictures(out, pictures)
+        pictures.save_all(out)
         typer.echo(f"{folder} has a picture for each centre. Pick the sharpest, and give its centre with --center.")
 
 

@@ -81,7 +81,3 @@ def record_of(
         request=request,
         recipe=recipe,
     )
-
-
-def pretty_json(value: object) -> bytes:
-    return msgspec.json.format(msgspec.json.encode(value)) + b"\n"

@@ -70,6 +70,12 @@ class Pictures:
             levels = np.clip((image - black) * (255 / ((white - black) or 1.0)) + 0.5, 0, 255).astype(np.uint8)
             Image.fromarray(levels).save(self._folder / f"center_{self._centers[index]:07.2f}.png", compress_level=1)
 
+    def save_all(self, sweep: Path) -> None:
+        """From a .npy file. The middle one goes first, since it sets the contrast."""
+        slices = np.load(sweep, "r")
+        for index in sorted(range(len(slices)), key=lambda index: index != len(slices) // 2):
+            self.save(index, slices[index])
+
     async def save_scan(self, client: AsyncClient, swept: str, on_progress: OnProgress) -> None:
         """Saves every slice of `swept`, the re-run that made this sweep."""
         settings, done = (await client.recipe(swept)).settings, itertools.count(1)

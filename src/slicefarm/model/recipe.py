@@ -209,6 +209,10 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True):
         return own + [note for note in self.settings.notes if note.endswith(CHECK_THE_CENTER)]
 
 
+def pretty_json(value: object) -> bytes:
+    return msgspec.json.format(msgspec.json.encode(value)) + b"\n"
+
+
 def without_center_doubts(notes: Iterable[str]) -> tuple[str, ...]:
     """For when another centre is given."""
     return tuple(note for note in notes if not note.endswith(CHECK_THE_CENTER))

@@ -18,8 +18,9 @@ from slicefarm.export import grey
 from slicefarm.export.bands import Bands, raw
 from slicefarm.export.formats.volume import VALUE_UNIT, Volume
 from slicefarm.export.pieces import Piece
-from slicefarm.export.record import Record, pretty_json
+from slicefarm.export.record import Record
 from slicefarm.model.processing import given
+from slicefarm.model.recipe import pretty_json
 from slicefarm.sources.dxchange import EXPORTED, FRAMES, RECORDED, THETA
 
 _DATA = "/exchange/data"

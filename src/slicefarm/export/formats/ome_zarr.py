@@ -20,7 +20,8 @@ from slicefarm.export import grey
 from slicefarm.export.bands import Band, Bands
 from slicefarm.export.formats.volume import Volume
 from slicefarm.export.pieces import Piece
-from slicefarm.export.record import Record, pretty_json
+from slicefarm.export.record import Record
+from slicefarm.model.recipe import pretty_json
 
 _TILE = 512
 _SMALLEST_SIDE = 128

@@ -13,7 +13,8 @@ from slicefarm.export import grey
 from slicefarm.export.bands import Bands, raw
 from slicefarm.export.formats.volume import VALUE_UNIT, Volume
 from slicefarm.export.pieces import Piece
-from slicefarm.export.record import INCOMPLETE, Record, first_row, pretty_json
+from slicefarm.export.record import INCOMPLETE, Record, first_row
+from slicefarm.model.recipe import pretty_json
 
 RECORD_FOLDER = "recipe"
 """Beside the slices, ImageJ would count the record as one more of them, and napari would refuse the folder."""

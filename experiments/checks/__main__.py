@@ -31,7 +31,7 @@ def report(source: Source, settings: ScanSettings | None = None) -> Report:
 
 
 def trial(name: str, seed: int) -> tuple[list[str], float, float, float]:
-    """The findings, the errors of the centre and the tilt, and for a troubled scan that of the search for its centre."""
+    """The findings, and the errors of the centre, the tilt and, for a troubled scan, the centre search."""
     scan = ((GOOD | TROUBLED).get(name) or FAULTY[name][0])(random_scan(seed))
     found, searched, thin = report(scan), np.nan, scan.but(rows=16)
     center, tilt_deg = (np.nan if value is None else value for value in (found.center, found.tilt_deg))

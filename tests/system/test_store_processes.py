@@ -73,10 +73,11 @@ def test_a_store_ends_as_a_whole_and_the_others_carry_on(start, victim):
     farm.check(scan)
 
 
-def test_connections_go_to_the_first_process_that_is_not_busy_and_leave_a_full_one_only_for_a_better():
+def test_connections_go_to_the_first_process_that_is_not_busy_and_move_only_for_a_clear_gain():
     loads = Loads(3)
     for shares, chosen, shedding in [
-        ([0.5, 0, 0], 0, []),
+        ([0.6, 0, 0], 0, []),
+        ([0.2, 0.2, 0.4], 0, [1]),
         ([0.7, 0.5, 0], 1, []),
         ([0.9, 0.7, 0], 2, [0]),
         ([1, 0.9, 0.95], 1, []),

@@ -14,7 +14,7 @@ import os
 import signal
 import socket
 import time
-from collections.abc import Awaitable, Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from typing import Any, NoReturn, TypeVar
 
 import msgspec
@@ -47,9 +47,10 @@ _MOST_CORES = 16
 _FOR_ANY, _FOR_THE_OWNER, _PRIVATE = b"a", b"o", b"p"
 """Says what a connection is that goes through a channel. A private one is a helper's own."""
 _MOST_UNREAD_BYTES = 1 << 18
-_REPORT_EVERY_S, _IDLE_REPORT_EVERY_S = 0.1, 0.5
-_IDLE_LOAD, _BUSY_LOAD, _FULL_LOAD = 0.02, 0.65, 0.8
+_REPORT_EVERY_S, _IDLE_REPORT_EVERY_S = 0.1, 0.25
+_IDLE_LOAD, _BUSY_LOAD, _FULL_LOAD = 0.05, 0.65, 0.8
 """Shares of a core that an event loop takes. A busy one gets no new connections, and a full one sheds some."""
+_FULLY_LATE_S = 0.05
 _LOAD_OF_A_CONNECTION = 0.001
 """Counted until the next report, so that a burst of connections is spread."""
 _TIMEOUT_S = 65.0
@@ -94,7 +95,9 @@ class Loads:
         return number
 
     def should_shed(self, number: int) -> bool:
-        return self.shares[number] > max(_FULL_LOAD, self.shares[self._best()] + _FULL_LOAD - _BUSY_LOAD)
+        """If it is full and another is not, or if an earlier one could easily do the work of both."""
+        own, other, margin = self.shares[number], self.shares[best := self._best()], _FULL_LOAD - _BUSY_LOAD
+        return own > max(_FULL_LOAD, other + margin) or (best < number and own + other < _BUSY_LOAD - margin)
 
     def _best(self) -> int:
         return min(range(len(self.shares)), key=lambda number: max(self.shares[number], _BUSY_LOAD))
@@ -161,9 +164,8 @@ class Helpers:
             self.distribute(socket.socket(fileno=os.dup(connection.fileno())), unread)
 
         async def keep_shedding() -> None:
-            for self._loads.shares[0] in _loads():
+            async for self._loads.shares[0] in _loads():
                 self._front.shed = shed if self._loads.should_shed(0) else None
-                await asyncio.sleep(_REPORT_EVERY_S)
 
         try:
             await run_together(keep_shedding(), *map(listen, self._channels))
@@ -224,16 +226,15 @@ class Owner(Writer):
 
         async def keep_reporting() -> None:
             tally, totals, packed = intake.tally, intake.meter.totals, intake.writer.packed
-            for load in _loads():
+            async for load in _loads():
                 figures = load, time.process_time(), tally.held_back.is_running, tally.take(), dict(totals), [*packed]
                 totals.clear()
                 packed.clear()
                 with contextlib.suppress(Problem):
                     report = _Report(self._number, *figures)
-                    orders, is_full = await self._call("/reports", report, tuple[StoreOrders, bool])
+                    orders, should_shed = await self._call("/reports", report, tuple[StoreOrders, bool])
                     intake.obey(orders)
-                    front.shed = functools.partial(self.pass_on, purpose=_FOR_ANY) if is_full else None
-                await asyncio.sleep(_REPORT_EVERY_S if load > _IDLE_LOAD else _IDLE_REPORT_EVERY_S)
+                    front.shed = functools.partial(self.pass_on, purpose=_FOR_ANY) if should_shed else None
 
         await run_together(listen(), keep_reporting())
 
@@ -248,13 +249,19 @@ class Owner(Writer):
         return near
 
 
-def _loads() -> Iterator[float]:
-    """The share of a core that this thread has taken since the last one."""
-    was_s, had_s = time.monotonic() - 1, time.thread_time()
+async def _loads() -> AsyncIterator[float]:
+    """Several times a second, the share of a core that the event loop takes.
+
+    Its lateness counts too, since it may be waiting for the interpreter's lock or for the core.
+    """
+    load = 0.0
     while True:
-        now_s, has_s = time.monotonic(), time.thread_time()
-        yield (has_s - had_s) / (now_s - was_s)
-        was_s, had_s = now_s, has_s
+        pause_s = _REPORT_EVERY_S if load > _IDLE_LOAD else _IDLE_REPORT_EVERY_S
+        began_s, had_s = time.monotonic(), time.thread_time()
+        await asyncio.sleep(pause_s)
+        took_s = time.monotonic() - began_s
+        latest = (time.thread_time() - had_s) / took_s + min(took_s - pause_s, _FULLY_LATE_S) / _FULLY_LATE_S
+        yield (load := (load + latest) / 2)
 
 
 def _pass(channel: socket.socket, message: bytes, connection: socket.socket) -> None:

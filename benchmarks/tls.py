@@ -18,9 +18,10 @@ from slicefarm.local.limits import raise_open_file_limit
 from slicefarm.local.ports import Ports
 from slicefarm.model.config import Node
 from slicefarm.model.credentials import Credentials
+from slicefarm.net.accepting import accepting
 from slicefarm.net.calls import open_session, pool_of
 from slicefarm.net.certificates import authority_pem
-from slicefarm.net.front import Front, Request, accepting, route
+from slicefarm.net.front import Front, Request, route
 from slicefarm.net.keys import server_keys
 from slicefarm.net.tls import showing
 

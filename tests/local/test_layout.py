@@ -53,12 +53,15 @@ def test_workers_share_the_machine(configure, workers):
     settings = configure(workers=workers).workers
     assert workers * settings.cores <= max(workers, len(os.sched_getaffinity(0)))
     assert workers * (settings.memory_mb + settings.staging_mb) * 1e6 < 0.7 * psutil.virtual_memory().total
+    assert workers * settings.limit_share == pytest.approx(0.5)
 
 
 def test_overrides_reach_the_configuration(configure):
     overrides = WorkerSettings(memory_mb=5, chunk_angles=7)
     config = configure(worker_cores=3, gups=2, worker_settings=overrides, task_rows=8, stall_after_s=1)
-    assert config.workers == WorkerSettings(cores=3, gups=2, memory_mb=5, reserve_mb=0, chunk_angles=7)
+    assert config.workers == WorkerSettings(
+        cores=3, gups=2, memory_mb=5, limit_share=0.25, reserve_mb=0, chunk_angles=7
+    )
     assert (config.task_rows, config.stall_after_s) == (8, 1)
 
 

@@ -38,7 +38,7 @@ async def dial(monkeypatch):
 
     dial.served, dial.until_served = [], until_served
     with Ports() as ports, contextlib.ExitStack() as closing:
-        async with accepting.accepting(node := Node(name="n", port=ports.claim_any(), data_dir=""), Listener, None):
+        with accepting.accepting_in_turn(node := Node(name="n", port=ports.claim_any(), data_dir=""), Listener, None):
             yield dial
         for transport in transports:
             transport.close()

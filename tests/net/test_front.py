@@ -11,8 +11,9 @@ from aiohttp import web
 from slicefarm.model.config import Node
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.net.accepting import accepting
 from slicefarm.net.certificates import authority_pem
-from slicefarm.net.front import Front, accepting, route
+from slicefarm.net.front import Front, route
 from slicefarm.net.keys import server_keys
 from slicefarm.net.pool import Pool
 from slicefarm.net.server import checks

@@ -6,6 +6,7 @@ import itertools
 import logging
 import sqlite3
 import struct
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NoReturn
@@ -45,8 +46,8 @@ CREATE TABLE IF NOT EXISTS records (key BLOB PRIMARY KEY, sealed BLOB NOT NULL) 
 CREATE TABLE IF NOT EXISTS callers (name TEXT PRIMARY KEY, stamp INTEGER NOT NULL, round INTEGER NOT NULL);
 CREATE TABLE IF NOT EXISTS alarm (finder TEXT NOT NULL);
 """
-_FROM_KEY = "SELECT * FROM records WHERE key >= ? ORDER BY key LIMIT ?"
-_BEFORE_KEY = "SELECT * FROM records WHERE key < ? ORDER BY key DESC LIMIT ?"
+_FROM_KEY = "SELECT key, sealed FROM records WHERE key >= ? ORDER BY key LIMIT ?"
+_BEFORE_KEY = "SELECT key, sealed FROM records WHERE key < ? ORDER BY key DESC LIMIT ?"
 _CALLERS, _CALLER = b"\xff", struct.Struct("<QQ")
 """Each caller's stamp and round are a record beyond all keys. Up to 0.5.0 they were in `callers`, with no checksum."""
 
@@ -163,7 +164,7 @@ def _answer(database: _Database, request: Request) -> Reply | Problem:
     if alarm := database.execute("SELECT finder FROM alarm").fetchone():
         return rolled_back(alarm[0])
     try:
-        known = _get(database, caller := _CALLERS + request.caller.encode())
+        known = _find(database, [caller := _CALLERS + request.caller.encode()]).get(caller)
         stamp, latest_round = _CALLER.unpack(known) if known else (0, 0)
         if stamp < request.floor:
             database.execute("INSERT INTO alarm VALUES (?)", [request.caller])
@@ -171,52 +172,54 @@ def _answer(database: _Database, request: Request) -> Reply | Problem:
         if request.round < latest_round:
             return Superseded(latest_round)
         _put(database, {caller: _CALLER.pack(stamp + 1, request.round)})
-        succeeded = _write(database, request.txn)
-        return Applied(stamp + 1, succeeded, _read(database, request.txn))
+        return Applied(stamp + 1, *_apply(database, request.txn))
     except DamagedError as error:
         log.error("%s Restore the ledger's data_dir.", error)
         return Problem(503, "ledger_damaged", f"The ledger's disk is damaged. {error}")
 
 
-def _write(database: _Database, txn: Txn) -> bool:
-    if any(_get(database, key.encode()) != value for key, value in txn.expect.items()):
-        return False
+def _apply(database: _Database, txn: Txn) -> tuple[bool, dict[str, bytes]]:
     ranges = [key_range(prefix.encode()) for prefix in txn.delete_prefixes]
-    records = {key.encode(): value for key, value in txn.put.items()}
-    for key in itertools.chain(records, *ranges):
-        _check_around(database, key)
-    database.executemany("DELETE FROM records WHERE key >= ? AND key < ?", ranges)
-    _put(database, records)
-    return True
+    named = map(str.encode, {*txn.expect, *txn.put, *txn.read})
+    found = _find(database, itertools.chain(named, *ranges))
+    if succeeded := all(found.get(key.encode()) == value for key, value in txn.expect.items()):
+        database.executemany("DELETE FROM records WHERE key >= ? AND key < ?", ranges)
+        _put(database, records := {key.encode(): value for key, value in txn.put.items()})
+        found = _find(database, map(str.encode, txn.read)) if ranges else found | records
+    values = {key: found[key.encode()] for key in txn.read if key.encode() in found}
+    if txn.page:
+        start, end = txn.page.start.encode(), key_range(txn.page.prefix.encode())[1]
+        _find(database, [start])
+        for key, sealed in database.execute(_FROM_KEY, [start, PAGE_KEYS]):
+            if key >= end:
+                _check_neighbour(database, key, sealed)  # A damaged key can look like the end.
+                break
+            values[key.decode()] = unseal(key, sealed)
+    return succeeded, values
 
 
 def _put(database: _Database, records: dict[bytes, bytes]) -> None:
     database.executemany("REPLACE INTO records VALUES (?, ?)", [(k, seal(k, value)) for k, value in records.items()])
 
 
-def _read(database: _Database, txn: Txn) -> dict[str, bytes]:
-    values = {key: value for key in txn.read if (value := _get(database, key.encode())) is not None}
-    if txn.page:
-        _check_around(database, start := txn.page.start.encode())
-        end = key_range(txn.page.prefix.encode())[1]
-        for key, sealed in database.execute(_FROM_KEY, [start, PAGE_KEYS]):
-            if key >= end:
-                if not database.loss_accepted:  # A damaged key can look like the end.
-                    unseal(key, sealed)
-                break
-            values[key.decode()] = unseal(key, sealed)
-    return values
+def _find(database: _Database, keys: Iterable[bytes]) -> dict[bytes, bytes]:
+    """A damaged key can lead a search astray. It has not, if the records on both sides of where it ends are sound.
+
+    The other keys that lie between those two then need no search.
+    """
+    found, absent_until = {}, b""
+    for key in sorted(keys):
+        if key >= absent_until:
+            following = database.execute(_FROM_KEY, [key, 1]).fetchall()
+            absent_until = following[0][0] if following else b"\xff\xff"
+            if absent_until == key:
+                found[key] = unseal(*following[0])
+            else:
+                for neighbour in following + database.execute(_BEFORE_KEY, [key, 1]).fetchall():
+                    _check_neighbour(database, *neighbour)
+    return found
 
 
-def _get(database: _Database, key: bytes) -> bytes | None:
-    if row := database.execute("SELECT sealed FROM records WHERE key = ?", [key]).fetchone():
-        return unseal(key, row[0])
-    _check_around(database, key)
-    return None
-
-
-def _check_around(database: _Database, key: bytes) -> None:
-    """A damaged key can lead a search astray. It has not, if the records on both sides of where it ends are sound."""
-    for query in () if database.loss_accepted else (_BEFORE_KEY, _FROM_KEY):
-        for neighbour in database.execute(query, [key, 1]):
-            unseal(*neighbour)
+def _check_neighbour(database: _Database, key: bytes, sealed: bytes) -> None:
+    if not database.loss_accepted:
+        unseal(key, sealed)

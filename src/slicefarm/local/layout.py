@@ -82,6 +82,7 @@ def _worker_settings(plan: LocalPlan) -> WorkerSettings:
         settings,
         cores=plan.worker_cores or settings.cores or max(1, len(os.sched_getaffinity(0)) // plan.workers),
         memory_mb=settings.memory_mb or round(share_mb / 2),
+        limit_share=0.5 / plan.workers,  # The other nodes are in the same container.
         reserve_mb=settings.reserve_mb or 0,  # The machine is shared with everything else, and scans on it are small.
         gups=plan.gups or settings.gups,
     )

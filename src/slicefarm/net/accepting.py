@@ -1,4 +1,4 @@
-"""How a coordinator takes connections: nodes' at once, and clients' one at a time, the newest first.
+"""Taking connections. A coordinator takes nodes' at once, and clients' one at a time, the newest first.
 
 A TLS handshake can cost as much as ten polls. After a stall, a server that shook hands with all who wait would be slow
 enough for them to give up and dial again, for ever. Here those who are connected go first, and nothing is spent on a
@@ -7,16 +7,19 @@ caller who has left.
 
 import asyncio
 import contextlib
+import logging
 import resource
 import select
 import socket
 import ssl
 from collections import deque
-from collections.abc import AsyncIterator, Callable
+from collections.abc import Callable, Iterator
 from typing import NoReturn
 
 from slicefarm.model.config import Node
 from slicefarm.net.calls import NODE_MARK
+
+log = logging.getLogger(__name__)
 
 _BACKLOG = 4096
 _TURNS_A_HANDSHAKE = 2
@@ -25,22 +28,42 @@ _FIRST_BYTES = 2048
 _MOST_CLIENTS = 10_000
 
 
-@contextlib.asynccontextmanager
-async def accepting(
-    node: Node, protocol: Callable[[], asyncio.Protocol], context: ssl.SSLContext | None
-) -> AsyncIterator[None]:
-    loop, queue = asyncio.get_running_loop(), _Queue(protocol, context)
-    async with await loop.create_server(protocol, node.host, node.port, start_serving=False) as unstarted:
-        listeners = [bound.dup() for bound in unstarted.sockets]
+@contextlib.contextmanager
+def accepting(node: Node, take: Callable[[socket.socket], None], once_heard: bool = False) -> Iterator[None]:
+    """Listens as `node`. The event loop's own server accepts one connection in each turn, however many wait.
+
+    With `once_heard`, a connection is taken only when its first bytes are here.
+    """
+    loop = asyncio.get_running_loop()
+
+    def accept(listener: socket.socket) -> None:
+        try:
+            for _ in range(_BACKLOG):
+                take(listener.accept()[0])
+        except (BlockingIOError, ConnectionError):
+            pass
+        except OSError as error:
+            log.warning("Cannot accept a connection: %s.", error.strerror)
+            loop.remove_reader(listener)
+            stack.callback(loop.call_later(1, loop.add_reader, listener, accept, listener).cancel)
+
     with contextlib.ExitStack() as stack:
-        stack.callback(queue.close)
-        stack.callback(asyncio.create_task(queue.keep_letting_in()).cancel)
-        for listener in map(stack.enter_context, listeners):
+        for family, *_, address in set(socket.getaddrinfo(node.host, node.port, type=socket.SOCK_STREAM)):
+            listener = stack.enter_context(socket.create_server(address, family=family, backlog=_BACKLOG))
             listener.setblocking(False)
-            listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 1)  # Until its first bytes are here.
-            listener.listen(_BACKLOG)
-            loop.add_reader(listener.fileno(), queue.accept, listener)
-            stack.callback(loop.remove_reader, listener.fileno())
+            listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)  # Its connections inherit both.
+            listener.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+            listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, once_heard)
+            loop.add_reader(listener, accept, listener)
+            stack.callback(loop.remove_reader, listener)
+        yield
+
+
+@contextlib.contextmanager
+def accepting_in_turn(
+    node: Node, protocol: Callable[[], asyncio.Protocol], context: ssl.SSLContext | None
+) -> Iterator[None]:
+    with contextlib.closing(queue := _Queue(protocol, context)), accepting(node, queue.take, once_heard=True):
         yield
 
 
@@ -52,27 +75,25 @@ class _Queue:
         self._most_clients = min(_MOST_CLIENTS, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2)
         self._waiting: deque[socket.socket] = deque()
         self._clients: deque[socket.socket] = deque()
-        self._opening: set[asyncio.Task[None]] = set()
+        self._tasks: set[asyncio.Task[None]] = {asyncio.create_task(self._keep_letting_in())}
         self._someone_waits = asyncio.Event()
 
-    def accept(self, listener: socket.socket) -> None:
-        with contextlib.suppress(OSError):  # Usually since no more are there.
-            for _ in range(_BACKLOG // 16):
-                if _is_a_node(caller := listener.accept()[0]):
-                    self._open(caller)
-                else:
-                    self._waiting.append(caller)
-                    if len(self._waiting) > self._most_clients // 4:
-                        self._waiting.popleft().close()
-        self._someone_waits.set()
+    def take(self, caller: socket.socket) -> None:
+        if _is_a_node(caller):
+            self._open(caller)
+        else:
+            self._waiting.append(caller)
+            self._someone_waits.set()
+            if len(self._waiting) > self._most_clients // 4:
+                self._waiting.popleft().close()
 
     def close(self) -> None:
         while self._waiting:
             self._waiting.pop().close()
-        for opening in self._opening:
-            opening.cancel()
+        for task in self._tasks:
+            task.cancel()
 
-    async def keep_letting_in(self) -> NoReturn:
+    async def _keep_letting_in(self) -> NoReturn:
         """A turn is short when the loop is idle, so new callers get all spare time, and little of any other."""
         while True:
             await self._someone_waits.wait()
@@ -97,8 +118,8 @@ class _Queue:
         if watch.poll(0):
             caller.close()
             return False
-        self._opening.add(opening := asyncio.create_task(self._shake_hands(caller)))
-        opening.add_done_callback(self._opening.discard)
+        self._tasks.add(opening := asyncio.create_task(self._shake_hands(caller)))
+        opening.add_done_callback(self._tasks.discard)
         return True
 
     async def _shake_hands(self, caller: socket.socket) -> None:

@@ -1,12 +1,12 @@
 """The bodies of clients' requests to a coordinator, bounded in size, in time and in the memory that they hold."""
 
 import asyncio
-from collections import Counter
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from slicefarm.model.errors import Problem, invalid, unavailable
+from slicefarm.net.allowance import Allowance
 from slicefarm.net.server import BODY, GROUP
 
 MAX_JSON_BYTES = 4_000_000
@@ -17,25 +17,20 @@ _ARRIVAL_S = 20.0
 
 
 class Bodies:
-    """A group may hold as much as is still free. So one takes at most half, and there is always room for another."""
-
     def __init__(self) -> None:
-        self._held_bytes = Counter[str | None]()
+        self._allowance = Allowance(_ALL_BYTES)
 
     async def __call__(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         """Goes inside the guard. The whole body is in `request[BODY]` for as long as the handler runs."""
         if not request.body_exists:
             return await handler(request)
-        group, size_bytes = request[GROUP], _checked(request.content_length or MAX_JSON_BYTES)
-        if self._held_bytes[group] + size_bytes > _ALL_BYTES - self._held_bytes.total():
-            raise unavailable("Too many large requests are under way.")
-        self._held_bytes[group] += size_bytes
-        try:
-            request[BODY] = await _read(request)
-            return await handler(request)
-        finally:
-            self._held_bytes -= Counter({group: size_bytes})
-            request.pop(BODY, None)  # An idle connection keeps its last request.
+        owner = f"group {request[GROUP]!r}" if request[GROUP] else "the operator"
+        with self._allowance.holding(owner, _checked(request.content_length or MAX_JSON_BYTES)):
+            try:
+                request[BODY] = await _read(request)
+                return await handler(request)
+            finally:
+                request.pop(BODY, None)  # An idle connection keeps its last request.
 
 
 async def _read(request: web.Request) -> bytearray:

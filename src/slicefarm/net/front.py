@@ -11,7 +11,7 @@ import random
 import re
 import socket
 import ssl
-from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from http import HTTPStatus
 from types import SimpleNamespace
 from typing import TYPE_CHECKING, Any, NoReturn
@@ -22,7 +22,6 @@ from aiohttp.typedefs import Handler
 from multidict import CIMultiDict, CIMultiDictProxy
 from yarl import URL
 
-from slicefarm.model.config import Node
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.net.browsers import allow_origin, preflight_answer
 from slicefarm.net.connections import PROCESSING, Bytes, Connection, Connections
@@ -33,7 +32,6 @@ log = logging.getLogger(__name__)
 
 _IDLE_S, _BODY_SILENCE_S, _READER_SILENCE_S, _LINGER_S = 3600, 20, 30, 10
 _MAX_MESSAGE_BYTES = 16_000_000
-_BACKLOG = 4096
 _SHED_SHARE = 1 / 16
 _REMEMBERED_BYTES = 1024
 _REQUEST_LINE = re.compile(rb"(?:\r\n)?([A-Z]+) ([^\0- \x7f]+) HTTP/1\.([01])\r\n")
@@ -341,30 +339,3 @@ async def _discard(connection: Connection, left_bytes: int) -> None:
     async with asyncio.timeout(_LINGER_S):
         while left_bytes:
             left_bytes -= len(await connection.read_some(left_bytes))
-
-
-@contextlib.contextmanager
-def accepting(node: Node, take: Callable[[socket.socket], None]) -> Iterator[None]:
-    """Listens as `node`. The event loop's own server accepts one connection in each turn, however many wait."""
-    loop = asyncio.get_running_loop()
-
-    def accept(listener: socket.socket) -> None:
-        try:
-            for _ in range(_BACKLOG):
-                take(listener.accept()[0])
-        except (BlockingIOError, ConnectionError):
-            pass
-        except OSError as error:
-            log.warning("Cannot accept a connection: %s.", error.strerror)
-            loop.remove_reader(listener)
-            stack.callback(loop.call_later(1, loop.add_reader, listener, accept, listener).cancel)
-
-    with contextlib.ExitStack() as stack:
-        for family, *_, address in set(socket.getaddrinfo(node.host, node.port, type=socket.SOCK_STREAM)):
-            listener = stack.enter_context(socket.create_server(address, family=family, backlog=_BACKLOG))
-            listener.setblocking(False)
-            listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)  # Its connections inherit both.
-            listener.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-            loop.add_reader(listener, accept, listener)
-            stack.callback(loop.remove_reader, listener)
-        yield

@@ -16,7 +16,7 @@ from slicefarm.model.credentials import Keys
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.roles import Role, require_route
 from slicefarm.model.scan import scan_name
-from slicefarm.net.accepting import accepting
+from slicefarm.net.accepting import accepting_in_turn
 from slicefarm.net.browsers import admit_browsers
 from slicefarm.net.calls import pieces
 from slicefarm.net.tls import TLS_PIECE_BYTES, showing
@@ -79,7 +79,7 @@ async def serving(
         context = showing(node, keys) if node.uses_tls else None
         if node.role == "coordinator":
             assert runner.server
-            async with accepting(node, runner.server, context):
+            with accepting_in_turn(node, runner.server, context):
                 yield
         else:
             await web.TCPSite(runner, node.host, node.port, ssl_context=context, backlog=4096).start()

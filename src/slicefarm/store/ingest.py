@@ -15,9 +15,9 @@ from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem, deleted_scan, invalid, unknown_scan
 from slicefarm.model.records import HEADERS_PREFIX, Header, Record, ScanKeys
 from slicefarm.model.scan import ScanSettings
+from slicefarm.net.allowance import Allowance
 from slicefarm.net.front import Request, route
 from slicefarm.net.server import SCAN_PATH, json_response, parse, requested_scan
-from slicefarm.store.allowance import Allowance
 from slicefarm.store.frames import Frame, Layout
 from slicefarm.store.gate import Gate, Turn
 from slicefarm.store.saving import Saver

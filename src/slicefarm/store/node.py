@@ -14,9 +14,9 @@ from slicefarm.blobs.heap import keep_freed_memory
 from slicefarm.ledger.client import Ledger, open_ledger
 from slicefarm.ledger.formats import claim_folder
 from slicefarm.model.config import ClusterConfig, StoreNode, node_named
+from slicefarm.net.accepting import accepting
 from slicefarm.net.calls import node_session
 from slicefarm.net.event_loop import keep_collecting_garbage, run_loop
-from slicefarm.net.front import accepting
 from slicefarm.net.leader import LeaderLine
 from slicefarm.net.loops import run_together
 from slicefarm.net.metrics import Meter

@@ -30,10 +30,10 @@ from slicefarm.blobs.strips import NPY_HEADER_BYTES, STRIP_PIXELS
 from slicefarm.model.config import ClusterConfig, node_named
 from slicefarm.model.credentials import Credentials, LinkKey
 from slicefarm.model.errors import unavailable
+from slicefarm.net.allowance import Allowance
 from slicefarm.net.calls import pieces
 from slicefarm.net.server import GROUP, LINK_PATH
 from slicefarm.net.tls import TLS_PIECE_BYTES
-from slicefarm.store.allowance import Allowance
 from slicefarm.store.archive_shelf import ArchiveShelf
 from slicefarm.store.disk import Disk
 from slicefarm.store.layers import LayerService

@@ -10,10 +10,10 @@ from slicefarm.blobs.parcels import MOST_BLOBS, Parcel
 from slicefarm.blobs.protocol import BLOB_PATTERN, PRIORITY_HEADER, SCAN_ID_PATTERN, Priority
 from slicefarm.model.errors import unavailable
 from slicefarm.model.roles import forbidden
+from slicefarm.net.allowance import Allowance
 from slicefarm.net.connections import TICK_S
 from slicefarm.net.front import Request, route
 from slicefarm.net.server import ROLE, message_response, parse
-from slicefarm.store.allowance import Allowance
 from slicefarm.store.copies import Writer
 from slicefarm.store.gate import Gate, Turn
 from slicefarm.store.tally import Tally

@@ -5,7 +5,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from slicefarm.model.errors import Problem
-from slicefarm.store.allowance import Allowance
+from slicefarm.net.allowance import Allowance
 
 
 def take_all(stack, allowance, owner, size_bytes=10):
@@ -44,3 +44,9 @@ def test_the_limit_is_passed_by_one_request_at_most(requests, ratio):
                 stack.enter_context(allowance.holding(str(owner), size_bytes))
                 assert held < 1000
                 held += size_bytes
+
+
+def test_a_small_container_lowers_the_limit(monkeypatch):
+    monkeypatch.setattr("slicefarm.net.allowance.allowed_bytes", lambda: 800e6)
+    with (allowance := Allowance()).holding("a", 40_000_000):
+        assert allowance.admits("a", 1_000_000) and not allowance.admits("a", 40_000_000)

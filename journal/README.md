@@ -24,6 +24,7 @@ describe it as it is.
 ## The coordinator and the ledger
 
 - [coordinator](coordinator.md): How the coordinator stays right through pauses and takeovers.
+- [busy-coordinator](busy-coordinator.md): Keeping a coordinator answering, whatever clients do.
 - [read-lease](read-lease.md): Serving a published slice without a ledger write.
 - [history](history.md): Keeping ten years of scans out of memory and out of the ledger.
 - [reruns](reruns.md): Why a re-run is a scan, and who searches for a centre.
@@ -33,6 +34,7 @@ describe it as it is.
 - [crowd](crowd.md): Serving 1,000 workers.
 - [ledger](ledger.md): Why an etcd member is never restarted as it was.
 - [ledger-voters](ledger-voters.md): Taking the vote from a member that stays away.
+- [ledger-damage](ledger-damage.md): Proving that a key is absent, and why etcd's files are still parsed.
 - [ledger-room](ledger-room.md): A ledger on a full disk, and one that has grown large.
 - [ledger-connections](ledger-connections.md): One connection to each ledger member.
 

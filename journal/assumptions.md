@@ -38,6 +38,8 @@ Opened: etcd-io/etcd at `v3.4.16`, `v3.4.17`, `v3.4.23`, `v3.6.0`, `v3.7.1` and 
 |---|---|---|
 | The gateway returns answers of any size | `embed/serve.go` | **Only from 3.4.17.** conda-forge's is 3.4.16, which could not read a large disk back. It is now refused at the start, like 3.5.0 to 3.5.2 |
 | Our flags exist | `embed/config.go` | **One is renamed** in 3.6, and its old name is gone in 3.7. It now follows the version |
+| The gateway can dial `unix://client:0` | `grpcGatewayDial` and `go.mod` at `v3.4.27`, `v3.4.28`, `v3.4.45`, `v3.5.10` | **Not from 3.4.28 to 3.4.45.** They took a newer gRPC without the change of address that came with it in 3.5.10. They are refused. No build of them was at hand, so another socket name could not be tried |
+| A promoted member is a voter on disk | etcd's issues 19557 and 20793, `bootstrap.go` at `v3.6.0` | **Not before 3.5.20, and copies pass that on until 3.5.24.** 3.6 counts learners, so it opens such files with `--max-learners=5`, and shares no cluster with those versions |
 | All conditions are weighed before any write; a missing key has revision 0 and no value | `compareToPath`, `applyCompare` | Holds |
 | A key is written once in a transaction; the limit on operations adds up along the nesting | `checkIntervals`, `checkTxnRequest` | Holds. The worst path is 10,005 of 10,100 |
 | A transaction that writes goes through the log | `IsTxnReadonly` | Holds |

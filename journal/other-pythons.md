@@ -20,6 +20,9 @@ From 3.14 on, `Path.exists`, `is_file` and `is_dir` answer False after any error
 
 ruff was expected to ban the methods. It resolves only imported names, and cannot see `path.exists()`, so `make lint` also searches for those calls.
 
+The comparison of names left out `mmap`, which lacks `MADV_FREE` there, so workers died after 30 idle seconds. Advice is now given by
+number, and the kernel may refuse it.
+
 ## What was run
 
 On conda-forge's 3.12.15 and 3.14.8: `slicefarm demo`, and a TLS cluster with three coordinators, of which one was killed

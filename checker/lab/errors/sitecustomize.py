@@ -7,10 +7,13 @@ The lab's scans are too small to be worth layers, so the worker is also made to 
 
 import math
 import os
+import random
+import time
 import weakref
 from pathlib import Path
 from typing import Any
 
+from slicefarm.engine.rounding import Rounded, rounded
 from slicefarm.worker import computing, conveyor, fetching, layering, node
 
 
@@ -31,14 +34,20 @@ def _break(owner: object, name: str, step: str) -> None:
     setattr(owner, name, broken)
 
 
+_HOLD_S = 0.3
 _cuts = weakref.WeakKeyDictionary[conveyor.Job[Any], list[int]]()
+_summed_at = weakref.WeakKeyDictionary[conveyor.Job[Any], float]()
+_rows_to_return, _estimate = conveyor.Job.rows_to_return, computing.Computer.estimate
+
+
+def _cuts_due(job: conveyor.Job[Any]) -> int:
+    return min(2, 3 * job.projections // job.scan.settings.angles) * (int(job.scan.id, 16) % 2)
 
 
 def _next_cut(self: conveyor.Conveyor[Any], cores: int) -> tuple[conveyor.Job[Any], int] | None:
     for job in self.jobs.values():
-        due = 3 * job.projections // job.scan.settings.angles * (int(job.scan.id, 16) % 2) * (not job.summed)
-        for row in job.task.rows:
-            if _cuts.setdefault(job, []).count(row) < due and row not in job.cutting:
+        for row in set(job.task.rows) - job.cutting - job.started_rows:
+            if _cuts.setdefault(job, []).count(row) < _cuts_due(job):
                 _cuts[job].append(row)
                 job.cut_rows.add(row)
                 job.cutting.add(row)
@@ -46,7 +55,20 @@ def _next_cut(self: conveyor.Conveyor[Any], cores: int) -> tuple[conveyor.Job[An
     return None
 
 
+def _rows_after_cuts(job: conveyor.Job[Any]) -> list[int]:
+    """Most jobs are summed at once, so their rows wait a moment for the cuts."""
+    if (rows := _rows_to_return(job)) and time.monotonic() < _summed_at.setdefault(job, time.monotonic()) + _HOLD_S:
+        return [row for row in rows if _cuts.get(job, []).count(row) >= _cuts_due(job) and row not in job.cutting]
+    return rows
+
+
+def _any_estimate(self: computing.Computer, job: conveyor.Job[Any], row: int) -> Rounded:
+    return rounded(_estimate(self, job, row).image * random.uniform(0.7, 1), job.scan.settings.tolerance)
+
+
 conveyor.Conveyor.next_cut = _next_cut  # type: ignore[method-assign]
+conveyor.Job.rows_to_return = _rows_after_cuts  # type: ignore[method-assign, assignment]
+computing.Computer.estimate = _any_estimate  # type: ignore[method-assign]
 layering._POOR_SHARE = math.inf
 _break(fetching.Fetcher, "fetch", "fetch")
 _break(computing.Computer, "add", "add")

@@ -35,7 +35,9 @@ def without_outliers(angles_deg: np.ndarray, lines: np.ndarray, passes: int = 2)
     def mended(some: np.ndarray | slice) -> np.ndarray:
         own, others = lines[some], lines[near[:, some]] + beams[:, some]
         least, most = (median_of_three(*_widened(others, reach, pick)) for pick in (np.minimum, np.maximum))
-        odd = (own < least - _SIGMAS * noise) | (own > most + _SIGMAS * noise)
+        # Details also merge, or come into view, and a picture that moves passes for a change of the beam.
+        slack = _SIGMAS * noise + (most - least) / 2 + np.abs(beams[:, some]).min(axis=0)
+        odd = (own < least - slack) | (own > most + slack)
         odd &= ((odd.mean(axis=1) < _MOST_CHANGED) & (apart_deg[2, some] <= 4 * step_deg))[:, None]
         return np.where(_widened(odd, reach, np.maximum), median_of_three(*others), own)
 

@@ -17,6 +17,7 @@ def scan(*optics):
 )
 def test_the_optics_of_real_instruments_are_taken(optics):
     check_geometry(scan(*optics))
+    check_geometry(replace(scan(*optics), columns=16))
 
 
 @pytest.mark.parametrize("factor", [1e-3, 1e3])

@@ -12,7 +12,7 @@ _MARGIN_DECAYS = 5.5
 """The kernel falls by a factor of e in each decay length. Ending it here changes no frequency by a percent."""
 LEAST_REACH = 6
 """However short the decay is, the kernel rings for a few pixels."""
-_USUAL_KEV = 0.25, 1000
+_USUAL_KEV, _WIDE_DECAY = (0.25, 1000), 100
 _FAR_MM, _FARTHEST_MM, _WIDEST_FRINGE, _FINEST_FRINGE, _LEAST_DECAY = 2000, 50_000, 10, 0.1, 0.5
 """The last three are in pixels. Only a microscope resolves fringes so finely, and its distances are short."""
 
@@ -49,7 +49,7 @@ def check_optics(recipe: Processing, columns: int) -> None:
         why = "X-ray tomography has no such energy"
     elif recipe.distance_mm > (_FAR_MM if fringe > _WIDEST_FRINGE else _FARTHEST_MM):
         why = "the distance is far beyond the near field"
-    elif decay > columns / 2:
+    elif decay > max(columns, _WIDE_DECAY):
         why = "that blurs the whole detector"
     elif fringe < _FINEST_FRINGE and decay < _LEAST_DECAY:
         why = "such pixels show no fringes at that distance"

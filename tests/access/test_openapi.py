@@ -174,12 +174,14 @@ def _use_scans(farm):
 def _operate(farm):
     for method, node in (("PUT", "worker-0"), ("DELETE", "worker-0"), ("PUT", "store-0"), ("PUT", "nobody")):
         farm.ask(method, f"/v1/cluster/draining/{node}")
+    for worker in ("worker-0", "nobody"):
+        farm.ask("POST", "/v1/cluster/retire", json={"workers": [worker]})
     token = farm.ask("PUT", "/v1/tokens/g/one", json={"label": "A label"}).json()["token"]
     for path in ("/v1/whoami", "/v1/openapi.json", "/v1/cluster"):
         farm.ask("GET", path, headers={"Authorization": f"Bearer {token}"})
     for method, path in (("DELETE", "g/one"), ("PUT", "g/one"), ("DELETE", "g/two"), ("GET", "g")):
         farm.ask(method, f"/v1/tokens/{path}")
     farm.ask("GET", "/v1/whoami", headers={"Authorization": f"Bearer {token}"})
-    for path in ("/v1/whoami", "/v1/tokens", "/metrics"):
+    for path in ("/v1/whoami", "/v1/tokens", "/v1/cluster/health", "/metrics"):
         farm.get(path)
     farm.ask("GET", "/metrics", farm.ingest)

@@ -35,7 +35,7 @@ def test_while_another_group_waits_it_is_held_to_its_share_so_that_the_other_get
     assert refusal(stage, "hog/more", PATIENT)["resource"] == "share"
     stage.accept("other/live", live)
     stage.accept("hog/more", PATIENT)
-    assert stage.farm.admission.refusals == []
+    assert stage.farm.admission.waiting == {}
 
 
 def test_one_groups_series_of_kestrel_scans_is_not_held_back_by_idle_groups():

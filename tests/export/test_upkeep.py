@@ -36,6 +36,19 @@ def test_a_drained_node_can_be_stopped(start_farm):
     farm.check(scan)
 
 
+def test_a_script_hears_of_a_dead_worker_until_it_is_retired(start_farm):
+    farm = start_farm()
+    farm.kill("worker-1")
+    eventually(lambda: "worker-1" in farm.cluster()["health"]["summary"])
+    asked = slicefarm("health", "--cluster", farm.file)
+    assert asked.returncode == 1 and asked.stdout.startswith("WARNING: Nothing is heard from 1 worker (worker-1).")
+    assert 'slicefarm_alarms{code="worker_down",level="warning"} 1.0' in farm.get("/metrics").text
+    assert "No worker is named 'worker-9'" in refusal("retire", "worker-1", "worker-9", "--cluster", farm.file)
+    assert "is running" in refusal("retire", "worker-0", "--cluster", farm.file)
+    says(farm, "retire", "worker-1")
+    assert says(farm, "health").startswith("All is well. It has no coordinator or ledger or worker to spare.")
+
+
 def test_a_drain_that_cannot_end_names_its_scan_and_what_to_do(start_farm):
     farm = start_farm(workers=1)
     farm.run(scan := random_scan())

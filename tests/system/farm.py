@@ -37,6 +37,9 @@ class Farm:
         self.http = requests.Session()
         self.http.trust_env = False
         self.http.headers["Authorization"] = f"Bearer {described['token']}"
+        if authority := described.get("authority"):
+            self.http.verify = str(file.with_name("tests-authority.pem"))
+            file.with_name("tests-authority.pem").write_text(authority)
         self.ingest = []
         self._restarted = []
 
@@ -132,6 +135,13 @@ class Farm:
         for process in (process for process in self._restarted if process.pid == self.nodes[name]["pid"]):
             process.wait()
         eventually(lambda: not psutil.pid_exists(self.nodes[name]["pid"]))
+
+    def take_over(self):
+        """Kills the leader, and starts it again once a standby leads."""
+        eventually(lambda: self.cluster()["health"]["roles"][0]["can_lose"], patience_s=60)
+        self.kill(leader := self.cluster()["leader"])
+        eventually(lambda: self.cluster()["admitting"])
+        self.restart(leader)
 
     def restart(self, name):
         self._restarted.append(subprocess.Popen(self.nodes[name]["argv"], cwd="/", start_new_session=True))

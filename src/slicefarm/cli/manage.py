@@ -112,7 +112,9 @@ def add_commands(app: typer.Typer) -> None:
         reruns.rerun,
         reruns.sweep,
         upkeep.archive,
+        upkeep.health,
         upkeep.nodes,
         upkeep.drain,
+        upkeep.retire,
     ):
         app.command()(command)

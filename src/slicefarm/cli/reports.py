@@ -142,6 +142,7 @@ def _table_row(status: ScanStatus) -> list[str]:
 
 def _state(status: ScanStatus) -> str:
     state = "finished" if status.incomplete and status.state == "complete" else status.state
+    state += ", waiting for workers" * status.waiting_for_workers
     archive = {None: "", "asked": ", being archived", "done": ", archived"}[status.archive]
     return state + ", INCOMPLETE" * status.incomplete + archive
 
@@ -155,6 +156,8 @@ def _center(recipe: Recipe) -> str:
         return f"a sweep from {min(sweep.centers):g} to {max(sweep.centers):g}"
     if recipe.settings.center is None:
         return "to be searched for, once every frame is there"
+    if recipe.search and recipe.search.doubt:
+        return f"{recipe.settings.center:g}, a guess"
     how = f", found by search; the rows agree within {recipe.search.spread:.2g}" if recipe.search else ""
     return f"{recipe.settings.center:g}{how}"
 

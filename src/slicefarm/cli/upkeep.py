@@ -8,10 +8,11 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from slicefarm.cli.connecting import Cluster, Json, answer, with_client
-from slicefarm.cli.reports import node_tables
+from slicefarm.cli.reports import node_tables, printable
 from slicefarm.cli.scans import PatienceS, warn
 from slicefarm.model.api import ClusterStatus, ScanStatus
 from slicefarm.model.errors import Problem
+from slicefarm.model.health import Health
 
 if TYPE_CHECKING:
     from slicefarm.client import AsyncClient
@@ -26,10 +27,17 @@ _ADVICE = (
 _Wait = Annotated[bool, typer.Option(help="Wait until it is done. The cluster carries on either way.")]
 
 
+def health(cluster: Cluster, as_json: Json = False, patience_s: PatienceS = 10) -> None:
+    """Say whether all is well, and if not, what to do. Exits with 0 only if it is."""
+    found = with_client(cluster, patience_s, lambda client: client.cluster()).health
+    answer(as_json, found, _verdict(found))
+    raise typer.Exit(found.level != "ok")
+
+
 def nodes(cluster: Cluster, as_json: Json = False, patience_s: PatienceS = 60) -> None:
     """List the workers and stores, with their health and load."""
     found = with_client(cluster, patience_s, lambda client: client.cluster())
-    answer(as_json, found, node_tables(found))
+    answer(as_json, found, f"{_verdict(found.health)}\n\n{node_tables(found)}")
 
 
 def drain(
@@ -61,6 +69,22 @@ def drain(
     typer.echo(with_client(cluster, patience_s, run))
 
 
+def retire(
+    workers: Annotated[list[str], typer.Argument(metavar="WORKER...", help="Workers that are down.")],
+    cluster: Cluster,
+    patience_s: PatienceS = 60,
+) -> None:
+    """Stop missing workers that are gone for good. One that reports again is back in use."""
+
+    async def run(client: "AsyncClient") -> None:
+        if unknown := set(workers) - {worker.name for worker in (await client.cluster()).workers}:
+            raise Problem(404, "unknown_node", f"No worker is named {min(unknown)!r}. See `slicefarm nodes`.")
+        await client.retire(workers)
+
+    with_client(cluster, patience_s, run)
+    typer.echo(f"Retired {', '.join(workers)}.")
+
+
 def archive(
     scans: Annotated[list[str], typer.Argument(metavar="GROUP/NAME...", help="Scans that have ended.")],
     cluster: Cluster,
@@ -87,6 +111,12 @@ def archive(
     found = with_client(cluster, patience_s, run)
     lines = (f"{status.name} is {'archived' if status.archive == 'done' else 'being archived'}." for status in found)
     answer(as_json, found, "\n".join(lines))
+
+
+def _verdict(health: Health) -> str:
+    lines = [printable(f"{alarm.level.upper()}: {alarm.detail} {alarm.advice}") for alarm in health.alarms]
+    roles = [f"{role.role + 's':14}{role.up} of {role.total} up, {role.can_lose} to spare" for role in health.roles]
+    return "\n".join([*(lines or [health.summary]), "", *roles])
 
 
 def _left_to_drain(cluster: ClusterStatus, node: str) -> str | None:

@@ -269,6 +269,10 @@ class AsyncClient:
         path = f"/v1/cluster/draining/{quote(node, safe='')}"
         return await self._ask(ClusterStatus, "PUT" if draining else "DELETE", path)
 
+    async def retire(self, workers: list[str]) -> ClusterStatus:
+        """Stops missing workers that are gone for good."""
+        return await self._ask(ClusterStatus, "POST", "/v1/cluster/retire", data=_json({"workers": workers}))
+
     async def cluster(self) -> ClusterStatus:
         return await self._ask(ClusterStatus, "GET", "/v1/cluster")
 

@@ -84,6 +84,7 @@ class Client:
     delete = _blocking(AsyncClient.delete)
     archive = _blocking(AsyncClient.archive)
     drain = _blocking(AsyncClient.drain)
+    retire = _blocking(AsyncClient.retire)
     cluster = _blocking(AsyncClient.cluster)
 
     def run(self, work: Callable[[AsyncClient], Coroutine[Any, Any, T]]) -> T:

@@ -113,6 +113,8 @@ class Standby:
         self._ledger, self._name, self._preparation = ledger, name, preparation
         self.leader: str | None = None
         """The other coordinator that was last seen leading."""
+        self.heard_at = -math.inf
+        """When the ledger last answered."""
         self.leader_changed, self._complaints = Bell(), Complaints(log)
 
     async def win(self, hold_back_s: float = 0) -> Fence:
@@ -126,6 +128,7 @@ class Standby:
                 asked_at = time.monotonic()
                 value = (await self._ledger.transact(read=[LEADER_KEY])).values.get(LEADER_KEY)
                 previous_at, answered_at = answered_at, time.monotonic()
+                self.heard_at = answered_at
                 stalled = answered_at - previous_at > _AFTER_STALL_S
                 if stalled and not beats_owed and seen is not None:  # Only the first stall excuses the leader.
                     beats_owed, due = _BEATS_OF_PROOF, max(due, answered_at + _AFTER_STALL_S)

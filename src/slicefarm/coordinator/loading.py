@@ -24,7 +24,9 @@ from slicefarm.model.records import (
     DRAINING_KEY,
     FORMAT_KEY,
     HEADERS_PREFIX,
+    INCIDENTS_KEY,
     LOST_PREFIX,
+    ROSTER_KEY,
     TOTALS_PREFIX,
     Header,
     ScanKeys,
@@ -98,7 +100,7 @@ class Loader:
             ledger.read_prefix(ACTIVE_PREFIX),
             ledger.read_prefix(TOTALS_PREFIX),
             ledger.read_prefix(LOST_PREFIX),
-            read_keys(ledger, [ARCHIVE_KEY, DRAINING_KEY, FORMAT_KEY]),
+            read_keys(ledger, [ARCHIVE_KEY, DRAINING_KEY, FORMAT_KEY, INCIDENTS_KEY, ROSTER_KEY]),
         )
         if FORMAT_KEY in others:
             check_format(msgspec.msgpack.decode(others[FORMAT_KEY], type=int))

@@ -21,10 +21,12 @@ from slicefarm.coordinator.api.reading import RESTS_ON
 from slicefarm.coordinator.api.requests import wait_s
 from slicefarm.coordinator.auditor import Auditor
 from slicefarm.coordinator.core.farm import Farm
+from slicefarm.coordinator.core.health.verdict import RollCall
 from slicefarm.coordinator.forwarding import STANDBY_PATH, Forwarder, serve_standby
 from slicefarm.coordinator.leadership import SILENCE_S, DeposedError, Fence, Standby
 from slicefarm.coordinator.loading import Loader
 from slicefarm.coordinator.prober import Prober
+from slicefarm.coordinator.roll_call import RollCaller
 from slicefarm.coordinator.term import IsolatedError, Term
 from slicefarm.ledger.client import Ledger, open_ledger
 from slicefarm.ledger.formats import claim_folder
@@ -50,7 +52,7 @@ async def run_coordinator(config: ClusterConfig, name: str) -> None:
         coordinator = _Coordinator(config, name, session, ledger)
         routes, inner = coordinator.routes(), (coordinator.turns, Bodies())
         async with serving_clients(config, node, ledger, routes, MAX_JSON_BYTES, coordinator.figures, inner):
-            await run_together(coordinator.run(), coordinator.forwarder.keep_following())
+            await run_together(coordinator.run(), coordinator.forwarder.keep_following(), coordinator.keep_calling())
 
 
 class _Coordinator:
@@ -60,6 +62,7 @@ class _Coordinator:
         self._loader = Loader(ledger)
         self._standby = Standby(ledger, name, self._loader)
         self.turns, self.forwarder = Turns(), Forwarder(config, session, self._standby)
+        self._roll_caller = RollCaller(config, name, session, lambda: self._standby.heard_at)
         self._term: Term | None = None
         self._not_loading = asyncio.Event()
         self._not_loading.set()
@@ -70,6 +73,7 @@ class _Coordinator:
             *(web.route(method, path, self._public(handler)) for method, path, handler in public.ROUTES),
             web.get(TRUNK_PATH, self._serve_node),
             web.get(STANDBY_PATH + TRUNK_PATH, functools.partial(serve_standby, self.turns)),
+            self._roll_caller.route(),
             *web_page.routes(self._config),
             *openapi.routes(self._config),
         ]
@@ -89,6 +93,13 @@ class _Coordinator:
                 log.warning("Standing by: %s", reason, extra={"event": "standing_by"})
                 hold_back_s = 2 * SILENCE_S if isinstance(reason, IsolatedError) else 0.1
 
+    async def keep_calling(self) -> None:
+        def tell(called: RollCall) -> None:
+            if self._term:
+                self._term.farm.roll_call = called
+
+        await self._roll_caller.keep_calling(tell)
+
     async def _lead(self, fence: Fence) -> None:
         self._not_loading.clear()
         try:
@@ -101,7 +112,7 @@ class _Coordinator:
         )
         term = Term(farm, fence, self._ledger, stores, self._loader.began_at)
         auditor = Auditor(term, stores)
-        self._term = term
+        self._term, farm.roll_call = term, self._roll_caller.latest
         try:
             await run_together(
                 term.keep_writing(),
@@ -136,7 +147,16 @@ class _Coordinator:
                 await term.settle()
             return response
 
-        return handle
+        async def explain(request: web.Request) -> web.Response:
+            try:
+                return await handle(request)
+            except Problem as problem:
+                is_about_cluster = problem.code == "unavailable" and request.path.startswith("/v1/cluster")
+                if is_about_cluster and (obstacle := self._roll_caller.latest.obstacle(self._config)):
+                    raise Problem(503, "unavailable", obstacle, {"stopped": True}) from problem
+                raise
+
+        return explain
 
     async def _own_term_for(self, request: web.Request) -> Term | None:
         """A read that met this coordinator's takeover stays here. Sent away, it would try the dead leader next."""

@@ -4,6 +4,7 @@ from typing import Literal
 
 import msgspec
 
+from slicefarm.model.health import Health
 from slicefarm.model.report import Finding
 from slicefarm.model.scan import FrameKind
 
@@ -59,6 +60,8 @@ class ScanStatus(msgspec.Struct, frozen=True):
     tail_s: float | None = None
     """Once it is complete: the seconds from its last frame being saved to its last final slice."""
     missed_deadline: bool | None = None
+    waiting_for_workers: bool = False
+    """It runs, but no worker can take its rows."""
     warnings: list[str] = []
     findings: list[Finding] = []
     """Those of its report. Each is among the warnings too."""
@@ -73,6 +76,7 @@ class Refusal(msgspec.Struct, frozen=True):
     name: str
     at: float
     detail: str
+    code: str = "overloaded"
 
 
 class ScanList(msgspec.Struct, frozen=True):
@@ -82,7 +86,7 @@ class ScanList(msgspec.Struct, frozen=True):
     """The newest first, without `missing_frames`."""
     more: bool
     refusals: list[Refusal]
-    """The latest scans that this leader refused and has not accepted since."""
+    """Scans that were refused in the last hour and not accepted since, the latest first."""
 
 
 class Publication(msgspec.Struct, frozen=True):
@@ -179,6 +183,7 @@ class ClusterStatus(msgspec.Struct, frozen=True):
     admitting: bool
     """False for a moment after a takeover, while nodes report in."""
     workers: list[WorkerStatus]
+    """One for each name that has reported and was not retired. Its figures are 0 once it is long silent."""
     stores: list[StoreStatus]
     repairs_pending: int
     """Scans that a fault may have cost a copy, plus one while some wait for a silent store. At 0, everything saved is
@@ -201,3 +206,4 @@ class ClusterStatus(msgspec.Struct, frozen=True):
     """The resource of which the largest share is in use. None while the cluster is idle."""
     measuring: bool = False
     """The disks or the link are being probed, or are about to be."""
+    health: Health = msgspec.field(default_factory=Health)

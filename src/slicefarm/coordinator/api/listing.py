@@ -4,7 +4,7 @@ from aiohttp import web
 
 from slicefarm.coordinator.api.requests import count
 from slicefarm.coordinator.term import Term
-from slicefarm.model.api import MAX_LISTED_SCANS, ScanList, ScanStatus
+from slicefarm.model.api import MAX_LISTED_SCANS, Refusal, ScanList, ScanStatus
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.scan import group_of
 from slicefarm.net.server import GROUP, json_response
@@ -24,7 +24,7 @@ async def list_scans(term: Term, request: web.Request) -> web.Response:
     await term.settle()
     names = await term.history.names(group, text, skip, limit + 1)
     statuses = await _statuses(term, names[:limit])
-    refusals = [refusal for refusal in term.farm.admission.refusals if wanted(refusal.name)]
+    refusals = [Refusal(r.name, r.at, r.detail, r.code) for r in term.farm.logbook.recent("refused") if wanted(r.name)]
     return json_response(ScanList(statuses, len(names) > limit, refusals[:_REFUSALS]))
 
 

@@ -1,4 +1,4 @@
-"""The leader's view of the cluster, for Prometheus. It is made anew for each scrape, so departed workers drop out."""
+"""The leader's view of the cluster, for Prometheus. It is made anew for each scrape, so retired workers drop out."""
 
 from collections.abc import Callable, Iterable, Iterator
 from typing import get_args
@@ -50,6 +50,10 @@ class ClusterFigures(Collector):
         for label, nodes, figures in (("worker", status.workers, _OF_A_WORKER), ("store", status.stores, _OF_A_STORE)):
             for field, name, text in figures:
                 yield _metric(name, text, [label], (([node.name], getattr(node, field)) for node in nodes))
+        alarms = (([alarm.code, alarm.level], 1) for alarm in status.health.alarms)
+        yield _metric("alarms", "1 for each thing that is wrong", ["code", "level"], alarms)
+        margins = (([str(role.role)], role.can_lose) for role in status.health.roles)
+        yield _metric("can_lose", "How many more nodes may fail at once", ["role"], margins)
         phases = (([each], term.farm.catalog.indexes.count(each)) for each in get_args(Phase))
         yield _metric("scans", "Scans ever accepted", ["phase"], phases)
         events = (([event], count) for event, count in status.counters.items())

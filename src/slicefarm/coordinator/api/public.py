@@ -5,6 +5,7 @@ These handlers read the farm, which may be ahead of the ledger. `node` holds eac
 
 import secrets
 import time
+from collections.abc import Awaitable, Callable
 
 from aiohttp import web
 
@@ -12,16 +13,35 @@ from slicefarm.coordinator.api.layers import get_layers
 from slicefarm.coordinator.api.listing import list_scans
 from slicefarm.coordinator.api.reading import get_frame, get_packed, get_preview, get_slice
 from slicefarm.coordinator.api.requests import count, scan_of, wait_s
+from slicefarm.coordinator.core.health.verdict import judge
 from slicefarm.coordinator.term import STATUS_LAG_S, Term
 from slicefarm.model.api import Accepted, Publications
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.health import Retirement
 from slicefarm.model.recipe import Rerun
 from slicefarm.model.scan import ScanSettings, scan_name
 from slicefarm.net.server import SCAN_PATH, json_response, parse, read_json, requested_scan
 
 _PUBLICATIONS_A_PAGE = 2048
 
+_Handler = Callable[[Term, web.Request], Awaitable[web.Response]]
 
+
+def _listing_refusals(handler: _Handler) -> _Handler:
+    async def handle(term: Term, request: web.Request) -> web.Response:
+        try:
+            return await handler(term, request)
+        except Problem as problem:
+            if problem.status < 500 and not _is_dry_run(request):
+                asked = request.match_info
+                name = f"{asked['group']}/{asked.get('rerun', asked['name'])}"
+                term.farm.logbook.add("refused", name, problem.detail, problem.code)
+            raise
+
+    return handle
+
+
+@_listing_refusals
 async def put_scan(term: Term, request: web.Request) -> web.Response:
     farm, name, settings = term.farm, requested_scan(request), await read_json(request, ScanSettings)
     dry_run, tail_s, new = _is_dry_run(request), None, not await term.entry(name)
@@ -36,6 +56,7 @@ async def put_scan(term: Term, request: web.Request) -> web.Response:
     return json_response(Accepted([store.url for store in tier], tail_s), 201 if new else 200)
 
 
+@_listing_refusals
 async def put_rerun(term: Term, request: web.Request) -> web.Response:
     farm, name = term.farm, scan_name(request.match_info["group"], request.match_info["rerun"])
     if _is_dry_run(request):
@@ -107,6 +128,15 @@ async def get_cluster(term: Term, _: web.Request) -> web.Response:
     return json_response(term.farm.cluster_status(term.fence.coordinator))
 
 
+async def get_health(term: Term, _: web.Request) -> web.Response:
+    return json_response(judge(term.farm, term.fence.coordinator))
+
+
+async def retire_workers(term: Term, request: web.Request) -> web.Response:
+    term.farm.retirement_requested((await read_json(request, Retirement)).workers)
+    return await get_cluster(term, request)
+
+
 async def _status(term: Term, request: web.Request, frames_lag_s: float = STATUS_LAG_S) -> web.Response:
     await term.look_for_frames(await scan_of(term, request), frames_lag_s)
     (status,) = await term.with_sources(term.farm.status(await scan_of(term, request)))
@@ -139,6 +169,8 @@ ROUTES = [
     ("GET", SCAN_PATH + "/publications", get_publications),
     ("GET", SCAN_PATH + "/layers", get_layers),
     ("GET", "/v1/cluster", get_cluster),
+    ("GET", "/v1/cluster/health", get_health),
+    ("POST", "/v1/cluster/retire", retire_workers),
     ("PUT", "/v1/cluster/draining/{node:[^/]+}", change_draining),
     ("DELETE", "/v1/cluster/draining/{node:[^/]+}", change_draining),
 ]

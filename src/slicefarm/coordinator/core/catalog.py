@@ -27,9 +27,11 @@ from slicefarm.model.records import (
     DRAINING_KEY,
     FORMAT,
     FORMAT_KEY,
+    INCIDENTS_KEY,
     LOST_PREFIX,
     OPEN,
     PATIENT_ORDER,
+    ROSTER_KEY,
     Header,
     Phase,
     Record,
@@ -73,6 +75,8 @@ class Catalog:
         self.indexes = Indexes(values)
         self.draining = _decoded(values.get(DRAINING_KEY), set[str]) or set()
         self.archive_identity = _decoded(values.get(ARCHIVE_KEY), str)
+        self.logbook = {key: values.get(key) for key in (ROSTER_KEY, INCIDENTS_KEY)}
+        """As it was loaded."""
         self.open: dict[str, Scan] = {}
         """Active scans, by id."""
         self.restoring: dict[str, Scan] = {}

@@ -14,6 +14,8 @@ from slicefarm.coordinator.core.admitting.admission import Admission
 from slicefarm.coordinator.core.admitting.queueing import Place, take_place
 from slicefarm.coordinator.core.catalog import Catalog, Entry
 from slicefarm.coordinator.core.fleet import Fleet, Worker
+from slicefarm.coordinator.core.health.logbook import Logbook
+from slicefarm.coordinator.core.health.verdict import RollCall, judge
 from slicefarm.coordinator.core.leases import blockage
 from slicefarm.coordinator.core.leases.leasing import Leasing
 from slicefarm.coordinator.core.leases.orders import orders_for
@@ -58,11 +60,13 @@ class Farm:
         """The sum of those of the completed scans."""
         self.unix_s = 0.0
         """The shell advances it, through pauses too, so that tails can be timed across takeovers."""
+        self.logbook, self.roll_call = Logbook(catalog, lambda: self.unix_s), RollCall()
+        self._errors_logged = 0
         self._leasing = Leasing(catalog, self.fleet, config, self.changed, self.notes, self.counters)
         self.losses = Losses(catalog, self.notes)
         self.restoring = Restoring(catalog, self._leasing, self.losses, self.counters, engine)
         self._blockage = blockage.Blockage()
-        self._engine, self._term = engine, term
+        self.engine, self._term = engine, term
 
     @property
     def admitting(self) -> bool:
@@ -72,6 +76,16 @@ class Farm:
     def is_idle(self) -> bool:
         """A probe would disturb no scan."""
         return not any(scan.arrival.flowing or not scan.unsaved for scan in self._moving_scans())
+
+    @property
+    def repairs_pending(self) -> int:
+        in_grace = self.audits.awaits_a_store and bool(self.fleet.excused_stores())
+        return max(self.audits.repairs_pending, self.losses.recomputing) + in_grace
+
+    def overdue_scans(self) -> list[str]:
+        """Those that are past their deadlines, and still run."""
+        running = ((scan, scan.header.saved_at) for scan in self.catalog.open.values())
+        return [s.name for s, at in running if at is not None and self.unix_s - at > s.settings.deadline_s]
 
     def time_passed(self, elapsed_s: float) -> None:
         held_up = any(scan.reads_archive or scan.blocked for scan in self.catalog.open.values())
@@ -98,21 +112,25 @@ class Farm:
                 self._let_pass(blocked, active[-1], begun_too=True)
         if self.admitting:
             self._leasing.grant()
+        if self.notes.errors > self._errors_logged:
+            self._errors_logged = self.notes.errors
+            self.logbook.add("scheduling_errors", self.roll_call.caller or "the leader")
+        self.logbook.time_passed()
 
     def scan_requested(self, name: str, settings: ScanSettings, new_id: str, unix_s: float = 0) -> None:
         """For a name that is not taken."""
-        self._accept(Scan(name, Header(new_id, "active", 0, self._engine, accepted_at=unix_s), settings, {}))
+        self._accept(Scan(name, Header(new_id, "active", 0, self.engine, accepted_at=unix_s), settings, {}))
 
     def dry_run_requested(self, name: str, settings: ScanSettings) -> float | None:
         """Returns the tail that the scan could expect, or raises its refusal. Nobody waits or is moved for it."""
-        scan = Scan(name, Header("", "active", 0, self._engine, accepted_at=self.unix_s), settings, {})
+        scan = Scan(name, Header("", "active", 0, self.engine, accepted_at=self.unix_s), settings, {})
         return self.admission.expected_tail_s(scan, self._admit(scan, dry_run=True))
 
     def rerun_requested(self, name: str, source: Scan, asked: Rerun, new_id: str, unix_s: float = 0) -> None:
         """For a name that is not taken. The shell has looked for the source's unseen frames."""
         settings, origin = plan_rerun(source, asked, self.losses.to_do_without(source.name, asked.incomplete))
         header = Header(
-            new_id, "active", 0, self._engine, accepted_at=unix_s, saved_at=self.unix_s, rerun_of=source.name
+            new_id, "active", 0, self.engine, accepted_at=unix_s, saved_at=self.unix_s, rerun_of=source.name
         )
         scan = Scan(name, header, settings, {}, origin)
         scan.borrow_frames(source)
@@ -166,6 +184,13 @@ class Farm:
         self.catalog.change_draining(node, draining)
         self.notes.add("draining", f"{node!r} is {'being drained' if draining else 'in use again'}.")
 
+    def retirement_requested(self, workers: list[str]) -> None:
+        """They are no longer missed, until they next report. A name that is not known needs nothing."""
+        fleet = self.fleet
+        if running := {w.report.name for w in fleet.workers.values() if fleet.is_running(w)}.intersection(workers):
+            raise Problem(409, "conflict", f"{min(running)!r} is running. Drain it and stop it first.")
+        self.logbook.retire(workers)
+
     def frames_seen(self, scan: Scan, records: Mapping[str, Record]) -> None:
         """These records are in the ledger."""
         new = {slot: record for slot, record in records.items() if slot in scan.unsaved}
@@ -216,6 +241,7 @@ class Farm:
                 self.catalog.to_load.add(scan_id)
 
     def worker_reported(self, report: WorkerReport) -> Worker:
+        self.logbook.worker_reported(report.name)
         return self._leasing.renew(report)
 
     def orders_for(self, worker: Worker) -> WorkerOrders:
@@ -257,12 +283,10 @@ class Farm:
             return replace(status, warnings=[f"Archiving is held up. {trouble}", *status.warnings])
         if scan.header.phase != "active":
             return status
+        if self.admitting and (lack := self._lack_of_workers(scan)):
+            return replace(status, waiting_for_workers=True, warnings=[lack, *status.warnings])
         if scan.blocked:
             return replace(status, warnings=[blockage.WARNING, *status.warnings])
-        if self.admitting and scan.header.engine not in (engines := self._engines()):
-            other = f"No worker runs this scan's engine, {scan.header.engine}. Start one, or re-run the scan."
-            warning = other if engines else "Waiting for workers: none is running."
-            return replace(status, warnings=[warning, *status.warnings])
         return replace(status, time_left_s=self.admission.time_left_s(scan, self._moving_scans()))
 
     def stored_status(self, header: Header) -> ScanStatus | None:
@@ -273,10 +297,8 @@ class Farm:
 
     def cluster_status(self, leader: str) -> ClusterStatus:
         names = {scan_id: scan.name for scan_id, scan in self.catalog.leasable.items()}
-        nodes = self.fleet.worker_statuses(names), self.fleet.store_statuses()
-        in_grace = self.audits.awaits_a_store and bool(self.fleet.excused_stores())
-        repairs = max(self.audits.repairs_pending, self.losses.recomputing) + in_grace
-        pending = repairs, max(repairs, self.audits.pending)
+        nodes = self.fleet.worker_statuses(self.logbook.workers, names), self.fleet.store_statuses()
+        pending = self.repairs_pending, max(self.repairs_pending, self.audits.pending)
         resources = resource_statuses(self.fleet, self.catalog.leasable)
         status = ClusterStatus(
             *(leader, self.admitting, *nodes, *pending, {**self.counters, "scheduling_errors": self.notes.errors}),
@@ -284,6 +306,7 @@ class Farm:
             resources=resources,
             limit=limit_among(resources),
             measuring=self.probes.running or (bool(self.probes.wanted) and self.is_idle),
+            health=judge(self, leader),
         )
         return self.losses.counted_in(status)
 
@@ -321,6 +344,7 @@ class Farm:
         scan.last_frame_s = self.fleet.now_s
         for other in take_place(scan, place, self.catalog):
             self._let_pass(other, scan)
+        self.logbook.scan_accepted(scan.name)
         self.notes.add("scan_accepted", f"Accepting scan {scan.name!r}, with the id {scan.id}.", scan=scan.name)
         self._leasing.grant()
 
@@ -338,10 +362,12 @@ class Farm:
         if tail_s > deadline_s:
             text = f"Scan {scan.name!r} missed its {deadline_s:g} s deadline, with a tail of {tail_s:g} s."
             self.notes.add("deadline_missed", text, logging.WARNING, scan=scan.name, tail_s=tail_s)
+            self.logbook.add("missed_deadline", scan.name)
 
     def _fail(self, scan: Scan, reason: str) -> None:
         scan.header = replace(scan.header, reason=reason)
         self.catalog.change_phase(scan, "failed")
+        self.logbook.add("scan_failed", scan.name)
         self._release(scan)
 
     def _let_pass(self, scan: Scan, quicker: Scan, begun_too: bool = False) -> None:
@@ -355,9 +381,19 @@ class Farm:
 
     def _lacks_workers(self, scan: Scan) -> bool:
         """It is from before an upgrade, and every worker is from after it."""
-        if scan.header.engine == self._engine or not self.admitting:
+        if scan.header.engine == self.engine or not self.admitting:
             return False
-        return self._engines() == {self._engine}
+        return self._engines() == {self.engine}
+
+    def _lack_of_workers(self, scan: Scan) -> str | None:
+        """A draining worker still finishes the rows that it holds."""
+        workers, draining = self.fleet.healthy_workers(), self.fleet.draining
+        if not (able := [worker for worker in workers if worker.report.engine == scan.header.engine]):
+            other = f"No worker runs this scan's engine, {scan.header.engine}. Start one, or re-run the scan."
+            return other if workers else "Waiting for workers: none is running."
+        if all(w.report.name in draining and all(task.scan_id != scan.id for task in w.leases) for w in able):
+            return "Waiting for workers: all are drained."
+        return None
 
     def _engines(self) -> set[str]:
         return {worker.report.engine for worker in self.fleet.healthy_workers()}
@@ -365,7 +401,7 @@ class Farm:
     def _adopt_new_engine(self, scan: Scan) -> None:
         """One scan never mixes versions, so it can change only while it has no slice."""
         if not scan.publications and not scan.header.ended and self._lacks_workers(scan):
-            self.catalog.change_header(scan, engine=self._engine)
+            self.catalog.change_header(scan, engine=self.engine)
 
     def _is_safe(self, record: Record) -> bool:
         stores = self.fleet.stores
@@ -376,6 +412,7 @@ class Farm:
         if worker := self.fleet.workers.get(result.boot):
             text = f"ALARM: worker {worker.report.name!r} is set aside for the wrong {result}."
             self.notes.add("wrong_result", text, logging.ERROR, worker=worker.report.name)
+            self.logbook.add("wrong_result", worker.report.name)
             worker.set_aside = True
             worker.leases.clear()
 

@@ -3,7 +3,7 @@
 import math
 import zlib
 from collections import defaultdict
-from collections.abc import Mapping, Set
+from collections.abc import Iterable, Mapping, Set
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -148,8 +148,11 @@ class Fleet:
                 leases[task.scan_id].append((worker, lease))
         return leases
 
+    def is_running(self, worker: Worker) -> bool:
+        return self.now_s - worker.heard_s <= LEASE_S and not worker.gone
+
     def is_healthy(self, worker: Worker) -> bool:
-        return self.now_s - worker.heard_s <= LEASE_S and not worker.set_aside and not worker.gone
+        return self.is_running(worker) and not worker.set_aside
 
     def healthy_workers(self) -> list[Worker]:
         return [worker for worker in self.workers.values() if self.is_healthy(worker)]
@@ -195,10 +198,13 @@ class Fleet:
         returning = min(self.meters.returning.rate, self.meters.disk.rate * max(2, len(self.tier_in_use())) / 2)
         return self.meters.fetching.rate, returning if self._slices_reach_tier else math.inf
 
-    def worker_statuses(self, scan_names: Mapping[str, str]) -> list[WorkerStatus]:
-        alive = {worker.report.name for worker in self.healthy_workers()}
-        shown = [w for w in self.workers.values() if self.is_healthy(w) or w.report.name not in alive]
-        return [self._worker_status(w, scan_names) for w in sorted(shown, key=lambda worker: worker.report.name)]
+    def worker_statuses(self, names: Iterable[str], scan_names: Mapping[str, str]) -> list[WorkerStatus]:
+        """One for each name, however often it has started. A new leader gives them time to report."""
+        boots = defaultdict[str, list[Worker]](list)
+        for worker in self.workers.values():
+            boots[worker.report.name].append(worker)
+        shown = sorted(name for name in names if name in boots or self.now_s > LEASE_S)
+        return [self._worker_status(name, boots[name], scan_names) for name in shown]
 
     def store_statuses(self) -> list[StoreStatus]:
         return [
@@ -214,22 +220,23 @@ class Fleet:
             for n, s in self.stores.items()
         ]
 
-    def _worker_status(self, worker: Worker, scan_names: Mapping[str, str]) -> WorkerStatus:
+    def _worker_status(self, name: str, boots: list[Worker], scan_names: Mapping[str, str]) -> WorkerStatus:
+        if not boots:
+            return WorkerStatus(name, False, 0, 0, 0, 0, 0, 0, 0, 0, name in self.draining)
+        worker = next(filter(self.is_healthy, boots), boots[-1])
         report, usage = worker.report, worker.report.usage
+        leases = [lease for boot in boots for lease in boot.leases.values()]
         return WorkerStatus(
-            name=report.name,
+            name=name,
             healthy=self.is_healthy(worker),
             cores=report.cores,
             gups=report.speed.gups(columns=2048),
-            leased_rows=sum(len(task.rows) for task in worker.leases),
+            leased_rows=sum(len(lease.rows) for lease in leases),
             updates=usage.updates,
             compute_s=usage.compute_s,
             starved_s=usage.starved_s,
             fetched_bytes=usage.fetched_bytes,
             returned_bytes=usage.returned_bytes,
-            draining=report.name in self.draining,
-            leases=[
-                LeaseStatus(scan_names[task.scan_id], task.start, task.stop, lease.projections)
-                for task, lease in worker.leases.items()
-            ],
+            draining=name in self.draining,
+            leases=[LeaseStatus(scan_names[e.task.scan_id], e.task.start, e.task.stop, e.projections) for e in leases],
         )

@@ -17,6 +17,7 @@ from slicefarm.model.api import (
     ScanList,
     ScanStatus,
 )
+from slicefarm.model.health import Health, Retirement
 from slicefarm.model.recipe import Recipe, Rerun
 from slicefarm.model.report import Report
 from slicefarm.model.scan import MAX_NAME_LENGTH, FrameKind, ScanSettings
@@ -37,12 +38,15 @@ class Identity(msgspec.Struct):
 
 
 class Problem(msgspec.Struct):
-    """RFC 9457. `center` comes with `offset_axis`, and the fields after it with `overloaded`."""
+    """RFC 9457. `stopped` comes while the ledger has no majority, `center` with `offset_axis`, and the fields after it
+    with `overloaded`.
+    """
 
     title: str
     status: int
     code: str
     detail: str
+    stopped: bool | msgspec.UnsetType = msgspec.UNSET
     center: float | msgspec.UnsetType = msgspec.UNSET
     resource: Literal["compute", "link", "memory", "disk", "stores", "scans", "share"] | msgspec.UnsetType = (
         msgspec.UNSET
@@ -199,6 +203,10 @@ OPERATIONS = [
     ),
     Operation("delete", f"DELETE {_S}", "Removes the data. The name cannot be used again", Deleted, f"{_GONE} in_use"),
     Operation("get_cluster", "GET /v1/cluster", "For the operator: the leader, workers and stores", ClusterStatus),
+    Operation("get_health", "GET /v1/cluster/health", "For the operator: whether all is well", Health),
+    Operation(
+        "retire", "POST /v1/cluster/retire", "For the operator: forgets workers", ClusterStatus, "conflict", Retirement
+    ),
     Operation("drain", f"PUT {_DRAINING}", "For the operator: drains a node", ClusterStatus, "unknown_node conflict"),
     Operation("undrain", f"DELETE {_DRAINING}", "For the operator: puts it back in use", ClusterStatus, "unknown_node"),
     Operation(

@@ -5,7 +5,6 @@ Once several groups use the cluster, a scan must also leave room for the others:
 
 import math
 from collections.abc import Mapping
-from dataclasses import dataclass
 
 from slicefarm.coordinator.core.admitting.outlook import Outlook, Shortage, room_bytes, unwritten_bytes
 from slicefarm.coordinator.core.admitting.queueing import Place, places
@@ -15,7 +14,6 @@ from slicefarm.coordinator.core.measuring.probes import Probes
 from slicefarm.coordinator.core.notes import Notes
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.engine import check_geometry
-from slicefarm.model.api import Refusal
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages import WorkerReport
@@ -32,23 +30,13 @@ _KEPT_S_A_SCAN, _KEPT_S_A_WORKER = 0.005, 0.001
 _PROBE_WAIT_S = 5
 
 
-@dataclass(frozen=True)
-class _Refused:
-    refusal: Refusal
-    waits_until_s: float
-
-
 class Admission:
     def __init__(self, config: ClusterConfig, fleet: Fleet, probes: Probes, notes: Notes) -> None:
         self._config, self._fleet, self._probes, self._notes = config, fleet, probes, notes
-        self._refused: dict[str, _Refused] = {}
-        """By name, the latest last."""
+        self.waiting: dict[str, float] = {}
+        """Until when each refused scan counts as waiting, by its name, the latest last."""
         self._outlooks: dict[tuple[str, bool], Outlook] = {}
         self._outlooks_at_s = -math.inf
-
-    @property
-    def refusals(self) -> list[Refusal]:
-        return [refused.refusal for refused in reversed(self._refused.values())]
 
     def admit(
         self,
@@ -63,7 +51,7 @@ class Admission:
 
         `stored_bytes` is by group, reservations included. `stalled` counts the stalled scans of its group.
         """
-        refused = {} if dry_run else self._refused
+        refused = {} if dry_run else self.waiting
         refused.pop(scan.name, None)
         try:
             check_geometry(scan.settings)
@@ -74,11 +62,10 @@ class Admission:
                 raise _refusal("scans", detail, (stalled + 1, MAX_STALLED_SCANS, "scans"), idle=False)
             return self._check(scan, earlier, stored_bytes, unix_s)
         except Problem as problem:
-            waiting = problem.extra.get("waiting_may_help", False) and problem.extra["resource"] != "share"
-            refusal = Refusal(scan.name, unix_s, problem.detail)
-            refused[scan.name] = _Refused(refusal, self._fleet.now_s + waiting * _WAITING_S)
-            if len(self._refused) > _REFUSALS_KEPT:
-                del self._refused[next(iter(self._refused))]
+            if problem.extra.get("waiting_may_help") and problem.extra["resource"] != "share":
+                refused[scan.name] = self._fleet.now_s + _WAITING_S
+            if len(refused) > _REFUSALS_KEPT:
+                del refused[next(iter(refused))]
             raise
 
     def expected_tail_s(self, scan: Scan, place: Place) -> float | None:
@@ -183,7 +170,7 @@ class Admission:
         A single long scan must fit its own deadline on that share, so that it has the time to let others pass.
         """
         now_s, share, group = self._fleet.now_s, self._config.group_share, scan.group
-        waiting = {group_of(name) for name, refused in self._refused.items() if refused.waits_until_s > now_s} - {group}
+        waiting = {group_of(name) for name, until_s in self.waiting.items() if until_s > now_s} - {group}
         if not waiting and not stored_bytes.keys() - {group}:
             return
         held_bytes, new_bytes = stored_bytes.get(group, 0), unwritten_bytes(scan)

@@ -1,0 +1,86 @@
+"""What can be wrong, in words: by code, the trouble and what to do about it. The worst comes first."""
+
+import itertools
+from collections.abc import Collection, Mapping
+
+from slicefarm.model.health import Alarm
+
+_NAMED = 5
+
+_ALARMS = {
+    "data_lost": ("Data is lost in {scan}.", "Each one's status says what it lacks, and what to do."),
+    "data_unreachable": ("Data is unreachable in {scan}.", "Start the stores that are down, or mount the archive."),
+    "cannot_save": (
+        "No frame can be saved: fewer than two machines have a store with room.",
+        "Start, empty or add stores.",
+    ),
+    "no_workers": (
+        "No worker can take work, so scans wait and new ones are refused.",
+        "Start workers, or undo their draining.",
+    ),
+    "wrong_result": (
+        "Wrong slices came from {worker} in the last hour. None was published.",
+        "Check that machine's memory, and restart the worker.",
+    ),
+    "scan_blocked": (
+        "Workers get nowhere with {scan}.",
+        "See that they can reach every store, and the stores the archive.",
+    ),
+    "missed_deadline": (
+        "The deadline was missed by {scan} in the last hour.",
+        "Look for nodes that failed then, and for the resource that is the limit.",
+    ),
+    "scheduling_errors": (
+        "Scheduling failed in the last hour, so scans may be late.",
+        "Please report the traceback in the log of {names}.",
+    ),
+}
+_WARNINGS = {
+    "ledger_down": (
+        "The ledger lacks {member}.",
+        "Start each again. One that runs says in its log why it does not serve.",
+    ),
+    "store_down": ("Nothing is heard from {store}.", "Start each again, or drain it if it is gone for good."),
+    "standby_down": ("The leader lacks {standby}.", "Start each again, and see that it can reach the ledger."),
+    "worker_down": ("Nothing is heard from {worker}.", "Start each again, or retire it if it is gone for good."),
+    "taking_over": ("{names} has just taken over, and nodes are still reporting in.", "Wait a few seconds."),
+    "repairing": (
+        "Some data may be on one machine only, while copies are checked and made again.",
+        "Stop no store until that is done.",
+    ),
+    "store_full": ("Under a tenth of the space is free on {store}.", "Delete or archive scans, or add stores."),
+    "archiving_held_up": (
+        "Archiving is held up. {names}",
+        "See that every store of the tier has the archive mounted, with room.",
+    ),
+    "scan_failed": ("Reconstruction failed for {scan} in the last hour.", "Each one's status says why."),
+    "overloaded": (
+        "For lack of capacity, {scan} could not be accepted in the last hour.",
+        "The list of scans says what was short.",
+    ),
+    "other_version": (
+        "New scans cannot use {worker}, whose engine is not the leader's.",
+        "Install the same version everywhere.",
+    ),
+    "shared_name": ("Several running workers go by the name {names}.", "Restart each with a --name of its own."),
+}
+
+
+def alarms_for(found: Mapping[str, Collection[str]]) -> list[Alarm]:
+    """`found` has the names that each code is about. A code without any is not raised."""
+    return [
+        Alarm(code, "alarm" if code in _ALARMS else "warning", *(text.format_map(Names(names)) for text in texts))
+        for code, texts in (_ALARMS | _WARNINGS).items()
+        if (names := found.get(code))
+    ]
+
+
+class Names(dict[str, str]):
+    """Fills `{scan}` with "2 scans (a, b)", likewise any other noun, and `{names}` with "a, b"."""
+
+    def __init__(self, names: Collection[str]) -> None:
+        self._count = len(names)
+        super().__init__(names=", ".join(itertools.islice(names, _NAMED)) + ", ..." * (len(names) > _NAMED))
+
+    def __missing__(self, noun: str) -> str:
+        return f"{self._count:,} {noun}{'s' * (self._count > 1)} ({self['names']})"

@@ -1,0 +1,97 @@
+"""What the operator must still hear of after a takeover: which workers there should be, and what went wrong lately.
+
+Each is one ledger value of bounded size, which is written at most once a second. So the first change after a quiet
+second is as durable as any other, and in a storm a takeover forgets at most the last second.
+"""
+
+import math
+import zlib
+from collections import Counter
+from collections.abc import Callable, Iterable
+from typing import Literal, TypeVar
+
+import msgspec
+
+from slicefarm.coordinator.core.catalog import Catalog, Write
+from slicefarm.model.records import INCIDENTS_KEY, ROSTER_KEY
+from slicefarm.model.scan import group_of
+
+T = TypeVar("T")
+Kind = Literal["refused", "missed_deadline", "scan_failed", "wrong_result", "scheduling_errors"]
+
+KEPT_S = 3600.0
+_SAVE_EVERY_S = 1.0
+_MOST_OF_A_KIND, _MOST_CHARACTERS, _MOST_WORKERS = 200, 600, 10_000
+
+
+class Incident(msgspec.Struct, frozen=True, array_like=True):
+    name: str
+    at: float
+    detail: str
+    code: str
+
+
+class Logbook:
+    def __init__(self, catalog: Catalog, unix_s: Callable[[], float]) -> None:
+        self._catalog, self._unix_s = catalog, unix_s
+        self.workers = dict.fromkeys(_unpacked(catalog.logbook.get(ROSTER_KEY), list[str]))
+        """The names of all that have reported and were not retired, the newest last."""
+        self._incidents = _unpacked(catalog.logbook.get(INCIDENTS_KEY), dict[Kind, dict[str, Incident]])
+        """By name, the latest last."""
+        self._unsaved: set[str] = set()
+        self._saved_s: dict[str, float] = {}
+
+    def time_passed(self) -> None:
+        self._save()
+
+    def recent(self, kind: Kind) -> list[Incident]:
+        """The latest first. A time in the future is another coordinator's, whose clock is wrong."""
+        kept = reversed(self._incidents.get(kind, {}).values())
+        return [incident for incident in kept if abs(self._unix_s() - incident.at) < KEPT_S]
+
+    def add(self, kind: Kind, name: str, detail: str = "", code: str = "") -> None:
+        """When there are too many, the group with the most gives way, so that its storm hides nobody else's."""
+        kept, name = self._incidents.setdefault(kind, {}), _storable(name)
+        kept.pop(name, None)
+        kept[name] = Incident(name, self._unix_s(), _storable(detail), code)
+        if len(kept) > _MOST_OF_A_KIND:
+            names, groups = list(kept), list(map(group_of, kept))
+            has_expired = self._unix_s() - kept[names[0]].at >= KEPT_S
+            del kept[names[0 if has_expired else groups.index(Counter(groups).most_common(1)[0][0])]]
+        self._save(INCIDENTS_KEY)
+
+    def scan_accepted(self, name: str) -> None:
+        if self._incidents.get("refused", {}).pop(name, None):
+            self._save(INCIDENTS_KEY)
+
+    def worker_reported(self, name: str) -> None:
+        if name not in self.workers:
+            self.workers[name] = None
+            if len(self.workers) > _MOST_WORKERS:
+                del self.workers[next(iter(self.workers))]
+            self._save(ROSTER_KEY)
+
+    def retire(self, names: Iterable[str]) -> None:
+        """This is saved at once, since the operator is told that it is done."""
+        for name in names:
+            self.workers.pop(name, None)
+        self._saved_s.pop(ROSTER_KEY, None)
+        self._save(ROSTER_KEY)
+
+    def _save(self, *changed: str) -> None:
+        self._unsaved.update(changed)
+        now_s = self._unix_s()
+        for key in [key for key in self._unsaved if now_s - self._saved_s.get(key, -math.inf) >= _SAVE_EVERY_S]:
+            value = list(self.workers) if key == ROSTER_KEY else self._incidents
+            self._catalog.writes.append(Write({key: zlib.compress(msgspec.msgpack.encode(value), 1)}))
+            self._unsaved.remove(key)
+            self._saved_s[key] = now_s
+
+
+def _unpacked(value: bytes | None, kind: type[T]) -> T:
+    return msgspec.msgpack.decode(zlib.decompress(value), type=kind) if value else kind()
+
+
+def _storable(text: str) -> str:
+    """A refused name may be of any length, and need not be valid Unicode."""
+    return text[:_MOST_CHARACTERS].encode(errors="replace").decode()

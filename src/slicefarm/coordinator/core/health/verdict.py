@@ -1,0 +1,113 @@
+"""The one judgement of the cluster, which the page, the commands and the metrics all show."""
+
+from collections import Counter
+from collections.abc import Collection
+from dataclasses import dataclass
+from typing import TYPE_CHECKING
+
+from slicefarm.coordinator.core.fleet import LEASE_S
+from slicefarm.coordinator.core.health.alarms import Names, alarms_for
+from slicefarm.coordinator.core.health.logbook import Kind
+from slicefarm.model.config import ClusterConfig
+from slicefarm.model.health import Alarm, Health, RoleHealth
+from slicefarm.model.roles import Role
+
+if TYPE_CHECKING:
+    from slicefarm.coordinator.core.farm import Farm
+
+_NEARLY_FULL = 0.1
+"""Of a store's space is free."""
+
+
+@dataclass(frozen=True)
+class RollCall:
+    """What one coordinator last found of the nodes that do not report to the leader."""
+
+    caller: str = ""
+    """Empty until the first roll call has ended."""
+    coordinators: Collection[str] = ()
+    """Those that could lead, itself included."""
+    ledgers: Collection[str] = ()
+    """Those that serve and vote."""
+    voters: int = 0
+    """The ledger's members that count towards a majority, whether or not they run."""
+
+    def roles(self, config: ClusterConfig) -> tuple[RoleHealth, RoleHealth]:
+        coordinators, ledgers = (
+            [node.name for node in nodes if node.name not in up]
+            for nodes, up in ((config.coordinators, self.coordinators), (config.ledgers, self.ledgers))
+        )
+        spare = len(self.ledgers) - (self.voters // 2 + 1)
+        return (
+            _role("coordinator", len(self.coordinators), coordinators, len(self.coordinators) - 1),
+            _role("ledger", len(self.ledgers), ledgers, spare),
+        )
+
+    def obstacle(self, config: ClusterConfig) -> str | None:
+        """Why no coordinator can lead, if this one can tell."""
+        if self.caller and len(self.ledgers) <= self.voters // 2:
+            down = Names(self.roles(config)[1].down)
+            return f"The cluster has stopped, because the ledger lacks {down['member']}. Start each again."
+        return None
+
+
+def judge(farm: "Farm", leader: str) -> Health:
+    """Its cost is a few passes over the workers' names."""
+    fleet, called = farm.fleet, farm.roll_call
+    running = [worker for worker in fleet.workers.values() if fleet.is_running(worker)]
+    boots = Counter(worker.report.name for worker in running)
+    working = {w.report.name for w in fleet.workers_in_use()}
+    able = {w.report.name for w in running if w.report.engine == farm.engine} & working
+    expected = [name for name in farm.logbook.workers if name not in fleet.draining]
+    workers = _role("worker", len(working), sorted(set(expected) - working), len(able) - 1)
+
+    in_use = {name: store for name, store in fleet.stores.items() if name not in fleet.draining}
+    up = {name: store.report for name, store in in_use.items() if fleet.is_up(name) and store.report}
+    tier = [in_use[name].node for name in up if in_use[name].node.zone == "tier" and up[name].free_bytes > 0]
+    machines, silent = len({node.failure_domain for node in tier}), [name for name in in_use if name not in up]
+    # Two copies survive one failure at a time, however many machines there are.
+    has_two_copies = not farm.repairs_pending and all(in_use[name].lost for name in silent)
+    stores = _role("store", len(up), silent, min(machines - 2, has_two_copies))
+    coordinators, ledgers = called.roles(farm.config)
+
+    found: dict[str, Collection[str]] = {
+        "data_lost": farm.losses.lost,
+        "data_unreachable": farm.losses.unreachable,
+        "scan_blocked": [scan.name for scan in farm.catalog.open.values() if scan.blocked],
+        "store_full": [name for name in up if up[name].free_bytes < _NEARLY_FULL * up[name].total_bytes],
+        "archiving_held_up": list(farm.archive_troubles.values())[:1],
+        "overloaded": [refusal.name for refusal in farm.logbook.recent("refused") if refusal.code == "overloaded"],
+        "other_version": sorted(working - able),
+        "shared_name": [name for name, count in boots.items() if count > 1],
+    }
+    kinds: tuple[Kind, ...] = ("missed_deadline", "scan_failed", "wrong_result", "scheduling_errors")
+    found |= {kind: [incident.name for incident in farm.logbook.recent(kind)] for kind in kinds}
+    found["missed_deadline"] = list(dict.fromkeys([*farm.overdue_scans(), *found["missed_deadline"]]))
+    found["wrong_result"] = {*found["wrong_result"], *(worker.report.name for worker in running if worker.set_aside)}
+    if fleet.now_s <= LEASE_S or not called.caller:  # Nobody has been silent for long enough to be missed.
+        found["taking_over"] = [leader]
+    else:
+        found |= {
+            "cannot_save": [leader] * (machines < 2),
+            "no_workers": [leader] * (not able),
+            "repairing": [leader] * bool(farm.repairs_pending and not silent),
+            "ledger_down": ledgers.down,
+            "store_down": stores.down,
+            "standby_down": coordinators.down,
+            "worker_down": [name for name in workers.down if name not in boots],
+        }
+    return _health(alarms_for(found), [coordinators, ledgers, stores, workers])
+
+
+def _health(alarms: list[Alarm], roles: list[RoleHealth]) -> Health:
+    can_lose = min(role.can_lose for role in roles)
+    if alarms:
+        more = f" ({len(alarms) - 1} more to see to.)" * (len(alarms) > 1)
+        return Health(alarms[0].level, f"{alarms[0].detail} {alarms[0].advice}{more}", alarms, roles, can_lose)
+    needed = " or ".join(role.role for role in roles if not role.can_lose)
+    margin = f"It has no {needed} to spare." if needed else "Any one node may fail."
+    return Health("ok", f"All is well. {margin}", [], roles, can_lose)
+
+
+def _role(role: Role, up: int, down: list[str], can_lose: int) -> RoleHealth:
+    return RoleHealth(role, up, up + len(down), max(0, int(can_lose)), down)

@@ -1,0 +1,142 @@
+"""The verdict on the cluster, and what a new leader recalls for it."""
+
+import pytest
+from msgspec.structs import replace
+
+from slicefarm.coordinator.core.health.logbook import KEPT_S
+from slicefarm.coordinator.core.health.verdict import RollCall, judge
+from slicefarm.model.config import LedgerNode
+from slicefarm.model.errors import Problem
+from slicefarm.model.records import INCIDENTS_KEY, ROSTER_KEY
+from tests.coordinator.stage import Stage, config, settings, worker_report
+
+
+class Watched(Stage):
+    """Its roll call finds everyone, and its sweeps find nothing."""
+
+    def tick(self, seconds):
+        self.farm.roll_call = RollCall("coordinator", ["coordinator"], ["ledger"], 1)
+        super().tick(seconds)
+        self.farm.audits.sweep_due = False
+
+    def codes(self, after_s=3):
+        self.wait(after_s)
+        return [alarm.code for alarm in judge(self.farm, "coordinator").alarms]
+
+    def margins(self):
+        return {role.role: role.can_lose for role in judge(self.farm, "coordinator").roles}
+
+    def workers_listed(self):
+        return [(worker.name, worker.healthy) for worker in self.farm.cluster_status("coordinator").workers]
+
+    def fail_over(self):
+        self.settle()
+        super().fail_over()
+
+
+def test_nothing_is_well_until_a_new_leader_could_have_missed_a_node():
+    stage = Watched()
+    assert stage.codes(0) == ["taking_over"]
+    assert stage.codes() == []
+    assert judge(stage.farm, "c").summary == "All is well. It has no coordinator or ledger to spare."
+    assert stage.margins() == {"coordinator": 0, "ledger": 0, "store": 1, "worker": 1}
+
+
+def test_a_worker_is_missed_once_through_restarts_and_takeovers_until_it_is_retired():
+    stage = Watched()
+    del stage.workers["w1"]
+    stage.farm.worker_reported(replace(worker_report("w1"), boot="again"))
+    assert stage.codes() == stage.codes(130) == ["worker_down"]
+    stage.fail_over()
+    assert stage.codes() == ["worker_down"]
+    assert stage.workers_listed() == [("w0", True), ("w1", False)]
+    with pytest.raises(Problem, match="'w0' is running"):
+        stage.farm.retirement_requested(["w1", "w0"])
+    stage.farm.retirement_requested(["w1", "unknown"])
+    stage.fail_over()
+    assert (stage.codes(), stage.workers_listed(), stage.margins()["worker"]) == ([], [("w0", True)], 0)
+
+
+def test_a_drained_worker_is_not_missed_but_cannot_be_counted_on():
+    stage = Watched()
+    stage.farm.draining_requested("w1", True)
+    del stage.workers["w1"]
+    assert stage.codes() == []
+    scan = stage.accept("g/a", settings())
+    stage.farm.draining_requested("w0", True)
+    assert not stage.farm.status(scan).waiting_for_workers
+    stage.farm.fleet.workers["w0"].leases.clear()
+    assert stage.codes() == ["no_workers"] and stage.farm.status(scan).waiting_for_workers
+
+
+@pytest.mark.parametrize(
+    ("stores", "workers", "codes"),
+    [
+        ({"free_bytes": 9, "total_bytes": 100}, {}, ["store_full"]),
+        ({"free_bytes": 0, "total_bytes": 100}, {}, ["cannot_save", "store_full"]),
+        ({}, {"w0": {"engine": "older"}}, ["other_version"]),
+        ({}, {"w0": {"engine": "older"}, "w1": {"engine": "older"}}, ["no_workers", "other_version"]),
+    ],
+)
+def test_nodes_that_report_may_still_be_of_no_use(stores, workers, codes):
+    stage = Watched()
+    stage.stores, stage.workers = stores, stage.workers | workers
+    assert stage.codes() == codes
+
+
+@pytest.mark.parametrize(("up", "voters", "can_lose"), [(5, 5, 2), (4, 5, 1), (3, 5, 0), (3, 3, 1), (2, 2, 0)])
+def test_the_ledgers_margin_follows_its_voters(up, voters, can_lose):
+    members = [LedgerNode(name=f"l{n}", port=20 + n, peer_port=30 + n, data_dir="") for n in range(5)]
+    cluster, called = replace(config(), ledgers=members), RollCall("c", [], [f"l{n}" for n in range(up)], voters)
+    assert (called.roles(cluster)[1].can_lose, called.obstacle(cluster)) == (can_lose, None)
+
+
+def test_missed_deadlines_wrong_results_and_scheduling_errors_outlast_a_takeover_but_not_an_hour():
+    stage = Watched()
+    stage.save(scan := stage.accept("g/late", settings(deadline_s=5)))
+    assert stage.codes(4) == []
+    assert stage.codes(2) == ["missed_deadline"]
+    stage.finish(scan)
+    stage.result("w1", scan, 0, digest="other")
+    stage.wait(1)
+    with stage.farm.notes.surviving("scheduling"):
+        raise ZeroDivisionError
+    stage.farm.unix_s += 1
+    stage.farm.time_passed(0.1)
+    stage.fail_over()
+    assert stage.codes() == ["wrong_result", "missed_deadline", "scheduling_errors"]
+    assert judge(stage.farm, "c").level == "alarm"
+    stage.farm.unix_s += KEPT_S
+    assert stage.codes() == []
+
+
+def test_a_storm_of_refusals_costs_a_small_write_a_second_and_hides_no_other_group():
+    stage = Watched()
+    stage.wait(1)
+    stage.settle()
+    stage.farm.logbook.add("refused", "quiet/one", "Bad angles.", "invalid")
+    assert [list(write.put) for write in stage.farm.catalog.writes] == [[INCIDENTS_KEY]]
+    for number in range(5000):
+        stage.farm.logbook.add("refused", f"loud/{number}\udcff", "The link is full. " * 1000, "overloaded")
+        if number % 100 == 0:
+            stage.wait(0.1)
+    assert stage.codes(1.1) == ["overloaded"]
+    writes = stage.farm.catalog.writes
+    assert len(writes) <= 7 and max(len(write.put[INCIDENTS_KEY]) for write in writes) < 5000
+    stage.fail_over()
+    stage.wait(0.1)
+    names = [refusal.name for refusal in stage.farm.logbook.recent("refused")]
+    assert (len(names), names[0], names[-1]) == (200, "loud/4999?", "quiet/one")
+    stage.farm.unix_s += KEPT_S
+    assert (stage.codes(), stage.farm.logbook.recent("refused")) == ([], [])
+
+
+def test_a_crowd_joins_in_two_writes_and_its_loss_fits_a_line():
+    stage = Watched(workers=1000)
+    stage.wait(0.2)
+    assert sum(ROSTER_KEY in write.put for write in stage.farm.catalog.writes) == 2
+    stage.workers = {"w0": {}}
+    assert stage.codes() == ["worker_down"]
+    assert judge(stage.farm, "c").summary.startswith(
+        "Nothing is heard from 999 workers (w1, w10, w100, w101, w102, ...)."
+    )

@@ -1,4 +1,4 @@
-"""Headless Chromium on the web page, for benchmarks and tests."""
+"""A headless browser on the web page, for benchmarks and tests."""
 
 import contextlib
 import shutil
@@ -7,16 +7,19 @@ from urllib.parse import quote
 
 from playwright.sync_api import Browser, Page, sync_playwright
 
-CHROMIUM = shutil.which("chromium")
+PROGRAMS = {"chromium": "chromium", "firefox": "firefox-esr"}
 
 
 @contextlib.contextmanager
-def chromium() -> Iterator[Browser]:
-    with (
-        sync_playwright() as playwright,
-        contextlib.closing(playwright.chromium.launch(executable_path=CHROMIUM, args=["--disable-quic"])) as opened,
-    ):
-        yield opened
+def launched(kind: str = "chromium") -> Iterator[Browser]:
+    with sync_playwright() as playwright:
+        program = shutil.which(PROGRAMS[kind])
+        if kind == "firefox":  # This channel speaks WebDriver BiDi, so it needs no build of Playwright's own.
+            browser = playwright.firefox.launch(executable_path=program, channel="moz-firefox")
+        else:
+            browser = playwright.chromium.launch(executable_path=program, args=["--disable-quic"])
+        with contextlib.closing(browser):
+            yield browser
 
 
 def scan_address(scan: str) -> str:

@@ -15,7 +15,7 @@ from pathlib import Path
 
 from playwright.sync_api import Browser, Response
 
-from benchmarks.browser import chromium, scan_address, sign_in
+from benchmarks.browser import launched, scan_address, sign_in
 from benchmarks.flags import chosen, parser_for
 from benchmarks.tail import Cluster
 from slicefarm.client import Client
@@ -68,7 +68,7 @@ def main() -> None:
     with (
         chosen(Cluster, flags).running(flags.gups) as cluster,
         Client.from_file(cluster) as client,
-        chromium() as browser,
+        launched() as browser,
     ):
         for pair in range(flags.pairs):
             for pages in sorted(tails_s, reverse=pair % 2 == 1):

@@ -1,6 +1,5 @@
 """The operators' view, and the page while nodes fail."""
 
-import json
 import re
 import shutil
 import signal
@@ -18,7 +17,7 @@ def test_operators_see_work_leases_traffic_and_failures(start_farm, visitor):
     scan = random_scan(rows=32, columns=256, angles=300, deadline_s=3600)
     farm = start_farm(gups=scan.updates / 1e9 / 2 / 8, link_mb_s=50)  # About 8 s of work.
     page = visitor.open(farm)
-    page.get_by_role("link", name="Cluster").click()
+    page.get_by_role("link", name="Cluster", exact=True).click()
     worker = page.get_by_role("row", name="worker-0")
     expect(worker).to_contain_text("compute 0%")
     farm.open(scan)
@@ -33,8 +32,8 @@ def test_operators_see_work_leases_traffic_and_failures(start_farm, visitor):
     expect(page.get_by_role("row", name="worker-1")).to_contain_text("drain")
     farm.kill("worker-0")
     farm.kill("store-2")
-    expect(worker).to_contain_text("out of service")
-    expect(page.get_by_role("listitem").filter(has_text="store-2")).to_contain_text("silent")
+    expect(worker).to_contain_text("down")
+    expect(page.get_by_label("Stores").get_by_role("listitem").filter(has_text="store-2")).to_contain_text("silent")
     expect(page.get_by_role("listitem").filter(has_text="store-1")).to_contain_text(re.compile(r"B free of \d"))
     farm.restart("worker-0")
     expect(worker).to_contain_text("healthy")
@@ -44,10 +43,8 @@ def test_operators_see_work_leases_traffic_and_failures(start_farm, visitor):
 
 
 @pytest.mark.skipif(not shutil.which("etcd"), reason="Several coordinators need etcd")
-def test_the_page_outlives_the_coordinator_that_served_it(start_farm, visitor, tmp_path):
+def test_the_page_outlives_the_coordinator_that_served_it(start_farm, visitor):
     farm, scan = start_farm(coordinators=2, tls=True), random_scan(fps=0.01)
-    farm.http.verify = str(authority := tmp_path / "authority.pem")
-    authority.write_text(json.loads(farm.file.read_text())["authority"])
     farm.open(scan)
     farm.send(scan, scan.slots[:8])
     leader = farm.cluster()["leader"]
@@ -70,6 +67,7 @@ def test_the_page_says_when_stores_or_coordinators_are_silent_and_recovers(start
     expect(page.get_by_role("heading", name="Row 5, final")).to_be_visible()
     farm.signal("coordinator-0", signal.SIGSTOP)
     expect(page.get_by_text("No coordinator is answering")).to_be_visible()
+    expect(page.get_by_label("Health")).to_contain_text("Alarm The cluster does not say how it is.")
     farm.signal("coordinator-0", signal.SIGCONT)
     expect(visitor.part("offline")).to_be_hidden()
 
@@ -90,4 +88,4 @@ def test_lost_data_raises_an_alarm_that_names_the_scan(start_farm, visitor):
         copy.unlink()
     expect(page.get_by_text("DATA LOST")).to_be_visible()
     page.get_by_role("link", name="Cluster").click()
-    expect(page.get_by_label("Alarms")).to_have_text(f"Data is lost in 1 scan: {scan.name}")
+    expect(page.get_by_label("Health")).to_contain_text(f"Alarm Data is lost in 1 scan ({scan.name}).")

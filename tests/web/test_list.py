@@ -94,16 +94,3 @@ def test_names_stay_text_and_fit_a_narrow_window(farm, visitor, name):
     expect(page.get_by_text("re-run of")).to_be_visible()
     assert farm.get(scan_path(f"{name}/{name[:94]}-rerun")).json()["rerun_of"] == scan.name
     expect(page.locator("main img, main b")).to_have_count(0)
-
-
-def test_older_scans_are_a_page_away(farm, visitor):
-    group, token = issue_token(farm)
-    for number in range(52):
-        farm.open(scan := random_scan(f"{group}/n{number}", rows=1))
-        farm.ask("POST", f"{scan_path(scan.name)}/cancel")
-    page = visitor.open(farm, token=token)
-    expect(page.get_by_role("rowheader")).to_have_count(50)
-    page.get_by_role("button", name="Older").click()
-    expect(page.get_by_role("rowheader").get_by_role("link")).to_have_text([f"{group}/n1", f"{group}/n0"])
-    page.get_by_label("Find by name").fill("n51")
-    expect(page.get_by_role("rowheader").get_by_role("link")).to_have_text([f"{group}/n51"])

@@ -76,6 +76,7 @@ def test_the_keyboard_turns_rows_and_a_reload_keeps_the_place(farm, visitor):
     low, high = np.quantile(scan.reference[0][scan.reference[0] != 0], [0.003, 0.997])
     automatic = [float(page.get_by_label(end).input_value()) for end in ("Black", "White")]
     assert automatic == pytest.approx([low, high], rel=0.1)
+    page.get_by_text("How to reconstruct").click()
     for role in ("button", "slider", "spinbutton", "textbox", "checkbox", "combobox", "link"):
         assert page.get_by_role(role, name=re.compile(r"\S")).count() == page.get_by_role(role).count() > 0
 
@@ -181,7 +182,7 @@ def test_a_scan_that_stalls_is_cancelled_rerun_without_its_gaps_and_deleted(star
     farm, scan = start_farm(stall_after_s=1), random_scan()
     farm.open(scan)
     farm.send(scan, [slot for slot in scan.slots if slot not in [("projections", index) for index in (3, 4, 5, 9)]])
-    page = visitor.open(farm, scan.name)
+    page = visitor.open(farm, scan.name, token=farm.ask("PUT", "/v1/tokens/tests/page").json()["token"])
     expect(visitor.part("state")).to_have_text("stalled")
     expect(page.get_by_text("Missing: 4 projections (3–5, 9).")).to_be_visible()  # noqa: RUF001
     page.once("dialog", lambda dialog: dialog.accept())
@@ -250,7 +251,7 @@ def test_previews_are_rationed_and_a_hidden_tab_asks_for_nothing(farm, visitor):
     expect(page.get_by_role("heading", name="Row 2, partial")).to_be_visible()
 
 
-def test_a_scan_without_a_centre_shows_the_one_found_and_stays_on_show_in_the_archive(start_farm, visitor, tmp_path):
+def test_a_scan_without_a_centre_shows_the_one_used_and_stays_on_show_in_the_archive(start_farm, visitor, tmp_path):
     farm, scan = start_farm(archive_dir=tmp_path), random_scan(columns=64, angles=90, center=None, **SLOW)
     farm.open(scan)
     farm.send(scan, scan.slots[:-1])
@@ -258,7 +259,7 @@ def test_a_scan_without_a_centre_shows_the_one_found_and_stays_on_show_in_the_ar
     expect(page.get_by_text("The centre is found once every frame is saved")).to_be_visible()
     farm.send(scan, scan.slots[-1:])
     farm.wait(scan)
-    expect(page.get_by_label("Recipe")).to_contain_text(f"{farm.status(scan)['center']:g}, found")
+    expect(page.get_by_label("Recipe")).to_contain_text(f"{farm.status(scan)['center']:g}, a guess")
 
     assert farm.ask("POST", f"{scan_path(scan.name)}/archive").ok
     expect(visitor.part("archive")).to_have_text("archived")
@@ -275,6 +276,7 @@ def test_a_half_acquisition_widens_once_its_centre_is_found(farm, visitor):
     expect(page.get_by_text("still to be found")).to_be_visible()
     farm.send(scan, scan.slots)
     farm.wait(scan)
+    expect(page.get_by_label("Recipe")).to_contain_text(f"{farm.status(scan)['center']:g}, found")
     expect(page.get_by_text("164 \N{MULTIPLICATION SIGN} 164")).to_be_visible()
     expect(visitor.part("resolution")).to_have_text("full resolution")
     assert_shows(visitor, farm.slice(scan.name, 4))

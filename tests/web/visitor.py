@@ -5,13 +5,18 @@ import io
 import json
 
 import numpy as np
+import pytest
 from PIL import Image
 
 from benchmarks.browser import scan_address, sign_in
 
+IN_BOTH_RIGS = pytest.mark.parametrize("rig", ["chromium", "firefox-tls-takeover"], scope="module")
+
 
 class Visitor:
-    def __init__(self, browser):
+    def __init__(self, browser, with_takeover=False):
+        """With a takeover, the leader serves the page and is killed as soon as the visitor has signed in."""
+        self._with_takeover = with_takeover
         self.page = browser.new_page(viewport={"width": 1440, "height": 900}, ignore_https_errors=True)
         self.errors, self.urls = [], []
         self.page.on("pageerror", lambda error: self.errors.append(error.stack))
@@ -20,8 +25,15 @@ class Visitor:
 
     def open(self, farm, scan=None, address="", token=None, endpoint=None):
         self.token = token or json.loads(farm.file.read_text())["token"]
+        if self._with_takeover:
+            endpoint = farm.endpoints[int(farm.cluster()["leader"][-1])]
         sign_in(self.page, endpoint or farm.endpoints[0], self.token, (scan_address(scan) if scan else "") + address)
+        if self._with_takeover:
+            farm.take_over()
         return self.page
+
+    def close(self):
+        self.page.close()
 
     def part(self, ref):
         return self.page.locator(f"[data-ref={ref}]")

@@ -142,9 +142,8 @@ def _table_row(status: ScanStatus) -> list[str]:
 
 def _state(status: ScanStatus) -> str:
     state = "finished" if status.incomplete and status.state == "complete" else status.state
-    state += ", waiting for workers" * status.waiting_for_workers
     archive = {None: "", "asked": ", being archived", "done": ", archived"}[status.archive]
-    return state + ", INCOMPLETE" * status.incomplete + archive
+    return state + ", waiting for workers" * status.waiting_for_workers + ", INCOMPLETE" * status.incomplete + archive
 
 
 def _health(healthy: bool, draining: bool, empty: bool) -> str:

@@ -8,6 +8,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from slicefarm.model.config import ClusterConfig
+from slicefarm.model.processing import SETTINGS, Processing
 
 _TYPES = {
     ".html": "text/html",
@@ -23,6 +24,7 @@ def routes(config: ClusterConfig) -> list[web.RouteDef]:
     endpoints = [node.url for node in config.coordinators]
     bodies = {file.name: file.read_bytes() for file in files(__name__).joinpath("page").iterdir()}
     bodies["endpoints.json"] = msgspec.json.encode(endpoints)
+    bodies["settings.json"] = msgspec.json.encode([_described(name) for name in SETTINGS])
     headers = {
         "Content-Security-Policy": _policy([*endpoints, *(config.url(store, "tier") for store in config.stores)]),
         "X-Content-Type-Options": "nosniff",
@@ -38,6 +40,15 @@ def routes(config: ClusterConfig) -> list[web.RouteDef]:
         return handle
 
     return [web.get("/" if name == "index.html" else f"/page/{name}", serve(name)) for name in bodies]
+
+
+def _described(name: str) -> dict[str, object]:
+    """What the re-run form needs to know of a setting."""
+    kind, about = SETTINGS[name]
+    schema = msgspec.json.schema(kind)
+    schema = schema.get("anyOf", [schema])[0]  # The other is null.
+    usual = getattr(Processing(), name)
+    return about._asdict() | {"name": name, "type": schema.get("type"), "choices": schema.get("enum"), "usual": usual}
 
 
 def _policy(node_urls: list[str]) -> str:

@@ -13,7 +13,7 @@ export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 /** A refusal, or status 503 for no answer at all. */
 export class Problem extends Error {
   constructor({ status, code, detail, ...extra }) {
-    super(detail);
+    super(detail.startsWith("No answer from") ? "A node of the cluster is not answering." : detail); // The rest is for logs.
     Object.assign(this, { status, code, extra });
   }
 }
@@ -47,7 +47,7 @@ export class Api extends EventTarget {
           if (problem instanceof Problem) this.#answeredBy(endpoint);
           throw problem;
         }
-        silence = problem;
+        if (!silence?.extra.stopped) silence = problem; // That one says the most.
       }
     }
     this.dispatchEvent(new CustomEvent("silent", { detail: silence }));
@@ -75,6 +75,11 @@ export class Api extends EventTarget {
     }));
   }
 
+  /** A frame's pixels, which come from a store too. */
+  pixels(path, signal) {
+    return this.#fetch(this.#endpoints[0] + path, {}, signal, PICTURE_ANSWER_MS, (reply) => reply.arrayBuffer());
+  }
+
   #answeredBy(endpoint) {
     this.#endpoints = [endpoint, ...this.#endpoints.filter((other) => other !== endpoint)];
     this.dispatchEvent(new Event("answered"));
@@ -95,7 +100,9 @@ export class Api extends EventTarget {
       timer = setTimeout(() => patience.abort(), BODY_MS);
       if (reply.ok) return await read(reply);
       if (reply.status === 401 && !reply.redirected) this.dispatchEvent(new Event("unauthorized"));
-      throw new Problem(await reply.json());
+      if (reply.headers.get("Content-Type")?.includes("problem+json")) throw new Problem(await reply.json());
+      const detail = `The answer was an error (${reply.status}). The coordinator's log may say why.`;
+      throw new Problem({ status: 503, code: "unavailable", detail });
     } catch (error) {
       signal.throwIfAborted();
       if (error instanceof Problem) throw error;

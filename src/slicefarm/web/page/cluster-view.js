@@ -1,8 +1,8 @@
 // For operators: where the workers' time goes, what crosses the link, and how the stores are.
 
-import { fromTemplate, setPill, setText, showFacts, showNotice, syncList } from "./dom.js";
+import { fromTemplate, setMessage, setPill, setText, showFacts, showNotice, syncList } from "./dom.js";
 import { Loop } from "./loop.js";
-import { bytes, count, counted, percent, significant } from "./numbers.js";
+import { bytes, count, counted, percent, sentence, significant } from "./numbers.js";
 import { Usage, WINDOW_S, stretches } from "./usage.js";
 
 const SAMPLE_MS = 1000;
@@ -10,6 +10,7 @@ const SAMPLE_MS_A_WORKER = 3;
 const MOST_WORKERS_SHOWN = 128;
 const NEARLY_FULL = 0.9;
 const LEASES_SHOWN = 2;
+const RESOURCES = { compute: "Busy cores", memory: "Workers' memory", link: "Link", disk: "Disks", stores: "Stores' cores" };
 const LEAST_TOP_BYTES_PER_S = 1e6;
 
 const usage = new Usage(); // It outlives the view, so a look at a scan leaves only a gap.
@@ -17,18 +18,28 @@ const usage = new Usage(); // It outlives the view, so a look at a scan leaves o
 export function showCluster({ api, main, signal }) {
   const ui = fromTemplate("cluster");
   let redraw = () => {};
+  let down = [];
   document.title = "Cluster · slicefarm";
   main.replaceChildren(ui.root);
   ui.match.addEventListener("input", () => redraw());
-  new Loop(signal, 0, async () => {
+  ui.retire.addEventListener("click", async () => {
+    const workers = down;
+    if (!confirm(`Retire ${workers.length > 1 ? counted(workers.length, "worker") : workers[0]}? A worker that reports again is back in use.`)) return;
+    const retired = api.change("POST", "/v1/cluster/retire", signal, { workers });
+    setMessage(ui.retireError, await retired.then(() => "", (problem) => problem.message));
+    loop.nudge();
+  });
+  const loop = new Loop(signal, 0, async () => {
     try {
       const cluster = await api.ask("/v1/cluster", signal);
       const now = performance.now() / 1000;
       usage.add(now, cluster.workers);
-      redraw = () => draw(ui, cluster, now);
+      redraw = () => (down = draw(ui, cluster, now));
+      ui.root.classList.remove("stale");
       redraw();
       return Math.max(SAMPLE_MS, SAMPLE_MS_A_WORKER * cluster.workers.length);
     } catch (problem) {
+      ui.root.classList.add("stale");
       if (problem.status !== 403) throw problem;
       showNotice(main, "For operators", "The cluster's figures need the operator's token.");
       return Infinity;
@@ -36,20 +47,14 @@ export function showCluster({ api, main, signal }) {
   });
 }
 
+/** Returns the names of the workers that are down, among those that the search finds. */
 function draw(ui, cluster, now) {
   const healthy = cluster.workers.filter((worker) => worker.healthy);
   const total = (field) => healthy.reduce((sum, worker) => sum + worker[field], 0);
   setText(ui.leader, `${cluster.leader} ${cluster.admitting ? "leads" : "has just taken over"}`);
 
-  const alarm = (kind, scans, some) => scans && `Data is ${kind} in ${counted(scans, "scan")}: ${some.join(", ")}`;
-  const alarms = [
-    alarm("lost", cluster.lost_scans, cluster.some_lost),
-    alarm("unreachable", cluster.unreachable_scans, cluster.some_unreachable),
-  ];
-  syncList(ui.alarms, "note", alarms.filter(Boolean), (text) => text, ({ root }, text) => {
-    setText(root, text);
-    root.classList.add("bad");
-  });
+  setText(ui.limit, cluster.limit ? `The limit now: ${RESOURCES[cluster.limit].toLowerCase()}` : "Idle: nothing is the limit");
+  syncList(ui.resources, "resource", Object.entries(cluster.resources), ([name]) => name, fillResource);
 
   const capacity = 1e6 * (cluster.link_mb_s ?? 0);
   const top = Math.max(capacity, peakTraffic(usage.fleet));
@@ -57,7 +62,6 @@ function draw(ui, cluster, now) {
   setText(ui.coresScale, `top: all ${counted(total("cores"), "core")}`);
   setText(ui.linkScale, `top: ${bytes(top)}/s${top === capacity ? ", the link's capacity" : ""}`);
 
-  const sentence = (name) => name[0].toUpperCase() + name.slice(1).replaceAll("_", " ");
   showFacts(ui.counters, Object.entries(cluster.counters).map(([name, value]) => [sentence(name), count(value)]));
 
   const { repairs_pending: repairs, audits_pending: audits } = cluster;
@@ -72,10 +76,19 @@ function draw(ui, cluster, now) {
   ui.noWorkers.hidden = cluster.workers.length > 0;
   const summary = `${count(healthy.length)} of ${count(cluster.workers.length)} healthy · ${counted(total("leased_rows"), "row")} leased`;
   setText(ui.workerCount, summary + (shown.length < cluster.workers.length ? ` · ${shown.length} shown` : ""));
+  const down = matching.filter((worker) => !worker.healthy).map(({ name }) => name);
+  setMessage(ui.retire, down.length ? `Retire ${down.length > 1 ? `the ${count(down.length)} that are down` : down[0]}` : "");
+  return down;
+}
+
+function fillResource(ui, [name, { share, capacity, unit }]) {
+  setText(ui.term, RESOURCES[name]);
+  setText(ui.value, `${percent(share)} of ${significant(capacity)} ${unit}`);
+  ui.share.value = share;
 }
 
 function showHealth(ui, node, ailment, isEmpty) {
-  if (!node.healthy) setPill(ui.state, ailment, "bad");
+  if (!node.healthy) setPill(ui.state, ailment, node.draining ? "plain" : "bad");
   else if (node.draining) setPill(ui.state, isEmpty ? "drained" : "draining", "warn");
   else setPill(ui.state, "healthy", "good");
 }
@@ -93,8 +106,8 @@ function fillStore(ui, store) {
 
 function fillWorker(ui, worker, now, top) {
   setText(ui.name, worker.name);
-  showHealth(ui, worker, "out of service", !worker.leased_rows);
-  setText(ui.about, `${counted(worker.cores, "core")} · ${significant(worker.gups)} GUPS`);
+  showHealth(ui, worker, "down", !worker.leased_rows);
+  setText(ui.about, worker.cores ? `${counted(worker.cores, "core")} · ${significant(worker.gups)} GUPS` : "");
   setText(ui.leased, worker.leased_rows ? counted(worker.leased_rows, "row") : "none");
   const leases = worker.leases.map(({ scan, start, stop, projections }) => {
     return `${scan}, rows ${start}–${stop - 1}, ${counted(projections, "projection")}`;

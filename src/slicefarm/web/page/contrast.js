@@ -21,6 +21,7 @@ export class Contrast extends EventTarget {
         if (Number.isFinite(white - black) && white !== black) this.range = { black, white };
         this.#userChanged();
       });
+      field.addEventListener("blur", () => this.#showRange()); // Whatever could not be used gives way to what is.
     }
   }
 
@@ -44,11 +45,18 @@ export class Contrast extends EventTarget {
     const automatic = automaticRange(this.#sample);
     if (this.#ui.auto.checked) {
       this.range = automatic;
-      for (const end of ["black", "white"]) {
-        if (document.activeElement !== this.#ui[end]) this.#ui[end].value = significant(automatic[end]);
-      }
+      this.#showRange();
     }
+    const step = 10 ** (Math.floor(Math.log10(automatic.white - automatic.black)) - 1);
+    this.#ui.black.step = this.#ui.white.step = significant(step, 1);
     this.#drawHistogram(automatic);
+  }
+
+  #showRange() {
+    const digits = this.#ui.auto.checked ? 3 : 15;
+    for (const end of ["black", "white"]) {
+      if (document.activeElement !== this.#ui[end]) this.#ui[end].value = significant(this.range[end], digits);
+    }
   }
 
   #drawHistogram({ black, white }) {

@@ -50,6 +50,11 @@ export function showFacts(list, pairs) {
   });
 }
 
+/** Fills a list from pairs of a sentence and its tone. */
+export function showNotes(list, notes) {
+  syncList(list, "note", notes, ([text]) => text, ({ root }, [text, tone]) => setPill(root, text, tone));
+}
+
 export function showNotice(main, title, detail) {
   const ui = fromTemplate("notice");
   setText(ui.title, title);

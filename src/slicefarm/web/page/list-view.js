@@ -7,36 +7,51 @@ import { count, counted, moment } from "./numbers.js";
 import { showProgress } from "./progress.js";
 
 const PAGE_SCANS = 50;
+const MARGIN_SCANS = 25;
 const REFRESH_MS = 1000;
 
 export function showList({ api, main, signal, query }) {
   const ui = fromTemplate("list");
-  let skip = 0;
+  // An older page starts at the scan named `first`. Newer scans come and go, so `skip` only says where to look for it.
+  let { skip = 0, first, scrolled } = history.state ?? {};
+  let turns = 0;
   ui.match.value = query.get("match") ?? "";
 
   const loop = new Loop(signal, 200, async () => {
-    const match = ui.match.value.trim();
-    const wanted = new URLSearchParams({ match, limit: PAGE_SCANS, skip });
-    const { scans, more, refusals } = await api.ask(`/v1/scans?${wanted}`, signal);
+    const [match, turn, margin] = [ui.match.value.trim(), turns, skip && MARGIN_SCANS];
+    const from = Math.max(0, skip - margin);
+    const listed = await api.ask(`/v1/scans?${new URLSearchParams({ match, limit: PAGE_SCANS + 2 * margin, skip: from })}`, signal);
+    if (turn !== turns) return 0;
+    const found = listed.scans.findIndex(({ name }) => name === first);
+    if (skip && found >= 0) skip = from + found;
+    const scans = listed.scans.slice(skip - from, skip - from + PAGE_SCANS);
+    first = scans[0]?.name;
     syncList(ui.rows, "list-row", scans, (scan) => scan.name, fillScan);
-    syncList(ui.refusals, "refusal", refusals, (refusal) => refusal.name, fillRefusal);
+    syncList(ui.refusals, "refusal", listed.refusals, (refusal) => refusal.name, fillRefusal);
     ui.table.hidden = !scans.length;
     setMessage(ui.empty, scans.length ? "" : whyEmpty(match, skip));
     ui.newer.hidden = !skip;
-    ui.older.hidden = !more;
+    ui.older.hidden = !listed.more && listed.scans.length <= skip - from + PAGE_SCANS;
+    if (scrolled != null) scrollTo(0, scrolled);
+    scrolled = null;
     return REFRESH_MS;
   });
 
-  function turnTo(first) {
-    skip = Math.max(0, first);
+  /** Back and a reload find the place again. */
+  function keepPlace(address) {
+    history.replaceState({ skip, first, scrolled: scrollY }, "", address);
+  }
+  function turnTo(place, address) {
+    [skip, first, scrolled] = [Math.max(0, place), null, 0];
+    turns++;
+    keepPlace(address);
     loop.nudge();
   }
-  ui.match.addEventListener("input", () => {
-    history.replaceState(null, "", `#/?${new URLSearchParams({ match: ui.match.value })}`); // Back finds it again.
-    turnTo(0);
-  });
+  ui.match.addEventListener("input", () => turnTo(0, `#/?${new URLSearchParams({ match: ui.match.value })}`));
   ui.newer.addEventListener("click", () => turnTo(skip - PAGE_SCANS));
   ui.older.addEventListener("click", () => turnTo(skip + PAGE_SCANS));
+  document.addEventListener("click", () => keepPlace(), { signal, capture: true }); // It may be on a link.
+  addEventListener("beforeunload", () => keepPlace(), { signal });
   main.replaceChildren(ui.root);
 }
 
@@ -52,6 +67,7 @@ function fillScan(ui, scan) {
     scan.is_sweep ? counted(scan.rows, "centre") : `${counted(scan.rows, "row")} × ${count(scan.columns)} columns`,
     scan.rerun_of && `${scan.is_sweep ? "sweep" : "re-run"} of ${scan.rerun_of.split("/").at(-1)}`,
     (scan.lost && "DATA LOST") || (scan.unreachable && "data unreachable"),
+    scan.missed_deadline && "missed its deadline",
     scan.warnings.length && counted(scan.warnings.length, "warning"),
   ];
   setText(ui.about, about.filter(Boolean).join(" · "));

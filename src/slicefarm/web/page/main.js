@@ -7,6 +7,7 @@ import { showList } from "./list-view.js";
 import { Loop } from "./loop.js";
 import { moment } from "./numbers.js";
 import { showScan } from "./scan-view.js";
+import { showVerdict } from "./verdict.js";
 
 const TOKEN_KEY = "slicefarm-token";
 const NOT_VALID = "That token is not valid for this cluster. It may be mistyped or revoked.";
@@ -36,6 +37,7 @@ function startSession(token) {
     const { group } = await api.ask("/v1/whoami", signal);
     page.clusterLink.hidden = group !== null;
     setText(page.who, group ?? "operator");
+    if (group === null) showVerdict(page, api, signal);
     return Infinity;
   });
   route();
@@ -78,6 +80,7 @@ function route(reason = "") {
 
   const [, section, rest = "", query] = location.hash.match(/^#\/([^/?]*)\/?([^?]*)\??(.*)$/) ?? [];
   const context = { api, main: page.main, signal: view.signal, query: new URLSearchParams(query) };
+  page.verdict.classList.toggle("whole", section === "cluster");
   page.clusterLink.ariaCurrent = section === "cluster" ? "page" : null;
   page.scansLink.ariaCurrent = section === "cluster" ? null : "page";
   if (section === "cluster") showCluster(context);
@@ -96,6 +99,7 @@ function scanNamedBy(text) {
   }
 }
 
+history.scrollRestoration = "manual"; // A view is empty when the browser would restore its place.
 page.signOut.addEventListener("click", () => signOut());
 addEventListener("hashchange", () => route());
 const token = sessionStorage.getItem(TOKEN_KEY);

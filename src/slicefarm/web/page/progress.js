@@ -15,7 +15,8 @@ export function showName(ui, scan) {
 
 export function showProgress(ui, status) {
   showName(ui, status.name);
-  setPill(ui.state, status.state, TONES[status.state]);
+  if (status.waiting_for_workers) setPill(ui.state, `${status.state === "acquiring" ? "acquiring, " : ""}waiting for workers`, "bad");
+  else setPill(ui.state, status.state, TONES[status.state]);
   ui.incomplete.hidden = !status.incomplete;
   setMessage(ui.archive, { asked: "archiving", done: "archived" }[status.archive] ?? "");
   showCount(ui.frames, ui.framesBar, status.saved_frames, status.frames);

@@ -1,11 +1,13 @@
 // The forms that start a centre sweep and a re-run. Each makes a new scan from frames that are already saved.
 
-import { scanLink, scanPath } from "./api.js";
+import { Problem, scanLink, scanPath } from "./api.js";
 import { setMessage, setText, syncList } from "./dom.js";
 import { Loop } from "./loop.js";
 import { column, counted, duration } from "./numbers.js";
+import { addFields } from "./settings.js";
 
 const MOST_CENTERS = 1000;
+const MOST_LISTED = 8;
 const MOST_NAME_LENGTH = 100;
 
 const ownName = (scan) => scan.split("/")[1];
@@ -16,6 +18,7 @@ export class Reruns {
   #watch;
   #slice;
   #context;
+  #changedSettings;
   #taken = new Set();
   #edited = new Set();
   #isSending = false;
@@ -25,10 +28,10 @@ export class Reruns {
     this.#watch = watch;
     this.#slice = slice;
     this.#context = context;
-    const { settings } = watch.recipe;
+    const { settings, origin } = watch.recipe;
     ui.sweepMiddle.max = ui.rerunCenter.max = settings.columns - 1;
-    ui.rerunFilter.value = settings.filter;
-    ui.rerunRings.checked = settings.remove_rings;
+    this.#changedSettings = addFields(ui.rerunSettings, { ...settings, ...origin?.asked }); // It has the original's numbers.
+    ui.rowButton.addEventListener("click", () => this.#send(() => this.#oneRow(), ui.rowError));
     if (watch.status.is_sweep) {
       ui.sweepForm.before(ui.rerunForm);
       ui.sweepReach.value = 1;
@@ -60,6 +63,8 @@ export class Reruns {
     const center = this.#slice.center ?? (status.center == null ? "" : column(status.center));
     this.#suggest(ui.sweepMiddle, center === "" ? (status.columns - 1) / 2 : center);
     this.#suggest(ui.rerunCenter, center);
+    ui.rerunCenter.required = center !== ""; // Left out, it would quietly be the old one.
+    ui.rerunCenter.placeholder = center === "" ? "to be found" : "";
     const isMoved = ui.rerunCenter.value && (status.is_sweep || ui.rerunCenter.valueAsNumber !== center);
     this.#suggest(ui.rerunName, this.#freeName(isMoved ? `-c${ui.rerunCenter.value}` : "-rerun"));
     ui.sweepFields.disabled = ui.rerunFields.disabled = status.state === "acquiring";
@@ -67,11 +72,11 @@ export class Reruns {
     const hint = status.is_sweep ? "every row, at the centre on show" : lacking;
     setText(ui.rerunHint, status.state === "acquiring" ? "once every frame is saved" : hint);
     setText(ui.sweepButton, `Sweep row ${this.#detectorRow}`);
+    setText(ui.rowButton, `Reconstruct row ${this.#detectorRow} from the saved frames`);
   }
 
-  /** The scan that has the frames. */
   get #source() {
-    return this.#watch.recipe.origin?.scan ?? this.#watch.scan;
+    return this.#watch.source;
   }
 
   get #detectorRow() {
@@ -93,11 +98,13 @@ export class Reruns {
   async #listEarlier() {
     const { api, signal } = this.#context;
     const [group, name] = this.#source.split("/");
-    const query = new URLSearchParams({ match: [...name].slice(0, 80).join(""), limit: 200 });
-    const { scans } = await api.ask(`${scanPath(group)}?${query}`, signal);
+    // A re-run may have any name, so the group's newest scans are looked through too.
+    const queries = ["", [...name].slice(0, 80).join("")].map((match) => new URLSearchParams({ match, limit: 200 }));
+    const lists = await Promise.all(queries.map((query) => api.ask(`${scanPath(group)}?${query}`, signal)));
+    const scans = [...new Map(lists.flatMap(({ scans }) => scans).map((scan) => [scan.name, scan])).values()];
     for (const scan of scans) this.#taken.add(ownName(scan.name));
     const related = scans.filter((scan) => scan.rerun_of === this.#source && scan.name !== this.#watch.scan);
-    syncList(this.#ui.reruns, "link", related.slice(0, 8), (scan) => scan.name, ({ link }, scan) => {
+    syncList(this.#ui.reruns, "link", related.slice(0, MOST_LISTED), (scan) => scan.name, ({ link }, scan) => {
       setText(link, ownName(scan.name));
       link.href = scanLink(scan.name);
     });
@@ -118,13 +125,19 @@ export class Reruns {
     return { name: () => this.#freeName(suffix), changes: { sweep: { row: this.#detectorRow, centers: onDetector } } };
   }
 
+  #oneRow() {
+    const row = this.#detectorRow;
+    return { name: () => this.#freeName(`-row${row}`), changes: { center: this.#slice.center, row_range: [row, row + 1] } };
+  }
+
   #rerun() {
     const { rerunName, rerunCenter } = this.#ui;
     const name = rerunName.value.trim();
     if (!/^[^./\\][^/\\]*$/.test(name)) throw new RangeError("A name has no slash or backslash, and no dot at the start.");
     const center = rerunCenter.value ? rerunCenter.valueAsNumber : undefined;
     const changes = { center, row_range: this.#watch.recipe.origin?.asked.row_range };
-    return { name: this.#edited.has(rerunName) ? name : () => rerunName.value, changes };
+    const address = `?row=${this.#detectorRow - (changes.row_range?.[0] ?? 0)}`;
+    return { name: this.#edited.has(rerunName) ? name : () => rerunName.value, changes, address };
   }
 
   async #send(request, error) {
@@ -132,7 +145,9 @@ export class Reruns {
     this.#isSending = true;
     setMessage(error, "");
     try {
-      location.hash = scanLink((await this.#start(request())).name);
+      if (![...this.#ui.rerunSettings.querySelectorAll("input")].every((field) => field.reportValidity())) return;
+      const asked = request();
+      location.hash = scanLink((await this.#start(asked)).name) + (asked.address ?? "");
     } catch (problem) {
       const { retry_after_s, waiting_may_help } = problem.extra ?? {};
       const retry = retry_after_s && waiting_may_help ? ` Try again in ${duration(retry_after_s)}.` : "";
@@ -147,15 +162,19 @@ export class Reruns {
     const { status } = this.#watch;
     const body = {
       ...changes,
-      filter: this.#ui.rerunFilter.value,
-      remove_rings: this.#ui.rerunRings.checked,
+      ...this.#changedSettings(),
       incomplete: status.incomplete || status.saved_frames < status.frames,
     };
     for (let tries = 1; ; tries++) {
       const chosen = name.call ? name() : name;
       try {
         const path = `${scanPath(this.#watch.scan)}/reruns/${encodeURIComponent(chosen)}`;
-        return await this.#context.api.change("PUT", path, this.#context.signal, body);
+        const made = await this.#context.api.change("PUT", path, this.#context.signal, body);
+        const isOver = ["cancelled", "failed"].includes(made.state);
+        if (!isOver && made.name !== this.#watch.scan) return made;
+        // The server took it for a repeat of an earlier request, and started nothing.
+        const detail = `“${chosen}” is ${isOver ? `the name of a ${made.state} re-run` : "this very scan"}. Choose another name.`;
+        throw new Problem({ status: 409, code: "conflict", detail });
       } catch (problem) {
         if (!name.call || !["conflict", "deleted"].includes(problem.code) || tries === 10) throw problem;
         this.#taken.add(chosen);

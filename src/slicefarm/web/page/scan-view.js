@@ -3,10 +3,12 @@
 import { scanLink } from "./api.js";
 import { Contrast } from "./contrast.js";
 import { Cuts } from "./cuts.js";
-import { fromTemplate, setText, showFacts, showNotice, syncList } from "./dom.js";
+import { fromTemplate, setText, showFacts, showNotes, showNotice } from "./dom.js";
 import { column, count, counted, moment, runs, significant } from "./numbers.js";
 import { showProgress } from "./progress.js";
+import { showReport } from "./report.js";
 import { Reruns } from "./reruns.js";
+import { unusual } from "./settings.js";
 import { SlicePanel } from "./slice-panel.js";
 import { Watch } from "./watch.js";
 
@@ -67,8 +69,10 @@ function build(watch, context) {
     const { status, recipe } = watch;
     showProgress(ui, status);
     ui.cancel.hidden = ["complete", "cancelled", "failed"].includes(status.state);
-    const notes = [!ui.cancel.hidden && failure, stateNote(status), ...status.warnings].filter(Boolean);
-    syncList(ui.notes, "note", notes, (note) => note, ({ root }, note) => setText(root, note));
+    const warnings = status.warnings.filter((warning) => !watch.report.findings.some(({ detail }) => detail === warning));
+    const notes = [!ui.cancel.hidden && failure, stateNote(status), ...warnings].filter(Boolean);
+    showNotes(ui.notes, notes.map((note) => [note, "warn"]));
+    showReport(ui, watch.report);
     showFacts(ui.facts, facts(status, recipe));
     for (const panel of panels) panel.scanChanged();
   }
@@ -92,17 +96,17 @@ function facts(status, { settings, search, origin, software }) {
   const angles = settings.angles_deg;
   const [least, most] = [Math.min(...angles), Math.max(...angles)].map((angle) => significant(angle, 4));
   const range = origin?.asked.row_range;
-  const found = search ? `, found ± ${significant(search.spread, 2)}` : "";
+  const spread = search?.spread ? ` ± ${significant(search.spread, 2)}` : "";
+  const found = search && (search.doubt ? ", a guess" : `, found${spread}`);
   return [
-    ["Centre", !status.is_sweep && (status.center == null ? "still to be found" : column(status.center) + found)],
+    ["Centre", !status.is_sweep && (status.center == null ? "still to be found" : `${column(status.center)}${found ?? ""}`)],
     ["Projections", `${count(angles.length)}, ${least}° to ${most}°`],
     ["Flats, darks", `${settings.flats}, ${settings.darks}`],
     ["Slices", status.slice_columns && `${count(status.slice_columns)} × ${count(status.slice_columns)}`],
     ["Detector rows", range && `${range[0]} to ${range[1] - 1}`],
-    ["Pixel", settings.pixel_size_um && `${significant(settings.pixel_size_um, 4)} µm`],
-    ["Filter", settings.filter + (settings.sharp ? ", sharp" : "") + (settings.remove_rings ? ", rings removed" : "")],
-    ["Phase", settings.paganin && `Paganin, δ/β ${settings.paganin}, ${settings.energy_kev} keV, ${settings.distance_mm} mm`],
-    ["Rounding", settings.tolerance ? `within ${settings.tolerance} of a slice's RMS` : "none"],
+    ["Filter", settings.filter],
+    ...unusual(settings).filter(([term]) => term !== "Filter"),
+    ["Tail", status.tail_s != null && `${significant(status.tail_s)} s${status.missed_deadline ? ", over the deadline" : ""}`],
     ["Accepted", status.accepted_at && moment(status.accepted_at)],
     ["Software", software],
   ];

@@ -5,7 +5,7 @@ import { scanLink } from "./api.js";
 import { setMessage, setText } from "./dom.js";
 import { Loop } from "./loop.js";
 import { clamp, column, count } from "./numbers.js";
-import { reductionOf } from "./picture.js";
+import { automaticRange, paint, reductionOf, sortedSample } from "./picture.js";
 import { isRunning } from "./progress.js";
 import { Viewport } from "./viewport.js";
 
@@ -28,6 +28,7 @@ export class SlicePanel extends EventTarget {
   #turnedAt = -Infinity;
   #isScrubbing = false;
   #addressTimer;
+  #frame = null;
 
   constructor(ui, watch, contrast, { signal, query }) {
     super();
@@ -35,7 +36,7 @@ export class SlicePanel extends EventTarget {
     this.#watch = watch;
     this.#contrast = contrast;
     this.#centers = watch.recipe.origin?.asked.sweep?.centers;
-    this.viewport = new Viewport(ui, watch.side, watch.recipe.settings.pixel_size_um, signal);
+    this.viewport = new Viewport(ui, watch, signal);
     this.#loop = new Loop(signal, LEAST_REST_MS, () => this.#load());
 
     ui.rowSlider.max = watch.status.rows - 1;
@@ -110,9 +111,7 @@ export class SlicePanel extends EventTarget {
     const { row } = this;
     try {
       if (this.#watch.isFinal(row)) return await this.#loadFinal(row);
-      if (isRunning(this.#watch.status)) return await this.#loadPreview(row);
-      this.#showNothingNew(row, `This slice is not final, and the scan is ${this.#watch.status.state}.`);
-      return Infinity;
+      return await (isRunning(this.#watch.status) ? this.#loadPreview(row) : this.#loadFrame(row));
     } catch (problem) {
       const advice = "The picture did not come. If this lasts, check that this browser can reach and trusts the stores.";
       this.#showNothingNew(row, problem.code === "no_answer" ? advice : problem.message);
@@ -142,7 +141,27 @@ export class SlicePanel extends EventTarget {
     return 0;
   }
 
+  /** No worker has a sum for a scan that has stopped, so a frame stands in for the slice. */
+  async #loadFrame(row) {
+    const { state, saved_frames } = this.#watch.status;
+    const why = `This slice is not final, and the scan is ${state}.`;
+    if (this.#frame?.of !== saved_frames) {
+      this.#showNothingNew(row, why);
+      const picture = await this.#watch.lastProjection();
+      if (picture) paint(this.#ui.frame, picture, automaticRange(sortedSample(picture)));
+      this.#frame = { of: saved_frames, index: picture?.index };
+    }
+    this.#showNothingNew(row, why);
+    if (!this.#shown && this.#frame.index != null) {
+      setText(this.#ui.frameTitle, `${why} Here is projection ${this.#frame.index}, the last that was saved.`);
+      setMessage(this.#ui.absent, "");
+      this.#ui.framePanel.hidden = false;
+    }
+    return Infinity;
+  }
+
   #whyNoPreview() {
+    if (this.#watch.status.waiting_for_workers) return "Slices follow once a worker takes this scan.";
     if (this.#watch.status.center == null) return "The centre is found once every frame is saved. Slices follow then.";
     if (this.#watch.status.state === "reconstructing") return "This slice is on its way.";
     return "No preview yet. It needs the flats, the darks and a few projections, and a worker to start on this row.";
@@ -162,6 +181,7 @@ export class SlicePanel extends EventTarget {
     if (picture) this.#contrast.measure(picture);
     this.viewport.show(picture, this.#contrast.range);
     ui.absent.hidden = true;
+    if (picture || isRunning(status)) ui.framePanel.hidden = true;
     ui.stage.ariaBusy = row !== this.row;
     ui.partial.hidden = !picture?.partial;
     ui.incompleteMark.hidden = !(picture && status.incomplete);

@@ -1,7 +1,7 @@
 // Zooming and moving over a slice. Places are in the full slice's pixels, whatever the picture was reduced to.
 
-import { setText } from "./dom.js";
-import { clamp, percent, significant } from "./numbers.js";
+import { setMessage, setText } from "./dom.js";
+import { clamp, counted, percent, significant } from "./numbers.js";
 import { blockAt, paint, reductionOf } from "./picture.js";
 
 const MOST_SCALE = 16;
@@ -10,11 +10,15 @@ const KEY_STEP = 0.1;
 const CLICK_SLOP_PX = 4;
 const CUT_COLOURS = { x: "#5cc8ff", y: "#ff8fd0" };
 
+/** The zoom and position outlast the view, for the next that has the same frames: they are what one compares. */
+let kept = {};
+
 /** Sends "zoom" when the scale changes, and "pick", with the place, on a click. */
 export class Viewport extends EventTarget {
   #ui;
   #columns;
   #pixelUm;
+  #source;
   #greys = document.createElement("canvas");
   #picture = null;
   #cross = null;
@@ -22,13 +26,16 @@ export class Viewport extends EventTarget {
   #middle;
   #pointer = null;
 
-  constructor(ui, columns, pixelUm, signal) {
+  constructor(ui, { side: columns, source, recipe }, signal) {
     super();
     this.#ui = ui;
     this.#columns = columns;
-    this.#pixelUm = pixelUm;
-    this.#middle = { x: columns / 2, y: columns / 2 };
-    const resizes = new ResizeObserver(() => this.#zoomBy(1));
+    this.#pixelUm = recipe.settings.pixel_size_um;
+    this.#source = source;
+    const { zoom = 1, x = 0.5, y = 0.5 } = kept.source === source ? kept : {};
+    this.#zoom = zoom;
+    this.#middle = { x: x * columns, y: y * columns };
+    const resizes = new ResizeObserver(() => ui.canvas.clientWidth && this.#zoomBy(1));
     resizes.observe(ui.canvas);
     signal.addEventListener("abort", () => resizes.disconnect());
     ui.zoomIn.addEventListener("click", () => this.#zoomBy(BUTTON_ZOOM));
@@ -83,6 +90,7 @@ export class Viewport extends EventTarget {
     const half = this.#columns / Math.max(1, this.#zoom) / 2;
     const inside = (place) => clamp(place, half, this.#columns - half);
     this.#middle = { x: inside(this.#middle.x + dx), y: inside(this.#middle.y + dy) };
+    kept = { source: this.#source, zoom: this.#zoom, x: this.#middle.x / this.#columns, y: this.#middle.y / this.#columns };
     this.#draw();
   }
 
@@ -147,6 +155,7 @@ export class Viewport extends EventTarget {
     const side = canvas.clientWidth;
     canvas.width = canvas.height = Math.round(side * devicePixelRatio);
     this.#probe();
+    this.#showScaleBar(side);
     if (!this.#picture) return;
     const pen = canvas.getContext("2d");
     const onScreen = (axis, place) => side / 2 + (place - this.#middle[axis]) * this.#scale;
@@ -157,7 +166,17 @@ export class Viewport extends EventTarget {
     pen.imageSmoothingQuality = "high";
     pen.drawImage(this.#greys, onScreen("x", 0), onScreen("y", 0), span, span);
     if (this.#cross) drawTicks(pen, side, onScreen("x", this.#cross.x + 0.5), onScreen("y", this.#cross.y + 0.5));
-    if (this.#pixelUm) drawScaleBar(pen, side, this.#pixelUm / this.#scale);
+  }
+
+  /** A round length of at most a fifth of the view, in pixels if their size is not known. */
+  #showScaleBar(side) {
+    const perPx = (this.#pixelUm ?? 1) / this.#scale;
+    const most = Math.max((perPx * side) / 5, this.#pixelUm ?? 1);
+    const decade = 10 ** Math.floor(Math.log10(most));
+    const length = decade * [5, 2, 1].find((multiple) => multiple * decade <= most * 1.001);
+    const metric = length >= 1000 ? `${significant(length / 1000)} mm` : `${significant(length)} µm`;
+    setMessage(this.#ui.scaleBar, this.#picture ? (this.#pixelUm ? metric : counted(length, "pixel")) : "");
+    this.#ui.scaleBar.style.width = `${length / perPx}px`;
   }
 }
 
@@ -170,13 +189,4 @@ function drawTicks(pen, side, x, y) {
     pen.fillStyle = CUT_COLOURS.y;
     pen.fillRect(x - 0.5, from, 1, length);
   }
-}
-
-function drawScaleBar(pen, side, umPerPx) {
-  const mostUm = (umPerPx * side) / 5;
-  const decade = 10 ** Math.floor(Math.log10(mostUm));
-  const um = decade * [5, 2, 1].find((multiple) => multiple * decade <= mostUm * 1.001);
-  Object.assign(pen, { fillStyle: "white", font: "12px system-ui", textAlign: "right", shadowColor: "black", shadowBlur: 4 });
-  pen.fillRect(side - 16 - um / umPerPx, side - 18, um / umPerPx, 3);
-  pen.fillText(um >= 1000 ? `${significant(um / 1000)} mm` : `${significant(um)} µm`, side - 16, side - 24);
 }

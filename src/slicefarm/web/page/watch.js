@@ -18,17 +18,21 @@ const ENDING_S = 2;
 const BEHIND_S = 3;
 const BEHIND_FRAMES = 128;
 const CACHE_BYTES = 200e6;
+const REPORT_MS = 1000;
+const PIXELS = { uint8: Uint8Array, uint16: Uint16Array, uint32: Uint32Array, float32: Float32Array };
 
 /** Sends "change" after each look at the scan, and "gone", with the problem, if it cannot be seen. */
 export class Watch extends EventTarget {
   status = null;
   recipe = null;
+  report = null;
   #api;
   #signal;
   #loop;
   #finalRows = new Set();
   #lastSeq = 0;
   #recipeFor = "";
+  #reportFor = "";
   #isBehind = false;
   #finals = new Map();
 
@@ -47,6 +51,11 @@ export class Watch extends EventTarget {
   /** Of a slice. The detector's width stands in while a full turn's centre is still to be found. */
   get side() {
     return this.status.slice_columns ?? this.status.columns;
+  }
+
+  /** The scan that has the frames. */
+  get source() {
+    return this.status.rerun_of ?? this.scan;
   }
 
   get projectionsSaved() {
@@ -92,6 +101,17 @@ export class Watch extends EventTarget {
     return picture;
   }
 
+  /** The last projection that was saved, with its number. Null if there is none. */
+  async lastProjection() {
+    const { settings, origin } = this.recipe;
+    const missing = new Set((origin ?? this.status).missing_frames.projections);
+    let index = settings.angles_deg.length + (origin ? missing.size : 0) - 1;
+    while (missing.has(index)) index--;
+    if (index < 0) return null;
+    const pixels = new PIXELS[settings.dtype](await this.#api.pixels(`${scanPath(this.source)}/projections/${index}`, this.#signal));
+    return { index, width: settings.columns, height: pixels.length / settings.columns, values: pixels };
+  }
+
   async cancel() {
     await this.#api.change("POST", `${scanPath(this.scan)}/cancel`, this.#signal);
     this.#loop.nudge();
@@ -113,6 +133,9 @@ export class Watch extends EventTarget {
       const recipeFor = `${status.state} ${status.center}`; // A recipe is long, and changes only with these.
       if (recipeFor !== this.#recipeFor) this.recipe = await this.#ask("/recipe");
       this.#recipeFor = recipeFor;
+      const reportFor = isRunning(status) ? Math.floor(performance.now() / REPORT_MS) : recipeFor;
+      if (reportFor !== this.#reportFor) this.report = await this.#ask("/report");
+      this.#reportFor = reportFor;
       if (status.state !== "complete" && status.final_slices > this.#finalRows.size) await this.#followPublications();
       this.status = status;
     } catch (problem) {

@@ -1,0 +1,59 @@
+// The recipe's settings, as the server declares them. No setting is named here, so a new one appears by itself.
+
+import { fromTemplate, setText } from "./dom.js";
+import { runs, sentence } from "./numbers.js";
+
+const MOST_IN_A_LIST = 100_000;
+const SETTINGS = (await (await fetch("page/settings.json")).json()).filter(({ name }) => name !== "center");
+
+const shown = (value) => (Array.isArray(value) ? runs(value, Infinity) : String(value ?? ""));
+
+/** The terms and values of the settings that are not as usual. */
+export function unusual(values) {
+  return SETTINGS.filter(({ name, usual }) => shown(values[name] ?? usual) !== shown(usual)).map(({ name }) => {
+    const value = values[name];
+    return [sentence(name), Array.isArray(value) ? runs(value) : ({ true: "yes", false: "no" }[value] ?? shown(value))];
+  });
+}
+
+/** Fills `holder` with a field for each setting. Returns a function that gives those which were changed. */
+export function addFields(holder, values) {
+  const readers = [...Map.groupBy(SETTINGS, ({ panel }) => panel)].flatMap(([title, settings]) => {
+    const panel = fromTemplate("settings-panel");
+    setText(panel.title, title);
+    holder.append(panel.root);
+    panel.root.addEventListener("invalid", () => (panel.root.open = true), { capture: true });
+    return settings.map((setting) => addField(panel.fields, setting, values[setting.name] ?? setting.usual));
+  });
+  return () => Object.assign({}, ...readers.map((read) => read()));
+}
+
+function addField(holder, { name, type, choices, within, help }, value) {
+  const { root, label, field } = fromTemplate(choices ? "setting-choice" : "setting");
+  setText(label, sentence(name));
+  root.title = help;
+  holder.append(root);
+  if (choices) field.append(...choices.map((choice) => new Option(choice)));
+  else field.type = { boolean: "checkbox", number: "number", integer: "number" }[type] ?? "text";
+  if (field.type === "number") {
+    // A setting that is left out stays as it was, so an emptied field would quietly keep its value.
+    Object.assign(field, { step: type === "number" ? "any" : 1, required: value != null }, within && { min: within[0], max: within[1] });
+  }
+  if (type === "array") field.placeholder = "3, 7-9";
+  root.classList.toggle("check", type === "boolean");
+  field[type === "boolean" ? "checked" : "value"] = type === "boolean" ? value : shown(value);
+  return () => {
+    if ((type === "boolean" ? shown(field.checked) : field.value) === shown(value)) return {};
+    if (type === "array") return { [name]: parseRuns(sentence(name), field.value) };
+    return { [name]: type === "boolean" ? field.checked : ["number", "integer"].includes(type) ? Number(field.value) : field.value };
+  };
+}
+
+function parseRuns(what, text) {
+  return text.split(",").filter((part) => part.trim()).flatMap((part) => {
+    const [, first, last = first] = part.match(/^\s*(\d+)\s*(?:[-–]\s*(\d+)\s*)?$/) ?? [];
+    const length = last - first + 1;
+    if (!(length > 0 && length <= MOST_IN_A_LIST)) throw new RangeError(`${what} takes numbers and rising runs, like 3, 7-9.`);
+    return Array.from({ length }, (_, index) => Number(first) + index);
+  });
+}

@@ -1,0 +1,135 @@
+"""Judging a scan on its page, and doing it again."""
+
+import re
+import signal
+
+import numpy as np
+import pytest
+from playwright.sync_api import expect
+
+from slicefarm.model.processing import SETTINGS
+from tests.system.farm import scan_path
+from tests.system.scans import Scan, random_scan
+from tests.web.visitor import IN_BOTH_RIGS
+
+pytestmark = IN_BOTH_RIGS
+
+
+def rerun(farm, scan, name, **asked):
+    assert farm.ask("PUT", f"{scan_path(scan.name)}/reruns/{name}", json=asked).status_code == 201
+    return f"tests/{name}"
+
+
+def test_a_rerun_that_would_do_nothing_or_the_wrong_thing_says_so(site, visitor):
+    site.run(scan := random_scan())
+    for worker in ("worker-0", "worker-1"):  # Or the re-run might end before it is cancelled.
+        site.signal(worker, signal.SIGSTOP)
+    cancelled = rerun(site, scan, "given-up", center=scan.settings["center"])
+    assert site.ask("POST", f"{scan_path(cancelled)}/cancel").json()["state"] == "cancelled"
+    for worker in ("worker-0", "worker-1"):
+        site.signal(worker, signal.SIGCONT)
+    page = visitor.open(site, cancelled)
+    page.get_by_label("New name").fill("given-up")
+    page.get_by_role("button", name="Re-run").click()
+    expect(page.get_by_role("alert")).to_have_text("“given-up” is the name of a cancelled re-run. Choose another name.")
+
+    page.get_by_label("New name").fill("without-a-centre")
+    (center := page.get_by_role("spinbutton", name="Centre", exact=True)).fill("")
+    page.get_by_role("button", name="Re-run").click()
+    expect(center).to_be_focused()
+    assert site.ask("GET", scan_path("tests/without-a-centre")).status_code == 404
+
+
+def test_a_centre_that_was_not_found_is_called_a_guess(site, visitor):
+    scan = random_scan(center=None)
+    scan.frames["projections"][:] = scan.frames["flats"][0] = scan.frames["flats"][1]
+    site.open(scan)
+    site.send(scan, scan.slots)
+    page = visitor.open(site, scan.name)
+    expect(page.get_by_label("Warnings")).to_contain_text("No centre was found")
+    expect(page.get_by_label("Recipe")).to_contain_text("11.5, a guess")
+
+
+def test_contrast_steps_finely_and_is_never_left_empty(site, visitor):
+    site.run(scan := random_scan())
+    page = visitor.open(site, scan.name)
+    expect(page.get_by_role("heading", name="Row 5, final")).to_be_visible()
+    black, white = page.get_by_label("Black"), page.get_by_label("White")
+    low, high = float(black.input_value()), float(white.input_value())
+    black.press("ArrowUp")
+    raised = black.input_value()
+    assert 0 < float(raised) - low <= (high - low) / 10
+    black.fill("")
+    white.focus()
+    expect(black).to_have_value(raised)
+
+
+def test_a_sweep_keeps_the_view_and_reruns_are_listed_newest_first(site, visitor):
+    site.run(scan := random_scan(columns=301, pixel_size_um=2))
+    for name in "bca":
+        rerun(site, scan, name, row_range=[0, 1])
+    page = visitor.open(site, scan.name)
+    expect(page.get_by_label("Earlier re-runs and sweeps").get_by_role("link")).to_have_text(["a", "c", "b"])
+    expect(bar := page.get_by_title("Scale")).to_have_text("100 µm")
+    view = page.get_by_role("application", name="The slice")
+    assert bar.bounding_box()["width"] == pytest.approx(view.bounding_box()["width"] * 50 / 301, abs=1)
+    for key in ("+", "+", "ArrowLeft", "ArrowLeft", "ArrowDown"):
+        view.press(key)
+
+    def middle():
+        view.hover()
+        return [int(place) for place in re.match(r"x (\d+), y (\d+)", visitor.part("probe").inner_text()).groups()]
+
+    before = middle()
+    assert before == pytest.approx([135, 158], abs=1)
+    page.get_by_label("± columns").fill("1")
+    page.get_by_role("button", name="Sweep row 5").click()
+    expect(page.get_by_role("heading", name="Centre 150.2, final")).to_be_visible()
+    expect(bar).to_have_text("20 µm")
+    assert middle() == pytest.approx(before, abs=1)
+
+
+def test_a_scan_that_has_stopped_shows_its_last_frame_and_offers_a_row(site, visitor):
+    site.open(scan := random_scan())
+    site.send(scan, scan.slots[:-3])
+    page = visitor.open(site, scan.name)
+    for state in ("stalled", "cancelled"):
+        expect(page.get_by_text(f"the scan is {state}. Here is projection 8")).to_be_visible()
+        shown = visitor.pixels(page.get_by_label("The last frame"))[..., 0]
+        assert np.corrcoef(shown.ravel(), scan.frames["projections"][8].ravel())[0, 1] > 0.999
+        site.ask("POST", f"{scan_path(scan.name)}/cancel")
+    page.get_by_role("button", name="Reconstruct row 5").click()
+    expect(page.get_by_role("heading", name="Row 0, final")).to_be_visible()
+    expect(page.get_by_text("INCOMPLETE: frames are missing")).to_be_visible()
+    expect(page.get_by_label("Recipe")).to_contain_text("Detector rows5 to 5")
+    expect(page.get_by_title("Scale")).to_have_text("2 pixels")
+
+
+def test_the_form_has_every_setting_and_the_page_all_of_the_report(site, visitor):
+    scan = random_scan(angles=40)
+    scan.frames["flats"] //= 5  # The projections are then brighter than the open beam.
+    site.run(scan)
+    report = site.get(f"{scan_path(scan.name)}/report").json()
+    page = visitor.open(site, scan.name, "?row=2")
+    expect(page.get_by_label("Report")).to_contain_text(f"40 projections of {len(report['rows'])} rows")
+    assert report["findings"]
+    for finding in report["findings"]:
+        expect(page.get_by_label("Report")).to_contain_text(finding["detail"])
+        expect(page.get_by_text(finding["detail"])).to_have_count(1)
+
+    form = page.get_by_role("form", name="Re-run")
+    expect(form.locator("input, select")).to_have_count(len(SETTINGS) + 1)
+    for panel in form.locator("summary").all():
+        panel.click()
+    form.get_by_label("Filter").select_option("hann")
+    form.get_by_label("Remove rings").check()
+    form.get_by_label("Tolerance").fill("0")
+    form.get_by_label("Skip projections").fill("9-7")
+    form.get_by_role("button", name="Re-run").click()
+    expect(page.get_by_role("alert")).to_contain_text("Skip projections takes numbers and rising runs")
+    form.get_by_label("Skip projections").fill("3, 7-9")
+    form.get_by_role("button", name="Re-run").click()
+    expect(page.get_by_label("Recipe")).to_contain_text("Skip projections3, 7\N{EN DASH}9")
+    expect(page.get_by_role("heading", name="Row 2, final")).to_be_visible()
+    changes = {"filter": "hann", "remove_rings": True, "tolerance": 0, "skip_projections": [3, 7, 8, 9]}
+    site.check(Scan(f"{scan.name}-rerun", scan.settings | changes, scan.frames))

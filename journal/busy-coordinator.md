@@ -17,6 +17,7 @@ A coordinator has one event loop, and its lead depends on a ledger write every 1
 | Clients' requests run in steps that are charged to their group, 2 ms in each turn of the loop (`net/turns.py`) | With 600 pollers or readers of a large recipe in one group, another group's status took at most 0.4 s |
 | Nodes' connections are taken at once. Clients' wait, the newest first, and those that have left are dropped (`net/accepting.py`) | It was not measured without the turns |
 | A standby passes requests on over one WebSocket | A poll through it costs the leader 0.40 ms in place of 0.51, and the standby 0.44 in place of 0.65 |
+| All who wait for a look at a scan's frames go on together | Behind a lock, polls went through one in each turn. It was found by reading, and not measured alone |
 | Clients' requests may have 16 calls to the ledger under way, and one group's 4 | 600 listings caused two takeovers in 12 s without it, and none with it |
 
 `tls_poll_storm.py` of the stress cases, three runs each in turn, on a quiet 32-core AMD EPYC. Both coordinators share one core.
@@ -40,6 +41,8 @@ With 1,600, up to 44% of polls still time out while the pollers arrive and just 
 | Keeping a status for the length of one write | Making it was 8% of a poll in a profile, and few polls share a write outside a storm |
 
 ## Wrong guesses
+
+The first two were judged on a busy machine and with that lock in place, so their sizes are unsure.
 
 - **Refusing early was expected to help.** A refusal costs nearly as much as a poll, and a refused poller comes back at once,
   at the other coordinator. One that waits asks less often. So the limit is 1.5 s, just before callers give up.

@@ -20,16 +20,20 @@ The new link and the new scaling were not tried apart, so it is not known how mu
 
 ## Runs
 
-Each is one run. The *cap* gives a scan at most 48 workers, which also ended the collapse at full size. *Busy* is 16 cores that others used too.
+Each is one run. The *cap* gives a scan at most 48 workers, which also ended the collapse at full size. *Busy* is 16 cores that others used too, and
+*quiet* is 32 that were never saturated. Leases and backups are as last heard from the leader.
 
 | Code | Workers; scale | Machine | Result |
 |---|---|---|---|
+| 0.5.0 | 256; 1/8 | Quiet, but its host held back a tenth of the CPU time | Never done: the leader stopped answering, at 1.00 cores in its busiest 5 s. 175 backups |
+| e902c4c | 256; 1/8 | Quiet | Done after 49.7 s. Worst tail 4.6 s, first look 0.4 s, the leader at 0.42 cores, and nothing repeated |
+| e902c4c | 1,000; 1/8 | Quiet | Its last scans completed, with tails of up to 7.3 s. The run was stopped after 110 s, before it gave figures or a verdict |
 | 0.5.0 | 256; 1/4 | Busy | Never done. 10,590 leases expired, 704 backups, and the leader at 0.81 cores |
 | 0.5.0 | 256; 1/8 | Busy | A scan was refused, after 1,116 leases had expired |
 | 0.5.0 with the cap | 256; 1/8 | Busy | Done after 50.8 s. Worst tail 7.5 s, the leader at 0.40 cores, and nothing repeated |
 | 0.5.0 with the cap | 1,000; 1/8 | Busy | It never began to admit scans. Both coordinators were saturated while the workers joined |
 | 0.5.0, `checker crowd` | 96 | Busy | 188 leases expired, and 15.5% of updates were repeated |
-| 34dada2, `checker crowd` | 96 | Busy | Every promise kept |
+| Shortly before 34dada2, `checker crowd` | 96 | Busy | Every promise kept |
 
 To repeat those of 0.5.0, copy `src/slicefarm/local/{relay,lane,pacing}.py` and `benchmarks/` of commit 93c4f59 over it, and drop `reserve_mb` from `crowd.py`.
 

@@ -28,9 +28,11 @@ _ATTEMPT_TIMEOUT_S = 30.0
 _SLOWEST_BYTES_PER_S = 1e6
 _FIRST_SILENCE_S = 1.0
 """It doubles with each silent attempt, since a proxy may drop the stores' interim answers."""
-_AVOID_S, _WARY_S = 1.0, 10.0
-"""After a refusal, that store is tried last, and every body waits until it is asked for."""
-_SMALL_BYTES, _LARGE_BYTES = 1 << 17, 1 << 20
+_AVOID_S = 1.0
+_SLOW_S, _WARY_S = 0.5, 10.0
+"""After so slow an attempt a refusal may come, so for a while every body waits until it is asked for."""
+_SMALL_BYTES = 1 << 17
+"""Such frames share requests. A larger one always waits until it is asked for."""
 _GATHER_S = 0.005
 
 
@@ -79,7 +81,8 @@ class Ingest:
                     batch.sending.cancel()
             if problem.status == 503 or len(batch.bodies) == 1:
                 raise problem
-        await self._send(urls, path, body, headers)  # Alone, it shows whether this frame was the one at fault.
+            # Alone, it shows whether this frame was the one at fault.
+        await self._send(urls, path, body, headers, frame_bytes > _SMALL_BYTES)
 
     async def close(self) -> None:
         for task in self._tasks:
@@ -104,12 +107,15 @@ class Ingest:
         if self._gathering.get(key) is batch:
             del self._gathering[key]
 
-    async def _send(self, urls: Sequence[str], path: str, body: Bytes, headers: Mapping[str, str]) -> None:
+    async def _send(
+        self, urls: Sequence[str], path: str, body: Bytes, headers: Mapping[str, str], is_large: bool = False
+    ) -> None:
         silence_s, timeout_s = _FIRST_SILENCE_S, _ATTEMPT_TIMEOUT_S + len(body) / _SLOWEST_BYTES_PER_S
 
         async def attempt() -> None:
             nonlocal silence_s
-            url, waits = self._choose(urls), len(body) >= _LARGE_BYTES or time.monotonic() < self._wary_until
+            url, began = self._choose(urls), time.monotonic()
+            waits = is_large or began < self._wary_until
             self._under_way[url] += 1
             try:
                 await self._pool.request(
@@ -123,10 +129,12 @@ class Ingest:
                     self._silent.add(url)
                     self._greet(url)
                 elif problem.status == 503:
-                    self._refused_at[url], self._wary_until = time.monotonic(), time.monotonic() + _WARY_S
+                    self._refused_at[url] = time.monotonic()
                 raise
             finally:
                 self._under_way[url] -= 1
+                if time.monotonic() - began > _SLOW_S:
+                    self._wary_until = time.monotonic() + _WARY_S
 
         await self._patience.persist(attempt)
 

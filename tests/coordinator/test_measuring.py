@@ -187,3 +187,12 @@ def test_probes_wait_for_an_idle_cluster_and_come_again_for_new_nodes_or_a_doubt
     assert probed() == [("link", 1)]
     assert not refusal(stage, "g/b", kestrel())["waiting_may_help"]
     assert probed() == []
+
+
+def test_workers_that_keep_up_with_a_detector_say_nothing_about_the_link():
+    stage = Stage(workers=64, link_mb_s=1000)
+    for tick in range(200):
+        report = {"waiting_bytes": {"a": (8e6, 0)}, "usage": Usage(fetched_bytes=tick * 800_000, starved_s=tick / 20)}
+        stage.workers = dict.fromkeys(stage.workers, report)
+        stage.wait(0.1)
+    assert stage.farm.fleet.link_bytes_per_s() == 1e9

@@ -131,11 +131,10 @@ async def test_turns_go_by_priority_and_then_by_scan_and_no_frame_waits_for_a_sl
 
 async def test_a_frame_is_refused_after_a_second_and_a_slice_only_once_the_store_is_stuck():
     queue = Queue()
-    serving = [await queue.add(BULK, group=None, is_silent=lambda: False) for _ in range(2)]
-    await queue.add(BULK), await queue.add(BULK, group=None)
-    assert [await queue.after(seconds) for seconds in (0.9, 0.2, 60)] == ["++..", "++x.", "++x."]
-    for turn in serving:
-        await queue.gate.arrived(turn)
+    serving = [await queue.add(BULK, group=None, has_arrived=True) for _ in range(2)]
+    await queue.add(BULK), await queue.add(BULK, group=None, has_arrived=True)
+    assert [await queue.after(seconds) for seconds in (0.9, 0.2, 1.8)] == ["++..", "++x.", "++x."]
+    await queue.gate.arrived(serving[0])
     assert [await queue.after(seconds) for seconds in (2.9, 0.2)] == ["++x.", "++xx"]
 
 
@@ -145,7 +144,7 @@ async def test_slow_bodies_hold_the_window_only_once_and_queue_again_when_they_h
     others = [await queue.add(LIVE, "late", "other", has_arrived=True) for _ in range(2)]
     assert [await queue.after(seconds) for seconds in (0.4, 0.2)] == ["++.....", "+++++++"]
     queue.tasks[slow[0]] = asyncio.create_task(queue.gate.arrived(slow[0]))
-    assert (await queue.after(0))[0] == (await queue.after(10))[0] == "."
+    assert (await queue.after(0))[0] == (await queue.after(2))[0] == "."
     queue.gate.leave(others[0])
     assert (await queue.after(0))[0] == "+"
 

@@ -151,10 +151,10 @@ class Stores:
         )
 
     async def put(self, store: str, path: str, blob: Bytes, priority: Priority | None = None) -> Bytes:
-        """With a `priority`, the body waits for its turn at the store's gate."""
+        """With a `priority`, it waits for its turn at the store's gate."""
         headers = {} if priority is None else {PRIORITY_HEADER: str(priority)}
         return await pool_of(self._session).request(
-            "PUT", self._urls[store], path, blob, headers, timeout_s=_timeout_s(len(blob)), awaits_turn=bool(headers)
+            "PUT", self._urls[store], path, blob, headers, timeout_s=_timeout_s(len(blob))
         )
 
     async def _call(self, store: str, path: str, message: object, answer: type[T], timeout_s: float = _TIMEOUT_S) -> T:

@@ -1,7 +1,7 @@
 """Lets frames and slices into a store by priority and then by scan, and only as fast as the store can save them.
 
 A queue in the kernel, at a peer or on the event loop knows no order. So only a window of bytes may be in service, and
-the rest waits here with its bodies unread. The window follows how long service takes, as in delay-based congestion
+the rest waits here, frames unread. The window follows how long service takes, as in delay-based congestion
 control, and so needs no knowledge of what is scarce: this core, either disk, the network or the ledger.
 """
 
@@ -84,8 +84,6 @@ class Turn:
     group: str | None = None
     """That of a frame's sender. Workers have none."""
     has_arrived: bool = False
-    is_silent: Callable[[], bool] = lambda: True
-    """Whether its body has stopped coming. Only a worker's may take long and still count, since the link is shared."""
     since_s: float = 0
     is_counted: bool = False
     granted: asyncio.Future[bool] | None = None
@@ -138,14 +136,14 @@ class Gate:
     def review(self) -> None:
         """Passes over slow senders, refuses those that have waited too long, and takes up the leader's latest order."""
         now_s = self._clock()
-        for turn in [turn for turn in self._arriving if now_s - turn.since_s > _SLOW_S and turn.is_silent()]:
+        for turn in [turn for turn in self._arriving if now_s - turn.since_s > _SLOW_S]:
             self._arriving.remove(turn)
             self._uncount(turn)
             self._call_slow(turn)
         is_stuck = not self._arriving and now_s - self._moved_s > _STUCK_S
         for key, queue in self._queues.items():
             for turn in queue:
-                is_overdue = now_s - turn.since_s > _PATIENCE_S and (turn.group or (is_stuck and not turn.has_arrived))
+                is_overdue = now_s - turn.since_s > _PATIENCE_S and (turn.group or is_stuck)
                 if is_overdue and turn.granted and not turn.granted.done():
                     self._tally.deferred += bool(turn.group)
                     turn.granted.set_result(False)

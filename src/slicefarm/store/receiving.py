@@ -1,4 +1,4 @@
-"""Taking parcels from other nodes, once it is their turn and there is memory for them."""
+"""Taking parcels from other nodes, if there is memory for them, and saving them in turn."""
 
 import contextlib
 from collections.abc import AsyncIterator
@@ -11,7 +11,6 @@ from slicefarm.blobs.protocol import BLOB_PATTERN, PRIORITY_HEADER, SCAN_ID_PATT
 from slicefarm.model.errors import unavailable
 from slicefarm.model.roles import forbidden
 from slicefarm.net.allowance import Allowance
-from slicefarm.net.connections import TICK_S
 from slicefarm.net.front import Request, route
 from slicefarm.net.server import ROLE, message_response, parse
 from slicefarm.store.copies import Writer
@@ -47,23 +46,23 @@ class Receiver:
 
     @contextlib.asynccontextmanager
     async def receiving(self, request: Request) -> AsyncIterator[tuple[str, Parcel]]:
-        """Only a request that names its priority waits at the gate. A second copy never does."""
+        """A request that names its priority waits at the gate, and a second copy never does.
+
+        The leader has granted the link to a worker's body already. So it is read first, or a store that only waits for
+        the link would count as busy.
+        """
         request.check_size(MAX_BLOB_BYTES)
-        scan_id, size_bytes, turn = request.match_info["scan_id"], request.content_length or MAX_BLOB_BYTES, None
-        if text := request.headers.get(PRIORITY_HEADER):
-            priority = parse(text, Priority, "The priority")
-            turn = Turn(priority, scan_id, size_bytes, is_silent=lambda: request.connection.silent_s > TICK_S)
-        try:
-            if turn:
-                await self._gate.enter(turn)
-            with self._allowance.holding(f"{request[ROLE]}s", size_bytes):
-                parcel = await read_parcel(request)
-                if turn:
-                    await self._gate.arrived(turn)
-                    self._tally.slice_bytes += len(parcel.body)
+        with self._allowance.holding(f"{request[ROLE]}s", request.content_length or MAX_BLOB_BYTES):
+            scan_id, parcel = request.match_info["scan_id"], await read_parcel(request)
+            if not (text := request.headers.get(PRIORITY_HEADER)):
                 yield scan_id, parcel
-        finally:
-            if turn:
+                return
+            turn = Turn(parse(text, Priority, "The priority"), scan_id, len(parcel.body), has_arrived=True)
+            self._tally.slice_bytes += len(parcel.body)
+            try:
+                await self._gate.enter(turn)
+                yield scan_id, parcel
+            finally:
                 self._gate.leave(turn)
 
 

@@ -36,8 +36,10 @@ _LONGEST_STEP_S = 0.15
 """A more urgent job waits for at most two such steps: the one that runs, and the one queued behind it."""
 _FIRST_LAYER, _LAST_LAYER = 0.7, 0.25
 """What they usually take of `packed_slice_bytes`."""
-_CUTS_END_S = 0.3
-"""So long before the last frame, the last early layer should set out."""
+_CUTS_END_S = 0.6
+"""So long before the last frame, the last early layer should set out. Then it is out of that frame's way."""
+_CUTTING_PACE = 0.75
+"""Of the granted rate. A row that is cut early sends a little more at the end, but one that is not cut sends all."""
 
 
 class KnownScan:
@@ -347,7 +349,7 @@ class Conveyor(Generic[Pixels]):
             return None
         for scan in (scan for scan in self.scans.values() if scan.windows.early and scan.left_s > _CUTS_END_S / 2):
             jobs, layer_bytes = self._computable(scan), _FIRST_LAYER * scan.settings.packed_slice_bytes
-            bytes_per_s = min(scan.windows.early / WINDOW_S, cores * CORE_BYTES_PER_S / 2)
+            bytes_per_s = min(_CUTTING_PACE * scan.windows.early / WINDOW_S, cores * CORE_BYTES_PER_S / 2)
             uncut = sum(len(job.task.rows) - len(job.cut_rows) for job in jobs)
             is_time = uncut * layer_bytes / bytes_per_s >= scan.left_s - _CUTS_END_S
             if is_time and sum(len(job.cutting) for job in jobs) * layer_bytes < scan.windows.early:

@@ -122,7 +122,7 @@ class _Worker:
             self._keep_timing_starvation(),
             *(self._keep_stepping(self._pack_a_parcel) for _ in range(self._cores)),
             *(self._keep_stepping(self._send_a_parcel) for _ in range(MOST_SENDS)),
-            *(self._keep_stepping(self._cut_a_layer) for _ in range(self._cores + 1)),
+            *(self._keep_stepping(self._cut_a_layer) for _ in range(MOST_SENDS)),
             self._keep_stepping(self._report_results),
             self._keep_stepping(self._send_a_preview),
             self._keep_stepping(self._search_a_center),

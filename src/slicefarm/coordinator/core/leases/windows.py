@@ -20,6 +20,7 @@ from slicefarm.model.speed import CORE_BYTES_PER_S
 
 _FULL = 0.5
 """Below this share of its rate something else is slow, and later scans may each keep one transfer a worker going."""
+_CUTTING_LEAD = 1.25
 
 
 def grant_windows(scans: Sequence[Scan], fleet: Fleet) -> dict[str, Windows]:
@@ -43,7 +44,7 @@ def grant_windows(scans: Sequence[Scan], fleet: Fleet) -> dict[str, Windows]:
     windows = {scan.id: Windows(window_bytes(scan, 0), window_bytes(scan, 1)) for scan in scans}
     layered = [scan for scan in scans if goes_in_layers(scan, rates[1]) and not fleet.meters.stores_are_busy]
     all_s = sum(scan.settings.rows * scan.settings.packed_slice_bytes for scan in layered) / rates[1]
-    for scan in (cutting := [scan for scan in layered if scan.arrival.left_s < all_s + WINDOW_S]):
+    for scan in (cutting := [scan for scan in layered if scan.arrival.left_s < _CUTTING_LEAD * all_s + WINDOW_S]):
         spare_bytes = left_bytes[0 if fleet.meters.link_is_shared else 1] / len(cutting)
         windows[scan.id] = replace(windows[scan.id], early=spare_bytes / max(1, len(waiting[scan.id, 1])))
     return windows

@@ -20,10 +20,12 @@ _SLOWEST_STORE = 0.1
 _RECOVERING_S = 30.0
 """Nothing probes how many cores the stores can really have. So a low reading doubles in this time, unless it recurs."""
 _WORKERS_WINDOW_S, _STORES_WINDOW_S = 4.0, 2.0
-_LINK_SETTLING_S = 2.0
+_LINK_SETTLING_S = _WORKERS_WINDOW_S + 2
 """Transfers count only when they end, so a queue's first seconds read low."""
-_ALWAYS, _MOSTLY, _OFTEN = 0.9, 0.75, 0.5
+_MOSTLY, _OFTEN = 0.75, 0.5
 """Shares of the time, or of the nodes."""
+_QUEUE_S = 2.5
+"""A worker queues if it has more than this of its share waiting. One that keeps up with a detector has less."""
 _SURPLUS, _FEWEST_TO_BLAME = 2, 4
 """Workers fill the link if they could move so many times its rate. Fewer than these may just have slow paths."""
 _DUPLEX = 0.75
@@ -39,9 +41,8 @@ class Meters:
     def __init__(self, config: ClusterConfig) -> None:
         self._config = config
         link = config.link_mb_s * 1e6 if config.link_mb_s else _ASSUMED_LINK_BYTES_PER_S
-        self.fetching = Gauge(link, settling_s=_LINK_SETTLING_S)
-        self.returning = Gauge(link, settling_s=_WORKERS_WINDOW_S + _LINK_SETTLING_S)
-        """The link's two directions, in bytes a second. Slices are seen to wait at once, and starving is an average."""
+        self.fetching, self.returning = (Gauge(link, settling_s=_LINK_SETTLING_S) for _ in range(2))
+        """The link's two directions, in bytes a second."""
         self.link_is_shared = config.link_shared
         self.disk = Gauge(_ASSUMED_DISK_BYTES_PER_S)
         """Bytes a second on the average store of the tier, while all of them write."""
@@ -65,7 +66,7 @@ class Meters:
     def worker_reported(self, before: WorkerReport, report: WorkerReport) -> None:
         self.workers.add_growth(before.usage, report.usage, "compute_s")
         if report.behind_link:
-            self.workers.add_growth(before.usage, report.usage, "starved_s", "fetched_bytes", "returned_bytes")
+            self.workers.add_growth(before.usage, report.usage, "fetched_bytes", "returned_bytes")
             self.workers.add_growth(before, report, "cpu_s")
             self._lately.add_growth(before.usage, report.usage, "fetched_bytes", "returned_bytes")
 
@@ -135,20 +136,21 @@ class Meters:
             self.store_speed.set(max(_SLOWEST_STORE, speed + weight * (work_s / flow["cpu_s"] - speed)))
 
     def _observe_link(self, elapsed_s: float, workers: Sequence[WorkerReport], troubled: bool) -> None:
-        """The link is to blame only if enough workers wait to fill it, and neither they nor the stores are busy."""
-        flow, busy = self.workers, [worker for worker in workers if worker.waiting_bytes]
-        idle = flow["cpu_s"] < _OFTEN * sum(worker.cores for worker in busy)
+        """The link is to blame only if enough workers queue to fill it, and neither they nor the stores are busy."""
+        busy = [worker for worker in workers if worker.waiting_bytes]
+        idle = self.workers["cpu_s"] < _OFTEN * sum(worker.cores for worker in busy)
         to_blame = idle and not troubled and not self.stores_are_busy
 
-        def fill(gauge: Gauge, waiting: float) -> bool:
+        def queues(way: int, gauge: Gauge, flow: float) -> bool:
+            waiting = [size for w in busy if (size := sum(sizes[way] for sizes in w.waiting_bytes.values()))]
             enough = min(_MOSTLY * len(workers), _SURPLUS * gauge.rate / CORE_BYTES_PER_S / busy[0].cores)
-            return waiting >= max(enough, min(len(workers), _FEWEST_TO_BLAME))
+            count = sum(size > _QUEUE_S * flow / len(waiting) for size in waiting)
+            return count >= max(enough, min(len(workers), _FEWEST_TO_BLAME))
 
-        returning = sum(any(sizes[1] for sizes in worker.waiting_bytes.values()) for worker in busy)
-        starved = to_blame and fill(self.fetching, flow["starved_s"] / _ALWAYS)
-        queueing = to_blame and self._config.placement == "tier" and fill(self.returning, returning)
-        if self.link_is_shared:
-            starved = queueing = starved or queueing
         fetched, returned = self.link_flows()
-        self.fetching.observe(fetched, starved, elapsed_s)
-        self.returning.observe(returned, queueing, elapsed_s)
+        fetching = to_blame and queues(0, self.fetching, fetched)
+        returning = to_blame and self._config.placement == "tier" and queues(1, self.returning, returned)
+        if self.link_is_shared:
+            fetching = returning = fetching or returning
+        self.fetching.observe(fetched, fetching, elapsed_s)
+        self.returning.observe(returned, returning, elapsed_s)

@@ -58,6 +58,8 @@ def test_a_scan_that_cannot_be_computed_before_its_end_gets_small_tasks_so_that_
     scan = stage.accept("g/a", kestrel())
     assert max(len(task.rows) for name in stage.workers for task in stage.tasks(name)) >= 32
     stage.save(scan, [f"projections/{n}" for n in range(100)])
+    assert not scan.is_cold, "Its flat may only be slow."
+    stage.save(scan, [f"projections/{n}" for n in range(300)])
     stage.wait(0.1)
     assert {len(task.rows) for name in stage.workers for task in stage.tasks(name)} == {8}
 

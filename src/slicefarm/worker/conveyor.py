@@ -38,7 +38,7 @@ _FIRST_LAYER, _LAST_LAYER = 0.7, 0.25
 """What they usually take of `packed_slice_bytes`."""
 _CUTS_END_S = 0.6
 """So long before the last frame, the last early layer should set out. Then it is out of that frame's way."""
-_CUTTING_PACE = 0.75
+_CUTTING_PACE = 0.85
 """Of the granted rate. A row that is cut early sends a little more at the end, but one that is not cut sends all."""
 
 

@@ -48,10 +48,13 @@ class Costs:
         return max(self.speed.adding_s(self.settings, rows, angles), self.fetching_s(rows, angles))
 
     @property
-    def returning_s(self) -> float:
+    def finishing_s(self) -> float:
         """For one slice. Inverting and packing a pixel costs about as much as adding a sample."""
-        computing_s = self.settings.slice_columns**2 / self.speed.samples_per_s
-        return _SLICE_S + max(computing_s, self.settings.packed_slice_bytes / self.bytes_per_s)
+        return self.settings.slice_columns**2 / self.speed.samples_per_s
+
+    @property
+    def returning_s(self) -> float:
+        return _SLICE_S + max(self.finishing_s, self.settings.packed_slice_bytes / self.bytes_per_s)
 
 
 def task_bytes(settings: ScanSettings, rows: int) -> int:

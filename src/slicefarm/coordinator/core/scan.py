@@ -19,8 +19,8 @@ from slicefarm.model.records import MANIFEST_SLOT, Header, Record, inputs_digest
 from slicefarm.model.report import Report
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings, group_of, slot
 
-_DISORDER_S = 0.3
-"""Frames are often saved this far out of order."""
+_DISORDER_S = 2.0
+"""Frames can be saved this far out of order, above all a scan's first ones, which wait for new connections."""
 
 
 class Scan:

@@ -25,7 +25,7 @@ MAX_STALLED_SCANS = 1000
 _REFUSALS_KEPT = 200
 _WAITING_S = 120.0
 """A group counts as waiting for this long after it was refused for lack of room."""
-_KEPT_S_A_SCAN, _KEPT_S_A_WORKER = 0.005, 0.001
+_KEPT_S_A_SCAN, _KEPT_S_A_WORKER = 0.02, 0.001
 """Outlooks are reused for longer the more they cost, so that forecasting takes a small share of the leader's time."""
 _PROBE_WAIT_S = 5
 

@@ -196,13 +196,10 @@ class _Deal:
         return [int(each) for each in sure + tied * (tied.cumsum() - tied < units - sure.sum())]
 
     def _returning_s(self, team: list[Load]) -> NDArray[np.float64]:
-        """For each one's slices. Workers on one side of the link count as alike, so that noise moves no rows."""
+        """For each one's slices. While the link is clearly the limit they are alike, so that noise moves no rows."""
         share = self._share / (LAYERED_TAIL if goes_in_layers(self._scan, self._link) else 1)
-        behind = np.array([load.worker.report.behind_link for load in team])
-        each_s = np.array([Costs.of(self._settings, load.worker.report, share).returning_s for load in team])
-        for side in (behind, ~behind):
-            each_s[side] = statistics.median_low(each_s[side].tolist() or [0])
-        return each_s
+        costs = (Costs.of(self._settings, load.worker.report, share) for load in team)
+        return np.array([max(cost.returning_s, 2 * cost.finishing_s) for cost in costs])
 
     def _lenders(self, load: Load) -> list[Lease]:
         """A slow detector's sums can be made again in good time, so they must not keep a ready scan out of memory."""

@@ -46,7 +46,7 @@ class Meters:
         self.link_is_shared = config.link_shared
         self.disk = Gauge(_ASSUMED_DISK_BYTES_PER_S)
         """Bytes a second on the average store of the tier, while all of them write."""
-        self.store_cores = Gauge(1)
+        self.store_cores = Gauge(1, settling_s=_STORES_WINDOW_S)
         """The share of their cores that the stores get to use."""
         self.store_speed = Gauge(1)
         """The seconds of `serving_s` that they do in a second of CPU time."""

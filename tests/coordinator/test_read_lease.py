@@ -74,6 +74,20 @@ async def test_nor_is_one_whose_write_is_under_way(leader):
     writing.cancel()
 
 
+async def test_polls_that_come_together_are_gathered_but_a_change_or_a_lone_caller_is_not(leader, monkeypatch):
+    for name in ("_GAP_S_A_POLL", "_LONGEST_POLL_GAP_S", "_SETTLE_S"):
+        monkeypatch.setattr(f"slicefarm.coordinator.term.{name}", 60)
+    term, writing = leader.term, asyncio.create_task(leader.term.keep_writing())
+    for _ in range(3):
+        await term.settle()
+    await asyncio.gather(term.settle(), term.settle())
+    poll = asyncio.create_task(term.settle())
+    assert not (await asyncio.wait([poll], timeout=0.1))[0]
+    term.farm.catalog.publish(leader.scan, 2, Record("d2", HOLDERS))
+    await asyncio.gather(term.settle(), poll)
+    writing.cancel()
+
+
 async def test_a_deletion_ends_it_at_once(leader):
     leader.term.farm.scan_deleted(leader.scan)
     assert await leader.status("0") == 503

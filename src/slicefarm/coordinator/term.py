@@ -33,6 +33,8 @@ _TICK_HOLDS = 0.4
 _LONGEST_DELAY_S = 0.2
 _BEAT_S = 0.2
 _LEAST_WRITE_GAP_S = 0.003
+_GAP_S_A_POLL, _LONGEST_POLL_GAP_S = 0.01, 0.025
+"""Polls that come together are gathered for longer, to share a write. A change, or a lone caller, never waits."""
 _SETTLE_S = 2.0
 _LOADS_AT_ONCE = 8
 _LOOK_FOR_FEW_S = 0.3
@@ -56,6 +58,8 @@ class Term:
         self._over = False
         farm.unix_s = time.time()
         self._write_due = asyncio.Event()
+        self._change_due = asyncio.Event()
+        self._settling = 0
         self._next_write = asyncio.Event()
         self._being_written: list[Write] = []
         self._waiters = Waiters()
@@ -71,6 +75,7 @@ class Term:
             self._waiters.wake(self.farm.changed.pop())
         if self.farm.catalog.writes:
             self._write_due.set()
+            self._change_due.set()
         for note in self.farm.notes:
             log.log(note.level, note.text, extra={"event": note.event, **note.fields})
         self.farm.notes.clear()
@@ -82,6 +87,7 @@ class Term:
         """
         self.act()
         self._write_due.set()
+        self._settling += 1
         try:
             async with asyncio.timeout(0 if self._over else _SETTLE_S):
                 await self._next_write.wait()
@@ -204,6 +210,8 @@ class Term:
         while True:
             await wait_until_set(self._write_due, _BEAT_S)
             self._write_due.clear()
+            self._change_due.clear()
+            gap_s, self._settling = min(_GAP_S_A_POLL * (self._settling - 1), _LONGEST_POLL_GAP_S), 0
             written, self._next_write = self._next_write, asyncio.Event()
             pending, reruns = writes.copy(), self.farm.catalog.unsettled_reruns.copy()
             self._being_written = list(writes)
@@ -216,6 +224,8 @@ class Term:
             self.farm.reruns_settled(reruns)
             self.act()
             await asyncio.sleep(_LEAST_WRITE_GAP_S)
+            if gap_s > 0:
+                await wait_until_set(self._change_due, gap_s)
 
     async def keep_time(self) -> None:
         """The farm's clock stands while this process is paused or cut off, so that it blames nobody for that."""

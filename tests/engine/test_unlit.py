@@ -7,8 +7,10 @@ from scipy.ndimage import gaussian_filter
 from scipy.special import expit
 
 from benchmarks.scenes import Scene, turn
+from slicefarm.engine import find_center
 from slicefarm.engine.bad_exposures import judge_exposures
-from tests.engine.scans import frames_of, grid, slices_of
+from slicefarm.engine.check import check_scan, report_of
+from tests.engine.scans import frames_of, grid, reader, slices_of
 
 OPTICS = {"paganin": 300, "energy_kev": 20, "distance_mm": 100, "pixel_size_um": 2}
 
@@ -69,6 +71,15 @@ def test_phase_retrieval_does_without_unlit_rows_in_tasks_of_any_shape(unlit, gl
     slices = slices_of(settings, shaded := lit_by(frames, lit[:, None], glow))
     assert error(slices[lit], slices_of(settings, frames)[lit], 30) < 0.02
     assert slices_of(settings, shaded, task_rows=5).tobytes() == slices.tobytes()
+
+
+def test_rows_that_the_ceiling_marks_as_a_gap_are_neither_air_nor_the_brightest():
+    settings, frames = scan(OPTICS, rows=40, columns=64, angles_deg=turn(180, 60), beam=2000)
+    lit = ~np.isin(np.arange(40), range(10, 28))
+    marked = frames | {kind: np.where(lit[:, None], frames[kind], 65535) for kind in ("flats", "projections")}
+    assert error(slices_of(settings, marked)[lit], slices_of(settings, frames)[lit], 30) < 0.03
+    assert find_center(settings, reader(marked)).center == pytest.approx(settings.center, abs=0.3)
+    assert report_of(check_scan(settings, reader(marked)), 40, None).center == pytest.approx(settings.center, abs=0.3)
 
 
 @pytest.mark.parametrize(("shadow", "least", "most"), [(0, 0, 0.03), (1, 0.99, 1)])

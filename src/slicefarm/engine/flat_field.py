@@ -1,5 +1,6 @@
 """The dark and the gain of each pixel, and which are bad or unlit. A pixel is only ever compared with its own row."""
 
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -23,7 +24,7 @@ WEAK, STRONG, HOT = 0.5, 0.25, 0.1
 UNLIT = 0.002
 """Of the beam in the row's upper quartile."""
 SHADED, GAP_GLOW = 0.2, 0.04
-"""Stray light is under these shares of the beam: behind a slit or in a whole row, and between lit columns."""
+"""Stray light is under these shares of the beam: beside a slit's edge, and in a gap or an unlit row."""
 SLIT_WITHIN, LEAST_SLIT_COLUMNS = 0.1, 12
 """A slit's edge rises within this share of the width, or so many columns. A beam that only fades is slower."""
 STUCK_FLATS, STUCK_COUNTS = 5, 8
@@ -54,10 +55,16 @@ class FlatField(NamedTuple):
         first, last = (np.where(some < NEIGHBOURS, 0, some) for some in (good.argmax(1), good[:, ::-1].argmax(1)))
         return list(map(range, first, good.shape[1] - last))
 
+    @np.errstate(all="ignore")
     def beams(self) -> np.ndarray:
-        """The counts of each row's open beam, as the upper quartile of its good pixels. It is 0 if it has none."""
-        ranks = (~np.isnan(self.gain)).sum(axis=1) // 4
-        return np.asarray(np.nan_to_num(1 / np.sort(self.gain)[np.arange(len(ranks)), ranks]))
+        """The upper quartile of each row's open beam, in counts. It is 0 if no pixel is both good and unclipped."""
+        gain = np.where(1 / self.gain + self.dark < 0.999 * self.ceiling, self.gain, np.inf)
+        return np.asarray(1 / np.sort(gain)[np.arange(len(gain)), np.isfinite(gain).sum(axis=1) // 4])
+
+
+def least_beam(beams: Iterable[float]) -> float:
+    """Of these rows, those with less are unlit. The brightest may be stuck, and so is not gone by."""
+    return GAP_GLOW * sorted([0, 0, *beams])[-2]
 
 
 def readable(frames: np.ndarray) -> np.ndarray:

@@ -42,10 +42,7 @@ class Retrieval:
         self.raw_field, self._threads = field, threads
         self.ceiling = field.ceiling[own]
         self._stretches = list(_stretches(field.beams(), own, settings.margin_rows))
-        lit = np.concatenate(
-            [counted[rows.start - band.start :][: len(rows)] for rows, band, counted in self._stretches]
-        )
-        gain = field.gain[own] * 0 + np.where(lit, 1, np.float32(np.nan))[:, None]  # Bad pixels stay so.
+        gain = field.gain[own] * 0 + 1  # Bad pixels stay so.
         self.field = FlatField(np.zeros_like(gain), gain, np.full_like(self.ceiling, np.inf))
         """For the frames that `filtered` gives."""
 
@@ -85,13 +82,13 @@ class Retrieval:
 def _stretches(beams: np.ndarray, own: slice, margin: int) -> Iterator[tuple[range, slice, np.ndarray]]:
     """Runs of the own rows that agree on which rows are lit, each with its band and a mark for those of it that are.
 
-    Stray light looks like a weak beam, so each row goes by the brightest within its own margins.
+    Stray light looks like a weak beam, so each row goes by its own. That is rounded, so that many rows agree.
     """
     first, lit = own.start, np.zeros(0, bool)
+    least = np.append(np.ldexp(SHADED * (beams > 0), np.frexp(beams)[1]) / 1.5, 0)
     for row in range(own.start, own.stop + 1):
         top, start = max(0, row - margin), max(0, first - margin)
-        near = beams[top : row + margin + 1]
-        seen, known = near > SHADED * near.max(), lit[top - start :]
+        seen, known = beams[top : row + margin + 1] >= least[row], lit[top - start :]
         if row < own.stop and np.array_equal(seen[: len(known)], known):
             lit = np.r_[lit, seen[len(known) :]]
         else:

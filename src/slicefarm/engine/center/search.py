@@ -21,7 +21,7 @@ from slicefarm.engine.center.mirror import Match
 from slicefarm.engine.center.verdict import no_verdict, uncontradicted, verdict
 from slicefarm.engine.center.views import Opposites, meeting_directions
 from slicefarm.engine.chosen import reading_chosen
-from slicefarm.engine.flat_field import GAP_GLOW, SHADED, Exposures, flat_field
+from slicefarm.engine.flat_field import SHADED, Exposures, flat_field, least_beam
 from slicefarm.engine.full_turn import check_axis, is_stitched, refuse_if_full_turn
 from slicefarm.engine.medians import middle, running_median, scatter
 from slicefarm.model.recipe import CenterSearch
@@ -104,8 +104,8 @@ def _search(
             if len(rows | by_mass) >= ENOUGH_ROWS:
                 break
             new = {row: own for block in readers.map(read, blocks) for row, own in block.items()}
-            brightest = max((own.beam for own in (seen | new).values()), default=0)
-            for row, own in ((row, own) for row, own in new.items() if own.beam >= GAP_GLOW * brightest):
+            least = least_beam(own.beam for own in (seen | new).values())
+            for row, own in ((row, own) for row, own in new.items() if own.beam >= least):
                 seen[row], usual = own, match_of(own.facing, ROW_EVIDENCE)
                 of_turning = own.facing.turning_match(usual.center if usual else None)
                 for matches, match in ((rows, usual), (turning, of_turning), (by_mass, own.by_mass)):

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from slicefarm.engine.flat_field import GAP_GLOW
+from slicefarm.engine.flat_field import least_beam
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import Flaws, Origin
 from slicefarm.model.report import Code, Estimate, Finding, Report, RowCheck, Runs, Symptom
@@ -100,8 +100,8 @@ class _Line(NamedTuple):
 def report_of(checks: Collection[RowCheck], rows: int, given_center: float | None) -> Report:
     """For a scan of this many rows. `given_center` is the one that the slices are made with."""
     rows_checked, projections = sorted(c.row for c in checks), min((c.projections for c in checks), default=0)
-    brightest = max((check.beam for check in checks), default=0)
-    checks = [check for check in checks if check.beam >= GAP_GLOW * brightest]
+    least = least_beam(check.beam for check in checks)
+    checks = [check for check in checks if check.beam >= least]
     findings = list(_symptoms(checks))
     sound = all(finding.code == "leaves_view" for finding in findings)
     center, tilt_deg, of_axis = _axis(checks, rows, given_center) if sound else (None, None, [])

@@ -28,5 +28,12 @@ become up to eight times worse. Only a wedge of under 25 degrees in a half turn 
 | **The cluster skips them too, knowing them by their digest** | Chosen. No pixel is looked at, and nothing new is stored |
 
 Each worker applies the rule to the very records that its slices name as their inputs, so no message can come too late. The
-price is that a live scan's sums begin again after a run of zeros. Leaving a single such frame to the engine would save that,
-but it would then differ from an unwritten chunk and from an incomplete re-run, which now all have the same bytes.
+price is that a live scan's sums begin again after a run of zeros.
+
+## Lone frames
+
+One projection of zeros in 100 restarted a scan's sums 30 times. Holding each frame back until the next is known would keep the
+bytes of a skip, but only for ascending angles without ring removal, and previews would lag. That was not built.
+A lone one is now left to the engine, which the table shows to be as good. With 14 of 300, the slices differ by under 1% of their spread.
+Its bytes now differ from those of an unwritten chunk or an incomplete re-run, but a file and a stream of the same frames still agree.
+Scans of earlier engines keep their rule, so that their recipes stay true and lost slices are recomputed with the same frames skipped.

@@ -59,8 +59,8 @@ class Facing(NamedTuple):
         return min(agreeing, key=lambda match: match.error)
 
     def turning_match(self, *rivals: float | None) -> Match | None:
-        """Of the differences alone. There is none if the sample looks alike from both sides, or if they are so smooth
-        that they fit a rival centre, far away, about as well."""
+        """Of the differences alone. There is none if the sample looks alike from both sides, or if a rival centre
+        stands: one nearby if nothing still has drawn it, or one far away if the differences fit it about as well."""
         differences = Facing({choice: views - views[::-1] for choice, views in self.views.items()}, self.lit)
         best = None
         for match in differences._matches(TURNING_EVIDENCE):
@@ -70,9 +70,13 @@ class Facing(NamedTuple):
                     break
         if not best:
             return None
-        far = (rival for rival in rivals if rival is not None and abs(rival - best.center) > best.blur)
-        if any(self._mismatch(-1, rival, best.blur) < 2 * self._mismatch(-1, best.center, best.blur) for rival in far):
-            return None
+        for rival in (rival for rival in rivals if rival is not None and abs(rival - best.center) > 1):
+            if abs(rival - best.center) <= best.blur:
+                stands = not self.has_still_part(best)
+            else:
+                stands = self._mismatch(-1, rival, best.blur) < 2 * self._mismatch(-1, best.center, best.blur)
+            if stands:
+                return None
         return replace(best, error=best.error * math.sqrt(2))
 
     def has_still_part(self, turning: Match) -> bool:

@@ -1,0 +1,61 @@
+# The ordinary troubles of a beamline
+
+Release 0.5.0 got eleven made-up but ordinary scans wrong. They were of four kinds. To fix the kinds and not the cases, `experiments/checks`
+got 57 more kinds of scan: eleven troubles on five samples, and two half acquisitions. [The report's page](../docs/report.md#how-far-to-trust-it)
+has today's figures. Plain scans, with rings, Paganin or an axis off the middle, have the bytes and the centres that they had.
+
+## Pixels with no beam
+
+Stray light behind a slit passed for a beam, and its transmission is the frame's mean, so it looked like a sample. A slice must not
+depend on its task, so a row can only judge by itself and its margins.
+
+| Option | Verdict |
+|---|---|
+| One mask for the detector | Every worker would fetch whole flats, or wait for one that did |
+| A higher threshold on the beam | It cuts a beam that only fades, where the data is good |
+| **A cliff: a fivefold rise within a tenth of the width** | Chosen. The half shadow goes too, since its last pixel is repeated to the edge |
+| For Paganin, weighting rows by their beam | It would change every scan in a beam that is not even |
+| Leaving out rows far dimmer than the brightest in the margins | Built first. A gap marked by the ceiling is then the brightest, and would empty every slice near it |
+| **Leaving out rows far dimmer than the slice's own** | Chosen. Rows that agree are filtered together, so a plain scan still takes one call |
+
+The filter used to make up for missing rows by their weight at frequency zero, which would double fine detail beside a slit. Each frequency now has its own factor.
+A full turn's shares fall to zero where the lit columns end, row by row, so the sums are arranged only once the flats are in.
+
+## Things that do not turn
+
+A stripe is a perfect mirror image of itself. But it is the same from both sides, so the difference of opposite views lacks it exactly.
+Subtracting the mean over all angles would be exact only for a full turn. The difference is noisier and is empty for a cylinder on the axis, so it only overrules.
+Three wrong guesses about it:
+
+- That only precise matches should count. A faint sample's are vague, yet plainly 30 columns from the stripe.
+- That a good match is the true one. A bare half acquisition's smooth difference matched 36 columns off. A far rival now stands if the difference fits it too.
+- That it is unbiased. With steps of 2 degrees it was 2.7 columns off in some rows. A near rival now stands unless the views' sum shows a still part.
+
+A tube around a featureless or very faint sample can still win, since nothing is seen to turn. The report then advises a sweep, not that centre.
+
+## Outliers
+
+A median over time would hide shuffled frames and erase thin, fast details. A value is an outlier only if nothing within the rim's
+movement in its three nearest projections could have become it. That alone would also tidy away wrong angles, so a row is changed only if its sums get steadier.
+Comparing with the neighbours' sums before they were cleaned failed when every line had spots. Without slack for details that merge, a good wide sample was refused,
+in one scan of 30.
+
+A refill adds a constant to a line. A projection is now called blocked only if it is also odd after its own air is taken off, or is nearly dark.
+
+## Stripes that move between the flats
+
+Shares of 400 rows that lose flats, for stripes of 15% that rise by their own height:
+
+| Rule | Stripes alone | With a sample that takes 63% | With one that takes 26% |
+|---|---|---|---|
+| 0.5.0 | 0.63 | 1 | 0.98 |
+| Allow for the beam's texture | 0.04 | 0.68 | 0.04 |
+| **Only as far as the ratio also rises, and by 40% at most** | 0.01 | 1 | 0.04 |
+
+The last column is the price, and is paid only if the stripes did move. Stripes a fifth of the row wide still cost 11 to 14% of the rows some flats, against 32 to 93%.
+
+## Optics
+
+No single range catches a wrong unit, since pixels run from 20 nm to 100 um. The width of a fringe in pixels varies far less, so the limits go by that.
+They are checked on admission, and not when settings are decoded, or stored scans would no longer open. A first limit of half the detector's width refused
+ordinary filters on scans of 19 columns.

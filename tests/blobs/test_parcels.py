@@ -2,11 +2,13 @@ import random
 
 import pytest
 
+from slicefarm.blobs.bands import pack_frame
 from slicefarm.blobs.format import DamagedError, pack_blocks
 from slicefarm.blobs.parcels import Parcel
 
-NAMES = [f"slices.{row}.abc" for row in range(3)]
-PARCEL = Parcel.of({name: pack_blocks(name, random.Random(name).randbytes(40 * n + 4)) for n, name in enumerate(NAMES)})
+BLOBS = {f"slices.{n}.abc": pack_blocks(f"slices.{n}.abc", random.Random(n).randbytes(40 * n + 4)) for n in range(3)}
+BLOBS |= {name: pack_frame(name, random.Random(name).randbytes(60), (10, 2)) for name in ("flats.0.a", "flats.1.a")}
+NAMES, PARCEL = list(BLOBS), Parcel.of(BLOBS)
 
 
 def test_a_parcel_arrives_as_its_blobs():
@@ -21,7 +23,7 @@ def test_a_body_that_is_cut_padded_or_changed_anywhere_is_refused():
             Parcel.checked(PARCEL.label, wrong)
 
 
-@pytest.mark.parametrize("names", [NAMES[::-1], NAMES[:2], [*NAMES, "slices.3.abc"]])
+@pytest.mark.parametrize("names", [NAMES[::-1], NAMES[:2], [*NAMES[:3], *NAMES[:2:-1]], [*NAMES, "slices.3.abc"]])
 def test_a_label_for_other_blobs_is_refused(names):
     with pytest.raises(DamagedError):
         Parcel.checked(",".join(names), PARCEL.body)

@@ -135,6 +135,20 @@ def verify(name: str, read_at: ReadAt, first_block: int = 0) -> Index:
     return index
 
 
+def checked_size(name: str, data: memoryview) -> int:
+    """Of the blob that these bytes begin with. Making an `Index` would cost a small frame more than its check."""
+    magic, rows, payload_bytes = HEADER.unpack_from(data) if len(data) > HEADER.size else (b"", 0, 0)
+    if (pixel_bytes := _PIXEL_BYTES.get(magic)) and 0 < rows <= MAX_SIDE:
+        index, columns = data[: (first := index_bytes(rows)) - CHECKSUM_BYTES], payload_bytes // (rows * pixel_bytes)
+        end = first + int.from_bytes(index[-4:], "little")
+        is_whole = (
+            end <= len(data) and 0 < columns <= MAX_SIDE and data[len(index) : first] == _checksum(name, -1, index)
+        )
+        if is_whole and _native.is_sound(name, (columns, pixel_bytes), 0, rows, data[first:end]):
+            return end
+    return verify(name, in_memory(data)).offsets[-1]
+
+
 def unpack_block(block: memoryview) -> Bytes:
     """Only for a block of Blosc's that was checked."""
     unpacked: Bytes = blosc.decompress(block[CHECKSUM_BYTES:])

@@ -31,7 +31,7 @@ class Parcel:
         """Raises `DamagedError` unless the body is exactly the blobs that the label names, all sound."""
         blobs, rest = {}, memoryview(body)
         for name in label.split(","):
-            end = blob_format.verify(name, blob_format.in_memory(rest)).offsets[-1]
+            end = blob_format.checked_size(name, rest)
             blobs[name], rest = rest[:end], rest[end:]
         if rest:
             raise DamagedError(f"{len(rest)} bytes follow the last blob")

@@ -37,6 +37,16 @@ def test_memory_holds_only_the_newest_frames_and_only_for_a_while(monkeypatch):
     assert not given(recent)
 
 
+def test_frames_that_come_slowly_are_all_kept_for_their_time_in_little_of_the_memory(monkeypatch):
+    recent, clock = RecentFrames(1 << 20), SimpleNamespace()
+    monkeypatch.setattr(module, "time", clock)
+    for second, name in enumerate(NAMES):
+        clock.monotonic = lambda second=second: second
+        recent.keep("5c", {name: BLOBS[name]})
+        assert set(given(recent)) >= set(NAMES[: second + 1][-5:])
+    assert not any(recent._ring[10_000 - (1 << 20) :])
+
+
 def test_the_table_finds_all_of_many_thousand_frames():
     recent, names = RecentFrames(), [f"projections.{index}.abc" for index in range(15_000)]
     recent.keep("5c", dict.fromkeys(names, BLOBS[NAMES[0]]))

@@ -7,10 +7,11 @@ from collections.abc import Mapping
 from slicefarm.blobs.format import Bytes
 from slicefarm.blobs.protocol import BandRequest
 from slicefarm.model.scan import FRAME_KINDS
+from slicefarm.net.memory_limit import allowed_bytes, total_bytes
 from slicefarm.store import _native
 
-_RECENT_BYTES = 256 << 20
-"""Workers that keep up ask within about a second. More would only cost the first scan fresh pages."""
+_MOST_BYTES, _MEMORY_SHARE = 1 << 30, 1 / 16
+"""Only as much is touched as the frames of `_RECENT_S` need."""
 _RECENT_S = 5.0
 """Nothing checks this memory here, so a copy that it damages must not hide the disk's for long."""
 
@@ -18,15 +19,16 @@ _RECENT_S = 5.0
 class RecentFrames:
     """Each was packed here, or checked when it came. Any thread may call it."""
 
-    def __init__(self, size_bytes: int = _RECENT_BYTES) -> None:
+    def __init__(self, size_bytes: int = 0) -> None:
+        size_bytes = size_bytes or int(min(_MOST_BYTES, _MEMORY_SHARE * min(total_bytes(), allowed_bytes())))
         self._ring = mmap.mmap(-1, _native.RING_TABLE_BYTES + size_bytes)
 
     def keep(self, scan_id: str, blobs: Mapping[str, Bytes]) -> None:
         """It copies them."""
-        until_s = time.monotonic() + _RECENT_S
+        now_s = time.monotonic()
         for name, blob in blobs.items():
             if name.startswith(FRAME_KINDS):
-                _native.keep(self._ring, scan_id, name, blob, until_s)
+                _native.keep(self._ring, scan_id, name, blob, now_s, now_s + _RECENT_S)
 
     def gather(self, asked: BandRequest) -> tuple[bytes, int]:
         """The answer, as `join_bands` makes it, and how many bands it lacks."""

@@ -47,11 +47,12 @@ static size_t room_in(Py_buffer *ring) {
 static PyObject *keep_frame(PyObject *module, PyObject *arguments) {
     Py_buffer ring, blob;
     const char *scan, *name;
-    double until_s;
-    if (!PyArg_ParseTuple(arguments, "w*ssy*d", &ring, &scan, &name, &blob, &until_s)) return NULL;
+    double now_s, until_s;
+    if (!PyArg_ParseTuple(arguments, "w*ssy*dd", &ring, &scan, &name, &blob, &now_s, &until_s)) return NULL;
     const size_t room = room_in(&ring);
     PyThreadState *state = blob.len >= LONG_COPY_BYTES ? PyEval_SaveThread() : NULL;
-    keep(ring.buf, room, key_of(key_of(0, scan, strlen(scan)), name, strlen(name)), blob.buf, blob.len, until_s);
+    const uint64_t key = key_of(key_of(0, scan, strlen(scan)), name, strlen(name));
+    keep(ring.buf, room, key, blob.buf, blob.len, now_s, until_s);
     if (state) PyEval_RestoreThread(state);
     PyBuffer_Release(&ring), PyBuffer_Release(&blob);
     return room ? Py_NewRef(Py_None) : NULL;

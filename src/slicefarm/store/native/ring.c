@@ -3,6 +3,7 @@
 #include <string.h>
 
 #define LOAD(value) __atomic_load_n(&(value), __ATOMIC_ACQUIRE)
+#define SEQUENTIAL __ATOMIC_SEQ_CST
 #define STORE(value, new) __atomic_store_n(&(value), new, __ATOMIC_RELEASE)
 
 /* It stands before each frame. */
@@ -27,13 +28,17 @@ uint64_t key_of(uint64_t seed, const char *text, size_t size) {
     return key ^ key >> 32;
 }
 
-void keep(Ring *ring, size_t room, uint64_t key, const void *blob, size_t size, double until_s) {
+void keep(Ring *ring, size_t room, uint64_t key, const void *blob, size_t size, double now_s, double until_s) {
     const Label label = {key, size, until_s};
     const size_t needed = sizeof label + size;
     if (needed > room / 2) return;
     uint64_t head = LOAD(ring->head), position;
-    do position = head % room + needed > room ? head - head % room + room : head;
-    while (!__atomic_compare_exchange_n(&ring->head, &head, position + needed, 1, __ATOMIC_SEQ_CST, __ATOMIC_RELAXED));
+    do {
+        /* Starting again once the first frame has expired touches no more memory than the frames' rate needs. */
+        const bool again = head % room + needed > room || (head % room && ring->first_until_s < now_s);
+        position = again ? head - head % room + room : head;
+        if (position % room == 0) ring->first_until_s = until_s;
+    } while (!__atomic_compare_exchange_n(&ring->head, &head, position + needed, 1, SEQUENTIAL, SEQUENTIAL));
     __atomic_thread_fence(__ATOMIC_RELEASE);
     memcpy(ring->frames + position % room, &label, sizeof label);
     memcpy(ring->frames + position % room + sizeof label, blob, size);

@@ -15,6 +15,7 @@ typedef struct {
 typedef struct {
     /* Positions count all the bytes that were ever kept. */
     _Alignas(128) uint64_t head;
+    double first_until_s;
     _Alignas(128) Slot table[SETS][WAYS];
     uint8_t frames[];
 } Ring;
@@ -27,7 +28,7 @@ typedef struct {
 
 uint64_t key_of(uint64_t seed, const char *text, size_t size);
 /* `room` is the size of `frames`. */
-void keep(Ring *ring, size_t room, uint64_t key, const void *blob, size_t size, double until_s);
+void keep(Ring *ring, size_t room, uint64_t key, const void *blob, size_t size, double now_s, double until_s);
 /* Its size is 0 unless the ring has a frame with those rows. */
 Band find_band(const Ring *ring, size_t room, uint64_t key, uint32_t first, uint32_t count, double now_s);
 /* Whether what was read from that position is what was kept there. */

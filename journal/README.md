@@ -7,6 +7,8 @@ describe it as it is.
 ## Storing and moving data
 
 - [packs](packs.md): Why a store appends a scan's blobs to one file.
+- [self-describing-packs](self-describing-packs.md): Rebuilding a lost index, and one sync for an append.
+- [direct-writes](direct-writes.md): Which blobs pass the page cache, and the ring of recent frames.
 - [parcels](parcels.md): Syncing small slices and frames together.
 - [frame-codec](frame-codec.md): How frames are packed, row by row.
 - [serving-bands](serving-bands.md): A frame's way from a store to the engine.

@@ -21,7 +21,7 @@ CPU time is high too. `python -m benchmarks.ingest` makes the runs.
 
 Headers between the blobs would save the second sync, and were not built. Listing a scan would then read all its data, and
 after a power loss a header could stand for bytes that never reached the disk. An audit might drop a good copy on the
-word of such a listing. With an index, a line is written only after its bytes are synced.
+word of such a listing. With an index, a line is written only after its bytes are synced. [Later packs](self-describing-packs.md) have both.
 
 A drop must work on a full disk, so there are no tombstones and no compaction. The line is blanked in place and synced, and
 only then is a hole punched. In the other order, a power loss would bring back a line that names zeros. A hole waits for

@@ -62,7 +62,7 @@ about 60 to 120 on 32 cores.
 
 Memory saves no CPU in such short runs, perhaps because its pages must first be faulted in, and it adds up to 300 MB to a store.
 It was kept because small frames are acknowledged sooner when no reading thread competes for the GIL, and because live scans then
-do not wait for a slow disk's reads. A quiet machine may show less of a difference.
+do not wait for a slow disk's reads. A quiet machine may show less of a difference. That memory later became [a ring](direct-writes.md#the-ring).
 
 ## What is still checked
 

@@ -185,3 +185,21 @@ async def test_readers_of_a_manifest_that_is_out_of_reach_share_one_attempt(monk
         outcomes = await asyncio.gather(*(term.scan("a/0") for _ in range(20)), return_exceptions=True)
     assert [outcome.status for outcome in outcomes] == [503] * 20
     assert len(attempts) == 1
+
+
+async def test_a_name_that_many_await_is_read_once_and_is_no_longer_free_once_it_is_taken():
+    stage = with_history()
+    async with leading(stage) as term:
+        reads, header = [], term.history.header
+
+        async def counted(name):
+            reads.append(name)
+            await asyncio.sleep(0)
+            return await header(name)
+
+        term.history.header = counted
+        for _ in range(2):
+            assert await asyncio.gather(*(term.entry("a/soon") for _ in range(80))) == [None] * 80
+        assert reads == ["a/soon"]
+        term.farm.catalog.accept(Stage().accept("a/soon", TINY))
+        assert "a/soon" not in term.farm.catalog.free_names and await term.entry("a/soon")

@@ -36,6 +36,7 @@ _LEAST_WRITE_GAP_S = 0.003
 _GAP_S_A_POLL, _LONGEST_POLL_GAP_S = 0.01, 0.025
 """Polls that come together are gathered for longer, to share a write. A change, or a lone caller, never waits."""
 _SETTLE_S = 2.0
+_MOST_FREE_NAMES = 1000
 _LOADS_AT_ONCE = 8
 _LOOK_FOR_FEW_S = 0.3
 _FEW_FRAMES = 64
@@ -115,11 +116,17 @@ class Term:
     async def entry(self, name: str) -> Entry | None:
         """None if the name is free. It stays so until the caller next waits."""
         catalog = self.farm.catalog
-        if entry := catalog.entry(name):
+        if (entry := catalog.entry(name)) or name in catalog.free_names:
             return entry
         async with self._finding.setdefault(name, asyncio.Lock()):  # Or the header could change while it is read.
-            header = await self.history.header(name)
-            return catalog.enter(name, header) if header else None
+            if (entry := catalog.entry(name)) or name in catalog.free_names:
+                return entry
+            if header := await self.history.header(name):
+                return catalog.enter(name, header)
+            catalog.free_names[name] = None
+            if len(catalog.free_names) > _MOST_FREE_NAMES:
+                del catalog.free_names[next(iter(catalog.free_names))]
+            return None
 
     async def scan(self, name: str) -> Scan:
         """Raises 404 or 410. A scan that is not in memory is read, which raises a 503 if that fails."""
@@ -241,12 +248,13 @@ class Term:
                 raise IsolatedError(f"no store was heard for {STORE_LOST_S:g} s")
 
     async def keep_looking_for_frames(self) -> None:
-        """A scan that lacks few frames is looked at often, since a missed one would add to its tail."""
+        """A scan that is about to end is looked at often, since a missed one would add to its tail."""
         while True:
             await asyncio.sleep(_LOOK_FOR_FEW_S)
             for scan in self.farm.catalog.active():
+                is_ending = len(scan.unsaved) <= min(_FEW_FRAMES, max(1, scan.settings.fps * STATUS_LAG_S))
                 with self._complaints.noting("Cannot look for a scan's frames"):
-                    await self.look_for_frames(scan, 0 if len(scan.unsaved) <= _FEW_FRAMES else STATUS_LAG_S)
+                    await self.look_for_frames(scan, 0 if is_ending else STATUS_LAG_S)
 
     async def keep_waking_stalled_scans(self) -> None:
         """Those that a store has reported frames of. Loading one makes it active."""

@@ -91,6 +91,8 @@ class Catalog:
         """They get no work until they are in the ledger. Slices under an id that a crash lost would stay for ever."""
         self.to_load: set[str] = set()
         """The ids of scans that are not in memory and have got frames."""
+        self.free_names: dict[str, None] = {}
+        """Some that the ledger was found to lack, the oldest first. Only this leader can take one."""
         self._entries: WeakValueDictionary[str, Entry] = WeakValueDictionary()
         self._entry_of: WeakKeyDictionary[Scan, Entry] = WeakKeyDictionary()
         self._loaded: WeakValueDictionary[str, Scan] = WeakValueDictionary()
@@ -166,6 +168,7 @@ class Catalog:
 
     def accept(self, scan: Scan, patient: bool = False) -> None:
         """For a name that is not taken."""
+        self.free_names.pop(scan.name, None)
         order = self.next_order()
         scan.header = replace(scan.header, order=order + patient * PATIENT_ORDER, number=order, predates_rounding=False)
         if scan.source:

@@ -109,6 +109,15 @@ async def test_a_handler_is_cancelled_when_its_caller_leaves(server, put):
 PUT = b"PUT /echo/a HTTP/1.1\r\n"
 
 
+@pytest.mark.parametrize("sent", [PUT + b"Connection: close\r\n\r\n", b"nonsense\r\n\r\n"])
+async def test_the_server_hangs_up_first_on_a_caller_who_reads_to_the_end(server, sent, monkeypatch):
+    monkeypatch.setattr("slicefarm.net.front._LINGER_S", 3600)
+    reader, writer = await asyncio.open_connection(server.node.host, server.node.port)
+    with contextlib.closing(writer):
+        writer.write(sent)
+        assert b"Connection: close" in await reader.read()
+
+
 @pytest.mark.parametrize(
     ("sent", "statuses", "ending"),
     [

@@ -23,6 +23,7 @@ PROCESSING = "processing"
 _UNREAD_BYTES = 1 << 16
 """The most that a head may have. Once this much is unread, the rest waits in the kernel."""
 _PIECE_BYTES = 1 << 20
+_CLOSING_S = 60
 
 
 class Connections:
@@ -50,6 +51,8 @@ class Connections:
         self._timer = asyncio.get_running_loop().call_later(TICK_S, self._tick) if self.open else None
         for connection in self.open:
             connection.silent_s += TICK_S
+            if connection.silent_s > _CLOSING_S and connection.transport.is_closing():
+                connection.transport.abort()  # Its peer has stopped reading, so its last bytes would stay for ever.
             if connection.silent_s > connection.patience_s:
                 connection.wake()
         self._on_tick()

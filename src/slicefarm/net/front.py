@@ -223,10 +223,12 @@ class Front:
             with contextlib.closing(connection.transport):
                 while await self._answer(connection):
                     pass
+                if connection.transport.can_write_eof() and not connection.transport.is_closing():
+                    connection.transport.write_eof()
                 await _discard(connection, 1 << 62)  # Or a sender would get a reset in place of the answer.
 
     async def _answer(self, connection: Connection) -> bool:
-        """Returns whether another request may follow."""
+        """Returns whether another request may follow, or raises if the connection can be closed at once."""
         connection.allow(_IDLE_S)
         try:
             request = Request(connection, head := await connection.read_head())
@@ -262,6 +264,8 @@ class Front:
         await _send(request, response)
         if request.has_unread_body and not is_withheld and request.keep_alive:
             await _discard(connection, request.content_length)
+        if not (request.keep_alive or request.has_unread_body):
+            raise ConnectionAbortedError
         return bool(request.keep_alive)
 
     async def _hand_over(self, connection: Connection, head: bytearray, pass_on: PassOn) -> NoReturn:

@@ -75,6 +75,8 @@ def fork_helpers(count: int, run_helper: Callable[[int, socket.socket], None]) -
                     channel.close()
                 gc.freeze()  # Or collections would copy the pages that it shares with the owner.
                 run_helper(number, far)
+            except Problem:
+                pass  # The owner has the same configuration, and says what is wrong with it.
             except Exception:
                 log.critical("A helper process has crashed.", exc_info=True, extra={"event": "crashed"})
             finally:

@@ -21,8 +21,8 @@ class Bottleneck:
 
     def __init__(self, bytes_per_s, latency_s=0.01):
         self.now_s, self.free_at_s, self.bytes_per_s, self.latency_s = 100.0, 0.0, bytes_per_s, latency_s
-        self.urgency, self.tally, self.under_way = Urgency(), Tally(), deque()
-        self.gate = Gate(self.urgency, self.tally, lambda: self.now_s)
+        self.urgency, self.refused, self.under_way = Urgency(), 0, deque()
+        self.gate = Gate(self.urgency, Tally(), lambda: self.now_s)
         self.urgency.hear(["early", "late"])
 
     async def send(self, scan_id, size_bytes, is_ahead, waits_s):
@@ -30,6 +30,7 @@ class Bottleneck:
         try:
             await self.gate.enter(turn)
         except Problem:
+            self.refused += 1
             return
         self.free_at_s = max(self.free_at_s, self.now_s) + (size_bytes + REQUEST_BYTES) / self.bytes_per_s
         self.under_way.append((self.free_at_s + self.latency_s, turn, sent_s, waits_s))
@@ -62,7 +63,7 @@ async def test_an_earlier_scan_hardly_waits_in_a_flood_and_the_later_one_gets_al
     store = Bottleneck(bytes_per_s)
     got = await store.play(8, size_bytes, {"late": 3, "early": 0.5})
     assert got["early"][0] > 0.47 and got["early"][1] < 0.4
-    assert got["late"][0] > 0.45 and got["late"][1] < 1.5 and store.tally.deferred
+    assert got["late"][0] > 0.45 and got["late"][1] < 1.5 and store.refused
 
 
 @pytest.mark.parametrize("latency_s", [0.01, 0.2, 0.6])

@@ -193,8 +193,7 @@ class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     cores: int = 1
     """How many it can use."""
     cpu_s: float = 0
-    """Of all its processes. This and the figures down to `lagging_s` are totals since it started."""
-    loop_cpu_s: float = 0
+    """Of all its processes. This and the figures down to `held_back_s` are totals since it started."""
     bands: int = 0
     band_bytes: int = 0
     """What it gave to workers."""
@@ -208,10 +207,6 @@ class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     """What it took from detectors, before packing."""
     held_back_s: float = 0
     """For how long frames or slices had to wait for their turn. Meanwhile the stores were the limit."""
-    deferred: int = 0
-    """Frames that it refused after such a wait."""
-    lagging_s: float = 0
-    """For how long its event loop ran late. That also shows when it is given less than a core."""
     packed: list[tuple[str, bool, int, int]] = []
     """A sample of what it has just saved: the scan's id, whether they are slices, how many, and their bytes."""
     rates: Rates | None = None

@@ -145,7 +145,6 @@ class Gate:
             for turn in queue:
                 is_overdue = now_s - turn.since_s > _PATIENCE_S and (turn.group or is_stuck)
                 if is_overdue and turn.granted and not turn.granted.done():
-                    self._tally.deferred += bool(turn.group)
                     turn.granted.set_result(False)
             self._queues[key] = deque(turn for turn in queue if turn.granted and not turn.granted.done())
         self._sort()

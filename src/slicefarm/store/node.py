@@ -93,7 +93,6 @@ async def _own(
                         intake.run(),
                         committer.run(),
                         helpers.run(),
-                        intake.tally.keep_timing_the_loop(),
                         keep_measuring(disk),
                         readers.keep_expiring(intake.urgency.is_listed),
                         layers.keep_expiring(intake.urgency.is_listed),

@@ -1,13 +1,9 @@
 """What a store has done since it started, for its reports."""
 
-import asyncio
 import time
 from dataclasses import dataclass, field
 
-_COUNTS = "frames", "frame_bytes", "bands", "band_bytes", "slice_bytes", "deferred"
-_TICK_S, _LAG_S = 0.05, 0.04
-_MOST_TICK_S = 0.5
-"""A pause of the whole process says nothing about its load."""
+_COUNTS = "frames", "frame_bytes", "bands", "band_bytes", "slice_bytes"
 
 
 class Stopwatch:
@@ -38,8 +34,6 @@ class Tally:
     bands: int = 0
     band_bytes: int = 0
     slice_bytes: int = 0
-    deferred: int = 0
-    lagging_s: float = 0
     held_back: Stopwatch = field(default_factory=Stopwatch)
     helpers_cpu_s: dict[int, float] = field(default_factory=dict)
 
@@ -52,10 +46,3 @@ class Tally:
     def add(self, counts: dict[str, int]) -> None:
         for name, count in counts.items():
             setattr(self, name, getattr(self, name) + count)
-
-    async def keep_timing_the_loop(self) -> None:
-        while True:
-            began = time.monotonic()
-            await asyncio.sleep(_TICK_S)
-            if (took_s := time.monotonic() - began) > _TICK_S + _LAG_S:
-                self.lagging_s += min(took_s, _MOST_TICK_S)

@@ -14,6 +14,8 @@ describe it as it is.
 - [serving-bands](serving-bands.md): A frame's way from a store to the engine.
 - [data-path](data-path.md): Where the CPU went at 839 MB/s.
 - [store-overload](store-overload.md): How a busy store puts earlier scans first.
+- [store-gate](store-gate.md): Giving turns before bodies cross, and never resending what only waits.
+- [store-front](store-front.md): A store's own HTTP server, and threads against processes.
 - [store-memory](store-memory.md): Sharing a store's memory among groups.
 - [full-disks](full-disks.md): The reserve on each disk, and how long to wait for a silent store.
 - [repair](repair.md): Repairing copies without dropping the wrong one.

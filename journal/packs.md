@@ -72,7 +72,7 @@ The stores' CPU time includes serving the workers. The new packing is part of th
 
 ## Wrong guesses, and what was not built
 
-The HTTP server was expected to be the main cost. `python -m experiments.store_fronts` showed otherwise:
+The HTTP server was expected to be the main cost. An earlier form of `experiments.store_fronts` showed otherwise, until [packs had made the rest cheaper](store-front.md):
 
 | Server | 10 kB | 8 MB |
 |---|---|---|

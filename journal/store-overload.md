@@ -1,5 +1,7 @@
 # Earlier scans first, at a store
 
+[store-gate](store-gate.md) later replaced these rules, and kept the window.
+
 ## Problem
 
 Stores took every frame as it came, so the queue formed in the kernel and on the event loop, where nothing knows an order. On a disk of

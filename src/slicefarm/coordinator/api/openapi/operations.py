@@ -136,7 +136,8 @@ OPERATIONS = [
         "put_frame",
         f"PUT {_FRAME}",
         "Saves rows x columns little-endian pixels on two machines. Send it to any of the scan's `ingest` URLs. "
-        "With `Content-Encoding: bslz4` the body is a chunk of HDF5's bitshuffle-LZ4 filter",
+        "With `Content-Encoding: bslz4` the body is a chunk of HDF5's bitshuffle-LZ4 filter. "
+        "With commas between up to 64 indexes, it holds those frames end to end, and the answer has `digests`",
         FrameSaved,
         f"{_GONE} conflict cancelled method_not_allowed",
         body=bytes,

@@ -1,0 +1,45 @@
+# Turns before bodies
+
+This replaces the rules in [store-overload](store-overload.md), and keeps its window.
+
+## Problem
+
+Under overload, waiting made more work. A frame was refused only after its body had crossed, and the client took a held frame for a
+slow store and sent it to another. The gate had grown four special cases. It put an earlier scan's slices before a live scan's
+frames, and took every projection for late once a scan had flats.
+
+## What replaced it
+
+| Question | Options | Choice |
+|---|---|---|
+| Order | Ratios by rank; one key | One key, (class, rank). An earlier scan's slices keep a quarter of the window, or later scans' frames could starve them |
+| Whose bytes fill the window | All; those of the same or a more urgent class | The second. Otherwise a frame waits for a slice that is crossing a slow link, while the store is idle |
+| A slow body | Count it only against its own group; stop counting it | It stops counting after 0.5 s, as do its group's next ones, and queues again once it has come. With a window for each group, a later scan would get the room that an earlier one's arriving bodies leave, so both would get half |
+| A slow slice | The same; only if it is silent | Only if it is silent. Otherwise a slow link would make every slice slow, and the window would hold nothing back |
+| Waiting or dead? | A longer hedge; a probe beside the request; `102 Processing` | 102, four times a second, on the request's own connection. It replaced the client's hedging. A paused store now costs a frame 1 to 1.25 s, where a hedge took 0.15 s or more |
+
+A body that has crossed is never refused. If it were, a store that is short of CPU would find all bodies slow, let them all in, and refuse them afterwards.
+
+## Figures
+
+Eight scans through the Python client, with 64 frames under way each, onto three stores whose disks take 100 MB/s together. Each is
+one run on a busy machine. Frames of 262 kB, at about five times what the disks take:
+
+| | Bytes sent in vain | All saved after | First scan's p99 |
+|---|---|---|---|
+| 0.5.0 | 56.8% | 18.9 s | 1.0 s |
+| `Expect: 100-continue` from 1 MB, or after a refusal | 9.1% | 15.5 s | 0.75 s |
+| The same, with a window of 0.12 s in place of 0.25 | 9.5% | 18.0 s | 0.45 s |
+| **`Expect` from 128 kB, or after any attempt of over 0.5 s** | 0.0% | 15.5 s | 0.79 s |
+
+Waiting for the first refusal was a wrong guess: by then every sender's first wave has crossed.
+
+With frames of 33 kB, which now share requests, all were saved after 11.4 s against 26.3. One scan of 3,000 frames of 8 kB a second
+kept up with a p99 of 0.13 s, where 0.5.0 managed 300 a second. That includes the thinner caller and server.
+
+## What is left
+
+Order acts only on what waits. In that run of 33 kB frames, and in one of 66 kB, the senders together had less under way than the window, so
+nothing waited, and each scan got an eighth. Admission has to prevent that case. The deleted rule for scans that are behind was meant for
+it, but 0.5.0 also gave all eight the same delay. With a first scan of 800 frames a second on 128 connections beside two of 1,500, its p99 was
+0.33 s without the rule and 0.31 s with it.

@@ -66,3 +66,9 @@ The first two were judged on a busy machine and with that lock in place, so thei
 | At 1,000 a second | 0.41 to 0.43 | 0.43 to 0.46 |
 
 So the turns cost about 0.03 ms a request. At 200 a second nearly every status has a ledger write to itself, which is half of its cost.
+
+Since those runs, polls that come together are gathered for up to 25 ms. A change, or a lone caller, never waits. Against a ledger in memory,
+200 polls a second then took 22 to 28 writes a second in place of 57 to 99. The gain in CPU has not been shown: on a machine at a load of 140,
+a status cost 0.62 to 0.81 ms with it and 0.58 to 0.70 without, since a slow ledger gathers polls anyway.
+
+A name that the ledger lacks is now remembered. Eighty clients who awaited a scan had each read it in turn, which held up its `PUT` for 3 s.

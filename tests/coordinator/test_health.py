@@ -1,8 +1,12 @@
 """The verdict on the cluster, and what a new leader recalls for it."""
 
+from unittest.mock import AsyncMock, Mock
+
 import pytest
+from aiohttp.test_utils import make_mocked_request
 from msgspec.structs import replace
 
+from slicefarm.coordinator.api import public
 from slicefarm.coordinator.core.health.logbook import KEPT_S
 from slicefarm.coordinator.core.health.verdict import RollCall, judge
 from slicefarm.model.config import LedgerNode
@@ -140,3 +144,16 @@ def test_a_crowd_joins_in_two_writes_and_its_loss_fits_a_line():
     assert judge(stage.farm, "c").summary.startswith(
         "Nothing is heard from 999 workers (w1, w10, w100, w101, w102, ...)."
     )
+
+
+async def test_only_real_refusals_are_listed_and_those_of_a_burst_are_answered_together(monkeypatch):
+    term, sleep = Mock(farm=Watched().farm), AsyncMock()
+    monkeypatch.setattr(public, "asyncio", Mock(sleep=sleep))
+    for name, query, now_s in (("dry", "?dry_run=true", 0), ("a", "", 7.01), ("b", "", 7.03), ("c", "", 7.08)):
+        monkeypatch.setattr(public, "time", Mock(monotonic=Mock(return_value=now_s)))
+        with pytest.raises(Problem, match="not valid"):
+            await public.put_scan(
+                term, make_mocked_request("PUT", f"/{query}", match_info={"group": "g", "name": name})
+            )
+    assert [refusal.name for refusal in term.farm.logbook.recent("refused")] == ["g/c", "g/b", "g/a"]
+    assert [call.args[0] for call in sleep.await_args_list] == pytest.approx([0.07, 0.02])

@@ -65,6 +65,7 @@ def test_reopening_keeps_the_token_the_slices_and_an_unfinished_scan(tmp_path, c
         second.ingest = second.declare(unfinished).json()["ingest"]
         second.send(unfinished, unfinished.slots[-3:])
         second.check(unfinished)
+        eventually(lambda: second.cluster()["health"]["level"] == "ok")  # The second worker is not missed.
 
     config = (tmp_path / "config.toml").read_bytes()
     assert "--stores 3 or more" in refusal("up", "--dir", tmp_path, "--coordinators", coordinators, "--stores", "2")

@@ -28,7 +28,7 @@ def test_a_killed_worker_is_down_once_until_it_is_retired(site, visitor):
     expect(verdict(page)).to_have_text(WELL)
     expect(page.get_by_label("Resources")).to_contain_text(re.compile(r"limit.*Busy cores\d+% of 2 cores"))
     site.kill("worker-1")
-    expect(verdict(page)).to_contain_text("Nothing is heard from 1 worker (worker-1). Start each again, or retire")
+    expect(verdict(page)).to_contain_text("Nothing is heard from 1 worker (worker-1). Start it again, or retire")
     site.restart("worker-1")
     expect(verdict(page)).to_have_text(WELL)
     site.kill("worker-1")

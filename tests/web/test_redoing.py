@@ -132,4 +132,6 @@ def test_the_form_has_every_setting_and_the_page_all_of_the_report(site, visitor
     expect(page.get_by_label("Recipe")).to_contain_text("Skip projections3, 7\N{EN DASH}9")
     expect(page.get_by_role("heading", name="Row 2, final")).to_be_visible()
     changes = {"filter": "hann", "remove_rings": True, "tolerance": 0, "skip_projections": [3, 7, 8, 9]}
+    asked = site.get(f"{scan_path(scan.name)}-rerun/recipe").json()["origin"]["asked"]
+    assert asked == changes | {"center": scan.settings["center"]}
     site.check(Scan(f"{scan.name}-rerun", scan.settings | changes, scan.frames))

@@ -19,7 +19,7 @@ class Visitor:
         self._with_takeover = with_takeover
         self.page = browser.new_page(viewport={"width": 1440, "height": 900}, ignore_https_errors=True)
         self.errors, self.urls = [], []
-        self.page.on("pageerror", lambda error: self.errors.append(error.stack))
+        self.page.on("pageerror", self._thrown)
         self.page.on("console", self._logged)
         self.page.on("request", lambda request: self.urls.append(request.url))
 
@@ -55,6 +55,10 @@ class Visitor:
 
     def overflows(self):
         return self.page.evaluate("document.documentElement.scrollWidth > innerWidth")
+
+    def _thrown(self, error):
+        if "CORS request did not succeed" not in error.stack:  # So Firefox tells of a node that does not listen.
+            self.errors.append(error.stack)
 
     def _logged(self, message):
         if "Content Security Policy" in message.text or "Trusted" in message.text:

@@ -14,10 +14,10 @@ from slicefarm.local.catalog import archived_scans
 from slicefarm.local.folder import Folder, occupying, write_private
 from slicefarm.local.layout import lay_out, numbered
 from slicefarm.local.limits import raise_open_file_limit
-from slicefarm.local.plan import LocalPlan
+from slicefarm.local.plan import MAX_NODES_IN_A_ROLE, LocalPlan
 from slicefarm.local.ports import Ports
 from slicefarm.local.processes import Program, supervising
-from slicefarm.local.readiness import wait_until_ready
+from slicefarm.local.readiness import retire, wait_until_ready
 from slicefarm.model.config import ClusterConfig, load_config
 from slicefarm.model.errors import invalid
 from slicefarm.model.paths import exists
@@ -48,6 +48,7 @@ def local_cluster(directory: Path, plan: LocalPlan) -> Iterator[Path]:
         link = _program(folder, "link", "slicefarm.local.relay", *(["--shared"] if plan.shared_link else []))
         with supervising([link, *nodes] if config.relays else nodes) as processes:
             wait_until_ready(config, workers, processes)
+            retire(config, numbered("worker", MAX_NODES_IN_A_ROLE)[plan.workers :])  # It may have had more before.
             write_private(folder.cluster_file, _description(folder, config, nodes, roles))
             try:
                 yield folder.cluster_file

@@ -17,6 +17,7 @@ from slicefarm.model.api import ClusterStatus
 from slicefarm.model.config import ClusterConfig, Node
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.health import Retirement
 from slicefarm.net.tls import trusting
 
 log = logging.getLogger(__name__)
@@ -36,6 +37,11 @@ def wait_until_ready(config: ClusterConfig, workers: list[str], processes: Super
             advice = f" See the logs in {processes.programs[0].log_file.parent}." if processes.programs else ""
             raise unavailable(f"After {patience_s} s the cluster still waits for {lacking}.{advice}")
         time.sleep(0.05)
+
+
+def retire(config: ClusterConfig, workers: list[str]) -> None:
+    body = msgspec.json.encode(Retirement(workers))
+    _ask(config.coordinators[0], operator_access(config), "POST", "/v1/cluster/retire", body)
 
 
 def wait_until_whole(config: ClusterConfig, patience_s: float) -> None:
@@ -99,7 +105,7 @@ def _listens(node: Node) -> bool:
     return False
 
 
-def _ask(node: Node, access: Access, method: str, path: str) -> bytes | None:
+def _ask(node: Node, access: Access, method: str, path: str, body: bytes | None = None) -> bytes | None:
     # A blocking client, since the caller may be inside an event loop already.
     connection = (
         http.client.HTTPSConnection(node.host, node.port, timeout=2, context=trusting(access.authority))
@@ -108,7 +114,7 @@ def _ask(node: Node, access: Access, method: str, path: str) -> bytes | None:
     )
     try:
         with contextlib.closing(connection):
-            connection.request(method, path, headers={"Authorization": f"Bearer {access.token}"})
+            connection.request(method, path, body, headers={"Authorization": f"Bearer {access.token}"})
             with connection.getresponse() as response:
                 if response.status == 200:
                     return response.read()

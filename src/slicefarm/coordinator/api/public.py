@@ -3,6 +3,7 @@
 These handlers read the farm, which may be ahead of the ledger. `node` holds each answer back until it is settled.
 """
 
+import asyncio
 import secrets
 import time
 from collections.abc import Awaitable, Callable
@@ -23,6 +24,7 @@ from slicefarm.model.scan import ScanSettings, scan_name
 from slicefarm.net.server import SCAN_PATH, json_response, parse, read_json, requested_scan
 
 _PUBLICATIONS_A_PAGE = 2048
+_REFUSING_EVERY_S = 0.1
 
 _Handler = Callable[[Term, web.Request], Awaitable[web.Response]]
 
@@ -36,6 +38,8 @@ def _listing_refusals(handler: _Handler) -> _Handler:
                 asked = request.match_info
                 name = f"{asked['group']}/{asked.get('rerun', asked['name'])}"
                 term.farm.logbook.add("refused", name, problem.detail, problem.code)
+                if term.farm.logbook.is_in_a_burst:  # Its answers leave together, so that one write settles many.
+                    await asyncio.sleep(-time.monotonic() % _REFUSING_EVERY_S)
             raise
 
     return handle

@@ -31,7 +31,8 @@ function startSession(token) {
   }, { signal });
   api.addEventListener("silent", ({ detail: problem }) => {
     const age = answeredAt ? ` What you see is from ${moment(answeredAt)}.` : "";
-    setMessage(page.offline, `${problem.message} The page keeps trying.${age}`);
+    const trouble = problem.code === "unavailable" ? "The cluster cannot answer just now." : problem.message;
+    setMessage(page.offline, `${trouble} The page keeps trying.${age}`);
   }, { signal });
   new Loop(signal, 0, async () => {
     const { group } = await api.ask("/v1/whoami", signal);

@@ -39,7 +39,7 @@ function addField(holder, { name, type, choices, within, help }, value) {
     // A setting that is left out stays as it was, so an emptied field would quietly keep its value.
     Object.assign(field, { step: type === "number" ? "any" : 1, required: value != null }, within && { min: within[0], max: within[1] });
   }
-  if (type === "array") field.placeholder = "3, 7-9";
+  if (type === "array") field.placeholder = "such as 3, 7-9";
   root.classList.toggle("check", type === "boolean");
   field[type === "boolean" ? "checked" : "value"] = type === "boolean" ? value : shown(value);
   return () => {

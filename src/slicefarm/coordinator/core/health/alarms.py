@@ -8,7 +8,7 @@ from slicefarm.model.health import Alarm
 _NAMED = 5
 
 _ALARMS = {
-    "data_lost": ("Data is lost in {scan}.", "Each one's status says what it lacks, and what to do."),
+    "data_lost": ("Data is lost in {scan}.", "A scan's status says what it lacks, and what to do."),
     "data_unreachable": ("Data is unreachable in {scan}.", "Start the stores that are down, or mount the archive."),
     "cannot_save": (
         "No frame can be saved: fewer than two machines have a store with room.",
@@ -38,11 +38,11 @@ _ALARMS = {
 _WARNINGS = {
     "ledger_down": (
         "The ledger lacks {member}.",
-        "Start each again. One that runs says in its log why it does not serve.",
+        "Start {them} again. A member that runs says in its log why it does not serve.",
     ),
-    "store_down": ("Nothing is heard from {store}.", "Start each again, or drain it if it is gone for good."),
-    "standby_down": ("The leader lacks {standby}.", "Start each again, and see that it can reach the ledger."),
-    "worker_down": ("Nothing is heard from {worker}.", "Start each again, or retire it if it is gone for good."),
+    "store_down": ("Nothing is heard from {store}.", "Start {them} again, or drain {them} if gone for good."),
+    "standby_down": ("The leader lacks {standby}.", "Start {them} again, or mend the way to the ledger."),
+    "worker_down": ("Nothing is heard from {worker}.", "Start {them} again, or retire {them} if gone for good."),
     "taking_over": ("{names} has just taken over, and nodes are still reporting in.", "Wait a few seconds."),
     "repairing": (
         "Some data may be on one machine only, while copies are checked and made again.",
@@ -53,7 +53,7 @@ _WARNINGS = {
         "Archiving is held up. {names}",
         "See that every store of the tier has the archive mounted, with room.",
     ),
-    "scan_failed": ("Reconstruction failed for {scan} in the last hour.", "Each one's status says why."),
+    "scan_failed": ("Reconstruction failed for {scan} in the last hour.", "A scan's status says why."),
     "overloaded": (
         "For lack of capacity, {scan} could not be accepted in the last hour.",
         "The list of scans says what was short.",
@@ -76,11 +76,12 @@ def alarms_for(found: Mapping[str, Collection[str]]) -> list[Alarm]:
 
 
 class Names(dict[str, str]):
-    """Fills `{scan}` with "2 scans (a, b)", likewise any other noun, and `{names}` with "a, b"."""
+    """Fills `{scan}` with "2 scans (a, b)", likewise any other noun, `{names}` with "a, b", and `{them}`."""
 
     def __init__(self, names: Collection[str]) -> None:
         self._count = len(names)
-        super().__init__(names=", ".join(itertools.islice(names, _NAMED)) + ", ..." * (len(names) > _NAMED))
+        super().__init__(them="them" if len(names) > 1 else "it")
+        self.update(names=", ".join(itertools.islice(names, _NAMED)) + ", ..." * (len(names) > _NAMED))
 
     def __missing__(self, noun: str) -> str:
         return f"{self._count:,} {noun}{'s' * (self._count > 1)} ({self['names']})"

@@ -41,6 +41,10 @@ class Logbook:
         self._unsaved: set[str] = set()
         self._saved_s: dict[str, float] = {}
 
+    @property
+    def is_in_a_burst(self) -> bool:
+        return INCIDENTS_KEY in self._unsaved
+
     def time_passed(self) -> None:
         self._save()
 

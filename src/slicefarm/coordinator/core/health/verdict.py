@@ -47,7 +47,7 @@ class RollCall:
         """Why no coordinator can lead, if this one can tell."""
         if self.caller and len(self.ledgers) <= self.voters // 2:
             down = Names(self.roles(config)[1].down)
-            return f"The cluster has stopped, because the ledger lacks {down['member']}. Start each again."
+            return f"The cluster has stopped, because the ledger lacks {down['member']}. Start {down['them']} again."
         return None
 
 
@@ -102,7 +102,7 @@ def judge(farm: "Farm", leader: str) -> Health:
 def _health(alarms: list[Alarm], roles: list[RoleHealth]) -> Health:
     can_lose = min(role.can_lose for role in roles)
     if alarms:
-        more = f" ({len(alarms) - 1} more to see to.)" * (len(alarms) > 1)
+        more = f" There is more: {len(alarms)} troubles in all." * (len(alarms) > 1)
         return Health(alarms[0].level, f"{alarms[0].detail} {alarms[0].advice}{more}", alarms, roles, can_lose)
     needed = " or ".join(role.role for role in roles if not role.can_lose)
     margin = f"It has no {needed} to spare." if needed else "Any one node may fail."

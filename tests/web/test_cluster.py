@@ -3,10 +3,12 @@
 import re
 import shutil
 import signal
+from pathlib import Path
 
 import pytest
 from playwright.sync_api import expect
 
+from tests.system.farm import scan_path
 from tests.system.scans import random_scan
 from tests.system.test_loss import copies_of
 
@@ -78,6 +80,16 @@ def test_the_page_says_when_stores_or_coordinators_are_silent_and_recovers(start
     farm.restart("store-0")
     expect(page.get_by_role("heading", name="Row 5, final")).to_be_visible()
     expect(page.get_by_text("from 10 of 10 rows")).to_be_visible()
+
+
+def test_a_store_that_reports_but_cannot_write_is_not_called_well(start_farm, visitor):
+    farm = start_farm()
+    farm.open(scan := random_scan())
+    scan_id = farm.get(f"{scan_path(scan.name)}/recipe").json()["id"]
+    Path(farm.nodes["store-0"]["data_dir"], "blobs", scan_id).touch()  # It is in the way of the scan's folder.
+    farm.send(scan, scan.slots)
+    page = visitor.open(farm)
+    expect(page.get_by_label("Health")).to_contain_text("fails at its work. store-0: ")
 
 
 def test_lost_data_raises_an_alarm_that_names_the_scan(start_farm, visitor):

@@ -10,7 +10,7 @@ from playwright.sync_api import expect
 from slicefarm.model.processing import SETTINGS
 from tests.system.farm import scan_path
 from tests.system.scans import Scan, random_scan
-from tests.web.visitor import IN_BOTH_RIGS
+from tests.web.visitor import IN_BOTH_RIGS, retype
 
 pytestmark = IN_BOTH_RIGS
 
@@ -34,7 +34,7 @@ def test_a_rerun_that_would_do_nothing_or_the_wrong_thing_says_so(site, visitor)
     expect(page.get_by_role("alert")).to_have_text("“given-up” is the name of a cancelled re-run. Choose another name.")
 
     page.get_by_label("New name").fill("without-a-centre")
-    (center := page.get_by_role("spinbutton", name="Centre", exact=True)).fill("")
+    retype(center := page.get_by_role("spinbutton", name="Centre", exact=True), "")
     page.get_by_role("button", name="Re-run").click()
     expect(center).to_be_focused()
     assert site.ask("GET", scan_path("tests/without-a-centre")).status_code == 404
@@ -59,7 +59,8 @@ def test_contrast_steps_finely_and_is_never_left_empty(site, visitor):
     black.press("ArrowUp")
     raised = black.input_value()
     assert 0 < float(raised) - low <= (high - low) / 10
-    black.fill("")
+    retype(black, "")
+    expect(black).to_have_value("")
     white.focus()
     expect(black).to_have_value(raised)
 
@@ -82,9 +83,10 @@ def test_a_sweep_keeps_the_view_and_reruns_are_listed_newest_first(site, visitor
 
     before = middle()
     assert before == pytest.approx([135, 158], abs=1)
-    page.get_by_label("± columns").fill("1")
+    retype(page.get_by_label("± columns"), "1")
     page.get_by_role("button", name="Sweep row 5").click()
     expect(page.get_by_role("heading", name="Centre 150.2, final")).to_be_visible()
+    expect(visitor.part("slices")).to_have_text("5 of 5")
     expect(bar).to_have_text("20 µm")
     assert middle() == pytest.approx(before, abs=1)
 
@@ -123,7 +125,7 @@ def test_the_form_has_every_setting_and_the_page_all_of_the_report(site, visitor
         panel.click()
     form.get_by_label("Filter").select_option("hann")
     form.get_by_label("Remove rings").check()
-    form.get_by_label("Tolerance").fill("0")
+    retype(form.get_by_label("Tolerance"), "0")
     form.get_by_label("Skip projections").fill("9-7")
     form.get_by_role("button", name="Re-run").click()
     expect(page.get_by_role("alert")).to_contain_text("Skip projections takes numbers and rising runs")

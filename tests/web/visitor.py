@@ -65,5 +65,12 @@ class Visitor:
             self.errors.append(message.text)
 
 
+def retype(field, text):
+    """In Firefox, Playwright's `fill` adds to what a number field holds."""
+    field.press("Control+a")
+    field.press("Delete")
+    field.press_sequentially(text)
+
+
 def greys(values, black, white):
     return np.clip((values - black) / (white - black), 0, 1) * 255

@@ -212,6 +212,8 @@ class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     rates: Rates | None = None
     saved: list[tuple[str, str, Record]] = []
     """Scan id, slot and record of frames just seen in the ledger."""
+    trouble: str = ""
+    """How its disk, or the ledger, has lately failed it."""
     to_repair: list[str] = []
     """Scans with a copy that turned out damaged or missing here."""
     to_tidy: list[str] = []

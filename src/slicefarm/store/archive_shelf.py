@@ -31,7 +31,7 @@ class ArchiveShelf(Shelf):
             async with asyncio.timeout(_PATIENCE_S):
                 return await asyncio.get_running_loop().run_in_executor(self._pool, work)
         except TimeoutError as error:
-            self._complaints.add("The archive does not answer", f"a read took over {_PATIENCE_S:g} s")
+            self.complaints.add("The archive does not answer", f"a read took over {_PATIENCE_S:g} s")
             raise NoCopyError("The archive does not answer") from error
 
     def has(self, scan_id: str, name: str) -> bool:

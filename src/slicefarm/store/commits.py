@@ -47,6 +47,7 @@ class Committer:
             if sum(len(commit.records) for commit in commits) <= _MOST_RECORDS and await self._write(commits):
                 return [Saved(commit.records, set(commit.records)) for commit in commits]
         except Problem as problem:
+            self._outbox.complaints.add("Cannot record frames", problem)
             return [Problem(problem.status, problem.code, problem.detail) for _ in commits]  # Without the traceback.
         half = len(commits) // 2
         first, second = await asyncio.gather(self._commit_all(commits[:half]), self._commit_all(commits[half:]))

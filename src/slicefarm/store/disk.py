@@ -76,7 +76,7 @@ class Disk(Shelf):
         try:
             yield
         except OSError as error:
-            self._complaints.add("The disk refused a write", error.strerror)
+            self.complaints.add("The disk refused a write", error.strerror)
             raise unavailable(f"The disk refused a write: {error.strerror}.") from error
 
     def taking_room(self, size_bytes: int) -> Callable[[], contextlib.AbstractContextManager[None]]:
@@ -99,7 +99,7 @@ class Disk(Shelf):
         """Those of them that it has a copy of. None, if the disk fails."""
         pack = self.used_pack(scan_id)
         if pack.holds("") is None:
-            with self._complaints.noting("Cannot read an index", OSError):
+            with self.complaints.noting("Cannot read an index", OSError):
                 pack.names()
         return [name for name in names if pack.holds(name)]
 
@@ -184,7 +184,7 @@ class Disk(Shelf):
 
     def _note_damaged(self, scan_id: str, name: str) -> None:
         super()._note_damaged(scan_id, name)
-        with self._complaints.noting("Cannot mark a copy as damaged", OSError):
+        with self.complaints.noting("Cannot mark a copy as damaged", OSError):
             (self._marks / scan_id).mkdir(parents=True, exist_ok=True)
             (self._marks / scan_id / name).touch()
 

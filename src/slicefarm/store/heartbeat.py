@@ -1,6 +1,7 @@
 """What a store tells the coordinator. These are hints that save time; the ledger and the disk hold the truth."""
 
 import asyncio
+import logging
 import secrets
 import time
 from collections import deque
@@ -9,6 +10,7 @@ from collections.abc import Callable, Mapping
 from slicefarm.model.config import StoreNode
 from slicefarm.model.messages import HEARTBEAT_S, StoreOrders, StoreReport
 from slicefarm.model.records import Record
+from slicefarm.net.complaints import Complaints
 from slicefarm.net.leader import LeaderLine
 from slicefarm.net.loops import Bell
 from slicefarm.store.copies import CopyWriter
@@ -25,6 +27,7 @@ class Outbox:
         self.to_repair: set[str] = set()
         self._written_at: dict[str, float] = {}
         self.news = Bell()
+        self.complaints = Complaints(logging.getLogger(__name__))
 
     def frames_saved(self, scan_id: str, records: Mapping[str, Record]) -> None:
         self.saved.extend((scan_id, slot, record) for slot, record in records.items())
@@ -70,6 +73,7 @@ async def keep_reporting(
             held_back_s=tally.held_back.total_s,
             packed=[writer.packed.popleft() for _ in range(len(writer.packed))],
             rates=rates,
+            trouble=disk.complaints.recent or outbox.complaints.recent,
             saved=[outbox.saved.popleft() for _ in range(len(outbox.saved))],
             to_repair=[outbox.to_repair.pop() for _ in range(len(outbox.to_repair))],
             to_tidy=outbox.take_quiet_scans(),

@@ -31,7 +31,7 @@ class Shelf:
     def __init__(self, folder: Path, on_bad_copy: Callable[[str], None]) -> None:
         self._blobs, self._on_bad_copy = folder, on_bad_copy
         self._damaged: set[tuple[str, str]] = set()
-        self._complaints = Complaints(log)
+        self.complaints = Complaints(log)
 
     @contextlib.contextmanager
     def reading(self, scan_id: str, name: str) -> Iterator[ReadAt]:
@@ -46,7 +46,7 @@ class Shelf:
                     log.warning("Damaged copy in scan %s: %s", scan_id, error, extra={"event": "damaged_copy"})
                 self._note_damaged(scan_id, name)
             elif not isinstance(error, FileNotFoundError):
-                self._complaints.add("Cannot read a copy", error)
+                self.complaints.add("Cannot read a copy", error)
             self._on_bad_copy(scan_id)
             raise NoCopyError(name) from error
 

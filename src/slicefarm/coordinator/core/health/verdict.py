@@ -66,14 +66,16 @@ def judge(farm: "Farm", leader: str) -> Health:
     tier = [in_use[name].node for name in up if in_use[name].node.zone == "tier" and up[name].free_bytes > 0]
     machines, silent = len({node.failure_domain for node in tier}), [name for name in in_use if name not in up]
     # Two copies survive one failure at a time, however many machines there are.
+    troubles = [f"{name}: {up[name].trouble.rstrip('.')}." for name in up if up[name].trouble]
     has_two_copies = not farm.repairs_pending and all(in_use[name].lost for name in silent)
-    stores = _role("store", len(up), silent, min(machines - 2, has_two_copies))
+    stores = _role("store", len(up), silent, min(machines - len(troubles) - 2, has_two_copies))
     coordinators, ledgers = called.roles(farm.config)
 
     found: dict[str, Collection[str]] = {
         "data_lost": farm.losses.lost,
         "data_unreachable": farm.losses.unreachable,
         "scan_blocked": [scan.name for scan in farm.catalog.open.values() if scan.blocked],
+        "store_trouble": troubles,
         "store_full": [name for name in up if up[name].free_bytes < _NEARLY_FULL * up[name].total_bytes],
         "archiving_held_up": list(farm.archive_troubles.values())[:1],
         "overloaded": [refusal.name for refusal in farm.logbook.recent("refused") if refusal.code == "overloaded"],

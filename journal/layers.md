@@ -1,0 +1,91 @@
+# Slices in layers
+
+The Kestrel tail was the link's time for 9 GB of rounded slices, while the way back stood idle for the scan's 30 s.
+[An earlier round](returning-early.md) sent results early to *finishers* in the tier, and gave that up for the cores that they need.
+Its last option needs none: store an early estimate and what it misses, and let readers add them. That is now the default
+wherever the link is the limit. [The architecture](../docs/architecture.md#layers) says how it works.
+
+Sizes are for one noisy Kestrel row, from `python -m experiments.early.layers`. A cut is given in projections, of 3,000.
+
+## The predictor decides the tail
+
+A narrow wedge of angles adds only streaks, whose spectrum fills a thin wedge of the plane. An ideal coder would spend ten bits on
+that share of the pixels and under one on the rest, which is half of what the codec of 0.5.0 spent. So we tried it with a longer reach.
+These are entropies inside the circle, in MB.
+
+| Reach; weights; their fractional bits | Whole | After a cut at 2,100 | 2,400 | 2,700 | 2,950 |
+|---|---|---|---|---|---|
+| 3; 24; 8, as in 0.5.0 | 4.30 | 2.75 | 2.05 | 1.42 | 0.97 |
+| 3; 24; 12 | 4.30 | 2.74 | 2.02 | 1.32 | 0.81 |
+| 5; 60; 12 | 4.10 | 2.02 | 1.56 | 1.15 | 0.72 |
+| 7; 112; 12 | 3.93 | 1.83 | 1.47 | 1.06 | 0.70 |
+| 12; 312; 14 | 3.71 | 1.61 | 1.28 | 0.95 | 0.65 |
+| Real blobs of 0.5.0 | 4.35 | 3.0 | 2.4 | 1.8 | 1.1 |
+| **Real blobs with 6; 84; 12** | 4.17 | 2.01 | 1.63 | 1.26 | 0.91 |
+
+The time grows with the weights, so we stopped at six. Two layers then need 2.9 s of the link, which the old codec
+reached only with three. Whole slices gain too, and the real tooth by 3%. Strips are four times as tall, since each one's first six rows predict badly.
+
+| Also tried | Result |
+|---|---|
+| Rotating the residuals, so that the second byte plane has three bits and not one | 4.10 MB for a whole slice, nothing for a last layer, and about 5 ms more each way. Dropped |
+| Damping the fit by 1e-9, 1e-7 and 1e-5 | 1.63, 1.64 and 1.79 MB after a cut at 2,400. We took the second |
+| An estimate with half the step | Up to 0.07 MB less at the end for 0.41 MB more early, which moves every cut forward and loses that again |
+| A frequency-domain coder for last layers | Not built. Reading would need a transform, and the circle's edge leaks into every frequency |
+
+## Which estimate
+
+The sum as it stands, not scaled up for the angles to come, and rounded like a slice. The remainder is then exactly what those
+angles add. A preview is closer in RMS, but it also misses by a share of all the earlier noise, in every direction: 3.67 MB against 1.63
+after a cut at 2,400. We expected scaling to win for golden angles, and it ties. The final step need not be guessed, because a reader
+converts the estimate to each layer's own step before it adds.
+
+## Which scans gain
+
+| Last layer in MB, after a cut at | Whole | 2,100 | 2,400 | 2,700 | 2,950 | |
+|---|---|---|---|---|---|---|
+| Half a turn | 4.17 | 2.01 | 1.63 | 1.26 | 0.91 | Gains |
+| Descending from 37 degrees | 4.17 | 1.98 | 1.68 | 1.27 | 0.92 | Gains |
+| One frame without beam | 4.17 | 2.19 | 1.73 | 1.35 | 0.96 | Gains |
+| Paganin | 2.53 | 1.40 | 1.18 | 1.06 | 0.89 | Gains |
+| A full turn | 4.17 | 2.86 | 2.29 | 1.55 | 0.97 | Gains from three quarters on |
+| A half acquisition | 13.88 | 9.81 | 7.87 | 5.24 | 3.08 | The same |
+| Ring removal | 4.17 | 3.50 | 3.31 | 1.25 | 0.91 | Gains once the rings are out, at seven eighths |
+| Eight interlaced passes | 4.17 | 3.96 | 3.82 | 3.25 | 1.19 | Too late to send much |
+| Golden angles | 4.18 | 3.91 | 3.70 | 3.16 | 2.67 | No |
+| Closing flats, cut with earlier ones | 4.17 | 3.75 | 3.60 | 3.47 | 3.36 | No: the flats' own noise draws other rings |
+| A centre guessed 0.05 pixels wrong | 4.17 | 3.27 | 3.08 | 2.94 | 2.81 | No |
+| The same by 0.25 | 4.17 | 4.03 | 4.00 | 3.96 | 3.93 | No |
+
+One rule covers the table: a cut pays once the projections to come leave half of the directions alone, and the rings are out.
+Cold scans are not cut. Closing flats and a guessed centre would save a fifth and at best a third, for summing everything twice.
+
+## Where the layers are kept
+
+| Option | |
+|---|---|
+| Each layer is a blob, and the record lists them | Repair, draining, archiving, deleting and audits would all have to learn of layers. Not built |
+| Stores keep early layers in memory, and write the joined blob at the end | Built first, in commit 45823ac. The stores hold 17 GB of fresh memory for a Kestrel scan, and write 22 GB after its last frame, where whole slices are 17 |
+| **Early layers go to a draft in the pack, with room for the rest** | After the last frame the stores write 6 GB. It needs no other format, since a strip's checksum is seeded only with its row, and the index goes in front last |
+
+A draft is synced as it grows, and is not read again at the end, which would cost the disks what the second write did. So bytes that rot in those
+few seconds make a damaged copy, just as if they had rotted afterwards. A store checks a draft whenever it passes it on.
+
+A worker keeps its early layers packed, at 4.2 MB a row beside a sum of 23, and unpacks them again at the end. Keeping the whole steps
+would save about 8 ms a row, on cores that then wait for the link, and would take twice the memory. It was not built.
+
+## What it costs
+
+| For a Kestrel row | Whole | Two layers | Three |
+|---|---|---|---|
+| The link's time after the last frame, for the scan, from the sizes above | 8.5 s | 2.9 s | About 2.3 s |
+| Bytes on the link and in each copy, measured on 64 rows | 4.2 MB | 5.5 MB | 6.7 MB |
+| Workers' CPU for the whole scan, measured on 64 rows | 233 ms | 306 ms | 389 ms |
+| Unpackings for a reader who comes later | 1 | 2 | 3 |
+| Tail in one run each, of 64 rows behind 31.25 MB/s, with cuts at fixed projections | 9.33 s | 3.62 s | 3.24 s |
+
+The third layer buys 0.4 s for as much again as the second costs, so workers cut once. Everything else takes any number.
+
+**Merging layers when idle does not pay.** It would free 2.7 GB of a copy's 27, frames included, and save each later reader about 10 ms a
+slice. It would cost two unpackings and a packing, or 40 ms, and a rewrite of every copy. So it needs four readings of the whole volume to break even.
+A reader who follows the scan pays nothing: it unpacks estimates as they come, and had the volume 0.15 s after the tail in those runs.

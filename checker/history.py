@@ -158,6 +158,8 @@ class Copy(msgspec.Struct, frozen=True, array_like=True):
     folder: str
     file: str
     content: str
+    is_its_slice: bool = False
+    """Every checksum holds, and it unpacks to the digest in its name. Such copies may differ in their layers."""
 
 
 class Archived(msgspec.Struct, frozen=True):

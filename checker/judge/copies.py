@@ -17,7 +17,7 @@ def two_copies(history: History) -> Iterator[str]:
         for (folder, blob), copies in _by_blob(audit).items():
             if len({copy.machine for copy in copies}) < 2:
                 yield f"{folder}/{blob} is on one machine at {audit.at_s:.1f}: {copies}"
-            elif len({(copy.file, copy.content) for copy in copies}) > 1:
+            elif len({(copy.file, copy.is_its_slice or copy.content) for copy in copies}) > 1:
                 yield f"the copies of {folder}/{blob} differ at {audit.at_s:.1f}: {copies}"
         for blobs in filter(None, _expected(history, audit) - _held(audit)):
             yield f"no folder holds exactly one scan's {_summary(blobs)} at {audit.at_s:.1f}"

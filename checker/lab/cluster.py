@@ -22,6 +22,7 @@ from checker.lab.copies import StoredCopy, contents_in
 from checker.lab.disks import Folder, Volume
 from checker.lab.layout import Layout, Node
 from checker.lab.network import Bridge, Loopback
+from checker.lab.slices import is_its_slice
 from checker.lab.system import call
 from checker.lab.task_errors import TaskErrors
 from checker.workload.client import Access, Client, Pool, connect
@@ -201,7 +202,7 @@ class Cluster:
 
     def copies(self, without: str = "") -> list[Copy]:
         return [
-            Copy(store.node.machine, copy.folder.name, copy.name, digest(content))
+            Copy(store.node.machine, copy.folder.name, copy.name, digest(content), is_its_slice(copy.name, content))
             for store in self.role("store")
             if store.node.name != without
             for copy, content in contents_in(store.disk.data_dir)

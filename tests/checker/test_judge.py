@@ -30,6 +30,7 @@ GOOD = {
     "a delete of unknown outcome lands late": good(a=call(25, "delete", None), b=call(40, "status", 410)),
     "cancelled half way": cancelled(a=put(24, "flats/0", status=409)),
     "two copies of everything": audited(COPIES),
+    "right copies in different layers": audited([replace(c, content=c.machine, is_its_slice=True) for c in COPIES]),
     "a deleted scan left nothing": audited([], a=call(35, "delete")),
     "a refused frame's copy outlives a rollback": audited(
         COPIES, a=Remains(copies=[*COPIES, Copy("c", "id", "flats.0.x", "x")])
@@ -92,6 +93,7 @@ BAD = [
     ("two_copies", audited(COPIES[2:])),
     ("two_copies", audited([replace(COPIES[0], machine="b"), *COPIES[1:]])),
     ("two_copies", audited([replace(COPIES[0], content="flipped"), *COPIES[1:]])),
+    ("two_copies", audited([replace(COPIES[0], is_its_slice=True), *COPIES[1:]])),
     ("two_copies", good(a=Repair(start_s=40, end_s=100, done=False))),
     ("no_orphans", audited([replace(COPIES[0], machine="c"), *COPIES])),
     ("no_orphans", audited(COPIES, a=call(35, "delete"))),

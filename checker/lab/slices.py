@@ -1,0 +1,22 @@
+"""Judging a stored slice by itself. Two right copies need not have equal bytes, since either may be in layers."""
+
+import functools
+import io
+
+import numpy as np
+
+from checker.workload.scans import digest
+from slicefarm.blobs.format import DamagedError
+from slicefarm.blobs.parcels import Parcel
+from slicefarm.blobs.slices import unpack_slice
+
+
+@functools.lru_cache(maxsize=1 << 14)
+def is_its_slice(name: str, content: bytes) -> bool:
+    if not name.startswith("slices."):
+        return False
+    try:
+        np.save(file := io.BytesIO(), unpack_slice(name, Parcel.checked(name, content).body))
+    except DamagedError:
+        return False
+    return name.endswith(f".{digest(file.getvalue())}")

@@ -71,6 +71,9 @@ Cold scans are not cut. Closing flats and a guessed centre would save a fifth an
 A draft is synced as it grows, and is not read again at the end, which would cost the disks what the second write did. So bytes that rot in those
 few seconds make a damaged copy, just as if they had rotted afterwards. A store checks a draft whenever it passes it on.
 
+One slice can now have two right copies with different bytes, if a first attempt was joined on one store and a second went whole. Nothing in the
+cluster compares copies, but the checker did, and failed two fault runs for it. It now accepts two copies that each pass every checksum and unpack to their name's digest.
+
 A worker keeps its early layers packed, at 4.2 MB a row beside a sum of 23, and unpacks them again at the end. Keeping the whole steps
 would save about 8 ms a row, on cores that then wait for the link, and would take twice the memory. It was not built.
 

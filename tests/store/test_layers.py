@@ -93,7 +93,7 @@ async def test_unused_layers_give_their_room_back_once_their_scan_is_over(store,
     await store.put("/layers", FIRST)
     expiring = asyncio.create_task(store.service.keep_expiring(lambda _: False))
     async with asyncio.timeout(30):
-        while store.pack.exists() and FIRST.blob[-100:] in store.pack.read_bytes():  # noqa: ASYNC110
+        while store.pack.exists() and FIRST.blob[-100:] in store.pack.read_bytes():
             await asyncio.sleep(0.05)
     expiring.cancel()
     with pytest.raises(NoCopyError), store.service.reading(SCAN, FIRST.name):

@@ -12,11 +12,14 @@ from slicefarm import Client
 from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.pictures import reduced
 from slicefarm.export import export_slices
+from slicefarm.worker.conveyor import _CUTS_END_S
 from tests.system.farm import scan_path
 from tests.system.scans import random_scan
 from tests.waiting import eventually
 
-ROWS, LATE_FRAMES = 24, 5
+ROWS, FPS = 24, 20
+LATE_FRAMES = int(0.9 * _CUTS_END_S * FPS)
+"""With so few to come, every row is due to be cut."""
 
 
 @pytest.fixture
@@ -25,7 +28,7 @@ def farm(start_farm):
 
 
 def nearly_sent(farm):
-    farm.open(scan := random_scan(rows=ROWS, columns=300, angles=100, fps=20))
+    farm.open(scan := random_scan(rows=ROWS, columns=300, angles=100, fps=FPS))
     farm.send(scan, scan.slots[:-LATE_FRAMES])
     eventually(lambda: len(early_layers(farm, scan)) == ROWS)
     return scan

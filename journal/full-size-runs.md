@@ -74,4 +74,4 @@ last, once each, and neither was looked into.
 
 Stores kept the previews of ended scans until they filled 256 MB. They now drop them. That was expected to be the cause, but in a shorter
 second run they grew as before, to 136 MB and more by period 14.
-So none of the three causes is known.
+The causes were [found later](history.md#why-a-long-day-kept-growing).

@@ -54,3 +54,28 @@ each, for reports that were lost. Its records can be 300 kB, so a group may have
   `malloc_trim` ended it. Stores keep freed memory on purpose, so bursts on an overloaded machine still raise theirs, from 122 to 147 MB.
 - etcd compacted every minute, and took three to reach its full size of about 115 MB. At 15 s it took 90 at the same load. The price is a
   shorter stretch in which the check of a disk sees every change.
+
+## Why a long day kept growing
+
+Each node of a `checker day` logged its heap and its objects every minute or so. The machine was overloaded twofold or more, and each variant ran once.
+There is no leak. Over 27 minutes a store of 0.5.0 kept about 50 MB of heap in use, while its resident memory rose. So did the standby, at 29 MB.
+
+uvloop gives each TLS connection a buffer of 256 kB, of which little is touched. A buffer that is cut from pages which were used before is resident for its whole
+life, and trimming cannot return it. With 60 connections that came and went beside other allocations, a bare loop grew by just those 15 MB and then stayed level.
+
+| Variant | Anonymous memory, MB |
+|---|---|
+| 0.5.0: stores never trim, and coordinators at each collection, a minute or more apart | A store: 89 at minute 2, and 114 at minute 27. The standby: 59, and 70 after about 14 |
+| Buffers of their own mappings, by a fixed `M_MMAP_THRESHOLD` | The bare loop reached the same size, only later, since glibc uses free heap first |
+| Trimming every second, while the process uses under half a core | A store: 76 to 85 for 41 minutes. The standby: 65 to 74 until the overload brought more connections, and then 90. The leader: 63 to 94 |
+| **Trimming every second, within 10 MB a second of page faults (kept)** | Not measured to the end |
+
+The third would also trim a store under a Kestrel scan, whose large buffers are kept on purpose. The fourth bounds that cost whatever the load.
+Whether the 42 periods now pass is not known, since that takes a quiet machine. The ledger's own process was level, so its growth is etcd's.
+
+## A takeover with millions of angles
+
+With 199 waiting scans of 30,000 angles, a published slice could not be read for 15 s after the leader was killed, and the lead changed hands up to three times.
+I blamed the loading, which took 20 ms a scan, mostly for two dictionaries of its frames. A byte for each frame made that 2.3 ms, and the outage was still 10.7 to 15 s.
+The rest was 54 MB of settings, read all at once through etcd, with the beats timing out behind them. Settings never change, so a standby now reads them ahead.
+The outage was then 3.3 and 3.4 s, on a machine that was overloaded threefold. A coordinator that has just started still has to read them, eight at a time.

@@ -1,4 +1,4 @@
-"""Keeping freed memory for the next blob, or returning it where no blobs pass.
+"""Keeping freed memory for the next blob.
 
 By default glibc hands large buffers back to the kernel, so each blob is made or received in pages that must be
 faulted in again. A virtual machine may have handed those on to its host, and then they cost seconds a gigabyte.
@@ -18,9 +18,3 @@ def keep_freed_memory() -> None:
         mallopt(_M_TRIM_THRESHOLD, _KEPT_BYTES)
         mallopt(_M_MMAP_THRESHOLD, _LARGEST_KEPT_BUFFER_BYTES)
         mallopt(_M_ARENA_MAX, 1)
-
-
-def return_freed_memory() -> None:
-    """By itself glibc returns only the top of its heap, so a node would stay as large as its worst burst made it."""
-    if malloc_trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
-        malloc_trim(0)

@@ -16,14 +16,13 @@ from typing import Annotated, Any
 import msgspec
 import typer
 
-from slicefarm.blobs.heap import return_freed_memory
 from slicefarm.cli.logs import log_as_node, log_as_text
 from slicefarm.local.limits import raise_open_file_limit
 from slicefarm.local.plan import LocalPlan, stores_for, workers_for
 from slicefarm.model.config import ClusterConfig, Placement, WorkerSettings, load_config, node_named
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.roles import Role
-from slicefarm.net.event_loop import keep_collecting_garbage, run_loop
+from slicefarm.net.event_loop import keep_collecting_garbage, keep_trimming, run_loop
 from slicefarm.net.keys import for_role
 
 log = logging.getLogger(__name__)
@@ -108,7 +107,7 @@ def coordinator(config: ConfigFile, name: NodeName) -> None:
     # Each collection walks all held requests, so they are rare. A higher threshold lets refusals pile up.
     # Survivors move on at the next one: gathered over ten, a crowd's connections took 0.2 s to walk.
     gc.set_threshold(100_000, 0)
-    _run(name, run_coordinator(cluster, name), trimming=True)
+    _run(name, run_coordinator(cluster, name))
 
 
 def store(config: ConfigFile, name: NodeName) -> None:
@@ -126,7 +125,7 @@ def ledger(config: ConfigFile, name: NodeName) -> None:
     cluster = _prepare(config, name, "ledger")
     from slicefarm.ledger.node import run_ledger
 
-    _run(name, run_ledger(cluster, name), trimming=True)
+    _run(name, run_ledger(cluster, name))
 
 
 def worker(
@@ -153,7 +152,7 @@ def worker(
     )
     from slicefarm.worker.node import run_worker
 
-    _run(name, run_worker(cluster, name, settings))
+    _run(name, run_worker(cluster, name, settings), trimming=False)
 
 
 def _overridden(settings: WorkerSettings, **flags: float | str | None) -> WorkerSettings:
@@ -178,10 +177,12 @@ def _prepare(config: Path, name: str, role: Role) -> ClusterConfig:
     return own
 
 
-def _run(name: str, node: Coroutine[Any, Any, object], trimming: bool = False) -> None:
+def _run(name: str, node: Coroutine[Any, Any, object], trimming: bool = True) -> None:
     async def until_signalled() -> None:
         gc.freeze()  # What was imported stays for good, so no collection needs to walk it.
-        keep_collecting_garbage(return_freed_memory if trimming else None)
+        keep_collecting_garbage()
+        if trimming:
+            keep_trimming()
         task = asyncio.create_task(node)
         for number in (signal.SIGINT, signal.SIGTERM):
             asyncio.get_running_loop().add_signal_handler(number, task.cancel)

@@ -16,7 +16,7 @@ from slicefarm.ledger.formats import claim_folder
 from slicefarm.model.config import ClusterConfig, StoreNode, node_named
 from slicefarm.net.accepting import accepting
 from slicefarm.net.calls import node_session
-from slicefarm.net.event_loop import keep_collecting_garbage, run_loop
+from slicefarm.net.event_loop import keep_collecting_garbage, keep_trimming, run_loop
 from slicefarm.net.leader import LeaderLine
 from slicefarm.net.loops import run_together
 from slicefarm.net.metrics import Meter
@@ -104,7 +104,8 @@ async def _own(
 async def _help(
     config: ClusterConfig, node: StoreNode, recent: RecentFrames, number: int, channel: socket.socket
 ) -> None:
-    keep_collecting_garbage(None)
+    keep_collecting_garbage()
+    keep_trimming()
     async with node_session(config, behind_link=node.zone == "nodes") as session:
         owner = Owner(node, stores := Stores(session, config, node.zone), number, channel)
         intake = Intake(config, node, stores, cast(Ledger, owner), owner, owner.commit, Meter())

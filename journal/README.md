@@ -75,6 +75,7 @@ describe it as it is.
 - [bridges](bridges.md): Giving a streamed frame its place, and holding it.
 - [synthetic-detector](synthetic-detector.md): How synthetic scans are made and sent.
 - [export](export.md): How exports are written and resumed.
+- [health](health.md): Judging the cluster once, and what a storm of refusals may cost.
 - [web-page](web-page.md): What the page asks of the cluster.
 
 ## Access and running

@@ -245,8 +245,10 @@ def test_previews_are_rationed_and_a_hidden_tab_asks_for_nothing(farm, visitor):
     }"""
     page.evaluate(hide, True)
     eventually(lambda: not visitor.requests_during(1.5), patience_s=8)
+    expect(page.get_by_label("Health")).to_contain_text("does not say")  # An old verdict is none.
     farm.ask("POST", f"{scan_path(scan.name)}/cancel")
     page.evaluate(hide, False)
+    expect(page.get_by_label("Health")).not_to_contain_text("does not say")
     expect(visitor.part("state")).to_have_text("cancelled")
     expect(page.get_by_role("heading", name="Row 2, partial")).to_be_visible()
 

@@ -41,9 +41,10 @@ def without_outliers(angles_deg: np.ndarray, lines: np.ndarray, passes: int = 2)
         odd &= ((odd.mean(axis=1) < _MOST_CHANGED) & (apart_deg[2, some] <= 4 * step_deg))[:, None]
         return np.where(_widened(odd, reach, np.maximum), median_of_three(*others), own)
 
-    sums = total(lines)
-    by_beam = beams[0, :, 0] * lines.shape[1]
-    suspects = np.argsort(np.abs(steps := sums - sums[near[0]] - by_beam), kind="stable")[-_SAMPLED:]
+    sums, by_beam = total(lines), beams[0, :, 0] * lines.shape[1]
+    steps = sums - sums[near[0]]
+    by_beam *= np.abs(steps - by_beam) < np.abs(steps)  # A picture that differs all over passes for another beam too.
+    suspects = np.argsort(np.abs(steps := steps - by_beam), kind="stable")[-_SAMPLED:]
     before, after = steps[suspects], total(mended(suspects)) - total(mended(near[0, suspects])) - by_beam[suspects]
     mostly_better = (np.abs(after) < np.abs(before) / 2).sum() > 2 + 2 * (np.abs(after) > 2 * np.abs(before)).sum()
     if not (mostly_better or math.fsum(after * after) < _STEADIER * math.fsum(before * before)):

@@ -39,7 +39,7 @@ _DARKER = 2
 _LEAST_STRETCH, _PLAIN_STRETCH = 0.025, 0.08
 _CLEAR_OVERLAP = 0.95
 """A few directions of a half acquisition often match by chance, but not with this correlation."""
-_SWAYED_BY_STILL_PARTS = {"scale", "stretch", "unmirrored"}
+_MIRRORED = {"scale", "stretch", "unmirrored"}
 _SHORT_ARC_DEG = 7
 """A full turn in radians is less."""
 
@@ -89,10 +89,12 @@ def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = N
             width = fit_stretch(2 * np.radians(angles[moments.contained]), moments.spread[moments.contained])
             if not abs(1 + width.share - of_views["stretch"]) / 5 < width.error < _PLAIN_STRETCH:
                 del of_views["stretch"]
-        symptoms = of_views | symptoms
         still = still or ((opposite := views.opposite) is not None and views.has_still_part(opposite))
-    if still:  # It is weighed and mirrored with the sample. What turns does mirror, so the angles' scale is right.
-        symptoms = {symptom: size for symptom, size in symptoms.items() if symptom not in _SWAYED_BY_STILL_PARTS}
+        symptoms = {
+            symptom: size for symptom, size in of_views.items() if not (still and symptom in _MIRRORED)
+        } | symptoms
+    if still:  # It is weighed and mirrored with the sample, but cannot bend the path of the centre of mass.
+        symptoms.pop("stretch", None)
         by_mass, offset, by_mirror = None, None, by_mirror if by_turning else None
     return replace(
         plain,

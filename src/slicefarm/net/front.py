@@ -7,7 +7,6 @@ import asyncio
 import contextlib
 import functools
 import logging
-import random
 import re
 import socket
 import ssl
@@ -32,7 +31,7 @@ log = logging.getLogger(__name__)
 
 _IDLE_S, _BODY_SILENCE_S, _READER_SILENCE_S, _LINGER_S = 3600, 20, 30, 10
 _MAX_MESSAGE_BYTES = 16_000_000
-_SHED_SHARE = 1 / 16
+_SHED_SHARE = 0.2
 _REMEMBERED_BYTES = 1024
 _REQUEST_LINE = re.compile(rb"(?:\r\n)?([A-Z]+) ([^\0- \x7f]+) HTTP/1\.([01])\r\n")
 _STATUS_LINES = {status.value: f"HTTP/1.1 {status.value} {status.phrase}\r\n" for status in HTTPStatus}
@@ -185,8 +184,7 @@ class Front:
 
         `pass_on` gets each connection whose request begins like none of the routes, and the bytes that were read.
         """
-        self.shed: PassOn | None = None
-        """While this is set, it gets some of the connections. Those with TLS are closed instead, to be dialled anew."""
+        self._takers: list[PassOn] = []
         self._pass_on = pass_on
         self._routes: dict[str, list[tuple[Any, Any, web.RouteDef]]] = {}
         for each in routes:
@@ -208,6 +206,10 @@ class Front:
         """A connection that comes with `unread` bytes was in use elsewhere, and is plain."""
         self._tasks.add(task := asyncio.create_task(self._serve(accepted, None if unread else context, unread)))
         task.add_done_callback(self._tasks.discard)
+
+    def shed(self, taker: PassOn | None) -> None:
+        """Gives it a share of the connections in use, at their next requests. Those with TLS are closed instead."""
+        self._takers = [taker] * (1 + int(_SHED_SHARE * len(self._handled))) if taker else []
 
     async def aclose(self) -> None:
         for task in self._tasks:
@@ -239,11 +241,12 @@ class Front:
             return False
         if self._pass_on and request.path[1:].partition("/")[0] not in self._routes:
             await self._hand_over(connection, head, self._pass_on)
-        if self.shed and random.random() < _SHED_SHARE:
+        if self._takers:
+            taker = self._takers.pop()
             if connection.is_secure:
                 request.keep_alive = False
             else:
-                await self._hand_over(connection, head, self.shed)
+                await self._hand_over(connection, head, taker)
         self._handled[connection] = request
         try:
             response = preflight_answer(request) or await self._handle(request)

@@ -9,6 +9,7 @@ import asyncio
 import contextlib
 import functools
 import gc
+import itertools
 import logging
 import os
 import signal
@@ -21,7 +22,7 @@ import msgspec
 from aiohttp import web
 
 from slicefarm.blobs.client import Stores
-from slicefarm.blobs.format import Bytes
+from slicefarm.blobs.format import MAX_BLOB_BYTES, Bytes
 from slicefarm.blobs.parcels import Parcel
 from slicefarm.blobs.protocol import BandRequest
 from slicefarm.ledger.client import Ledger, Outcome
@@ -36,7 +37,6 @@ from slicefarm.net.server import checks, decode, message_response, read_message
 from slicefarm.store.commits import Commit, Saved
 from slicefarm.store.copies import Writer
 from slicefarm.store.intake import Intake
-from slicefarm.store.receiving import PARCEL_PATH, read_parcel
 from slicefarm.store.recent import RecentFrames
 from slicefarm.store.tally import Tally
 
@@ -49,7 +49,7 @@ _FOR_ANY, _FOR_THE_OWNER, _PRIVATE = b"a", b"o", b"p"
 _MOST_UNREAD_BYTES = 1 << 18
 _REPORT_EVERY_S, _IDLE_REPORT_EVERY_S = 0.1, 0.25
 _IDLE_LOAD, _BUSY_LOAD, _FULL_LOAD = 0.05, 0.65, 0.8
-"""Shares of a core that an event loop takes. A busy one gets no new connections, and a full one sheds some."""
+"""Shares of a core that a process takes. A busy one gets no new connections, and a full one sheds some."""
 _FULLY_LATE_S = 0.05
 _LOAD_OF_A_CONNECTION = 0.001
 """Counted until the next report, so that a burst of connections is spread."""
@@ -129,7 +129,11 @@ class Helpers:
         bands: list[web.RouteDef],
     ) -> None:
         async def write(request: Request) -> web.Response:
-            await intake.writer.write_here(request.match_info["scan_id"], await read_parcel(request))
+            """The helper has packed or checked these blobs."""
+            body, fields = memoryview(await request.read_body(MAX_BLOB_BYTES)), request.match_info
+            ends = itertools.pairwise(itertools.accumulate(map(int, fields["sizes"].split(",")), initial=0))
+            blobs = dict(zip(fields["label"].split(","), (body[start:end] for start, end in ends), strict=True))
+            await intake.writer.write_here(fields["scan_id"], Parcel(blobs, body))
             return message_response(None)
 
         def call(path: str, kind: Any, answer: Callable[[Any], Awaitable[object]]) -> web.RouteDef:
@@ -140,7 +144,11 @@ class Helpers:
 
         self._pids, self._channels, self._intake = list(channels), list(channels.values()), intake
         self._front, self._loads = front, Loads(1 + len(channels))
-        routes = [route("PUT", "/copies" + PARCEL_PATH, write), *bands, call("/commits", Commit, intake.commit)]
+        routes = [
+            route("PUT", "/copies/{scan_id}/{label}/{sizes}", write),
+            *bands,
+            call("/commits", Commit, intake.commit),
+        ]
         routes += [call("/reads", list[str], lambda keys: ledger.transact(read=keys))]
         routes += [call("/reports", _Report, self._hear)]
         self._private = Front(routes, checks(lambda request, handler: handler(request)))
@@ -167,7 +175,7 @@ class Helpers:
 
         async def keep_shedding() -> None:
             async for self._loads.shares[0] in _loads():
-                self._front.shed = shed if self._loads.should_shed(0) else None
+                self._front.shed(shed if self._loads.should_shed(0) else None)
 
         try:
             await run_together(keep_shedding(), *map(listen, self._channels))
@@ -195,7 +203,8 @@ class Owner(Writer):
         self._number, self._channel, self._pool = number, channel, Pool(lambda _: "", dial=self._dial)
 
     async def write_here(self, scan_id: str, parcel: Parcel) -> None:
-        await self._ask("PUT", f"/copies/{scan_id}/{parcel.label}", parcel.body)
+        sizes = ",".join([str(len(blob)) for blob in parcel.blobs.values()])
+        await self._ask("PUT", f"/copies/{scan_id}/{parcel.label}/{sizes}", parcel.body)
 
     async def commit(self, commit: Commit) -> Saved:
         return await self._call("/commits", commit, Saved)
@@ -236,7 +245,7 @@ class Owner(Writer):
                     report = _Report(self._number, *figures)
                     orders, should_shed = await self._call("/reports", report, tuple[StoreOrders, bool])
                     intake.obey(orders)
-                    front.shed = functools.partial(self.pass_on, purpose=_FOR_ANY) if should_shed else None
+                    front.shed(functools.partial(self.pass_on, purpose=_FOR_ANY) if should_shed else None)
 
         await run_together(listen(), keep_reporting())
 
@@ -252,17 +261,17 @@ class Owner(Writer):
 
 
 async def _loads() -> AsyncIterator[float]:
-    """Several times a second, the share of a core that the event loop takes.
+    """Several times a second, the share of a core that this process takes. Its threads share the interpreter's lock.
 
-    Its lateness counts too, since it may be waiting for the interpreter's lock or for the core.
+    The loop's lateness counts too, since it may be waiting for a core.
     """
     load = 0.0
     while True:
         pause_s = _REPORT_EVERY_S if load > _IDLE_LOAD else _IDLE_REPORT_EVERY_S
-        began_s, had_s = time.monotonic(), time.thread_time()
+        began_s, had_s = time.monotonic(), time.process_time()
         await asyncio.sleep(pause_s)
         took_s = time.monotonic() - began_s
-        latest = (time.thread_time() - had_s) / took_s + min(took_s - pause_s, _FULLY_LATE_S) / _FULLY_LATE_S
+        latest = (time.process_time() - had_s) / took_s + min(took_s - pause_s, _FULLY_LATE_S) / _FULLY_LATE_S
         yield (load := (load + latest) / 2)
 
 

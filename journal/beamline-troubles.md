@@ -59,3 +59,13 @@ The last column is the price, and is paid only if the stripes did move. Stripes 
 No single range catches a wrong unit, since pixels run from 20 nm to 100 um. The width of a fringe in pixels varies far less, so the limits go by that.
 They are checked on admission, and not when settings are decoded, or stored scans would no longer open. A first limit of half the detector's width refused
 ordinary filters on scans of 19 columns.
+
+## What it cost
+
+False alarms on the 960 good scans fell from 5 to 3. At first a still part excused any finding about the angles' scale, and 3 of 30 scans with a counter for
+angles got through. A still part cannot bend the path of the centre of mass, so that test now always counts. Faults in samples wider than the view were
+measured only before this, and in part: for five kinds of wrong angles, 41 of 150 were missed against 35.
+
+The check read each row of each frame by itself. It now reads consecutive frames in one call, and `reconstruct` no longer imports the client. The new tests
+take back much of that. For 3000 x 32 x 2048 on one thread of an overloaded machine, user time was 3.9, 4.4 and 4.1 s, in turn with 5.2, 4.6 and 4.4 s for 0.5.0.
+The sums and the inversions are about half of it, and starting Python a quarter.

@@ -3,7 +3,9 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.scenes import Scene, turn
-from slicefarm.model.blanks import skipping_blanks
+from slicefarm.coordinator.core.scan import Scan
+from slicefarm.model.blanks import blank_digest, skipping_blanks
+from slicefarm.model.records import Header, Record
 from tests.engine.scans import frames_of, slices_of
 
 SCENE = Scene(rows=1, columns=96, angles_deg=turn(180, 300), grains=8)
@@ -19,6 +21,14 @@ def test_lone_projections_of_zeros_change_no_setting_and_so_restart_no_sum():
     assert with_zeros(SETTINGS, [7, 20, 21]).skip_projections == (20, 21)
     assert with_zeros(SETTINGS, [7], lone_too=True).skip_projections == (7,)
     assert with_zeros(replace(SETTINGS, keep_bad_frames=True), [7]).skip_projections == (7,)
+
+
+def test_a_stored_scan_keeps_the_rule_of_its_engine_until_it_adopts_the_new_one():
+    records = {"projections/7": Record(blank_digest(1, SETTINGS.row_bytes), ("a", "b"))}
+    scan = Scan("g/a", Header("id", "active", 1, "fourier-5:0", predates_rounding=False), SETTINGS, records)
+    assert scan.recipe().settings.skip_projections == (7,)
+    scan.header = replace(scan.header, engine="fourier-6:0")
+    assert scan.recipe().settings == SETTINGS
 
 
 @pytest.mark.parametrize("recipe", [{}, {"remove_rings": True}])

@@ -57,6 +57,10 @@ half a core, 3,000 frames a second cost 1,234 microseconds each, against about 9
 - The loop's CPU time was taken for its load. The owner then ran at 97% of a core with idle helpers, since its loop spent the
   rest waiting for the writers' threads. Counting the loop's lateness too took two stores of three cores from 5,894 frames a
   second with a p99 of 2.24 s to 7,413 of 7,500 offered with 0.37 s.
+- Moving one connection in 16 requests was too slow, since a full store's connections make only five requests a second. With 13,333 frames
+  a second offered to two stores, which shared their eight cores with the senders and the ledger, they saved 8,739. Counting all of a process's threads as
+  its load, and not checking a helper's parcel again, gave 9,653 and 9,692. Moving a fifth of the busy connections ten times a second gave 11,364 and 12,133.
+  For three stores, which each hold two thirds of the frames, that would be about 17,000.
 - Closing a connection to move it is proper HTTP, but simple senders ignore `Connection: close`, and our own benchmark died of it.
   A plain connection is now passed to the other process between two requests. Only one with TLS is closed.
 - Cold caches looked like the main cost of a small frame. Sleeping 5 or 15 ms in each turn of the loop, to take more at once, saved
@@ -76,6 +80,12 @@ and has no index, limits, hedging or reads.
 The aim was 1.5, and only large frames meet it. These rows include the [direct writes](direct-writes.md). Remembering parsed
 headers and tokens, and one ledger transaction for all scans' parcels, were not measured apart. The profile is now flat. A parcel costs about
 2 ms, as much as four small frames: two hand-overs to a thread, a request and a hedge. One parcel for all scans is the next step.
+
+## Faults
+
+Four seeds of the fault campaign, 7100 to 7103, ran with three processes a store and connections moved at random all the time. Four at once,
+beside 2,500 slow connections on the same eight cores, two missed a time limit and one did not end. Even a status then took 1.6 s.
+Two at a time and alone, all four kept every promise.
 
 ## TLS
 

@@ -43,3 +43,6 @@ Order acts only on what waits. In that run of 33 kB frames, and in one of 66 kB,
 nothing waited, and each scan got an eighth. Admission has to prevent that case. The deleted rule for scans that are behind was meant for
 it, but 0.5.0 also gave all eight the same delay. With a first scan of 800 frames a second on 128 connections beside two of 1,500, its p99 was
 0.33 s without the rule and 0.31 s with it.
+
+Each process of a store has its own gate, so while several take frames, the order holds only within each. They join only when CPU is short.
+A sender that never says `Expect` still sends refused bodies: 10 and 23% of the bytes in two shifts that were starved of cores.

@@ -18,7 +18,7 @@ from slicefarm.access.register import Register
 from slicefarm.access.tokens import Holder, seal, unseal
 from slicefarm.model.credentials import Keys, LinkKey
 from slicefarm.model.errors import Problem
-from slicefarm.net.server import GROUP, admit_node, bearer_token, matches, unauthorized
+from slicefarm.net.server import BIND, GROUP, admit_node, bearer_token, matches, unauthorized
 
 _FOR_EVERY_GROUP = ("/v1/scans", "/v1/whoami", "/v1/openapi.json")
 _SIGNED_LINK = re.compile(r"(?P<start>/links/(?P<link>[^/]+)/)[^/?]+")
@@ -40,6 +40,7 @@ class Guard:
             await self._require_in_force(holder)
         if "signature" not in request.match_info and not _reaches(holder.group, request):
             raise Problem(403, "forbidden", f"This token reaches only the scans of group {holder.group!r}.")
+        request[BIND] = lambda url: self._bound(url, holder)
         response = await handler(request)
         if request.method == "GET" and not response.prepared:  # It may have been held for minutes.
             await self._require_in_force(holder)

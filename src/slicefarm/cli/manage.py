@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
-from slicefarm.cli import reruns, upkeep
+from slicefarm.cli import previews, reruns, upkeep
 from slicefarm.cli.connecting import Cluster, Json, Scan, answer, with_client
 from slicefarm.cli.reports import check_report, refusal_line, scan_report, scan_table
 from slicefarm.cli.scans import PatienceS
@@ -107,6 +107,7 @@ def add_commands(app: typer.Typer) -> None:
         scans,
         status,
         report,
+        previews.preview,
         cancel,
         delete,
         reruns.rerun,

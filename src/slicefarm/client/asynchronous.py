@@ -1,14 +1,16 @@
 """The client for asyncio programs."""
 
+import asyncio
 import contextlib
 import functools
 import io
 import math
 import operator
 import os
+import statistics
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Literal, Self, TypeVar
 from urllib.parse import quote, urlencode
@@ -24,18 +26,22 @@ from slicefarm.client.endpoints import Answer, Endpoints
 from slicefarm.client.ingest import Ingest
 from slicefarm.client.packed import Fetcher, checked_slice, slice_digest
 from slicefarm.client.patience import Patience
+from slicefarm.client.tasks import all_of
 from slicefarm.client.volumes import POLL_S, SliceReader, require_hope
 from slicefarm.model.api import (
+    OVERVIEW_SIZE,
     PREVIEW_WAIT_S,
     Accepted,
     ClusterStatus,
     LayerLinks,
+    Overview,
+    OverviewRow,
     Publication,
     Publications,
     ScanList,
     ScanStatus,
 )
-from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.recipe import Recipe, Rerun
 from slicefarm.model.report import Report
 from slicefarm.model.scan import FrameKind, ScanSettings, scan_name, slot
@@ -48,6 +54,7 @@ T = TypeVar("T")
 PATIENCE_S = 60.0
 _BULK_BYTES = 1 << 20
 """Smaller slices and frames are not worth starting processes for."""
+_OVERVIEW_STREAMS = 8
 _HELD_S = 0.5  # A long wait is many short ones, since a paused coordinator looks like one that is holding its answer.
 
 
@@ -57,7 +64,11 @@ class Preview:
     partial: bool
     """False once the image is the final slice."""
     projections: int
-    """How many projections are in the image."""
+    """How many projections are in the image. For an overview, the fewest in any of its rows."""
+    assumed: list[str] = field(default_factory=list)
+    """What stands in for a centre, flats or darks that are still to come, as sentences."""
+    rows: list[int] = field(default_factory=list)
+    """Those that the image shows."""
 
 
 @dataclass(frozen=True)
@@ -233,10 +244,42 @@ class AsyncClient:
         return (await self._endpoints.ask("GET", path, allow_redirects=False)).headers["Location"]
 
     async def preview(self, scan: str, row: int) -> Preview:
-        """The slice so far. Raises 409 `no_preview` if computing has not begun on that row."""
+        """The slice so far. Raises 409 `no_preview` if there is none, as before the first projections."""
         answer = await self._endpoints.ask("GET", f"{scan_path(scan)}/previews/{row}", PREVIEW_WAIT_S)
         partial, projections = answer.headers["Slicefarm-Partial"], answer.headers["Slicefarm-Projections"]
-        return Preview(_image(answer.body), partial != "false", int(projections))
+        assumed = msgspec.json.decode(answer.headers.get("Slicefarm-Assumed", "[]"), type=list[str])
+        return Preview(_image(answer.body), partial != "false", int(projections), assumed, [row])
+
+    async def overview(self, scan: str, size: int = OVERVIEW_SIZE, wait_s: float = 10.0) -> Preview:
+        """The whole volume so far as (z, y, x), at most `size` a side: evenly spaced rows, each reduced by block means.
+
+        A row that is not there after `wait_s` is NaN. Raises 409 `no_preview` if none is.
+        """
+        deadline, path = time.monotonic() + wait_s, f"{scan_path(scan)}/overview?size={size}"
+        stores, images = Endpoints(self._session, [""], Patience(0)), dict[int, Preview]()
+
+        async def fetch(rows: Iterator[OverviewRow], assumed: list[str]) -> None:
+            for each in rows:
+                with contextlib.suppress(Problem):  # The next answer has another link.
+                    image = _image((await stores.ask("GET", each.url)).body)
+                    images[each.row] = Preview(image, each.partial, each.projections, assumed * each.partial)
+
+        while True:
+            listed = await self._ask(Overview, "GET", path, held_s=PREVIEW_WAIT_S)
+            rows = sorted([*listed.missing_rows, *(each.row for each in listed.rows)])
+            new = (each for each in listed.rows if each.row not in images)
+            await all_of(fetch(new, listed.assumed) for _ in range(_OVERVIEW_STREAMS))
+            if len(images) == len(rows) or time.monotonic() >= deadline:
+                break
+            await asyncio.sleep(POLL_S)
+        if not images:
+            raise unavailable(f"No store gave a row of the overview of {scan!r}.")
+        shape = statistics.mode(each.image.shape for each in images.values())  # It can change when the centre is found.
+        images = {row: each for row, each in images.items() if each.image.shape == shape}
+        volume = np.stack([images[row].image if row in images else np.full(shape, np.nan, "f4") for row in rows])
+        partial = len(images) < len(rows) or any(each.partial for each in images.values())
+        assumed = list(dict.fromkeys(sentence for each in images.values() for sentence in each.assumed))
+        return Preview(volume, partial, min(each.projections for each in images.values()), assumed, rows)
 
     async def publications(self, scan: str, after: int = 0) -> list[Publication]:
         """Every publication so far whose `seq` is above `after`."""

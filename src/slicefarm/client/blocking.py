@@ -79,6 +79,7 @@ class Client:
     slice_file = _blocking(AsyncClient.slice_file)
     volume = _blocking(AsyncClient.volume)
     preview = _blocking(AsyncClient.preview)
+    overview = _blocking(AsyncClient.overview)
     publications = _blocking(AsyncClient.publications)
     cancel = _blocking(AsyncClient.cancel)
     delete = _blocking(AsyncClient.delete)

@@ -12,6 +12,7 @@ PREVIEW_WAIT_S = 1.5
 """How long a request for a preview may be held while a worker makes one."""
 
 MAX_LISTED_SCANS = 1000
+OVERVIEW_SIZE, MAX_OVERVIEW_SIZE = 128, 256
 
 ScanState = Literal["acquiring", "reconstructing", "complete", "stalled", "cancelled", "failed"]
 Resource = Literal["compute", "memory", "link", "disk", "stores"]
@@ -122,6 +123,24 @@ class LayerLink(msgspec.Struct, frozen=True):
 
 class LayerLinks(msgspec.Struct, frozen=True):
     layers: list[LayerLink]
+
+
+class OverviewRow(msgspec.Struct, frozen=True):
+    row: int
+    partial: bool
+    projections: int
+    url: str
+    """Of the reduced picture, as a `.npy` file. A partial one lasts for some seconds."""
+
+
+class Overview(msgspec.Struct, frozen=True):
+    """The answer to `GET S/overview`."""
+
+    rows: list[OverviewRow]
+    missing_rows: list[int]
+    """They belong to it too, and were not ready in time."""
+    assumed: list[str]
+    """What the partial ones make do with, as sentences."""
 
 
 class LeaseStatus(msgspec.Struct, frozen=True):

@@ -11,7 +11,7 @@ import msgspec
 from slicefarm.model.recipe import CenterSearch, Origin
 from slicefarm.model.records import Record
 from slicefarm.model.report import RowCheck
-from slicefarm.model.scan import ScanSettings
+from slicefarm.model.scan import FrameKind, ScanSettings
 from slicefarm.model.speed import Speed
 
 HEARTBEAT_S = 0.25
@@ -121,6 +121,22 @@ class Windows(msgspec.Struct, frozen=True, array_like=True):
         return bool((self.fetching and not before.fetching) or (self.returning and not before.returning))
 
 
+class Lent(msgspec.Struct, frozen=True):
+    """Some frames of another scan, by slot."""
+
+    scan: str
+    scan_id: str
+    records: dict[str, Record]
+
+
+class StandIns(msgspec.Struct, frozen=True):
+    """What previews use in place of a centre, flats or darks that are still to come."""
+
+    center: float
+    center_source: str
+    references: dict[FrameKind, Lent]
+
+
 class ScanNews(msgspec.Struct, frozen=True):
     scan_id: str
     settings: ScanSettings | None
@@ -131,7 +147,7 @@ class ScanNews(msgspec.Struct, frozen=True):
     published: list[int]
     awaited: list[int]
     to_preview: list[tuple[int, int]]
-    """These three list only rows of the worker's own tasks. A preview comes with the most pixels a side wanted."""
+    """Rows of the worker's own tasks, and previews of rows that nobody holds. Each has the most pixels a side."""
     origin: Origin | None = None
     """Sent with the settings."""
     center: float | None = None
@@ -141,6 +157,8 @@ class ScanNews(msgspec.Struct, frozen=True):
     from_archive: bool = False
     """Its frames may come at any speed."""
     windows: Windows = Windows()
+    stand_ins: StandIns | None = None
+    """Sent with previews that may be sketched."""
 
 
 class WorkerOrders(msgspec.Struct, frozen=True):
@@ -169,7 +187,7 @@ class Result(msgspec.Struct, frozen=True):
 
 
 class Preview(msgspec.Struct, frozen=True):
-    """A running sum is in one store's memory."""
+    """A slice so far is in one store's memory."""
 
     scan_id: str
     row: int
@@ -177,6 +195,7 @@ class Preview(msgspec.Struct, frozen=True):
     digest: str
     store: str
     size: int
+    assumed: list[str] = []
 
 
 class Searched(msgspec.Struct, frozen=True):

@@ -28,6 +28,8 @@ SCAN_PATH = "/v1/scans/{group:[^/]+}/{name:[^/]+}"
 LINK_PATH = "/links/{link}/{signature}"
 GROUP = web.RequestKey[str | None]("group")
 """The one group that the request's token reaches. None for the operator, who reaches all."""
+BIND = web.RequestKey[Callable[[str], str]]("bind")
+"""Signs a link anew, so that it ends with the request's token. The operator has none."""
 ROLE = web.RequestKey[Role]("role")
 """That of the node which is calling."""
 BODY = web.RequestKey[bytearray]("body")
@@ -129,6 +131,10 @@ def decode(message: bytes | msgspec.Raw, kind: type[T]) -> T:
         return msgspec.msgpack.decode(message, type=kind)
     except msgspec.DecodeError as error:
         raise invalid(f"The message is not valid: {error}.") from error
+
+
+def bound_link(request: web.Request, url: str) -> str:
+    return request[BIND](url) if BIND in request else url
 
 
 def json_response(value: object, status: int = 200) -> web.Response:

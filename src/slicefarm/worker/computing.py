@@ -75,9 +75,9 @@ class Computer:
     def flaws(self, job: Job[Pixels], row: int) -> Flaws:
         return self._sums[job].flaws(row - job.task.start)
 
-    async def preview(self, job: Job[Pixels], row: int) -> tuple[NDArray[np.float32], int]:
-        """It waits for a chunk that is being added to this sum, but for no other."""
-        return await asyncio.to_thread(self._sums[job].preview, row - job.task.start)
+    def preview(self, job: Job[Pixels], row: int) -> tuple[NDArray[np.float32], int]:
+        """Any thread may call this. It waits for a chunk that is being added to this sum, but for no other."""
+        return self._sums[job].preview(row - job.task.start)
 
     async def reserve(self, size_bytes: int) -> None:
         """Makes this much memory ready for sums."""

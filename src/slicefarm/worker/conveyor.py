@@ -19,7 +19,7 @@ from slicefarm.blobs.slices import Packed
 from slicefarm.engine.estimates import first_cut
 from slicefarm.model.blanks import blank_digest, skipping_blanks
 from slicefarm.model.config import WorkerSettings
-from slicefarm.model.messages import HEARTBEAT_S, WINDOW_S, ScanNews, Task, Windows, WorkerOrders
+from slicefarm.model.messages import HEARTBEAT_S, WINDOW_S, ScanNews, StandIns, Task, Windows, WorkerOrders
 from slicefarm.model.recipe import Origin, Sweep
 from slicefarm.model.records import Record, inputs_digest
 from slicefarm.model.scan import FRAME_KINDS, FRAME_PACKING, FrameKind, ScanSettings
@@ -56,6 +56,7 @@ class KnownScan:
         self.awaited_earlier: set[int] = set()
         """Under earlier leaders. A new one hears of a reader only when it asks again."""
         self.to_preview: dict[int, int] = {}
+        self.stand_ins: StandIns | None = None
         self.to_search, self.search_tries = False, 0
         self.from_archive, self.windows = False, Windows()
 
@@ -374,14 +375,6 @@ class Conveyor(Generic[Pixels]):
             waiting[job.scan.id] = fetching, returning + sum(r.size_bytes for r in self.returns if r.job is job)
         return waiting
 
-    def next_preview(self) -> tuple[Job[Pixels], int, int] | None:
-        """With its row and size."""
-        for job in self.jobs.values():
-            for row in job.scan.to_preview:
-                if row in job.task.rows and job.projections and not job.summed:
-                    return job, row, job.scan.to_preview.pop(row)
-        return None
-
     def next_search(self) -> KnownScan | None:
         """Scans take turns, in case one's frames cannot be had."""
         scan = min(filter(self.searches, self.scans.values()), key=lambda scan: scan.search_tries, default=None)
@@ -427,7 +420,11 @@ class Conveyor(Generic[Pixels]):
         if scan.settings.center is None and news.center is not None:
             scan.settings = replace(scan.settings, center=news.center)
         scan.cursor, scan.to_preview, scan.to_search = news.cursor, dict(news.to_preview), news.to_search
-        scan.from_archive, scan.windows = news.from_archive, news.windows
+        scan.from_archive, scan.windows, scan.stand_ins = (
+            news.from_archive,
+            news.windows,
+            news.stand_ins or scan.stand_ins,
+        )
         scan.published, scan.awaited = set(news.published), {*news.awaited, *scan.awaited_earlier}
         return scan
 

@@ -20,16 +20,13 @@ from msgspec.structs import replace
 from slicefarm import engine
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.heap import keep_freed_memory
-from slicefarm.blobs.pictures import reduced
 from slicefarm.blobs.protocol import Priority
 from slicefarm.blobs.slices import Packed, pack_slice
-from slicefarm.engine.rounding import rounded
 from slicefarm.model.config import ClusterConfig, WorkerSettings
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages import (
     Failure,
     LinkProbe,
-    Preview,
     Result,
     Searched,
     Task,
@@ -50,6 +47,7 @@ from slicefarm.worker.conveyor import MOST_SENDS, Conveyor, FetchChunk, Job, Ret
 from slicefarm.worker.fetching import Fetcher, Pixels
 from slicefarm.worker.layering import Layering
 from slicefarm.worker.memory import MemoryBudget, allowed_bytes
+from slicefarm.worker.previewing import Previewer
 from slicefarm.worker.probing import probe_link
 from slicefarm.worker.returning import Returner
 from slicefarm.worker.searching import search
@@ -63,7 +61,6 @@ _COMPUTE_LANES = 2
 _RETRY_S = 0.2
 _LEAVE_TAKING_S = 0.5
 _CALIBRATE_EVERY_S = 30.0
-_PREVIEW_REST_FACTOR = 3
 _MOST_ERROR_LENGTH = 300
 
 
@@ -105,6 +102,7 @@ class _Worker:
         self._packers = stack.enter_context(ThreadPoolExecutor(self._cores))
         self._layering = Layering(stores, self._computer, self._packers, self._usage, self._memory.returning_bytes / 2)
         self._checker = Checker(stack.enter_context(ThreadPoolExecutor(1)))
+        self._previewer = Previewer(self._conveyor, self._fetcher, self._computer, self._returner, leader)
         self._results: list[Result] = []
         self._complaints = Complaints(log)
         self._failures: list[Failure] = []
@@ -124,7 +122,7 @@ class _Worker:
             *(self._keep_stepping(self._send_a_parcel) for _ in range(MOST_SENDS)),
             *(self._keep_stepping(self._cut_a_layer) for _ in range(MOST_SENDS)),
             self._keep_stepping(self._report_results),
-            self._keep_stepping(self._send_a_preview),
+            self._previewer.keep_previewing(self._news, self._cores),
             self._keep_stepping(self._search_a_center),
             self._keep_sending_checks(),
             self._keep_stepping(self._probe_the_link),
@@ -239,24 +237,6 @@ class _Worker:
         results, self._results = await self._news.until(lambda: self._results or None), []
         await self._leader.call("/results", results, type(None))
         await asyncio.sleep(results_gap_s(self._leader.hold_s))
-
-    async def _send_a_preview(self) -> None:
-        job, row, size = await self._news.until(self._conveyor.next_preview)
-        async with self._containing_errors(job):
-            await self._preview(job, row, size)
-
-    async def _preview(self, job: Job[Pixels], row: int, size: int) -> None:
-        image, projections = await self._computer.preview(job, row)
-        began, scan_id = time.monotonic(), job.task.scan_id
-        packed = await asyncio.to_thread(
-            lambda: pack_slice(slot("previews", row), *rounded(reduced(image, size), job.scan.settings.tolerance))
-        )
-        rest_s = _PREVIEW_REST_FACTOR * (time.monotonic() - began)
-        with self._complaints.noting("Cannot store a preview"):
-            store = await self._returner.store_preview(scan_id, packed)
-            preview = Preview(scan_id, row, projections, packed.digest, store, size)
-            await self._leader.call("/previews", preview, type(None))
-        await asyncio.sleep(rest_s)
 
     async def _search_a_center(self) -> None:
         scan = await self._news.until(self._conveyor.next_search)

@@ -9,7 +9,7 @@ from slicefarm.model.api import Layer, LayerLink, LayerLinks
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.records import blob_name
 from slicefarm.model.scan import slot
-from slicefarm.net.server import json_response
+from slicefarm.net.server import bound_link, json_response
 
 _LAYERS_A_PAGE = 512
 
@@ -27,5 +27,5 @@ async def get_layers(term: Term, request: web.Request) -> web.Response:
         name = blob_name(slot("layers", layer.row), layer.digest)
         path = Link(scan.id, name, list(layer.holders), {}, packed_with=[]).path(key)
         url = config.url(term.farm.fleet.stores[layer.holders[0]].node, "tier") + path
-        links.append(LayerLink(layer.row, layer.digest, layer.base, url))
+        links.append(LayerLink(layer.row, layer.digest, layer.base, bound_link(request, url)))
     return json_response(LayerLinks(links))

@@ -12,7 +12,8 @@ from aiohttp import web
 
 from slicefarm.coordinator.api.layers import get_layers
 from slicefarm.coordinator.api.listing import list_scans
-from slicefarm.coordinator.api.reading import get_frame, get_packed, get_preview, get_slice
+from slicefarm.coordinator.api.previews import get_overview, get_preview
+from slicefarm.coordinator.api.reading import get_frame, get_packed, get_slice
 from slicefarm.coordinator.api.requests import count, scan_of, wait_s
 from slicefarm.coordinator.core.health.verdict import judge
 from slicefarm.coordinator.term import STATUS_LAG_S, Term
@@ -169,6 +170,7 @@ ROUTES = [
     ("GET", SCAN_PATH + "/slices/{row}", get_slice),
     ("GET", SCAN_PATH + "/packed/{content:slices|projections|flats|darks}/{numbers}", get_packed),
     ("GET", SCAN_PATH + "/previews/{row}", get_preview),
+    ("GET", SCAN_PATH + "/overview", get_overview),
     ("GET", SCAN_PATH + "/{kind:projections|flats|darks}/{index}", get_frame),
     ("GET", SCAN_PATH + "/publications", get_publications),
     ("GET", SCAN_PATH + "/layers", get_layers),

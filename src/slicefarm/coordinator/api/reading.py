@@ -1,4 +1,4 @@
-"""Sending readers to the store that has a slice, a preview or a frame."""
+"""Sending readers to the store that has a slice or a frame."""
 
 import random
 from collections import Counter
@@ -15,7 +15,6 @@ from slicefarm.coordinator.api.requests import scan_of, wait_s
 from slicefarm.coordinator.core.catalog import Entry
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.term import Term
-from slicefarm.model.api import PREVIEW_WAIT_S
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.records import Record, ScanKeys, blob_name
@@ -41,16 +40,16 @@ def _also_without_manifest(handler: _Handler) -> _Handler:
             if not (record := (await term.salvage.records(entry.header, term.running_tier()[0])).get(place)):
                 raise
             term.farm.catalog.header(entry.name)  # It may have been deleted meanwhile.
-            return _redirect(term, entry, place, record)
+            return redirect(term, entry, place, record)
 
     return handle
 
 
 @_also_without_manifest
 async def get_slice(term: Term, request: web.Request) -> web.Response:
-    scan, row, size = await _picture(term, request)
+    scan, row, size = await picture_of(term, request)
     scan = await _with_slice(term, request, scan, row)
-    return _redirect(term, scan, slot("slices", row), scan.records[slot("slices", row)], size=size)
+    return redirect(term, scan, slot("slices", row), scan.records[slot("slices", row)], size=size)
 
 
 async def get_packed(term: Term, request: web.Request) -> web.Response:
@@ -64,32 +63,14 @@ async def get_packed(term: Term, request: web.Request) -> web.Response:
         places = [scan.settings.frame_slot(kind, index) for index in numbers]
         scan, each_bytes = await _with_frame(term, request, scan, places[0]), scan.settings.frame_bytes
     others = {place: scan.records[place] for place in places[1 : blobs_a_read(each_bytes)] if place in scan.records}
-    return _redirect(term, scan, places[0], scan.records[places[0]], packed_with=others)
-
-
-async def get_preview(term: Term, request: web.Request) -> web.Response:
-    farm, (scan, row, size) = term.farm, await _picture(term, request)
-    side = size or scan.settings.slice_columns
-
-    def ready() -> object:
-        return scan.published(row) or scan.header.ended or farm.preview(scan, row, side, fresh=True)
-
-    if not ready() and farm.preview_requested(scan, row, side):
-        await term.until((scan.id, row), ready, PREVIEW_WAIT_S)
-        scan = await scan_of(term, request)
-    if record := scan.published(row):
-        return _redirect(term, scan, slot("slices", row), record, _marks(False, scan.settings.angles), size=size)
-    if preview := farm.preview(scan, row, side, fresh=False):
-        record = Record(preview.digest, (preview.store,))
-        return _redirect(term, scan, slot("previews", row), record, _marks(True, preview.projections), size=size)
-    raise Problem(409, "no_preview", f"No worker has a running sum for slice {row} just now.")
+    return redirect(term, scan, places[0], scan.records[places[0]], packed_with=others)
 
 
 @_also_without_manifest
 async def get_frame(term: Term, request: web.Request) -> web.Response:
     scan, index = await scan_of(term, request), parse(request.match_info["index"], int, "The index")
     scan = await _with_frame(term, request, scan, place := scan.settings.frame_slot(request.match_info["kind"], index))
-    return _redirect(term, scan, place, scan.records[place])
+    return redirect(term, scan, place, scan.records[place])
 
 
 async def _with_slice(term: Term, request: web.Request, scan: Scan, row: int) -> Scan:
@@ -115,7 +96,7 @@ async def _with_frame(term: Term, request: web.Request, scan: Scan, place: str) 
     return scan
 
 
-async def _picture(term: Term, request: web.Request) -> tuple[Scan, int, int | None]:
+async def picture_of(term: Term, request: web.Request) -> tuple[Scan, int, int | None]:
     """The scan, the row and the size to reduce to."""
     scan = await scan_of(term, request)
     row = _checked_row(scan, parse(request.match_info["row"], int, "The row"))
@@ -129,7 +110,7 @@ def _checked_row(scan: Scan, row: int) -> int:
     return row
 
 
-def _redirect(
+def redirect(
     term: Term,
     scan: Scan | Entry,
     place: str,
@@ -154,7 +135,3 @@ def _redirect(
     if record.seq:
         response[RESTS_ON] = {ScanKeys(scan.header.id).records + each for each in (place, *others)}
     return response
-
-
-def _marks(partial: bool, projections: int) -> dict[str, str]:
-    return {"Slicefarm-Partial": str(partial).lower(), "Slicefarm-Projections": str(projections)}

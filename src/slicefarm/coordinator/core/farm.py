@@ -310,15 +310,24 @@ class Farm:
         )
         return self.losses.counted_in(status)
 
-    def preview(self, scan: Scan, row: int, size: int, fresh: bool) -> Preview | None:
-        preview = scan.previews.latest(row, size, self.fleet.now_s, fresh)
+    def preview(self, scan: Scan, row: int, size: int, since_s: float) -> Preview | None:
+        preview = scan.previews.latest(row, size, since_s)
         return preview if preview and self.fleet.is_up(preview.store) else None
 
-    def preview_requested(self, scan: Scan, row: int, size: int) -> bool:
-        """Returns whether one may come soon."""
-        if scan.previews.want(row, size, self.fleet.now_s):
-            self._leasing.wake_holders(scan, row)
-        return any(lease.projections and not lease.is_summed(scan) for _, lease in self._leasing.holders(scan, row))
+    def previews_requested(self, scan: Scan, rows: list[int], size: int) -> list[int]:
+        """Returns the rows for which one may come soon. Those that nobody holds are spread over all workers."""
+        leases, coming = self.fleet.leases_by_scan()[scan.id] if rows else [], []
+        helpers = (
+            list(self.fleet.workers_in_use()) if rows and scan.can_be_sketched and scan.id in self.catalog.open else []
+        )
+        for row in rows:
+            makers = [worker for worker, lease in leases if row in lease.rows and (lease.projections or helpers)]
+            helper = helpers[hash((row,)) % len(helpers)] if helpers and not makers else None
+            makers += [helper] if helper else []
+            if scan.previews.want(row, size, self.fleet.now_s, helper.report.boot if helper else None):
+                self._leasing.wake(makers)
+            coming += [row] if makers else []
+        return coming
 
     def preview_stored(self, preview: Preview) -> None:
         if scan := self.catalog.open.get(preview.scan_id):

@@ -1,41 +1,50 @@
 """One scan's previews: those that readers want, and those that a store holds. Sizes are pixels a side."""
 
 from collections.abc import Collection
+from typing import NamedTuple
 
 from slicefarm.model.api import Layer
-from slicefarm.model.messages import Preview
+from slicefarm.model.messages import Preview, StandIns
 
-_FRESH_S = 1.0
-_KEPT_S = 5.0
+FRESH_S = 1.0
+KEPT_S = 5.0
+
+
+class _Wanted(NamedTuple):
+    size: int
+    since_s: float
+    helper: str | None
+    """The boot of the worker that is to make it, if none holds the row."""
 
 
 class Previews:
     def __init__(self) -> None:
         self._made: dict[int, tuple[Preview, float]] = {}
-        self._wanted: dict[int, tuple[int, float]] = {}
-        """Both by row, with the time at which it arrived or was first asked for."""
+        """By row, with the time at which each arrived."""
+        self._wanted: dict[int, _Wanted] = {}
+        self.stand_ins: StandIns | None = None
+        """What earlier scans have to offer, once a reader has asked for a preview that may need it."""
         self.layers: list[Layer] = []
         """The slices' early layers, in the order in which this leader heard of them."""
 
-    def latest(self, row: int, size: int, now_s: float, fresh: bool) -> Preview | None:
+    def latest(self, row: int, size: int, since_s: float) -> Preview | None:
         preview, at_s = self._made.get(row, (None, 0.0))
-        young = now_s - at_s < (_FRESH_S if fresh else _KEPT_S)
-        return preview if preview and young and preview.size >= size else None
+        return preview if preview and at_s > since_s and preview.size >= size else None
 
-    def want(self, row: int, size: int, now_s: float) -> bool:
+    def want(self, row: int, size: int, now_s: float, helper: str | None = None) -> bool:
         """Returns whether that is news. However many readers ask, a row is previewed about once a second."""
-        wanted_size, since_s = self._wanted.get(row, (0, now_s))
-        self._wanted[row] = max(size, wanted_size), since_s
-        return size > wanted_size
+        before = self._wanted.get(row, _Wanted(0, now_s, None))
+        self._wanted[row] = _Wanted(max(size, before.size), before.since_s, helper)
+        return self._wanted[row] != before
 
-    def wanted(self, rows: Collection[int]) -> list[tuple[int, int]]:
-        """With their sizes, the longest wanted first."""
-        return [(row, size) for row, (size, _) in self._wanted.items() if row in rows]
+    def wanted(self, rows: Collection[int], boot: str) -> list[tuple[int, int]]:
+        """From the worker that holds these rows. With their sizes, the longest wanted first."""
+        return [(row, wanted.size) for row, wanted in self._wanted.items() if row in rows or wanted.helper == boot]
 
     def stored(self, preview: Preview, now_s: float) -> None:
         self._made[preview.row] = preview, now_s
-        if preview.row in self._wanted and self._wanted[preview.row][0] <= preview.size:
+        if preview.row in self._wanted and self._wanted[preview.row].size <= preview.size:
             del self._wanted[preview.row]
 
     def time_passed(self, now_s: float) -> None:
-        self._wanted = {row: wanted for row, wanted in self._wanted.items() if now_s - wanted[1] < _KEPT_S}
+        self._wanted = {row: wanted for row, wanted in self._wanted.items() if now_s - wanted.since_s < KEPT_S}

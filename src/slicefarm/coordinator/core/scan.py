@@ -128,6 +128,15 @@ class Scan:
         return max(0, self.unsaved.first_position - self.settings.position("projections", 0))
 
     @property
+    def saved_projections(self) -> int:
+        return self.settings.angles - self.unsaved.count_from(self.settings.position("projections", 0))
+
+    @property
+    def can_be_sketched(self) -> bool:
+        """A worker can preview its rows without their running sums."""
+        return self.saved_projections > 1 and not self.reads_archive and not (self.origin and self.origin.asked.sweep)
+
+    @property
     def is_cold(self) -> bool:
         """Computing cannot begin before its end: it lacks a centre, or its projections come before its flats."""
         references = self.settings.position("projections", 0)

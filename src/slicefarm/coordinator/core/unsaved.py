@@ -24,6 +24,9 @@ class Unsaved(Collection[str]):
         """The number of frames, if none is lacking."""
         return self._lacking.find(1) if self._count else self._settings.frames
 
+    def count_from(self, position: int) -> int:
+        return self._lacking.count(1, position)
+
     def strike(self, position: int) -> None:
         self._count -= self._lacking[position]
         self._lacking[position] = 0

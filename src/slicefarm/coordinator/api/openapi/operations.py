@@ -13,6 +13,7 @@ from slicefarm.model.api import (
     Accepted,
     ClusterStatus,
     LayerLinks,
+    Overview,
     Publications,
     ScanList,
     ScanStatus,
@@ -167,11 +168,19 @@ OPERATIONS = [
     Operation(
         "get_preview",
         f"GET {_S}/previews/{{row}}",
-        "The slice so far, as a .npy file, with the headers Slicefarm-Partial and Slicefarm-Projections",
+        "The slice so far, as a .npy file, with the headers Slicefarm-Partial, -Projections and -Assumed",
         bytes,
         f"{_GONE} no_preview",
         query="size",
         redirects=True,
+    ),
+    Operation(
+        "get_overview",
+        f"GET {_S}/overview",
+        "A small copy of the volume so far, as links to its rows",
+        Overview,
+        f"{_GONE} no_preview",
+        query="size",
     ),
     Operation(
         "follow_link",

@@ -94,14 +94,14 @@ class Leasing:
                 self._counters["backup_leases"] += 1
                 name = grant.worker.report.name
                 self._notes.add("backed_up", f"{grant.task} is late, so {name!r} backs it up.", worker=name)
-            self._wake([grant.worker])
+            self.wake([grant.worker])
         for scan in scans:
             self.grant_search(scan)
 
     def grant_search(self, scan: Scan) -> None:
         if scan.header.phase == "active" and (worker := next_searcher(scan, self._fleet)):
             scan.searchers[worker.report.boot] = self._fleet.now_s
-            self._wake([worker])
+            self.wake([worker])
 
     def revoke(self, scan: Scan, begun_too: bool = True) -> None:
         for worker, lease in self._leases(scan):
@@ -112,12 +112,9 @@ class Leasing:
         del worker.leases[task]
         worker.revoked.add(task)
 
-    def holders(self, scan: Scan, row: int) -> list[tuple[Worker, Lease]]:
-        return [(worker, lease) for worker, lease in self._leases(scan) if row in lease.rows]
-
     def wake_holders(self, scan: Scan, row: int | None = None) -> None:
         """Of this row, or of any."""
-        self._wake(worker for worker, lease in self._leases(scan) if row is None or row in lease.task.rows)
+        self.wake(worker for worker, lease in self._leases(scan) if row is None or row in lease.task.rows)
 
     def _take_back(self, worker: Worker, failure: Failure) -> None:
         worker.leases.pop(failure.task, None)
@@ -154,7 +151,7 @@ class Leasing:
     def _leases(self, scan: Scan) -> list[tuple[Worker, Lease]]:
         return self._fleet.leases_by_scan()[scan.id]
 
-    def _wake(self, workers: Iterable[Worker]) -> None:
+    def wake(self, workers: Iterable[Worker]) -> None:
         for worker in workers:
             worker.has_news = True
             self._changed.add(worker.report.boot)

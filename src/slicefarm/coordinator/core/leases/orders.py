@@ -2,9 +2,11 @@
 
 from collections.abc import Mapping
 
+from msgspec.structs import replace
+
 from slicefarm.coordinator.core.fleet import Fleet, Worker
 from slicefarm.coordinator.core.scan import Scan
-from slicefarm.model.messages import ScanNews, Task, Windows, WorkerOrders
+from slicefarm.model.messages import ScanNews, StandIns, Task, Windows, WorkerOrders
 
 
 def orders_for(worker: Worker, open_scans: Mapping[str, Scan], fleet: Fleet, term: str) -> WorkerOrders:
@@ -18,7 +20,11 @@ def orders_for(worker: Worker, open_scans: Mapping[str, Scan], fleet: Fleet, ter
     worker.leases = {task: worker.leases[task] for task in sorted(worker.leases, key=urgency)}
     worker.has_news = False
     scans = {task.scan_id: open_scans[task.scan_id] for task in worker.leases}
-    scans |= {scan.id: scan for scan in open_scans.values() if scan.searchers and _searches(worker, scan)}
+    scans |= {
+        scan.id: scan
+        for scan in open_scans.values()
+        if _searches(worker, scan) or scan.previews.wanted((), worker.report.boot)
+    }
     cursors = worker.report.cursors if worker.report.term == term else {}
     news = [_news(worker, scan, cursors.get(scan.id), fleet.windows_of(scan, worker)) for scan in scans.values()]
     return WorkerOrders(term, list(worker.leases), news, fleet.stores_to_avoid, fleet.hold_of(worker), fleet.link_probe)
@@ -28,9 +34,22 @@ def _searches(worker: Worker, scan: Scan) -> bool:
     return worker.report.boot in scan.searchers and scan.settings.center is None
 
 
+def _stand_ins(scan: Scan) -> StandIns | None:
+    """A centre that the scan's own frames show is better than an earlier scan's."""
+    stand_ins = scan.previews.stand_ins
+    if (
+        stand_ins
+        and scan.settings.center is None
+        and 0 <= (center := scan.report().center or -1) < scan.settings.columns - 1
+    ):
+        return replace(stand_ins, center=round(center, 2), center_source="what the frames so far show")
+    return stand_ins
+
+
 def _news(worker: Worker, scan: Scan, cursor: int | None, windows: Windows) -> ScanNews:
     rows = {row for task, lease in worker.leases.items() if task.scan_id == scan.id for row in lease.rows}
     frames, next_cursor = scan.frames_after(cursor or 0)
+    to_preview = scan.previews.wanted(rows, worker.report.boot)
     return ScanNews(
         scan_id=scan.id,
         settings=scan.declared if cursor is None else None,
@@ -38,10 +57,11 @@ def _news(worker: Worker, scan: Scan, cursor: int | None, windows: Windows) -> S
         cursor=next_cursor,
         published=list(rows - scan.unpublished),
         awaited=[row for row in scan.awaited if row in rows],
-        to_preview=scan.previews.wanted(rows),
+        to_preview=to_preview,
         origin=scan.origin if cursor is None else None,
         center=scan.settings.center,
         to_search=_searches(worker, scan),
         from_archive=scan.reads_archive,
         windows=windows,
+        stand_ins=_stand_ins(scan) if to_preview else None,
     )

@@ -1,0 +1,113 @@
+"""Previews and the overview, whatever a scan still lacks."""
+
+import contextlib
+import dataclasses
+import uuid
+
+import numpy as np
+import pytest
+
+from slicefarm import Client, Problem
+from slicefarm.blobs.pictures import reduced
+from tests.system.commands import slicefarm
+from tests.system.farm import problem_code, scan_path
+from tests.system.test_reruns import sample
+from tests.waiting import eventually
+
+CENTER = 43.25
+
+
+@pytest.fixture
+def client(farm):
+    with Client.from_file(farm.file) as client:
+        yield client
+
+
+@pytest.fixture
+def scan():
+    """The first of a group of its own, with a name that no header could hold as it is."""
+    scan = sample(CENTER)
+    return dataclasses.replace(scan, name=f"{uuid.uuid4().hex}/größe", settings=scan.settings | {"center": CENTER})
+
+
+def with_all_projections(look):
+    def ready():
+        with contextlib.suppress(Problem):
+            return seen if (seen := look()).projections == 120 else None
+
+    return eventually(ready)
+
+
+def error_of(image, expected):
+    return np.linalg.norm(image - expected) / np.linalg.norm(expected)
+
+
+def send(farm, scan, *kinds):
+    farm.send(scan, [slot for slot in scan.slots if slot[0] in kinds])
+
+
+def test_closing_flats_are_stood_in_for_by_what_has_come_and_the_slices_are_as_ever(farm, client, scan):
+    farm.open(scan)
+    with pytest.raises(Problem, match="projections have not begun to come"):
+        client.preview(scan.name, 20)
+    send(farm, scan, "projections")
+    seen = with_all_projections(lambda: client.preview(scan.name, 20))
+    assert seen.partial
+    assert "There are no flats yet, so the brightest counts stand in for them." in seen.assumed
+    assert np.corrcoef(seen.image.ravel(), scan.reference[20].ravel())[0, 1] > 0.7
+
+    farm.send(scan, [("darks", 0), ("darks", 1), ("flats", 1)])
+    eventually(lambda: client.preview(scan.name, 20).assumed == ["Only 1 of the 3 flats have come."])
+    assert error_of(client.preview(scan.name, 20).image, scan.reference[20]) < 0.2
+    send(farm, scan, "flats")
+    farm.check(scan)
+    assert client.preview(scan.name, 20).assumed == []
+
+
+def test_the_groups_last_flats_and_centre_stand_in_and_no_other_groups(farm, client, scan):
+    farm.run(scan)
+    second = dataclasses.replace(scan, name=scan.name + "-2", settings=scan.settings | {"center": None})
+    stranger = dataclasses.replace(second, name=f"{uuid.uuid4().hex}/first")
+    for each in (second, stranger):
+        farm.open(each)
+        send(farm, each, "projections")
+    seen = with_all_projections(lambda: client.preview(second.name, 20))
+    lent = [f"The {kind} are those of {scan.name}." for kind in ("darks", "flats")]
+    assert seen.assumed == [f"The centre, 43.25, is that of {scan.name}.", *lent]
+    assert error_of(seen.image, scan.reference[20]) < 1e-3
+    seen = with_all_projections(lambda: client.preview(stranger.name, 20))
+    assert seen.assumed[0] == "The centre, 47.5, is the detector's middle."
+    assert scan.name not in str(seen.assumed)
+    for each in (second, stranger):
+        client.delete(each.name)
+
+
+@pytest.mark.parametrize("recipe", [{}, {"paganin": 100, "energy_kev": 20, "distance_mm": 50, "pixel_size_um": 2}])
+@pytest.mark.parametrize("last", [("flats", 2), ("projections", 119)])
+def test_the_overview_is_the_volume_so_far_and_then_the_final_one(farm, client, scan, last, recipe, tmp_path):
+    scan.settings |= recipe
+    farm.open(scan)
+    assert problem_code(farm.ask("GET", f"{scan_path(scan.name)}/overview"), 409) == "no_preview"
+    farm.send(scan, [slot for slot in scan.slots if slot != last])
+    expected = np.stack([reduced(image, 16) for image in scan.reference[[*range(1, 39, 3), 39]]])
+    eventually(lambda: client.overview(scan.name, 16).projections >= 119)
+    seen = client.overview(scan.name, 16)
+    assert (seen.partial, seen.rows) == (True, [*range(1, 39, 3), 39])
+    assert error_of(seen.image, expected) < 0.1
+
+    farm.send(scan, [last])
+    farm.check(scan)
+    done = slicefarm("preview", scan.name, tmp_path / "small.npy", "--size", "16", "--cluster", farm.file)
+    assert "They are final" in done.stdout
+    assert np.load(tmp_path / "small.npy").tobytes() == expected.tobytes()
+    assert problem_code(farm.ask("GET", f"{scan_path(scan.name)}/overview?size=257"), 422) == "invalid"
+
+
+def test_links_to_an_overviews_rows_end_with_the_token(farm, scan):
+    farm.run(scan)
+    path = f"/v1/tokens/{scan.name.partition('/')[0]}/{uuid.uuid4().hex[:16]}"
+    headers = {"Authorization": f"Bearer {farm.ask('PUT', path, json={}).json()['token']}"}
+    url = farm.ask("GET", f"{scan_path(scan.name)}/overview", headers=headers).json()["rows"][0]["url"]
+    assert farm.ask("GET", "", [url]).status_code == 200
+    farm.ask("DELETE", path)
+    assert farm.ask("GET", "", [url]).status_code == 401

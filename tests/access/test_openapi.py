@@ -139,6 +139,7 @@ def _use_scans(farm):
         "/recipe",
         "/report",
         "/layers?after=0",
+        "/overview?size=4",
         "/slices/99",
     ):
         farm.ask("GET", done + path)

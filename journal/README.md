@@ -52,7 +52,9 @@ describe it as it is.
 - [full-size-runs](full-size-runs.md): The runs of 0.5.0 on 64 workers, and what they found.
 - [full-size-before-0.5](full-size-before-0.5.md): Earlier versions' figures at full size.
 - [series-and-stragglers](series-and-stragglers.md): Acknowledgements in a series, stragglers and lost leases.
-- [returning-early](returning-early.md): Returning results before the scan ends, which was not adopted.
+- [returning-early](returning-early.md): Returning results before the scan ends to finishers, which was not adopted.
+- [layers](layers.md): Sending most of each slice before the scan ends, and workers in the tier.
+- [sums-memory](sums-memory.md): Making the memory for sums ready when a worker starts.
 
 ## Reconstruction
 

@@ -92,3 +92,32 @@ The third layer buys 0.4 s for as much again as the second costs, so workers cut
 **Merging layers when idle does not pay.** It would free 2.7 GB of a copy's 27, frames included, and save each later reader about 10 ms a
 slice. It would cost two unpackings and a packing, or 40 ms, and a rewrite of every copy. So it needs four readings of the whole volume to break even.
 A reader who follows the scan pays nothing: it unpacks estimates as they come, and had the volume 0.15 s after the tail in those runs.
+
+## Against workers in the tier
+
+The earlier round's winner was to compute some rows on the stores' side of the link. That is now `--zone tier`. These runs are a thirty-second of the
+Kestrel scan: `benchmarks.tail --rows 64 --columns 2048 --angles 3000 --workers 4 --worker-cores 1 --link-mb-s 31.25 --read-volume`, without TLS and with
+the data in RAM. A fifth worker in the tier stands for 32 cores there. The six cases ran side by side on a quiet machine of 32 cores, three times, on new
+noise, and every slice was right. Layers were turned off by raising `_WORTH_LAYERS_S`.
+
+| Seconds | Tail | First look | In hand, worst | Workers' CPU |
+|---|---|---|---|---|
+| Whole slices | 8.98, 8.83, 8.88 | 0.71, 0.73, 0.89 | 9.22 | 15.9, 14.0, 14.7 |
+| **Layers** | 3.43, 3.37, 3.40 | 1.09, 0.80, 1.22 | 3.64 | 21.1, 20.2, 21.5 |
+| A worker in the tier | 3.88, 3.75, 4.04 | 0.61, 0.46, 0.63 | 4.22 | 17.0, 14.4, 14.5 |
+| Both | 2.46, 3.51, 3.79 | 1.74, 1.30, 1.02 | 3.95 | 23.5, 17.2, 17.0 |
+| Flats last | 9.90, 9.92, 10.06 | 3.07, 2.15, 2.42 | 10.30 | |
+| The same, with a worker in the tier | 7.29, 5.81, 5.93 | 1.63, 1.87, 1.73 | 7.43 | |
+| A re-run | 16.95, 16.75, 16.85 | | | |
+| The same, with a worker in the tier | 5.18, 5.37, 5.47 | | | |
+
+Layers need no cores in the tier, and cost the stores no CPU that shows. Workers in the tier are the only help for cold scans and re-runs. So both stay.
+Together they gained nothing in two runs of three, in which the one core got about two thirds of the rows: finishing a slice was costed too low.
+The first look was later with layers, probably because the last cuts were still on the link. Both the cost and the margin of the last cut
+were doubled after these runs, which were not repeated. Mixed traffic was not run with workers in the tier.
+
+## Wrong guesses
+
+- We expected the longer predictor to cost a reader little. It made `Client.volume` use 40 ms a slice in place of 31, until [the loop was rewritten](packed-reading.md#unpacking-as-a-wave).
+- The fault runs were first made to cut when a third of the projections were in. Their jobs are mostly summed at once, so a run joined only 7 slices. With a short hold, two runs joined 172.
+- A paused store got a lone worker backed up, which threw its layers away. A store that has just fallen silent now slows the blame.

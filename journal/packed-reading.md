@@ -96,3 +96,18 @@ Other widths of HDF5, and 16 bits, still spin on the lock.
 The page still gets reduced `.npy` pictures. The codec is zstd under a predictor in C, and `DecompressionStream` cannot be counted on for
 zstd, so a browser would need third-party code. Nor would it pay: a cut needs 256² pixels of a slice, which is 0.26 MB against 5 MB
 packed. Once a scan has ended, the cuts ask for four rows at a time in place of one. That gain was not measured.
+
+## Unpacking as a wave
+
+A reader's threads took the interpreter's lock over sixty times a slice, and each pixel waited six cycles for its left neighbour.
+Strips are now four times as tall, so it is about twenty times. One call for a whole slice would need zstd's headers to build, or a store that holds 17 MB for each reader.
+The [longer predictor](layers.md#the-predictor-decides-the-tail) then made the loop itself the limit.
+
+| ms for a Kestrel slice, the least of 12 in turn on a busy machine | Pack | Unpack |
+|---|---|---|
+| One row at a time, AVX-512 | 35.9 | 25.4 |
+| Eight rows share each load in packing. In unpacking, 16 rows advance together, each 16 pixels behind the one above | 25.7 | 12.6 |
+| The same with AVX2 | 27.3 | 16.9 |
+| The same with neither | 75.4 | 63.1 |
+
+All give the same bytes. Leaving the vectors to the compiler failed: GCC 12 used none, and took 88 ms.

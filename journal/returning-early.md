@@ -2,7 +2,7 @@
 
 With rounded slices the Kestrel tail under `tier` is still the link's time: 8.9 GB at 1 GB/s. The return direction is idle
 for the scan's 30 s. On the engine's frequency grid a tile is final once the angles have passed it, so tiles could cross
-early, to *finishers* on the tier's side. The aim was a tail of 5 s.
+early, to *finishers* on the tier's side. The aim was a tail of 5 s. Two of the options below were adopted later: see [layers](layers.md).
 
 **Tiles reach it, with 4.4 s against 9.6, and are not adopted.** They add a third to a half to a scan's CPU, and they need
 so many cores in the tier that those cores do better as plain workers: 3.7 s, with no CPU added. All routes are in

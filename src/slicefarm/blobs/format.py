@@ -126,12 +126,12 @@ def read_rows(name: str, read_at: ReadAt, index: Index, shape: RowShape, rows: r
     return band
 
 
-def verify(name: str, read_at: ReadAt, first_block: int = 0) -> Index:
+def verify(name: str, read_at: ReadAt) -> Index:
     index = read_index(name, read_at)
     if index.shape:
         read_rows(name, read_at, index, index.shape, range(index.blocks))
     else:
-        read_blocks(name, read_at, index, range(first_block, index.blocks))
+        read_blocks(name, read_at, index, range(index.blocks))
     return index
 
 

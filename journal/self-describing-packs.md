@@ -47,13 +47,13 @@ Appends through `Disk.write` on ext4 on a virtual disk, still through the page c
 | 32 of 6 kB | 982, 1,004 | 574, 588 | 2.5, 2.6 | 1.0, 1.0 |
 | 16 of 90 kB | 1,576, 2,765 | 1,016, 1,511 | 3.6, 3.7 | 2.1, 2.8 |
 
-An append used to give up the interpreter's lock about sixteen times, and now does so once. For that, free space is looked at only when
+An append used to give up the interpreter's lock fourteen times, and now does so once. For that, free space is looked at only when
 writes have taken a 256th of what the last look found, or four times a second. Near the reserve every write still looks before and after.
 
 ## How it is tested
 
 The checker's blobs are too small for direct writes. So `tests/store/test_real_disks.py` cuts the power of an ext4 under writers of
-all sizes, drafts and drops. In 150 cuts, no acknowledged blob was lost, no dropped one came back, and all that were listed as sound were.
+all sizes, drafts and drops. In 150 cuts, 60 of them with drafts, no acknowledged blob was lost, no dropped one came back, and all that were listed as sound were.
 That file system does not tear writes as a disk may, so `test_disk.py` also keeps random pages of an append.
 
 ## Wrong guesses

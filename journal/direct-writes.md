@@ -77,8 +77,24 @@ The first pair ran on memory that had never been used. In the third, the host to
 | 10 kB, 5,000 a second, 20 workers | Stores' CPU, µs a frame | 650, 641, 619 | | 521, 574, 684 |
 | | p99, s | 0.39, 0.29, 0.23 | | 0.11, 0.15, 4.0 |
 
-On four busy cores, `benchmarks.tail --rows 640 --columns 1024 --angles 120 --fps 30 --rerun --read-volume` gave re-runs of 7.1, 8.6 and 8.1 s before, and 6.8, 7.5 and
-7.5 s after. The reader had the volume 0.2 s after the tail before, and 0.2 to 0.4 s after. Neither was measured on a disk whose reads are slow.
+`benchmarks.tail --rows 1024 --columns 1024 --angles 800 --workers 12 --worker-cores 2 --rerun --read-volume`, likewise, on a virtual disk:
+
+| Seconds | 0.5.0 | New, with large blobs always direct |
+|---|---|---|
+| Stores' CPU | 46.8, 25.3, 28.8 | 21.8, 27.6, 18.9 |
+| Tail | 5.4, 3.7, 5.1 | **8.2, 43.4**, 2.9 |
+| From then until a reader has the volume | 1.6, 1.6, 1.8 | **3.0, 2.8, 3.1** |
+| Re-run | 5.2, 3.8, 4.9 | 3.4, **11.2**, 4.1 |
+
+The cause of the two long tails was not found. In the longer one, acknowledgements stood still for 4 s, so the disk had probably stalled, and workers then
+needed it for frames that had left the ring. The reader's lag may come from reading the disk too. On four busy cores a smaller scan showed neither.
+
+## Slow disks
+
+The slow disk above limits only writes, which hid what direct writes cost later. With reads held to 100 MB/s as well, all bands of 40 frames of 8 MB took
+2.1 s to read back, in three runs. So a store now goes through the cache while its large appends take longer than 20 ms plus their bytes at 200 MB/s, averaged over
+about eight. CPU is not what such a store lacks. The same reading then takes 0.34 to 0.36 s, and writing takes 2.1 s either way. Drafts stay direct.
+The runs in the tables above were not repeated with this rule.
 
 ## Wrong guesses, and what is left
 

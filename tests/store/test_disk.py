@@ -216,6 +216,22 @@ def test_a_running_store_notices_a_change_inside_its_index(disk, tmp_path):
     assert not disk.summary("5c")
 
 
+def test_large_blobs_are_written_directly_only_while_the_disk_is_quick(disk, monkeypatch):
+    clock, append, ways = Mock(**{"monotonic.return_value": 0}), _native.append, []
+
+    def timed(*how):
+        append(*how)
+        ways.append(how[-1])
+        clock.monotonic.return_value += 0.5 if len(ways) == 3 else 0.001
+
+    monkeypatch.setattr("slicefarm.store.disk.time", clock)
+    monkeypatch.setattr(_native, "append", timed)
+    for row in range(20):
+        disk.write("5c", blobs := blobs_of([row], 600_000 if row else 6000))
+        assert {name: disk.read_whole("5c", name) for name in blobs} == blobs
+    assert ways[:5] == [False, True, True, False, False] and ways[-1]
+
+
 def test_stray_files_are_neither_listed_nor_removed(disk, tmp_path):
     (stray := tmp_path / "blobs/5c/index.bak").touch()
     disk.drop("5c", [NAME], (listing := disk.listing("5c")).ticket)

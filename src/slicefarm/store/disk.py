@@ -22,12 +22,14 @@ from slicefarm.blobs.protocol import Listing, summary_of
 from slicefarm.ledger.files import sync_directory
 from slicefarm.model.errors import unavailable
 from slicefarm.model.paths import exists
+from slicefarm.store.lines import DIRECT_BYTES
 from slicefarm.store.pack import Extent, Pack, is_ours
 from slicefarm.store.shelf import Shelf
 
 _USUAL_RESERVE_BYTES, _MOST_RESERVE_BYTES = 256 << 20, 8 << 30
 _RESERVE_FILES = 1000
 _KEEP_INDEX_S = 20.0
+_QUICK_S, _QUICK_BYTES_PER_S, _WRITES_REMEMBERED = 0.02, 200e6, 8
 _UNWATCHED_SHARE = 256
 """Writes may take one such part of the free space between two looks at it."""
 
@@ -42,6 +44,8 @@ class Disk(Shelf):
         """The callbacks get the scan's id after each write, and whenever a read finds a copy missing or damaged."""
         super().__init__(folder / "blobs", on_bad_copy)
         self._on_write, self.written_bytes = on_write, 0
+        self._slowness = 0.0
+        """Above 1, large blobs go through the page cache too, since reading them back would cost more than CPU."""
         self._packs = weakref.WeakValueDictionary[str, Pack]()
         self._in_use: dict[str, tuple[Pack, float]] = {}
         """Keeps the indexes of the scans that were written or read lately in memory."""
@@ -67,8 +71,13 @@ class Disk(Shelf):
 
     def write(self, scan_id: str, blobs: Mapping[str, Bytes]) -> None:
         """Returns once all the blobs would survive a power loss. A reader sees each whole or not at all."""
+        sizes, began_s = list(map(len, blobs.values())), time.monotonic()
+        is_large = max(sizes) >= DIRECT_BYTES
         with self.refusing():
-            self.used_pack(scan_id).append(blobs, self.taking_room(sum(map(len, blobs.values()))))
+            self.used_pack(scan_id).append(blobs, self.taking_room(sum(sizes)), is_large and self._slowness < 1)
+        if is_large:
+            slowness = (time.monotonic() - began_s) / (_QUICK_S + sum(sizes) / _QUICK_BYTES_PER_S)
+            self._slowness += (slowness - self._slowness) / _WRITES_REMEMBERED
         self.note_written(scan_id, blobs)
 
     @contextlib.contextmanager
@@ -170,7 +179,7 @@ class Disk(Shelf):
         def read_at(size: int, offset: int) -> Bytes:
             nonlocal extent
             extent = extent or self.used_pack(scan_id).open(name, stack)
-            return extent.read_at(size, offset)
+            return extent.read_at(size, offset, direct=self._slowness < 1)
 
         with contextlib.ExitStack() as stack:
             yield read_at

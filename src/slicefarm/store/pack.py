@@ -55,10 +55,10 @@ class Extent(NamedTuple):
     offset: int
     size: int
 
-    def read_at(self, size: int, offset: int) -> Bytes:
-        """A large blob that is read whole passes the page cache. Whoever reads parts is likely to come back."""
+    def read_at(self, size: int, offset: int, direct: bool) -> Bytes:
+        """A large blob that is read whole may pass the page cache. Whoever reads parts is likely to come back."""
         size, offset = max(0, min(size, self.size - offset)), self.offset + offset
-        if size < max(DIRECT_BYTES, self.size):
+        if not direct or size < max(DIRECT_BYTES, self.size):
             return os.pread(self.descriptor, size, offset)
         skipped = offset % PAGE_BYTES
         memory = np.empty(lines.page_after(skipped + size) + PAGE_BYTES, np.uint8)
@@ -102,13 +102,13 @@ class Pack:
             self._reclaim()
             return self._entries.keys() | self._loose
 
-    def append(self, blobs: Mapping[str, Bytes], taking_room: _TakingRoom) -> None:
+    def append(self, blobs: Mapping[str, Bytes], taking_room: _TakingRoom, direct: bool = False) -> None:
         """Returns once all would survive a power loss. Several appends may write and sync their bytes at once."""
 
         def plan() -> _Write:
             pieces, text, entries = lines.lay_out(blobs, start := self._end, self._index_end)
             self._end = entries[-1].stop
-            return _Write(pieces, start, text, entries, any(entry.size >= DIRECT_BYTES for entry in entries))
+            return _Write(pieces, start, text, entries, direct)
 
         try:
             self._write(plan, taking_room)

@@ -158,8 +158,8 @@ class ReaderService:
         await response.prepare(request)
         while request.method == "GET" and block:
             try:
-                async with asyncio.timeout(_READER_SILENCE_S):
-                    async for piece in pieces(memoryview(block), TLS_PIECE_BYTES if request.secure else len(block)):
+                async for piece in pieces(memoryview(block), TLS_PIECE_BYTES if request.secure else _PIECE_BYTES):
+                    async with asyncio.timeout(_READER_SILENCE_S):
                         await response.write(piece)
             except TimeoutError:
                 return response.force_close()
@@ -227,7 +227,7 @@ def _parcel(reading: _Reading, base: str | None) -> tuple[str, int, Bytes, Itera
     index, beside = blob_format.read_index(link.blob, read_at), {}
     head, start = (base and above(link.blob, read_at, index, base)) or (b"", 0)
     name, size_bytes = renamed(link.blob, "layers") if head else link.blob, len(head) + index.offsets[-1] - start
-    if head or size_bytes <= READ_BYTES:
+    if is_held := bool(head) or size_bytes <= READ_BYTES:
         blob = read_at(size_bytes - len(head), start)
         read_at = blob_format.in_memory(head + blob if head else blob)
     blob_format.verify(name, read_at)
@@ -235,7 +235,8 @@ def _parcel(reading: _Reading, base: str | None) -> tuple[str, int, Bytes, Itera
         with contextlib.suppress(NoCopyError):  # The reader asks for it again.
             if shelf.has(link.scan_id, other):
                 beside[other] = shelf.read_whole(link.scan_id, other)
-    blocks = itertools.chain(_in_pieces(read_at, size_bytes), beside.values())
+    own = [read_at(size_bytes, 0)] if is_held else _in_pieces(read_at, size_bytes)
+    blocks = itertools.chain(own, beside.values())
     return ",".join([name, *beside]), size_bytes + sum(map(len, beside.values())), _next_piece(blocks), blocks
 
 
@@ -249,4 +250,4 @@ def _next_piece(blocks: Iterator[Bytes]) -> Bytes:
     while size < _PIECE_BYTES and (block := next(blocks, None)):
         taken.append(block)
         size += len(block)
-    return b"".join(taken)
+    return taken[0] if len(taken) == 1 else b"".join(taken)

@@ -107,6 +107,20 @@ def test_a_scan_that_has_stopped_shows_its_last_frame_and_offers_a_row(site, vis
     expect(page.get_by_title("Scale")).to_have_text("2 pixels")
 
 
+def test_a_scan_without_a_centre_or_flats_has_a_slice_and_cuts_that_say_what_they_assume(site, visitor):
+    site.open(scan := random_scan(rows=40, columns=130, angles=60, center=None, fps=0.01))
+    site.send(scan, scan.slots[4:-4])
+    page = visitor.open(site, scan.name)
+    expect(page.get_by_label("Slice", exact=True)).to_contain_text(re.compile("The centre, 64.5, is.*no flats yet"))
+    expect(visitor.part("cutsDetail")).to_contain_text("from 40 of 40 rows, reduced 3")
+    expect(page.get_by_label("Vertical cuts")).to_contain_text("no flats yet")
+    cut = visitor.pixels(page.get_by_label("The cut along x"))
+    assert cut.shape == (40, 44, 4) and cut[..., 3].all() and cut[..., 0].std() > 10
+    site.send(scan, scan.slots)
+    expect(visitor.part("cutsDetail")).to_have_text("from 40 of 40 rows")
+    expect(page.get_by_text("no flats yet")).to_have_count(0)
+
+
 def test_the_form_has_every_setting_and_the_page_all_of_the_report(site, visitor):
     scan = random_scan(angles=40)
     scan.frames["flats"] //= 5  # The projections are then brighter than the open beam.

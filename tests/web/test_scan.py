@@ -258,7 +258,6 @@ def test_a_scan_without_a_centre_shows_the_one_used_and_stays_on_show_in_the_arc
     farm.open(scan)
     farm.send(scan, scan.slots[:-1])
     page = visitor.open(farm, scan.name)
-    expect(page.get_by_text("The centre is found once every frame is saved")).to_be_visible()
     farm.send(scan, scan.slots[-1:])
     farm.wait(scan)
     expect(page.get_by_label("Recipe")).to_contain_text(f"{farm.status(scan)['center']:g}, a guess")

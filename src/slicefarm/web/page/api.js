@@ -70,9 +70,15 @@ export class Api extends EventTarget {
     return this.#fetch(this.#endpoints[0] + path, {}, signal, PICTURE_ANSWER_MS, async (reply) => ({
       ...parseNpy(await reply.arrayBuffer()),
       projections: Number(reply.headers.get("Slicefarm-Projections")),
+      assumed: JSON.parse(reply.headers.get("Slicefarm-Assumed") ?? "[]"),
       // Only an explicit word makes a preview final.
       partial: path.split("/").at(-2) === "previews" && reply.headers.get("Slicefarm-Partial") !== "false",
     }));
+  }
+
+  /** The picture behind a signed link, which needs no token. */
+  linked(url, signal) {
+    return this.#fetch(url, { headers: {} }, signal, PICTURE_ANSWER_MS, async (reply) => parseNpy(await reply.arrayBuffer()));
   }
 
   /** A frame's pixels, which come from a store too. */
@@ -90,8 +96,8 @@ export class Api extends EventTarget {
     let timer = setTimeout(() => patience.abort(), answerMs);
     try {
       const reply = await fetch(url, {
-        ...options,
         headers: { Authorization: `Bearer ${this.#token}` },
+        ...options,
         cache: "no-store",
         credentials: "omit",
         signal: AbortSignal.any([signal, patience.signal]),
@@ -99,7 +105,7 @@ export class Api extends EventTarget {
       clearTimeout(timer);
       timer = setTimeout(() => patience.abort(), BODY_MS);
       if (reply.ok) return await read(reply);
-      if (reply.status === 401 && !reply.redirected) this.dispatchEvent(new Event("unauthorized"));
+      if (reply.status === 401 && !reply.redirected && !options.headers) this.dispatchEvent(new Event("unauthorized"));
       if (reply.headers.get("Content-Type")?.includes("problem+json")) throw new Problem(await reply.json());
       const detail = `The answer was an error (${reply.status}). The coordinator's log may say why.`;
       throw new Problem({ status: 503, code: "unavailable", detail });

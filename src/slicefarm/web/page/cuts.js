@@ -1,7 +1,7 @@
-// The two vertical cuts. The page gathers a small copy of the volume, from reduced slices of a sample of rows, coarse
-// first. So moving a cut costs the cluster nothing.
+// The two vertical cuts. The page gathers a small copy of the volume, from the scan's overview and then from reduced
+// slices of a sample of rows, coarse first. So moving a cut costs the cluster nothing.
 
-import { fromTemplate, setText } from "./dom.js";
+import { fromTemplate, setMessage, setText } from "./dom.js";
 import { Loop } from "./loop.js";
 import { clamp, count } from "./numbers.js";
 import { blockAt, paint, reductionOf } from "./picture.js";
@@ -10,7 +10,9 @@ import { COARSE_SIZE } from "./slice-panel.js";
 
 const MOST_ROWS = 256;
 const ROWS_AT_ONCE = 4; // A browser opens six connections to a host, and the rest of the page needs some.
-const PREVIEW_ROWS = 16;
+const OVERVIEW_SIZE = 64;
+const NEAR_SHARE = 1 / 16; // Of the rows: a line may show a row that is so far from its own.
+const WORTH_AN_OVERVIEW_S = 3;
 const PREVIEWS_FROM_SHARE = 0.25;
 const [TALLEST, WIDEST] = [0.5, 4]; // Beyond these shapes a cut is stretched, or it could not be seen.
 const LEAST_REST_MS = 10;
@@ -44,7 +46,8 @@ export class Cuts {
   #cuts;
   #place;
   #volume = new Map();
-  #previewsAsked = 0;
+  #overviewDueAt = 0;
+  #triesInTheTail = 3;
   #nextAt = 0;
   #redraw = null;
 
@@ -113,24 +116,28 @@ export class Cuts {
       const outcomes = await Promise.allSettled(batch.map(async (row) => this.#keep(await watch.final(row, COARSE_SIZE))));
       const failure = outcomes.find(({ status }) => status === "rejected");
       if (failure) throw failure.reason;
-    } else if (this.#mayPreview()) {
-      const few = this.#rows.slice(0, PREVIEW_ROWS - 1);
-      this.#nextAt = performance.now() + watch.previewGapMs(COARSE_SIZE) / 2;
-      this.#keep(await watch.preview(few[this.#previewsAsked++ % few.length], COARSE_SIZE));
+    } else if (this.#wantsOverview()) {
+      const inTheTail = watch.status.state === "reconstructing";
+      if (inTheTail) this.#triesInTheTail--;
+      const got = await watch.overview(OVERVIEW_SIZE, (picture) => this.#keep(picture));
+      if (inTheTail && got.isWhole) this.#triesInTheTail = 0;
+      this.#overviewDueAt = performance.now() + (got.rows * watch.previewGapMs(OVERVIEW_SIZE)) / 2; // Each is a preview.
     } else {
       return Infinity;
     }
     return 0;
   }
 
-  #mayPreview() {
+  /** Now and then while workers have time to spare, and once more after the last frame if slices will be a while. */
+  #wantsOverview() {
     const { status, recipe, isBusy, projectionsSaved } = this.#watch;
+    if (status.state === "reconstructing") return this.#triesInTheTail > 0 && status.time_left_s > WORTH_AN_OVERVIEW_S;
     const hasShape = projectionsSaved >= PREVIEWS_FROM_SHARE * recipe.settings.angles_deg.length;
-    return status.state === "acquiring" && status.center != null && hasShape && !isBusy;
+    return status.state === "acquiring" && hasShape && !isBusy && performance.now() > this.#overviewDueAt;
   }
 
   #keep(picture) {
-    if (picture) this.#volume.set(picture.row, picture);
+    this.#volume.set(picture.row, picture);
     this.#redraw ??= setTimeout(() => {
       this.#redraw = null;
       this.#draw();
@@ -143,25 +150,27 @@ export class Cuts {
     return this.#lineRows.map((wanted) => {
       const distance = ({ row }) => Math.abs(row - wanted);
       const nearest = slices.reduce((best, slice) => (distance(slice) < distance(best) ? slice : best));
-      return distance(nearest) <= rows / PREVIEW_ROWS ? nearest : null;
+      return distance(nearest) <= rows * NEAR_SHARE ? nearest : null;
     });
   }
 
-  #cutThrough(slices, width, fixed) {
-    const columns = this.#watch.side;
+  /** It is as fine as `finest`. The overview's rows are coarser than final ones. */
+  #cutThrough(slices, finest, fixed) {
+    const [columns, { width }] = [this.#watch.side, finest];
     const values = new Float32Array(width * slices.length).fill(NaN);
     slices.forEach((slice, line) => {
       if (!slice) return;
       const at = blockAt(this.#place[fixed], slice, columns).index;
-      const [start, stride] = fixed === "y" ? [at * width, 1] : [at, width];
-      for (let x = 0; x < width; x++) values[line * width + x] = slice.values[start + stride * x];
+      const [start, stride] = fixed === "y" ? [at * slice.width, 1] : [at, slice.width];
+      const scale = reductionOf(finest, columns) / reductionOf(slice, columns);
+      for (let x = 0; x < width; x++) values[line * width + x] = slice.values[start + stride * Math.floor(x * scale)];
     });
     return { width, height: slices.length, values };
   }
 
   #draw() {
     const { status, side } = this.#watch;
-    const slices = [...this.#volume.values()];
+    const slices = [...this.#volume.values()].sort((a, b) => b.width - a.width);
     const isPartial = status.state !== "complete" || slices.some((slice) => slice.partial);
     const reduction = slices.length ? reductionOf(slices[0], side) : 1;
     for (const { ui, along, fixed } of this.#cuts) {
@@ -174,8 +183,9 @@ export class Cuts {
       setText(ui.absent, isRunning(status) || !isPartial ? "No data yet." : "No slice is final.");
     }
     if (!slices.length) return;
+    setMessage(this.#ui.cutsAssumed, slices.find(({ partial }) => partial)?.assumed.join(" ") ?? "");
     this.#shown = this.#slicesByLine(slices);
-    const pictures = this.#cuts.map(({ fixed }) => this.#cutThrough(this.#shown, slices[0].width, fixed));
+    const pictures = this.#cuts.map(({ fixed }) => this.#cutThrough(this.#shown, slices[0], fixed));
     const range = this.#contrast.rangeFor(...pictures);
     this.#cuts.forEach(({ ui }, index) => paint(ui.canvas, pictures[index], range));
     const detail = `from ${count(slices.length)} of ${count(status.rows)} rows`;

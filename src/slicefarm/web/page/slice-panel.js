@@ -162,9 +162,8 @@ export class SlicePanel extends EventTarget {
 
   #whyNoPreview() {
     if (this.#watch.status.waiting_for_workers) return "Slices follow once a worker takes this scan.";
-    if (this.#watch.status.center == null) return "The centre is found once every frame is saved. Slices follow then.";
     if (this.#watch.status.state === "reconstructing") return "This slice is on its way.";
-    return "No preview yet. It needs the flats, the darks and a few projections, and a worker to start on this row.";
+    return "No preview yet. It needs a few projections, and a worker with time for it.";
   }
 
   /** An earlier picture of the same row stays, with its marks. That of another row must go. */
@@ -184,6 +183,7 @@ export class SlicePanel extends EventTarget {
     if (picture || isRunning(status)) ui.framePanel.hidden = true;
     ui.stage.ariaBusy = row !== this.row;
     ui.partial.hidden = !picture?.partial;
+    setMessage(ui.assumed, picture?.assumed.join(" ") ?? "");
     ui.incompleteMark.hidden = !(picture && status.incomplete);
     setText(ui.sliceTitle, this.#title(row) + (picture ? (picture.partial ? ", partial" : ", final") : ""));
     if (!picture) return setText(ui.resolution, "");

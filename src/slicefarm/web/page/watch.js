@@ -87,6 +87,15 @@ export class Watch extends EventTarget {
     }
   }
 
+  /** Gives `keep` each partial row of a small copy of the volume, as it comes. */
+  async overview(size, keep) {
+    const { rows, missing_rows, assumed } = await this.#ask(`/overview?size=${size}`);
+    for (const { url, ...about } of rows.filter(({ partial }) => partial)) {
+      keep({ ...(await this.#api.linked(url, this.#signal)), ...about, assumed });
+    }
+    return { rows: rows.length, isWhole: !missing_rows.length };
+  }
+
   async final(row, size) {
     const key = `${row} ${size}`;
     const picture = this.#finals.get(key) ?? (await this.#picture("slices", row, size));

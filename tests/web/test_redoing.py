@@ -94,6 +94,7 @@ def test_a_sweep_keeps_the_view_and_reruns_are_listed_newest_first(site, visitor
 def test_a_scan_that_has_stopped_shows_its_last_frame_and_offers_a_row(site, visitor):
     site.open(scan := random_scan())
     site.send(scan, scan.slots[:-3])
+    site.wait(scan, "stalled")  # A page that came sooner would keep its preview.
     page = visitor.open(site, scan.name)
     for state in ("stalled", "cancelled"):
         expect(page.get_by_text(f"the scan is {state}. Here is projection 8")).to_be_visible()
@@ -108,16 +109,16 @@ def test_a_scan_that_has_stopped_shows_its_last_frame_and_offers_a_row(site, vis
 
 
 def test_a_scan_without_a_centre_or_flats_has_a_slice_and_cuts_that_say_what_they_assume(site, visitor):
-    site.open(scan := random_scan(rows=40, columns=130, angles=60, center=None, fps=0.01))
+    site.open(scan := random_scan(rows=300, columns=130, angles=24, center=None, fps=0.01))
     site.send(scan, scan.slots[4:-4])
     page = visitor.open(site, scan.name)
     expect(page.get_by_label("Slice", exact=True)).to_contain_text(re.compile("The centre, 64.5, is.*no flats yet"))
-    expect(visitor.part("cutsDetail")).to_contain_text("from 40 of 40 rows, reduced 3")
+    expect(visitor.part("cutsDetail")).to_contain_text("from 60 of 300 rows, reduced 3")
     expect(page.get_by_label("Vertical cuts")).to_contain_text("no flats yet")
     cut = visitor.pixels(page.get_by_label("The cut along x"))
-    assert cut.shape == (40, 44, 4) and cut[..., 3].all() and cut[..., 0].std() > 10
+    assert cut.shape == (256, 44, 4) and cut[..., 3].all() and cut[..., 0].std() > 10
     site.send(scan, scan.slots)
-    expect(visitor.part("cutsDetail")).to_have_text("from 40 of 40 rows")
+    expect(page.get_by_text("PARTIAL", exact=True).locator("visible=true")).to_have_count(0)
     expect(page.get_by_text("no flats yet")).to_have_count(0)
 
 

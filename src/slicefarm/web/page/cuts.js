@@ -137,7 +137,12 @@ export class Cuts {
   }
 
   #keep(picture) {
-    this.#volume.set(picture.row, picture);
+    if (this.#volume.get(picture.row)?.partial !== false) this.#volume.set(picture.row, picture);
+    // A partial row gives way to a final one nearby, since it need not be among the rows that are gathered.
+    const [all, near] = [[...this.#volume.values()], this.#watch.status.rows * NEAR_SHARE];
+    for (const { row } of all.filter(({ partial }) => partial)) {
+      if (all.some((other) => !other.partial && Math.abs(other.row - row) <= near)) this.#volume.delete(row);
+    }
     this.#redraw ??= setTimeout(() => {
       this.#redraw = null;
       this.#draw();

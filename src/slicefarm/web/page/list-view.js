@@ -64,7 +64,7 @@ function fillScan(ui, scan) {
   showProgress(ui, scan);
   ui.link.href = scanLink(scan.name);
   const about = [
-    scan.is_sweep ? counted(scan.rows, "centre") : `${counted(scan.rows, "row")} × ${count(scan.columns)} columns`,
+    scan.is_sweep ? counted(scan.rows, "trial") : `${counted(scan.rows, "row")} × ${count(scan.columns)} columns`,
     scan.rerun_of && `${scan.is_sweep ? "sweep" : "re-run"} of ${scan.rerun_of.split("/").at(-1)}`,
     (scan.lost && "DATA LOST") || (scan.unreachable && "data unreachable"),
     scan.missed_deadline && "missed its deadline",

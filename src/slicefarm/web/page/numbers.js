@@ -5,7 +5,7 @@ export const count = (number) => number.toLocaleString("en");
 export const counted = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
 export const percent = (share) => `${Math.round(100 * share)}%`;
 export const significant = (number, digits = 3) => String(Number(number.toPrecision(digits)));
-const UNITS = { um: "µm", mm: "mm", kev: "keV", deg: "°", s: "s" };
+const UNITS = { um: "µm", mm: "mm", kev: "keV", deg: "°", s: "s", px: "pixels" };
 /** A field's name in words: "pixel_size_um" is "Pixel size (µm)". */
 export function sentence(name) {
   const words = name.split("_").map((word, index, all) => (index === all.length - 1 && UNITS[word] ? `(${UNITS[word]})` : word));

@@ -7,8 +7,8 @@ const FIGURES = { center: "Centre", tilt_deg: "Tilt (°)", sample_offset: "Sampl
 
 export function showReport(ui, { rows, projections, ...report }) {
   ui.report.hidden = !rows.length && !report.findings.length;
-  const figures = Object.entries(report).filter(([, value]) => value === null || typeof value !== "object");
-  const told = (value) => (typeof value === "number" ? String(column(value)) : ({ true: "yes", false: "no" }[value] ?? value ?? "unknown"));
+  const figures = Object.entries(report).filter(([name, value]) => name in FIGURES || (value !== false && typeof value !== "object"));
+  const told = (value) => (typeof value === "number" ? String(column(value)) : value === true ? "yes" : (value ?? "unknown"));
   showFacts(ui.reportFigures, [
     ...figures.map(([name, value]) => [FIGURES[name] ?? sentence(name), told(value)]),
     ["Checked", `${counted(projections, "projection")} of ${counted(rows.length, "row")}`],
@@ -16,6 +16,6 @@ export function showReport(ui, { rows, projections, ...report }) {
   ]);
   const lists = Object.entries(report).filter(([, value]) => Array.isArray(value));
   showNotes(ui.findings, lists.flatMap(([name, items]) => items.map((item) => {
-    return [[item.detail ?? item, item.advice].filter(Boolean).join(" "), name === "findings" ? "warn" : "live"];
+    return [[item.detail ?? item, item.advice].filter(Boolean).join(" "), name === "notes" ? "live" : "warn"];
   })));
 }

@@ -30,7 +30,7 @@ export class Reruns {
     this.#context = context;
     const { settings, origin } = watch.recipe;
     ui.sweepMiddle.max = ui.rerunCenter.max = settings.columns - 1;
-    this.#changedSettings = addFields(ui.rerunSettings, { ...settings, ...origin?.asked }); // It has the original's numbers.
+    this.#changedSettings = addFields(ui.rerunSettings, { ...settings, ...origin?.asked }, origin?.asked.sweep?.setting); // `asked` has the original's numbers.
     ui.rowButton.addEventListener("click", () => this.#send(() => this.#oneRow(), ui.rowError));
     if (watch.status.is_sweep) {
       ui.sweepForm.before(ui.rerunForm);
@@ -60,16 +60,16 @@ export class Reruns {
   scanChanged() {
     const ui = this.#ui;
     const { status } = this.#watch;
-    const center = this.#slice.center ?? (status.center == null ? "" : column(status.center));
+    const center = this.#slice.swept.center ?? (status.center == null ? "" : column(status.center));
     this.#suggest(ui.sweepMiddle, center === "" ? (status.columns - 1) / 2 : center);
     this.#suggest(ui.rerunCenter, center);
     ui.rerunCenter.required = center !== ""; // Left out, it would quietly be the old one.
     ui.rerunCenter.placeholder = center === "" ? "to be found" : "";
-    const isMoved = ui.rerunCenter.value && (status.is_sweep || ui.rerunCenter.valueAsNumber !== center);
+    const isMoved = ui.rerunCenter.value && ("center" in this.#slice.swept || ui.rerunCenter.valueAsNumber !== center);
     this.#suggest(ui.rerunName, this.#freeName(isMoved ? `-c${ui.rerunCenter.value}` : "-rerun"));
     ui.sweepFields.disabled = ui.rerunFields.disabled = status.state === "acquiring";
     const lacking = status.saved_frames < status.frames ? "without the missing frames" : "";
-    const hint = status.is_sweep ? "every row, at the centre on show" : lacking;
+    const hint = status.is_sweep ? "every row, as on show" : lacking;
     setText(ui.rerunHint, status.state === "acquiring" ? "once every frame is saved" : hint);
     setText(ui.sweepButton, `Sweep row ${this.#detectorRow}`);
     setText(ui.rowButton, `Reconstruct row ${this.#detectorRow} from the saved frames`);
@@ -122,12 +122,13 @@ export class Reruns {
     const centers = Array.from({ length: 2 * steps + 1 }, (_, index) => column(middle + (index - steps) * step));
     const onDetector = centers.filter((center) => center >= 0 && center <= this.#watch.status.columns - 1);
     const suffix = `-sweep-r${this.#detectorRow}-c${column(middle)}`;
-    return { name: () => this.#freeName(suffix), changes: { sweep: { row: this.#detectorRow, centers: onDetector } } };
+    const sweep = { row: this.#detectorRow, centers: onDetector };
+    return { name: () => this.#freeName(suffix), changes: { ...this.#slice.swept, center: undefined, sweep } };
   }
 
   #oneRow() {
     const row = this.#detectorRow;
-    return { name: () => this.#freeName(`-row${row}`), changes: { center: this.#slice.center, row_range: [row, row + 1] } };
+    return { name: () => this.#freeName(`-row${row}`), changes: { ...this.#slice.swept, row_range: [row, row + 1] } };
   }
 
   #rerun() {
@@ -135,7 +136,7 @@ export class Reruns {
     const name = rerunName.value.trim();
     if (!/^[^./\\][^/\\]*$/.test(name)) throw new RangeError("A name has no slash or backslash, and no dot at the start.");
     const center = rerunCenter.value ? rerunCenter.valueAsNumber : undefined;
-    const changes = { center, row_range: this.#watch.recipe.origin?.asked.row_range };
+    const changes = { ...this.#slice.swept, center, row_range: this.#watch.recipe.origin?.asked.row_range };
     const address = `?row=${this.#detectorRow - (changes.row_range?.[0] ?? 0)}`;
     return { name: this.#edited.has(rerunName) ? name : () => rerunName.value, changes, address };
   }

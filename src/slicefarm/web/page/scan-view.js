@@ -95,17 +95,17 @@ function stateNote(status) {
 function facts(status, { settings, search, origin, software }) {
   const angles = settings.angles_deg;
   const [least, most] = [Math.min(...angles), Math.max(...angles)].map((angle) => significant(angle, 4));
-  const range = origin?.asked.row_range;
+  const { row_range: range, sweep } = origin?.asked ?? {};
   const spread = search?.spread ? ` ± ${significant(search.spread, 2)}` : "";
   const found = search && (search.doubt ? ", a guess" : `, found${spread}`);
   return [
-    ["Centre", !status.is_sweep && (status.center == null ? "still to be found" : `${column(status.center)}${found ?? ""}`)],
+    ["Centre", (!sweep || sweep.setting) && (status.center == null ? "still to be found" : `${column(status.center)}${found ?? ""}`)],
     ["Projections", `${count(angles.length)}, ${least}° to ${most}°`],
     ["Flats, darks", `${settings.flats}, ${settings.darks}`],
     ["Slices", status.slice_columns && `${count(status.slice_columns)} × ${count(status.slice_columns)}`],
     ["Detector rows", range && `${range[0]} to ${range[1] - 1}`],
     ["Filter", settings.filter],
-    ...unusual(settings).filter(([term]) => term !== "Filter"),
+    ...unusual(settings, sweep?.setting).filter(([term]) => term !== "Filter"),
     ["Tail", status.tail_s != null && `${significant(status.tail_s)} s${status.missed_deadline ? ", over the deadline" : ""}`],
     ["Accepted", status.accepted_at && moment(status.accepted_at)],
     ["Software", software],

@@ -9,16 +9,16 @@ const SETTINGS = (await (await fetch("page/settings.json")).json()).filter(({ na
 const shown = (value) => (Array.isArray(value) ? runs(value, Infinity) : String(value ?? ""));
 
 /** The terms and values of the settings that are not as usual. */
-export function unusual(values) {
-  return SETTINGS.filter(({ name, usual }) => shown(values[name] ?? usual) !== shown(usual)).map(({ name }) => {
+export function unusual(values, swept) {
+  return SETTINGS.filter(({ name, usual }) => name !== swept && shown(values[name] ?? usual) !== shown(usual)).map(({ name }) => {
     const value = values[name];
     return [sentence(name), Array.isArray(value) ? runs(value) : ({ true: "yes", false: "no" }[value] ?? shown(value))];
   });
 }
 
-/** Fills `holder` with a field for each setting. Returns a function that gives those which were changed. */
-export function addFields(holder, values) {
-  const readers = [...Map.groupBy(SETTINGS, ({ panel }) => panel)].flatMap(([title, settings]) => {
+/** Fills `holder` with a field for each setting but a swept one. Returns a function that gives those which were changed. */
+export function addFields(holder, values, swept) {
+  const readers = [...Map.groupBy(SETTINGS.filter(({ name }) => name !== swept), ({ panel }) => panel)].flatMap(([title, settings]) => {
     const panel = fromTemplate("settings-panel");
     setText(panel.title, title);
     holder.append(panel.root);

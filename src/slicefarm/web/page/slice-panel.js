@@ -4,7 +4,7 @@
 import { scanLink } from "./api.js";
 import { setMessage, setText } from "./dom.js";
 import { Loop } from "./loop.js";
-import { clamp, column, count } from "./numbers.js";
+import { clamp, column, count, sentence } from "./numbers.js";
 import { automaticRange, paint, reductionOf, sortedSample } from "./picture.js";
 import { isRunning } from "./progress.js";
 import { Viewport } from "./viewport.js";
@@ -22,7 +22,7 @@ export class SlicePanel extends EventTarget {
   #watch;
   #contrast;
   #loop;
-  #centers;
+  #sweep;
   #shown = null;
   #lastPreview = { at: -Infinity, size: 0 };
   #turnedAt = -Infinity;
@@ -35,14 +35,16 @@ export class SlicePanel extends EventTarget {
     this.#ui = ui;
     this.#watch = watch;
     this.#contrast = contrast;
-    this.#centers = watch.recipe.origin?.asked.sweep?.centers;
+    const sweep = watch.recipe.origin?.asked.sweep;
+    if (sweep?.setting) this.#sweep = { name: sweep.setting, label: sentence(sweep.setting), values: sweep.values };
+    else if (sweep) this.#sweep = { name: "center", label: "Centre", values: sweep.centers.map(column) };
     this.viewport = new Viewport(ui, watch, signal);
     this.#loop = new Loop(signal, LEAST_REST_MS, () => this.#load());
 
     ui.rowSlider.max = watch.status.rows - 1;
-    if (this.#centers) {
-      setText(ui.rowLabel, "Centre");
-      ui.rowSlider.ariaLabel = "Centre slider";
+    if (this.#sweep) {
+      setText(ui.rowLabel, this.#sweep.label);
+      ui.rowSlider.ariaLabel = `${this.#sweep.label} slider`;
       ui.rowNumber.readOnly = true;
     } else {
       Object.assign(ui.rowNumber, { min: 0, max: ui.rowSlider.max });
@@ -63,9 +65,9 @@ export class SlicePanel extends EventTarget {
     signal.addEventListener("abort", () => clearTimeout(this.#addressTimer));
   }
 
-  /** In a sweep, the centre of the row that is chosen. */
-  get center() {
-    return this.#centers && column(this.#centers[this.row]);
+  /** In a sweep, the setting and its value for the slice that is chosen, such as {center: 12}. */
+  get swept() {
+    return this.#sweep ? { [this.#sweep.name]: this.#sweep.values[this.row] } : {};
   }
 
   turnTo(row) {
@@ -93,12 +95,12 @@ export class SlicePanel extends EventTarget {
     if (!Number.isNaN(row)) this.row = clamp(Math.round(row), 0, this.#watch.status.rows - 1);
     this.#ui.rowSlider.value = this.row;
     this.#ui.rowSlider.ariaValueText = this.#title(this.row);
-    this.#ui.rowNumber.value = this.center ?? this.row;
+    this.#ui.rowNumber.value = this.#sweep?.values[this.row] ?? this.row;
     this.#ui.stage.ariaBusy = this.#shown?.row !== this.row;
   }
 
   #title(row) {
-    return this.#centers ? `Centre ${column(this.#centers[row])}` : `Row ${row}`;
+    return this.#sweep ? `${this.#sweep.label} ${this.#sweep.values[row]}` : `Row ${row}`;
   }
 
   /** The size to ask for. Reductions are powers of two, so that pages share what a store has already made. */
@@ -120,7 +122,7 @@ export class SlicePanel extends EventTarget {
   }
 
   async #loadFinal(row) {
-    const hurried = this.#isScrubbing && !this.#centers && performance.now() - this.#turnedAt < SETTLE_MS;
+    const hurried = this.#isScrubbing && !this.#sweep && performance.now() - this.#turnedAt < SETTLE_MS;
     const size = Math.min(this.#size(Math.floor), hurried ? COARSE_SIZE : Infinity);
     const shown = this.#shown;
     if (shown?.row !== row || shown.partial || shown.size < size) this.#show(await this.#watch.final(row, size));

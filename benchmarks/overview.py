@@ -45,4 +45,7 @@ if __name__ == "__main__":
     with Client.from_file(cluster) as client:
         for kind in [*KINDS] * 3:
             for looks in (False, True):
-                print(f"{kind}: {measure(client, cluster, shape or ['512', '1024', '1000'], KINDS[kind], looks)}", flush=True)
+                print(
+                    f"{kind}: {measure(client, cluster, shape or ['512', '1024', '1000'], KINDS[kind], looks)}",
+                    flush=True,
+                )

@@ -73,7 +73,7 @@ class Reuse:
 
 
 def _center(name: str, earlier: Recipe, own: ScanSettings) -> float:
-    if earlier.origin and earlier.origin.asked.sweep:
+    if earlier.origin and earlier.origin.asked.sweep and earlier.origin.asked.sweep.centers:
         raise invalid(f"{name} is a sweep of many centres. Give the one that you chose.")
     if earlier.settings.center is None:
         raise invalid(f"The centre of {name} is not known yet.")

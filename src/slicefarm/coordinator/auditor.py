@@ -215,7 +215,7 @@ class Auditor:
         repairs = await asyncio.to_thread(
             plan_repairs, records, listings, nodes, targets, began.ended, set(fleet.draining), awaited
         )
-        source = await self._term.source_of(scan) if repairs.lost else scan
+        source, lender = await self._term.sources_of(scan) if repairs.lost else (scan, None)
         if self._farm.catalog.in_memory(scan.id) is not scan:
             return Outcome(again_in_s=0, at_risk=None)  # Deleted meanwhile.
 
@@ -232,7 +232,7 @@ class Auditor:
         if repairs.whole:
             kept |= {store: listed.sound.difference(repairs.drops.get(store, ())) for store, listed in listings.items()}
         self._note_layout(scan, began, repairs, kept)
-        recomputing = self._farm.restoring.audited(scan, source, lost, unreachable)
+        recomputing = self._farm.restoring.audited(scan, source, lost, unreachable, lender)
         await self._term.settle()
         drops = await self._safe_to_drop(scan.id, repairs.drops, listings)
         all_dropped = await self._drop(scan.id, drops, listings) and drops == repairs.drops

@@ -107,7 +107,9 @@ class Loader:
         elif await ledger.read_prefix(HEADERS_PREFIX):
             return None
         catalog, headers = Catalog(totals | lost | others), headers_in(active)
-        sources = {HEADERS_PREFIX + header.rerun_of for header in headers.values() if header.rerun_of}
+        sources = {
+            HEADERS_PREFIX + name for each in headers.values() for name in (each.rerun_of, each.flats_from) if name
+        }
         headers |= headers_in(await read_keys(ledger, list(sources)))
         values = await asyncio.gather(*map(self._values, headers.values()))
         loaded = []  # The catalog holds a re-run's source only weakly until the two are linked.

@@ -135,7 +135,7 @@ class Scrubber:
                 await asyncio.sleep(2 * len(check.copies) * max(scan.blob_bytes, _LEAST_BLOB_BYTES) / _BYTES_PER_S)
         if only:  # Another check may have found more meanwhile.
             lost += set(self._troubled.get(scan.name) or ()).difference(only)
-        source = await self._term.source_of(scan) if lost else scan
+        source, lender = await self._term.sources_of(scan) if lost else (scan, None)
         if scan.header.phase == "deleted":
             return
         if trouble:
@@ -147,7 +147,7 @@ class Scrubber:
                 farm.catalog.change_header(scan, archived_twice=True)
         if not lost and scan.name in farm.losses.lost:
             farm.audits.add(scan.id)  # The stores can let go of the recomputed slices.
-        farm.restoring.audited(scan, source, [blob_slot(blob) for blob in lost], ())
+        farm.restoring.audited(scan, source, [blob_slot(blob) for blob in lost], (), lender)
         if lost:
             self._troubled[scan.name] = lost
         elif not only or self._troubled.get(scan.name):  # A whole check that is due stays so.

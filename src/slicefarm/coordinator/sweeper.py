@@ -75,8 +75,8 @@ class Sweeper:
         audits, page = self._farm.audits, dict[str, Header]()
         if thorough:
             for scan in self._farm.catalog.active():
-                audits.add(scan.source.id if scan.source else scan.id, repair=audits.sweeping)
-                audits.add(scan.id, repair=audits.sweeping)
+                for each in (*scan.sources, scan):
+                    audits.add(each.id, repair=audits.sweeping)
             await self._term.settle()
         async for name, header in self._term.history.newest_first():
             if header.phase != "active":

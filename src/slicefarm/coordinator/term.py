@@ -169,19 +169,23 @@ class Term:
         self.act()
         return scan
 
-    async def source_of(self, scan: Scan) -> Scan | None:
-        """The scan that holds this one's frames, which may be itself. None if that was deleted, or cannot be found."""
+    async def sources_of(self, scan: Scan) -> tuple[Scan | None, Scan | None]:
+        """The scan that holds this one's frames, which may be itself, and any that lends it flats.
+
+        The first is None if either was deleted, or cannot be found.
+        """
+        source, lender = scan.header.rerun_of, scan.header.flats_from
         try:
-            return await self.scan(scan.header.rerun_of) if scan.header.rerun_of else scan
+            return await self.scan(source) if source else scan, await self.scan(lender) if lender else None
         except Problem as problem:
             if problem.code not in ("deleted", MANIFEST_MISSING):
                 raise
-            return None
+            return None, None
 
     async def with_sources(self, *statuses: ScanStatus) -> list[ScanStatus]:
         """Each re-run's status then says what has become of its frames."""
-        sources = await self.history.headers([status.rerun_of for status in statuses if status.rerun_of])
-        return [self.farm.losses.shown_in_rerun(s, sources[s.rerun_of]) if s.rerun_of else s for s in statuses]
+        sources = await self.history.headers([name for s in statuses for name in (s.rerun_of, s.flats_from) if name])
+        return [self.farm.losses.shown_in_rerun(status, sources) for status in statuses]
 
     def running_tier(self) -> list[str]:
         """The stores that can reach the archive, in random order. Raises a 503 if there is none."""

@@ -7,7 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 from slicefarm.engine.full_turn import check_geometry
-from slicefarm.engine.running_sum import RunningSum, SweepSum, check_centers, margins_of, sum_bytes
+from slicefarm.engine.running_sum import RunningSum, margins_of, sum_bytes
+from slicefarm.engine.sweeps import Sums, sweep_sums
 from slicefarm.engine.threads import Threads
 from slicefarm.model.errors import invalid
 from slicefarm.model.recipe import Flaws, Sweep
@@ -45,21 +46,18 @@ def reconstruct(
 def reconstruct_sweep(
     settings: ScanSettings, read_band: ReadBand, threads: Threads, sweep: Sweep, on_flaws: OnFlaws | None = None
 ) -> Iterator[np.ndarray]:
-    """Yields one row's slice for each of the sweep's centres, in order. The settings' own centre is not used."""
-    if not 0 <= sweep.row < settings.rows:
-        raise invalid(f"Cannot sweep row {sweep.row}. Choose a row from 0 to {settings.rows - 1}.")
-    check_centers(settings, sweep.centers)
+    """Yields one row's slice for each of the sweep's numbers, in order. The settings' own is not used."""
     settings = sweep.about_its_middle(settings)
     band = settings.with_margins(row := range(sweep.row, sweep.row + 1))
     read_once = read_band if settings.margin_rows else functools.cache(read_band)
-    for batch in _batches(settings, range(len(sweep.centers))):
-        running = SweepSum(settings, sweep.centers[batch.start : batch.stop], threads, margins_of(row, band))
+    for batch in _batches(settings, range(len(sweep.numbers))):
+        running = sweep_sums(settings, sweep, batch, threads, margins_of(row, band))
         _feed(running, settings, read_once, band)
         yield from _slices(running, len(batch), threads, on_flaws)
         del running
 
 
-def _feed(running: RunningSum | SweepSum, settings: ScanSettings, read_band: ReadBand, band: range) -> None:
+def _feed(running: Sums, settings: ScanSettings, read_band: ReadBand, band: range) -> None:
     for kind in FRAME_KINDS:
         for indices in _pieces(range(settings.count(kind)), max(1, READ_BYTES // (len(band) * settings.row_bytes))):
             frames = read_band(kind, indices, band)
@@ -68,9 +66,7 @@ def _feed(running: RunningSum | SweepSum, settings: ScanSettings, read_band: Rea
             running.add(kind, frames)
 
 
-def _slices(
-    running: RunningSum | SweepSum, count: int, threads: Threads, on_flaws: OnFlaws | None
-) -> Iterator[np.ndarray]:
+def _slices(running: Sums, count: int, threads: Threads, on_flaws: OnFlaws | None) -> Iterator[np.ndarray]:
     with ThreadPoolExecutor(threads.count) as inverters:
         for rows in _pieces(range(count), threads.count):
             for row, image in zip(rows, inverters.map(running.slice, rows), strict=True):

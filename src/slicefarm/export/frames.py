@@ -47,11 +47,22 @@ async def export_frames_async(
     recipe = await client.recipe(scan)
     origin = recipe.origin
     if origin and origin.asked.sweep:
-        raise invalid(f"{scan} is a sweep, which has no one centre to record. Export the frames of {origin.scan}.")
+        raise invalid(f"{scan} is a sweep, which has no one recipe to record. Export the frames of {origin.scan}.")
     if origin and recipe.settings.paganin and recipe.settings.rows < origin.rows:
         raise invalid(f"{scan} has phase retrieval, which needs more rows than its own. Export those of {origin.scan}.")
     owner = origin.scan if origin else scan
+    lender = origin and origin.lender
     whole = (await client.recipe(owner)).settings
+    if lender:
+        await client.status(lender)  # It may be deleted.
+        whole = msgspec.structs.replace(
+            whole,
+            flats=recipe.settings.flats,
+            darks=recipe.settings.darks,
+            flat_value=None,
+            skip_flats=(),
+            skip_darks=(),
+        )
     missing = origin.missing_frames if origin else status.missing_frames
     saved = {kind: sorted(set(range(whole.count(kind))) - set(missing.get(kind, []))) for kind in FRAME_KINDS}
     if not saved["projections"] or (whole.flats and not saved["flats"]):
@@ -75,7 +86,8 @@ async def export_frames_async(
             return draft
         for kind, start in (await asyncio.wrap_future(thread.submit(_lay_out, draft, settings, record))).items():
             offsets = {index: start + place * settings.frame_bytes for place, index in enumerate(saved[kind])}
-            with contextlib.closing(client.fetcher(owner, kind, whole.frame_bytes)) as fetcher:
+            holder = lender if lender and kind != "projections" else owner
+            with contextlib.closing(client.fetcher(holder, kind, whole.frame_bytes)) as fetcher:
                 write = functools.partial(_write, draft.root, whole, rows, offsets)
                 await fetcher.fetch(offsets, write, lambda: on_progress(next(done), settings.frames))
         await asyncio.wrap_future(thread.submit(draft.finish))

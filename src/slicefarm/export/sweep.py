@@ -1,4 +1,4 @@
-"""A sweep of one row over many centres, as pictures for a person to choose from."""
+"""A sweep of one row over many centres or values, as pictures for a person to choose from."""
 
 import contextlib
 import itertools
@@ -44,15 +44,20 @@ def plan_sweep(
     return Sweep(row=row, centers=tuple(abs(round(around + step * k, 2)) for k in range(-below, above + 1)))
 
 
+def listed_sweep(row: int, setting: str, numbers: tuple[float, ...]) -> Sweep:
+    return Sweep(row=row, centers=numbers) if setting == "center" else Sweep(row=row, setting=setting, values=numbers)
+
+
 class Pictures:
-    """A folder with one PNG for each centre, at full size, and all with the contrast of the first that is saved.
+    """A folder with one PNG for each slice, at full size. Centres all get the contrast of the first that is saved.
 
     Only sweeps of the same row of the same `source` may share it, such as a coarse one and then a fine one.
     """
 
     def __init__(self, folder: Path, source: str, sweep: Sweep) -> None:
-        self._folder, self._centers = folder, sweep.centers
-        self._about = f"Row {sweep.row} of {source}. Each picture is named by its rotation centre.\n".encode()
+        self._folder, self._sweep = folder, sweep
+        what = sweep.setting or "rotation centre"
+        self._about = f"Row {sweep.row} of {source}. Each picture is named by its {what}.\n".encode()
         self._contrast: list[float] = []
         with writing_to(folder):
             found = contents(folder) if exists(folder) else set()
@@ -66,9 +71,13 @@ class Pictures:
                 self._contrast = np.quantile(image, _SHOWN_QUANTILES).tolist()
                 self._folder.mkdir(parents=True, exist_ok=True)
                 (self._folder / _ABOUT).write_bytes(self._about)
-            black, white = self._contrast
+            is_own = self._sweep.setting  # Another setting may scale the values.
+            black, white = np.quantile(image, _SHOWN_QUANTILES).tolist() if is_own else self._contrast
             levels = np.clip((image - black) * (255 / ((white - black) or 1.0)) + 0.5, 0, 255).astype(np.uint8)
-            Image.fromarray(levels).save(self._folder / f"center_{self._centers[index]:07.2f}.png", compress_level=1)
+            Image.fromarray(levels).save(
+                self._folder / f"{self._sweep.name}_{self._sweep.numbers[index]:{'07g' if is_own else '07.2f'}}.png",
+                compress_level=1,
+            )
 
     def save_all(self, sweep: Path) -> None:
         """From a .npy file. The middle one goes first, since it sets the contrast."""

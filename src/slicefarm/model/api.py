@@ -53,6 +53,8 @@ class ScanStatus(msgspec.Struct, frozen=True):
     slice_columns: int | None = None
     """A slice's side, which exceeds `columns` for a half acquisition. For a full turn, None until `center` is found."""
     rerun_of: str | None = None
+    flats_from: str | None = None
+    """The other scan whose flats and darks a re-run uses."""
     is_sweep: bool = False
     incomplete: bool = False
     """It does without frames that were lost."""
@@ -88,6 +90,8 @@ class ScanList(msgspec.Struct, frozen=True):
     more: bool
     refusals: list[Refusal]
     """Scans that were refused in the last hour and not accepted since, the latest first."""
+    size_bytes: dict[str, int] = {}
+    """By name, what each scan counts against its group's share."""
 
 
 class Publication(msgspec.Struct, frozen=True):

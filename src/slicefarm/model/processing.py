@@ -76,6 +76,8 @@ class Processing(msgspec.Struct, frozen=True, kw_only=True):
 
 SETTINGS: dict[str, tuple[Any, About]] = {name: get_args(kind) for name, kind in Processing.__annotations__.items()}
 """The type of each, and what else is known of it."""
+QUANTITIES = [name for name, (kind, _) in SETTINGS.items() if kind in (float, float | None)]
+"""Those that can be swept."""
 
 if TYPE_CHECKING:
     Changes = Processing

@@ -6,14 +6,16 @@ from typing import Literal
 
 import msgspec
 
-from slicefarm.model.processing import Changes, drop_repeats, given, merged
+from slicefarm.model.errors import invalid
+from slicefarm.model.phase import check_optics
+from slicefarm.model.processing import QUANTITIES, Changes, drop_repeats, given, merged
 from slicefarm.model.report import Report
 from slicefarm.model.scan import FRAME_KINDS, MAX_SIDE, FrameKind, ScanSettings, slot
 from slicefarm.model.selection import Run, runs, runs_of
 from slicefarm.model.wedges import missing_wedges, widens_a_gap
 
 SOFTWARE = f"slicefarm {importlib.metadata.version('beamline-slice-dispatcher')}"
-MAX_SWEEP_CENTERS = 1000
+MAX_SWEEP_CENTERS, MAX_SWEEP_VALUES = 1000, 50
 CHECK_THE_CENTER = "Check it with a sweep."
 """Every doubt about a centre ends so, and is known by it among the notes that carry it on."""
 _UNSTITCHED = tuple(f"slicefarm 0.{minor}." for minor in range(5))
@@ -103,15 +105,44 @@ class Flaws(PixelFlaws, frozen=True):
         )
 
 
-class Sweep(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """One detector row at many centres. Slice k of the result has `centers[k]`."""
+class Sweep(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
+    """One detector row at many centres, or at many values of another setting. Slice k of the result has the k-th."""
 
     row: int
-    centers: tuple[float, ...]
+    centers: tuple[float, ...] = ()
+    setting: str | None = None
+    values: tuple[float, ...] = ()
+
+    @property
+    def name(self) -> str:
+        return self.setting or "center"
+
+    @property
+    def numbers(self) -> tuple[float, ...]:
+        return self.values if self.setting else self.centers
 
     def about_its_middle(self, settings: ScanSettings) -> ScanSettings:
-        """The middle centre decides the width of all its slices."""
-        return msgspec.structs.replace(settings, center=self.centers[len(self.centers) // 2])
+        """Checks it. The middle centre decides the width of all its slices, and the widest margins what is read."""
+        if not 0 <= self.row < settings.rows:
+            raise invalid(f"Cannot sweep row {self.row}. Choose a row from 0 to {settings.rows - 1}.")
+        others = [name for name in QUANTITIES if name != "center"]
+        if (self.setting not in others or self.centers) if self.setting is not None else self.values:
+            raise invalid(
+                f"A sweep has either centers, or a setting and its values. The settings are {', '.join(others)}."
+            )
+        if not (self.setting or (self.centers and all(0 <= center <= settings.columns - 1 for center in self.centers))):
+            raise invalid(f"A sweep needs one or more centres, each from 0 to {settings.columns - 1}.")
+        most, what = (MAX_SWEEP_VALUES, "values") if self.setting else (MAX_SWEEP_CENTERS, "centres")
+        if not 1 <= len(self.numbers) <= most:
+            raise invalid(f"A sweep has 1 to {most:,} {what}, not {len(self.numbers):,}.")
+        if not self.setting:
+            return settings.changed({"center": self.centers[len(self.centers) // 2]})
+        each = [settings.changed({self.setting: value}) for value in self.values]
+        for one in each:
+            check_optics(one, one.columns)
+        if self.setting in ("energy_kev", "distance_mm", "pixel_size_um") and not settings.paganin:
+            raise invalid(f"{self.setting} changes no slice without phase retrieval. Give paganin too.")
+        return max(each, key=lambda one: one.margin_rows)
 
 
 class Rerun(Changes, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -123,6 +154,10 @@ class Rerun(Changes, frozen=True, kw_only=True, omit_defaults=True, forbid_unkno
     incomplete: bool = False
     """Allows doing without frames that never came or are lost."""
     deadline_s: float | None = None
+    angles_deg: tuple[float, ...] | None = None
+    """One for each of the original's projections, in place of its own."""
+    flats_from: str | None = None
+    """`GROUP/NAME` of a scan whose flats and darks take the place of the original's."""
 
     def __post_init__(self) -> None:
         drop_repeats(self)
@@ -131,15 +166,19 @@ class Rerun(Changes, frozen=True, kw_only=True, omit_defaults=True, forbid_unkno
         """What a re-run of this re-run asks of the original. Rows and frames keep the original's numbers."""
         recipe, sweep, row_range = given(self), later.sweep, later.row_range
         if later.sweep:
-            recipe.pop("center", None)
-        elif later.center is None and not later.row_range:
+            recipe.pop(later.sweep.name, None)
+        elif self.sweep and self.sweep.name not in given(later) and not later.row_range:
             sweep = self.sweep
+        if later.flats_from not in (None, self.flats_from):  # They were numbers of other frames.
+            recipe = {name: value for name, value in recipe.items() if name not in ("skip_flats", "skip_darks")}
         return Rerun(
             **merged(recipe, given(later)),
             row_range=row_range if sweep else row_range or self.row_range,
             sweep=sweep,
             incomplete=self.incomplete or later.incomplete,
             deadline_s=later.deadline_s,
+            angles_deg=self.angles_deg if later.angles_deg is None else later.angles_deg,
+            flats_from=self.flats_from if later.flats_from is None else later.flats_from,
         )
 
 
@@ -153,6 +192,12 @@ class Origin(msgspec.Struct, frozen=True, kw_only=True):
     asked: Rerun
     missing_frames: dict[FrameKind, list[int]] = {}
     """Indexes in that scan which this reconstruction does without. Any makes it incomplete."""
+    lender_id: str = ""
+    """The id of `asked.flats_from`, if that is another scan."""
+
+    @property
+    def lender(self) -> str | None:
+        return self.asked.flats_from if self.lender_id else None
 
     @property
     def first_row(self) -> int:
@@ -170,7 +215,7 @@ class Origin(msgspec.Struct, frozen=True, kw_only=True):
         return [present[index] for index in indexes]
 
     def frame_slots(self, settings: ScanSettings) -> Iterator[str]:
-        """For each frame of the re-run with these settings, by position, its slot in the original scan."""
+        """For each frame of the re-run with these settings, by position, its slot in the scan that has it."""
         return (slot(kind, i) for kind in FRAME_KINDS for i in self.numbers(kind, range(settings.count(kind))))
 
 

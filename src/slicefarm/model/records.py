@@ -81,6 +81,7 @@ class Header(msgspec.Struct, frozen=True):
     """Unix time at which a leader first knew of all its frames. It too decides nothing."""
     tail_s: float | None = None
     rerun_of: str | None = None
+    flats_from: str | None = None
     reason: str | None = None
     """Why it failed. Earlier releases called such a scan cancelled."""
     size_bytes: float = 0

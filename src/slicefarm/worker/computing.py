@@ -14,9 +14,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from slicefarm.blobs.bands import unpack_bands
-from slicefarm.engine import RunningSum, SweepSum, Threads
+from slicefarm.engine import RunningSum, Threads
 from slicefarm.engine.rounding import Rounded
 from slicefarm.engine.running_sum import margins_of
+from slicefarm.engine.sweeps import Sums, sweep_sums
 from slicefarm.model.messages import Usage
 from slicefarm.model.recipe import Flaws
 from slicefarm.model.scan import ScanSettings
@@ -46,7 +47,7 @@ class Computer:
         self._thread = stack.enter_context(ThreadPoolExecutor(1))
         self._unpacker = stack.enter_context(ThreadPoolExecutor(1))
         """It unpacks the next chunk meanwhile, or the engine's other cores would wait for that."""
-        self._sums: WeakKeyDictionary[Job[Pixels], RunningSum | SweepSum] = WeakKeyDictionary()
+        self._sums: WeakKeyDictionary[Job[Pixels], Sums] = WeakKeyDictionary()
         self.speed = Speed(math.inf, self._cap)
 
     async def add(self, chunk: ComputeChunk[Pixels]) -> None:
@@ -89,10 +90,10 @@ class Computer:
         self._threads.memory.lend()
         self.speed = Speed(await self._run(self._probe_samples_per_s), self._cap)
 
-    def _new_sum(self, job: Job[Pixels]) -> RunningSum | SweepSum:
+    def _new_sum(self, job: Job[Pixels]) -> Sums:
         margins = margins_of(job.detector_rows, job.band)
         if sweep := job.scan.sweep:
-            return SweepSum(job.scan.settings, sweep.centers[job.task.start : job.task.stop], self._threads, margins)
+            return sweep_sums(job.scan.settings, sweep, job.task.rows, self._threads, margins)
         return RunningSum(job.scan.settings, len(job.task.rows), self._threads, margins)
 
     def _add(self, chunk: ComputeChunk[Pixels], frames: Future[NDArray[np.generic]], updates: float) -> float:

@@ -45,9 +45,8 @@ _CUTTING_PACE = 0.85
 class KnownScan:
     def __init__(self, scan_id: str, settings: ScanSettings, origin: Origin | None = None) -> None:
         self.id, self.settings, self.origin = scan_id, settings, origin
-        self.frames_id = origin.scan_id if origin else scan_id
         self.slots = list(origin.frame_slots(settings) if origin else settings.frame_slots())
-        """By position. With `frames_id`, they say where the stores keep each frame."""
+        """By position. With `owner_id`, they say where the stores keep each frame."""
         self.frames: dict[int, Record] = {}
         self._declared, self._blanks, self._has_new_blanks = settings, set[int](), False
         self.cursor = 0
@@ -91,6 +90,11 @@ class KnownScan:
         self.settings = skipping_blanks(replace(self._declared, center=before.center), self._blanks)
         self._has_new_blanks = False
         return self.settings != before
+
+    def owner_id(self, position: int) -> str:
+        """Of the scan whose frame this is."""
+        is_lent = self.origin and self.origin.lender_id and position < self.settings.position("projections", 0)
+        return self.id if not self.origin else self.origin.lender_id if is_lent else self.origin.scan_id
 
     def detector_rows(self, task: Task) -> range:
         return self.origin.detector_rows(task.rows) if self.origin else task.rows

@@ -1,6 +1,7 @@
 """The first stage: gathering some rows of some frames from whichever stores hold them."""
 
 import asyncio
+import itertools
 import logging
 import math
 import random
@@ -37,8 +38,9 @@ class Fetcher:
     async def fetch(self, scan: KnownScan, rows: range, positions: Sequence[int]) -> dict[int, Pixels]:
         """These detector rows of the frames that could be had, by position."""
         bands: dict[int, Band] = {}
-        groups = self._by_store(scan, positions, avoiding=None)
-        await asyncio.gather(*(self._fetch_group(scan, rows, *group, bands) for group in groups.items()))
+        by_owner = (some for _, some in itertools.groupby(positions, scan.owner_id))  # A request names one scan.
+        groups = [group for some in by_owner for group in self._by_store(scan, some, avoiding=None).items()]
+        await asyncio.gather(*(self._fetch_group(scan, rows, *group, bands) for group in groups))
         return bands
 
     async def _fetch_group(
@@ -49,7 +51,7 @@ class Fetcher:
             groups = {store: missing} if source == store else self._by_store(scan, missing, avoiding=store)
             await asyncio.gather(*(self._read(scan, rows, *group, bands) for group in groups.items()))
             if lacking := [scan.slots[position] for position in positions if position not in bands]:
-                raise unavailable(f"No store gave {lacking[0]} of scan {scan.frames_id}.")
+                raise unavailable(f"No store gave {lacking[0]} of scan {scan.owner_id(positions[0])}.")
 
         with self._complaints.noting("Some frames did not come, and will be asked for again"):
             await self._hedger.ask([store, _OTHER_HOLDERS], attempt, _size_bytes(scan, rows, positions))
@@ -58,7 +60,9 @@ class Fetcher:
         self, scan: KnownScan, rows: range, store: str, positions: list[int], bands: dict[int, Band]
     ) -> None:
         names = [blob_name(scan.slots[position], scan.frames[position].digest) for position in positions]
-        request = BandRequest(scan.frames_id, names, shape := row_shape(scan.settings), rows.start, len(rows))
+        request = BandRequest(
+            scan.owner_id(positions[0]), names, shape := row_shape(scan.settings), rows.start, len(rows)
+        )
         try:
             answer = await self._stores.read_bands(store, request, _size_bytes(scan, rows, positions))
         except Problem as problem:

@@ -32,7 +32,8 @@ from slicefarm.worker.returning import Returner
 
 log = logging.getLogger(__name__)
 
-_REST_FACTOR = 3
+_SHARE, _BURST_S = 0.25, 3.0
+"""Of the cores. What was not used in the last seconds may be used at once, as for an overview."""
 _LEAST_ANGLES, _ANGLES_A_PIXEL, _MOST_FETCHED_ANGLES = 256, 2, 128
 _MOST_REFERENCES = 5
 _SKETCH_BYTES = 1 << 25
@@ -53,14 +54,16 @@ class Previewer:
         """Projections that are not staged cost the stores a read each, so one sketch at a time may fetch them."""
 
     async def keep_previewing(self, news: Bell, cores: int) -> None:
-        lanes = asyncio.Semaphore(cores)
+        lanes, paid_at_s = asyncio.Semaphore(cores), 0.0
 
         async def preview(scan: KnownScan, row: int, size: int) -> None:
+            nonlocal paid_at_s
             work_s = 0.0
             with self._complaints.noting("Cannot make a preview", Exception):
                 work_s = await self._preview(scan, row, size)
             self._under_way.remove((scan.id, row))
-            await asyncio.sleep(_REST_FACTOR * work_s)
+            paid_at_s = max(paid_at_s, time.monotonic() - _BURST_S) + work_s / cores / _SHARE
+            await asyncio.sleep(max(0, paid_at_s - time.monotonic()))
             lanes.release()
 
         async with asyncio.TaskGroup() as previews:

@@ -6,6 +6,7 @@ from slicefarm.coordinator.api.requests import count
 from slicefarm.coordinator.term import Term
 from slicefarm.model.api import MAX_LISTED_SCANS, Refusal, ScanList, ScanStatus
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.records import Header
 from slicefarm.model.scan import group_of
 from slicefarm.net.server import GROUP, json_response
 
@@ -23,14 +24,15 @@ async def list_scans(term: Term, request: web.Request) -> web.Response:
 
     await term.settle()
     names = await term.history.names(group, text, skip, limit + 1)
-    statuses = await _statuses(term, names[:limit])
+    statuses = await _statuses(term, headers := await term.history.headers(names[:limit]))
+    sizes = {status.name: round(headers[status.name].size_bytes) for status in statuses}
     refusals = [Refusal(r.name, r.at, r.detail, r.code) for r in term.farm.logbook.recent("refused") if wanted(r.name)]
-    return json_response(ScanList(statuses, len(names) > limit, refusals[:_REFUSALS]))
+    return json_response(ScanList(statuses, len(names) > limit, refusals[:_REFUSALS], sizes))
 
 
-async def _statuses(term: Term, names: list[str]) -> list[ScanStatus]:
+async def _statuses(term: Term, headers: dict[str, Header]) -> list[ScanStatus]:
     statuses = []
-    for name, header in (await term.history.headers(names)).items():
+    for name, header in headers.items():
         if status := term.farm.stored_status(header):
             statuses.append(status)
         else:

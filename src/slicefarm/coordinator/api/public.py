@@ -16,13 +16,14 @@ from slicefarm.coordinator.api.previews import get_overview, get_preview
 from slicefarm.coordinator.api.reading import get_frame, get_packed, get_slice
 from slicefarm.coordinator.api.requests import count, scan_of, wait_s
 from slicefarm.coordinator.core.health.verdict import judge
+from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.term import STATUS_LAG_S, Term
 from slicefarm.model.api import Accepted, Publications
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.health import Retirement
 from slicefarm.model.recipe import Rerun
 from slicefarm.model.scan import ScanSettings, scan_name
-from slicefarm.net.server import SCAN_PATH, json_response, parse, read_json, requested_scan
+from slicefarm.net.server import GROUP, SCAN_PATH, json_response, parse, read_json, requested_scan
 
 _PUBLICATIONS_A_PAGE = 2048
 _REFUSING_EVERY_S = 0.1
@@ -70,15 +71,28 @@ async def put_rerun(term: Term, request: web.Request) -> web.Response:
     source = await scan_of(term, request)
     if origin := source.origin:
         source, asked = await term.scan(origin.scan), origin.asked.then(asked)
-    await term.look_for_frames(source)
+    lender = await _lender(term, request, asked.flats_from) if asked.flats_from not in (None, source.name) else None
+    for each in (sources := [source, lender] if lender else [source]):
+        await term.look_for_frames(each)
     new = not await term.entry(name)
-    farm.catalog.header(source.name)  # It may have been deleted meanwhile.
+    for each in sources:
+        farm.catalog.header(each.name)  # It may have been deleted meanwhile.
     if new:
-        farm.rerun_requested(name, source, asked, secrets.token_hex(8), time.time())
+        farm.rerun_requested(name, source, asked, secrets.token_hex(8), time.time(), lender)
     scan = await term.scan(name)
     if not scan.origin or (scan.origin.scan_id, scan.origin.asked) != (source.id, asked):
         raise _name_taken(name)
     return json_response(farm.status(scan), 201 if new else 200)
+
+
+async def _lender(term: Term, request: web.Request, name: str | None) -> Scan:
+    """The refusal comes first, so that it does not tell whether another group's scan exists."""
+    group, slash, own_name = (name or "").partition("/")
+    if not slash:
+        raise invalid(f"flats_from names a scan as GROUP/NAME, not as {group[:100]!r}.")
+    if request[GROUP] not in (None, group):
+        raise Problem(403, "forbidden", f"This token reaches only the flats of group {request[GROUP]!r}.")
+    return await term.scan(scan_name(group, own_name))
 
 
 async def get_scan(term: Term, request: web.Request) -> web.Response:

@@ -131,7 +131,7 @@ class Catalog:
 
     def users_of(self, scan: Scan) -> list[Scan]:
         """The active re-runs of its frames."""
-        return [other for other in self.open.values() if other.source is scan]
+        return [other for other in self.open.values() if scan in other.sources]
 
     def stored_bytes(self) -> dict[str, float]:
         """What each group that has any scan keeps on the stores."""
@@ -142,7 +142,7 @@ class Catalog:
         scans = {name: self.load(self.enter(name, headers[name]), values_by_name[name]) for name in headers}
         for scan in scans.values():
             if scan.header.rerun_of:
-                scan.borrow_frames(scans[scan.header.rerun_of])
+                scan.borrow_frames(scans[scan.header.rerun_of], scans.get(scan.header.flats_from or ""))
 
     def load(self, entry: Entry, values: Mapping[str, bytes]) -> Scan:
         """Brings a scan into memory from its values, which were read while it was not."""
@@ -173,8 +173,9 @@ class Catalog:
         scan.header = replace(scan.header, order=order + patient * PATIENT_ORDER, number=order, predates_rounding=False)
         if scan.source:
             self.unsettled_reruns.add(scan.id)
-            if scan.source.header.manifest:  # A takeover finds all that it needs in the ledger.
-                self.recall(scan.source)
+        for source in scan.sources:
+            if source.header.manifest:  # A takeover finds all that it needs in the ledger.
+                self.recall(source)
         frames = {} if scan.origin else {ScanKeys(scan.id).open: OPEN}
         self._save_header(scan, put=_description(scan) | frames | FORMAT_MARK)
 

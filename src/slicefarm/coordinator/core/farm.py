@@ -126,14 +126,25 @@ class Farm:
         scan = Scan(name, Header("", "active", 0, self.engine, accepted_at=self.unix_s), settings, {})
         return self.admission.expected_tail_s(scan, self._admit(scan, dry_run=True))
 
-    def rerun_requested(self, name: str, source: Scan, asked: Rerun, new_id: str, unix_s: float = 0) -> None:
-        """For a name that is not taken. The shell has looked for the source's unseen frames."""
-        settings, origin = plan_rerun(source, asked, self.losses.to_do_without(source.name, asked.incomplete))
+    def rerun_requested(
+        self, name: str, source: Scan, asked: Rerun, new_id: str, unix_s: float = 0, lender: Scan | None = None
+    ) -> None:
+        """For a name that is not taken. The shell has looked for the unseen frames of the source and the lender."""
+        if lender and self.losses.lacks_frames(lender.name):
+            raise Problem(409, "frames_missing", f"Some frames of {lender.name!r} are lost or unreachable.")
+        settings, origin = plan_rerun(source, asked, self.losses.to_do_without(source.name, asked.incomplete), lender)
         header = Header(
-            new_id, "active", 0, self.engine, accepted_at=unix_s, saved_at=self.unix_s, rerun_of=source.name
+            new_id,
+            "active",
+            0,
+            self.engine,
+            accepted_at=unix_s,
+            saved_at=self.unix_s,
+            rerun_of=source.name,
+            flats_from=origin.lender,
         )
         scan = Scan(name, header, settings, {}, origin)
-        scan.borrow_frames(source)
+        scan.borrow_frames(source, lender)
         self._accept(scan)
 
     def reruns_settled(self, scan_ids: set[str]) -> None:
@@ -429,9 +440,9 @@ class Farm:
         """The scan is no longer active."""
         self._leasing.revoke(scan)
         self.fleet.meters.scan_ended(scan.frame_packing, scan.slice_packing)
-        if scan.source:
-            self.audits.add(scan.source.id)  # Its values may leave the ledger again.
-        scan.previews, scan.source = Previews(), None
+        for source in scan.sources:
+            self.audits.add(source.id)  # Its values may leave the ledger again.
+        scan.previews, scan.source, scan.lender = Previews(), None, None
         self.changed.update([scan.id, *((scan.id, row) for row in scan.unpublished)])
         self.audits.add(scan.id)
         phase = scan.header.phase

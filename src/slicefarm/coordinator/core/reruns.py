@@ -7,36 +7,79 @@ from msgspec.structs import replace
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.blanks import skipping_blanks
 from slicefarm.model.errors import Problem, invalid
-from slicefarm.model.processing import given
-from slicefarm.model.recipe import MAX_SWEEP_CENTERS, Origin, Rerun, without_center_doubts
+from slicefarm.model.processing import QUANTITIES, given
+from slicefarm.model.recipe import Origin, Rerun, without_center_doubts
 from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings
 
 
-def plan_rerun(source: Scan, asked: Rerun, lost: Collection[str] = ()) -> tuple[ScanSettings, Origin]:
-    """`source` is the scan that has the frames. `lost` are frames that were saved, and have no copy left."""
+def plan_rerun(
+    source: Scan, asked: Rerun, lost: Collection[str] = (), lender: Scan | None = None
+) -> tuple[ScanSettings, Origin]:
+    """`source` has the frames, but for any flats and darks of `lender`. `lost` are those that have no copy left."""
     if source.origin:
         raise invalid(f"{source.name!r} is a re-run, and its frames are those of {source.origin.scan!r}.")
-    unpinned = {"slice_width": None} if source.header.predates_rounding else {}
-    settings = skipping_blanks(source.settings.changed(unpinned | given(asked)), source.blanks)
-    missing = source.missing_frames(lost)
+    # A centre that was found with other angles or flats is searched for again.
+    settings = source.declared if lender or asked.angles_deg is not None else source.settings
+    changes = ({"slice_width": None} if source.header.predates_rounding else {}) | given(asked)
+    missing, blanks, sweep = source.missing_frames(lost), source.blanks, asked.sweep
+    if asked.angles_deg is not None:
+        if len(asked.angles_deg) != settings.angles:
+            raise invalid(f"There are {len(asked.angles_deg):,} angles for the {settings.angles:,} projections.")
+        changes["angles_deg"] = asked.angles_deg
+    if lender:
+        settings, blanks = _with_references_of(lender, source)
+        missing = {kind: some for kind, some in missing.items() if kind == "projections"}
+    if sweep and (sweep.name in given(asked) or asked.row_range):
+        raise invalid(f"This sweep has its own row and {sweep.name}. Leave out {sweep.name} and row_range.")
+    if sweep and sweep.setting in QUANTITIES and sweep.values:  # The other settings may need it.
+        changes[sweep.name] = sweep.values[0]
+    settings = skipping_blanks(settings.changed(changes), blanks)
     if missing:
         _require_lost_for_good(source, asked)
         settings = _without(settings, missing)
     if asked.deadline_s is not None:
         settings = replace(settings, deadline_s=asked.deadline_s)
-    if asked.sweep:
-        settings = _swept(settings, asked)
+    if sweep:
+        settings = replace(sweep.about_its_middle(settings), rows=len(sweep.numbers))
     elif asked.row_range:
         first, stop = asked.row_range
         if not 0 <= first < stop <= settings.rows:
             raise invalid(f"row_range is {first} to {stop}, but must hold some of the rows 0 to {settings.rows}.")
         settings = replace(settings, rows=stop - first)
-    if asked.center is not None or asked.sweep:
+    if asked.center is not None or (sweep and sweep.centers):
         settings = replace(settings, notes=without_center_doubts(settings.notes))
-    elif source.search and source.search.doubt:
+    elif source.search and source.search.doubt and settings.center is not None:
         settings = _noting(settings, source.search.doubt)
-    origin = Origin(scan=source.name, scan_id=source.id, rows=source.settings.rows, asked=asked, missing_frames=missing)
+    origin = Origin(
+        scan=source.name,
+        scan_id=source.id,
+        rows=source.settings.rows,
+        asked=asked,
+        missing_frames=missing,
+        lender_id=lender.id if lender else "",
+    )
     return settings, origin
+
+
+def _with_references_of(lender: Scan, source: Scan) -> tuple[ScanSettings, set[int]]:
+    """The source's settings with the lender's flats and darks, and the positions of the blank frames then."""
+    own, theirs = source.declared, lender.declared
+    if lender.origin:
+        raise invalid(f"{lender.name!r} is a re-run. Take the flats of {lender.origin.lender or lender.origin.scan!r}.")
+    if not theirs.flats:
+        raise invalid(f"{lender.name!r} has no flats.")
+    if (theirs.rows, theirs.columns, theirs.dtype) != (own.rows, own.columns, own.dtype):
+        raise invalid(
+            f"The flats of {lender.name!r} are {theirs.dtype} {theirs.rows} x {theirs.columns}, "
+            f"and the frames of {source.name!r} are {own.dtype} {own.rows} x {own.columns}."
+        )
+    if lender.missing_frames().keys() - {"projections"}:
+        raise Problem(409, "frames_missing", f"{lender.name!r} lacks some of its flats or darks.")
+    fields = {name: getattr(theirs, name) for name in ("flats", "darks", "flat_value", "skip_flats", "skip_darks")}
+    settings = _noting(replace(own, **fields), f"This re-run takes its flats and darks from {lender.name}.")
+    before, now = own.position("projections", 0), theirs.position("projections", 0)
+    blanks = {position - before + now for position in source.blanks if position >= before}
+    return settings, blanks | {position for position in lender.blanks if position < now}
 
 
 def _require_lost_for_good(source: Scan, asked: Rerun) -> None:
@@ -54,20 +97,6 @@ def _without(settings: ScanSettings, missing: dict[FrameKind, list[int]]) -> Sca
     lack = ", ".join(f"{len(indexes)} of {settings.count(kind)} {kind}" for kind, indexes in missing.items())
     fewer = replace(settings.without(missing), lost_frames=settings.lost_frames + sum(map(len, missing.values())))
     return _noting(fewer, f"INCOMPLETE: this was made without {lack}.")
-
-
-def _swept(settings: ScanSettings, asked: Rerun) -> ScanSettings:
-    sweep = asked.sweep
-    assert sweep
-    if asked.center is not None or asked.row_range:
-        raise invalid("A sweep has its own row and centres. Leave out center and row_range.")
-    if not 0 <= sweep.row < settings.rows:
-        raise invalid(f"The scan has {settings.rows} rows, counted from 0, so {sweep.row} is out of range.")
-    if not 1 <= len(sweep.centers) <= MAX_SWEEP_CENTERS:
-        raise invalid(f"A sweep has 1 to {MAX_SWEEP_CENTERS} centres, not {len(sweep.centers)}.")
-    if not all(0 <= center <= settings.columns - 1 for center in sweep.centers):
-        raise invalid(f"Every centre of a sweep must be from 0 to {settings.columns - 1}.")
-    return replace(sweep.about_its_middle(settings), rows=len(sweep.centers))
 
 
 def _noting(settings: ScanSettings, note: str) -> ScanSettings:

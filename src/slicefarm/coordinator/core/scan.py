@@ -43,6 +43,8 @@ class Scan:
         """When each worker, by its boot, was asked to find the centre."""
         self.source: Scan | None = None
         """The scan whose frames a re-run uses, for as long as it needs them."""
+        self.lender: Scan | None = None
+        """Likewise, the scan whose flats and darks it uses in place of the source's."""
         self.flaws = Flaws()
         self.checks = Checks()
         self.records: dict[str, Record] = {}
@@ -64,8 +66,8 @@ class Scan:
         self.previews = Previews()
         self.failures = Failures()
         self.frame_packing, self.slice_packing = Packing(), Packing()
-        self._borrowed: dict[int | None, int] = {}
-        """Positions here, by those in the source."""
+        self._borrowed: list[dict[int | None, int]] = []
+        """For each of its `sources`, the positions here by those there."""
         for place, record in sorted(records.items(), key=lambda item: item[1].seq):
             self.remember(place, record)
         self.arrival = Arrival(settings.fps, len(self.unsaved))
@@ -112,8 +114,12 @@ class Scan:
         return self.blocked_at == len(self.publications)
 
     @property
+    def sources(self) -> list["Scan"]:
+        return [scan for scan in (self.source, self.lender) if scan]
+
+    @property
     def reads_archive(self) -> bool:
-        return self.source is not None and self.source.header.archive == "done"
+        return any(scan.header.archive == "done" for scan in self.sources)
 
     @property
     def waits(self) -> bool:
@@ -179,18 +185,31 @@ class Scan:
             settings = replace(settings, slice_width=self.declared.slice_width)
         return replace(self.declared, flats_last=settings.flats_last) == settings
 
-    def borrow_frames(self, source: "Scan") -> None:
+    def borrow_frames(self, source: "Scan", lender: "Scan | None" = None) -> None:
         assert self.origin
-        slots = list(self.origin.frame_slots(self.settings))
-        self.source, self._borrowed = source, {source.unsaved.position(frame): here for here, frame in enumerate(slots)}
-        self.inputs = inputs_digest(source.records[frame] for frame in slots)
+        self.source, self.lender, first = source, lender, self.settings.position("projections", 0)
+        slots = self.origin.frame_slots(self.settings)
+        frames = [(lender if lender and here < first else source, place) for here, place in enumerate(slots)]
+        self._borrowed = [
+            {scan.unsaved.position(place): here for here, (owner, place) in enumerate(frames) if owner is scan}
+            for scan in self.sources
+        ]
+        self.inputs = inputs_digest(owner.records[place] for owner, place in frames)
 
     def frames_after(self, cursor: int) -> tuple[list[tuple[int, Record]], int]:
-        """The feed from this cursor on, and the next cursor. A re-run follows its source's, as repair moves copies."""
+        """The feed from this cursor on, and the next cursor.
+
+        A re-run follows its sources' feeds, as repair moves copies. Its cursor has 32 bits for each.
+        """
         if not self.source:
             return self.feed[cursor:], len(self.feed)
-        frames, cursor = self.source.frames_after(cursor)
-        return [(self._borrowed[there], record) for there, record in frames if there in self._borrowed], cursor
+        frames, next_cursor = list[tuple[int, Record]](), 0
+        for shift, scan, here in zip((0, 32), self.sources, self._borrowed, strict=False):
+            frames += (
+                (here[there], record) for there, record in scan.feed[(cursor >> shift) % 2**32 :] if there in here
+            )
+            next_cursor += len(scan.feed) << shift
+        return frames, next_cursor
 
     def use_found_center(self) -> None:
         if self.search and self.settings.center is None:
@@ -237,6 +256,7 @@ class Scan:
             center=settings.center,
             slice_columns=settings.slice_columns if settings.knows_slice_columns else None,
             rerun_of=self.header.rerun_of,
+            flats_from=self.header.flats_from,
             is_sweep=bool(origin and origin.asked.sweep),
             incomplete=settings.lost_frames > 0,
             tail_s=(tail_s := self.header.tail_s),

@@ -72,5 +72,5 @@ def _file_name(stack: Volume, index: int) -> str:
     """By detector row, so that a re-run of some rows has the names that those rows have in the whole scan."""
     mark = f"{INCOMPLETE}_" if stack.request.missing_frames else ""
     if (origin := stack.recipe.origin) and (sweep := origin.asked.sweep):
-        return f"{mark}sweep_{index:05d}_center_{sweep.centers[index]:.2f}.tiff"
+        return f"{mark}sweep_{index:05d}_{sweep.name}_{sweep.numbers[index]:{'g' if sweep.setting else '.2f'}}.tiff"
     return f"{mark}recon_{first_row(stack.recipe) + index:05d}.tiff"

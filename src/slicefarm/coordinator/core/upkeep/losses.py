@@ -6,7 +6,7 @@ the ledger. It is *unreachable* if one of them is silent, which each leader find
 
 import itertools
 import logging
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
@@ -119,14 +119,15 @@ class Losses:
         alarms = ([_loss_warning(lost)] if lost else []) + ([_reach_warning(unreachable)] if unreachable else [])
         return replace(status, lost=lost, unreachable=unreachable, warnings=alarms + status.warnings)
 
-    def shown_in_rerun(self, status: ScanStatus, source: Header) -> ScanStatus:
-        """A re-run has no frames of its own, so it must not vouch for those that its original no longer has."""
-        if source.phase == "deleted":
-            gone = f"Its frames were deleted with {status.rerun_of!r}. The cluster keeps only its slices."
-            return replace(status, saved_frames=0, warnings=[*status.warnings, gone])
-        if self.lacks_frames(status.rerun_of or ""):
-            lacking = f"Its frames are those of {status.rerun_of!r}, and some of them are lost or unreachable."
-            return replace(status, warnings=[*status.warnings, lacking])
+    def shown_in_rerun(self, status: ScanStatus, sources: Mapping[str, Header]) -> ScanStatus:
+        """A re-run has no frames of its own, so it must not vouch for those that other scans no longer have."""
+        for name, what in ((status.rerun_of, "frames"), (status.flats_from, "flats and darks")):
+            if name and sources[name].phase == "deleted":
+                gone = f"Its {what} were deleted with {name!r}. The cluster keeps only its slices."
+                return replace(status, saved_frames=0, warnings=[*status.warnings, gone])
+            if name and self.lacks_frames(name):
+                lacking = f"Its {what} are those of {name!r}, and some of that scan's frames are lost or unreachable."
+                status = replace(status, warnings=[*status.warnings, lacking])
         return status
 
 

@@ -35,20 +35,27 @@ class Restoring:
         self._verdicts: dict[str, str] = {}
         """These two make this leader give up on a scan. The next one tries again."""
 
-    def audited(self, scan: Scan, source: Scan | None, lost: Collection[str], unreachable: Collection[str]) -> bool:
+    def audited(
+        self,
+        scan: Scan,
+        source: Scan | None,
+        lost: Collection[str],
+        unreachable: Collection[str],
+        lender: Scan | None = None,
+    ) -> bool:
         """Notes what the scan lacks, and returns whether slices will be recomputed.
 
-        `source` holds its frames. It is None if that scan was deleted, or its manifest is missing.
+        `source` holds its frames, but for those of `lender`. It is None if either was deleted or lacks its manifest.
         """
         rows = {int(slot.removeprefix("slices/")) for slot in lost if slot.startswith("slices/")}
-        hindrance = ""
+        hindrance, others = "", [other for other in (source, lender) if other and other is not scan]
         if (stand_in := self._stand_ins.get(scan.id)) and stand_in.failures.verdict:
             self._verdicts[scan.id] = stand_in.failures.verdict
         if not source:
             hindrance = (
                 "The slices cannot be recomputed, since the scan with their frames was deleted or is out of reach."
             )
-        elif len(rows) < len(lost) or (source is not scan and self._losses.lacks_frames(source.name)):
+        elif len(rows) < len(lost) or any(self._losses.lacks_frames(other.name) for other in others):
             hindrance = "The slices cannot be recomputed without all the frames."
         elif verdict := self._verdicts.get(scan.id):
             hindrance = f"Recomputing failed. {verdict}"
@@ -61,8 +68,8 @@ class Restoring:
             return False
         if stand_in:
             self._strike(stand_in, stand_in.unpublished - rows)  # Rows are never added: a worker returns each once.
-        elif len(self._stand_ins) < _SCANS_AT_ONCE and "deleted" not in (scan.header.phase, source.header.phase):
-            self._start(scan, source, rows)
+        elif len(self._stand_ins) < _SCANS_AT_ONCE and all(each.header.phase != "deleted" for each in (scan, *others)):
+            self._start(scan, others, rows)
         return True
 
     def took(self, scan: Scan, result: Result) -> bool:
@@ -81,17 +88,17 @@ class Restoring:
     def scan_deleted(self, scan: Scan) -> None:
         self._losses.forget(scan.name)
         for stand_in in list(self._stand_ins.values()):
-            if stand_in.id == scan.id or stand_in.source is scan:
+            if stand_in.id == scan.id or scan in stand_in.sources:
                 self.stop(stand_in.id)
 
-    def _start(self, scan: Scan, source: Scan, rows: set[int]) -> None:
+    def _start(self, scan: Scan, sources: list[Scan], rows: set[int]) -> None:
         """It goes behind every accepted scan. Awaited rows go straight to the tier, where they must end up."""
         stand_in = copy.copy(scan)
         stand_in.header = replace(scan.header, phase="active", order=sys.maxsize, engine=self._engine)
         stand_in.unpublished, stand_in.awaited = rows, dict.fromkeys(rows, math.inf)
         stand_in.failures, stand_in.declared = Failures(), scan.settings  # Its own engine chose the frames to skip.
-        if source is not scan:
-            stand_in.borrow_frames(source)
+        if sources:
+            stand_in.borrow_frames(*sources)
         self._stand_ins[scan.id], self._originals[scan.id] = stand_in, scan
         self._mismatches.setdefault(scan.id, 0)
 

@@ -27,7 +27,7 @@ from slicefarm.net.pool import KEEP_IDLE_S, SILENCE_S
 _ATTEMPT_TIMEOUT_S = 30.0
 _SLOWEST_BYTES_PER_S = 1e6
 _FIRST_SILENCE_S = 1.0
-"""It doubles with each silent attempt, since a proxy may drop the stores' interim answers."""
+"""A proxy may drop interim answers. So after a silent attempt this doubles, and the body is sent unasked."""
 _AVOID_S = 1.0
 _SLOW_S, _WARY_S = 0.5, 10.0
 """After so slow an attempt a refusal may come, so for a while every body waits until it is asked for."""
@@ -115,7 +115,7 @@ class Ingest:
         async def attempt() -> None:
             nonlocal silence_s
             url, began = self._choose(urls), time.monotonic()
-            waits = is_large or began < self._wary_until
+            waits = silence_s == _FIRST_SILENCE_S and (is_large or began < self._wary_until)
             self._under_way[url] += 1
             try:
                 await self._pool.request(

@@ -29,13 +29,19 @@ class Made:
     given_px: float | None = 0
     """From the true centre."""
     tilt_deg: float = 0
+    lean_deg: float = 0
+    """Of the axis, along the beam."""
     size: float = 0.55
     off_axis: float = 0.2
     flatness: float = 0.8
     attenuation: float = 1.0
+    body: float = 1
+    """Its density, as a share of the usual."""
     grains: int = 12
     height: float = 3
     """In half-heights of the detector."""
+    grain_height: float = 0.6
+    """As a share of the sample's."""
     counts: float = 10_000
     drift: float = 0
     """Of the beam's brightness, and half as much of its slope and its stripes."""
@@ -96,25 +102,32 @@ class Made:
         light = light * self.lit(across, (2 * row + 1) / self.rows - 1) + self.glow * light.mean(axis=1, keepdims=True)
         return np.asarray(np.minimum(rng.poisson(light) + rng.normal(100, 2, light.shape), 65535), np.uint16)
 
+    @property
+    def place(self) -> complex:
+        """Of the sample's body, as x + iy in the slice."""
+        return complex(self.off_axis * np.exp(2j * np.pi * np.random.default_rng(self.seed).random()))
+
     def _integrals(self, row: int, time: np.ndarray) -> np.ndarray:
         rng, half = np.random.default_rng(self.seed), self.columns / 2
         radians, up = np.radians(self.angles)[:, None], row - (self.rows - 1) / 2
         u = np.arange(self.columns) - self.center - up * np.tan(np.radians(self.tilt_deg)) - self.shift_px(time)
         u, z = u / half, up / (self.rows / 2) + self.rise(time)
         body = self.off_axis * np.exp(2j * np.pi * rng.random())
-        parts = [(body, 0.0, self.size, self.flatness, self.height, 0.5 / self.size)]
+        parts = [(body, 0.0, self.size, self.flatness, self.height, 0.5 * self.body / self.size)]
         for _ in range(self.grains):
             place = 0.7 * self.size * self.flatness * np.sqrt(rng.random()) * np.exp(2j * np.pi * rng.random())
             place = body + place * np.exp(1j * self.grains_move(time))
             radius = rng.uniform(0.05, 0.2) * min(self.size * self.flatness, 1)
-            parts.append((place, rng.uniform(-0.5, 0.5), radius, 0.7, self.height * 0.6, rng.uniform(-0.4, 2)))
-        total = np.zeros_like(u)
+            tall = self.height * self.grain_height
+            parts.append((place, rng.uniform(-0.5, 0.5), radius, 0.7, tall, rng.uniform(-0.4, 2)))
+        total, lean = np.zeros_like(u), np.tan(np.radians(self.lean_deg)) * self.columns / self.rows
         for place, middle, radius, flatness, height, density in parts:
-            turned = radians + rng.uniform(0, np.pi)
+            turned, seen = radians + rng.uniform(0, np.pi), place * np.exp(-1j * radians)
             reach = np.cos(turned) ** 2 + (flatness * np.sin(turned)) ** 2
-            cut = radius**2 * (1 - ((z - middle) / height) ** 2)
-            away = u - (place * np.exp(-1j * radians)).real
-            total += 2 * density * flatness / reach * np.sqrt(np.maximum(cut * reach - away**2, 0))
+            away, skew = u - seen.real, (flatness**2 - 1) * np.sin(2 * turned) / 2 / reach
+            taller = np.hypot(height, lean * radius * flatness / np.sqrt(reach))  # An ellipsoid's shadow is an ellipse.
+            cut = radius**2 * (1 - ((z - middle - lean * (seen.imag + skew * away)) / taller) ** 2)
+            total += 2 * density * flatness / reach * height / taller * np.sqrt(np.maximum(cut * reach - away**2, 0))
         total *= self.attenuation
         total[:, 1:-1] -= self.fringes * np.diff(total, 2)
         return np.asarray(total / (1 + self.hardening * np.abs(total)))

@@ -78,6 +78,44 @@ def test_the_offset_is_the_distance_of_the_sample_from_the_axis():
     assert report(Made(grains=0, off_axis=0.25)).sample_offset == pytest.approx(0.25 * 128, abs=0.1)
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_the_moves_undo_the_place_that_the_sample_has_in_its_slice(seed):
+    scan = Made(seed=seed, rows=4, grains=0, off_axis=0.25, angles=np.arange(360) / 2 - 50 * seed)
+    found = report_of(check_scan(scan.settings, scan.read_band), scan.rows, scan.center, pixel_size_um=0.5)
+    with engine.Threads(1) as threads:
+        row, column = np.nonzero(next(engine.reconstruct(scan.settings, scan.read_band, threads)) > 0.003)
+    place = column.mean() - 128, 127 - row.mean()
+    assert (-found.move_x_px, -found.move_y_px) == pytest.approx(place, abs=0.3)
+    assert (-2 * found.move_x_um, -2 * found.move_y_um) == pytest.approx(place, abs=0.3)
+    assert f"x by {found.move_x_um:+.1f} um" in found.advice[0] and not found.move_is_lower_bound
+
+
+@pytest.mark.parametrize("given_px", [0, None])
+@pytest.mark.parametrize("off_axis", [0.9, 1.2, 2])
+@pytest.mark.parametrize("seed", range(3))
+def test_a_sample_that_leaves_the_view_gets_a_direction_and_a_lower_bound(seed, off_axis, given_px):
+    scan = Made(seed=seed, rows=4, grains=0, size=0.4, off_axis=off_axis, given_px=given_px)
+    found = report(scan)
+    share = complex(found.move_x_px, found.move_y_px) / (-128 * scan.place)
+    assert 0.8 < abs(share) < 1.02 and abs(np.degrees(np.angle(share))) < 3
+    assert (codes(found), found.move_is_lower_bound, "at least" in found.advice[0]) == (["leaves_view"], True, True)
+
+
+@pytest.mark.parametrize("kind", ["wide", "half acquisition", "no sample, flickering beam"])
+def test_no_move_is_made_up(kind):
+    assert (report(GOOD[kind](SCAN)).move_x_px, report(GOOD[kind](SCAN)).advice) == (None, [])
+
+
+@pytest.mark.parametrize("lean_deg", [-3, 0, 3])
+@pytest.mark.parametrize("turn", [180, 360])
+def test_a_lean_along_the_beam_is_named_and_measured(lean_deg, turn):
+    angles = np.arange(360) * turn / 360
+    found = report(scan := Made(seed=2, rows=256, height=0.9, grain_height=0.25, lean_deg=lean_deg, angles=angles))
+    assert codes(found) == ["lean"] * bool(lean_deg)
+    assert (found.lean_deg or 0) == pytest.approx(lean_deg, abs=0.6)
+    assert found.center == pytest.approx(scan.center, abs=0.5)
+
+
 def test_a_stale_centre_is_told_before_the_scan_ends_and_nothing_is_claimed_too_early():
     scan = Made(given_px=5)
     sinogram, told = Sinogram(scan.settings), []

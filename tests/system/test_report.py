@@ -90,6 +90,19 @@ def test_the_report_comes_during_a_scan_without_a_centre_and_outlives_its_nodes(
     assert report(farm, scan.name) == last
 
 
+def test_the_moves_come_at_half_a_turn(farm):
+    held = Held(SMALL.but(angles=np.arange(240) * 1.5, grains=0))
+    scan = Scan(held.scan.name, held.scan.settings | {"pixel_size_um": 2}, held.frames)
+    farm.open(scan)
+    farm.send(scan, scan.slots[:-119])
+    eventually(lambda: (found := report(farm, scan.name))["projections"] == 121 and len(found["rows"]) == 4)
+    found = report(farm, scan.name)
+    assert complex(found["move_x_um"], found["move_y_um"]) == pytest.approx(-96 * SMALL.place, abs=0.4)
+    assert found["advice"][0] in slicefarm("report", scan.name, "--cluster", farm.file).stdout
+    farm.send(scan, scan.slots[-119:])
+    farm.wait(scan)
+
+
 def test_a_file_whose_frames_contradict_its_angles_is_refused_unless_trusted(farm, tmp_path):
     write_dxchange(Held(SMALL.but(declared=SMALL.angles * 2)), file := tmp_path / "scan.h5")
     name, out = random_scan().name, tmp_path / "out.npy"

@@ -99,7 +99,8 @@ def write_rows(
         settings, search = with_center(scan, out.parent, source if len(rows) == scan.settings.rows else None)
         _write(engine.reconstruct(settings, source.read_band, threads, rows, flaws.append), len(rows), settings, out)
     total = Flaws.total(flaws)
-    return settings, search, total, listing_frames(report_of(checks, len(rows), settings.center), total, len(rows))
+    report = report_of(checks, len(rows), settings.center, settings.pixel_size_um)
+    return settings, search, total, listing_frames(report, total, len(rows))
 
 
 def write_sweep(scan: FileScan, settings: ScanSettings, sweep: Sweep, threads: engine.Threads, out: Path) -> Flaws:

@@ -72,10 +72,11 @@ def check_report(report: Report) -> str:
     figures = [
         ("Centre", report.center, ""),
         ("Tilt", report.tilt_deg, " degrees"),
-        ("Sample", report.sample_offset, " pixels off the axis"),
+        ("Sample", report.sample_offset, " pixels off the axis" + ", or more" * report.move_is_lower_bound),
     ]
     facts = [["Checked", f"{report.projections:,} projections of {len(report.rows)} rows"]]
     facts += ([name, "unknown" if value is None else f"{value:g}{unit}"] for name, value, unit in figures)
+    facts += (["Advice", printable(advice)] for advice in report.advice)
     facts += [[finding.code, printable(finding.detail)] for finding in report.findings] or [["Findings", "none"]]
     facts += (["Note", printable(note)] for note in report.notes)
     return "\n".join(_aligned(facts))

@@ -226,6 +226,8 @@ def _tell(made: Recipe) -> None:
         typer.echo(f"Phase retrieval used {optics_of(made.settings)}.")
     for note in made.report.notes:
         typer.echo(f"Note: {printable(note)}")
+    for advice in made.report.advice:
+        typer.echo(printable(advice))
     if (search := made.search) and search.by_row:
         typer.echo(
             f"Found the centre at {search.center:g}, with a spread of {search.spread:g} over {len(search.by_row)} rows."
@@ -256,6 +258,10 @@ def simulate(
     half_acquisition: Annotated[
         bool, typer.Option("--half-acquisition", help="Turn by 360 degrees near one edge.", rich_help_panel=_SHAPE)
     ] = False,
+    stage_um: Annotated[
+        tuple[float, float],
+        typer.Option(metavar="X Y", help="Move the sample on its stage. Needs --out.", rich_help_panel=_SHAPE),
+    ] = (0, 0),
     find_center: Annotated[
         bool, typer.Option("--find-center", help="Keep the centre secret, so that it must be searched for.")
     ] = False,
@@ -280,8 +286,10 @@ def simulate(
 
     settings = synthetic_settings(rows, columns, angles, flats, darks, fps, deadline_s).changed(recipe)
     settings = as_half_acquisition(settings) if half_acquisition else settings
+    if any(stage_um) and not (out and settings.pixel_size_um and all(abs(um) < 1e9 for um in stage_um)):
+        raise invalid("--stage-um needs two distances in micrometres, --pixel-size-um and --out.")
     if out is not None and cluster is None and scan is None:
-        _write_synthetic(settings, seed, find_center, out)
+        _write_synthetic(settings, seed, complex(*stage_um) / (settings.pixel_size_um or 1), find_center, out)
         return
     cluster = cluster or (Path(named) if (named := os.environ.get(CLUSTER_VARIABLE)) else None)
     if out is not None or cluster is None or scan is None:
@@ -306,7 +314,7 @@ def simulate(
         _report_tail(cluster, scan, settings, started_at, patience_s)
 
 
-def _write_synthetic(settings: ScanSettings, seed: int, hides_center: bool, out: Path) -> None:
+def _write_synthetic(settings: ScanSettings, seed: int, stage_px: complex, hides_center: bool, out: Path) -> None:
     from slicefarm.sources.dxchange import is_simulated, write_dxchange
     from slicefarm.sources.output import refusing_unwritable
     from slicefarm.sources.synthetic import SyntheticScan
@@ -314,7 +322,7 @@ def _write_synthetic(settings: ScanSettings, seed: int, hides_center: bool, out:
     with refusing_unwritable(out):
         if is_file(out) and not is_simulated(out):
             raise invalid(f"{out} is not a file that `simulate` wrote, and was left as it is. Give another name.")
-    source = SyntheticScan(settings, seed)
+    source = SyntheticScan(settings, seed, stage_px)
     if hides_center:
         source.settings = replace(settings, center=None)
     write_dxchange(source, out)

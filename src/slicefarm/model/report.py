@@ -17,12 +17,15 @@ Code = Literal[
     "leaves_view",
     "wrong_center",
     "tilt",
+    "lean",
 ]
 Symptom = Literal[
     "inverted", "bright", "turns", "short_arc", "scale", "disorder", "off_path",
     "mass", "stretch", "shifts", "jump", "unmirrored", "leaves",
 ]  # fmt: skip
 Runs = tuple[Run, ...]
+
+PARTNER_ROWS = 2
 
 
 class Finding(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -39,8 +42,19 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """The axis's column, halfway up the scan's rows."""
     tilt_deg: float | None = None
     """Positive if the axis's column grows with the row."""
+    lean_deg: float | None = None
+    """Along the beam, if that shows. Positive if what is at y > 0 is in higher rows at 0 degrees than at 180."""
     sample_offset: float | None = None
     """In pixels, from the axis to the sample's centre of mass."""
+    move_x_px: float | None = None
+    """What centres the sample. +x moves it towards higher columns at 0 degrees, and +y does so at 90 degrees."""
+    move_y_px: float | None = None
+    move_x_um: float | None = None
+    move_y_um: float | None = None
+    move_is_lower_bound: bool = False
+    """The sample leaves the view, so the offset and the moves have the right direction, but are too short."""
+    advice: list[str] = []
+    """The moves in words, if they are worth making."""
     findings: list[Finding] = []
     notes: list[str] = []
     """What is ordinary, and so no warning, but bears on how to read the slices."""
@@ -65,6 +79,16 @@ class Estimate(msgspec.Struct, frozen=True, array_like=True):
     """The error that all rows may share."""
 
 
+class Weight(msgspec.Struct, frozen=True, array_like=True):
+    """A row's mass, its first moments in x and y, and how far it changes with the cosine and the sine of the angle."""
+
+    mass: float
+    x: float
+    y: float
+    cos: float
+    sin: float
+
+
 class RowCheck(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """What one row shows. It is all that a worker tells the coordinator, and all that the ledger keeps."""
 
@@ -80,6 +104,9 @@ class RowCheck(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """From the difference of opposite views, which has nothing that stands still."""
     offset: tuple[float, float] | None = None
     """The centre of mass, as x and y in the slice."""
+    least_offset: tuple[float, float] | None = None
+    """A lower bound for it, if the sample leaves the view."""
+    weight: Weight | None = None
     symptoms: dict[Symptom, float] = {}
     """Each with its size."""
     blocked: Runs = ()
@@ -94,6 +121,17 @@ class RowCheck(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
 
 
 def checked_rows(rows: int) -> list[int]:
-    """An even sample of a scan's rows, which is small enough to cost next to nothing."""
-    count = min(rows, 16, max(4, min(rows // 10, 6), rows // 32))
+    """An even sample of a scan's rows, which is small enough to cost next to nothing, and their partners."""
+    return sorted(_even_rows(rows) + partner_rows(rows))
+
+
+def partner_rows(rows: int) -> list[int]:
+    """Each is close to one of the middle rows of the sample. The two show a lean of the axis, and have one vote."""
+    even = _even_rows(rows)
+    paired = even[1:4] if len(even) < 7 else even[len(even) // 2 - 3 :: 2][:4]
+    return [row + PARTNER_ROWS for row in paired if len(even) > 5]
+
+
+def _even_rows(rows: int) -> list[int]:
+    count = min(rows, 12, max(4, min(rows // 10, 6), rows // 42))
     return [(2 * index + 1) * rows // (2 * count) for index in range(count)]

@@ -28,8 +28,8 @@ class Spheroid:
     attenuation: float
 
 
-def seed_pod() -> list[Spheroid]:
-    x, y = 0.07, -0.05
+def seed_pod(moved: complex = 0) -> list[Spheroid]:
+    x, y = 0.07 + moved.real, -0.05 + moved.imag
     parts = [Spheroid(x, y, 0.1, 0.8, 2.2, 1.3), Spheroid(x + 0.01, y, 0.1, 0.73, 2.0, -0.9)]
     for grain in range(_GRAINS):
         cos, sin = direction(grain * _GOLDEN_ANGLE_DEG)

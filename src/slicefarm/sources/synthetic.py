@@ -51,14 +51,15 @@ def as_half_acquisition(settings: ScanSettings) -> ScanSettings:
 
 
 class SyntheticScan:
-    def __init__(self, settings: ScanSettings, seed: int = 0) -> None:
+    def __init__(self, settings: ScanSettings, seed: int = 0, stage_px: complex = 0) -> None:
+        """`stage_px` moves the sample, as x + iy in its slices."""
         if seed < 0:
             raise invalid(f"The seed is {seed}, but must be 0 or more.")
         self.settings, self.seed = settings, seed
         self._pixel_type = np.dtype(settings.dtype).newbyteorder("<")
-        self._parts = seed_pod()
         self._heights = (np.arange(settings.rows, dtype=np.float32) + 0.5) / (settings.rows / 2) - 1
         reach = settings.view_columns_about(settings.center) / 2
+        self._parts = seed_pod(stage_px / reach)
         self._offsets = (np.arange(settings.columns, dtype=np.float32) - settings.known_center) / reach
         profile = (1 - 0.25 * np.square(self._heights))[:, None] * (1 - 0.1 * np.square(self._offsets))
         gains = 1 + _GAIN_SPREAD * self._deviates(_GAIN_STREAM, range(settings.rows))

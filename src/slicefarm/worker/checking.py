@@ -1,7 +1,8 @@
 """The consistency check of those of a job's rows that are in the scan's sample. It fetches nothing of its own.
 
 Frames are copied as they are staged, so the check needs no centre and does not wait for the sums. A row's last answer
-goes with its slice, so the report is whole when the scan is. Earlier answers are sent while frames are still to come.
+goes with its slice, so the report is whole when the scan is. Earlier answers are sent while frames are still to come,
+and the last ones also go ahead, since a slice may wait long for its turn.
 """
 
 import asyncio
@@ -21,9 +22,9 @@ from slicefarm.worker.fetching import Pixels
 
 log = logging.getLogger(__name__)
 
-_LEAST_REST_S, _MOST_REST_S = 0.5, 5.0
+_LEAST_REST_S, _MOST_REST_S = 0.5, 1.0
 _REST_FACTOR = 100
-"""So that early answers take about a hundredth of one core at most."""
+"""A worker whose early answers are costly asks for them less often."""
 _LEAST_GROWTH = 0.3
 """Of the scan's projections, from one early answer to the next while frames keep coming."""
 _QUIET_S = 2.0
@@ -40,6 +41,8 @@ class _Watch:
         self.projections = self.told = 0
         self.fed_at_s = 0.0
         self._settings = settings
+        angles = settings.chosen.angles_deg if rows else ()
+        self._half_turn = next((k + 1 for k, angle in enumerate(angles) if abs(angle - angles[0]) >= 180), 0)
         self._places = [row - job.task.start + job.detector_rows.start - job.band.start for row in rows]
         used = ((kind, index) for kind in FRAME_KINDS if rows for index in settings.used(kind))
         self._kinds = {settings.position(kind, index): kind for kind, index in used}
@@ -49,6 +52,12 @@ class _Watch:
     @property
     def whole(self) -> bool:
         return not self._to_come
+
+    def is_due(self, now_s: float) -> bool:
+        """Whether enough has come for another early answer. Half a turn always is."""
+        quiet = now_s - self.fed_at_s > _QUIET_S
+        enough = 1 if quiet else math.ceil(_LEAST_GROWTH * self._settings.angles)
+        return self.projections >= self.told + enough or self.told < self._half_turn <= self.projections
 
     def feed(self, frames: Mapping[int, Pixels]) -> None:
         """Frames come in any order, and are passed on by position."""
@@ -84,16 +93,19 @@ class Checker:
         return await asyncio.shield(answer) if answer else None
 
     async def early_answers(self, jobs: Iterable[Job[Pixels]], now_s: float) -> list[tuple[str, RowCheck]]:
-        """By the scan's id, for the rows that have grown enough, in scans that still lack frames."""
-        due = []
+        """By the scan's id, for the rows that have grown enough in scans that still lack frames, or are whole."""
+        due, answers = [], []
         for job in jobs:
-            if (watch := self._watches.get(job)) and len(job.scan.frames) < job.scan.settings.frames:
-                enough = 1 if now_s - watch.fed_at_s > _QUIET_S else math.ceil(_LEAST_GROWTH * job.scan.settings.angles)
-                if watch.projections >= watch.told + enough:
-                    watch.told = watch.projections
-                    due += [(job.scan.id, sinogram.so_far(), row) for row, sinogram in watch.sinograms.items()]
+            if not (watch := self._watches.get(job)) or watch.told == watch.projections:
+                continue
+            if watch.whole and all(answer.done() for answer in watch.last.values()):
+                watch.told = watch.projections
+                answers += [(job.scan.id, answer.result()) for answer in watch.last.values()]
+            elif not watch.whole and len(job.scan.frames) < job.scan.settings.frames and watch.is_due(now_s):
+                watch.told = watch.projections
+                due += [(job.scan.id, sinogram.so_far(), row) for row, sinogram in watch.sinograms.items()]
         began = time.monotonic()
-        answers = [(scan_id, await self._examine(sinogram, row)) for scan_id, sinogram, row in due]
+        answers += [(scan_id, await self._examine(sinogram, row)) for scan_id, sinogram, row in due]
         self.rest_s = min(_MOST_REST_S, max(_LEAST_REST_S, _REST_FACTOR * (time.monotonic() - began)))
         return [(scan_id, check) for scan_id, check in answers if check]
 

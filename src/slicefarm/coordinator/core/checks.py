@@ -29,5 +29,6 @@ class Checks:
 
     def report(self, settings: ScanSettings, flaws: Flaws, slices: int, origin: Origin | None) -> Report:
         if settings.center not in self._reports:
-            self._reports[settings.center] = report_of(self.by_row.values(), settings.rows, settings.center)
+            found = report_of(self.by_row.values(), settings.rows, settings.center, settings.pixel_size_um)
+            self._reports[settings.center] = found
         return listing_frames(self._reports[settings.center], flaws, slices, origin)

@@ -8,10 +8,11 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from slicefarm.engine.check.placing import lean_of, move_of
 from slicefarm.engine.flat_field import least_beam
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import Flaws, Origin
-from slicefarm.model.report import Code, Estimate, Finding, Report, RowCheck, Runs, Symptom
+from slicefarm.model.report import Code, Estimate, Finding, Report, RowCheck, Runs, Symptom, partner_rows
 from slicefarm.model.selection import runs, runs_of
 
 _KNOWN_WITHIN = 1.0
@@ -20,6 +21,9 @@ _HARMLESS = 1.0
 """In columns: the error of a centre, or its change from the first row to the last."""
 _KNOWN_TILT_DEG = 0.25
 _SIGMAS = 3
+_LEAN_SIGMAS = 8
+"""So many are needed for a lean if no other symptom bears it out."""
+_OF_A_LEAN: set[Symptom] = {"mass", "stretch", "shifts", "unmirrored"}
 
 _CHECK_ANGLES = "Check the angles, their units and the order of the projections."
 _WORDS: dict[Symptom, tuple[Code, str]] = {
@@ -77,7 +81,8 @@ _WORDS: dict[Symptom, tuple[Code, str]] = {
     "unmirrored": (
         "motion",
         "Projections from opposite sides are not mirror images. The angles are off, or the sample moved, as in a "
-        "helical scan, or it changed, or the flats show it, or something in view does not turn.",
+        "helical scan, or it changed, or the flats show it, or something in view does not turn, or the axis leans "
+        "along the beam.",
     ),
     "leaves": (
         "leaves_view",
@@ -97,22 +102,39 @@ class _Line(NamedTuple):
     slope_error: float
 
 
-def report_of(checks: Collection[RowCheck], rows: int, given_center: float | None) -> Report:
+def report_of(
+    checks: Collection[RowCheck], rows: int, given_center: float | None, pixel_size_um: float | None = None
+) -> Report:
     """For a scan of this many rows. `given_center` is the one that the slices are made with."""
     rows_checked, projections = sorted(c.row for c in checks), min((c.projections for c in checks), default=0)
     least = least_beam(check.beam for check in checks)
-    checks = [check for check in checks if check.beam >= least]
+    lit, partners = [check for check in checks if check.beam >= least], partner_rows(rows)
+    checks = [check for check in lit if check.row not in partners]
     findings = list(_symptoms(checks))
+    explained = any(finding.code in ("motion", "changing_sample") for finding in findings)
+    if lean_deg := lean_of(lit, _SIGMAS if explained else _LEAN_SIGMAS):
+        others = [replace(c, symptoms={s: c.symptoms[s] for s in c.symptoms.keys() - _OF_A_LEAN}) for c in checks]
+        findings = list(_symptoms(others))
     sound = all(finding.code == "leaves_view" for finding in findings)
     center, tilt_deg, of_axis = _axis(checks, rows, given_center) if sound else (None, None, [])
     offsets = [check.offset for check in checks if check.offset and check.by_mass and _is_known(check.by_mass)]
-    offset = math.hypot(*map(statistics.fmean, zip(*offsets, strict=True))) if offsets and sound else None
+    move = move_of(offsets, [check.least_offset for check in checks if check.least_offset]) if sound else None
+    if lean_deg := lean_deg if sound else None:
+        detail = f"The axis leans by about {lean_deg:+.1f} degrees along the beam, so parts of the sample rise and fall"
+        of_axis.append(Finding("lean", f"{detail} as it turns, and are blurred. Correct the stage's pitch."))
     if blocked := _common([check.blocked for check in checks]):
         findings.append(_blocked(blocked))
     return Report(
         center=None if center is None else round(center, 2),
         tilt_deg=None if tilt_deg is None else round(tilt_deg, 3),
-        sample_offset=None if offset is None else round(offset, 2),
+        lean_deg=None if lean_deg is None else round(lean_deg, 1),
+        sample_offset=round(math.hypot(move.x, move.y), 2) if move else None,
+        move_x_px=round(move.x, 2) if move else None,
+        move_y_px=round(move.y, 2) if move else None,
+        move_x_um=round(move.x * pixel_size_um, 3) if move and pixel_size_um else None,
+        move_y_um=round(move.y * pixel_size_um, 3) if move and pixel_size_um else None,
+        move_is_lower_bound=bool(move and move.is_lower_bound),
+        advice=list(move.advice(pixel_size_um)) if move else [],
         findings=findings + of_axis,
         notes=list(_notes(checks, sound)),
         rows=rows_checked,

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from slicefarm.engine.center.matching import ROW_EVIDENCE, Facing
 from slicefarm.engine.center.mirror import Match
 from slicefarm.engine.check.agreement import Views
+from slicefarm.engine.check.placing import least_offset, weight_of
 from slicefarm.engine.check.sinogram import Sinogram, binned
 from slicefarm.engine.full_turn import is_one_sided, is_stitched
 from slicefarm.engine.medians import running_median
@@ -58,6 +59,9 @@ def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = N
     raw, lines = lines, without_outliers(planned[: len(lines)], lines)
     outliers = lines[:0] if lines is raw else (raw - lines)[(raw != lines).any(axis=1)]
     odd = _odd_projections(lines)
+    least, out = _least_offset(sinogram, planned, lines, settings.center) if odd.any() else (None, 0)
+    if least and 2 * math.hypot(*least) > len(sinogram.lit):  # It only passes through the view.
+        return replace(plain, has_sample=True, least_offset=least, symptoms={"leaves": out})
     runs = runs_of(sinogram.numbers[index] for index in np.flatnonzero(odd).tolist())[:_MOST_RUNS]
     used = np.flatnonzero(~odd)
     if len(used) < LEAST_PROJECTIONS:
@@ -96,6 +100,9 @@ def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = N
     if still:  # It is weighed and mirrored with the sample, but cannot bend the path of the centre of mass.
         symptoms.pop("stretch", None)
         by_mass, offset, by_mirror = None, None, by_mirror if by_turning else None
+    is_wide, least = not contained and _is_wide(lines, far_side), None
+    if moments and not contained and not still and far_side is None and ("leaves" in symptoms or not is_wide):
+        least, _ = _least_offset(sinogram, angles, lines, center)
     return replace(
         plain,
         has_sample=True,
@@ -104,11 +111,22 @@ def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = N
         by_mirror=by_mirror,
         by_turning=by_turning,
         has_still_part=still,
-        is_wide=not contained and _is_wide(lines, far_side),
+        is_wide=is_wide,
         offset=offset,
+        least_offset=least,
+        weight=weight_of(angles, moments, sinogram.bin) if moments and contained else None,
         symptoms={symptom: float(size) for symptom, size in symptoms.items()},
         blocked=runs,
     )
+
+
+def _least_offset(
+    sinogram: Sinogram, angles_deg: np.ndarray, lines: np.ndarray, center: float | None
+) -> tuple[tuple[float, float] | None, float]:
+    """In columns. Without a centre, the axis is taken to be in the middle of the view."""
+    middle = (lines.shape[1] - 1) / 2 if center is None else (center - sinogram.column(0)) / sinogram.bin
+    place, out = least_offset(angles_deg[: len(lines)], lines, middle) or (0j, 0)
+    return (place.real * sinogram.bin, place.imag * sinogram.bin) if place else None, out
 
 
 def _unlike_transmissions(lines: np.ndarray) -> Symptoms:

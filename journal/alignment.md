@@ -1,0 +1,42 @@
+# Telling what to move
+
+"51 pixels off the axis" aligned nothing, a sample that left the view got no figure, and a lean along the beam was silent or `motion`.
+The fit of the centres of mass already had x and y, so the first needed only signs. A test checks them against the sample's place in a slice.
+
+## A sample that leaves the view
+
+The mass that a projection lacks, against the fullest ones, is put at the edge that the sample crosses, and the sinusoid is fitted with the
+axis held fixed. In 8 random phantoms at each distance, half of them without a centre:
+
+| Off the axis, in half-widths | 0.8 | 1 | 1.3 | 2 |
+|---|---|---|---|---|
+| Length, as a share of the true one | 0.97 to 1.01 | 0.93 to 0.98 | 0.84 to 0.95 | 0.88 to 1.00 |
+
+Directions were within 2 degrees. One scan at 1.3 was called `motion` and got no move. At 2, most views are empty, and the check used to call
+those with the sample blocked. So the bound is now tried before views are set aside.
+
+## A lean along the beam
+
+I expected a lean to bend the path of the centre of mass. It does, but it also scatters the rows' masses, which widens the tolerance: none of
+32 phantoms in view, leaning by 3 degrees, had any finding.
+
+| Option | |
+|---|---|
+| One row's mass swings once a turn | Not built. Over half a turn a cosine is almost a steady creep, and a sine almost beam hardening |
+| Each checked row reads its neighbour | Not built. The neighbour may be another worker's, and the report must not depend on tasks |
+| **Some checked rows come in pairs, two apart** | Chosen. The pair predicts the swing up to one factor, the lean, which all pairs share |
+
+To keep the cost, 16 heights became 12 and 4 partners. Scans of 60 to 290 rows check 9 rows in place of 6 to 9. Partners have no vote: with
+one, two rows at the pin's tip made `changing_sample` of its wrong angles.
+
+| Phantom, 8 of each | Beads | Beads, full turn | Faint grains | The same, full turn | A ball | Tall grains | Wider than the view |
+|---|---|---|---|---|---|---|---|
+| 3 degrees are named | 4 | 8 | 2 | 4 | 5 | 1 | 0, and 7 `motion` |
+| A creep along the axis is taken for a lean | 0 | 0 | 0 | 0 | 1 | 0 | 0 |
+
+In a wide sample the far parts rise by many times their own size, so no first-order rule holds. That is still `motion`.
+
+## When it is ready
+
+Answers came with each 30% of a scan, and the last with the row's slice, which may wait for the whole tail. Now one is also due at half a
+turn, and the last goes ahead of the slice.

@@ -7,7 +7,7 @@ import pyfive
 import tensorstore
 from PIL import Image
 
-OUTS = ["stack", "volume.h5", "volume.zarr"]
+OUTS = ["stack", "volume.h5", "volume.zarr", "volume.npy"]
 
 
 def read_tiff(path):
@@ -25,6 +25,8 @@ def read_export(out):
     if out.suffix == ".h5":
         with pyfive.File(str(out)) as file:
             return np.array(file["exchange/data"][:]), json.loads(file["process/export/record"][()])
+    if out.suffix == ".npy":
+        return np.load(out), json.loads(out.with_suffix(".npy.json").read_bytes())
     if out.suffix == ".zarr":
         return read_level(out, 0), json.loads((out / ".zattrs").read_bytes())["slicefarm"]
     volume = np.stack([read_tiff(path) for path in sorted(out.glob("*.tiff"))])

@@ -177,8 +177,8 @@ def test_an_incomplete_rerun_is_marked_in_every_format(farm, client, tmp_path):
     ("out", "options", "words"),
     [
         ("volume.tiff", {}, "name a folder for a TIFF stack"),
-        ("stack", {"bits": 8}, "16 or 32 bits"),
-        ("stack", {"grey_range": (0, 1)}, "is for 16-bit"),
+        ("stack", {"bits": 12}, "8, 16 or 32 bits"),
+        ("stack", {"grey_range": (0, 1)}, "is for 8-bit or 16-bit"),
         ("stack", {"bits": 16, "grey_range": (1, 1)}, "the lower one first"),
         ("stack", {"bits": 16, "grey_range": (0, float("nan"))}, "finite"),
         ("stack", {}, "No scan named"),

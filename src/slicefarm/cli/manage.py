@@ -73,20 +73,41 @@ def cancel(scan: Scan, cluster: Cluster, as_json: Json = False, patience_s: Pati
 
 
 def delete(
-    scan: Scan,
+    names: Annotated[list[str], typer.Argument(metavar="GROUP/NAME...", help="The scans.")],
     cluster: Cluster,
     yes: Annotated[bool, typer.Option("--yes", "-y", help="Do not ask first. Only a terminal is asked.")] = False,
     as_json: Json = False,
     patience_s: PatienceS = 60,
 ) -> None:
-    """Remove a scan's frames and slices for good. Its name cannot be used again."""
-    if not yes and sys.stdin.isatty():
-        typer.confirm(with_client(cluster, patience_s, lambda client: _question(client, scan)), abort=True, err=True)
-    with_client(cluster, patience_s, lambda client: client.delete(scan))
-    answer(as_json, {"name": scan, "state": "deleted"}, f"{scan} is deleted.")
+    """Remove scans' frames and slices for good. Their names cannot be used again."""
+
+    async def look(client: "AsyncClient") -> list[ScanStatus]:
+        """A mistyped name stops it before anything is deleted. Re-runs go first: they may hold their originals."""
+        found = []
+        for name in dict.fromkeys(names):
+            try:
+                found.append(await client.status(name))
+            except Problem as problem:
+                if problem.status != 410:
+                    raise
+                answer(as_json, {"name": name, "state": "deleted"}, f"{name} was deleted already.")
+        return sorted(found, key=lambda status: not status.rerun_of)
+
+    async def ask(client: "AsyncClient") -> list[str]:
+        return [await _question(client, name, names) for name in doomed]
+
+    async def remove(client: "AsyncClient") -> None:
+        for name in doomed:
+            await client.delete(name)
+            answer(as_json, {"name": name, "state": "deleted"}, f"{name} is deleted.")
+
+    doomed = [status.name for status in with_client(cluster, patience_s, look)] if names[1:] else names
+    if doomed and not yes and sys.stdin.isatty():
+        typer.confirm("\n".join(with_client(cluster, patience_s, ask)), abort=True, err=True)
+    with_client(cluster, patience_s, remove)
 
 
-async def _question(client: "AsyncClient", scan: str) -> str:
+async def _question(client: "AsyncClient", scan: str, doomed: list[str]) -> str:
     found, newer = await client.status(scan), list[ScanStatus]()
     if found.rerun_of:
         return f"Delete {scan}, with its {found.final_slices:,} slices, for good?"
@@ -95,7 +116,11 @@ async def _question(client: "AsyncClient", scan: str) -> str:
         newer += page.scans
         if not page.more:
             break
-    reruns = ", ".join(dict.fromkeys(each.name for each in newer if each.rerun_of == scan))
+    reruns = ", ".join(
+        dict.fromkeys(
+            each.name for each in newer if scan in (each.rerun_of, each.flats_from) and each.name not in doomed
+        )
+    )
     warning = f"These re-runs have no other frames, and will keep only their slices: {reruns}.\n" if reruns else ""
     return (
         f"{warning}Delete {scan}, with its {found.final_slices:,} slices and {found.saved_frames:,} frames, for good?"

@@ -371,7 +371,15 @@ def _decoded(body: bytes, answer: type[T], request: str) -> T:
 
 
 def _json(value: object) -> bytes:
-    return msgspec.json.encode(value, enc_hook=lambda numpy_value: numpy_value.tolist())
+    return msgspec.json.encode(value, enc_hook=_plain)
+
+
+def _plain(value: object) -> object:
+    if isinstance(value, np.ndarray | np.generic):
+        return value.tolist()
+    if isinstance(value, range):
+        return list(value)
+    raise invalid(f"A setting cannot be a {type(value).__name__}. Give numbers, text, lists, ranges or arrays.")
 
 
 def _image(file: bytes) -> NDArray[np.float32]:

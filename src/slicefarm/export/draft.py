@@ -95,6 +95,9 @@ class Draft:
 
     def finish(self) -> None:
         _sync(self.root)
+        if (record := self._kind.beside(self.root)) and (target := self._kind.beside(self._out)):
+            _require_no_other(target)
+            record.replace(target)
         self.root.rename(self._whole)
         self._hand_over()
         shutil.rmtree(self._folder)
@@ -163,6 +166,8 @@ def writing_to(out: Path) -> Iterator[None]:
 
 def _finished(out: Path, request: Request, kind: type[Volume]) -> Record | None:
     """None if OUT is free. Raises if it holds anything but this export."""
+    if not exists(out) and (record_file := kind.beside(out)):
+        _require_no_other(record_file)
     if not exists(out) or (kind.is_folder and is_dir(out) and contents(out) <= {_UNFINISHED}):
         return None
     try:
@@ -174,6 +179,15 @@ def _finished(out: Path, request: Request, kind: type[Volume]) -> Record | None:
     if record.request != request:
         raise in_the_way(out, f"is an export {record.request.unlike(request)}")
     return record
+
+
+def _require_no_other(record_file: Path) -> None:
+    """Only a record that has outlived its export may be replaced."""
+    try:
+        if exists(record_file):
+            msgspec.json.decode(record_file.read_bytes(), type=Record)
+    except (msgspec.DecodeError, UnicodeError) as error:
+        raise in_the_way(record_file, "is not an export's record") from error
 
 
 def contents(folder: Path) -> set[str]:

@@ -7,9 +7,9 @@ import asyncio
 import functools
 import math
 import mmap
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from typing import TypeVar
+from typing import Protocol, TypeVar
 
 import numpy as np
 
@@ -17,23 +17,36 @@ from slicefarm.blobs.strips import Image
 from slicefarm.client import AsyncClient
 from slicefarm.client.packed import STREAMS
 from slicefarm.export.bands import Bands, bands_of
+from slicefarm.export.region import Region
 from slicefarm.model.api import ScanStatus
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import Recipe
-from slicefarm.model.scan import ScanSettings
 
 T = TypeVar("T")
 
 _HELD_BYTES = 1 << 30
 
 
+class Reader(Protocol):
+    """The part of a `SliceReader` that a feed needs."""
+
+    def follow(self, rows: Sequence[int], check: Callable[[ScanStatus], None]) -> AsyncIterator[list[int]]: ...
+    async def read(self, images: Mapping[int, Image]) -> None: ...
+    def close(self) -> None: ...
+
+
 class Feed:
-    def __init__(self, client: AsyncClient, scan: str, settings: ScanSettings, slab_rows: int, band_lines: int) -> None:
-        self._scan, self._band_lines = scan, band_lines
-        self._reader = client.slice_reader(scan, settings.slice_bytes)
-        self._published = [asyncio.Event() for _ in range(settings.rows)]
-        self._slab_shape = slab_rows, settings.slice_columns, settings.slice_columns
-        self._room = asyncio.Semaphore(min(max(_HELD_BYTES // (slab_rows * settings.slice_bytes), 2), STREAMS))
+    """Its rows are those of the region."""
+
+    def __init__(
+        self, reader: Reader, scan: str, recipe: Recipe, slab_rows: int, band_lines: int, region: Region | None = None
+    ) -> None:
+        self._reader, self._scan, self._band_lines, self._is_whole = reader, scan, band_lines, not region
+        self._region, side = region or Region.whole(recipe), recipe.settings.slice_columns
+        self._published = {row: asyncio.Event() for row in self._region.slices_of(range(self._region.shape[0]))}
+        self._read_shape = region.bin if region else slab_rows, side, side
+        held_bytes = 4 * (math.prod(self._read_shape) + (slab_rows * math.prod(region.shape[1:]) if region else 0))
+        self._room = asyncio.Semaphore(min(max(_HELD_BYTES // held_bytes, 2), STREAMS))
         self._idle: list[Image] = []
         self._writers = ThreadPoolExecutor(STREAMS)
 
@@ -45,19 +58,25 @@ class Feed:
     async def follow(self) -> None:
         """Returns once every slice is published. Raises if they never will be."""
         check = functools.partial(require_slices_to_come, self._scan)
-        async for rows in self._reader.follow(range(len(self._published)), check):
+        async for rows in self._reader.follow(list(self._published), check):
             for row in rows:
                 self._published[row].set()
 
     async def until_published(self, rows: range) -> None:
-        for row in rows:
+        for row in self._region.slices_of(rows):
             await self._published[row].wait()
 
     async def take(self, rows: range, work: Callable[[Bands], T]) -> T:
         """Has a thread do `work` on a published slab, whose slices have all matched their digests."""
         async with self._room:
-            buffer = self._idle.pop() if self._idle else _whole_pages(self._slab_shape)
-            await self._reader.read(dict(zip(rows, slab := buffer[: len(rows)], strict=True)))
+            buffer = self._idle.pop() if self._idle else _whole_pages(self._read_shape)
+            if self._is_whole:
+                await self._reader.read(dict(zip(rows, slab := buffer[: len(rows)], strict=True)))
+            else:
+                slab = _whole_pages((len(rows), *self._region.shape[1:]))
+                for row, plane in zip(rows, slab, strict=True):
+                    await self._reader.read(dict(zip(self._region.slices_of(range(row, row + 1)), buffer, strict=True)))
+                    plane[:] = await asyncio.wrap_future(self._writers.submit(self._region.plane, buffer))
             outcome = await asyncio.wrap_future(self._writers.submit(work, bands_of(slab, self._band_lines)))
             self._idle.append(buffer)
             return outcome

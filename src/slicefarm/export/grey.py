@@ -1,6 +1,7 @@
-"""16-bit output: one linear grey range for a whole volume."""
+"""8-bit and 16-bit output: one linear grey range for a whole volume."""
 
 import math
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -8,10 +9,9 @@ from numpy.typing import NDArray
 from slicefarm.export.record import GreyRange
 from slicefarm.model.errors import invalid
 
-WHITE = 65535
-
 _SAMPLED_ROWS = 16
-_HEADROOM = 0.5
+_HEADROOM = {8: 0.05, 16: 0.5}
+"""By the bits. With few levels, writing a volume twice is the lesser cost."""
 
 
 def checked(grey: GreyRange) -> GreyRange:
@@ -26,22 +26,22 @@ def sampled_rows(rows: int) -> list[int]:
     return sorted({round(step * (rows - 1) / (_SAMPLED_ROWS - 1)) for step in range(_SAMPLED_ROWS)})
 
 
-def with_headroom(low: float, high: float) -> GreyRange:
+def with_headroom(low: float, high: float, bits: int) -> GreyRange:
     """A range that the rows which were not sampled probably fit in too."""
-    room = _HEADROOM * (high - low if not math.isclose(low, high, abs_tol=1e-20) else 1.0)
+    room = _HEADROOM[bits] * (high - low if not math.isclose(low, high, abs_tol=1e-20) else 1.0)
     return low - room, high + room
 
 
-def step(grey: GreyRange) -> float:
+def step(grey: GreyRange, levels: np.dtype[Any]) -> float:
     """The attenuation of one grey level."""
-    return (grey[1] - grey[0]) / WHITE
+    return (grey[1] - grey[0]) / int(np.iinfo(levels).max)
 
 
-def to_levels(image: NDArray[np.float32], grey: GreyRange) -> NDArray[np.uint16]:
+def to_levels(image: NDArray[np.float32], grey: GreyRange, dtype: np.dtype[Any]) -> NDArray[Any]:
     levels = np.clip(image, *grey)
     levels -= grey[0]
-    levels *= 1 / step(grey)
-    return np.minimum(np.rint(levels, out=levels), WHITE, out=levels).astype("<u2")
+    levels *= 1 / step(grey, dtype)
+    return np.minimum(np.rint(levels, out=levels), np.iinfo(dtype).max, out=levels).astype(dtype)
 
 
 def count_clipped(image: NDArray[np.float32], grey: GreyRange) -> int:

@@ -5,10 +5,11 @@ from typing import Literal
 
 import msgspec
 
+from slicefarm.export.region import Region
 from slicefarm.model.recipe import Recipe
 
 GreyRange = tuple[float, float]
-"""The attenuations, per pixel, that 16-bit output shows as 0 and as 65535."""
+"""The attenuations that 8-bit or 16-bit output shows as its lowest and its highest level."""
 
 OnProgress = Callable[[int, int], object]
 """Is told how many slices or frames are written, and of how many."""
@@ -29,6 +30,7 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
     missing_frames: int
     bits: int | None = None
     grey_range: GreyRange | None = None
+    region: Region | None = None
 
     @property
     def title(self) -> str:
@@ -42,6 +44,8 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
             return f"of this scan's {self.content}"
         if self.missing_frames != other.missing_frames:
             return f"from when this scan lacked {self.missing_frames} frames"
+        if self.region != other.region:
+            return "of this scan with another crop, binning or unit"
         grey = " and the grey range {:g} to {:g}".format(*self.grey_range) if self.grey_range else ""
         return f"of this scan with {self.bits} bits{grey}"
 
@@ -75,7 +79,7 @@ def record_of(
         scan=request.scan,
         incomplete=request.missing_frames > 0,
         warnings=[*warnings, *recipe.warnings],
-        first_row=first_row(recipe),
+        first_row=first_row(recipe) + (request.region.start[0] if request.region else 0),
         grey_range=grey_range,
         value_range=value_range,
         request=request,

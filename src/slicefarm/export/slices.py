@@ -3,18 +3,21 @@
 import asyncio
 import contextlib
 import functools
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
 
+import numpy as np
+
+from slicefarm.blobs.strips import Image
 from slicefarm.client import AsyncClient
 from slicefarm.client.tasks import all_of
 from slicefarm.export import grey
 from slicefarm.export.bands import Band, Bands
 from slicefarm.export.draft import Draft, Slab, drafting
-from slicefarm.export.feed import Feed, sized_recipe
+from slicefarm.export.feed import Feed, Reader, sized_recipe
 from slicefarm.export.formats import format_of
 from slicefarm.export.formats.volume import Volume
 from slicefarm.export.pieces import is_intact, write_piece
@@ -26,6 +29,7 @@ from slicefarm.export.record import (
     record_of,
     unwatched,
 )
+from slicefarm.export.region import Unit, region_of
 from slicefarm.model.errors import invalid
 from slicefarm.model.paths import exists
 from slicefarm.model.recipe import Recipe
@@ -42,16 +46,21 @@ async def export_slices_async(
     bits: int = 32,
     grey_range: GreyRange | None = None,
     on_progress: OnProgress = unwatched,
+    *,
+    crop: Sequence[slice] = (),
+    bin: int = 1,
+    unit: Unit = "1/pixel",
 ) -> Record:
-    """Writes every slice to `out`: an `.h5` file, a `.zarr` folder, or any other folder for a TIFF stack.
+    """Writes every slice to `out`: an `.h5` or `.npy` file, a `.zarr` folder, or any other folder for a TIFF stack.
 
     It follows a scan that is still running. `out` appears once it is whole, and after any interruption the same call
-    carries on. 16 bits get a range that holds every value, unless `grey_range` names one.
+    carries on. 8 or 16 bits get a range that holds every value, unless `grey_range` names one. `crop` is as in
+    `numpy.s_[10:50, :, 100:400]`, and `bin` then averages cubes of that side.
     """
-    if bits not in (16, 32):
-        raise invalid(f"An export has 16 or 32 bits, not {bits!r}.")
-    if grey_range is not None and bits != 16:
-        raise invalid("A grey range is for 16-bit output. Ask for 16 bits too, or leave it out.")
+    if bits not in (8, 16, 32):
+        raise invalid(f"An export has 8, 16 or 32 bits, not {bits!r}.")
+    if grey_range is not None and bits == 32:
+        raise invalid("A grey range is for 8-bit or 16-bit output. Ask for those bits too, or leave it out.")
     kind, asked_range = format_of(Path(out)), None if grey_range is None else grey.checked(grey_range)
     recipe = await sized_recipe(client, scan)
     request = Request(
@@ -61,21 +70,61 @@ async def export_slices_async(
         missing_frames=recipe.settings.lost_frames,
         bits=bits,
         grey_range=asked_range,
+        region=region_of(recipe, crop, bin, unit),
     )
+    reader = client.slice_reader(scan, recipe.settings.slice_bytes)
+    return await _export(reader, lambda: client.recipe(scan), recipe, request, Path(out), kind, on_progress)
+
+
+async def export_file(slices: Path, recipe: Recipe, name: str, out: Path) -> Record:
+    """The same for the slices of a `.npy` file, which were made from the scan `name`."""
+
+    async def same_recipe() -> Recipe:
+        return recipe
+
+    request = Request(
+        scan=name, scan_id=recipe.id, content="slices", missing_frames=recipe.settings.lost_frames, bits=32
+    )
+    return await _export(
+        _FileReader(np.load(slices, "r")), same_recipe, recipe, request, out, format_of(out), unwatched
+    )
+
+
+@dataclass(frozen=True)
+class _FileReader:
+    volume: Image
+
+    async def follow(self, rows: Sequence[int], check: object) -> AsyncIterator[list[int]]:
+        yield list(rows)
+
+    async def read(self, images: Mapping[int, Image]) -> None:
+        for row, image in images.items():
+            image[:] = self.volume[row]
+
+    def close(self) -> None:
+        """The mapping ends with its last reference."""
+
+
+async def _export(
+    reader: Reader,
+    latest_recipe: Callable[[], Awaitable[Recipe]],
+    recipe: Recipe,
+    request: Request,
+    out: Path,
+    kind: type[Volume],
+    on_progress: OnProgress,
+) -> Record:
     layout = kind(request, recipe, None)
-    with (
-        drafting(Path(out), request, kind) as draft,
-        ThreadPoolExecutor(_THREADS) as threads,
-        contextlib.closing(Feed(client, scan, recipe.settings, layout.slab_rows, layout.band_lines)) as feed,
-    ):
+    feed = Feed(reader, request.scan, recipe, layout.slab_rows, layout.band_lines, request.region)
+    with drafting(out, request, kind) as draft, ThreadPoolExecutor(_THREADS) as threads, contextlib.closing(feed):
         if isinstance(draft, Record):
             return draft
-        return await _Export(client, request, recipe, kind, draft, feed, threads, on_progress).run()
+        return await _Export(latest_recipe, request, recipe, kind, draft, feed, threads, on_progress).run()
 
 
 @dataclass(frozen=True)
 class _Export:
-    client: AsyncClient
+    latest_recipe: Callable[[], Awaitable[Recipe]]
     request: Request
     recipe: Recipe
     kind: type[Volume]
@@ -85,13 +134,13 @@ class _Export:
     on_progress: OnProgress
 
     async def run(self) -> Record:
-        self.on_progress(0, self.recipe.settings.rows)
+        self.on_progress(0, self._volume().shape[0])
         outcomes: list[Any] = await all_of([self.feed.follow(), self._write_in_one_grey_range()])
         slabs: list[Slab] = outcomes[1]
         warnings = []
         if clipped := sum(slab.clipped for slab in slabs):
             warnings.append(f"{clipped:,} voxels lie outside the grey range, and were clipped to its ends.")
-        final_recipe = await self.client.recipe(self.request.scan)  # The centre and the flaws come late.
+        final_recipe = await self.latest_recipe()  # The centre and the flaws come late.
         record = record_of(self.request, final_recipe, self.draft.grey_range, _value_range(slabs), warnings)
         await self._in_thread(self._volume().describe, self.draft.root, record)
         await self._in_thread(self.draft.finish)
@@ -99,7 +148,7 @@ class _Export:
 
     async def _write_in_one_grey_range(self) -> list[Slab]:
         """A range guessed from some rows usually spares a pass. If it clips anything, the true one takes its place."""
-        if self.request.bits == 16 and not self.draft.grey_range:
+        if self.request.bits != 32 and not self.draft.grey_range:
             self.draft.restart(await self._guess_grey_range(), [])
         slabs = await self._write_volume()
         if not self.request.grey_range and any(slab.clipped for slab in slabs):
@@ -116,8 +165,8 @@ class _Export:
             await self.feed.until_published(rows := range(row, row + 1))
             return await self.feed.take(rows, measure)
 
-        lows, highs = zip(*await all_of(map(extremes, grey.sampled_rows(self.recipe.settings.rows))), strict=True)
-        return grey.with_headroom(min(lows), max(highs))
+        lows, highs = zip(*await all_of(map(extremes, grey.sampled_rows(self._volume().shape[0]))), strict=True)
+        return grey.with_headroom(min(lows), max(highs), self.request.bits or 16)
 
     async def _write_volume(self) -> list[Slab]:
         volume, claimed = self._volume(), {slab.first_row: slab for slab in self.draft.claimed}
@@ -133,7 +182,7 @@ class _Export:
             if not slab or not await self._in_thread(self._is_intact, slab):
                 slab = await self.feed.take(rows, functools.partial(self._write_slab, volume, rows))
             done += len(rows)
-            self.on_progress(done, self.recipe.settings.rows)
+            self.on_progress(done, volume.shape[0])
             return slab
 
         return await all_of(map(save, volume.slabs()))
@@ -148,7 +197,7 @@ class _Export:
             (low, high), span = _extremes(band), volume.grey
             clipped = grey.count_clipped(band, span) if span and (low < span[0] or high > span[1]) else 0
             seen.append((low, high, clipped))
-            return grey.to_levels(band, span) if span else band
+            return grey.to_levels(band, span, volume.dtype) if span else band
 
         write, pieces = functools.partial(write_piece, self.draft.root), volume.pieces(rows, map(as_stored, bands))
         receipts = list(self.threads.map(write, pieces) if volume.has_independent_pieces else map(write, pieces))

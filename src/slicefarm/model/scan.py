@@ -10,7 +10,7 @@ import math
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import Any, Literal, get_args
 
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
 from slicefarm.model.errors import invalid
 from slicefarm.model.output import MAX_SIDE as MAX_SIDE
@@ -67,6 +67,7 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
     """What the sender assumed or reused. These two are only recorded with the result."""
 
     def __post_init__(self) -> None:
+        self._take_python_values()
         require_within("rows", self.rows, 1, MAX_SIDE)
         require_within("columns", self.columns, 2, MAX_SIDE)
         require_within("The number of angles", len(self.angles_deg), 1, MAX_ANGLES)
@@ -95,6 +96,18 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
         decay_pixels(self)
         drop_repeats(self)
         self._check_selection()
+
+    def _take_python_values(self) -> None:
+        """A program may give a range or an array for the angles, and numpy's own type for the pixels."""
+        if not isinstance(self.angles_deg, tuple):
+            try:
+                force_setattr(self, "angles_deg", tuple(map(float, self.angles_deg)))
+            except (TypeError, ValueError) as error:
+                raise invalid(f"angles_deg must be one number for each projection: {error}.") from error
+        if not isinstance(self.dtype, str):
+            force_setattr(self, "dtype", getattr(self.dtype, "__name__", None) or getattr(self.dtype, "name", None))
+        if self.dtype not in PIXEL_BYTES:
+            raise invalid(f"dtype is {self.dtype!r}, but must be one of {', '.join(PIXEL_BYTES)}.")
 
     def _check_selection(self) -> None:
         lists = [(f"skip_{kind}", kind) for kind in FRAME_KINDS]

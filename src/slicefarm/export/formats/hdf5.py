@@ -16,7 +16,7 @@ import msgspec
 
 from slicefarm.export import grey
 from slicefarm.export.bands import Bands, raw
-from slicefarm.export.formats.volume import VALUE_UNIT, Volume
+from slicefarm.export.formats.volume import Volume
 from slicefarm.export.pieces import Piece
 from slicefarm.export.record import Record
 from slicefarm.model.processing import given
@@ -40,7 +40,7 @@ class Hdf5(Volume):
     def prepare(self, root: Path) -> None:
         root.touch()
         with root.open("r+b") as file:
-            file.truncate(self._offset(self.settings.rows))
+            file.truncate(self._offset(self.shape[0]))
             file.write(self._header())
 
     def pieces(self, slab: range, bands: Bands) -> Iterator[Piece]:
@@ -51,11 +51,15 @@ class Hdf5(Volume):
         with h5py.File(root, "r+", locking=False) as file:
             file["implements"] = "exchange:process"
             attributes = file[_DATA].attrs
-            attributes.update(axes="z:y:x", units=VALUE_UNIT, first_row=record.first_row, incomplete=record.incomplete)
-            if size_um := self.settings.pixel_size_um:
+            attributes.update(
+                axes="z:y:x", units=self.region.unit, first_row=record.first_row, incomplete=record.incomplete
+            )
+            if size_um := self.voxel_um:
                 attributes["element_size_um"] = [size_um] * 3
             if self.grey:
-                attributes.update(grey_range=self.grey, add_offset=self.grey[0], scale_factor=grey.step(self.grey))
+                attributes.update(
+                    grey_range=self.grey, add_offset=self.grey[0], scale_factor=grey.step(self.grey, self.dtype)
+                )
             write_record(file, record)
 
     @staticmethod
@@ -77,7 +81,7 @@ class Hdf5(Volume):
             with h5py.File(sparse.name, "w", meta_block_size=_HEADER_BYTES, locking=False) as file:
                 dataset = file.create_dataset(_DATA, self.shape, self.dtype, dcpl=creation, fill_time="never")
                 assert dataset.id.get_offset() == _HEADER_BYTES
-            assert Path(sparse.name).stat().st_size == self._offset(self.settings.rows), "no metadata may follow"
+            assert Path(sparse.name).stat().st_size == self._offset(self.shape[0]), "no metadata may follow"
             return sparse.read(_HEADER_BYTES)
 
 

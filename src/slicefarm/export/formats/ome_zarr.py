@@ -23,6 +23,7 @@ from slicefarm.export.pieces import Piece
 from slicefarm.export.record import Record
 from slicefarm.model.recipe import pretty_json
 
+_Y, _X = 1, 2
 _TILE = 512
 _SMALLEST_SIDE = 128
 _CHUNK_VOXELS = 1 << 21
@@ -48,26 +49,26 @@ class OmeZarr(Volume):
     @functools.cached_property
     def slab_rows(self) -> int:
         """A power of two: enough for chunks of a useful size and for z to halve at each level, if memory allows."""
-        wanted = max(_CHUNK_VOXELS // self._tile(0) ** 2, 2 ** (self._levels - 1))
-        allowed = max(1, min(wanted, _MOST_SLAB_ROWS, _MOST_SLAB_BYTES // self.settings.slice_bytes))
-        return 1 << min(allowed.bit_length() - 1, (self.settings.rows - 1).bit_length())
+        wanted = max(_CHUNK_VOXELS // (self._tile(0, _Y) * self._tile(0, _X)), 2 ** (self._levels - 1))
+        allowed = max(1, min(wanted, _MOST_SLAB_ROWS, _MOST_SLAB_BYTES // self.float_slice_bytes))
+        return 1 << min(allowed.bit_length() - 1, (self.shape[0] - 1).bit_length())
 
     @property
     def band_lines(self) -> int:
-        return self._tile(0)
+        return self._tile(0, _Y)
 
     def pieces(self, slab: range, bands: Bands) -> Iterator[Piece]:
         upper_halves: dict[int, Band] = {}
         for y, band in enumerate(bands):  # A band is a row of chunks. Two, halved, make a band of the next level.
             for level in range(self._levels):
-                for x, left in enumerate(range(0, self._side(level), _TILE)):
+                for x, left in enumerate(range(0, self._side(level, _X), _TILE)):
                     packed = _packed(band[:, :, left : left + _TILE], self._chunk_shape(level))
                     yield Piece(f"{level}/{slab.start // self.slab_rows}/{y}/{x}", packed)
                 if level + 1 == self._levels:
                     break
                 if y % 2:
                     band = np.concatenate([upper_halves.pop(level), _halved(band)], axis=1)
-                elif (y + 1) * _TILE >= self._side(level):
+                elif (y + 1) * _TILE >= self._side(level, _Y):
                     band = _halved(band)
                 else:
                     upper_halves[level] = _halved(band)
@@ -92,19 +93,19 @@ class OmeZarr(Volume):
     @property
     def _levels(self) -> int:
         """Down to a side of at most 256, and two even for a small volume."""
-        return max(2, ((self.settings.slice_columns - 1) // _SMALLEST_SIDE).bit_length())
+        return max(2, ((max(self.shape[1:]) - 1) // _SMALLEST_SIDE).bit_length())
 
     def _factors(self, level: int) -> list[int]:
         return [min(2**level, self.slab_rows), 2**level, 2**level]
 
-    def _side(self, level: int) -> int:
-        return math.ceil(self.settings.slice_columns / (1 << level))
+    def _side(self, level: int, axis: int) -> int:
+        return math.ceil(self.shape[axis] / (1 << level))
 
-    def _tile(self, level: int) -> int:
-        return min(_TILE, self._side(level))
+    def _tile(self, level: int, axis: int) -> int:
+        return min(_TILE, self._side(level, axis))
 
     def _chunk_shape(self, level: int) -> list[int]:
-        return [self.slab_rows // self._factors(level)[0], self._tile(level), self._tile(level)]
+        return [self.slab_rows // self._factors(level)[0], self._tile(level, _Y), self._tile(level, _X)]
 
     def _array(self, level: int) -> dict[str, object]:
         return {
@@ -125,8 +126,8 @@ class OmeZarr(Volume):
 
         def dataset(level: int) -> dict[str, object]:
             """A coarse voxel lies at the middle of those that it stands for, and z counts from detector row 0."""
-            factors = np.array(self._factors(level))
-            scale, shift = size * factors, size * ((factors - 1) / 2 + [record.first_row, 0, 0])
+            factors = self.region.bin * np.array(self._factors(level))
+            scale, shift = size * factors, size * ((factors - 1) / 2 + [record.first_row, *self.region.start[1:]])
             steps = [{"type": "scale", "scale": scale.tolist()}, {"type": "translation", "translation": shift.tolist()}]
             return {"path": str(level), "coordinateTransformations": steps}
 
@@ -144,7 +145,7 @@ class OmeZarr(Volume):
     def _display(self, record: Record) -> dict[str, object]:
         """The label and the contrast that a viewer starts with."""
         values = np.array(record.value_range, np.float32)
-        low, high = (grey.to_levels(values, self.grey) if self.grey else values).tolist()
+        low, high = (grey.to_levels(values, self.grey, self.dtype) if self.grey else values).tolist()
         high = high if high > low else low + 1
         window = {"min": low, "max": high, "start": low, "end": high}
         channel = {"label": self.request.title, "color": "FFFFFF", "active": True, "window": window}

@@ -11,7 +11,7 @@ import msgspec
 
 from slicefarm.export import grey
 from slicefarm.export.bands import Bands, raw
-from slicefarm.export.formats.volume import VALUE_UNIT, Volume
+from slicefarm.export.formats.volume import Volume
 from slicefarm.export.pieces import Piece
 from slicefarm.export.record import INCOMPLETE, Record, first_row
 from slicefarm.model.recipe import pretty_json
@@ -26,7 +26,7 @@ class TiffStack(Volume):
     def pieces(self, slab: range, bands: Bands) -> Iterator[Piece]:
         parts = (raw(lines) for band in bands for lines in band)
         for index in slab:
-            pixels = itertools.islice(parts, math.ceil(self.settings.slice_columns / self.band_lines))
+            pixels = itertools.islice(parts, math.ceil(self.shape[1] / self.band_lines))
             yield Piece(_file_name(self, index), itertools.chain([self._header], pixels))
 
     def describe(self, root: Path, record: Record) -> None:
@@ -37,7 +37,7 @@ class TiffStack(Volume):
     def read_record(root: Path) -> Record:
         record = msgspec.json.decode((root / _RECORD).read_bytes(), type=Record)
         stack = TiffStack(record.request, record.recipe, record.grey_range)
-        sizes = {(root / _file_name(stack, index)).stat().st_size for index in range(stack.settings.rows)}
+        sizes = {(root / _file_name(stack, index)).stat().st_size for index in range(stack.shape[0])}
         if len(sizes) > 1 or min(sizes) <= stack.slice_bytes:  # The header's size may depend on tifffile's version.
             raise LookupError("A slice is cut short.")
         return record
@@ -47,12 +47,17 @@ class TiffStack(Volume):
         """All that comes before the pixels. It is the same for every slice, so pixels are written without a copy."""
         import tifffile  # Takes as long to import as a small scan takes to export in another format.
 
-        size_um, file = self.settings.pixel_size_um, io.BytesIO()
+        size_um, file = self.voxel_um, io.BytesIO()
         metadata: dict[str, object] = {"Info": f"{self.request.title}\nThe recipe is in {_RECORD}."}
         if size_um:
             metadata |= {"unit": "um", "spacing": size_um}
         if self.grey:
-            metadata |= {"cf": _STRAIGHT_LINE, "c0": self.grey[0], "c1": grey.step(self.grey), "vunit": VALUE_UNIT}
+            metadata |= {
+                "cf": _STRAIGHT_LINE,
+                "c0": self.grey[0],
+                "c1": grey.step(self.grey, self.dtype),
+                "vunit": self.region.unit,
+            }
         pixels = tifffile.imwrite(
             file,
             shape=self.shape[1:],
@@ -71,6 +76,7 @@ class TiffStack(Volume):
 def _file_name(stack: Volume, index: int) -> str:
     """By detector row, so that a re-run of some rows has the names that those rows have in the whole scan."""
     mark = f"{INCOMPLETE}_" if stack.request.missing_frames else ""
+    index = stack.region.slices_of(range(index, index + 1)).start
     if (origin := stack.recipe.origin) and (sweep := origin.asked.sweep):
         return f"{mark}sweep_{index:05d}_{sweep.name}_{sweep.numbers[index]:{'g' if sweep.setting else '.2f'}}.tiff"
     return f"{mark}recon_{first_row(stack.recipe) + index:05d}.tiff"

@@ -219,9 +219,9 @@ def _plain(file: h5py.File, inside: str | None, kind: FrameKind) -> Sequence[Pur
 
 
 def _stacks(file: h5py.File) -> dict[str, str]:
-    """Each by its first path, with words for the user. A broken link may be one too."""
+    """Each by its first path, with words for the user. A broken link may be one too, and comes last."""
     found: dict[object, tuple[str, str]] = {}
-    for name, dataset in hdf5.walk(file):
+    for name, dataset in sorted(hdf5.walk(file), key=lambda entry: entry[1] is None):
         if dataset is None or dataset.ndim == 3:
             found.setdefault(
                 name if dataset is None else dataset, (name, f"{name} {getattr(dataset, 'shape', '(a broken link)')}")

@@ -1,0 +1,71 @@
+"""The part of a volume that an export holds, how it is binned, and the unit of its values."""
+
+import math
+from collections.abc import Sequence
+from typing import Literal
+
+import msgspec
+import numpy as np
+
+from slicefarm.blobs.strips import Image
+from slicefarm.model.errors import invalid
+from slicefarm.model.recipe import Recipe
+
+Unit = Literal["1/pixel", "1/cm"]
+_UM_A_CM = 1e4
+
+
+class Region(msgspec.Struct, frozen=True, kw_only=True):
+    start: tuple[int, ...]
+    """Its first voxel in the whole volume, (z, y, x)."""
+    shape: tuple[int, ...]
+    """After binning."""
+    bin: int = 1
+    unit: Unit = "1/pixel"
+    scale: float = 1.0
+    """What the slices' values are multiplied by."""
+
+    @classmethod
+    def whole(cls, recipe: Recipe) -> "Region":
+        return cls(start=(0, 0, 0), shape=(recipe.settings.rows, *[recipe.settings.slice_columns] * 2))
+
+    def slices_of(self, planes: range) -> range:
+        """Those that these planes of the export are made from."""
+        return range(self.start[0] + planes.start * self.bin, self.start[0] + planes.stop * self.bin)
+
+    def plane(self, slices: Image) -> Image:
+        """From its `bin` whole slices."""
+        (_, top, left), (_, height, width), n = self.start, self.shape, self.bin
+        part = slices[:, top : top + height * n, left : left + width * n].sum(axis=0, dtype=np.float64)
+        sums = part.reshape(height, n, -1).sum(axis=1).reshape(height, width, n).sum(axis=2)
+        return np.asarray(sums * (self.scale / n**3), np.float32)
+
+
+def region_of(recipe: Recipe, crop: Sequence[slice] = (), bin: int = 1, unit: Unit = "1/pixel") -> Region | None:
+    """None for the volume as it is. Voxels at the far ends that do not fill a bin are left out."""
+    whole, size_um = Region.whole(recipe), recipe.settings.pixel_size_um
+    if len(crop) not in (0, 3) or not all(isinstance(part, slice) and part.step is None for part in crop):
+        raise invalid("A crop is one range for each of z, y and x, such as 10:50,:,100:400.")
+    ends = [
+        (part.start or 0, size if part.stop is None else part.stop)
+        for part, size in zip(crop or [slice(None)] * 3, whole.shape, strict=True)
+    ]
+    for axis, (first, stop), size in zip("zyx", ends, whole.shape, strict=True):
+        if not 0 <= first < stop <= size:
+            raise invalid(f"The crop's {axis} is {first}:{stop}, but must hold some of 0:{size}, and nothing else.")
+        if not 1 <= bin <= stop - first:
+            raise invalid(f"bin is {bin}, but must be from 1 to the {stop - first} voxels along {axis}.")
+    if bin > 1 and recipe.origin and recipe.origin.asked.sweep:
+        raise invalid("Binning would blend the slices of a sweep. Leave it out.")
+    if unit not in ("1/pixel", "1/cm"):
+        raise invalid(f"The unit is 1/pixel or 1/cm, not {unit!r}.")
+    if unit == "1/cm" and not size_um:
+        raise invalid("1/cm needs the pixel size, which this scan lacks. Give it in a re-run, with --pixel-size-um.")
+    region = Region(
+        start=tuple(int(first) for first, _ in ends),
+        shape=tuple(math.floor((stop - first) / bin) for first, stop in ends),
+        bin=bin,
+        unit=unit,
+        scale=_UM_A_CM / size_um if size_um and unit == "1/cm" else 1.0,
+    )
+    return None if region == whole else region

@@ -1,16 +1,24 @@
 """Stores of three processes each, which take connections by chance and shed them all the time."""
 
+import asyncio
+import contextlib
+import itertools
 import os
 import signal
+import socket
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import psutil
 import pytest
+import uvloop
+from aiohttp import web
 
 from slicefarm import Client
+from slicefarm.model.records import digest_of
 from slicefarm.model.scan import ScanSettings
-from slicefarm.store.processes import Loads
+from slicefarm.net.front import Front, route
+from slicefarm.store.processes import Loads, _pass, _passed
 from tests.access.test_groups import member
 from tests.system.farm import scan_path
 from tests.system.scans import random_scan
@@ -84,3 +92,44 @@ def test_connections_go_to_the_first_process_that_is_not_busy_and_move_only_for_
     ]:
         loads.shares = shares
         assert ([number for number in range(3) if loads.should_shed(number)], loads.choose()) == (shedding, chosen)
+
+
+def test_a_connection_that_moves_again_and_again_loses_no_byte():
+    """Each move brings what was read so far, and uvloop reads more before the next."""
+    uvloop.run(keep_moving_a_connection())
+
+
+async def keep_moving_a_connection():
+    bodies, moves = [os.urandom(size) for size in (1 << 20, 300_000, 10, 1 << 18)], itertools.count()
+    near, far = socket.socketpair(type=socket.SOCK_SEQPACKET)
+    ours, theirs = socket.socketpair()
+
+    async def digest(request):
+        return web.Response(body=digest_of(await request.read_body(1 << 20)).encode())
+
+    async def keep_moving():
+        while passed := await _passed(far):
+            front.shed(move if next(moves) % 20 < 19 else None)
+            front.adopt(passed[1], None, passed[2])
+
+    def move(connection, unread):
+        _pass(near, b"a" + unread, connection)
+
+    front = Front([route("PUT", "/frame", digest)], [])
+    with near, far, theirs:
+        for end in (near, far, ours):
+            end.setblocking(False)
+            end.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4 << 20)
+        reader, writer = await asyncio.open_unix_connection(sock=ours)
+        writer.writelines(b"PUT /frame HTTP/1.1\r\nContent-Length: %d\r\n\r\n" % len(body) + body for body in bodies)
+        move(theirs, b"")
+        async with contextlib.aclosing(front), asyncio.TaskGroup() as tasks, asyncio.timeout(20):
+            moving = tasks.create_task(keep_moving())
+            for body in bodies:
+                await reader.readuntil(b"\r\n\r\n")
+                assert await reader.readexactly(32) == digest_of(body).encode()
+            moving.cancel()
+        writer.close()
+        with pytest.raises(OSError, match="too long"):
+            move(theirs, bytes(1 << 18))
+    assert next(moves) > 1

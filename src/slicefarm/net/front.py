@@ -32,6 +32,8 @@ log = logging.getLogger(__name__)
 _IDLE_S, _BODY_SILENCE_S, _READER_SILENCE_S, _LINGER_S = 3600, 20, 30, 10
 _MAX_MESSAGE_BYTES = 16_000_000
 _SHED_SHARE = 0.2
+_MOST_SHED_BYTES = 1 << 17
+"""What was read moves with a connection, and would grow with each move."""
 _REMEMBERED_BYTES = 1024
 _REQUEST_LINE = re.compile(rb"(?:\r\n)?([A-Z]+) ([^\0- \x7f]+) HTTP/1\.([01])\r\n")
 _STATUS_LINES = {status.value: f"HTTP/1.1 {status.value} {status.phrase}\r\n" for status in HTTPStatus}
@@ -241,7 +243,7 @@ class Front:
             return False
         if self._pass_on and request.path[1:].partition("/")[0] not in self._routes:
             await self._hand_over(connection, head, self._pass_on)
-        if self._takers:
+        if self._takers and len(head) + len(connection.unread) <= _MOST_SHED_BYTES:
             taker = self._takers.pop()
             if connection.is_secure:
                 request.keep_alive = False

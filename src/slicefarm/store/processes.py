@@ -7,6 +7,7 @@ Small parcels cost more for each frame, so a helper gets connections only while 
 
 import asyncio
 import contextlib
+import errno
 import functools
 import gc
 import itertools
@@ -46,7 +47,7 @@ log = logging.getLogger(__name__)
 _MOST_CORES = 16
 _FOR_ANY, _FOR_THE_OWNER, _PRIVATE = b"a", b"o", b"p"
 """Says what a connection is that goes through a channel. A private one is a helper's own."""
-_MOST_UNREAD_BYTES = 1 << 18
+_MOST_MESSAGE_BYTES = 1 << 18
 _REPORT_EVERY_S, _IDLE_REPORT_EVERY_S = 0.1, 0.25
 _IDLE_LOAD, _BUSY_LOAD, _FULL_LOAD = 0.05, 0.65, 0.8
 """Shares of a core that a process takes. A busy one gets no new connections, and a full one sheds some."""
@@ -276,6 +277,8 @@ async def _loads() -> AsyncIterator[float]:
 
 
 def _pass(channel: socket.socket, message: bytes, connection: socket.socket) -> None:
+    if len(message) > _MOST_MESSAGE_BYTES:  # The receiver would cut it short without a word.
+        raise OSError(errno.EMSGSIZE, os.strerror(errno.EMSGSIZE))
     socket.send_fds(channel, [message], [connection.fileno()])
 
 
@@ -284,7 +287,7 @@ async def _passed(channel: socket.socket) -> tuple[bytes, socket.socket, bytes] 
     loop = asyncio.get_running_loop()
     while True:
         try:
-            message, descriptors, _, _ = socket.recv_fds(channel, _MOST_UNREAD_BYTES, 1)
+            message, descriptors, _, _ = socket.recv_fds(channel, _MOST_MESSAGE_BYTES, 1)
         except ConnectionResetError:
             return None
         except BlockingIOError:

@@ -25,6 +25,10 @@ Lines are cheaper until the fifth move, and would be at full resolution. But peo
 lines would need a second path through the workers to be live. In Chromium the first slice took 0.12 s, cuts of 16 rows 1 s
 and all 256 rows 12 s, one request at a time. The next row took 0.11 s, and full resolution 0.18 s.
 
+Live cuts began as 15 single previews. They now take the overview at 64 rows, and rest for as long as those rows would have taken at
+the old rate. The one after the last frame is new work, of at most 64 inversions unless rows come late, and its cost to the tail is not measured.
+The overview's rows need not be among the 256 that are gathered, so at first a tall scan's cuts would have stayed partial for ever.
+
 ## Previews and the tail
 
 `benchmarks.watching` streams scans in turn with and without six pages. When the link is the limit they took 205 previews

@@ -166,6 +166,27 @@ def test_a_sweep_leads_to_a_rerun_at_the_chosen_centre(farm, visitor):
     expect(page.get_by_label("Earlier re-runs and sweeps").get_by_role("link")).to_have_count(2)
 
 
+def test_a_sweep_of_another_setting_leads_to_a_rerun_with_the_chosen_value(farm, visitor):
+    farm.run(scan := random_scan())
+    sweep = {"row": 3, "setting": "tolerance", "values": [0.1, 0.01, 0.001]}
+    assert farm.ask("PUT", f"{scan_path(scan.name)}/reruns/tolerances", json={"sweep": sweep}).ok
+    page = visitor.open(farm, "tests/tolerances")
+    page.get_by_role("slider", name="Tolerance slider").press("Home")
+    expect(page.get_by_role("heading", name="Tolerance 0.1, final")).to_be_visible()
+    page.get_by_role("button", name="Re-run").click()
+    expect(page.get_by_role("heading", name="Row 3, final")).to_be_visible()
+    farm.check(random_scan(f"{scan.name}-rerun", tolerance=0.1))
+
+
+def test_figures_and_advice_that_the_page_has_never_heard_of_are_shown(farm, visitor):
+    farm.run(scan := random_scan())
+    report = farm.get(f"{scan_path(scan.name)}/report").json() | {"drift_um": 2.5, "advice": ["Move it by 3 mm."]}
+    visitor.page.route("**/report", lambda route: route.fulfill(json=report))
+    expect(visitor.open(farm, scan.name).get_by_label("Report")).to_contain_text(
+        re.compile(r"Drift \(µm\)2.5.*Move it by 3 mm", re.DOTALL)
+    )
+
+
 def test_a_rerun_that_cannot_start_says_why(farm, visitor):
     farm.run(scan := random_scan())
     page = visitor.open(farm, scan.name)

@@ -62,7 +62,7 @@ def test_a_dry_run_gets_the_real_refusal_and_does_not_count_as_one():
     stage = Stage()
     with pytest.raises(Problem) as dry:
         stage.farm.dry_run_requested("g/a", kestrel())
-    assert (stage.farm.admission.refusals, stage.farm.counters["refused_scans"]) == ([], 0)
+    assert (stage.farm.admission.waiting, stage.farm.counters["refused_scans"]) == ({}, 0)
     with pytest.raises(Problem) as real:
         stage.accept("g/a", kestrel())
     assert (dry.value.status, dry.value.detail, dry.value.extra) == (429, real.value.detail, real.value.extra)

@@ -190,7 +190,7 @@ def test_a_full_turn_about_an_axis_at_the_very_edge_is_refused_by_name(scan, tmp
         ("--out out.npy --rows 3:9", "within 0:5"),
         ("--out out.npy --sweep 5", "no row 5"),
         ("--out out.npy --rows 3", "FIRST:STOP"),
-        ("--out tiffs/dark_0.tif", "must end in .npy"),
+        ("--out tiffs/dark_0.tif", "Cannot export as .tif"),
         ("--out no/out.npy", "no folder no"),
         pytest.param(f"--out {'n' * 300}.npy", "too long", id="long name"),
         pytest.param(f"--out {'n' * 250}.npy", "too long", id="no room for the recipe's name"),

@@ -3,11 +3,15 @@
 import signal
 import uuid
 
+import h5py
+import msgspec
 import numpy as np
 import pytest
 
-from slicefarm import Client
+from slicefarm import Client, ScanSettings
 from slicefarm.export import export_frames
+from slicefarm.sources.dxchange import lay_out_dxchange
+from tests.export.readers import OUTS, read_export
 from tests.system.commands import slicefarm
 from tests.system.farm import problem_code, scan_path
 from tests.system.scans import random_scan
@@ -155,3 +159,20 @@ def test_an_archived_lender_is_held_through_a_restart_until_the_rerun_ends(start
     farm.signal("worker-0", signal.SIGCONT)
     farm.check(with_flats_of(lender, scan))
     assert farm.ask("DELETE", scan_path(lender.name)).status_code == 200
+
+
+@pytest.mark.parametrize("out", OUTS)
+def test_reconstruct_sweeps_a_setting_and_writes_every_format(tmp_path, out):
+    scan = random_scan(rows=30, **OPTICS)
+    with h5py.File(file := tmp_path / "scan.h5", "w") as hdf5:
+        for kind, frames in lay_out_dxchange(hdf5, msgspec.convert(scan.settings, ScanSettings)).items():
+            frames[:] = scan.frames[kind]
+    flags = ["reconstruct", file, "--out", out := tmp_path / out, "--paganin", "100,1000"]
+    assert "add --sweep ROW" in slicefarm(*flags).stderr
+    done = slicefarm(*flags, "--sweep", "3")
+    assert "--paganin" in done.stdout, done.stderr
+    expected = np.stack([as_if_sent(scan, paganin=value).reference[3] for value in (100, 1000)])
+    assert (np.load(out) if out.suffix == ".npy" else read_export(out)[0]).tobytes() == expected.tobytes()
+    assert len(list((tmp_path / f"{out.stem}-row-3-paganin").glob("paganin_*.png"))) == 2
+    assert not list(tmp_path.glob(".*"))
+    assert ("left as it is" in slicefarm(*flags, "--sweep", "3").stderr) == (out.suffix != ".npy")

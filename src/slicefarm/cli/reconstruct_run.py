@@ -1,8 +1,10 @@
 """`reconstruct`: a file's slices on this machine, and their recipe."""
 
+import asyncio
 import contextlib
+import tempfile
 import uuid
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import msgspec
@@ -29,7 +31,7 @@ from slicefarm.model.report import Report
 from slicefarm.model.scan import ScanSettings
 from slicefarm.sources.files import FileScan
 from slicefarm.sources.files.unpacked import Unpacked, unpacked_once
-from slicefarm.sources.output import refusing_unwritable, whole_file, write_volume
+from slicefarm.sources.output import refusing_unwritable, sync_result, whole_file, write_volume
 
 
 def require_free(out: Path, scan: FileScan, for_sweep: bool) -> None:
@@ -37,19 +39,48 @@ def require_free(out: Path, scan: FileScan, for_sweep: bool) -> None:
     with refusing_unwritable(out):
         if is_file(out) and any(map(out.samefile, scan.files)):
             raise invalid(f"--out is the scan itself, or a part of it: {out}. Give the name of a new .npy file.")
-        if out.suffix.lower() != ".npy":
-            raise invalid(f"--out must end in .npy, unlike {out}. Other formats come from `slicefarm export`.")
         if not is_dir(out.parent):
             raise invalid(f"Cannot write {out}: there is no folder {out.parent}.")
+        if out.suffix.lower() != ".npy":
+            from slicefarm.export.formats import format_of  # With the client, a tenth of a second.
+
+            format_of(out)
+            return _require_new(out)
         recipe = _own_recipe(beside := _recipe_path(out))
         if exists(beside) and not recipe:
             raise _left_alone(beside, "is not a recipe that `reconstruct` wrote")
         if not is_file(out) or not out.stat().st_size:  # Scripts reserve a name with an empty file.
-            return
+            return None
     if not recipe or not _describes(recipe, out):
         raise _left_alone(out, f"is not a result of `reconstruct` with its recipe in {beside.name}")
     if for_sweep and recipe.origin and not recipe.origin.asked.sweep:
         raise _left_alone(out, "holds a volume, which a sweep does not replace")
+    return None
+
+
+def _require_new(out: Path) -> None:
+    if exists(out, follow_symlinks=False):
+        raise _left_alone(out, "exists")
+
+
+@contextlib.contextmanager
+def as_npy(out: Path) -> Iterator[Path]:
+    """Yields where the slices and their recipe go. For another format, they are converted once the block has ended."""
+    if out.suffix.lower() == ".npy":
+        yield out
+        return
+    from slicefarm.export.slices import export_file
+
+    with refusing_unwritable(out):
+        scratch = tempfile.TemporaryDirectory(".partial", f".{out.name[:50]}.", out.parent)
+    with scratch as folder:
+        yield (slices := Path(folder, "slices.npy"))
+        recipe, whole = _own_recipe(_recipe_path(slices)), Path(folder, f"whole{out.suffix}")
+        assert recipe and recipe.origin
+        asyncio.run(export_file(slices, recipe, Path(recipe.origin.scan).name, whole))
+        _require_new(out)
+        whole.rename(out)
+    sync_result(out.parent)
 
 
 def _recipe_path(out: Path) -> Path:
@@ -104,7 +135,7 @@ def write_rows(
 
 
 def write_sweep(scan: FileScan, settings: ScanSettings, sweep: Sweep, threads: engine.Threads, out: Path) -> Flaws:
-    count, flaws = len(sweep.centers), list[Flaws]()
+    count, flaws = len(sweep.numbers), list[Flaws]()
     with _by_bands(scan, range(sweep.row, sweep.row + 1), out.parent, count * settings.slice_bytes) as source:
         _write(engine.reconstruct_sweep(settings, source.read_band, threads, sweep, flaws.append), count, settings, out)
     return flaws[0]
@@ -136,7 +167,7 @@ def write_recipe(
     """Beside the slices, and in the form that a cluster gives for a re-run of that part."""
     sweep = isinstance(part, Sweep)
     asked = Rerun(sweep=part) if isinstance(part, Sweep) else Rerun(row_range=(part.start, part.stop))
-    count = len(part.centers if isinstance(part, Sweep) else part)
+    count = len(part.numbers if isinstance(part, Sweep) else part)
     recipe = Recipe(
         id=uuid.uuid4().hex,
         settings=msgspec.structs.replace(settings, rows=count),

@@ -2,6 +2,8 @@
 
 import time
 
+from rich.filesize import decimal
+
 from slicefarm.model.api import ClusterStatus, Refusal, ScanList, ScanStatus
 from slicefarm.model.phase import optics_of
 from slicefarm.model.recipe import Recipe
@@ -15,8 +17,8 @@ _MOST_RUNS = 20
 def scan_table(listed: ScanList) -> str:
     lines = ["No scans."]
     if listed.scans:
-        heads = ["Scan", "State", "Frames", "Slices", "Left", "Centre", "Accepted", "Notes"]
-        lines = _aligned([heads, *map(_table_row, listed.scans)])
+        heads = ["Scan", "State", "Frames", "Slices", "Size", "Left", "Centre", "Accepted", "Notes"]
+        lines = _aligned([heads, *(_table_row(status, listed.size_bytes.get(status.name)) for status in listed.scans)])
     if listed.more:
         lines.append("There are older scans. See them with --skip or --limit.")
     if listed.refusals:
@@ -57,6 +59,9 @@ def scan_report(scan: str, status: ScanStatus, recipe: Recipe) -> str:
         facts.append(
             ["Re-run of", f"{origin.scan}, " + (f"rows {first} to {last}" if last > first else f"row {first}")]
         )
+        if (sweep := origin.asked.sweep) and sweep.setting:
+            facts.append(["Sweep", f"{sweep.setting} is {', '.join(f'{value:g}' for value in sweep.values)} in turn"])
+        facts.append(["Angles", "given to this re-run" * (origin.asked.angles_deg is not None)])
         facts += (["Without", f"{kind} {runs(lost)}"] for kind, lost in origin.missing_frames.items() if lost)
     facts += (["Warning", printable(warning)] for warning in status.warnings)
     facts += (["Note", printable(note)] for note in recipe.report.notes)
@@ -125,7 +130,7 @@ def printable(text: str) -> str:
     return "".join(character if character.isprintable() else ascii(character)[1:-1] for character in text)
 
 
-def _table_row(status: ScanStatus) -> list[str]:
+def _table_row(status: ScanStatus, size_bytes: int | None) -> list[str]:
     notes = [f"{'sweep' if status.is_sweep else 're-run'} of {status.rerun_of}"] if status.rerun_of else []
     if count := len(status.warnings):
         notes.append(f"{count} warning{'s' * (count > 1)}")
@@ -134,6 +139,7 @@ def _table_row(status: ScanStatus) -> list[str]:
         _state(status),
         f"{status.saved_frames}/{status.frames}",
         f"{status.final_slices}/{status.rows}",
+        decimal(size_bytes) if size_bytes else "",
         "" if status.time_left_s is None else _duration(status.time_left_s),
         "" if status.center is None or status.is_sweep else f"{status.center:g}",
         _local_time(status.accepted_at),
@@ -152,13 +158,13 @@ def _health(healthy: bool, draining: bool, empty: bool) -> str:
 
 
 def _center(recipe: Recipe) -> str:
-    if recipe.origin and (sweep := recipe.origin.asked.sweep):
+    if recipe.origin and (sweep := recipe.origin.asked.sweep) and sweep.centers:
         return f"a sweep from {min(sweep.centers):g} to {max(sweep.centers):g}"
     if recipe.settings.center is None:
         return "to be searched for, once every frame is there"
     if recipe.search and recipe.search.doubt:
         return f"{recipe.settings.center:g}, a guess"
-    how = f", found by search; the rows agree within {recipe.search.spread:.2g}" if recipe.search else ""
+    how = f", found by search; the rows' own answers differ by {recipe.search.spread:.2g}" if recipe.search else ""
     return f"{recipe.settings.center:g}{how}"
 
 

@@ -1,5 +1,6 @@
 """Commands that make, send and reconstruct scans."""
 
+import contextlib
 import os
 import re
 import time
@@ -11,7 +12,7 @@ import typer
 from msgspec.structs import replace
 
 from slicefarm.cli.connecting import Cluster
-from slicefarm.cli.processing import OF_ONE_SCAN, with_recipe_flags
+from slicefarm.cli.processing import OF_ONE_SCAN, take_list, with_recipe_flags
 from slicefarm.model.config import CLUSTER_VARIABLE
 from slicefarm.model.errors import invalid
 from slicefarm.model.paths import is_file
@@ -24,7 +25,7 @@ if TYPE_CHECKING:
     from slicefarm.sources.files import Choices
 
 _SHAPE, _STREAMING, _PARTS, _ANGLES = "The scan", "Streaming", "Where the frames are", "Angles"
-_SWEEP, _REUSE = "Choosing a centre by eye", "From an earlier scan on the cluster"
+_SWEEP, _REUSE = "Choosing by eye", "From an earlier scan on the cluster"
 _LOCATOR = "a file, a folder, a 'pattern*.tif', a /dataset of FILE, OTHER.h5::/dataset, or frames as 0:4,184:188"
 
 
@@ -65,14 +66,17 @@ _AsStored = Annotated[
 ]
 
 
-@with_recipe_flags()
+@with_recipe_flags(lists=True)
 def reconstruct(
     recipe: dict[str, Any],
     file: ScanFile,
-    out: Annotated[Path, typer.Option(metavar="OUT.npy", help="Gets the slices, as (row, y, x) float32.")],
+    out: Annotated[
+        Path, typer.Option("--out", metavar="OUT", help="Ends in .npy, .h5 or .zarr, or is a new folder for TIFFs.")
+    ],
     rows: Rows = None,
     sweep: Annotated[
-        int | None, _option(_SWEEP, "ROW", "Only this row, at many centres, with a picture of each.")
+        int | None,
+        _option(_SWEEP, "ROW", "Only this row, with pictures: at many centres, or as listed in --paganin 100,300."),
     ] = None,
     sweep_width: Annotated[float, _option(_SWEEP, None, "How far to go to each side of the centre, in columns.")] = 10,
     sweep_step: Annotated[float, _option(_SWEEP, None, "From one centre to the next.")] = 0.5,
@@ -93,10 +97,11 @@ def reconstruct(
 ) -> None:
     """Reconstruct a file on this machine, with the same bytes as a cluster gives.
 
-    Without --center, the centre is searched for. The recipe goes beside the slices, as OUT.recipe.json.
+    Without --center, the centre is searched for. The recipe goes with the slices; beside OUT.npy as OUT.recipe.json.
     """
     from slicefarm import engine
     from slicefarm.cli.reconstruct_run import (
+        as_npy,
         require_free,
         with_center,
         write_recipe,
@@ -108,31 +113,48 @@ def reconstruct(
 
     if sweep is not None and rows is not None:
         raise invalid("Give only one of --rows and --sweep.")
+    if listed := take_list(recipe):
+        if sweep is None:
+            raise invalid(f"{listed[0]} has several numbers. Give one, or add --sweep ROW to try them all.")
+        recipe[listed[0]] = listed[1][0]
     with (
         open_scan(file, _choices(locals())) as source,
         engine.Threads(len(os.sched_getaffinity(0)) if threads is None else threads) as pool,
+        contextlib.ExitStack() as converting,
     ):
         require_free(out, source, for_sweep=sweep is not None)
+        npy = converting.enter_context(as_npy(out))
         part: range | Sweep
         part = chosen = range(*row_range(rows or ":", 0, source.settings.rows))
         warn(source.settings.notes)
         folder, pictures = out.parent / f"{out.stem}-row-{sweep}", None
         if sweep is None:
-            settings, search, flaws, report = write_rows(source, chosen, pool, out, trust_angles)
+            settings, search, flaws, report = write_rows(source, chosen, pool, npy, trust_angles)
         else:
-            from slicefarm.export.sweep import Pictures, plan_sweep  # With the client, a tenth of a second.
+            from slicefarm.export.sweep import (
+                Pictures,
+                listed_sweep,
+                plan_sweep,
+            )  # With the client, a tenth of a second.
 
             settings, search = with_center(source, out.parent)
-            part = plan_sweep(settings, sweep, recipe.get("center"), sweep_width, sweep_step)
-            settings = part.about_its_middle(settings)
+            around = recipe.get("center")
+            part = (
+                listed_sweep(sweep, *listed) if listed else plan_sweep(settings, sweep, around, sweep_width, sweep_step)
+            )
+            folder = folder.with_name(f"{folder.name}-{part.setting}") if part.setting else folder
+            settings = part.applied_to(settings)
             pictures = Pictures(folder, printable(str(file.resolve())), part)
-            flaws, report = write_sweep(source, settings, part, pool, out), Report()
-    _tell(made := write_recipe(file, settings, part, search, flaws, report, out))
+            flaws, report = write_sweep(source, settings, part, pool, npy), Report()
+        made = write_recipe(file, settings, part, search, flaws, report, npy)
+        if pictures:
+            pictures.save_all(npy)
+    _tell(made)
     warn(warning for warning in made.warnings if warning not in settings.notes)
     typer.echo(f"Wrote {made.settings.rows} slices of {settings.slice_columns} x {settings.slice_columns} to {out}.")
     if pictures:
-        pictures.save_all(out)
-        typer.echo(f"{folder} has a picture for each centre. Pick the sharpest, and give its centre with --center.")
+        flag = (listed[0] if listed else "center").replace("_", "-")
+        typer.echo(f"{folder} has a picture of each. Pick the best, and give its number with --{flag}.")
 
 
 @with_recipe_flags()
@@ -222,7 +244,7 @@ def warn(warnings: Iterable[str]) -> None:
 def _tell(made: Recipe) -> None:
     from slicefarm.cli.reports import printable
 
-    if made.settings.paganin:
+    if made.settings.paganin and not (made.origin and made.origin.asked.sweep and made.origin.asked.sweep.setting):
         typer.echo(f"Phase retrieval used {optics_of(made.settings)}.")
     for note in made.report.notes:
         typer.echo(f"Note: {printable(note)}")

@@ -47,7 +47,7 @@ def reconstruct_sweep(
     settings: ScanSettings, read_band: ReadBand, threads: Threads, sweep: Sweep, on_flaws: OnFlaws | None = None
 ) -> Iterator[np.ndarray]:
     """Yields one row's slice for each of the sweep's numbers, in order. The settings' own is not used."""
-    settings = sweep.about_its_middle(settings)
+    settings = sweep.applied_to(settings)
     band = settings.with_margins(row := range(sweep.row, sweep.row + 1))
     read_once = read_band if settings.margin_rows else functools.cache(read_band)
     for batch in _batches(settings, range(len(sweep.numbers))):

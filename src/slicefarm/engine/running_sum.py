@@ -337,7 +337,7 @@ class RunningSum(_Sums):
 class SweepSum(_Sums):
     """One detector row about many centres. Slice k has the bytes that a `RunningSum` gives with `centers[k]`.
 
-    All are as wide as the settings say, so give it those of `Sweep.about_its_middle`.
+    All are as wide as the settings say, so give it those of `Sweep.applied_to`.
     """
 
     def __init__(

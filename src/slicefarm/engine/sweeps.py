@@ -41,7 +41,7 @@ Sums = RunningSum | SweepSum | SettingSums
 
 
 def sweep_sums(settings: ScanSettings, sweep: Sweep, slices: range, threads: Threads, margins: Margins) -> Sums:
-    """`settings` and `margins` are those of `Sweep.about_its_middle`."""
+    """`settings` and `margins` are those of `Sweep.applied_to`."""
     numbers = sweep.numbers[slices.start : slices.stop]
     if not sweep.setting:
         return SweepSum(settings, numbers, threads, margins)

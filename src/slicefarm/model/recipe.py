@@ -121,7 +121,7 @@ class Sweep(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbi
     def numbers(self) -> tuple[float, ...]:
         return self.values if self.setting else self.centers
 
-    def about_its_middle(self, settings: ScanSettings) -> ScanSettings:
+    def applied_to(self, settings: ScanSettings) -> ScanSettings:
         """Checks it. The middle centre decides the width of all its slices, and the widest margins what is read."""
         if not 0 <= self.row < settings.rows:
             raise invalid(f"Cannot sweep row {self.row}. Choose a row from 0 to {settings.rows - 1}.")

@@ -40,7 +40,7 @@ def plan_rerun(
     if asked.deadline_s is not None:
         settings = replace(settings, deadline_s=asked.deadline_s)
     if sweep:
-        settings = replace(sweep.about_its_middle(settings), rows=len(sweep.numbers))
+        settings = replace(sweep.applied_to(settings), rows=len(sweep.numbers))
     elif asked.row_range:
         first, stop = asked.row_range
         if not 0 <= first < stop <= settings.rows:

@@ -82,7 +82,9 @@ class WorkerSettings(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     """Defaults for every worker. Workers listen on no port and need not be listed."""
 
     zone: Placement = "nodes"
-    """`tier` for a worker on the stores' side of the link."""
+    """`tier` for a worker on the stores' side of the link. In scaled runs, one such worker cut a re-run from 17 s to
+    5 s. It is off because compute nodes are usually beyond the link. Turn it on for spare cores in the tier, if re-runs
+    or cold scans wait for the link. See journal/layers.md."""
     cores: Count | None = None
     """Defaults to all that the process may use."""
     memory_mb: Positive | None = None
@@ -94,11 +96,14 @@ class WorkerSettings(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     staging_mb: Positive = 600
     """For frames that are fetched and not yet computed."""
     gups: Positive | None = None
-    """Caps the worker at this many 10^9 updates a second, by burning CPU."""
+    """Caps the worker at this many 10^9 updates a second, by burning CPU. That makes a small run compute-bound. It is
+    off because it only slows the work, so set it only in tests and benchmarks. See journal/when-to-fetch.md."""
     chunk_angles: Count | None = None
-    """By default as many as make 4 MB."""
+    """By default as many as make 4 MB, around which the tail is flat. Fewer need less memory and cost more computing,
+    so set it only to measure another engine or network. See journal/task-and-chunk-sizes.md."""
     prefetch_chunks: Annotated[int, msgspec.Meta(ge=0)] | None = None
-    """How far fetching may run ahead of computing. By default only `staging_mb` limits it."""
+    """How far fetching may run ahead of computing. A limit saves memory, but cost up to 5 s of tail with flats last,
+    so by default there is only `staging_mb`. Set it to compare ways of staging. See journal/task-and-chunk-sizes.md."""
 
 
 class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -114,12 +119,19 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     """A PEM file with the root that signed the facility's certificates."""
     workers: WorkerSettings = WorkerSettings()
     placement: Placement = "tier"
+    """`nodes` first saves slices beside the workers, which cut the tail of unrounded slices from 25 s to 2 s. It is off
+    because it needs stores there, and a reader of the whole volume waited twice as long. Turn it on if people look at
+    a few slices and move on, or if the link is shared. See journal/placement.md."""
     link_mb_s: Positive | None = None
     """What the link between the workers and the tier carries each way. It takes the place of the first probe."""
     link_shared: bool = False
-    """Whether the link's two directions share `link_mb_s`."""
+    """Whether the link's two directions share `link_mb_s`, so that admission adds up their traffic from the start. It
+    is off because most links are duplex, and a probe finds the others. Turn it on with `link_mb_s` for such a link.
+    See journal/placement.md."""
     task_rows: Count | None = None
-    """The most rows in a lease. By default they follow from the scan and the cluster."""
+    """The most rows in a lease. Fewer return a cold scan's first slices sooner, and cost the stores more reads. It is
+    off because the scheduler sizes tasks for each scan, so set it only in tests and to measure that choice.
+    See journal/task-and-chunk-sizes.md."""
     ledger_dead_after_s: Positive = 60.0
     """An etcd member that has been away for so long loses its vote, until it rejoins."""
     stall_after_s: Positive = 15.0

@@ -41,7 +41,11 @@ class Processing(msgspec.Struct, frozen=True, kw_only=True):
     sharp: Annotated[
         bool, About("Keep the finest detail, as gridrec does, with more noise and ringing. Usually off.", off="--soft")
     ] = False
+    """It doubles the response at 0.4 cycles a pixel. It is off because it adds 36% of noise and a tenth of packed size.
+    Turn it on for details of two or three pixels in data with little noise. See journal/half-acquisition.md."""
     remove_rings: Annotated[bool, About("Ring removal. Usually off.", off="--keep-rings")] = False
+    """With gains off by 1%, it cuts the error from 0.18 to 0.05. It is off because it doubles a slice's computing, and
+    can change true rings about the axis. Turn it on when slices show rings. See journal/rings.md."""
     tolerance: Annotated[
         float, About("Rounding may change a slice by this share of its RMS. Usually 1e-4; 0 is none.", (0, 1))
     ] = DEFAULT_TOLERANCE
@@ -67,6 +71,8 @@ class Processing(msgspec.Struct, frozen=True, kw_only=True):
     keep_bad_frames: Annotated[
         bool, About("Usually bad frames are left out.", off="--leave-out-bad-frames", panel=FRAMES)
     ] = False
+    """It keeps good frames that were misjudged. It is off because one lit dark in 20 raised the error from 0.03 to
+    0.66. Turn it on if the warnings name frames that you know to be good. See journal/bad-frames.md."""
 
     def check_processing(self) -> None:
         for name, (_, about) in SETTINGS.items():

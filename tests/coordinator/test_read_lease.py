@@ -12,7 +12,7 @@ from slicefarm.coordinator.api.reading import get_packed, get_slice
 from slicefarm.coordinator.core.catalog import Write
 from slicefarm.coordinator.leadership import READ_LEASE_S, DeposedError, Standby
 from slicefarm.coordinator.node import _Coordinator
-from slicefarm.coordinator.term import Term
+from slicefarm.coordinator.term import _SETTLE_S, Term
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import LEADER_KEY, Record
 from tests.coordinator.memory_ledger import MemoryLedger
@@ -59,7 +59,7 @@ async def test_only_a_publication_that_has_landed_is_served_without_a_write(lead
     assert len(leader.ledger.history) == calls
 
 
-async def test_nor_is_one_whose_write_is_under_way(leader):
+async def test_nor_is_one_whose_write_is_under_way(leader, monkeypatch):
     may_land, transact = asyncio.Event(), leader.ledger.transact
 
     async def slowly(**request):
@@ -69,6 +69,7 @@ async def test_nor_is_one_whose_write_is_under_way(leader):
     leader.ledger.transact = slowly
     writing = asyncio.create_task(leader.term.keep_writing())
     assert [await leader.status(rows) for rows in ("1", "1", "0")] == [503, 503, 307]
+    monkeypatch.setattr("slicefarm.coordinator.term._SETTLE_S", _SETTLE_S)  # The short wait was for the refusals.
     may_land.set()
     assert await leader.status("1") == 307
     writing.cancel()

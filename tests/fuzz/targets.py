@@ -35,7 +35,7 @@ from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import Rerun
 from slicefarm.model.scan import FRAME_KINDS, PIXEL_BYTES, ScanSettings
-from slicefarm.net.server import read_json
+from slicefarm.net.server import BODY, read_json
 from slicefarm.sources.files.angle_text import parse_angles
 from tests.bands import cut_band
 from tests.model.test_config import ONE_MACHINE
@@ -158,11 +158,6 @@ def cluster_file(data):
         load_access(path)
 
 
-class _Request(bytes):
-    async def read(self):
-        return self
-
-
 @target(
     '{"rows": 2, "columns": 8, "angles_deg": [0, 90], "center": 3.5, "flats": 1, "fps": 10, "notes": ["a"]}',
     '{"row_range": [0, 2], "sweep": {"row": 0, "centers": [1.5]}, "filter": "hann"}',
@@ -170,7 +165,7 @@ class _Request(bytes):
 def request_body(data):
     for kind in (ScanSettings, Rerun):
         with contextlib.suppress(Problem):
-            asyncio.run(read_json(_Request(data), kind))
+            asyncio.run(read_json({BODY: bytearray(data)}, kind))
 
 
 CODECS = ["zlib", "blosc", "lz4", "lz4hdf5", "bslz4", "bslz4hdf5"]

@@ -216,7 +216,7 @@ def test_such_datasets_can_be_named_by_their_group_or_a_pattern(h5):
 def test_stacks_behind_links_are_listed(h5, tmp_path):
     write_hdf5(tmp_path / "frames.h5", {"camera/data": STACK})
     links = {"a/here": h5py.ExternalLink("frames.h5", "/camera"), "a/gone": h5py.ExternalLink("gone.h5", "/data")}
-    with pytest.raises(Problem, match=r"/a/gone \(a broken link\), /a/here/data \(16, 5, 7\)"):
+    with pytest.raises(Problem, match=r"/a/here/data \(16, 5, 7\), /a/gone \(a broken link\)"):
         Read(write_hdf5(h5, links | {"a/loop": h5py.SoftLink("/a")}))
 
 

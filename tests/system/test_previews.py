@@ -2,7 +2,9 @@
 
 import contextlib
 import dataclasses
+import threading
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -11,7 +13,7 @@ from slicefarm import Client, Problem
 from slicefarm.blobs.pictures import reduced
 from tests.system.commands import slicefarm
 from tests.system.farm import problem_code, scan_path
-from tests.system.test_reruns import sample
+from tests.system.test_reruns import as_if_sent, rerun, sample
 from tests.waiting import eventually
 
 CENTER = 43.25
@@ -111,3 +113,35 @@ def test_links_to_an_overviews_rows_end_with_the_token(farm, scan):
     assert farm.ask("GET", "", [url]).status_code == 200
     farm.ask("DELETE", path)
     assert farm.ask("GET", "", [url]).status_code == 401
+
+
+@pytest.mark.parametrize("victim", ["worker-0", "store-0", "coordinator-0"])
+def test_readers_who_never_stop_and_a_dying_node_change_no_slice(start_farm, scan, victim):
+    farm, stop, seen = start_farm(workers=2, stores=3), threading.Event(), []
+    farm.run(lender := dataclasses.replace(scan, name=scan.name + "-first"))
+
+    def look(client, row):
+        while not stop.is_set():
+            with contextlib.suppress(Problem):
+                seen.append(client.preview(scan.name, row) if row else client.overview(scan.name, 16, wait_s=0))
+
+    farm.open(scan)
+    with Client.from_file(farm.file) as client, ThreadPoolExecutor(4) as readers:
+        looks = [readers.submit(look, client, row) for row in (None, None, 7, 20)]
+        try:
+            send(farm, scan, "projections")
+            eventually(lambda: any(each.assumed for each in seen))
+            assert all(each.partial for each in seen)
+            assert rerun(farm, scan, flats_from=lender.name, filter="hann").status_code == 201
+            farm.kill(victim)
+            farm.restart(victim)
+            send(farm, scan, "darks", "flats")
+            farm.check(scan)
+            farm.check(as_if_sent(scan, filter="hann"))
+            eventually(lambda: any(not each.partial and len(each.rows) == 1 for each in seen))
+        finally:
+            stop.set()
+    assert [each.result() for each in looks] == [None] * 4
+    for each in (each for each in seen if not each.partial):
+        expected = [reduced(image, each.image.shape[-1]) for image in scan.reference[each.rows]]
+        assert each.image.tobytes() == np.stack(expected).tobytes()

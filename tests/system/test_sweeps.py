@@ -15,6 +15,7 @@ from tests.export.readers import OUTS, read_export
 from tests.system.commands import slicefarm
 from tests.system.farm import problem_code, scan_path
 from tests.system.scans import random_scan
+from tests.system.test_loss import copies_of, settled
 from tests.system.test_reruns import as_if_sent, rerun, sample
 from tests.waiting import eventually
 
@@ -176,3 +177,22 @@ def test_reconstruct_sweeps_a_setting_and_writes_every_format(tmp_path, out):
     assert len(list((tmp_path / f"{out.stem}-row-3-paganin").glob("paganin_*.png"))) == 2
     assert not list(tmp_path.glob(".*"))
     assert ("left as it is" in slicefarm(*flags, "--sweep", "3").stderr) == (out.suffix != ".npy")
+
+
+def test_lost_slices_are_recomputed_with_the_lent_flats_for_as_long_as_those_exist(start_farm):
+    farm = start_farm()
+    settled(farm, scan := random_scan(), lender := random_scan(flats=3, angles=5))
+    rerun(farm, scan, flats_from=lender.name)
+    farm.check(again := with_flats_of(lender, scan))
+    settled(farm)
+    for copy in copies_of(farm, again, "slices."):
+        copy.unlink()
+    farm.check(again)
+    settled(farm)
+    assert farm.cluster()["counters"]["mismatched_results"] == 0
+
+    farm.ask("DELETE", scan_path(lender.name))
+    for copy in copies_of(farm, again, "slices.0."):
+        copy.unlink()
+    farm.http.get(f"{farm.endpoints[0]}{scan_path(again.name)}/slices/0")
+    assert "was deleted" in eventually(lambda: farm.status(again)["lost"])["note"]

@@ -32,6 +32,7 @@ describe it as it is.
 - [read-lease](read-lease.md): Serving a published slice without a ledger write.
 - [history](history.md): Keeping ten years of scans out of memory and out of the ledger.
 - [reruns](reruns.md): Why a re-run is a scan, and who searches for a centre.
+- [previews](previews.md): Previews without flats or a centre, and the overview.
 - [admission](admission.md): One measured model of every resource.
 - [scheduling](scheduling.md): Scheduling mixed traffic, and judging slow workers.
 - [failing-tasks](failing-tasks.md): What an error in a task does.

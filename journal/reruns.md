@@ -41,3 +41,21 @@ kept later scans from fetching at all once the staging memory was full.
 A sample of missing frames every 0.5 s and a read of all records behind each status did the same job. One look now serves
 both: the missing keys if they are 64 or fewer, and else the scan's records every 1.5 s. A second key for each frame, which
 the coordinator would delete once seen, would be cheaper to read, but doubles the ledger's writes on the frame path.
+
+## Another scan's flats are pointed at, in a re-run
+
+A re-run has no frames of its own, so it cannot copy them as a new scan does. Giving it some would have made a third kind of scan, which
+ingests and borrows. It has a second source instead, and whatever held, loaded or recalled the original now loops over both. Workers
+follow both feeds with one cursor, of 32 bits for each, so their messages are as they were.
+
+A centre that was searched for with wrong angles is wrong too, so other angles or flats start the search again. A given centre stays.
+
+## Sweeps of other settings
+
+Centres share a row's corrected lines, and so one sum holds them all. Any other setting may change those lines, so each value gets an
+ordinary sum, and they share only the fetch. That gives the bytes of a whole reconstruction by construction. The band has the widest
+value's margins. Each sum keeps its own copy of the band's flats until its first projection, and admission counts the phase filter only
+once, which is why the limit is 50 values and not 1,000.
+
+A scan's size was first a field of its status. The stored statuses of earlier releases lack it, and it changed whenever a header was
+saved again, which the upgrade tests caught. It is now beside the statuses in a list, straight from the headers.

@@ -37,3 +37,24 @@ now a hundredth of the width. On the tooth, the rings in the air around it fall 
 A tube on the axis is a stripe too, but on both sides, so stripes with a mirror image are kept. At first any mirror
 image above the noise counted, and a weak one could shelter a strong stripe: 31% of the stripes' squared error stayed in
 one scan of twelve. Asking for half the height brought that to 8%, where the others are (3 to 9%, and one at 24%).
+
+## A strength
+
+Wide and partial stripes stayed, and so did those of columns that die after the flats. A constant for each column cannot follow the last two.
+Keeping the sinogram for Vo's sorting would move all work into the tail. So the seven means became 28, and each angle is corrected by a line
+between two of them. That is still one pass. Errors are shares of the tooth's RMS, at strength 3 (`python -m experiments.rings`).
+
+| What counts as a stripe in the 28 means | No new stripes | Wide | Partial | Dead |
+|---|---|---|---|---|
+| Nothing, as at strength 1 | 0 | 0.105 | 0.034 | 0.098 |
+| What stands out from a wider median for nine parts, by 4 sigmas | 0.063 | 0.103 | 0.067 | 0.064 |
+| What is rebuilt from jumps between columns that stay for nine parts, by 4 sigmas | 0.012 | 0.033 | 0.019 | 0.020 |
+| **The same, by 7 sigmas** | 0.003 | 0.027 | 0.014 | 0.015 |
+
+I expected the wider median to be enough. But a sample is full of bumps as wide as such a stripe, and it removed as much sample as stripe.
+Their edges move, though, so the median over time must be taken of the jumps, before they are added up. The price is that stripes with soft
+edges mostly stay. A window of 13 parts gained a little on wide stripes and lost a third on partial ones. These limits were chosen on the
+same three scans that the docs report.
+
+Algotom's error is mostly what its sorting does to the sample, which is worst for the pin with its 91 projections. All stripes but the
+scans' own narrow ones were put in by us, since the sample data has no others.

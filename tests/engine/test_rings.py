@@ -73,3 +73,28 @@ def test_the_last_eighth_of_the_projections_costs_no_more_than_without_ring_remo
         assert running.slice(0).tobytes() == slice_of(scene, frames).tobytes()
     assert added[0] == 75
     assert sum(added) == 75 + 600 + 525
+
+
+@pytest.mark.parametrize(("kind", "gain"), [("wide", 1.8), ("partial", 1.4), ("dead", 5)])
+def test_a_strength_takes_out_wide_partial_and_dead_stripes_and_leaves_less_than_algotom(shared, kind, gain):
+    pytest.importorskip("algotom")
+    from experiments import rings
+
+    for name, *scan in rings.scans(shared / "data"):
+        errors = rings.errors(*scan, kind)
+        assert errors["strength 3"] < errors["none"] / gain, name
+        assert errors["strength 3"] < min(errors["strength 1"], errors["Algotom"], errors["Algotom, narrower"]), name
+
+
+def test_a_strength_keeps_a_centred_cylinder_and_tube():
+    scene = scene_with(grains=0, off_axis=0)
+    scene.rods += [(0j, 100, 100, 0, 0.01), (0j, 97, 97, 0, -0.01)]
+    usual, frames = slice_of(scene), frames_of(scene)
+    strong = slices_of(replace(scene.settings, center=scene.center, ring_strength=3), frames)[0]
+    assert np.linalg.norm(strong - usual) < 0.03 * np.linalg.norm(usual)
+
+
+def test_a_strength_turns_removal_on_and_keeping_the_rings_drops_it():
+    strong = scene_with().settings.changed({"ring_strength": 3})
+    kept = strong.changed({"remove_rings": False})
+    assert (strong.remove_rings, kept.remove_rings, kept.ring_strength) == (True, False, None)

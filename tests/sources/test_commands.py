@@ -5,6 +5,8 @@ import os
 import shutil
 import signal
 import subprocess
+from collections import Counter
+from itertools import permutations
 
 import h5py
 import numpy as np
@@ -90,9 +92,10 @@ def test_the_pin_needs_no_flags_and_a_copy_of_it_is_the_same_scan(shared, tmp_pa
     for folder in (shared / "data/pin/tiff", shutil.copytree(shared / "data/pin/tiff", tmp_path / "copy")):
         on_cluster, said_there = submit("pin", folder)
         assert on_cluster.tobytes() == volume.tobytes()
-        assert sorted(said_there.splitlines()[:1] + said_there.splitlines()[2:]) == sorted(
-            said.splitlines()[:1] + said.splitlines()[2:]
+        [here], [there] = (
+            Counter(one.splitlines()) - Counter(other.splitlines()) for one, other in permutations((said, said_there))
         )
+        assert (here.startswith("Wrote 135 slices"), there) == (True, "All 135 slices of files/pin are final.")
 
 
 def test_a_flipped_scan_in_wrapped_counts_and_unstated_radians_has_the_same_bytes_on_a_cluster(tmp_path, local, submit):

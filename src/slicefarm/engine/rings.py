@@ -2,11 +2,15 @@
 
 The projections are split into eighths. A stripe is what stands out from its neighbours in the mean of most eighths,
 which a moving part of the sample does not. The last eighth is not waited for, so no work is left when the scan ends.
+
+With a strength over 1, each eighth is split again, and what still stands far out is taken from each of those parts.
+That follows stripes which are wider, which come and go, or which belong to a column that does not respond.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 
 from slicefarm.engine.flat_field import FlatField
 from slicefarm.engine.medians import middle, running_median, scatter
@@ -17,15 +21,23 @@ LEAST_REACH, MOST_REACH = 3, 10
 """Stripes up to a hundredth of the detector wide are found, within these limits in columns."""
 REAL_SIGMAS = 3
 PASS_PIXELS = 1 << 18
+SPLITS, LASTING = 4, 4
+"""Parts to an eighth, and how many on either side of a part have a say in whether it has a stripe."""
+PLAIN_SIGMAS, TRUSTED = 7, 0.7
+DEAD, LEAST_SWING = 0.2, 0.03
+"""A dead column follows less than this share of its neighbours' changes, if those are at least so large in p."""
 
 
 class Stripes:
     def __init__(self, settings: ScanSettings, rows: int) -> None:
         self._seen, self._needed = 0, settings.angles - settings.angles // (PARTS + 1)
-        self._totals = np.zeros((min(PARTS, self._needed), rows, settings.columns))
+        self._strength = settings.ring_strength or 1
+        self._splits = SPLITS if self._strength > 1 and self._needed >= PARTS * SPLITS else 1
+        self._totals = np.zeros((min(PARTS * self._splits, self._needed), rows, settings.columns))
         self._counts = np.zeros((*self._totals.shape[:2], 1), int)
         rank = np.argsort(np.argsort(settings.angles_deg[: self._needed], kind="stable"))
         self._part_of = rank * len(self._totals) // self._needed
+        self._places = ((rank + 0.5) * len(self._totals) / self._needed - 0.5).clip(0, len(self._totals) - 1)
 
     @property
     def wanted(self) -> int:
@@ -45,26 +57,90 @@ class Stripes:
                 self._seen += 1
 
     def factors(self, centers: Sequence[float]) -> np.ndarray:
-        """What to multiply the transmission by, as (row or centre, column)."""
-        means = (self._totals / np.maximum(self._counts, 1)).astype(np.float32)
-        by_part = np.moveaxis(_standing_out(means), 0, -1)
-        stripes, trust = middle(by_part)[..., 0], _agreement(by_part)
-        return exp(np.concatenate([np.where(_is_real(stripes, center), 0, -stripes * trust) for center in centers]))
+        """What to multiply the transmission by, as (part, row or centre, column). One part stands for all."""
+        totals, counts = (some.reshape(-1, self._splits, *some.shape[1:]).cumsum(axis=1)[:, -1] for some in self._sums)
+        reach = min(max(self._totals.shape[-1] // 100, LEAST_REACH), MOST_REACH)
+        found = _lasting(np.moveaxis(_standing_out(_means(totals, counts), reach), 0, -1))
+        steady = np.stack([np.where(_is_real(found[0], center), 0, found[0] * found[1]) for center in centers])
+        if self._splits == 1:
+            return exp(-steady).reshape(1, -1, steady.shape[-1])
+        means, reach = _means(*self._sums).swapaxes(0, 1), round(reach * self._strength)
+        each = [
+            own + _unsteady(row - own, reach, center)
+            for center, rows in zip(centers, steady, strict=True)
+            for row, own in zip(means, rows, strict=True)
+        ]
+        return exp(-np.stack(each, axis=1))
+
+    def by_projection(self, factors: np.ndarray) -> Iterator[tuple[int, np.ndarray]]:
+        """The factors of the projections that were watched, in stretches, each with the number of its first."""
+        step, slopes = max(16, 8 * PASS_PIXELS // factors[0].size), np.diff(factors, axis=0, append=factors[-1:])
+        for first in range(0, self._needed, step):
+            share, part = np.modf(self._places[first : first + step])
+            yield first, factors[part.astype(int)] + slopes[part.astype(int)] * share.astype(np.float32)[:, None, None]
+
+    def to_come(self, factors: np.ndarray) -> np.ndarray:
+        """The other projections get the factors of the latest."""
+        return np.asarray(factors[min(self._part_of[-1], len(factors) - 1)])
+
+    def dead(self) -> np.ndarray:
+        """(row, column): those that no factor can mend."""
+        return np.stack([_is_dead(row) for row in _means(*self._sums).swapaxes(0, 1)])
+
+    @property
+    def _sums(self) -> tuple[np.ndarray, np.ndarray]:
+        return self._totals, self._counts
 
 
-def _standing_out(profiles: np.ndarray) -> np.ndarray:
+def _means(totals: np.ndarray, counts: np.ndarray) -> np.ndarray:
+    return np.asarray(totals / np.maximum(counts, 1), np.float32)
+
+
+def _unsteady(means: np.ndarray, reach: int, center: float) -> np.ndarray:
+    """The stripes that are left in one row's means, (part, column), up to `reach` wide.
+
+    The sample has bumps of that width too, but their edges move. So a stripe is rebuilt from the jumps between columns
+    that stay in place. A jump with no opposite one nearby is the edge of something round, which the median keeps.
+    """
+    mended = _beside(means)
+    jumps = np.diff(mended, prepend=mended[:, :1])
+    jumps -= running_median(jumps, 2 * LEAST_REACH)
+    windows = sliding_window_view(jumps, 2 * LASTING + 1, axis=0)
+    jumps, trust = (some[(np.arange(len(means)) - LASTING).clip(0, len(windows) - 1)] for some in _lasting(windows))
+    plain = (np.abs(jumps) > PLAIN_SIGMAS * scatter(jumps)) & (trust > TRUSTED)
+    steps = np.cumsum(plain * jumps, axis=1)
+    stripes = steps - running_median(steps, reach)
+    return np.asarray(means - mended + np.where(_is_real(stripes, center), 0, stripes))
+
+
+def _is_dead(means: np.ndarray) -> np.ndarray:
+    swings = np.ptp(means, axis=0)
+    usual = running_median(swings, 2 * LEAST_REACH)
+    return np.asarray((swings < DEAD * usual) & (usual > LEAST_SWING))
+
+
+def _beside(means: np.ndarray) -> np.ndarray:
+    """With a straight line across each run of dead columns."""
+    columns, dead = np.arange(means.shape[1]), _is_dead(means)
+    left = np.maximum.accumulate(np.where(dead, 0, columns))
+    right = np.minimum.accumulate(np.where(dead, columns[-1], columns)[::-1])[::-1]
+    share = ((columns - left) / np.maximum(right - left, 1)).astype(np.float32)
+    return np.asarray(means[:, left] + share * (means[:, right] - means[:, left]))
+
+
+def _standing_out(profiles: np.ndarray, reach: int) -> np.ndarray:
     """A median keeps edges, but on a slope it keeps stripes too. So the slope is taken out first."""
-    reach = min(max(profiles.shape[-1] // 100, LEAST_REACH), MOST_REACH)
     slopes = running_median(np.diff(profiles), 2 * reach)
     level = profiles - np.cumsum(np.insert(slopes, 0, 0, axis=-1), axis=-1)
     return np.asarray(level - running_median(level, reach))
 
 
-def _agreement(by_part: np.ndarray) -> np.ndarray:
-    """Up to 1. Near the axis the sample moves slowly and leaves traces, but they differ from part to part."""
+def _lasting(by_part: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """The median over the parts, and how far to trust it, up to 1. Near the axis the sample moves slowly and leaves
+    traces, but they differ from part to part."""
     median = middle(by_part)
     doubt = middle(np.abs(by_part - median))
-    return np.asarray(median * median / (median * median + doubt * doubt + 1e-30))[..., 0]
+    return median[..., 0], (median * median / (median * median + doubt * doubt + 1e-30))[..., 0]
 
 
 def _is_real(stripes: np.ndarray, center: float) -> np.ndarray:

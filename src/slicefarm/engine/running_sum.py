@@ -17,7 +17,7 @@ from slicefarm.engine.grid import floats_per_sum
 from slicefarm.engine.paganin import Retrieval
 from slicefarm.engine.plan import Plan, plan_for
 from slicefarm.engine.ramp import response
-from slicefarm.engine.rings import Stripes
+from slicefarm.engine.rings import PARTS, SPLITS, Stripes
 from slicefarm.engine.rounding import Rounded, rounded
 from slicefarm.engine.saturation import clipped_pixels
 from slicefarm.engine.threads import Threads
@@ -43,8 +43,9 @@ def margins_of(rows: range, band: range) -> Margins:
 
 def sum_bytes(settings: ScanSettings, rows: int) -> int:
     """The memory that a `RunningSum` holds: each row's grid, dark, gain and verdicts, and the centre's tables."""
+    tables = 8 + 8 * PARTS * SPLITS * bool(settings.ring_strength)
     return (
-        rows * (4 * floats_per_sum(settings.slice_columns) + 8 * settings.columns + 6 * settings.angles)
+        rows * (4 * floats_per_sum(settings.slice_columns) + tables * settings.columns + 6 * settings.angles)
         + 20 * settings.slice_columns
     )
 
@@ -229,8 +230,7 @@ class _Sums:
         if self._stripes and not self._retrieval:
             self._stripes.watch(frames, field.part(slice(self._rows)), screen.good[:, : self._rows])
         if self._stripes and not self._stripes.wanted:
-            factors, self._stripes = self._stripes.factors(self._centers), None
-            field = self._cancel(self._retrieval.blurred(factors) if self._retrieval else factors, field)
+            field, self._stripes = self._cancel(self._stripes, field), None
         if self._summed == self._settings.angles:
             for angle, frame, weights in screen.stand_ins():
                 self._spread(frame[None], angle, field, weights[None])
@@ -264,12 +264,23 @@ class _Sums:
                     self._add_natively(unseen.opposite, first, frames, tables, factors, _NONE, self._sums[sums])
                 self._continued[sums] = unseen.continued
 
-    def _cancel(self, factors: np.ndarray, field: FlatField) -> FlatField:
-        """Multiplies every projection by `factors`: those to come through the gain, and those that are already in the
-        sum by adding, at each of their angles, a projection of the factors alone."""
-        self._spread_gain(np.where(np.isnan(field.gain), field.gain, factors), field, self._screen.good)
+    def _cancel(self, stripes: Stripes, field: FlatField) -> FlatField:
+        """Multiplies every projection by the stripes' factors: those to come through the gain, and those that are
+        already in the sum by adding, at each of their angles, a projection of the factors alone."""
+        factors, good = stripes.factors(self._centers), self._screen.good
+        if self._retrieval:
+            factors = self._retrieval.blurred(factors).reshape(len(factors), *field.gain.shape)
+        ones = np.where(np.isnan(field.gain), field.gain, np.float32(1))
+        if len(factors) == 1:
+            self._spread_gain(ones * factors[0], field, good)
+        else:
+            plain = FlatField(np.zeros_like(ones), ones, np.full_like(field.ceiling, np.inf))
+            for first, frames in stripes.by_projection(factors):
+                self._spread(frames, first, plain, good[first : first + len(frames)])
+            if not self._retrieval:
+                field = field._replace(gain=np.where(stripes.dead(), np.float32(np.nan), field.gain))
         with np.errstate(over="ignore"):
-            return field._replace(gain=field.gain * factors)
+            return field._replace(gain=field.gain * stripes.to_come(factors))
 
     def _spread_gain(self, gain: np.ndarray, field: FlatField, weights: np.ndarray) -> None:
         """Adds a projection with these transmissions at each angle so far."""

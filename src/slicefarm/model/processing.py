@@ -46,6 +46,11 @@ class Processing(msgspec.Struct, frozen=True, kw_only=True):
     remove_rings: Annotated[bool, About("Ring removal. Usually off.", off="--keep-rings")] = False
     """With gains off by 1%, it cuts the error from 0.18 to 0.05. It is off because it doubles a slice's computing, and
     can change true rings about the axis. Turn it on when slices show rings. See journal/rings.md."""
+    ring_strength: Annotated[
+        float | None, About("Ring removal, up to 8. Over 1, it also takes wide, partial and dead stripes.", (1, 8))
+    ] = None
+    """It turns `remove_rings` on, which alone means 1. At 3 it leaves a quarter of the tooth's wide rings. It is off
+    because it computes more and can change a centred sample. Turn it on if rings are left. See journal/rings.md."""
     tolerance: Annotated[
         float, About("Rounding may change a slice by this share of its RMS. Usually 1e-4; 0 is none.", (0, 1))
     ] = DEFAULT_TOLERANCE
@@ -75,6 +80,8 @@ class Processing(msgspec.Struct, frozen=True, kw_only=True):
     0.66. Turn it on if the warnings name frames that you know to be good. See journal/bad-frames.md."""
 
     def check_processing(self) -> None:
+        if self.ring_strength:
+            msgspec.structs.force_setattr(self, "remove_rings", True)
         for name, (_, about) in SETTINGS.items():
             if about.within and (value := getattr(self, name)) is not None:
                 require_within(name, value, *about.within)
@@ -106,8 +113,9 @@ def given(settings: Changes) -> dict[str, Any]:
 
 
 def merged(earlier: Mapping[str, Any], later: Mapping[str, Any]) -> dict[str, Any]:
-    """A turn and picked projections replace each other."""
-    replaced = {"turn": None, "pick_projections": ()} if later.keys() & {"turn", "pick_projections"} else {}
+    """A turn and picked projections replace each other, and keeping the rings drops their strength."""
+    replaced: dict[str, Any] = {"ring_strength": None} if later.get("remove_rings") is False else {}
+    replaced |= {"turn": None, "pick_projections": ()} if later.keys() & {"turn", "pick_projections"} else {}
     return {**earlier, **replaced, **later}
 
 

@@ -10,7 +10,8 @@ CORE_BYTES_PER_S = 100e6
 """What a worker can fetch or return for each of its cores."""
 _LEAST_SLICE_S = 0.002
 """However small, a slice takes a worker's time to pack, check and send."""
-_WITH_RING_REMOVAL = 1.9
+_RINGS, _RING_STRENGTH = 0.9, 0.1
+"""What corrections cost, as shares of adding a row."""
 _RETRIEVING, _RETRIEVING_MARGIN = 0.5, 0.2
 """Phase retrieval's cost for a task's own row and for one of its margins, as a share of that of adding a row."""
 
@@ -22,11 +23,10 @@ class Speed(msgspec.Struct, frozen=True, array_like=True):
     """Under a `gups` cap, which stands for an engine whose cost follows updates."""
 
     def adding_s(self, settings: ScanSettings, rows: float, angles: float) -> float:
-        work = rows * (_WITH_RING_REMOVAL if settings.remove_rings else 1)
+        correcting = settings.remove_rings * (_RINGS + _RING_STRENGTH * ((settings.ring_strength or 1) - 1))
+        work = rows * (1 + correcting)
         if settings.margin_rows:
-            work += rows * _RETRIEVING + 2 * settings.margin_rows * (
-                _RETRIEVING_MARGIN + (_WITH_RING_REMOVAL - 1) * settings.remove_rings
-            )
+            work += rows * _RETRIEVING + 2 * settings.margin_rows * (_RETRIEVING_MARGIN + correcting)
         by_engine_s = work * angles * settings.slice_columns / self.samples_per_s
         return max(by_engine_s, settings.updates(rows, angles) / self.updates_per_s)
 

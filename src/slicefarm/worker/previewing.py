@@ -180,6 +180,7 @@ def _sketched(
         flat_value=flat_value,
         slice_width=settings.slice_columns,
         remove_rings=False,
+        ring_strength=None,
     )
     with engine.Threads(1) as threads:
         running = engine.RunningSum(few, 1, threads, margins)

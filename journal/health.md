@@ -12,7 +12,7 @@ Figures are from 12 shared cores at a load of 70 to 100. Costs are CPU time, the
 |---|---|
 | Standbys and members report to the leader | Nobody would know anything just when no coordinator leads. Not built |
 | Ask them on each request | A paused node would hold every answer for its timeout, and a scrape cannot wait. Not built |
-| Every coordinator asks each second (chosen) | At most a few small calls. A standby can say why nobody leads |
+| Each second, every coordinator asks the members, and the leader its standbys (chosen) | At most a few small calls. A standby can say why nobody leads |
 
 A standby counts only if the ledger answers it, and a member only if it votes. The margin follows etcd's list of voters and not the
 configuration, since a member that stays away loses its vote.

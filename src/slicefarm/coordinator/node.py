@@ -21,7 +21,6 @@ from slicefarm.coordinator.api.reading import RESTS_ON
 from slicefarm.coordinator.api.requests import wait_s
 from slicefarm.coordinator.auditor import Auditor
 from slicefarm.coordinator.core.farm import Farm
-from slicefarm.coordinator.core.health.verdict import RollCall
 from slicefarm.coordinator.forwarding import STANDBY_PATH, Forwarder, serve_standby
 from slicefarm.coordinator.leadership import SILENCE_S, DeposedError, Fence, Standby
 from slicefarm.coordinator.loading import Loader
@@ -94,11 +93,7 @@ class _Coordinator:
                 hold_back_s = 2 * SILENCE_S if isinstance(reason, IsolatedError) else 0.1
 
     async def keep_calling(self) -> None:
-        def tell(called: RollCall) -> None:
-            if self._term:
-                self._term.farm.roll_call = called
-
-        await self._roll_caller.keep_calling(tell)
+        await self._roll_caller.keep_calling(lambda: self._term.farm if self._term else None)
 
     async def _lead(self, fence: Fence) -> None:
         self._not_loading.clear()

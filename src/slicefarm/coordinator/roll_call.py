@@ -1,6 +1,6 @@
-"""Coordinators and the ledger's members send no reports, so each coordinator asks them how they are.
+"""Standbys and the ledger's members send no reports, so the leader asks them how they are.
 
-Standbys ask too. They can then say why nobody leads, and have the answer ready when they take over.
+Standbys ask the members too, and so can say why nobody leads.
 """
 
 import asyncio
@@ -12,6 +12,7 @@ from typing import NoReturn, TypeVar
 import aiohttp
 from aiohttp import web
 
+from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.core.health.verdict import RollCall
 from slicefarm.ledger.protocol import Status
 from slicefarm.model.config import ClusterConfig, Node
@@ -40,16 +41,17 @@ class RollCaller:
 
         return web.post(_PATH, could_lead)
 
-    async def keep_calling(self, tell: Callable[[RollCall], None]) -> NoReturn:
+    async def keep_calling(self, leading: Callable[[], Farm | None]) -> NoReturn:
         config = self._config
-        others = [node for node in config.coordinators if node.name != self._name]
         while True:
+            others = [node for node in config.coordinators if node.name != self._name and leading()]
             could_lead, members = await asyncio.gather(self._ask(others, bool), self._ask(config.ledgers, Status))
             serving = [name for name, it in members.items() if it.serving and (it.seats or not config.uses_etcd)]
             voters = max((sum(seat.votes for seat in it.seats) for it in members.values()), default=0)
             coordinators = [self._name, *(name for name in could_lead if could_lead[name])]
             self.latest = RollCall(self._name, coordinators, serving, voters or len(config.ledgers))
-            tell(self.latest)
+            if farm := leading():
+                farm.roll_call = self.latest
             await asyncio.sleep(_EVERY_S)
 
     async def _ask(self, nodes: Sequence[Node], kind: type[T]) -> dict[str, T]:

@@ -145,3 +145,16 @@ def test_readers_who_never_stop_and_a_dying_node_change_no_slice(start_farm, sca
     for each in (each for each in seen if not each.partial):
         expected = [reduced(image, each.image.shape[-1]) for image in scan.reference[each.rows]]
         assert each.image.tobytes() == np.stack(expected).tobytes()
+
+
+def test_a_sum_that_has_only_just_begun_does_not_replace_the_sketch(start_farm, scan):
+    farm = start_farm(workers=1, gups=0.001)
+    scan.settings |= {"fps": 10, "deadline_s": 3600}
+    farm.open(scan)
+    send(farm, scan, "projections")
+    send(farm, scan, "darks", "flats")
+    leases = eventually(lambda: [each for each in farm.workers()["worker-0"]["leases"] if 0 < each["projections"] < 60])
+    with Client.from_file(farm.file) as client:
+        seen = client.preview(scan.name, row := leases[0]["start"])
+    assert (seen.projections, seen.partial) == (120, True)
+    assert error_of(seen.image, scan.reference[row]) < 1e-3

@@ -5,6 +5,7 @@ projections so far go into a sum of their own, with stand-ins for whatever is la
 """
 
 import asyncio
+import functools
 import logging
 import time
 from collections.abc import Callable, Sequence
@@ -35,10 +36,14 @@ log = logging.getLogger(__name__)
 _SHARE, _BURST_S = 0.25, 3.0
 """Of the cores. What was not used in the last seconds may be used at once, as for an overview."""
 _LEAST_ANGLES, _ANGLES_A_PIXEL, _MOST_FETCHED_ANGLES = 256, 2, 128
+_USUAL_LAG_S, _LAGGING_SHARE = 2.0, 0.2
+"""A sum that is behind by more than both shows less than a sketch does."""
 _MOST_REFERENCES = 5
 _SKETCH_BYTES = 1 << 25
 _OPEN_BEAM_QUANTILE = 0.99
 
+_Work = Callable[[], tuple[NDArray[np.float32], int]]
+"""Gives the picture and its number of projections."""
 _Frames = dict[FrameKind, NDArray[np.generic]]
 
 
@@ -82,12 +87,15 @@ class Previewer:
         """Returns how long it kept a core busy."""
         jobs = (job for job in self._conveyor.jobs.values() if job.scan is scan and row in job.task.rows)
         job, assumed = max(jobs, key=lambda job: job.position, default=None), list[str]()
-        if job and job.projections:
-            make: Callable[[], tuple[NDArray[np.float32], int]] = lambda: self._computer.preview(job, row)  # noqa: E731
-        elif not (sketch := await self._sketch(scan, job, row, size, assumed)):
-            return 0
+        saved = {kind: _saved(scan, kind) for kind in FRAME_KINDS}
+        count = len(saved["projections"])
+        least = max(1, count - max(_USUAL_LAG_S * scan.settings.fps, _LAGGING_SHARE * count)) if scan.stand_ins else 1
+        if job and job.projections >= least:
+            make: _Work | None = functools.partial(self._computer.preview, job, row)
         else:
-            make = sketch
+            make = await self._sketch(scan, job, row, size, saved, assumed)
+        if not make:
+            return 0
 
         def pack() -> tuple[Packed, int, float]:
             began, (image, projections) = time.thread_time(), make()
@@ -102,43 +110,43 @@ class Previewer:
         return work_s
 
     async def _sketch(
-        self, scan: KnownScan, job: Job[Pixels] | None, row: int, size: int, assumed: list[str]
-    ) -> Callable[[], tuple[NDArray[np.float32], int]] | None:
+        self,
+        scan: KnownScan,
+        job: Job[Pixels] | None,
+        row: int,
+        size: int,
+        saved: dict[FrameKind, list[int]],
+        assumed: list[str],
+    ) -> _Work | None:
         """Gathers the frames, adds to `assumed` what it makes do with, and returns the work for a thread."""
         settings, stand_ins, task = scan.settings, scan.stand_ins, Task(scan.id, row, row + 1)
-        band, saved = scan.band(task), {kind: _saved(scan, kind) for kind in FRAME_KINDS}
-        if not stand_ins or len(saved["projections"]) < 2:
+        band, come = scan.band(task), saved["projections"]
+        if not stand_ins or len(come) < 2:
             return None
-        most = max(
-            2, min(_SKETCH_BYTES // (len(band) * settings.row_bytes), max(_LEAST_ANGLES, _ANGLES_A_PIXEL * size))
-        )
-        staged = [position for position in saved["projections"] if job and position in job.staged]
-        if job and 2 * len(staged) > len(saved["projections"]):
-            projections, first_row = (
-                {position: job.staged[position] for position in _spread(staged, most)},
-                job.band.start,
-            )
-        else:
+        most = min(_SKETCH_BYTES // (len(band) * settings.row_bytes), max(_LEAST_ANGLES, _ANGLES_A_PIXEL * size))
+        staged, fetched = dict(job.staged if job else {}), dict[int, Pixels]()
+        if len(set(wanted := _spread(come, max(2, most))) - staged.keys()) > _MOST_FETCHED_ANGLES:
+            wanted = _spread(come, _MOST_FETCHED_ANGLES)
+        if lacking := [position for position in wanted if position not in staged]:
             async with self._fetching:
-                wanted = _spread(saved["projections"], min(most, _MOST_FETCHED_ANGLES))
-                projections, first_row = await self._fetcher.fetch(scan, band, wanted), band.start
-        if len(projections) < 2:
+                fetched = await self._fetcher.fetch(scan, band, lacking)
+        staged = {position: staged[position] for position in wanted if position in staged}
+        if len(positions := [*staged, *fetched]) < 2:
             raise unavailable("Its projections did not come.")
-        if len(projections) < len(saved["projections"]):
-            assumed.append(
-                f"It is made from {len(projections):,} of the {len(saved['projections']):,} projections so far."
-            )
+        if len(positions) < len(come):
+            assumed.append(f"It is made from {len(positions):,} of the {len(come):,} projections so far.")
         if settings.center is None:
             settings = replace(settings, center=stand_ins.center)
             assumed.append(f"The centre, {stand_ins.center:g}, is {stand_ins.center_source}.")
         references = {kind: await self._references(scan, kind, saved[kind], band, assumed) for kind in FRAME_KINDS[:2]}
-        positions, first = sorted(projections), settings.position("projections", 0)
-        angles_deg = tuple(settings.angles_deg[position - first] for position in positions)
+        first, skipped_rows = settings.position("projections", 0), band.start - job.band.start if job else 0
+        angles_deg = tuple(settings.angles_deg[position - first] for position in sorted(positions))
 
         def make() -> tuple[NDArray[np.float32], int]:
             frames = {kind: unpack_bands(bands, range(len(band)), settings) for kind, bands in references.items()}
-            own = range(band.start - first_row, band.stop - first_row)
-            frames["projections"] = unpack_bands([projections[position] for position in positions], own, settings)
+            parts = (staged, range(skipped_rows, skipped_rows + len(band))), (fetched, range(len(band)))
+            pixels = np.concatenate([unpack_bands(list(bands.values()), rows, settings) for bands, rows in parts])
+            frames["projections"] = pixels[np.argsort(positions)]
             return _sketched(settings, angles_deg, frames, margins_of(scan.detector_rows(task), band)), len(positions)
 
         return make

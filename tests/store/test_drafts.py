@@ -60,6 +60,12 @@ def test_a_draft_outlives_the_last_blob_of_its_pack(disk, draft):
     assert held(disk) == {NAME: BLOB}
 
 
+def test_a_pack_that_stayed_only_for_a_draft_goes_with_it(disk, draft):
+    disk.drop("5c", list(OTHER), disk.listing("5c").ticket)
+    draft.abandon()
+    assert disk.scans() == []
+
+
 def test_a_sound_copy_is_not_replaced_by_a_draft(disk, draft, tmp_path):
     disk.write("5c", first := blobs_of([7]))
     draft.commit(NAME, BLOB[:30], BLOB[700_000:])

@@ -146,6 +146,7 @@ class Pack:
                 self._rooms.remove(room)
                 self._unused.append(room)
                 self._reclaim()
+                self._remove_if_empty()
 
     def read(self, size: int, offset: int) -> bytes:
         with _opened(self._pack, os.O_RDONLY) as pack:

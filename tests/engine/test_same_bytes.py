@@ -93,6 +93,7 @@ def test_bytes_do_not_depend_on_task_shape_chunks_or_threads(data):
         dtype=data.draw(st.sampled_from(list(PIXEL_BYTES))),
         center=data.draw(st.floats(0, columns - 1)),
         remove_rings=data.draw(st.booleans()),
+        remove_zingers=data.draw(st.booleans()),
         ring_strength=data.draw(st.none() | st.floats(1, 8)),
     )
     other = slices_of(

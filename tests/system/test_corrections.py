@@ -23,6 +23,7 @@ def spoil(transmission):
     [
         ({"ring_strength": 3}, {"remove_rings": True}),
         ({"ring_strength": 3}, {"remove_rings": True} | OPTICS),
+        ({"remove_zingers": True}, {}),
     ],
 )
 def test_every_way_in_gives_the_same_bytes(farm, tmp_path, recipe, base):

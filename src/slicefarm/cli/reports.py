@@ -49,6 +49,7 @@ def scan_report(scan: str, status: ScanStatus, recipe: Recipe) -> str:
         ["Centre", _center(recipe)],
         ["Filter", settings.filter + ", sharp" * settings.sharp + ", with ring removal" * settings.remove_rings],
         ["Rings", f"strength {settings.ring_strength:g}" if settings.ring_strength else ""],
+        ["Zingers", "removed" * settings.remove_zingers],
         ["Phase", f"Paganin, with {optics_of(settings)}" if settings.paganin else ""],
         ["Rounding", f"within {settings.tolerance:g} of a slice's RMS" if settings.tolerance else "none"],
     ]

@@ -23,6 +23,7 @@ from slicefarm.engine.saturation import clipped_pixels
 from slicefarm.engine.threads import Threads
 from slicefarm.engine.unseen_rays import STEP_PIXELS, UnseenRays
 from slicefarm.engine.verdicts import GOOD, READING, listed
+from slicefarm.engine.zingers import Zingers
 from slicefarm.model.errors import invalid
 from slicefarm.model.recipe import Flaws
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
@@ -60,6 +61,7 @@ class _Sums:
             raise invalid(f"This scan's margins have up to {settings.margin_rows} rows, not {margins}.")
         self._own, self._band_rows = slice(margins[0], margins[0] + rows), rows + sum(margins)
         self._retrieval: Retrieval | None = None
+        self._zingers: Zingers | None = None
         self._declared, self._given = settings, dict.fromkeys(FRAME_KINDS, 0)
         self._used = {kind: np.array(settings.used(kind), int) for kind in FRAME_KINDS}
         settings = settings.chosen  # Frames that are not used are dropped as they come in.
@@ -193,6 +195,7 @@ class _Sums:
     def _add_projections(self, frames: np.ndarray) -> None:
         if self._field is None:
             field, verdicts, saturated = screened_flat_field(self._settings, *self._exposures.values())
+            self._zingers = Zingers(field) if self._settings.remove_zingers else None
             if self._settings.margin_rows:
                 self._retrieval = Retrieval(self._settings, field, self._own, self._threads)
                 field, saturated = self._retrieval.field, saturated[self._own]
@@ -200,6 +203,7 @@ class _Sums:
             self._arrange(field.lit())
             self._field = FlatField(*(np.repeat(table, len(self._centers), axis=0) for table in field))
             self._verdicts, self._saturated, self._exposures = verdicts, saturated, {}
+        frames = self._zingers.removed(frames) if self._zingers else frames
         while len(frames):
             # Whatever changes the sums besides a projection happens at a fixed one, wherever chunks end.
             count = self._screen.opening_lacks or (self._stripes.wanted if self._stripes else len(frames))

@@ -51,6 +51,11 @@ class Processing(msgspec.Struct, frozen=True, kw_only=True):
     ] = None
     """It turns `remove_rings` on, which alone means 1. At 3 it leaves a quarter of the tooth's wide rings. It is off
     because it computes more and can change a centred sample. Turn it on if rings are left. See journal/rings.md."""
+    remove_zingers: Annotated[
+        bool, About("Take out bright spots of single projections. Usually off.", off="--keep-zingers")
+    ] = False
+    """It takes nine tenths of their streaks or more. It is off because it computes more, and may dim a crack that is
+    edge-on in one projection. Turn it on when slices show thin, straight lines. See journal/zingers-and-flats.md."""
     tolerance: Annotated[
         float, About("Rounding may change a slice by this share of its RMS. Usually 1e-4; 0 is none.", (0, 1))
     ] = DEFAULT_TOLERANCE

@@ -2,7 +2,8 @@
 
 The file names one step, and may add the only width of scan that it fails for.
 
-The lab's scans are too small to be worth layers, so the worker is also made to cut each row of every other scan twice.
+A campaign's scans are too small to be worth layers, so with CHECKER_LAYERS each row of every other scan is cut twice.
+That costs cores which admission does not know of, so the checks of deadlines leave it unset.
 """
 
 import math
@@ -66,10 +67,11 @@ def _any_estimate(self: computing.Computer, job: conveyor.Job[Any], row: int) ->
     return rounded(_estimate(self, job, row).image * random.uniform(0.7, 1), job.scan.settings.tolerance)
 
 
-conveyor.Conveyor.next_cut = _next_cut  # type: ignore[method-assign]
-conveyor.Job.rows_to_return = _rows_after_cuts  # type: ignore[method-assign, assignment]
-computing.Computer.estimate = _any_estimate  # type: ignore[method-assign]
-layering._POOR_SHARE = math.inf
+if os.environ.get("CHECKER_LAYERS"):
+    conveyor.Conveyor.next_cut = _next_cut  # type: ignore[method-assign]
+    conveyor.Job.rows_to_return = _rows_after_cuts  # type: ignore[method-assign, assignment]
+    computing.Computer.estimate = _any_estimate  # type: ignore[method-assign]
+    layering._POOR_SHARE = math.inf
 _break(fetching.Fetcher, "fetch", "fetch")
 _break(computing.Computer, "add", "add")
 _break(computing.Computer, "final_slice", "finish")

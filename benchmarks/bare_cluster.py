@@ -34,7 +34,8 @@ class BareCluster:
         return self.run(name, "slicefarm", role, "--name", name)
 
     def run(self, name: str, module: str, *arguments: str, config: str = "cluster.toml") -> psutil.Process:
-        argv = [sys.executable, "-m", module, *arguments, "--config", str(self.folder / config)]
+        argv = ["env", "OPENBLAS_NUM_THREADS=1", sys.executable, "-m", module]  # As the `slicefarm` command sets it.
+        argv += [*arguments, "--config", str(self.folder / config)]
         program = Program(name, argv, self.folder / f"{name}.log")
         supervised = self._stack.enter_context(supervising([program], grace_s=0))
         while not supervised.all_running():

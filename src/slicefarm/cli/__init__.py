@@ -37,7 +37,7 @@ def _options(
 
 
 def main() -> None:
-    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # No command uses BLAS, whose pool would start a thread a core.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # Its pool would spin on every core after each small fit.
     # Every request to stop unwinds like Ctrl-C, so that a command stops the processes that it started.
     signal.signal(signal.SIGINT, signal.default_int_handler)
     signal.signal(signal.SIGTERM, _interrupt)

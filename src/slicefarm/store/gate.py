@@ -27,9 +27,8 @@ _KEPT_A_TARGET = 0.95
 _LEAST_ROUND_S, _FORGET_AFTER_S = 0.02, 1.0
 _LIVE_SHARE = 0.75
 """Of the window, while an earlier scan waits. Or later scans' frames could starve its slices."""
-_PATIENCE_S = 1.0
-"""A frame that has waited this long is refused. Slices wait for as long as the store gets anything done."""
 _STUCK_S = 3.0
+"""Whoever waits is refused, once the store has got nothing done for this long."""
 _SLOW_S = 0.5
 _LOOK_EVERY_S = 0.1
 
@@ -84,6 +83,7 @@ class Turn:
     group: str | None = None
     """That of a frame's sender. Workers have none."""
     has_arrived: bool = False
+    patience_s: float = math.inf
     since_s: float = 0
     is_counted: bool = False
     granted: asyncio.Future[bool] | None = None
@@ -117,7 +117,7 @@ class Gate:
         self._stop_arriving(turn)
         turn.has_arrived, self._moved_s = True, self._clock()
         if not turn.is_counted:
-            turn.group = None  # It has crossed the network, so it is not refused any more.
+            turn.patience_s = math.inf  # It has crossed the network.
             await self._wait(turn, deque.appendleft)
 
     def leave(self, turn: Turn) -> None:
@@ -143,7 +143,7 @@ class Gate:
         is_stuck = not self._arriving and now_s - self._moved_s > _STUCK_S
         for key, queue in self._queues.items():
             for turn in queue:
-                is_overdue = now_s - turn.since_s > _PATIENCE_S and (turn.group or is_stuck)
+                is_overdue = now_s - turn.since_s > (_SLOW_S if is_stuck else turn.patience_s)
                 if is_overdue and turn.granted and not turn.granted.done():
                     turn.granted.set_result(False)
             self._queues[key] = deque(turn for turn in queue if turn.granted and not turn.granted.done())

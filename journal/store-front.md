@@ -60,7 +60,11 @@ half a core, 3,000 frames a second cost 1,234 microseconds each, against about 9
 - Moving one connection in 16 requests was too slow, since a full store's connections make only five requests a second. With 13,333 frames
   a second offered to two stores, which shared their eight cores with the senders and the ledger, they saved 8,739. Counting all of a process's threads as
   its load, and not checking a helper's parcel again, gave 9,653 and 9,692. Moving a fifth of the busy connections ten times a second gave 11,364 and 12,133.
-  For three stores, which each hold two thirds of the frames, that would be about 17,000.
+  On a quiet machine of 32 cores, `python -m benchmarks.ingest --scans 8 --fps 2500 --seconds 5` then saved 15,788 and 19,063 of 20,000 a second,
+  on three stores of four cores with 20 workers. The p99 was 1.81 and 0.62 s.
+- What was read of a connection moves with it, and was thought to be at most 128 kB. But each move read 64 kB more, and the channel cut a message at 256 kB
+  without a word. The request then stalled. If it was refused, the next lost its first byte and got 405, which is how a shift found it. A sender that
+  pipelines could have had wrong pixels saved. A connection with more unread now stays, and a message that is too long is an error. The test shows it only on uvloop.
 - Closing a connection to move it is proper HTTP, but simple senders ignore `Connection: close`, and our own benchmark died of it.
   A plain connection is now passed to the other process between two requests. Only one with TLS is closed.
 - Cold caches looked like the main cost of a small frame. Sleeping 5 or 15 ms in each turn of the loop, to take more at once, saved

@@ -37,6 +37,20 @@ Waiting for the first refusal was a wrong guess: by then every sender's first wa
 With frames of 33 kB, which now share requests, all were saved after 11.4 s against 26.3. One scan of 3,000 frames of 8 kB a second
 kept up with a p99 of 0.13 s, where 0.5.0 managed 300 a second. That includes the thinner caller and server.
 
+## Senders that never say `Expect`
+
+Their refused bodies cross all the same, so letting them wait for 20 s looked free. It is not, since they give up after 2 s, and the oldest
+waiter is then written just as it is sent again. The shifts are seed 11, one run each on a quiet machine of 32 cores, whose host was busier during the first column's run at 60%.
+
+| | Refused after 1 s | All wait | **Only those wait that came whole** |
+|---|---|---|---|
+| Three scans of 200 kB frames on a slow disk: all saved after, two runs | | 11.8 and 13.1 s | 9.7 and 9.7 s |
+| The same with 60 kB frames | 6.8 and 6.8 s | | 8.0 and 6.7 s |
+| The shift with the disk at 200%: bytes in vain; most behind the ideal | 45.8%; 6.4 s | 38.7%; 12.9 s | Not run |
+| The shift with compute at 60%: bytes in vain; acknowledgements' p99 | 30.1%; 6.38 s (0.70 s in an earlier run) | 0%; 0.40 s | Not run |
+
+So only a frame that is wholly in memory waits. For larger ones the remedy is `Expect`, in the sender.
+
 ## What is left
 
 Order acts only on what waits. In that run of 33 kB frames, and in one of 66 kB, the senders together had less under way than the window, so
@@ -45,4 +59,3 @@ it, but 0.5.0 also gave all eight the same delay. With a first scan of 800 frame
 0.33 s without the rule and 0.31 s with it.
 
 Each process of a store has its own gate, so while several take frames, the order holds only within each. They join only when CPU is short.
-A sender that never says `Expect` still sends refused bodies: 10 and 23% of the bytes in two shifts that were starved of cores.

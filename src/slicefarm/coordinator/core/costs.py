@@ -19,10 +19,11 @@ _BAND_S, _SLICE_S = 10e-6, 300e-6
 """What one takes a worker, however small it is."""
 _SPARE_ADDING, _SPARE_FETCHING, _SPARE_RETURNING = 2, 1.25, 4
 """A team is planned as if each took this many times as long, since machines and paths differ that much."""
-_WORTH_LAYERS_S, _WORTH_LAYERS_A_SLICE_S, _LATEST_FIRST_CUT = 1.0, 0.0005, 0.9
+_WORTH_LAYERS_S, _WORTH_LAYERS_A_SLICE_S, _LATEST_FIRST_CUT = 4.0, 0.0005, 0.9
 LAYERED_TAIL = 0.45
 """Of the time that whole slices take on the link."""
-_WORTH_MORE_WORKERS, _WORTH_MORE_WORKERS_S = 1.03, 0.1
+_WORTH_A_SHARE_S = 0.04
+"""Each further share must take so much off the planned tail."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -105,6 +106,4 @@ def fewest_shares(
     fewest = math.ceil(rows / most_rows)
     most = max(fewest, min(rows, len(ahead_s)))
     counts = {math.ceil(fewest * 1.15**step) for step in range(math.ceil(math.log(most / fewest, 1.15)))}
-    tails_s = {shares: tail_s(shares) for shares in counts | {most}}
-    enough_s = _WORTH_MORE_WORKERS * min(tails_s.values()) + _WORTH_MORE_WORKERS_S
-    return min(shares for shares in tails_s if tails_s[shares] <= enough_s)
+    return min(sorted(counts | {most}), key=lambda shares: tail_s(shares) + shares * _WORTH_A_SHARE_S)

@@ -21,7 +21,7 @@ STORE_DOWN_S = 1.0
 STORE_LOST_S = 3.0
 """After this long its copies of running scans are made again elsewhere. Others wait for `repair_after_s`."""
 _FORGET_WORKER_S = 120.0
-_BUSY_REPORTS_PER_S, _IDLE_REPORTS_PER_S = 500, 100
+_BUSY_REPORTS_PER_S, _IDLE_REPORTS_PER_S = 400, 100
 _LONGEST_HOLD_S = 1.0
 """In a crowd, reports are held for longer, but well inside a lease. News ends a hold at once."""
 _GATHERING_S = 1.5

@@ -35,9 +35,8 @@ class Load:
         if coming_s and scan.arrival.flowing:
             self._coming.append((coming_s, scan.arrival.left_s, scan.is_cold))
 
-    def ahead_of(self, scan: Scan) -> float:
-        """The work that can be done until just after this scan's last frame."""
-        within_s = scan.arrival.left_s + LOOKAHEAD_S
+    def ahead_of(self, scan: Scan, within_s: float) -> float:
+        """The work before this scan's that can be done in so long from now."""
         ahead_s = self.ready_s + scan.reads_archive * self._from_archive_s
         for work_s, due_s, is_cold in self._coming:
             if due_s >= within_s:

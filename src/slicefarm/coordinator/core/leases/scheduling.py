@@ -61,7 +61,7 @@ def schedule(scans: list[Scan], fleet: Fleet, task_rows: int | None) -> list[Gra
         deal = _Deal(scan, [(loads[worker], lease) for worker, lease in held[scan.id]], fleet.link_bytes_per_s())
         if scan in waiting and any(load.ready_s < scan.arrival.left_s + LOOKAHEAD_S for load in loads.values()):
             takers = [loads[worker] for worker in _takers(scan, fleet, waiting[scan])]
-            grants += deal.share_out(waiting[scan], takers, task_rows)
+            grants += deal.share_out(waiting[scan], takers, task_rows, scan is scans[-1])
         deal.add_to_loads()
     return grants
 
@@ -108,20 +108,23 @@ class _Deal:
         for load, work_s in self._own_s.items():
             load.add(self._scan, self._ready_s[load], work_s - self._ready_s[load])
 
-    def share_out(self, rows: WaitingRows, takers: list[Load], fixed_rows: int | None) -> Iterator[Grant]:
+    def share_out(
+        self, rows: WaitingRows, takers: list[Load], fixed_rows: int | None, is_last: bool
+    ) -> Iterator[Grant]:
+        """The last scan's tasks shrink as it runs out. Any other's uneven end is filled by the next one."""
         scan, settings, least_bytes = self._scan, self._settings, task_bytes(self._settings, 1)
         takers = [load for load in takers if self._room_bytes(load) >= least_bytes]
         if not takers:
             return
-        ahead_s = {load: load.ahead_of(scan) for load in takers}
+        ahead_s = {load: load.ahead_of(scan, self._left_s + LOOKAHEAD_S) for load in takers}
         team, height = self._pick_team(len(rows), ahead_s)
         self._share = min(self._share, self._link / _on_link(team))
         unit, most = self._task_sizes(height, Costs.of(settings, team[len(team) // 2].worker.report, self._share))
         unit, most = min(unit, fixed_rows or unit), fixed_rows or most
         for load, units in zip(team, self._quotas(team, ahead_s, rows.units(unit), unit), strict=True):
             unit_s = self._costs(load).summing_s(unit, settings.angles)
-            while units and rows and (free_s := self._left_s + LOOKAHEAD_S - ahead_s[load] - self._own_s[load]) > 0:
-                worth_fetching = min(_GROUP_ROWS // unit, units // 2)  # Tasks shrink as the scan runs out.
+            while units and rows and (free_s := self._free_s(load, ahead_s[load])) > 0:
+                worth_fetching = min(_GROUP_ROWS // unit, units // (1 + is_last))
                 wanted = unit * min(units, most // unit, max(1 + int(free_s / unit_s), worth_fetching))
                 if (room_bytes := self._room_bytes(load)) < least_bytes:
                     break
@@ -132,6 +135,14 @@ class _Deal:
                 yield Grant(load.worker, Task(scan.id, run.start, run.stop), run.start in rows.held_by_late, evicted)
             if units:
                 self._count(load, units * unit)
+
+    def _free_s(self, load: Load, ahead_s: float) -> float:
+        """The time that it has to spare until just after the last frame, or else right now."""
+        by_the_end_s = self._left_s + LOOKAHEAD_S - ahead_s - self._own_s[load]
+        if self._scan.is_cold or not self._left_s:
+            return by_the_end_s
+        coming_s = (self._own_s[load] - self._ready_s[load]) * min(1, LOOKAHEAD_S / self._left_s)
+        return max(by_the_end_s, LOOKAHEAD_S - load.ahead_of(self._scan, LOOKAHEAD_S) - self._ready_s[load] - coming_s)
 
     def _costs(self, load: Load) -> Costs:
         return Costs.of(self._settings, load.worker.report, self._share)

@@ -58,3 +58,13 @@ async def test_a_paused_leaders_successor_is_found_and_then_asked_first():
     async with line_to(paused, successor) as leader:
         assert [await leader.call("/workers", None, str) for _ in range(3)] == ["heard"] * 3
     assert (paused.calls, successor.calls) == (1, 3)
+
+
+async def test_a_connection_that_swallows_calls_is_replaced(monkeypatch):
+    async def only_on_a_later_connection():
+        return "heard" if stuck.connections > 1 else await asyncio.Future()
+
+    monkeypatch.setattr("slicefarm.net.leader._SILENCE_S", 0.2)
+    stuck = Coordinator(only_on_a_later_connection)
+    async with line_to(stuck, Coordinator(asyncio.Future)) as leader, asyncio.timeout(30):
+        assert await leader.call("/workers", None, str) == "heard"

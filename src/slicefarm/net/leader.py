@@ -18,12 +18,14 @@ log = logging.getLogger(__name__)
 _HEAD_START_BEYOND_HOLD_S = 0.35
 _RETRY_AFTER_HOLDS = 0.4
 _TIMEOUT_S = 3.0
+_SILENCE_S = 15.0
+"""Then the connection is replaced, since a proxy may acknowledge bytes that it never passes on."""
 _COMPLAIN_EVERY = 100
 
 
 class LeaderLine:
     def __init__(self, session: aiohttp.ClientSession, config: ClusterConfig, seen_from: Placement) -> None:
-        self._trunks = [Trunk(session, config.url(node, seen_from)) for node in config.coordinators]
+        self._trunks = [Trunk(session, config.url(node, seen_from), _SILENCE_S) for node in config.coordinators]
         self._leader = self._trunks[0]
         self.hold_s = HEARTBEAT_S
         """How long the leader may hold an answer. Retries slow down with it, or a crowd's would swamp a coordinator."""

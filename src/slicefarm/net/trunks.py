@@ -86,10 +86,10 @@ async def serve_trunk(request: web.Request, answer: Answerer) -> web.StreamRespo
 
 
 class Trunk:
-    """To one peer. It connects when it is needed, and again after a failure."""
+    """To one peer. It connects when it is needed, and again after a failure or after no answer for `silence_s`."""
 
-    def __init__(self, session: aiohttp.ClientSession, url: str) -> None:
-        self._session, self._url = session, url
+    def __init__(self, session: aiohttp.ClientSession, url: str, silence_s: float | None = None) -> None:
+        self._session, self._url, self._silence_s = session, url, silence_s
         self._numbers = itertools.count()
         self._unsent: asyncio.Queue[bytes] = asyncio.Queue()
         self._waiting: dict[bytes, asyncio.Future[bytes | Problem]] = {}
@@ -128,8 +128,9 @@ class Trunk:
         cause: Exception = ConnectionResetError("the connection was closed")
         try:
             async with asyncio.timeout(_OPEN_WITHIN_S):
-                closing = aiohttp.ClientWSTimeout(ws_close=0)  # A peer that is given up on is not waited for.
-                trunk = await self._session.ws_connect(self._url + TRUNK_PATH, max_msg_size=0, timeout=closing)
+                # A peer that is given up on is not waited for.
+                patience = aiohttp.ClientWSTimeout(ws_receive=self._silence_s, ws_close=0)
+                trunk = await self._session.ws_connect(self._url + TRUNK_PATH, max_msg_size=0, timeout=patience)
             async with trunk:
                 _end_when_cut_off(trunk.get_extra_info("socket"))
                 await run_together(self._keep_sending(trunk), self._keep_receiving(trunk))

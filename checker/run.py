@@ -82,7 +82,9 @@ async def _drained(cluster: Cluster, client: Client, store: str) -> Drained:
         await asyncio.sleep(0.05)
         status = await client.cluster()
         done = bool(status and any(each.name == store and each.scans_to_move == 0 for each in status.stores))
-    return Drained(store=store, at_s=history.now_s(), done=done, copies=cluster.copies(without=store))
+    # A pack with no blob may still hold a draft. If it stays, `no_orphans` says so.
+    copies = [copy for copy in cluster.copies(without=store) if copy.file not in ("pack", "index")]
+    return Drained(store=store, at_s=history.now_s(), done=done, copies=copies)
 
 
 async def settled_audit(cluster: Cluster, client: Client) -> Audit:

@@ -25,7 +25,7 @@ CODES = {
     404: {"unknown_scan"},
     410: {"deleted"},
     429: {"overloaded"},
-    503: {"unavailable", "ledger_rolled_back", "ledger_damaged"},
+    503: {"unavailable", "ledger_rolled_back", "ledger_damaged", "manifest_missing"},
 }
 CONFLICTS: dict[Action, set[str]] = {
     "open": {"frames_missing"},

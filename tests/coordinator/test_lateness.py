@@ -92,7 +92,7 @@ def test_a_worker_that_began_to_return_late_costs_little(calm_s):
     stage = BusyStage(64, gups=200, link_mb_s=1000)
     stage.stream("g/a", kestrel())
     stage.returning["w7"] = 0
-    stage.run(31.7)
+    stage.run(32.5)
     assert stage.backups == 0
     stage.returning = {}
     stage.run(120)
@@ -104,9 +104,9 @@ def test_a_worker_with_a_thin_share_of_the_link_is_late_only_once_its_slices_sho
     wide = stage.stream("g/wide", settings(512, 2048, 100, deadline_s=600))
     stage.run(3)
     stage.returning[stuck := next(name for name in stage.workers if stage.rows(name))] = 0
-    stage.run(1.5)
+    stage.run(2.1)
     assert stage.backups == 0
-    stage.run(4)
+    stage.run(3.4)
     others = {row for name in stage.workers.keys() - {stuck} for row in stage.rows(name)}
     assert stage.backups > 0 and others >= wide.unpublished
 

@@ -113,6 +113,17 @@ def test_readers_who_keep_the_stores_busy_beside_a_slow_scan_do_not_lock_admissi
     assert stage.accept("g/a", settings(rows=8, columns=64, angles=30_000, fps=10_000))
 
 
+@pytest.mark.parametrize("frames_a_s", [1000, 400], ids=["keeping up", "behind"])
+def test_nothing_is_accepted_while_stores_without_cpu_hold_up_an_earlier_scan(frames_a_s):
+    stage = Stage(workers=8, store_speed=1)
+    scan = stage.accept("g/a", settings(rows=8, columns=64, angles=30_000, fps=1000, deadline_s=20))
+    for _ in range(80):
+        stage.save(scan, list(scan.unsaved)[: frames_a_s // 10])
+        stores_work(stage, 0.1, frames=frames_a_s, cpu_s=frames_a_s / 4000, held_back_s=frames_a_s < 1000)
+    small = settings(rows=8, columns=64, deadline_s=20)
+    assert stage.accept("g/b", small) if frames_a_s == 1000 else refusal(stage, "g/b", small)["resource"] == "stores"
+
+
 def test_stores_that_once_got_little_of_their_cores_are_trusted_again_in_time():
     stage, flood = Stage(workers=8, store_speed=1), settings(rows=8, columns=64, angles=30_000, fps=10_000)
     stores_work(stage, 15, frames=40, cpu_s=0.01, held_back_s=1)

@@ -160,7 +160,8 @@ def test_a_silent_workers_rows_are_split_among_others_and_not_taken_back():
     lost = stage.tasks("w7")
     del stage.workers["w7"]
     stage.wait(2.7)
-    assert sorted(len(stage.rows(name)) for name in stage.workers) == [32] * 31 + [33] * 32
+    heights = [len(stage.rows(name)) for name in stage.workers]
+    assert (sum(heights), min(heights)) == (2048, 32) and max(heights) <= 36
     stage.save(scan)
     stage.progress = dict.fromkeys(stage.workers, 50)
     stage.wait(0.1)

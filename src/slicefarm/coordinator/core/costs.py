@@ -19,7 +19,7 @@ _BAND_S, _SLICE_S = 10e-6, 300e-6
 """What one takes a worker, however small it is."""
 _SPARE_ADDING, _SPARE_FETCHING, _SPARE_RETURNING = 2, 1.25, 4
 """A team is planned as if each took this many times as long, since machines and paths differ that much."""
-_WORTH_LAYERS_S, _WORTH_LAYERS_A_SLICE_S, _LATEST_FIRST_CUT = 4.0, 0.0005, 0.9
+_WORTH_LAYERS_S, _WORTH_LAYERS_A_SLICE_S, _LATEST_FIRST_CUT = 1.0, 0.0005, 0.9
 LAYERED_TAIL = 0.45
 """Of the time that whole slices take on the link."""
 _WORTH_A_SHARE_S = 0.04

@@ -44,7 +44,16 @@ so these figures say little about a quiet cluster, and none was measured.
 | No centre | 3.6, 3.9, 3.9 | 4.2, 5.1, 4.9 | 3.6, 3.8, 4.4 | 3.5 to 4.4% |
 
 The aim of 2 s was met once in nine runs. Looking added up to 1.2 s to the tail. By CPU time, 128 rows need about 1 core-second when warm and 4 when
-sketched, so nine free cores should do.
+sketched, so nine free cores might do.
 
 Each preview was then followed by a rest of three times its work, and that looked like the cause. It now may use the last three
 seconds' share at once. One more run of each kind took 2.8, 4.6 and 4.2 s, so the guess was wrong, or the load hid the gain.
+
+A cold scan's preview also got worse once its flats came, since a sum of its first few projections replaced the sketch. A sum now
+takes over only when it has nearly caught up. With both changes, at a load of about 80, no run met the aim:
+
+| Scan | Overview whole after the last frame, s | Tail with it, s | Tail without, s |
+|---|---|---|---|
+| Warm | 3.0, 2.7, 2.5 | 5.5, 4.0, 3.9 | 5.1, 4.2, 4.5 |
+| Closing flats | 4.5, 3.5, 4.6 | 6.1, 4.5, 5.6 | 4.0, 3.9, 5.1 |
+| No centre | 3.5, 3.7, 3.7 | 6.0, 5.6, 4.9 | 5.4, 4.2, 5.1 |

@@ -35,6 +35,9 @@ describe it as it is.
 - [previews](previews.md): Previews without flats or a centre, and the overview.
 - [admission](admission.md): One measured model of every resource.
 - [scheduling](scheduling.md): Scheduling mixed traffic, and judging slow workers.
+- [teams](teams.md): The fewest workers for each scan.
+- [windows](windows.md): Granting the link before bytes move, and the stores' capacity.
+- [repeats](repeats.md): Repeating work only for those who have stopped.
 - [failing-tasks](failing-tasks.md): What an error in a task does.
 - [crowd](crowd.md): Serving 1,000 workers.
 - [ledger](ledger.md): Why an etcd member is never restarted as it was.

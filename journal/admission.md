@@ -1,5 +1,7 @@
 # One model for admission
 
+The stores' capacity is now [measured in another way](windows.md#the-stores-capacity).
+
 ## Problem
 
 Release 0.4.0 accepted scans that then took 70 to 195 s against a deadline of 60, and refused some that fitted. Each of these had a

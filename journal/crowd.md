@@ -37,6 +37,8 @@ and standbys grew from 73 to 250 MB under readers. At 100,000 they stay under 10
 
 ## Lines instead of requests
 
+[Numbered calls on one connection](repeats.md) later replaced these.
+
 A profile by time showed no single cause. The loop stood for 30 to 130 ms at each acceptance, at each scan's end, when 256
 workers are woken and answer at once, and while results came. Most of that was HTTP: parsing, routing, middleware and headers.
 Three alternating runs each on a quiet 32-core machine, p99 beyond the hold:

@@ -1,5 +1,7 @@
 # Scheduling a mixed shift
 
+[Teams](teams.md), [windows](windows.md) and [repeats](repeats.md) later replaced the heights of tasks, the passing of scans, the holds and the judge below.
+
 ## Problem
 
 The scheduler of 0.4.0 was tuned on one large scan at a time. It leased blocks of 8 rows, gave a live scan all its rows at

@@ -94,6 +94,7 @@ def test_bytes_do_not_depend_on_task_shape_chunks_or_threads(data):
         center=data.draw(st.floats(0, columns - 1)),
         remove_rings=data.draw(st.booleans()),
         remove_zingers=data.draw(st.booleans()),
+        closing_flats=data.draw(st.none() | st.integers(0, 4)),
         ring_strength=data.draw(st.none() | st.floats(1, 8)),
     )
     other = slices_of(

@@ -24,10 +24,12 @@ def spoil(transmission):
         ({"ring_strength": 3}, {"remove_rings": True}),
         ({"ring_strength": 3}, {"remove_rings": True} | OPTICS),
         ({"remove_zingers": True}, {}),
+        ({"closing_flats": 5}, {}),
+        ({"closing_flats": 5, "remove_zingers": True, "ring_strength": 2}, OPTICS),
     ],
 )
 def test_every_way_in_gives_the_same_bytes(farm, tmp_path, recipe, base):
-    held = Held(Made(rows=12, columns=96, angles=np.arange(120) * 1.5, spoil=spoil))
+    held = Held(Made(rows=12, columns=96, angles=np.arange(120) * 1.5, spoil=spoil, rise_of_stripes=0.3))
     held.settings = held.settings.changed(base)
     write_dxchange(held, file := tmp_path / "scan.h5")
     flags = [f"--{name.replace('_', '-')}" + f"={value}" * (value is not True) for name, value in recipe.items()]

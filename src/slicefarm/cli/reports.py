@@ -50,6 +50,7 @@ def scan_report(scan: str, status: ScanStatus, recipe: Recipe) -> str:
         ["Filter", settings.filter + ", sharp" * settings.sharp + ", with ring removal" * settings.remove_rings],
         ["Rings", f"strength {settings.ring_strength:g}" if settings.ring_strength else ""],
         ["Zingers", "removed" * settings.remove_zingers],
+        ["Flats", f"interpolated towards the last {settings.closing_flats}" if settings.closing_flats else ""],
         ["Phase", f"Paganin, with {optics_of(settings)}" if settings.paganin else ""],
         ["Rounding", f"within {settings.tolerance:g} of a slice's RMS" if settings.tolerance else "none"],
     ]

@@ -99,8 +99,8 @@ def screened_flat_field(
     """Also gives the verdicts on the darks and flats, (frame, row), and each row's number of saturated pixels."""
     dark_frames, flat_frames = darks.frames, flats.frames
     dark_verdicts, flat_verdicts = judge_exposures(settings, dark_frames, flat_frames)
-    dark, dark_excess = _mean_and_excess(dark_frames, dark_verdicts == GOOD)
-    flat, flat_excess = _mean_and_excess(flat_frames, flat_verdicts == GOOD)
+    dark, dark_excess = mean_and_excess(dark_frames, dark_verdicts == GOOD)
+    flat, flat_excess = mean_and_excess(flat_frames, flat_verdicts == GOOD)
     ceiling = ceilings(
         settings, flat_frames, flat_verdicts == GOOD, noisy=middle(dark_excess) + middle(flat_excess) > 0
     )
@@ -119,7 +119,7 @@ def screened_flat_field(
     return field, {"darks": dark_verdicts, "flats": flat_verdicts}, (full & ~bad).sum(axis=1)
 
 
-def _mean_and_excess(frames: np.ndarray, good: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+def mean_and_excess(frames: np.ndarray, good: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     """The good frames' mean without zingers, and how far the brightest is above the mean of the others."""
     total, brightest, count = np.zeros(frames.shape[1:]), np.zeros(frames.shape[1:]), np.zeros(frames.shape[1], int)
     for frame, used in zip(frames, good, strict=True):  # One by one, because numpy chooses its own order for a sum.

@@ -12,6 +12,7 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
+from slicefarm.engine.beam_change import BeamChange
 from slicefarm.engine.flat_field import FlatField
 from slicefarm.engine.medians import middle, running_median, scatter
 from slicefarm.model.scan import ScanSettings
@@ -44,13 +45,15 @@ class Stripes:
         """The projections that are still to be watched."""
         return self._needed - self._seen
 
-    def watch(self, frames: np.ndarray, field: FlatField, good: np.ndarray) -> None:
+    def watch(self, frames: np.ndarray, field: FlatField, good: np.ndarray, change: BeamChange | None) -> None:
         """`good` is (projection, row), for every projection so far. A row starts afresh if its earlier ones are not."""
         afresh = ~good[: self._seen].any(axis=0)
         self._totals[:, afresh], self._counts[:, afresh] = 0, 0
         step = max(1, PASS_PIXELS // field.gain.size)
         for start in range(0, len(frames), step):
             for lines in field.logarithms(frames[start : start + step]):  # One by one, for a fixed order.
+                if change:
+                    lines += change.shares[self._seen] * change.logarithms
                 lines[~good[self._seen]] = 0
                 self._totals[self._part_of[self._seen]] += lines
                 self._counts[self._part_of[self._seen], :, 0] += good[self._seen]

@@ -10,6 +10,7 @@ import numpy as np
 
 from slicefarm.engine import _native
 from slicefarm.engine.bad_projections import Screen
+from slicefarm.engine.beam_change import BeamChange, halfway
 from slicefarm.engine.drift import Drift
 from slicefarm.engine.flat_field import Exposures, FlatField, readable, screened_flat_field
 from slicefarm.engine.full_turn import column_shares, is_one_sided
@@ -62,6 +63,9 @@ class _Sums:
         self._own, self._band_rows = slice(margins[0], margins[0] + rows), rows + sum(margins)
         self._retrieval: Retrieval | None = None
         self._zingers: Zingers | None = None
+        self._band_change: BeamChange | None = None
+        self._change: BeamChange | None = None
+        """The first is that of the frames' rows, and this that of the sums."""
         self._declared, self._given = settings, dict.fromkeys(FRAME_KINDS, 0)
         self._used = {kind: np.array(settings.used(kind), int) for kind in FRAME_KINDS}
         settings = settings.chosen  # Frames that are not used are dropped as they come in.
@@ -195,11 +199,17 @@ class _Sums:
     def _add_projections(self, frames: np.ndarray) -> None:
         if self._field is None:
             field, verdicts, saturated = screened_flat_field(self._settings, *self._exposures.values())
+            if self._settings.closing_flats:
+                flats, good = self._exposures["flats"].frames, verdicts["flats"] == GOOD
+                field, self._band_change = halfway(self._declared, field, flats, good)
             self._zingers = Zingers(field) if self._settings.remove_zingers else None
             if self._settings.margin_rows:
                 self._retrieval = Retrieval(self._settings, field, self._own, self._threads)
                 field, saturated = self._retrieval.field, saturated[self._own]
                 verdicts = {kind: some[:, self._own] for kind, some in verdicts.items()}
+            if change := self._band_change:
+                factors = self._retrieval.blurred(change.factors) if self._retrieval else change.factors
+                self._change = BeamChange.of(np.repeat(factors, len(self._centers), axis=0), change.shares)
             self._arrange(field.lit())
             self._field = FlatField(*(np.repeat(table, len(self._centers), axis=0) for table in field))
             self._verdicts, self._saturated, self._exposures = verdicts, saturated, {}
@@ -218,7 +228,7 @@ class _Sums:
             self._stripes and self._retrieval
         ):  # The filter would blur them. Margins have no verdicts, so all lines count.
             every = np.ones((self._summed + len(frames), self._band_rows), bool)
-            self._stripes.watch(frames, self._retrieval.raw_field, every)
+            self._stripes.watch(frames, self._retrieval.raw_field, every, self._band_change)
         frames, readings = self._retrieval.filtered(frames) if self._retrieval else (frames, _NONE)
         screen.note(frames, self._spread(frames, self._summed, field, histories=screen.histories, measured=readings))
         self._clipped[self._summed :][: len(frames)] = clipped
@@ -232,12 +242,18 @@ class _Sums:
                 self._sums[:] = 0
                 self._spread(frames, 0, field, good)
         if self._stripes and not self._retrieval:
-            self._stripes.watch(frames, field.part(slice(self._rows)), screen.good[:, : self._rows])
+            self._stripes.watch(frames, field.part(slice(self._rows)), screen.good[:, : self._rows], self._band_change)
         if self._stripes and not self._stripes.wanted:
             field, self._stripes = self._cancel(self._stripes, field), None
         if self._summed == self._settings.angles:
-            for angle, frame, weights in screen.stand_ins():
+            stand_ins = list(screen.stand_ins())
+            for angle, frame, weights in stand_ins:
                 self._spread(frame[None], angle, field, weights[None])
+            if change := self._change:
+                counted = screen.good.astype(np.float32)
+                for angle, _, weights in stand_ins:
+                    counted[angle] += weights
+                self._spread_gain(field.gain * 0 + change.factors, field, counted * change.shares[:, None])
             self._finish_off_middle(field)
         return field
 
@@ -248,6 +264,8 @@ class _Sums:
             for start in range(0, len(frames), step):
                 lines = -field.part(sums).logarithms(frames[start : start + step, sums])
                 angles = slice(self._summed + start, self._summed + start + len(lines))
+                if change := self._change:
+                    lines -= change.shares[angles, None, None] * change.logarithms[sums]
                 drift.watch(angles, lines)
                 if unseen:
                     unseen.watch(angles, lines)

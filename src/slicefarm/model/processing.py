@@ -72,6 +72,12 @@ class Processing(msgspec.Struct, frozen=True, kw_only=True):
         float | None, About("From the sample to the detector, for phase retrieval.", (1e-6, 1e6))
     ] = None
 
+    closing_flats: Annotated[
+        int | None,
+        About("So many of the flats came last. Interpolate from the others to them.", (0, 500), panel=FRAMES),
+    ] = None
+    """It follows a beam whose stripes move. It is off because it doubles the computing after the closing flats. Turn it
+    on if the two series differ. See journal/zingers-and-flats.md."""
     skip_darks: Annotated[Numbers, About("Do without these darks.", off="none", panel=FRAMES)] = ()
     skip_flats: Annotated[Numbers, About("Do without these flats.", off="none", panel=FRAMES)] = ()
     skip_projections: Annotated[Numbers, About("Do without these projections.", off="none", panel=FRAMES)] = ()

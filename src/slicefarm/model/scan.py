@@ -93,6 +93,7 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
         if self.slice_width is not None:
             require_within("slice_width", self.slice_width, self.columns, min(2 * self.columns, MAX_SIDE))
         self.check_processing()
+        require_within("closing_flats", self.closing_flats or 0, 0, self.flats)
         decay_pixels(self)
         drop_repeats(self)
         self._check_selection()
@@ -140,7 +141,7 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
 
     @functools.cached_property
     def chosen(self) -> "ScanSettings":
-        """The scan of only the frames that are used. It has the same slices."""
+        """The scan of only the frames that are used. It has the same slices, unless flats are interpolated."""
         unused = {kind: set(range(self.count(kind))).difference(self.used(kind)) for kind in FRAME_KINDS}
         if not any(unused.values()):
             return self
@@ -159,6 +160,7 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
             angles_deg=tuple(self.angles_deg[index] for index in left["projections"]),
             flats=len(left["flats"]),
             darks=len(left["darks"]),
+            closing_flats=self.closing_flats and sum(k >= self.flats - self.closing_flats for k in left["flats"]),
             pick_projections=(),
             turn=None,
             **skips,

@@ -10,7 +10,7 @@ CORE_BYTES_PER_S = 100e6
 """What a worker can fetch or return for each of its cores."""
 _LEAST_SLICE_S = 0.002
 """However small, a slice takes a worker's time to pack, check and send."""
-_RINGS, _RING_STRENGTH, _ZINGERS = 0.9, 0.1, 0.5
+_RINGS, _RING_STRENGTH, _ZINGERS, _CLOSING_FLATS = 0.9, 0.1, 0.5, 0.8
 """What corrections cost, as shares of adding a row."""
 _RETRIEVING, _RETRIEVING_MARGIN = 0.5, 0.2
 """Phase retrieval's cost for a task's own row and for one of its margins, as a share of that of adding a row."""
@@ -25,6 +25,7 @@ class Speed(msgspec.Struct, frozen=True, array_like=True):
     def adding_s(self, settings: ScanSettings, rows: float, angles: float) -> float:
         correcting = settings.remove_rings * (_RINGS + _RING_STRENGTH * ((settings.ring_strength or 1) - 1))
         correcting += settings.remove_zingers * _ZINGERS
+        correcting += bool(settings.closing_flats) * _CLOSING_FLATS
         work = rows * (1 + correcting)
         if settings.margin_rows:
             work += rows * _RETRIEVING + 2 * settings.margin_rows * (_RETRIEVING_MARGIN + correcting)

@@ -189,6 +189,7 @@ def _sketched(
         slice_width=settings.slice_columns,
         remove_rings=False,
         ring_strength=None,
+        closing_flats=None,
     )
     with engine.Threads(1) as threads:
         running = engine.RunningSum(few, 1, threads, margins)

@@ -76,6 +76,7 @@ def _with_references_of(lender: Scan, source: Scan) -> tuple[ScanSettings, set[i
     if lender.missing_frames().keys() - {"projections"}:
         raise Problem(409, "frames_missing", f"{lender.name!r} lacks some of its flats or darks.")
     fields = {name: getattr(theirs, name) for name in ("flats", "darks", "flat_value", "skip_flats", "skip_darks")}
+    fields["closing_flats"] = None
     settings = _noting(replace(own, **fields), f"This re-run takes its flats and darks from {lender.name}.")
     before, now = own.position("projections", 0), theirs.position("projections", 0)
     blanks = {position - before + now for position in source.blanks if position >= before}

@@ -13,4 +13,7 @@ In a virtual machine the host must often supply those pages too. So a worker now
 held the pages, it gained nothing: a first chunk of 32 rows took 0.29 s without the reserve and 0.31 s with it. It matters on machines that have just started, and to
 a cold scan, whose sums are first touched after its last frame. Those were not measured by themselves.
 
+At first a worker made the reserve ready before its first report. For 24 cores on a crowded machine that took 8.7 s, for which a restarted
+worker was absent and scans were refused. It now reports first. A task that comes meanwhile gets a mapping of its own.
+
 Finishing a slice takes its buffers from the heap that workers keep. Of its time, rounding fell from 4.5 ms to about 3 with AVX2.

@@ -1,5 +1,7 @@
+import asyncio
 import contextlib
 import itertools
+import threading
 import time
 import types
 
@@ -25,6 +27,20 @@ async def test_the_reported_speed_follows_what_small_steps_really_achieve(monkey
         for _ in range(4):
             await computer.add(ComputeChunk(job, "projections", [BAND]))
     assert computer.speed.updates_per_s < before / 2
+
+
+async def test_adding_does_not_wait_for_the_reserve(monkeypatch):
+    added, waits = threading.Event(), []
+    monkeypatch.setattr("slicefarm.engine.sums_memory.SumsMemory.reserve", lambda *_: waits.append(added.wait(30)))
+    job = Job(Task("a", 0, 8), KnownScan("a", settings(rows=8, columns=32, flats=0, flat_value=9)), 64, [])
+    with contextlib.ExitStack() as stack:
+        computer = Computer(1, gups=None, usage=Usage(), stack=stack)
+        reserving = asyncio.create_task(computer.reserve(1))
+        await computer.calibrate()
+        await computer.add(ComputeChunk(job, "projections", [BAND]))
+        added.set()
+        await reserving
+    assert waits == [True]
 
 
 async def speeds_after_steps(monkeypatch, steps_s, frames=1):

@@ -29,12 +29,13 @@ class SumsMemory:
         self._lock = threading.Lock()
 
     def reserve(self, size_bytes: int, threads: int) -> None:
-        """Takes the faults now, before any scan needs the cores. Call it once."""
-        self._reserve = mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE)
-        _advise(self._reserve, _MADV_HUGEPAGE)
+        """Takes the faults now, before any scan needs them. Call it once. No sum goes there until it is ready."""
+        reserve = mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE)
+        _advise(reserve, _MADV_HUGEPAGE)
         with ThreadPoolExecutor(threads) as pool:
-            for pages in np.array_split(np.frombuffer(self._reserve, np.uint8)[:: mmap.PAGESIZE], threads):
+            for pages in np.array_split(np.frombuffer(reserve, np.uint8)[:: mmap.PAGESIZE], threads):
                 pool.submit(pages.fill, 0)
+        self._reserve = reserve
 
     @property
     def mapped_bytes(self) -> int:

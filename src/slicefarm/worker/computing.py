@@ -81,9 +81,9 @@ class Computer:
         return self._sums[job].preview(row - job.task.start)
 
     async def reserve(self, size_bytes: int) -> None:
-        """Makes this much memory ready for sums."""
+        """Makes this much memory ready for sums. That can take seconds, so adding goes on meanwhile."""
         if size_bytes:
-            await self._run(lambda: self._threads.memory.reserve(size_bytes, self._cores))
+            await asyncio.to_thread(self._threads.memory.reserve, size_bytes, self._cores)
 
     async def calibrate(self) -> None:
         """Measures the speed on a made-up chunk, when there is no real work to go by."""

@@ -110,7 +110,6 @@ class _Worker:
         self._last_probe_id = ""
 
     async def run(self) -> None:
-        await self._computer.reserve(self._reserve_bytes)
         await self._computer.calibrate()
         await run_together(
             self._keep_in_touch(),
@@ -126,7 +125,7 @@ class _Worker:
             self._keep_stepping(self._search_a_center),
             self._keep_sending_checks(),
             self._keep_stepping(self._probe_the_link),
-            self._keep_stepping(self._calibrate_if_idle),
+            self._reserve_and_keep_calibrating(),
         )
 
     async def take_leave(self) -> None:
@@ -263,6 +262,10 @@ class _Worker:
         with self._complaints.noting("Cannot probe the link"):
             probed = await probe_link(order, self._boot, self._stores)
             await self._leader.call("/probes", (order.id, self._boot, probed), type(None))
+
+    async def _reserve_and_keep_calibrating(self) -> None:
+        await self._computer.reserve(self._reserve_bytes)
+        await self._keep_stepping(self._calibrate_if_idle)
 
     async def _calibrate_if_idle(self) -> None:
         await asyncio.sleep(_CALIBRATE_EVERY_S)

@@ -1,9 +1,12 @@
 import asyncio
+import socket
 
+import uvloop
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
 from slicefarm.net.calls import call, open_session
+from slicefarm.net.pool import Pool
 from slicefarm.net.server import message_response
 
 
@@ -23,3 +26,19 @@ async def test_after_a_burst_steady_traffic_leaves_the_surplus_connections_idle(
         for _ in range(10):
             await call(session, url, None, type(None), 5)
     assert (len(set(used[:10])), len(set(used[10:]))) == (10, 1)
+
+
+def test_a_pool_closes_whenever_a_request_was_cancelled():
+    async def cancel_after(turns, url):
+        pool = Pool(lambda _: "token")
+        request = asyncio.create_task(pool.request("GET", url, "/", timeout_s=30))
+        for _ in range(turns):
+            await asyncio.sleep(0)
+        request.cancel()
+        await asyncio.wait([request])
+        async with asyncio.timeout(5):
+            await pool.aclose()
+
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        for turns in range(20):
+            uvloop.run(cancel_after(turns, f"http://127.0.0.1:{server.getsockname()[1]}"))

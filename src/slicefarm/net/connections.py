@@ -5,7 +5,7 @@ aiohttp does this too, at several times the cost for each request and with two m
 
 import asyncio
 import math
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import cast
 
 import httptools
@@ -71,6 +71,16 @@ class Connection(asyncio.BufferedProtocol):
         self._room: memoryview | None = None
         """The part of a body that has yet to come."""
         self._waiter: asyncio.Future[None] | None = None
+
+    async def connect(self, connecting: Awaitable[object]) -> None:
+        """If that is cancelled just as it succeeds, uvloop closes the socket and never calls `connection_lost`."""
+        try:
+            await connecting
+        except BaseException:
+            if self in self._among.open:
+                self.transport.abort()
+                self._among.open.discard(self)
+            raise
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)

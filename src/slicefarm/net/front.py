@@ -223,7 +223,8 @@ class Front:
         connection = _Served(self._connections, self._handled)
         connection.unread += unread
         with contextlib.suppress(OSError):
-            await asyncio.get_running_loop().connect_accepted_socket(lambda: connection, accepted, ssl=context)
+            loop = asyncio.get_running_loop()
+            await connection.connect(loop.connect_accepted_socket(lambda: connection, accepted, ssl=context))
             with contextlib.closing(connection.transport):
                 while await self._answer(connection):
                     pass
@@ -284,7 +285,7 @@ class Front:
         if connection.is_secure:
             (near, far), onward = socket.socketpair(), Connection(self._connections)
             with far:
-                await asyncio.get_running_loop().create_unix_connection(lambda: onward, sock=near)
+                await onward.connect(asyncio.get_running_loop().create_unix_connection(lambda: onward, sock=near))
                 pass_on(far, b"")
             with contextlib.closing(onward.transport):
                 await run_together(carry(connection, onward), carry(onward, connection))

@@ -108,12 +108,12 @@ class Pool:
     async def _connect(self, server: str, timeout_s: float) -> Connection:
         loop, url, connection = asyncio.get_running_loop(), urlsplit(server), Connection(self._connections)
         if self._dial:
-            await loop.create_unix_connection(lambda: connection, sock=self._dial())
+            await connection.connect(loop.create_unix_connection(lambda: connection, sock=self._dial()))
             return connection
         context = (self._context or True) if url.scheme == "https" else None
         async with asyncio.timeout(timeout_s):
             port = url.port or (443 if context else 80)
-            await loop.create_connection(lambda: connection, url.hostname or "", port, ssl=context)
+            await connection.connect(loop.create_connection(lambda: connection, url.hostname or "", port, ssl=context))
         if self._send_buffer_bytes and not connection.transport.is_closing():
             opened = connection.transport.get_extra_info("socket")
             opened.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, self._send_buffer_bytes)

@@ -41,4 +41,7 @@ def test_the_native_code_is_clean_under_the_sanitizers(tmp_path):
     assert python("-c", "from slicefarm.engine import _native; print(_native.__file__)").strip() == str(module)
     here = Path(__file__)
     ignored = (f"--ignore={here.with_name(name)}" for name in (here.name, *MOSTLY_NUMPY))
-    python("-m", "pytest", "-qx", "--capture=sys", *ignored, here.parent, here.parents[1] / "blobs/test_slices.py")
+    codec = (here.parents[1] / "blobs" / name for name in ("test_slices.py", "test_layers.py"))
+    # In one process, this would outlast all other tests together.
+    jobs = ["-n", str(min(6, len(os.sched_getaffinity(0)))), "--dist", "worksteal"]
+    print(python("-m", "pytest", "-qx", "--capture=sys", "--durations=10", *jobs, *ignored, here.parent, *codec))

@@ -94,7 +94,7 @@ def test_frames_of_zeros_are_lost_however_they_are_stored(h5, tmp_path, storage,
     assert read.settings.used("projections") == kept
     assert read.settings.chosen.angles_deg == tuple(15.0 * index for index in kept)
     assert "Incomplete: 4 of 12 projections were lost or never taken (counting from 0: 0, 4 to 5, 11)" in read.notes
-    assert len(looked_at) == (12 if storage in ("none", "shared chunks") else 4)
+    assert len(looked_at) == (12 if storage == "shared chunks" else 4)
 
 
 def virtual(folder, parts):

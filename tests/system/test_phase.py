@@ -51,7 +51,8 @@ def test_a_files_own_optics_serve_reconstruct_submit_and_rerun(farm, tmp_path):
     succeeds("submit", file, "--cluster", farm.file, "--scan", scan.name, *flags)
     succeeds("rerun", scan.name, f"{scan.name}-phase", "--cluster", farm.file, "--paganin", 5)
     farm.check(Scan(f"{scan.name}-phase", scan.settings, scan.frames))
-    assert "delta/beta 5, 20 keV and 160 mm" in slicefarm("status", f"{scan.name}-phase", "--cluster", farm.file).stdout
+    status = slicefarm("status", f"{scan.name}-phase", "--cluster", farm.file).stdout
+    assert "delta/beta 5, 20 keV, 160 mm and pixels of 2 um" in status
 
 
 def test_flags_override_a_files_optics_and_values_without_units_are_not_guessed(tmp_path):

@@ -40,3 +40,9 @@ In a wide sample the far parts rise by many times their own size, so no first-or
 
 Answers came with each 30% of a scan, and the last with the row's slice, which may wait for the whole tail. Now one is also due at half a
 turn, and the last goes ahead of the slice.
+
+A full turn also waited for opposite views from all round it. Now the first pair is used until the others come. At half a turn, in 6 phantoms
+of each kind, that gave wide samples a centre within 0.04 where they had none, and ended 9 passing `wrong_center` alarms from stripes and tubes.
+
+With 600 projections of 64 x 512, two workers and a machine loaded twice over, all rows had answered 0.56 to 0.89 s after the half turn's last
+frame was saved, in 8 scans. In 10 seeds of each kind of `experiments.checks`, the counts of false alarms and misses were the same before and after.

@@ -245,3 +245,13 @@ def test_a_time_series_in_which_only_faint_details_move_is_named():
 def test_a_long_run_of_flats_at_the_start_is_named():
     scan = Made(rows=4, spoil=lambda transmission: np.where(np.arange(360)[:, None] < 70, 1, transmission))
     assert [finding.projections for finding in report(scan).findings] == [((0, 69),)]
+
+
+@pytest.mark.parametrize("kind", ["wide, full turn", "a furnace: full turn"])
+def test_a_full_turn_has_its_centre_after_half_of_it(kind):
+    scan = (GOOD | TROUBLED)[kind](random_scan(2))
+    sinogram = Sinogram(scan.settings)
+    for frames, count in (("darks", 5), ("flats", 10), ("projections", 181)):
+        sinogram.add(frames, scan.read_band(frames, range(count), range(32, 33)))
+    found = report_of([examine(sinogram, 32)], scan.rows, scan.center)
+    assert (found.center, found.findings) == (pytest.approx(scan.center, abs=0.3), [])

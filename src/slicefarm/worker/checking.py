@@ -15,6 +15,7 @@ from weakref import WeakKeyDictionary
 
 from slicefarm.blobs.bands import unpack_bands
 from slicefarm.engine.check import Sinogram, examine
+from slicefarm.engine.check.sinogram import half_turn
 from slicefarm.model.report import RowCheck, checked_rows
 from slicefarm.model.scan import FRAME_KINDS
 from slicefarm.worker.conveyor import Job
@@ -41,8 +42,7 @@ class _Watch:
         self.projections = self.told = 0
         self.fed_at_s = 0.0
         self._settings = settings
-        angles = settings.chosen.angles_deg if rows else ()
-        self._half_turn = next((k + 1 for k, angle in enumerate(angles) if abs(angle - angles[0]) >= 180), 0)
+        self._half_turn = half_turn(settings.chosen.angles_deg) if rows else 0
         self._places = [row - job.task.start + job.detector_rows.start - job.band.start for row in rows]
         used = ((kind, index) for kind in FRAME_KINDS if rows for index in settings.used(kind))
         self._kinds = {settings.position(kind, index): kind for kind, index in used}

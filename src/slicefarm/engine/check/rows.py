@@ -173,7 +173,8 @@ def _settles(estimate: Estimate | None, given: float | None) -> bool:
 
 def _mirror_centers(sinogram: Sinogram, settled: bool) -> tuple[Estimate | None, Estimate | None, bool]:
     """By the opposite views, unless the centre is `settled`, and by what turns. Also whether something stands still."""
-    settings, frames, columns = sinogram.settings, sorted(sinogram.full_lines), sinogram.settings.columns
+    settings, columns = sinogram.settings, sinogram.settings.columns
+    frames = sorted({frame for choice in sinogram.opposites for frame in choice.frames})
     lines = running_median(np.stack([sinogram.full_lines[frame] for frame in frames]), min(2, columns // 32))
     facing = Facing.of(sinogram.opposites, settings.angles_deg, frames, lines, sinogram.lit)
     bias = 0.1 + columns / 2 * math.radians(sinogram.opposites[0].reach_deg) / 25

@@ -27,10 +27,14 @@ class Sinogram:
         self.bin = math.ceil(settings.columns / MOST_BINS)
         """Columns to a bin."""
         self.projections = 0
-        self.opposites = _opposites(settings.angles_deg, settings.columns)
+        self._opposites = [
+            _opposites(angles_deg, settings.columns)
+            for angles_deg in (settings.angles_deg, settings.angles_deg[: half_turn(settings.angles_deg) or None])
+        ]
+        """Those of the whole scan, and those of its first half turn."""
         self.full_lines: dict[int, np.ndarray] = {}
         """ln T of every column, for the projections that `opposites` need."""
-        self._wanted = {frame for choice in self.opposites for frame in choice.frames}
+        self._wanted = {frame for some in self._opposites for choice in some for frame in choice.frames}
         self._lines = np.empty((0, 0), np.float32)
         self.flat_lines = self._lines
         """Some flats, taken as projections. They show how much the beam itself flickers and drifts."""
@@ -54,6 +58,11 @@ class Sinogram:
         return frozen
 
     @property
+    def opposites(self) -> list[Opposites]:
+        whole, early = self._opposites
+        return whole if all(max(choice.frames) < self.projections for choice in whole) else early
+
+    @property
     def lines(self) -> np.ndarray:
         """(projection, bin), so far."""
         return self._lines[: self.projections]
@@ -73,6 +82,12 @@ class Sinogram:
         if len(flats):
             self.flat_lines = self._binned(field.logarithms(flats[:: math.ceil(len(flats) / _MOST_FLATS)])[:, 0])
         return field
+
+
+@functools.lru_cache(maxsize=16)
+def half_turn(angles_deg: tuple[float, ...]) -> int:
+    """How many projections it takes to get opposite the first, or 0 if the scan does not."""
+    return next((index + 1 for index, angle in enumerate(angles_deg) if abs(angle - angles_deg[0]) >= 180), 0)
 
 
 def binned(lines: np.ndarray, size: int) -> np.ndarray:

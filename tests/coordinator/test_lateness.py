@@ -111,6 +111,19 @@ def test_a_worker_with_a_thin_share_of_the_link_is_late_only_once_its_slices_sho
     assert stage.backups > 0 and others >= wide.unpublished
 
 
+@pytest.mark.parametrize("stuck", [1, 4])
+def test_a_team_of_one_is_backed_up_only_if_the_others_get_on(stuck):
+    stage = BusyStage(8, gups=5)
+    for number in range(4):
+        stage.stream(f"g/{number}", settings(rows=1, angles=1000))
+    stage.run(1)
+    holders = [name for name in stage.workers if stage.rows(name)]
+    assert len(holders) == 4
+    stage.computing = dict.fromkeys(holders[:stuck], 0)
+    stage.run(6)
+    assert stage.backups == (stuck == 1)
+
+
 def test_only_a_few_workers_are_backed_up_at_a_time():
     stage = BusyStage(32, gups=100, link_mb_s=1000)
     stage.stream("g/a", kestrel())

@@ -49,10 +49,12 @@ class Lateness:
             worker.behind_s = max(0, worker.behind_s + elapsed_s * (falling if worker in due else -_FORGIVING))
         peers = {scan: [w.behind_s for w in all_ if self._fleet.is_healthy(w)] for scan, all_ in self._peers.items()}
         usual = {scan: statistics.median_low(behind_s) for scan, behind_s in peers.items() if len(behind_s) > 1}
+        # A team of one has no peers on its scan, so all who have work stand in for them.
+        overall_s = statistics.median_low(worker.behind_s for worker in due) if len(due) > 2 else 0
         behind = list[Worker]()
         for worker in (worker for worker in workers if worker.behind_s or worker.late):
             scan_id, own_s = due.get(worker, ("", _PATIENCE_S))
-            usual_s = usual.get(scan_id, 0)
+            usual_s = usual.get(scan_id, overall_s if scan_id else 0)
             # What all have lost is forgotten, and so is more than it takes to be late.
             worker.behind_s, worker.late = min(max(0, worker.behind_s - max(0, usual_s - own_s)), 4 * own_s), False
             behind += [worker] * (worker.behind_s > own_s + min(usual_s, own_s))

@@ -89,6 +89,23 @@ The first pair ran on memory that had never been used. In the third, the host to
 The cause of the two long tails was not found. In the longer one, acknowledgements stood still for 4 s, so the disk had probably stalled, and workers then
 needed it for frames that had left the ring. The reader's lag may come from reading the disk too. On four busy cores a smaller scan showed neither.
 
+The same command ran again on commit 6fee179, which has the rule below and [layers](layers.md), in turn with 0.5.0 and with direct I/O forced off but for drafts.
+There was time for only two runs of the new code, and in the first round the host took much of the CPU.
+
+| | 0.5.0 | New | New, through the cache |
+|---|---|---|---|
+| Tail, s | 6.5, 5.5, 4.1 | 6.2, 3.9 | 4.8, 3.5 |
+| Volume in hand, s | 8.5, 7.7, 5.7 | 8.7, 7.1 | 8.1, 6.6 |
+| Re-run, s | 6.4, 5.9, 4.5 | 6.8, 3.8 | 5.7, 3.0 |
+| First look, s | 0.88, 0.36, 0.26 | 1.18, 1.38 | 0.53, 0.91 |
+| Acknowledgement p99, s | 2.49, 0.12, 0.06 | 1.15, 1.12 | 1.01, 0.84 |
+| CPU of stores; of workers, s | 48, 28, 22; 77, 53, 43 | 37, 27; 83, 87 | 33, 26; 83, 79 |
+| Read from the disk, GB | 0 | 6.2 | 1.1, 1.5 |
+
+The long tails did not recur. Where all stores share one disk and memory is ample, the cache was a little better in both pairs.
+The late acknowledgements and the workers' CPU do not come from direct frames. We put them down to layers: the reads through the cache are about the size
+of the drafts, and scans were cut whenever the disks or the link were short. They are now cut only for the link. That was not measured again.
+
 ## Slow disks
 
 The slow disk above limits only writes, which hid what direct writes cost later. With reads held to 100 MB/s as well, all bands of 40 frames of 8 MB took

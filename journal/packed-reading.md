@@ -111,3 +111,14 @@ The [longer predictor](layers.md#the-predictor-decides-the-tail) then made the l
 | The same with neither | 75.4 | 63.1 |
 
 All give the same bytes. Leaving the vectors to the compiler failed: GCC 12 used none, and took 88 ms.
+
+`python -m benchmarks.volume --rows 384 --angles 1000 --data-in /dev/shm` reads into fresh memory on eight cores of a quiet machine, over TLS from four stores.
+
+| | Packed MB/s | Slices a second | The client's CPU a slice, ms |
+|---|---|---|---|
+| 0.5.0, nine readings | 369 to 552 | 79 to 118 | 30 to 33; 72 in the first |
+| The longer predictor, one row at a time, in turn with that | 497 to 615 | 112 to 139 | 39 to 48 |
+| As a wave, on another machine, with only AVX2 | 409, 616, 690, 692 | 92 to 156 | 30 to 34; 61 in the first |
+
+**The aim of 1,000 MB/s is missed.** In the last row a third of the eight cores' time was the wave, and a quarter was idle. Twice the streams or threads gained
+nothing on a busy machine. A request took 60 ms there, and a store 13 ms of one core for each slice, so four stores may be part of the limit.

@@ -66,3 +66,12 @@ def test_only_a_large_live_scan_near_its_end_gets_a_window_for_layers_and_only_o
     assert early(SETTINGS, 2200) > 0
     assert early(SETTINGS, 500) == early(SETTINGS, 2200, others_wait_bytes=1e8) == 0
     assert early(kestrel(tolerance=0), 2200) == early(settings(64, 2048, 3000), 2990) == 0
+
+
+def test_no_layers_are_cut_where_only_the_disks_are_short():
+    stage = Stage(workers=64, link_mb_s=100_000)
+    scan = stage.accept("g/a", SETTINGS)
+    stage.farm.fleet.meters.disks_probed(600e6)
+    stage.save(scan, list(scan.unsaved)[:2200])
+    stage.wait(0.2)
+    assert stage.farm.fleet.windows_of(scan).early == 0

@@ -42,7 +42,8 @@ def grant_windows(scans: Sequence[Scan], fleet: Fleet) -> dict[str, Windows]:
         return granted
 
     windows = {scan.id: Windows(window_bytes(scan, 0), window_bytes(scan, 1)) for scan in scans}
-    layered = [scan for scan in scans if goes_in_layers(scan, rates[1]) and not fleet.meters.stores_are_busy]
+    link_rate = max(rates[1], fleet.meters.returning.rate)  # If only the disks are short, layers would delay frames.
+    layered = [scan for scan in scans if goes_in_layers(scan, link_rate) and not fleet.meters.stores_are_busy]
     all_s = sum(scan.settings.rows * scan.settings.packed_slice_bytes for scan in layered) / rates[1]
     for scan in (cutting := [scan for scan in layered if scan.arrival.left_s < _CUTTING_LEAD * all_s + WINDOW_S]):
         spare_bytes = left_bytes[0 if fleet.meters.link_is_shared else 1] / len(cutting)

@@ -461,7 +461,7 @@ The fault runs send one right file to one right name.
 - Symptom: after etcd's leader was cut off, no coordinator answered for up to 6.1 s.
 - Cause: each retry of each call cost a TLS handshake.
 - Fix: [one connection to each member](ledger-connections.md).
-- Test: `test_a_crowd_that_retries_through_an_election_opens_one_connection_a_member`, `net/test_trunks.py`.
+- Test: `test_a_crowd_that_retries_through_an_election_opens_one_connection_a_member`, `net/test_rpc.py`.
 
 ## Found in a second reading
 

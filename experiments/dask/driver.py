@@ -25,7 +25,7 @@ from slicefarm.model.scan import ScanSettings
 from slicefarm.model.speed import Speed
 from slicefarm.net.calls import node_session
 from slicefarm.net.keys import for_role
-from slicefarm.net.leader import LeaderLine
+from slicefarm.net.leader import LeaderClient
 from slicefarm.net.loops import run_together
 
 log = logging.getLogger(__name__)
@@ -44,7 +44,7 @@ async def run_driver(layout: DaskLayout) -> None:
         Client(layout.scheduler_address, timeout=_START_PATIENCE_S, asynchronous=True) as client,
         node_session(for_role(config, "worker")) as session,
         open_ledger(config, me) as ledger,
-        contextlib.aclosing(LeaderLine(session, config, "tier")) as leader,
+        contextlib.aclosing(LeaderClient(session, config, "tier")) as leader,
     ):
         await client.wait_for_workers(len(layout.workers))
         log.info("All %d workers have joined.", len(layout.workers))
@@ -53,7 +53,7 @@ async def run_driver(layout: DaskLayout) -> None:
 
 
 class _Driver:
-    def __init__(self, layout: DaskLayout, client: Client, ledger: Ledger, leader: LeaderLine) -> None:
+    def __init__(self, layout: DaskLayout, client: Client, ledger: Ledger, leader: LeaderClient) -> None:
         self._layout, self._client, self._ledger, self._leader = layout, client, ledger, leader
         self._engine = engine.fingerprint()
         self._awaited: dict[str, set[int]] = {}

@@ -23,7 +23,7 @@ from slicefarm.model.errors import Problem
 from slicefarm.model.records import OPEN, ScanKeys
 from slicefarm.net.calls import node_session
 from slicefarm.net.certificates import _key
-from slicefarm.net.trunks import Trunk
+from slicefarm.net.rpc import RpcConnection
 from tests.access.rehearsal import DEPLOY
 from tests.access.test_groups import member
 from tests.system.commands import refusal, succeeds
@@ -114,10 +114,10 @@ async def test_stores_and_workers_cannot_speak_for_each_other(farm):
     for role, paths in (("worker", ["/stores"]), ("store", ["/workers", "/results", "/searches", "/previews"])):
         config = config_of(farm, role)
         url = config.coordinators[0].url
-        async with node_session(config) as session, contextlib.aclosing(Trunk(session, url)) as trunk:
+        async with node_session(config) as session, contextlib.aclosing(RpcConnection(session, url)) as connection:
             for path in paths:
                 with pytest.raises(Problem, match=f"A {role} may not"):
-                    await trunk.call(path, [], object, 20)
+                    await connection.call(path, [], object, 20)
 
 
 async def test_a_store_can_only_add_a_frames_record_to_the_ledger(farm, tmp_path):

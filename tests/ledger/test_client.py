@@ -13,7 +13,7 @@ from slicefarm.ledger.client import Ledger
 from slicefarm.ledger.mark import Mark
 from slicefarm.ledger.protocol import Applied
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.net.trunks import TRUNK_PATH, serve_trunk
+from slicefarm.net.rpc import RPC_PATH, serve_rpc
 from slicefarm.net.turns import Turns
 
 
@@ -25,13 +25,13 @@ async def caller_of(member, names, connections=None):
         applied = await member(name, path == "/txn")
         return applied if path == "/txn" else None
 
-    async def trunk(request):
+    async def rpc(request):
         if connections is not None:
             connections.append(request.match_info["name"])
-        return await serve_trunk(request, functools.partial(answer, request.match_info["name"]))
+        return await serve_rpc(request, functools.partial(answer, request.match_info["name"]))
 
     app = web.Application()
-    app.router.add_get("/{name}" + TRUNK_PATH, trunk)
+    app.router.add_get("/{name}" + RPC_PATH, rpc)
     async with TestServer(app) as server, aiohttp.ClientSession() as session:
         urls = [str(server.make_url(f"/{name}")) for name in names]
         async with contextlib.aclosing(Ledger(session, urls, "caller", Mark())) as ledger:

@@ -8,8 +8,8 @@ from aiohttp.test_utils import TestServer
 from slicefarm.model.config import Node
 from slicefarm.model.errors import unavailable
 from slicefarm.net.calls import open_session
-from slicefarm.net.leader import LeaderLine
-from slicefarm.net.trunks import TRUNK_PATH, serve_trunk
+from slicefarm.net.leader import LeaderClient
+from slicefarm.net.rpc import RPC_PATH, serve_rpc
 from tests.coordinator.stage import config
 
 
@@ -17,12 +17,12 @@ class Coordinator:
     def __init__(self, answer):
         self.connections = self.calls = 0
         self._answer, app = answer, web.Application()
-        app.add_routes([web.get(TRUNK_PATH, self._serve)])
+        app.add_routes([web.get(RPC_PATH, self._serve)])
         self.server = TestServer(app)
 
     async def _serve(self, request):
         self.connections += 1
-        return await serve_trunk(request, self._count)
+        return await serve_rpc(request, self._count)
 
     async def _count(self, *_):
         self.calls += 1
@@ -34,7 +34,7 @@ async def line_to(first, second):
     async with first.server, second.server, open_session("token") as session:
         nodes = [Node(name=f"c{n}", port=each.server.port, data_dir="") for n, each in enumerate((first, second))]
         cluster = msgspec.structs.replace(config(), coordinators=nodes)
-        async with contextlib.aclosing(LeaderLine(session, cluster, "nodes")) as leader:
+        async with contextlib.aclosing(LeaderClient(session, cluster, "nodes")) as leader:
             yield leader
 
 

@@ -15,8 +15,8 @@ from slicefarm.coordinator.api.requests import wait_s
 from slicefarm.coordinator.leadership import Standby
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.net.rpc import RpcConnection, serve_rpc
 from slicefarm.net.server import BODY, GROUP, ROLE, decode, problem_response
-from slicefarm.net.trunks import Trunk, serve_trunk
 from slicefarm.net.turns import Turns
 
 log = logging.getLogger(__name__)
@@ -40,15 +40,15 @@ class _Answer(msgspec.Struct, array_like=True):
 class Forwarder:
     def __init__(self, config: ClusterConfig, session: aiohttp.ClientSession, standby: Standby) -> None:
         self._standby = standby
-        self._trunks = {node.name: Trunk(session, node.url + STANDBY_PATH) for node in config.coordinators}
+        self._connections = {node.name: RpcConnection(session, node.url + STANDBY_PATH) for node in config.coordinators}
 
     async def forward(self, request: web.Request) -> web.Response:
         if not (leader := self._standby.leader) or ROLE in request:  # None is passed on twice.
             raise unavailable("No coordinator leads just now.")
-        if leader not in self._trunks:
+        if leader not in self._connections:
             raise unavailable(f"{leader} leads, but is not yet in this coordinator's configuration.")
         asked, limit_s = _Asked(request.method, request[GROUP], request.get(BODY, bytearray())), wait_s(request)
-        answer = await self._trunks[leader].call(request.rel_url.raw_path_qs, asked, _Answer, limit_s + _ANSWER_S)
+        answer = await self._connections[leader].call(request.rel_url.raw_path_qs, asked, _Answer, limit_s + _ANSWER_S)
         return web.Response(status=answer.status, headers=answer.headers, body=answer.body)
 
     async def keep_following(self) -> NoReturn:
@@ -56,12 +56,12 @@ class Forwarder:
         try:
             while True:
                 await self._standby.leader_changed.wait()
-                for name, trunk in self._trunks.items():
+                for name, rpc in self._connections.items():
                     if name != self._standby.leader:
-                        await trunk.aclose()
+                        await rpc.aclose()
         finally:
-            for trunk in self._trunks.values():
-                await trunk.aclose()
+            for rpc in self._connections.values():
+                await rpc.aclose()
 
 
 async def serve_standby(turns: Turns, connection: web.Request) -> web.StreamResponse:
@@ -88,4 +88,4 @@ async def serve_standby(turns: Turns, connection: web.Request) -> web.StreamResp
         asked = decode(message, _Asked)
         return await turns.run(asked.group, lambda: handle(path, asked))
 
-    return await serve_trunk(connection, answer)
+    return await serve_rpc(connection, answer)

@@ -35,8 +35,8 @@ from slicefarm.model.roles import Role, require_call
 from slicefarm.net.bodies import MAX_JSON_BYTES, Bodies
 from slicefarm.net.calls import node_session
 from slicefarm.net.loops import run_together, wait_until_set
+from slicefarm.net.rpc import RPC_PATH, serve_rpc
 from slicefarm.net.server import ROLE, decode
-from slicefarm.net.trunks import TRUNK_PATH, serve_trunk
 from slicefarm.net.turns import Turns
 
 log = logging.getLogger(__name__)
@@ -70,8 +70,8 @@ class _Coordinator:
     def routes(self) -> list[web.RouteDef]:
         return [
             *(web.route(method, path, self._public(handler)) for method, path, handler in public.ROUTES),
-            web.get(TRUNK_PATH, self._serve_node),
-            web.get(STANDBY_PATH + TRUNK_PATH, functools.partial(serve_standby, self.turns)),
+            web.get(RPC_PATH, self._serve_node),
+            web.get(STANDBY_PATH + RPC_PATH, functools.partial(serve_standby, self.turns)),
             self._roll_caller.route(),
             *web_page.routes(self._config),
             *openapi.routes(self._config),
@@ -161,7 +161,7 @@ class _Coordinator:
         return self._term
 
     async def _serve_node(self, request: web.Request) -> web.StreamResponse:
-        return await serve_trunk(request, functools.partial(self._answer_node, request[ROLE]))
+        return await serve_rpc(request, functools.partial(self._answer_node, request[ROLE]))
 
     async def _answer_node(self, caller: Role, path: str, message: msgspec.Raw) -> object:
         require_call(caller, path)

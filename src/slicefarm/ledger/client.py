@@ -17,7 +17,7 @@ from slicefarm.model.config import ClusterConfig, Node, Placement
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.calls import node_session
 from slicefarm.net.hedging import Hedger
-from slicefarm.net.trunks import Trunk
+from slicefarm.net.rpc import RpcConnection
 from slicefarm.net.turns import ON_BEHALF_OF
 
 log = logging.getLogger(__name__)
@@ -48,7 +48,7 @@ class Ledger:
 
     def __init__(self, session: aiohttp.ClientSession, urls: list[str], caller: str, mark: Mark) -> None:
         self._urls, self._caller, self._mark = urls, caller, mark
-        self._trunks = {url: Trunk(session, url) for url in urls}
+        self._connections = {url: RpcConnection(session, url) for url in urls}
         self._slots = asyncio.Semaphore(_MOST_IN_FLIGHT)
         self._slots_of_clients = asyncio.Semaphore(_MOST_FOR_CLIENTS)
         self._slots_of_groups = WeakValueDictionary[str, asyncio.Semaphore]()
@@ -88,8 +88,8 @@ class Ledger:
             start = max(page) + "\0"
 
     async def aclose(self) -> None:
-        for trunk in self._trunks.values():
-            await trunk.aclose()
+        for connection in self._connections.values():
+            await connection.aclose()
 
     async def _apply(self, txn: Txn) -> Applied:
         began = time.monotonic()
@@ -142,7 +142,7 @@ class Ledger:
                         (self._member,) = await self._pings.ask(candidates, self._ping, 0)
 
     async def _ping(self, member: str) -> None:
-        await self._trunks[member].call("/ping", None, type(None), 2 * _CHOOSING_S)
+        await self._connections[member].call("/ping", None, type(None), 2 * _CHOOSING_S)
 
     def _patience_s(self, waited_s: float) -> float:
         """Short while another member, or a new leader, may do better. After that the ledger may just be slow."""
@@ -154,8 +154,8 @@ class Ledger:
 
     async def _attempt(self, member: str, request: Request, timeout_s: float) -> Reply:
         began = time.monotonic()
-        trunk = self._trunks[member]
-        reply: Reply = await trunk.call("/txn", request, Reply, timeout_s)  # type: ignore[arg-type]
+        connection = self._connections[member]
+        reply: Reply = await connection.call("/txn", request, Reply, timeout_s)  # type: ignore[arg-type]
         self._latency_s += (time.monotonic() - began - self._latency_s) / 4
         return reply
 

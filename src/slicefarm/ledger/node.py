@@ -14,8 +14,8 @@ from slicefarm.ledger.sqlite import SqliteLedger
 from slicefarm.model.config import ClusterConfig, node_named
 from slicefarm.model.roles import Role
 from slicefarm.net.keys import keys_of
+from slicefarm.net.rpc import RPC_PATH, serve_rpc
 from slicefarm.net.server import ROLE, decode, message_response, read_message, serving
-from slicefarm.net.trunks import TRUNK_PATH, serve_trunk
 
 
 async def run_ledger(config: ClusterConfig, name: str) -> None:
@@ -31,8 +31,8 @@ async def run_ledger(config: ClusterConfig, name: str) -> None:
     async def answer(caller: Role, path: str, message: msgspec.Raw) -> Reply | None:
         return None if path == "/ping" else await apply(caller, decode(message, Request))
 
-    async def trunk(request: web.Request) -> web.StreamResponse:
-        return await serve_trunk(request, functools.partial(answer, request[ROLE]))
+    async def rpc(request: web.Request) -> web.StreamResponse:
+        return await serve_rpc(request, functools.partial(answer, request[ROLE]))
 
     async def txn(request: web.Request) -> web.Response:
         return message_response(await apply(request[ROLE], await read_message(request, Request)))
@@ -40,7 +40,7 @@ async def run_ledger(config: ClusterConfig, name: str) -> None:
     async def status(_: web.Request) -> web.Response:
         return message_response(await back_end.status())
 
-    routes = [web.get(TRUNK_PATH, trunk), web.post("/txn", txn), web.post("/status", status), *back_end.routes()]
+    routes = [web.get(RPC_PATH, rpc), web.post("/txn", txn), web.post("/status", status), *back_end.routes()]
     # The port is taken first, so that a second copy of this node stops before it touches the disk.
     async with serving(node, keys_of(config, node), routes, 2 * MAX_BYTES):
         claim_folder(Path(node.data_dir))

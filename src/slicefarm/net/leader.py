@@ -10,7 +10,7 @@ import aiohttp
 from slicefarm.model.config import ClusterConfig, Placement
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages import HEARTBEAT_S
-from slicefarm.net.trunks import Trunk
+from slicefarm.net.rpc import RpcConnection
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -23,10 +23,12 @@ _SILENCE_S = 15.0
 _COMPLAIN_EVERY = 100
 
 
-class LeaderLine:
+class LeaderClient:
     def __init__(self, session: aiohttp.ClientSession, config: ClusterConfig, seen_from: Placement) -> None:
-        self._trunks = [Trunk(session, config.url(node, seen_from), _SILENCE_S) for node in config.coordinators]
-        self._leader = self._trunks[0]
+        self._connections = [
+            RpcConnection(session, config.url(node, seen_from), _SILENCE_S) for node in config.coordinators
+        ]
+        self._leader = self._connections[0]
         self.hold_s = HEARTBEAT_S
         """How long the leader may hold an answer. Retries slow down with it, or a crowd's would swamp a coordinator."""
 
@@ -35,11 +37,13 @@ class LeaderLine:
 
         A leader that is only slow is not asked again, so waiting for it makes no more work for it.
         """
-        others = [trunk for trunk in self._trunks if trunk is not self._leader]
+        others = [connection for connection in self._connections if connection is not self._leader]
         attempts = [asyncio.create_task(self._keep_asking(self._leader, path, message, answer))]
         try:
             if not (done := (await asyncio.wait(attempts, timeout=self.hold_s + _HEAD_START_BEYOND_HOLD_S))[0]):
-                attempts += [asyncio.create_task(self._keep_asking(trunk, path, message, answer)) for trunk in others]
+                attempts += [
+                    asyncio.create_task(self._keep_asking(connection, path, message, answer)) for connection in others
+                ]
                 done, _ = await asyncio.wait(attempts, return_when=asyncio.FIRST_COMPLETED)
             return done.pop().result()
         finally:
@@ -47,14 +51,14 @@ class LeaderLine:
                 attempt.cancel()
 
     async def aclose(self) -> None:
-        for trunk in self._trunks:
-            await trunk.aclose()
+        for connection in self._connections:
+            await connection.aclose()
 
-    async def _keep_asking(self, trunk: Trunk, path: str, message: object, answer: type[T]) -> T:
+    async def _keep_asking(self, connection: RpcConnection, path: str, message: object, answer: type[T]) -> T:
         failures = 0
         while True:
             try:
-                reply = await trunk.call(path, message, answer, _TIMEOUT_S)
+                reply = await connection.call(path, message, answer, _TIMEOUT_S)
             except Problem as problem:
                 if problem.status != 503:
                     raise
@@ -63,5 +67,5 @@ class LeaderLine:
                     log.warning("Still looking for the leading coordinator. %s", problem)
                 await asyncio.sleep(self.hold_s * _RETRY_AFTER_HOLDS * random.uniform(0.5, 1.5))
             else:
-                self._leader = trunk
+                self._leader = connection
                 return reply

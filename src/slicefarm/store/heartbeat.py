@@ -11,7 +11,7 @@ from slicefarm.model.config import StoreNode
 from slicefarm.model.messages import HEARTBEAT_S, StoreOrders, StoreReport
 from slicefarm.model.records import Record
 from slicefarm.net.complaints import Complaints
-from slicefarm.net.leader import LeaderLine
+from slicefarm.net.leader import LeaderClient
 from slicefarm.net.loops import Bell
 from slicefarm.store.copies import CopyWriter
 from slicefarm.store.disk import Disk
@@ -47,7 +47,7 @@ class Outbox:
 async def keep_reporting(
     node: StoreNode,
     cores: int,
-    leader: LeaderLine,
+    leader: LeaderClient,
     outbox: Outbox,
     disk: Disk,
     writer: CopyWriter,

@@ -17,7 +17,7 @@ from slicefarm.model.config import ClusterConfig, StoreNode, node_named
 from slicefarm.net.accepting import accepting
 from slicefarm.net.calls import node_session
 from slicefarm.net.event_loop import keep_collecting_garbage, keep_trimming, run_loop
-from slicefarm.net.leader import LeaderLine
+from slicefarm.net.leader import LeaderClient
 from slicefarm.net.loops import run_together
 from slicefarm.net.metrics import Meter
 from slicefarm.store.archive import ArchiveService
@@ -68,7 +68,7 @@ async def _own(
         async with (
             node_session(config, behind_link=node.zone == "nodes") as session,
             open_ledger(config, node, node.zone) as ledger,
-            contextlib.aclosing(LeaderLine(session, config, node.zone)) as leader,
+            contextlib.aclosing(LeaderClient(session, config, node.zone)) as leader,
         ):
             stores, committer = Stores(session, config, node.zone), Committer(ledger, outbox)
             writer = CopyWriter(node, disk, stores, write_pool, recent)

@@ -39,7 +39,7 @@ from slicefarm.model.records import Record
 from slicefarm.model.scan import slot
 from slicefarm.net.calls import node_session
 from slicefarm.net.complaints import Complaints
-from slicefarm.net.leader import LeaderLine
+from slicefarm.net.leader import LeaderClient
 from slicefarm.net.loops import Bell, run_together
 from slicefarm.worker.checking import Checker
 from slicefarm.worker.computing import Computer
@@ -68,7 +68,7 @@ async def run_worker(config: ClusterConfig, name: str, settings: WorkerSettings)
     keep_freed_memory()
     async with (
         node_session(config, behind_link=settings.zone == "nodes") as session,
-        contextlib.aclosing(LeaderLine(session, config, settings.zone)) as leader,
+        contextlib.aclosing(LeaderClient(session, config, settings.zone)) as leader,
     ):
         with contextlib.ExitStack() as stack:
             worker = _Worker(config, name, settings, Stores(session, config, settings.zone), leader, stack)
@@ -85,7 +85,7 @@ class _Worker:
         name: str,
         settings: WorkerSettings,
         stores: Stores,
-        leader: LeaderLine,
+        leader: LeaderClient,
         stack: contextlib.ExitStack,
     ) -> None:
         self._name, self._boot, self._engine = name, secrets.token_hex(8), engine.fingerprint()

@@ -24,7 +24,7 @@ from slicefarm.model.errors import unavailable
 from slicefarm.model.messages import Preview, Task
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings, slot
 from slicefarm.net.complaints import Complaints
-from slicefarm.net.leader import LeaderLine
+from slicefarm.net.leader import LeaderClient
 from slicefarm.net.loops import Bell
 from slicefarm.worker.computing import Computer
 from slicefarm.worker.conveyor import Conveyor, Job, KnownScan
@@ -49,7 +49,7 @@ _Frames = dict[FrameKind, NDArray[np.generic]]
 
 class Previewer:
     def __init__(
-        self, conveyor: Conveyor[Pixels], fetcher: Fetcher, computer: Computer, returner: Returner, leader: LeaderLine
+        self, conveyor: Conveyor[Pixels], fetcher: Fetcher, computer: Computer, returner: Returner, leader: LeaderClient
     ) -> None:
         self._conveyor, self._fetcher, self._computer = conveyor, fetcher, computer
         self._returner, self._leader = returner, leader

@@ -7,8 +7,8 @@ from aiohttp.test_utils import TestServer
 
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.net.calls import open_session
+from slicefarm.net.rpc import RPC_PATH, RpcConnection, serve_rpc
 from slicefarm.net.server import decode
-from slicefarm.net.trunks import TRUNK_PATH, Trunk, serve_trunk
 
 
 class Echo:
@@ -36,72 +36,72 @@ class Echo:
     async def serve(self, request):
         self.transports.append(request.transport)
         await self.admit.wait()
-        return await serve_trunk(request, self.answer)
+        return await serve_rpc(request, self.answer)
 
 
 @contextlib.asynccontextmanager
-async def trunk_to(handler):
+async def connection_to(handler):
     app = web.Application()
-    app.add_routes([web.get(TRUNK_PATH, handler)])
+    app.add_routes([web.get(RPC_PATH, handler)])
     async with (
         TestServer(app) as server,
         open_session("token") as session,
-        contextlib.aclosing(Trunk(session, f"http://127.0.0.1:{server.port}")) as trunk,
+        contextlib.aclosing(RpcConnection(session, f"http://127.0.0.1:{server.port}")) as connection,
     ):
-        yield trunk
+        yield connection
 
 
 async def test_calls_overtake_each_other_on_one_connection_and_get_their_own_answers():
     echo, words = Echo(), [str(number) * number for number in range(200)]
-    async with trunk_to(echo.serve) as trunk:
-        held = asyncio.gather(*(trunk.call("/held", word, str, 30) for word in words))
+    async with connection_to(echo.serve) as connection:
+        held = asyncio.gather(*(connection.call("/held", word, str, 30) for word in words))
         await echo.holding.wait()
-        assert await trunk.call("/now", "large" * 1_000_000, str, 30) == "large" * 1_000_000
+        assert await connection.call("/now", "large" * 1_000_000, str, 30) == "large" * 1_000_000
         with pytest.raises(Problem, match=r"No\.") as raised:
-            await trunk.call("/refuse", "", str, 30)
+            await connection.call("/refuse", "", str, 30)
         echo.release.set()
         assert (await held, raised.value.status, len(echo.transports)) == (words, 422, 1)
 
 
 async def test_a_call_that_is_given_up_on_is_cancelled_at_the_peer_and_costs_no_connection():
     echo = Echo()
-    async with trunk_to(echo.serve) as trunk:
-        await trunk.call("/now", "first", str, 30)
+    async with connection_to(echo.serve) as connection:
+        await connection.call("/now", "first", str, 30)
         with pytest.raises(Problem) as raised:
-            await trunk.call("/held", "late", str, 0.05)
+            await connection.call("/held", "late", str, 0.05)
         await asyncio.wait_for(echo.cancelled.wait(), 30)
-        assert await trunk.call("/now", "next", str, 30) == "next"
+        assert await connection.call("/now", "next", str, 30) == "next"
         assert (raised.value.status, len(echo.transports)) == (503, 1)
 
 
-async def test_a_call_that_is_never_answered_does_not_keep_an_idle_trunk_open(monkeypatch):
-    monkeypatch.setattr("slicefarm.net.trunks._IDLE_S", 0.5)
-    async with trunk_to(Echo().serve) as trunk:
+async def test_a_call_that_is_never_answered_does_not_keep_an_idle_connection_open(monkeypatch):
+    monkeypatch.setattr("slicefarm.net.rpc._IDLE_S", 0.5)
+    async with connection_to(Echo().serve) as connection:
         with pytest.raises(Problem, match="closed"):
-            await trunk.call("/held", "for ever", str, 30)
+            await connection.call("/held", "for ever", str, 30)
 
 
 async def test_connecting_outlasts_the_call_that_began_it_and_that_call_is_never_sent(monkeypatch):
-    monkeypatch.setattr("slicefarm.net.trunks._OPEN_WITHIN_S", 30)
+    monkeypatch.setattr("slicefarm.net.rpc._OPEN_WITHIN_S", 30)
     echo = Echo()
     echo.admit.clear()
-    async with trunk_to(echo.serve) as trunk:
+    async with connection_to(echo.serve) as connection:
         with pytest.raises(Problem):
-            await trunk.call("/now", "abandoned", str, 0.05)
+            await connection.call("/now", "abandoned", str, 0.05)
         echo.admit.set()
-        await trunk.call("/now", "wanted", str, 30)
+        await connection.call("/now", "wanted", str, 30)
     assert (echo.heard, len(echo.transports)) == (["wanted"], 1)
 
 
 async def test_a_broken_connection_fails_its_calls_and_the_next_call_opens_another():
     echo = Echo()
-    async with trunk_to(echo.serve) as trunk:
-        held = asyncio.create_task(trunk.call("/held", "lost", str, 3600))
+    async with connection_to(echo.serve) as connection:
+        held = asyncio.create_task(connection.call("/held", "lost", str, 3600))
         await echo.holding.wait()
         echo.transports[0].abort()
         with pytest.raises(Problem, match="No answer"):
             await held
-        await trunk.call("/now", "again", str, 30)
+        await connection.call("/now", "again", str, 30)
     assert echo.heard == ["lost", "again"]
 
 
@@ -109,6 +109,6 @@ async def test_a_wrong_secret_is_not_taken_for_an_outage():
     async def refuse(_):
         return web.Response(status=401)
 
-    async with trunk_to(refuse) as trunk:
+    async with connection_to(refuse) as connection:
         with pytest.raises(Problem, match="another secret"):
-            await trunk.call("/now", "", str, 30)
+            await connection.call("/now", "", str, 30)

@@ -25,7 +25,8 @@ T = TypeVar("T")
 Answerer = Callable[[str, msgspec.Raw], Awaitable[object]]
 """Gets a call's path and its message, still encoded."""
 
-TRUNK_PATH = "/trunk"
+RPC_PATH = "/trunk"
+"""Its last part is also the name under which `model.roles` grants these calls."""
 _NUMBER_BYTES = 8
 _MAX_CALL_BYTES = 16_000_000
 _OPEN_WITHIN_S = 2.0
@@ -47,9 +48,9 @@ class _Reply(msgspec.Struct, array_like=True):
     refusal: tuple[int, str, str] | None = None
 
 
-async def serve_trunk(request: web.Request, answer: Answerer) -> web.StreamResponse:
+async def serve_rpc(request: web.Request, answer: Answerer) -> web.StreamResponse:
     """Answers calls until the caller leaves."""
-    trunk = web.WebSocketResponse(compress=False, max_msg_size=_MAX_CALL_BYTES)
+    websocket = web.WebSocketResponse(compress=False, max_msg_size=_MAX_CALL_BYTES)
     replying: dict[bytes, asyncio.Task[None]] = {}
 
     async def reply(number: bytes, encoded: bytes) -> None:
@@ -60,18 +61,18 @@ async def serve_trunk(request: web.Request, answer: Answerer) -> web.StreamRespo
             answered = _encode((None, (problem.status, problem.code, problem.detail)))
         replying.pop(number, None)
         with contextlib.suppress(ConnectionError):
-            await trunk.send_bytes(number + answered)
+            await websocket.send_bytes(number + answered)
 
     _end_when_cut_off(request.get_extra_info("socket"))
     try:
-        await trunk.prepare(request)
+        await websocket.prepare(request)
     except ConnectionError:  # The caller gave up while it waited to be let in.
         return web.Response(status=503)
     now, renew_at = asyncio.get_running_loop().time, 0.0
     async with asyncio.TaskGroup() as tasks:
         with contextlib.suppress(TimeoutError, ConnectionError):
             async with asyncio.timeout(_IDLE_S) as silence:
-                while (frame := await trunk.receive()).type == aiohttp.WSMsgType.BINARY:
+                while (frame := await websocket.receive()).type == aiohttp.WSMsgType.BINARY:
                     if now() > renew_at:  # A new timer for every call would cost a crowd's server 5%.
                         renew_at = now() + _IDLE_S / 10
                         silence.reschedule(renew_at + _IDLE_S)
@@ -82,10 +83,10 @@ async def serve_trunk(request: web.Request, answer: Answerer) -> web.StreamRespo
                         unwanted.cancel()
         for unwanted in replying.values():
             unwanted.cancel()
-    return trunk
+    return websocket
 
 
-class Trunk:
+class RpcConnection:
     """To one peer. It connects when it is needed, and again after a failure or after no answer for `silence_s`."""
 
     def __init__(self, session: aiohttp.ClientSession, url: str, silence_s: float | None = None) -> None:
@@ -130,24 +131,24 @@ class Trunk:
             async with asyncio.timeout(_OPEN_WITHIN_S):
                 # A peer that is given up on is not waited for.
                 patience = aiohttp.ClientWSTimeout(ws_receive=self._silence_s, ws_close=0)
-                trunk = await self._session.ws_connect(self._url + TRUNK_PATH, max_msg_size=0, timeout=patience)
-            async with trunk:
-                _end_when_cut_off(trunk.get_extra_info("socket"))
-                await run_together(self._keep_sending(trunk), self._keep_receiving(trunk))
+                websocket = await self._session.ws_connect(self._url + RPC_PATH, max_msg_size=0, timeout=patience)
+            async with websocket:
+                _end_when_cut_off(websocket.get_extra_info("socket"))
+                await run_together(self._keep_sending(websocket), self._keep_receiving(websocket))
         except (aiohttp.ClientError, OSError) as error:
             cause = error
         finally:
             for number in self._waiting:
                 self._settle(number, self._problem(cause))
 
-    async def _keep_sending(self, trunk: aiohttp.ClientWebSocketResponse) -> None:
+    async def _keep_sending(self, websocket: aiohttp.ClientWebSocketResponse) -> None:
         while True:
             message = await self._unsent.get()
             if len(message) == _NUMBER_BYTES or message[:_NUMBER_BYTES] in self._waiting:
-                await trunk.send_bytes(message)
+                await websocket.send_bytes(message)
 
-    async def _keep_receiving(self, trunk: aiohttp.ClientWebSocketResponse) -> None:
-        while (frame := await trunk.receive()).type == aiohttp.WSMsgType.BINARY:
+    async def _keep_receiving(self, websocket: aiohttp.ClientWebSocketResponse) -> None:
+        while (frame := await websocket.receive()).type == aiohttp.WSMsgType.BINARY:
             self._settle(frame.data[:_NUMBER_BYTES], frame.data[_NUMBER_BYTES:])
 
     def _settle(self, number: bytes, reply: bytes | Problem) -> None:

@@ -84,13 +84,13 @@ async def _fill(cluster: BareCluster, ledger: Ledger, history: History) -> None:
                 scan.header, archive="done", archived_twice=True, manifest=Record(digest_of(name.encode()), ())
             )
         else:
-            digest, parcel = pack_manifest(folded_values(scan))
-            held = summary_of([parcel.label, *(original.name for original in originals)])
+            digest, batch = pack_manifest(folded_values(scan))
+            held = summary_of([batch.label, *(original.name for original in originals)])
             layout = layout_of(dict.fromkeys(_HOLDERS, held), {s.name: s for s in cluster.config.stores}, ended=True)
             header = replace(scan.header, size_bytes=scan.size_bytes, manifest=Record(digest, _HOLDERS), layout=layout)
             for store in _HOLDERS:
                 (folder := cluster.folder / store / "blobs" / header.id).mkdir(parents=True)
-                (folder / parcel.label).write_bytes(parcel.body)
+                (folder / batch.label).write_bytes(batch.body)
                 for original in originals:
                     (folder / original.name).hardlink_to(original)
         header = replace(header, summary=replace(status, name=name, archive=header.archive))

@@ -1,4 +1,4 @@
-"""What it costs to make parcels of small blobs safe from a power loss, in three layouts. Give it a folder on a disk."""
+"""What it costs to make batches of small blobs safe from a power loss, in three layouts. Give it a folder on a disk."""
 
 import contextlib
 import os
@@ -11,7 +11,7 @@ from pathlib import Path
 from slicefarm.ledger.files import sync_directory
 from slicefarm.store.pack import Pack
 
-_PARCELS, _BLOBS, _BLOB = 40, 32, os.urandom(6000)
+_BATCHES, _BLOBS, _BLOB = 40, 32, os.urandom(6000)
 
 
 def files(folder: Path, blobs: dict[str, bytes]) -> None:
@@ -45,9 +45,9 @@ def measure(layout: str, folder: Path) -> str:
     ways: dict[str, Callable[[Path, dict[str, bytes]], None]] = {"files": files, "links": links}
     write = ways.get(layout, lambda _, blobs: pack.append(blobs, contextlib.nullcontext))
     began = time.monotonic(), time.process_time()
-    for parcel in range(_PARCELS):
-        write(folder, {f"projections.{parcel * _BLOBS + place}.{'0' * 32}": _BLOB for place in range(_BLOBS)})
-    each = 1e6 / (_PARCELS * _BLOBS)
+    for batch in range(_BATCHES):
+        write(folder, {f"projections.{batch * _BLOBS + place}.{'0' * 32}": _BLOB for place in range(_BLOBS)})
+    each = 1e6 / (_BATCHES * _BLOBS)
     took, spent = each * (time.monotonic() - began[0]), each * (time.process_time() - began[1])
     return f"{layout}: {took:.0f} microseconds a blob, {spent:.0f} of CPU"
 

@@ -6,8 +6,8 @@ import io
 import numpy as np
 
 from checker.workload.scans import digest
+from slicefarm.blobs.batches import BlobBatch
 from slicefarm.blobs.format import DamagedError
-from slicefarm.blobs.parcels import Parcel
 from slicefarm.blobs.slices import unpack_slice
 
 
@@ -16,7 +16,7 @@ def is_its_slice(name: str, content: bytes) -> bool:
     if not name.startswith("slices."):
         return False
     try:
-        np.save(file := io.BytesIO(), unpack_slice(name, Parcel.checked(name, content).body))
+        np.save(file := io.BytesIO(), unpack_slice(name, BlobBatch.checked(name, content).body))
     except DamagedError:
         return False
     return name.endswith(f".{digest(file.getvalue())}")

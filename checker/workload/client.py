@@ -16,7 +16,7 @@ import numpy as np
 from checker.history import Action, Call, History
 from checker.workload.scans import Pixels, Remake, Scan, digest
 from slicefarm.blobs import format as blob_format
-from slicefarm.blobs.parcels import LABEL_HEADER, Parcel
+from slicefarm.blobs.batches import LABEL_HEADER, BlobBatch
 from slicefarm.blobs.slices import unpack_slice
 from slicefarm.model.api import Accepted, ClusterStatus, Publications, ScanList, ScanStatus
 from slicefarm.model.recipe import Recipe
@@ -260,7 +260,7 @@ def _about(slot: str) -> dict[str, Any]:
 
 
 def _unpacked(slots: Sequence[str], label: str, content: bytes) -> list[dict[str, Any]]:
-    blobs = Parcel.checked(label, content).blobs
+    blobs = BlobBatch.checked(label, content).blobs
     came = [blob_slot(name) for name in label.split(",")]
     if came[0] != slots[0] or not set(came) <= set(slots) or len(set(came)) < len(came):
         raise ValueError(f"{came} came for {slots}")

@@ -16,8 +16,8 @@ from experiments.dask.layout import DaskLayout
 from experiments.dask.saved import Chunk, SavedFrames
 from slicefarm import engine
 from slicefarm.blobs.bands import Band, is_sound, unpack_bands
+from slicefarm.blobs.batches import BlobBatch
 from slicefarm.blobs.client import Stores
-from slicefarm.blobs.parcels import Parcel
 from slicefarm.blobs.protocol import BandRequest
 from slicefarm.blobs.slices import pack_slice
 from slicefarm.engine.rounding import Rounded
@@ -101,7 +101,7 @@ def store(row: int, slices: Sum | dict[int, Rounded], scan_id: str) -> tuple[int
     toolbox, packed = _toolbox(), pack_slice(slot("slices", row), *slices[row])
     stores, layout = toolbox.stores, toolbox.layout
     first = f"store-{layout.me}" if layout.placement == "nodes" else random.choice(stores.in_zone("tier"))
-    holders = toolbox.begin(stores.put_two_copies(first, scan_id, Parcel.of({packed.name: packed.blob}))).result()
+    holders = toolbox.begin(stores.put_two_copies(first, scan_id, BlobBatch.of({packed.name: packed.blob}))).result()
     return row, Record(packed.digest, holders)
 
 

@@ -12,9 +12,9 @@ from cryptography import x509
 from cryptography.x509.oid import ExtendedKeyUsageOID
 
 from slicefarm.access.tokens import Holder, seal
+from slicefarm.blobs.batches import BlobBatch
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.format import pack_blocks
-from slicefarm.blobs.parcels import Parcel
 from slicefarm.blobs.protocol import Link
 from slicefarm.ledger.client import open_ledger
 from slicefarm.model.config import Node, load_config
@@ -142,7 +142,7 @@ async def test_neither_a_worker_nor_a_store_can_replace_a_saved_copy(farm):
     frame = farm.get(f"{scan_path(scan.name)}/flats/0").content
     for role, place, put in (("worker", "slices/0", Stores.put_two_copies), ("store", "flats/0", Stores.put_copy)):
         config, (_, link) = config_of(farm, role), link_of(farm, scan, place)
-        other = Parcel.of({link.blob: pack_blocks(link.blob, np.ones(64, np.float32).tobytes())})
+        other = BlobBatch.of({link.blob: pack_blocks(link.blob, np.ones(64, np.float32).tobytes())})
         async with node_session(config) as session:
             for holder in link.holders:
                 await put(Stores(session, config, "tier"), holder, link.scan_id, other)

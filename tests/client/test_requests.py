@@ -9,8 +9,8 @@ import pytest
 from aiohttp import web
 
 from slicefarm import AsyncClient, Client, Problem, ScanSettings
+from slicefarm.blobs.batches import LABEL_HEADER
 from slicefarm.blobs.format import pack_blocks
-from slicefarm.blobs.parcels import LABEL_HEADER
 from slicefarm.client.packed import slice_digest
 from tests.client.fakes import problem, status
 

@@ -18,8 +18,8 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer as Server
 
 from slicefarm import AsyncClient, Problem
+from slicefarm.blobs.batches import LABEL_HEADER
 from slicefarm.blobs.format import pack_blocks
-from slicefarm.blobs.parcels import LABEL_HEADER
 from slicefarm.client.access import load_access
 from slicefarm.client.bulk import bulk_session
 from slicefarm.export import export_frames_async, export_slices, export_slices_async

@@ -17,7 +17,7 @@ import h5py
 import pytest
 
 from slicefarm import Client, Problem
-from slicefarm.blobs.parcels import LABEL_HEADER, Parcel
+from slicefarm.blobs.batches import LABEL_HEADER, BlobBatch
 from slicefarm.client.endpoints import Endpoints
 from slicefarm.client.volumes import SliceReader
 from slicefarm.export import export_frames, export_slices, feed, slices
@@ -237,7 +237,7 @@ def test_altered_bytes_are_never_written(finished, client, tmp_path, monkeypatch
         if "slices.5." not in names or not flips["left"]:
             return answer
         flips["left"] -= 1
-        blobs = Parcel.checked(names, answer.body).blobs.items()
+        blobs = BlobBatch.checked(names, answer.body).blobs.items()
         pieces = [bytes(blob[:-1]) + bytes([blob[-1] ^ name.startswith("slices.5.")]) for name, blob in blobs]
         return dataclasses.replace(answer, pieces=pieces)
 

@@ -18,7 +18,7 @@ from benchmarks.live_detectors import area_detector_bytes, hdf5_chunk, stream2_a
 from slicefarm.access import tokens
 from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.bands import pack_frame, read_band
-from slicefarm.blobs.parcels import Parcel
+from slicefarm.blobs.batches import BlobBatch
 from slicefarm.blobs.protocol import Link
 from slicefarm.bridges.assembly import Assembly, Frame, Geometry
 from slicefarm.bridges.dectris.messages import Image, Start, decode
@@ -67,9 +67,9 @@ BLOBS = {name: blob_format.pack_blocks(name, PIXELS.tobytes(), 100, 2) for name 
 
 
 @target(b"".join(BLOBS.values()))
-def parcel(data):
+def batch(data):
     with contextlib.suppress(blob_format.DamagedError):
-        assert b"".join(Parcel.checked(",".join(BLOBS), data).blobs.values()) == data
+        assert b"".join(BlobBatch.checked(",".join(BLOBS), data).blobs.values()) == data
 
 
 @target(BLOBS["flats.0.a"])

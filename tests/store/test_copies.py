@@ -8,8 +8,8 @@ from pathlib import Path
 
 import pytest
 
+from slicefarm.blobs.batches import BlobBatch
 from slicefarm.blobs.client import Stores
-from slicefarm.blobs.parcels import Parcel
 from slicefarm.model.errors import Problem
 from slicefarm.store import copies
 from slicefarm.store.copies import CopyWriter
@@ -19,7 +19,7 @@ from tests.coordinator.stage import config
 
 
 class WillingPeers(Stores):
-    async def put_copy(self, store, scan_id, parcel):
+    async def put_copy(self, store, scan_id, batch):
         pass
 
 
@@ -32,7 +32,7 @@ async def test_a_store_whose_disk_turned_read_only_puts_both_copies_elsewhere(tm
         patch.setattr(os, "open", refuse)
         patch.setattr(Path, "unlink", refuse)  # As Linux does, even for a file that is not there.
         writer = CopyWriter(cluster.stores[0], disk, WillingPeers(None, cluster, "tier"), pool)
-        assert sorted(await writer.write_two("5c", Parcel.of({"flats.0.abc": b"blob"}))) == ["s1", "s2"]
+        assert sorted(await writer.write_two("5c", BlobBatch.of({"flats.0.abc": b"blob"}))) == ["s1", "s2"]
 
 
 class HungDisk(Disk):
@@ -45,24 +45,24 @@ class HungDisk(Disk):
         super().write(scan_id, blobs)
 
 
-async def test_a_hung_disk_keeps_only_the_parcels_in_its_threads_and_takes_more_once_it_wakes(tmp_path):
+async def test_a_hung_disk_keeps_only_the_batches_in_its_threads_and_takes_more_once_it_wakes(tmp_path):
     cluster, disk, alive = config(), HungDisk(tmp_path), []
 
-    def parcel(index):
-        alive.append(weakref.ref(made := Parcel.of({f"flats.{index}.abc": b"blob"})))
+    def batch(index):
+        alive.append(weakref.ref(made := BlobBatch.of({f"flats.{index}.abc": b"blob"})))
         return made
 
     with Threads(2) as pool:
         writer = CopyWriter(cluster.stores[0], disk, WillingPeers(None, cluster, "tier"), pool)
         try:
-            holders = await asyncio.gather(*(writer.write_two("5c", parcel(index)) for index in range(40)))
+            holders = await asyncio.gather(*(writer.write_two("5c", batch(index)) for index in range(40)))
             assert {tuple(sorted(pair)) for pair in holders} == {("s1", "s2")}
             await asyncio.sleep(0)  # Lets the loop drop the finished tasks.
             gc.collect()
             assert sum(each() is not None for each in alive) == 2
         finally:
             disk.woken.set()
-        await asyncio.gather(*(writer.write_here("6d", parcel(index)) for index in range(5)))
+        await asyncio.gather(*(writer.write_here("6d", batch(index)) for index in range(5)))
     assert (len(disk.names("5c")), len(disk.names("6d"))) == (2, 5)
 
 
@@ -73,6 +73,6 @@ async def test_a_write_that_nobody_cancels_gives_up_on_a_hung_disk(tmp_path, mon
         writer = CopyWriter(cluster.stores[0], disk, WillingPeers(None, cluster, "tier"), pool)
         try:
             with pytest.raises(Problem, match="does not answer"):
-                await writer.write_here("5c", Parcel.of({"flats.0.a": b"x"}))
+                await writer.write_here("5c", BlobBatch.of({"flats.0.a": b"x"}))
         finally:
             disk.woken.set()

@@ -93,7 +93,7 @@ def held(disk):
     return {name: disk.read_whole("5c", name) for name in disk.listing("5c").sound}
 
 
-def test_a_new_pack_is_synced_into_its_folders_before_a_parcel_is_written_and_that_before_it_is_listed(
+def test_a_new_pack_is_synced_into_its_folders_before_a_batch_is_written_and_that_before_it_is_listed(
     disk, tmp_path, monkeypatch
 ):
     folder, steps, append = tmp_path / "blobs" / "6d", [], _native.append
@@ -113,7 +113,7 @@ def test_the_index_gets_no_line_unless_the_pack_was_synced(tmp_path):
 
 
 @pytest.mark.parametrize("index_is_written", [False, True])
-def test_a_failed_append_refuses_the_whole_parcel_and_names_none_of_it(disk, tmp_path, monkeypatch, index_is_written):
+def test_a_failed_append_refuses_the_whole_batch_and_names_none_of_it(disk, tmp_path, monkeypatch, index_is_written):
     before, append = used_bytes(tmp_path), _native.append
 
     def fail(pack, pieces, offset, index, lines, *how):
@@ -131,12 +131,12 @@ def test_a_failed_append_refuses_the_whole_parcel_and_names_none_of_it(disk, tmp
 def test_blobs_of_any_size_at_any_address_are_written_whole(disk, tmp_path):
     blobs, rng = {NAME: BLOB}, random.Random(2)
     for first in range(0, 40, 4):
-        parcel = {}
+        batch = {}
         for row in range(first, first + rng.randint(1, 4)):
             ((name, blob),) = blobs_of([row], rng.choice([4, 4000, 20_000, 600_000, 700_000])).items()
-            parcel[name] = memoryview(bytes(skip := rng.randrange(4096)) + blob)[skip:]
-        disk.write("5c", parcel)
-        blobs |= parcel
+            batch[name] = memoryview(bytes(skip := rng.randrange(4096)) + blob)[skip:]
+        disk.write("5c", batch)
+        blobs |= batch
     index = (tmp_path / "blobs/5c/index").read_bytes()
     assert held(restarted(tmp_path)) == blobs
     assert (tmp_path / "blobs/5c/index").read_bytes() == index  # Its lines covered the whole pack.

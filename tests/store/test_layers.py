@@ -7,8 +7,8 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
+from slicefarm.blobs.batches import BlobBatch
 from slicefarm.blobs.client import Stores
-from slicefarm.blobs.parcels import Parcel
 from slicefarm.engine.rounding import rounded
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.store import layers
@@ -28,20 +28,20 @@ class Peers(Stores):
     async def put(self, store, path, body):
         raise unavailable("No layers here.")
 
-    async def put_copy(self, store, scan_id, parcel):
-        self.copies[store] = bytes(parcel.body)
+    async def put_copy(self, store, scan_id, batch):
+        self.copies[store] = bytes(batch.body)
 
 
 @pytest.fixture
 def store(tmp_path):
     async def put(route, layer, peer="s1"):
         handler = next(each.handler for each in service.routes() if each.path.startswith(route))
-        request = SimpleNamespace(parcel=Parcel.of({layer.name: layer.blob}), query={"peer": peer}, path="")
+        request = SimpleNamespace(batch=BlobBatch.of({layer.name: layer.blob}), query={"peer": peer}, path="")
         return sorted(msgspec.msgpack.decode((await handler(request)).body))
 
     cluster, disk = config(), Disk(tmp_path, on_write=print, on_bad_copy=print)
     (peers := Peers(None, cluster, "tier")).copies = {}
-    receiver = SimpleNamespace(receiving=lambda request: contextlib.nullcontext((SCAN, request.parcel)))
+    receiver = SimpleNamespace(receiving=lambda request: contextlib.nullcontext((SCAN, request.batch)))
     with Threads(2) as pool:
         service = layers.LayerService("s0", disk, CopyWriter(cluster.stores[0], disk, peers, pool), receiver, peers)
         pack = tmp_path / "blobs" / SCAN / "pack"

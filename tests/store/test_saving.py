@@ -5,8 +5,8 @@ from types import SimpleNamespace
 
 import pytest
 
+from slicefarm.blobs.batches import MOST_BLOBS
 from slicefarm.blobs.client import Stores
-from slicefarm.blobs.parcels import MOST_BLOBS
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.records import OPEN, Record, ScanKeys
 from slicefarm.net.loops import run_together
@@ -24,12 +24,12 @@ from tests.coordinator.stage import config
 class RecordingPeers(Stores):
     def __init__(self, cluster):
         super().__init__(None, cluster, "tier")
-        self.parcels = []
+        self.batches = []
 
-    async def put_copy(self, store, scan_id, parcel):
+    async def put_copy(self, store, scan_id, batch):
         if scan_id == "bad":
             raise unavailable("No room.")
-        self.parcels.append((store, scan_id, list(parcel.blobs)))
+        self.batches.append((store, scan_id, list(batch.blobs)))
 
 
 class Store:
@@ -66,7 +66,7 @@ async def store(tmp_path):
         running.cancel()
 
 
-async def test_small_frames_share_parcels_by_scan_and_each_is_on_both_holders_of_its_record(store):
+async def test_small_frames_share_batches_by_scan_and_each_is_on_both_holders_of_its_record(store):
     frames = [(scan_id, index, "abc") for index in range(70) for scan_id in ("5c", "6d", "bad")]
     outcomes = await store.save(*frames)
     assert {refusal.status for refusal in outcomes[2::3]} == {503} and not await store.records("bad")
@@ -75,12 +75,12 @@ async def test_small_frames_share_parcels_by_scan_and_each_is_on_both_holders_of
             name, (here, there) = f"flats.{index}.abc", sorted(saved.first.holders)
             assert saved.created and (await store.records(scan_id))[f"flats/{index}"] == saved.first
             assert here == "s0" and name in store.disk.names(scan_id)
-            assert any(parcel[:2] == (there, scan_id) and name in parcel[2] for parcel in store.peers.parcels)
-    assert sorted(len(names) for _, _, names in store.peers.parcels) == [6, 6, MOST_BLOBS, MOST_BLOBS]
+            assert any(batch[:2] == (there, scan_id) and name in batch[2] for batch in store.peers.batches)
+    assert sorted(len(names) for _, _, names in store.peers.batches) == [6, 6, MOST_BLOBS, MOST_BLOBS]
     assert len(store.outbox.saved) == 140
 
 
-async def test_the_first_record_wins_within_a_parcel_and_against_an_earlier_one_and_spares_the_others(store):
+async def test_the_first_record_wins_within_a_batch_and_against_an_earlier_one_and_spares_the_others(store):
     await store.save(("5c", 0, "aa"))
     outcomes = await store.save(("5c", 0, "bb"), ("5c", 1, "cc"), ("5c", 1, "dd"), ("5c", 1, "cc"), ("5c", 2, "ee"))
     answers = [(saved.first.digest, saved.created) for saved in outcomes]

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from slicefarm import Client, Problem
-from slicefarm.blobs.parcels import LABEL_HEADER, Parcel
+from slicefarm.blobs.batches import LABEL_HEADER, BlobBatch
 from tests.system.commands import succeeds
 from tests.system.farm import problem_code, scan_path
 from tests.system.scans import random_scan
@@ -61,7 +61,7 @@ def test_one_request_gives_many_slices_as_they_are_stored(farm):
     farm.run(scan := random_scan(rows=100))
     path = f"{scan_path(scan.name)}/packed/slices/"
     reply = farm.get(path + ",".join(map(str, [50, *range(100)])))
-    blobs = Parcel.checked(reply.headers[LABEL_HEADER], reply.content).blobs
+    blobs = BlobBatch.checked(reply.headers[LABEL_HEADER], reply.content).blobs
     stored = {copy.name: copy.read_bytes() for copy in copies_of(farm, scan, "slices.")}
     assert next(iter(blobs)).startswith("slices.50.") and 1 < len(blobs) <= 64
     assert all(stored[name] == blob for name, blob in blobs.items())

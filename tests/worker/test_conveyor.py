@@ -40,10 +40,10 @@ def compute_all(conveyor):
 
 
 def pack(conveyor, most_unsent=100):
-    """Returns the next parcel, with a megabyte for each row."""
-    if parcel := conveyor.next_return(most_unsent):
-        parcel.slices = [SimpleNamespace(blob=bytes(10**6)) for _ in parcel.rows]
-    return parcel
+    """Returns the next batch, with a megabyte for each row."""
+    if batch := conveyor.next_return(most_unsent):
+        batch.slices = [SimpleNamespace(blob=bytes(10**6)) for _ in batch.rows]
+    return batch
 
 
 def summed(*scans, awaited=()):
@@ -132,9 +132,9 @@ def test_orders_that_answer_a_delayed_report_cost_one_heartbeat_and_not_the_work
 def test_slices_set_out_only_within_their_scans_window():
     conveyor = summed("a", "b")
     conveyor.scans["a"].windows, conveyor.scans["b"].windows = Windows(returning=0), Windows(returning=1.5e6)
-    parcels = list(iter(lambda: pack(conveyor), None))
+    batches = list(iter(lambda: pack(conveyor), None))
     sent = list(iter(conveyor.next_send, None))
-    assert len(parcels) == 32 and [parcel.job.scan.id for parcel in sent] == ["b", "b"]
+    assert len(batches) == 32 and [batch.job.scan.id for batch in sent] == ["b", "b"]
     conveyor.returned(sent[0])
     assert conveyor.next_send() and not conveyor.next_send()
     assert conveyor.waiting_bytes() == {"a": (0, 16e6), "b": (0, 15e6)}
@@ -157,14 +157,14 @@ def test_an_awaited_slice_passes_packed_ones_and_a_closed_window_and_goes_alone(
     assert conveyor.next_send().job.scan.id == "a"
 
 
-@pytest.mark.parametrize(("columns", "parcels"), [(2048, [[15], [14], [8]]), (180, [[15, 14], [8, 7, 9, 6]])])
-def test_small_slices_return_in_parcels_and_awaited_ones_take_no_others(columns, parcels):
+@pytest.mark.parametrize(("columns", "batches"), [(2048, [[15], [14], [8]]), (180, [[15, 14], [8, 7, 9, 6]])])
+def test_small_slices_return_in_batches_and_awaited_ones_take_no_others(columns, batches):
     conveyor = conveyor_with({"a": range(41)}, awaited=[14, 15])
     (job,) = conveyor.jobs.values()
     job.position, job.scan.settings = 41, replace(SETTINGS, columns=columns)
-    returned = [sorted(pack(conveyor).rows) for _ in parcels]
-    assert sorted(returned) == sorted(map(sorted, parcels))
-    assert not job.started_rows.symmetric_difference(row for rows in parcels for row in rows)
+    returned = [sorted(pack(conveyor).rows) for _ in batches]
+    assert sorted(returned) == sorted(map(sorted, batches))
+    assert not job.started_rows.symmetric_difference(row for rows in batches for row in rows)
 
 
 def test_a_job_whose_frames_do_not_come_leaves_its_lanes_to_later_ones():

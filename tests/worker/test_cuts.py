@@ -48,7 +48,7 @@ def test_a_row_whose_layer_is_still_on_its_way_returns_last():
     hear_of(conveyor, 3001, SHARE)
     job.cut_rows.add(0)
     job.cutting = {0}
-    rows = [parcel.rows[0] for parcel in iter(lambda: pack(conveyor), None)]
+    rows = [batch.rows[0] for batch in iter(lambda: pack(conveyor), None)]
     assert rows[0] == row and sorted(rows) == list(range(1, 32))
     job.cutting.clear()
     assert pack(conveyor).rows == [0]

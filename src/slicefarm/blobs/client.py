@@ -9,8 +9,8 @@ from typing import TypeVar
 import aiohttp
 import msgspec
 
+from slicefarm.blobs.batches import BlobBatch
 from slicefarm.blobs.format import Bytes
-from slicefarm.blobs.parcels import Parcel
 from slicefarm.blobs.probing import noise
 from slicefarm.blobs.protocol import (
     PRIORITY_HEADER,
@@ -72,14 +72,14 @@ class Stores:
                     greet_at[name] = time.monotonic() + _GREET_EVERY_S
             await asyncio.sleep(_GREET_AGAIN_S)
 
-    async def put_copy(self, store: str, scan_id: str, parcel: Parcel) -> None:
-        await self.put(store, f"/copies/{scan_id}/{parcel.label}", parcel.body)
+    async def put_copy(self, store: str, scan_id: str, batch: BlobBatch) -> None:
+        await self.put(store, f"/copies/{scan_id}/{batch.label}", batch.body)
 
     async def put_two_copies(
-        self, store: str, scan_id: str, parcel: Parcel, priority: Priority = Priority.BULK
+        self, store: str, scan_id: str, batch: BlobBatch, priority: Priority = Priority.BULK
     ) -> tuple[str, ...]:
-        """Sends the parcel once. Returns the two stores that synced all of it."""
-        answer = await self.put(store, f"/pairs/{scan_id}/{parcel.label}", parcel.body, priority)
+        """Sends the batch once. Returns the two stores that synced all of it."""
+        answer = await self.put(store, f"/pairs/{scan_id}/{batch.label}", batch.body, priority)
         return msgspec.msgpack.decode(answer, type=tuple[str, ...])
 
     async def put_preview(self, store: str, scan_id: str, name: str, blob: Bytes) -> None:

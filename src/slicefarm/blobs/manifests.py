@@ -6,9 +6,9 @@ from collections.abc import Mapping
 
 import msgspec
 
+from slicefarm.blobs.batches import BlobBatch
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.format import DamagedError, in_memory, pack_blocks, read_index, unpack
-from slicefarm.blobs.parcels import Parcel
 from slicefarm.blobs.protocol import BlobRequest
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.records import MANIFEST_SLOT, Record, blob_name, digest_of
@@ -18,11 +18,11 @@ MANIFEST_MISSING = "manifest_missing"
 _USUAL_BYTES = 100_000
 
 
-def pack_manifest(values: Mapping[str, bytes]) -> tuple[str, Parcel]:
+def pack_manifest(values: Mapping[str, bytes]) -> tuple[str, BlobBatch]:
     """Its digest, and the blob."""
     payload = zlib.compress(msgspec.msgpack.encode(values), 1)
     name = blob_name(MANIFEST_SLOT, digest := digest_of(payload))
-    return digest, Parcel.of({name: pack_blocks(name, payload, len(payload), 1)})
+    return digest, BlobBatch.of({name: pack_blocks(name, payload, len(payload), 1)})
 
 
 class ManifestReader:

@@ -145,7 +145,7 @@ class Link(msgspec.Struct, frozen=True, array_like=True):
     archived: bool = False
     """When the link was made. Otherwise only the last store looks in the archive, which may be slow."""
     packed_with: list[BlobName] | None = None
-    """Asks for the blob as it is stored, in one parcel with as many of these as the store has."""
+    """Asks for the blob as it is stored, in one batch with as many of these as the store has."""
 
     def path(self, key: LinkKey) -> str:
         text = base64.urlsafe_b64encode(msgspec.msgpack.encode(self)).decode()

@@ -12,9 +12,9 @@ from typing import TypeVar
 
 import numpy as np
 
+from slicefarm.blobs.batches import LABEL_HEADER, BlobBatch, blobs_a_read
 from slicefarm.blobs.format import Bytes, DamagedError
 from slicefarm.blobs.layers import BASE_HEADER
-from slicefarm.blobs.parcels import LABEL_HEADER, Parcel, blobs_a_read
 from slicefarm.blobs.slices import unpack_slice
 from slicefarm.blobs.strips import Image, npy_header
 from slicefarm.client.endpoints import Answer
@@ -81,7 +81,7 @@ class Fetcher:
         raise Problem(502, code, f"{detail} Something between the stores and this machine alters data.")
 
     def _unpack_answer(self, answer: Answer, wanted: list[int], unpack: Unpack) -> list[int]:
-        blobs = Parcel.checked(answer.headers.get(LABEL_HEADER, ""), answer.body).blobs
+        blobs = BlobBatch.checked(answer.headers.get(LABEL_HEADER, ""), answer.body).blobs
         names = {blob_slot(name).replace("layers", "slices"): name for name in blobs}
         came = {number: name for number in wanted if (name := names.get(f"{self._kind}/{number}"))}
         if not came:

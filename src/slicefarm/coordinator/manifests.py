@@ -38,23 +38,23 @@ class ManifestWriter:
 
     async def _write_to_stores(self, scan: Scan) -> Record:
         # An earlier leader may still be dropping the blob that it wrote for these values. So no name is used twice.
-        digest, parcel = pack_manifest(folded_values(scan) | {"salt": secrets.token_bytes(8)})
+        digest, batch = pack_manifest(folded_values(scan) | {"salt": secrets.token_bytes(8)})
 
         async def write(store: str) -> None:
-            await self._stores.put_copy(store, scan.id, parcel)
+            await self._stores.put_copy(store, scan.id, batch)
 
         staying = [store for store in self._term.running_tier() if store not in self._farm.catalog.draining]
         candidates = one_a_machine(self._hedger.best_first(staying), self._stores.nodes)
-        return Record(digest, tuple(await self._hedger.ask(candidates, write, len(parcel.body), need=2)))
+        return Record(digest, tuple(await self._hedger.ask(candidates, write, len(batch.body), need=2)))
 
     async def _write_to_archive(self, scan: Scan) -> Record:
         """It goes by way of one store's disk, which is erased afterwards."""
         if len(stores := one_a_machine(self._term.running_tier(), self._stores.nodes)) < 2:
             raise unavailable("No second machine can check the archive just now.")
         writer, checker = random.sample(stores, 2)
-        digest, parcel = pack_manifest(folded_values(scan))
-        request = ArchiveRequest(scan.id, list(parcel.blobs))
-        await self._stores.put_copy(writer, scan.id, parcel)
+        digest, batch = pack_manifest(folded_values(scan))
+        request = ArchiveRequest(scan.id, list(batch.blobs))
+        await self._stores.put_copy(writer, scan.id, batch)
         await self._stores.write_to_archive(writer, request)
         if set((await self._stores.check_archive(checker, request)).copies.values()) != {2}:
             raise unavailable(f"{checker} cannot find or copy the manifest that {writer} was to write.")

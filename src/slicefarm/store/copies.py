@@ -7,8 +7,8 @@ from collections import deque
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
+from slicefarm.blobs.batches import BlobBatch
 from slicefarm.blobs.client import Stores
-from slicefarm.blobs.parcels import Parcel
 from slicefarm.model.config import StoreNode, one_a_machine
 from slicefarm.model.errors import unavailable
 from slicefarm.net.hedging import Hedger
@@ -19,33 +19,33 @@ from slicefarm.store.threads import Threads
 
 T = TypeVar("T")
 
-_SAMPLED_PARCELS = 16
+_SAMPLED_BATCHES = 16
 _DISK_SILENCE_S = 60.0
-"""A shared parcel outlives its senders' requests, so it must end by itself."""
+"""A shared batch outlives its senders' requests, so it must end by itself."""
 
 
 class Writer(abc.ABC):
     def __init__(self, node: StoreNode, stores: Stores) -> None:
         self._node, self._stores, self._hedger = node, stores, Hedger(is_down=stores.is_down)
-        self.packed: deque[tuple[str, bool, int, int]] = deque(maxlen=_SAMPLED_PARCELS)
+        self.packed: deque[tuple[str, bool, int, int]] = deque(maxlen=_SAMPLED_BATCHES)
         """As in `StoreReport`."""
 
     @abc.abstractmethod
-    async def write_here(self, scan_id: str, parcel: Parcel) -> None: ...
+    async def write_here(self, scan_id: str, batch: BlobBatch) -> None: ...
 
-    async def write_two(self, scan_id: str, parcel: Parcel) -> tuple[str, ...]:
+    async def write_two(self, scan_id: str, batch: BlobBatch) -> tuple[str, ...]:
         """Returns the two stores that synced all of it. This one is among them unless its disk is full or slow."""
         for kind in ("projections", "slices"):
-            if sizes := [len(blob) for name, blob in parcel.blobs.items() if name.startswith(kind)]:
+            if sizes := [len(blob) for name, blob in batch.blobs.items() if name.startswith(kind)]:
                 self.packed.append((scan_id, kind == "slices", len(sizes), sum(sizes)))
 
         async def write(store: str) -> None:
             if store == self._node.name:
-                await self.write_here(scan_id, parcel)
+                await self.write_here(scan_id, batch)
             else:
-                await self._stores.put_copy(store, scan_id, parcel)
+                await self._stores.put_copy(store, scan_id, batch)
 
-        return await self.on_two(write, len(parcel.body))
+        return await self.on_two(write, len(batch.body))
 
     async def on_two(
         self, write: Callable[[str], Coroutine[Any, Any, None]], size_bytes: int, peer: str = ""
@@ -66,8 +66,8 @@ class CopyWriter(Writer):
         self._disk, self._pool, self.recent = disk, pool, recent or RecentFrames()
         self.disk_bytes, self.disk_busy = 0, pool.busy
 
-    async def write_here(self, scan_id: str, parcel: Parcel) -> None:
-        await self.on_disk(lambda: self._write_or_keep(scan_id, parcel), len(parcel.body))
+    async def write_here(self, scan_id: str, batch: BlobBatch) -> None:
+        await self.on_disk(lambda: self._write_or_keep(scan_id, batch), len(batch.body))
 
     async def on_disk(self, work: Callable[[], T], written_bytes: int) -> T:
         try:
@@ -78,9 +78,9 @@ class CopyWriter(Writer):
         self.disk_bytes += written_bytes
         return outcome
 
-    def _write_or_keep(self, scan_id: str, parcel: Parcel) -> None:
+    def _write_or_keep(self, scan_id: str, batch: BlobBatch) -> None:
         """A sound copy is never replaced by other bytes. It is written again, since it may be a loose file."""
-        blobs = dict(parcel.blobs)
+        blobs = dict(batch.blobs)
         for name in self._disk.held(scan_id, blobs):
             with contextlib.suppress(NoCopyError):
                 blobs[name] = self._disk.read_whole(scan_id, name)

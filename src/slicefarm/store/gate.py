@@ -21,7 +21,7 @@ REQUEST_BYTES = 1 << 15
 """What a request counts as, besides its bytes."""
 _LEAST_BYTES, _FIRST_BYTES, _MOST_BYTES = 1 << 18, 4 << 20, 512 << 20
 _TARGET_S = 0.25
-"""Parcels and syncs grow cheaper with the window. With a shorter target, a noisy machine lost throughput."""
+"""Batches and syncs grow cheaper with the window. With a shorter target, a noisy machine lost throughput."""
 _KEPT_A_TARGET = 0.95
 """Of a window that is not in use, after each `_TARGET_S`."""
 _LEAST_ROUND_S, _FORGET_AFTER_S = 0.02, 1.0

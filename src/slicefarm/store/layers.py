@@ -14,10 +14,10 @@ from dataclasses import dataclass, field
 from aiohttp import web
 
 from slicefarm.blobs import format as blob_format
+from slicefarm.blobs.batches import BlobBatch
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.format import DamagedError, Index, ReadAt
 from slicefarm.blobs.layers import base_of, joint_index, renamed
-from slicefarm.blobs.parcels import Parcel
 from slicefarm.blobs.protocol import SCAN_ID_PATTERN
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.net.front import Request, route
@@ -123,9 +123,9 @@ class LayerService:
             head = joint_index(name, [*stack.indexes.values(), index])
 
             @functools.cache
-            def whole() -> Parcel:
+            def whole() -> BlobBatch:
                 try:
-                    return Parcel.checked(name, b"".join([head, draft.read_at(early_bytes, 0), tail]))
+                    return BlobBatch.checked(name, b"".join([head, draft.read_at(early_bytes, 0), tail]))
                 except DamagedError as error:
                     raise unavailable(f"An early layer was lost: {error}.") from error
 
@@ -145,7 +145,7 @@ class LayerService:
             self._writer.packed.append((scan_id, True, 1, early_bytes))  # A whole slice has about as many.
             return message_response(await self._writer.on_two(write, len(tail), peer))
 
-    def _take(self, scan_id: str, layer: Parcel) -> tuple[_Stack, Index]:
+    def _take(self, scan_id: str, layer: BlobBatch) -> tuple[_Stack, Index]:
         """The stack that this layer goes on, for this caller alone, and the layer's index."""
         try:
             base = base_of(layer.label, layer.body)

@@ -5,8 +5,8 @@ import contextlib
 
 from aiohttp import web
 
+from slicefarm.blobs.batches import BlobBatch
 from slicefarm.blobs.client import Stores
-from slicefarm.blobs.parcels import Parcel
 from slicefarm.blobs.protocol import (
     ArchiveRequest,
     CopyRequest,
@@ -20,7 +20,7 @@ from slicefarm.net.server import message_response, read_message
 from slicefarm.store.archive import for_a_while
 from slicefarm.store.disk import Disk
 from slicefarm.store.readers import Previews
-from slicefarm.store.receiving import PARCEL_PATH, Receiver, require_kind
+from slicefarm.store.receiving import BATCH_PATH, Receiver, require_kind
 from slicefarm.store.shelf import NoCopyError
 
 
@@ -30,7 +30,7 @@ class PeerService:
 
     def routes(self) -> list[web.RouteDef]:
         return [
-            route("PUT", "/previews" + PARCEL_PATH, self._put_preview),
+            route("PUT", "/previews" + BATCH_PATH, self._put_preview),
             web.post("/scans", self._list_scans),
             web.post("/summaries", self._summarise),
             web.post("/listings", self._list_blobs),
@@ -42,8 +42,8 @@ class PeerService:
 
     async def _put_preview(self, request: Request) -> web.Response:
         require_kind(request, "previews")  # Readers would get it in place of a slice or a frame of the same name.
-        async with self._receiver.receiving(request) as (scan_id, parcel):
-            for name, blob in parcel.blobs.items():
+        async with self._receiver.receiving(request) as (scan_id, batch):
+            for name, blob in batch.blobs.items():
                 self._previews.keep(scan_id, name, blob)
         return message_response(None)
 
@@ -76,7 +76,7 @@ class PeerService:
             blob = await asyncio.to_thread(self._disk.read_whole, asked.scan_id, asked.blob)
         except NoCopyError as error:
             raise unavailable(f"This store has no sound copy of {asked.blob}.") from error
-        await self._stores.put_copy(asked.to, asked.scan_id, Parcel.of({asked.blob: blob}))
+        await self._stores.put_copy(asked.to, asked.scan_id, BlobBatch.of({asked.blob: blob}))
         return message_response(None)
 
     async def _drop(self, request: web.Request) -> web.Response:

@@ -1,8 +1,8 @@
 """How a store uses several cores: one process owns the disk, and forks others that take connections off it.
 
 Such a *helper* decrypts, parses, hashes and packs, and sends second copies. It asks the owner to write and to commit,
-a parcel at a time, and hands it every connection that wants anything else. So the disk and the ledger see one process.
-Small parcels cost more for each frame, so a helper gets connections only while those before it are busy.
+a batch at a time, and hands it every connection that wants anything else. So the disk and the ledger see one process.
+Small batches cost more for each frame, so a helper gets connections only while those before it are busy.
 """
 
 import asyncio
@@ -22,9 +22,9 @@ from typing import Any, NoReturn, TypeVar
 import msgspec
 from aiohttp import web
 
+from slicefarm.blobs.batches import BlobBatch
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.format import MAX_BLOB_BYTES, Bytes
-from slicefarm.blobs.parcels import Parcel
 from slicefarm.blobs.protocol import BandRequest
 from slicefarm.ledger.client import Ledger, Outcome
 from slicefarm.model.config import StoreNode
@@ -134,7 +134,7 @@ class Helpers:
             body, fields = memoryview(await request.read_body(MAX_BLOB_BYTES)), request.match_info
             ends = itertools.pairwise(itertools.accumulate(map(int, fields["sizes"].split(",")), initial=0))
             blobs = dict(zip(fields["label"].split(","), (body[start:end] for start, end in ends), strict=True))
-            await intake.writer.write_here(fields["scan_id"], Parcel(blobs, body))
+            await intake.writer.write_here(fields["scan_id"], BlobBatch(blobs, body))
             return message_response(None)
 
         def call(path: str, kind: Any, answer: Callable[[Any], Awaitable[object]]) -> web.RouteDef:
@@ -203,9 +203,9 @@ class Owner(Writer):
         super().__init__(node, stores)
         self._number, self._channel, self._pool = number, channel, Pool(lambda _: "", dial=self._dial)
 
-    async def write_here(self, scan_id: str, parcel: Parcel) -> None:
-        sizes = ",".join([str(len(blob)) for blob in parcel.blobs.values()])
-        await self._ask("PUT", f"/copies/{scan_id}/{parcel.label}/{sizes}", parcel.body)
+    async def write_here(self, scan_id: str, batch: BlobBatch) -> None:
+        sizes = ",".join([str(len(blob)) for blob in batch.blobs.values()])
+        await self._ask("PUT", f"/copies/{scan_id}/{batch.label}/{sizes}", batch.body)
 
     async def commit(self, commit: Commit) -> Saved:
         return await self._call("/commits", commit, Saved)

@@ -21,9 +21,9 @@ import numpy as np
 from aiohttp import web
 
 from slicefarm.blobs import format as blob_format
+from slicefarm.blobs.batches import LABEL_HEADER, READ_BYTES
 from slicefarm.blobs.format import Bytes, Index, ReadAt
 from slicefarm.blobs.layers import BASE_HEADER, above, renamed
-from slicefarm.blobs.parcels import LABEL_HEADER, READ_BYTES
 from slicefarm.blobs.pictures import reduced
 from slicefarm.blobs.protocol import Link
 from slicefarm.blobs.strips import NPY_HEADER_BYTES, STRIP_PIXELS
@@ -152,8 +152,8 @@ class ReaderService:
         if reading.link.packed_with is None:
             left_bytes, block, others = await self._content(reading)
         else:
-            parcel = functools.partial(_parcel, reading, request.headers.get(BASE_HEADER))
-            response.headers[LABEL_HEADER], left_bytes, block, others = await reading.run(parcel)
+            batch = functools.partial(_batch, reading, request.headers.get(BASE_HEADER))
+            response.headers[LABEL_HEADER], left_bytes, block, others = await reading.run(batch)
         response.content_length = left_bytes
         await response.prepare(request)
         while request.method == "GET" and block:
@@ -221,7 +221,7 @@ class ReaderService:
         return web.Response(status=307, headers={"Location": url + onward.path(self._links)})
 
 
-def _parcel(reading: _Reading, base: str | None) -> tuple[str, int, Bytes, Iterator[Bytes]]:
+def _batch(reading: _Reading, base: str | None) -> tuple[str, int, Bytes, Iterator[Bytes]]:
     """The label, the size in bytes, the first piece and the others. Only the link's own blob has to be there."""
     link, shelf, read_at, _ = reading
     index, beside = blob_format.read_index(link.blob, read_at), {}

@@ -1,12 +1,12 @@
-"""Taking parcels from other nodes, if there is memory for them, and saving them in turn."""
+"""Taking batches from other nodes, if there is memory for them, and saving them in turn."""
 
 import contextlib
 from collections.abc import AsyncIterator
 
 from aiohttp import web
 
+from slicefarm.blobs.batches import MOST_BLOBS, BlobBatch
 from slicefarm.blobs.format import MAX_BLOB_BYTES, DamagedError
-from slicefarm.blobs.parcels import MOST_BLOBS, Parcel
 from slicefarm.blobs.protocol import BLOB_PATTERN, PRIORITY_HEADER, SCAN_ID_PATTERN, Priority
 from slicefarm.model.errors import unavailable
 from slicefarm.model.roles import forbidden
@@ -17,7 +17,7 @@ from slicefarm.store.copies import Writer
 from slicefarm.store.gate import Gate, Turn
 from slicefarm.store.tally import Tally
 
-PARCEL_PATH = f"/{{scan_id:{SCAN_ID_PATTERN}}}/{{label:{BLOB_PATTERN}(?:,{BLOB_PATTERN}){{0,{MOST_BLOBS - 1}}}}}"
+BATCH_PATH = f"/{{scan_id:{SCAN_ID_PATTERN}}}/{{label:{BLOB_PATTERN}(?:,{BLOB_PATTERN}){{0,{MOST_BLOBS - 1}}}}}"
 _RATIO_OF_ROLES = 8.0
 """Roles are few, so each may take more of the allowance than a group may."""
 
@@ -29,23 +29,23 @@ class Receiver:
 
     def routes(self) -> list[web.RouteDef]:
         return [
-            route("PUT", "/copies" + PARCEL_PATH, self._put_copy),
-            route("PUT", "/pairs" + PARCEL_PATH, self._put_two_copies),
+            route("PUT", "/copies" + BATCH_PATH, self._put_copy),
+            route("PUT", "/pairs" + BATCH_PATH, self._put_two_copies),
             web.post("/greetings", _greet),
         ]
 
     async def _put_copy(self, request: Request) -> web.Response:
-        async with self.receiving(request) as (scan_id, parcel):
-            await self._writer.write_here(scan_id, parcel)
+        async with self.receiving(request) as (scan_id, batch):
+            await self._writer.write_here(scan_id, batch)
         return message_response(None)
 
     async def _put_two_copies(self, request: Request) -> web.Response:
         require_kind(request, "slices")
-        async with self.receiving(request) as (scan_id, parcel):
-            return message_response(await self._writer.write_two(scan_id, parcel))
+        async with self.receiving(request) as (scan_id, batch):
+            return message_response(await self._writer.write_two(scan_id, batch))
 
     @contextlib.asynccontextmanager
-    async def receiving(self, request: Request) -> AsyncIterator[tuple[str, Parcel]]:
+    async def receiving(self, request: Request) -> AsyncIterator[tuple[str, BlobBatch]]:
         """A request that names its priority waits at the gate, and a second copy never does.
 
         The leader has granted the link to a worker's body already. So it is read first, or a store that only waits for
@@ -53,22 +53,22 @@ class Receiver:
         """
         request.check_size(MAX_BLOB_BYTES)
         with self._allowance.holding(f"{request[ROLE]}s", request.content_length or MAX_BLOB_BYTES):
-            scan_id, parcel = request.match_info["scan_id"], await read_parcel(request)
+            scan_id, batch = request.match_info["scan_id"], await read_batch(request)
             if not (text := request.headers.get(PRIORITY_HEADER)):
-                yield scan_id, parcel
+                yield scan_id, batch
                 return
-            turn = Turn(parse(text, Priority, "The priority"), scan_id, len(parcel.body), has_arrived=True)
-            self._tally.slice_bytes += len(parcel.body)
+            turn = Turn(parse(text, Priority, "The priority"), scan_id, len(batch.body), has_arrived=True)
+            self._tally.slice_bytes += len(batch.body)
             try:
                 await self._gate.enter(turn)
-                yield scan_id, parcel
+                yield scan_id, batch
             finally:
                 self._gate.leave(turn)
 
 
-async def read_parcel(request: Request) -> Parcel:
+async def read_batch(request: Request) -> BlobBatch:
     try:
-        return Parcel.checked(request.match_info["label"], await request.read_body(MAX_BLOB_BYTES))
+        return BlobBatch.checked(request.match_info["label"], await request.read_body(MAX_BLOB_BYTES))
     except DamagedError as error:
         raise unavailable(f"Damaged on the way: {error}.") from error
 

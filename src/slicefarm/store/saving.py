@@ -1,6 +1,6 @@
 """The commit rule for packed frames: sync two copies, then write each record if there is none.
 
-Small frames of a scan go together, so a whole parcel costs one request to a peer and one append on each disk.
+Small frames of a scan go together, so a whole batch costs one request to a peer and one append on each disk.
 A frame that has set out is saved even if its sender leaves, so that a resend finds it done.
 """
 
@@ -10,7 +10,7 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from typing import NoReturn
 
-from slicefarm.blobs.parcels import MOST_BLOBS, SMALL_BYTES, Parcel
+from slicefarm.blobs.batches import MOST_BLOBS, SMALL_BYTES, BlobBatch
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import Record, blob_name
 from slicefarm.store.commits import Commit, Saved
@@ -20,12 +20,12 @@ from slicefarm.store.frames import Frame
 _GAP_A_FRAME_S, _GAP_A_SCAN_S, _MOST_GAP_S = 0.002, 0.004, 0.04
 """The busier a store is, the longer it gathers. A sender that waits for each answer is not held up."""
 _FEW_FRAMES, _FEW_FRAMES_GAPS = 8, 2.5
-"""A parcel costs as much as several frames. So a scan with fewer than that many waits for up to that many gaps."""
-_PARCEL_BYTES = 4 << 20
+"""A batch costs as much as several frames. So a scan with fewer than that many waits for up to that many gaps."""
+_BATCH_BYTES = 4 << 20
 
 
 @dataclass
-class _Batch:
+class _PendingBatch:
     since_s: float = field(default_factory=time.monotonic)
     frames: list[Frame] = field(default_factory=list)
     size_bytes: int = 0
@@ -35,7 +35,7 @@ class _Batch:
 class Saver:
     def __init__(self, writer: Writer, commit: Callable[[Commit], Awaitable[Saved]]) -> None:
         self._writer, self._commit = writer, commit
-        self._gathering: dict[str, _Batch] = {}
+        self._gathering: dict[str, _PendingBatch] = {}
         self._wanted = asyncio.Event()
         self._tasks, self._loop = asyncio.TaskGroup(), asyncio.get_running_loop()
 
@@ -43,10 +43,10 @@ class Saver:
         """The answer may cover other frames too."""
         if (batch := self._gathering.get(scan_id)) and len(batch.frames) + len(frames) > MOST_BLOBS:
             self._send_off(scan_id)
-        batch = self._gathering.get(scan_id) or self._gathering.setdefault(scan_id, _Batch())
+        batch = self._gathering.get(scan_id) or self._gathering.setdefault(scan_id, _PendingBatch())
         batch.frames += frames
         batch.size_bytes += (size_bytes := sum([len(frame.blob) for frame in frames]))
-        if size_bytes >= SMALL_BYTES or len(frames) >= _FEW_FRAMES or batch.size_bytes >= _PARCEL_BYTES:
+        if size_bytes >= SMALL_BYTES or len(frames) >= _FEW_FRAMES or batch.size_bytes >= _BATCH_BYTES:
             self._send_off(scan_id)
         self._wanted.set()
         batch.waiters.append(self._loop.create_future())
@@ -71,10 +71,10 @@ class Saver:
     def _send_off(self, scan_id: str) -> None:
         self._tasks.create_task(self._save_together(scan_id, self._gathering.pop(scan_id)))
 
-    async def _save_together(self, scan_id: str, batch: _Batch) -> None:
+    async def _save_together(self, scan_id: str, batch: _PendingBatch) -> None:
         try:
             blobs = {blob_name(frame.slot, frame.digest): frame.blob for frame in batch.frames}
-            holders = await self._writer.write_two(scan_id, Parcel.of(blobs))
+            holders = await self._writer.write_two(scan_id, BlobBatch.of(blobs))
             records = {frame.slot: Record(frame.digest, holders) for frame in reversed(batch.frames)}
             outcome: Saved | Problem = await self._commit(Commit(scan_id, records))
         except Problem as problem:

@@ -14,7 +14,7 @@ from typing import Generic, TypeVar
 
 from msgspec.structs import replace
 
-from slicefarm.blobs.parcels import slices_a_parcel
+from slicefarm.blobs.batches import slices_per_batch
 from slicefarm.blobs.slices import Packed
 from slicefarm.engine.estimates import first_cut
 from slicefarm.model.blanks import blank_digest, skipping_blanks
@@ -167,11 +167,11 @@ class Job(Generic[Pixels]):
         rows = self.task.rows if self.summed else ()
         return [row for row in rows if row not in self.started_rows and row not in self.scan.published]
 
-    def fill_parcel(self, first: int) -> list[int]:
+    def fill_batch(self, first: int) -> list[int]:
         """Small slices go with their nearest neighbours. One that is awaited takes only others that are."""
         awaited = self.scan.awaited
         alike = (row for row in self.rows_to_return() if row != first and (first not in awaited or row in awaited))
-        room = 0 if first in self.cut_rows else slices_a_parcel(self.scan.settings.slice_bytes) - 1
+        room = 0 if first in self.cut_rows else slices_per_batch(self.scan.settings.slice_bytes) - 1
         others = heapq.nsmallest(
             room, (row for row in alike if row not in self.cut_rows), key=lambda row: abs(row - first)
         )
@@ -326,11 +326,11 @@ class Conveyor(Generic[Pixels]):
         if not choices:
             return None
         _, job, row = min(choices, key=lambda choice: choice[0])
-        self.returns.append(started := Return(job, job.fill_parcel(row)))
+        self.returns.append(started := Return(job, job.fill_batch(row)))
         return started
 
     def next_send(self) -> Return[Pixels] | None:
-        """An awaited parcel has this worker's share of the link to itself, and one may always go."""
+        """An awaited batch has this worker's share of the link to itself, and one may always go."""
         sending = [each for each in self.returns if each.is_sending]
         awaited = [each for each in self.returns if each.is_awaited]
         for each in sorted(awaited or self.returns, key=lambda each: self._place(each.job)):

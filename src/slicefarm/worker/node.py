@@ -117,8 +117,8 @@ class _Worker:
             *(self._keep_stepping(partial(self._fetch_a_chunk, archive)) for archive in [False, True] * _FETCH_LANES),
             *(self._keep_stepping(self._compute_a_chunk) for _ in range(_COMPUTE_LANES)),
             self._keep_timing_starvation(),
-            *(self._keep_stepping(self._pack_a_parcel) for _ in range(self._cores)),
-            *(self._keep_stepping(self._send_a_parcel) for _ in range(MOST_SENDS)),
+            *(self._keep_stepping(self._pack_a_batch) for _ in range(self._cores)),
+            *(self._keep_stepping(self._send_a_batch) for _ in range(MOST_SENDS)),
             *(self._keep_stepping(self._cut_a_layer) for _ in range(MOST_SENDS)),
             self._keep_stepping(self._report_results),
             self._previewer.keep_previewing(self._news, self._cores),
@@ -177,18 +177,18 @@ class _Worker:
             await self._news.wait()
             self._usage.starved_s += starved * (time.monotonic() - began)
 
-    async def _pack_a_parcel(self) -> None:
-        parcel = await self._news.until(self._next_return)
-        async with self._containing_errors(parcel.job):
-            await self._pack(parcel)
+    async def _pack_a_batch(self) -> None:
+        batch = await self._news.until(self._next_return)
+        async with self._containing_errors(batch.job):
+            await self._pack(batch)
 
-    async def _pack(self, parcel: Return[Pixels]) -> None:
+    async def _pack(self, batch: Return[Pixels]) -> None:
         def pack(row: int) -> tuple[Packed, tuple[str, ...]]:
-            final = self._computer.final_slice(parcel.job, row)
-            return self._layering.last_layer(parcel.job, row, final) or (pack_slice(slot("slices", row), *final), ())
+            final = self._computer.final_slice(batch.job, row)
+            return self._layering.last_layer(batch.job, row, final) or (pack_slice(slot("slices", row), *final), ())
 
-        packed = await asyncio.wrap_future(self._packers.submit(lambda: list(map(pack, parcel.rows))))
-        parcel.slices, parcel.holders = [each for each, _ in packed], packed[0][1]
+        packed = await asyncio.wrap_future(self._packers.submit(lambda: list(map(pack, batch.rows))))
+        batch.slices, batch.holders = [each for each, _ in packed], packed[0][1]
 
     async def _cut_a_layer(self) -> None:
         job, row = await self._news.until(lambda: self._conveyor.next_cut(self._cores))
@@ -205,32 +205,32 @@ class _Worker:
         held_bytes = sum(each.job.scan.settings.slice_bytes for each in self._conveyor.returns if not each.slices)
         return self._conveyor.next_return(self._cores + 1) if self._memory.can_return_more(held_bytes) else None
 
-    async def _send_a_parcel(self) -> None:
-        parcel = await self._news.until(self._conveyor.next_send)
+    async def _send_a_batch(self) -> None:
+        batch = await self._news.until(self._conveyor.next_send)
         self._news.ring()  # The next one may be packed.
-        await self._while_held(parcel.job, self._send(parcel))
+        await self._while_held(batch.job, self._send(batch))
 
-    async def _send(self, parcel: Return[Pixels]) -> None:
-        job, scan, records = parcel.job, parcel.job.scan, list[Record]()
+    async def _send(self, batch: Return[Pixels]) -> None:
+        job, scan, records = batch.job, batch.job.scan, list[Record]()
         while not records:
             try:
-                records = await self._store(parcel, Priority.AWAITED if parcel.is_awaited else Priority.BULK)
+                records = await self._store(batch, Priority.AWAITED if batch.is_awaited else Priority.BULK)
             except Problem as problem:
                 self._complaints.add("Cannot return slices yet", problem)
                 await asyncio.sleep(_RETRY_S)
-        self._conveyor.returned(parcel)
+        self._conveyor.returned(batch)
         self._news.ring()
-        for row, record in zip(parcel.rows, records, strict=True):
+        for row, record in zip(batch.rows, records, strict=True):
             noted = replace(record, flaws=self._computer.flaws(job, row))
             check = await self._checker.last_answer(job, row)
             self._results.append(Result(self._boot, scan.id, row, scan.inputs, self._engine, noted, check))
 
-    async def _store(self, parcel: Return[Pixels], priority: Priority) -> list[Record]:
-        if parcel.holders:
-            if record := await self._layering.join(parcel.job, parcel.slices[0], parcel.holders, priority):
+    async def _store(self, batch: Return[Pixels], priority: Priority) -> list[Record]:
+        if batch.holders:
+            if record := await self._layering.join(batch.job, batch.slices[0], batch.holders, priority):
                 return [record]
-            await self._pack(parcel)  # Its layers are forgotten by now, so it is packed whole.
-        return await self._returner.store_slices(parcel.job.scan.id, parcel.slices, priority)
+            await self._pack(batch)  # Its layers are forgotten by now, so it is packed whole.
+        return await self._returner.store_slices(batch.job.scan.id, batch.slices, priority)
 
     async def _report_results(self) -> None:
         results, self._results = await self._news.until(lambda: self._results or None), []

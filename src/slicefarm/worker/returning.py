@@ -2,8 +2,8 @@
 
 from collections.abc import Sequence
 
+from slicefarm.blobs.batches import BlobBatch
 from slicefarm.blobs.client import Stores
-from slicefarm.blobs.parcels import Parcel
 from slicefarm.blobs.protocol import Priority
 from slicefarm.blobs.slices import Packed
 from slicefarm.model.config import Placement
@@ -26,13 +26,13 @@ class Returner:
 
         An awaited slice must cross the link to its reader anyway, so it goes to the tier whatever the placement.
         """
-        parcel = Parcel.of({packed.name: packed.blob for packed in slices})
+        batch = BlobBatch.of({packed.name: packed.blob for packed in slices})
         answers = await self._hedger.ask(
             self._candidates("tier" if priority is Priority.AWAITED else self._placement),
-            lambda store: self._stores.put_two_copies(store, scan_id, parcel, priority),
-            len(parcel.body),
+            lambda store: self._stores.put_two_copies(store, scan_id, batch, priority),
+            len(batch.body),
         )
-        self._usage.returned_bytes += len(parcel.body)
+        self._usage.returned_bytes += len(batch.body)
         _, holders = answers.popitem()
         return [Record(packed.digest, holders) for packed in slices]
 

@@ -8,8 +8,8 @@ from typing import Annotated
 import msgspec
 from aiohttp import web
 
+from slicefarm.blobs.batches import blobs_a_read
 from slicefarm.blobs.manifests import MANIFEST_MISSING
-from slicefarm.blobs.parcels import blobs_a_read
 from slicefarm.blobs.protocol import Link
 from slicefarm.coordinator.api.requests import scan_of, wait_s
 from slicefarm.coordinator.core.catalog import Entry

@@ -1,4 +1,4 @@
-"""Blobs of one scan that travel in one request and are synced together. A large blob is a parcel by itself."""
+"""Blobs of one scan that travel in one request and are synced together. A large blob is a batch by itself."""
 
 from collections.abc import Mapping
 from dataclasses import dataclass
@@ -11,23 +11,23 @@ MOST_BLOBS = 64
 SMALL_BYTES = 1 << 19
 """Below this, a request and its syncs cost more than the bytes do."""
 LABEL_HEADER = "Slicefarm-Blobs"
-"""Names the blobs of a parcel that goes to a reader."""
+"""Names the blobs of a batch that goes to a reader."""
 READ_BYTES = 1 << 23
-"""What the blobs of such a parcel may unpack to, unless there is only one."""
+"""What the blobs of such a batch may unpack to, unless there is only one."""
 
 
 @dataclass(frozen=True)
-class Parcel:
+class BlobBatch:
     blobs: Mapping[str, Bytes]
     body: Bytes
     """The blobs end to end. Each one's index says where it ends."""
 
     @classmethod
-    def of(cls, blobs: Mapping[str, Bytes]) -> "Parcel":
+    def of(cls, blobs: Mapping[str, Bytes]) -> "BlobBatch":
         return cls(blobs, b"".join(blobs.values()) if len(blobs) > 1 else next(iter(blobs.values())))
 
     @classmethod
-    def checked(cls, label: str, body: Bytes) -> "Parcel":
+    def checked(cls, label: str, body: Bytes) -> "BlobBatch":
         """Raises `DamagedError` unless the body is exactly the blobs that the label names, all sound."""
         blobs, rest = {}, memoryview(body)
         for name in label.split(","):
@@ -46,5 +46,5 @@ def blobs_a_read(unpacked_bytes: int) -> int:
     return min(MOST_BLOBS, max(1, READ_BYTES // unpacked_bytes))
 
 
-def slices_a_parcel(slice_bytes: int) -> int:
+def slices_per_batch(slice_bytes: int) -> int:
     return min(MOST_BLOBS, max(1, SMALL_BYTES // slice_bytes))

@@ -124,7 +124,7 @@ def test_stores_check_tokens_without_a_coordinator_and_answer_503_without_the_le
 
         farm.kill("ledger-0")
         eventually(lambda: requests.get(link).status_code == 503)
-        assert own.http.head(f"{own.ingest[0]}/v1/").status_code == 403, "A store's pulse does not need the ledger"
+        assert own.http.head(f"{own.ingest[0]}/v1/").status_code == 403, "A liveness probe does not need the ledger"
         farm.restart("ledger-0")
         own.check(scan)
 

@@ -10,8 +10,8 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer
 
 from slicefarm.ledger.client import Ledger
-from slicefarm.ledger.mark import Mark
 from slicefarm.ledger.protocol import Applied
+from slicefarm.ledger.watermark import Watermark
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.rpc import RPC_PATH, serve_rpc
 from slicefarm.net.turns import Turns
@@ -34,7 +34,7 @@ async def caller_of(member, names, connections=None):
     app.router.add_get("/{name}" + RPC_PATH, rpc)
     async with TestServer(app) as server, aiohttp.ClientSession() as session:
         urls = [str(server.make_url(f"/{name}")) for name in names]
-        async with contextlib.aclosing(Ledger(session, urls, "caller", Mark())) as ledger:
+        async with contextlib.aclosing(Ledger(session, urls, "caller", Watermark())) as ledger:
             yield ledger
 
 

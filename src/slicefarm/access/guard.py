@@ -36,7 +36,7 @@ class Guard:
         request[GROUP] = holder.group if holder else None
         if not holder:
             return await handler(request)
-        if not request.match_info.http_exception:  # Senders take a store's pulse on no route, and must not wait.
+        if not request.match_info.http_exception:  # A sender's liveness probe has no route, and must not wait.
             await self._require_in_force(holder)
         if "signature" not in request.match_info and not _reaches(holder.group, request):
             raise Problem(403, "forbidden", f"This token reaches only the scans of group {holder.group!r}.")

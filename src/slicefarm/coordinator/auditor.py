@@ -16,7 +16,7 @@ from slicefarm.blobs.client import Stores
 from slicefarm.blobs.manifests import MANIFEST_MISSING
 from slicefarm.blobs.protocol import CopyRequest, DropRequest, Listing, summary_of
 from slicefarm.coordinator.archiver import Archiver
-from slicefarm.coordinator.canvass import Canvass
+from slicefarm.coordinator.broadcast import Broadcast
 from slicefarm.coordinator.core.fleet import STORE_LOST_S
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.upkeep.audits import Outcome
@@ -46,7 +46,7 @@ class Auditor:
         self._term, self._farm, self._stores = term, term.farm, stores
         self._archiver, self._scrubber = Archiver(term, stores), Scrubber(term, stores)
         self._manifests, self._sweeper = ManifestWriter(term, stores), Sweeper(term, stores)
-        self._complaints, self._canvass = Complaints(log), Canvass(term.farm.fleet)
+        self._complaints, self._broadcast = Complaints(log), Broadcast(term.farm.fleet)
         self._archiving = asyncio.Semaphore(_SCANS_AT_ONCE // 2)
         """An archive that hangs must leave turns for repairs."""
         self._failed_targets: dict[str, float] = {}
@@ -124,7 +124,7 @@ class Auditor:
         return outcome
 
     async def _erase(self, header: Header) -> bool:
-        return (await self._canvass.ask("erase a scan", lambda store: self._stores.erase(store, header.id)))[1]
+        return (await self._broadcast.ask("erase a scan", lambda store: self._stores.erase(store, header.id)))[1]
 
     async def _delete(self, header: Header) -> Outcome:
         self._archiver.forget(header)
@@ -159,7 +159,7 @@ class Auditor:
         return Outcome(None if await self._drop(header.id, held, listings) and all_listed else _RETRY_S)
 
     async def _list(self, scan_id: str) -> tuple[dict[str, Listing], bool]:
-        return await self._canvass.ask("list a scan", lambda store: self._stores.list_blobs(store, scan_id))
+        return await self._broadcast.ask("list a scan", lambda store: self._stores.list_blobs(store, scan_id))
 
     async def _safe_to_drop(
         self, scan_id: str, drops: Mapping[str, list[str]], listings: Mapping[str, Listing]
@@ -171,7 +171,7 @@ class Auditor:
         async def read(store: str) -> list[str]:
             return await self._stores.verify(store, scan_id, sorted(staying[store])) if staying.get(store) else []
 
-        sound, _ = await self._canvass.ask("read the copies that stay", read)
+        sound, _ = await self._broadcast.ask("read the copies that stay", read)
         unproven = set[str]().union(*(blobs.difference(sound.get(store, ())) for store, blobs in staying.items()))
         return {store: [blob for blob in blobs if blob not in unproven] for store, blobs in drops.items()}
 
@@ -181,7 +181,7 @@ class Auditor:
                 await self._stores.drop(store, DropRequest(scan_id, blobs, listings[store].ticket))
                 self._farm.counters["dropped_copies"] += len(blobs)
 
-        return (await self._canvass.ask("drop needless copies", drop))[1]
+        return (await self._broadcast.ask("drop needless copies", drop))[1]
 
     async def _archive(self, scan: Scan) -> Outcome:
         """Until it is archived, the scan is looked after like any other."""

@@ -11,7 +11,7 @@ from collections import defaultdict
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.manifests import ManifestReader
 from slicefarm.blobs.protocol import Listing
-from slicefarm.coordinator.canvass import Canvass
+from slicefarm.coordinator.broadcast import Broadcast
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import MANIFEST_SLOT, Header, Record, blob_slot, contents_of
@@ -21,7 +21,7 @@ _FRESH_S = 1.0
 
 class Salvage:
     def __init__(self, fleet: Fleet, stores: Stores) -> None:
-        self._stores, self._canvass = stores, Canvass(fleet)
+        self._stores, self._broadcast = stores, Broadcast(fleet)
         self._latest: dict[str, tuple[float, dict[str, Listing]]] = {}
 
     async def listings(self, header: Header) -> dict[str, Listing]:
@@ -29,7 +29,7 @@ class Salvage:
         self._latest = {each: kept for each, kept in self._latest.items() if time.monotonic() < kept[0]}
         if kept := self._latest.get(header.id):
             return kept[1]
-        listings, _ = await self._canvass.ask("list a scan", lambda store: self._stores.list_blobs(store, header.id))
+        listings, _ = await self._broadcast.ask("list a scan", lambda store: self._stores.list_blobs(store, header.id))
         self._latest[header.id] = time.monotonic() + _FRESH_S, listings
         return listings
 

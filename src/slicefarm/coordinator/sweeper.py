@@ -11,7 +11,7 @@ import math
 import time
 
 from slicefarm.blobs.client import Stores
-from slicefarm.coordinator.canvass import Canvass
+from slicefarm.coordinator.broadcast import Broadcast
 from slicefarm.coordinator.core.fleet import STORE_LOST_S
 from slicefarm.coordinator.core.upkeep.repair import layout_of
 from slicefarm.coordinator.term import Term
@@ -33,7 +33,7 @@ _LOOK_FOR_OLD_SCANS_S = 30.0
 class Sweeper:
     def __init__(self, term: Term, stores: Stores) -> None:
         self._term, self._farm, self._stores = term, term.farm, stores
-        self._complaints, self._canvass = Complaints(log), Canvass(term.farm.fleet)
+        self._complaints, self._broadcast = Complaints(log), Broadcast(term.farm.fleet)
         self._failed_last_time = False
 
     async def run(self) -> None:
@@ -93,7 +93,7 @@ class Sweeper:
 
     async def _compare(self, headers: dict[str, Header]) -> None:
         audits, scan_ids = self._farm.audits, [header.id for header in headers.values()]
-        answers, all_told = await self._canvass.ask("summarise scans", lambda s: self._stores.summarise(s, scan_ids))
+        answers, all_told = await self._broadcast.ask("summarise scans", lambda s: self._stores.summarise(s, scan_ids))
         if not all_told and not self._failed_last_time:
             # If that store has just stopped, a thorough sweep is about to be due.
             self._failed_last_time = True
@@ -112,7 +112,9 @@ class Sweeper:
         """Whether an audit of this ended scan would find nothing to do. Asking costs far less than the audit."""
         if not header.layout or self._has_work(name, header) or self._farm.fleet.draining:
             return False
-        answers, all_told = await self._canvass.ask("summarise scans", lambda s: self._stores.summarise(s, [header.id]))
+        answers, all_told = await self._broadcast.ask(
+            "summarise scans", lambda s: self._stores.summarise(s, [header.id])
+        )
         return all_told and self._matches(header, answers)
 
     def _matches(self, header: Header, answers: dict[str, dict[str, str]]) -> bool:
@@ -178,5 +180,5 @@ class Sweeper:
 
     async def _held(self) -> dict[str, Header]:
         """The scans that any store has a copy of, by name."""
-        answers, _ = await self._canvass.ask("list its scans", self._stores.list_scans)
+        answers, _ = await self._broadcast.ask("list its scans", self._stores.list_scans)
         return await self._term.history.named(set[str]().union(*answers.values()))

@@ -11,8 +11,8 @@ from weakref import WeakValueDictionary
 
 import aiohttp
 
-from slicefarm.ledger.mark import Mark, kept_mark
 from slicefarm.ledger.protocol import MARK_FILE, PAGE_KEYS, ROLLED_BACK, Applied, Page, Reply, Request, Txn
+from slicefarm.ledger.watermark import Watermark, kept_watermark
 from slicefarm.model.config import ClusterConfig, Node, Placement
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.calls import node_session
@@ -46,8 +46,8 @@ class Outcome:
 class Ledger:
     """Calls may run concurrently and be cancelled. A 503 `Problem` means that the outcome is unknown."""
 
-    def __init__(self, session: aiohttp.ClientSession, urls: list[str], caller: str, mark: Mark) -> None:
-        self._urls, self._caller, self._mark = urls, caller, mark
+    def __init__(self, session: aiohttp.ClientSession, urls: list[str], caller: str, watermark: Watermark) -> None:
+        self._urls, self._caller, self._watermark = urls, caller, watermark
         self._connections = {url: RpcConnection(session, url) for url in urls}
         self._slots = asyncio.Semaphore(_MOST_IN_FLIGHT)
         self._slots_of_clients = asyncio.Semaphore(_MOST_FOR_CLIENTS)
@@ -112,7 +112,7 @@ class Ledger:
                     raise unavailable(f"The ledger cannot be reached. {failure}")
                 # A slow ledger always gets a long attempt, however the time before it was spent.
                 was_hasty = (patience_s := self._patience_s(waited_s)) < _LONG_ATTEMPT_S
-                request = Request(caller=self._caller, floor=self._mark.stamp, round=self._round, txn=txn)
+                request = Request(caller=self._caller, floor=self._watermark.stamp, round=self._round, txn=txn)
                 try:
                     reply = await self._attempt(member, request, patience_s + work_s)
                 except Problem as problem:
@@ -122,7 +122,7 @@ class Ledger:
                     await asyncio.sleep(_PAUSE_S)
                     continue
             if isinstance(reply, Applied):
-                self._mark.stamp = max(self._mark.stamp, reply.stamp)
+                self._watermark.stamp = max(self._watermark.stamp, reply.stamp)
                 return reply
             self._round = max(self._round, reply.round)
 
@@ -172,8 +172,8 @@ async def open_ledger(config: ClusterConfig, node: Node, seen_from: Placement = 
     """The ledger as `node` sees it. Nothing is sent until the first call."""
     urls = [config.url(member, seen_from) for member in config.ledgers]
     async with (
-        kept_mark(Path(node.data_dir) / MARK_FILE, node.name) as mark,
+        kept_watermark(Path(node.data_dir) / MARK_FILE, node.name) as watermark,
         node_session(config) as session,
-        contextlib.aclosing(Ledger(session, urls, node.name, mark)) as ledger,
+        contextlib.aclosing(Ledger(session, urls, node.name, watermark)) as ledger,
     ):
         yield ledger

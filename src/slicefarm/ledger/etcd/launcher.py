@@ -23,11 +23,11 @@ from aiohttp import web
 from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.etcd import rules
 from slicefarm.ledger.etcd.disk import Disk
+from slicefarm.ledger.etcd.incarnation import Incarnation
 from slicefarm.ledger.etcd.layout import Contents
 from slicefarm.ledger.etcd.peers import Peers, peer_routes
 from slicefarm.ledger.etcd.process import Child, Spawner, peer_url
 from slicefarm.ledger.etcd.salvage import salvage
-from slicefarm.ledger.etcd.tenure import Tenure
 from slicefarm.ledger.protocol import DiskReport, Reply, Request, Seat, Status, Version
 from slicefarm.model.config import ClusterConfig, LedgerNode
 from slicefarm.model.errors import Problem, unavailable
@@ -52,7 +52,7 @@ class Launcher:
         self._spawner = Spawner(node, keys_of(config, node), self._disk.etcd_dir)
         self._cluster: str | None = None
         self._seat: Seat | None = None
-        self._tenure: Tenure | None = None
+        self._incarnation: Incarnation | None = None
         self._report: DiskReport | None = None
         self._has_served = self._gave_up_joining = False
         self._survey_again_at = self._keep_room_at = 0.0
@@ -64,27 +64,27 @@ class Launcher:
         return peer_routes(lambda: self._running().membership, self._disk)
 
     async def status(self) -> Status:
-        tenure = self._tenure
+        incarnation = self._incarnation
         return Status(
-            serving=bool(tenure and tenure.founding),
+            serving=bool(incarnation and incarnation.founding),
             cluster=self._cluster,
             seat_id=self._seat.id if self._seat else None,
-            seats=await tenure.current_seats() if tenure else [],
-            hears=tenure.peers.heard if tenure else {},
-            invitation=tenure.invitation if tenure else None,
+            seats=await incarnation.current_seats() if incarnation else [],
+            hears=incarnation.peers.heard if incarnation else {},
+            invitation=incarnation.invitation if incarnation else None,
             gave_up_joining=self._gave_up_joining,
             etcd_version=self._spawner.version,
-            sync_s=tenure.sync_s if tenure else None,
+            sync_s=incarnation.sync_s if incarnation else None,
             disk=self._report,
         )
 
     async def apply(self, request: Request) -> Reply:
         return await self._running().apply(request)
 
-    def _running(self) -> Tenure:
-        if self._tenure is None:
+    def _running(self) -> Incarnation:
+        if self._incarnation is None:
             raise unavailable(f"{self._node.name} is not serving. {self._reason}")
-        return self._tenure
+        return self._incarnation
 
     async def run(self) -> NoReturn:
         async with node_session(self._config) as session:
@@ -95,11 +95,11 @@ class Launcher:
                 except (Problem, DamagedError, OSError) as error:
                     self._explain(str(error) or "etcd did not catch up in time.", log_after_s=0)
                 finally:
-                    if self._seat and not (self._tenure and self._tenure.votes):
+                    if self._seat and not (self._incarnation and self._incarnation.votes):
                         # etcd takes one learner at a time, so one that cannot start must leave room for another.
                         self._back_off_until = time.monotonic() + _BACK_OFF_S
-                    self._has_served |= bool(self._tenure and self._tenure.founding)
-                    self._tenure = self._seat = None  # Only now that etcd is dead may the others count on it.
+                    self._has_served |= bool(self._incarnation and self._incarnation.founding)
+                    self._incarnation = self._seat = None  # Only now that etcd is dead may the others count on it.
                 await asyncio.sleep(_LOOK_AGAIN_S)
 
     async def _step(self, peers: Peers) -> None:
@@ -165,9 +165,9 @@ class Launcher:
         log.info("Founding an etcd cluster from this disk: %d keys, %s.", len(contents.records), contents.rank)
         await self._start_afresh(contents)
         async with self._spawner.member(self._cluster, {self._node.name: peer_url(self._node)}) as child:
-            tenure = self._new_tenure(child, peers, [])
-            self._seat, self._tenure = await tenure.load(contents), tenure
-            await tenure.run_as_founder(self._cluster, contents, followers)
+            incarnation = self._new_incarnation(child, peers, [])
+            self._seat, self._incarnation = await incarnation.load(contents), incarnation
+            await incarnation.run_as_founder(self._cluster, contents, followers)
 
     async def _join(self, peers: Peers, sponsor: str, status: Status) -> None:
         assert status.cluster
@@ -180,11 +180,11 @@ class Launcher:
             log.warning("This node's etcd is older than %s's. If it is not let in, upgrade it.", sponsor)
         await self._start_afresh(Contents(rules.VOUCHING if status.serving else None))
         async with self._spawner.member(status.cluster, {self._owners[s.peer_url]: s.peer_url for s in seats}) as child:
-            self._tenure = self._new_tenure(child, peers, seats)
-            await self._tenure.run_as_joiner(self._seat)
+            self._incarnation = self._new_incarnation(child, peers, seats)
+            await self._incarnation.run_as_joiner(self._seat)
 
-    def _new_tenure(self, child: Child, peers: Peers, seats: list[Seat]) -> Tenure:
-        return Tenure(child, self._disk, peers, self._owners, seats, self._config.ledger_dead_after_s)
+    def _new_incarnation(self, child: Child, peers: Peers, seats: list[Seat]) -> Incarnation:
+        return Incarnation(child, self._disk, peers, self._owners, seats, self._config.ledger_dead_after_s)
 
     async def _take_new_seat(self, peers: Peers, sponsor: str, old_seats: list[Seat]) -> tuple[Seat, list[Seat]]:
         """Gives up the old seat for a learner's. That takes every other voter, so they hold all that this disk does.

@@ -18,25 +18,25 @@ _SAVE_EVERY_S = 1.0
 
 
 @dataclass
-class Mark:
+class Watermark:
     stamp: int = 0
 
 
 @contextlib.asynccontextmanager
-async def kept_mark(path: Path, caller: str) -> AsyncIterator[Mark]:
-    """A mark that is saved in the background. One that is missing, damaged or another caller's proves nothing."""
-    mark = Mark()
+async def kept_watermark(path: Path, caller: str) -> AsyncIterator[Watermark]:
+    """A watermark that is saved in the background. A missing, damaged or foreign one proves nothing."""
+    watermark = Watermark()
     try:
         if exists(path):
-            mark.stamp = read_file(path, dict[str, int]).get(caller, 0)
+            watermark.stamp = read_file(path, dict[str, int]).get(caller, 0)
     except (OSError, DamagedError) as error:
         log.warning("Cannot read %s, so this node cannot tell if the ledger went backwards meanwhile: %s", path, error)
-    saved, failing = mark.stamp, False
+    saved, failing = watermark.stamp, False
     closed = asyncio.Event()
 
     async def save() -> None:
         nonlocal saved, failing
-        if (stamp := mark.stamp) == saved:
+        if (stamp := watermark.stamp) == saved:
             return
         try:
             await asyncio.to_thread(write_file, path, {caller: stamp})
@@ -54,7 +54,7 @@ async def kept_mark(path: Path, caller: str) -> AsyncIterator[Mark]:
 
     saver = asyncio.create_task(save_until_closed())
     try:
-        yield mark
+        yield watermark
     finally:
         closed.set()
         await saver

@@ -42,7 +42,7 @@ _AUDIT_EVERY_S = 5.0
 _AUDIT_DUTY = 0.02
 
 
-class Tenure:
+class Incarnation:
     def __init__(
         self, child: Child, disk: Disk, peers: Peers, owners: Mapping[str, str], seats: list[Seat], dead_after_s: float
     ) -> None:

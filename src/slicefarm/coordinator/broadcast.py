@@ -12,7 +12,7 @@ T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 
-class Canvass:
+class Broadcast:
     def __init__(self, fleet: Fleet) -> None:
         self._fleet, self._complaints = fleet, Complaints(log)
 

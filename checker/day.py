@@ -30,7 +30,7 @@ BURSTS = (10, 3, 8, 2, 7)
 IN_BURST_S = 0.5
 SHAPE = (120, 32, 128)
 SCAN_S = 3.0
-SHELF_LIFE_S = 15.0
+RETENTION_S = 15.0
 READS_PER_S = 100
 SAMPLE_EVERY_S = 2.0
 
@@ -46,13 +46,13 @@ async def run_day(cluster: Cluster, seed: int, history: History, periods: int = 
     async with cluster.running(history, NewestFirst) as operator, asyncio.TaskGroup() as background:
         groups = [await Group.founded(operator, f"g{number:02}") for number in range(GROUPS)]
         scientists = [
-            Scientist(groups[owner].client, scan, groups[owner].shelf, _fork(rng))
+            Scientist(groups[owner].client, scan, groups[owner].catalog, _fork(rng))
             for owner, scan in zip(owners, scans, strict=True)
         ]
         endless = [cluster.supervise(history), _sample_usage(cluster, history)]
-        endless += [look_around(groups[0].client, groups[0].shelf, _fork(rng))]
+        endless += [look_around(groups[0].client, groups[0].catalog, _fork(rng))]
         for group, weight in zip(groups, weights, strict=True):
-            endless.append(browse(group.client, group.shelf, _fork(rng), READS_PER_S * weight / sum(weights)))
+            endless.append(browse(group.client, group.catalog, _fork(rng), READS_PER_S * weight / sum(weights)))
         tasks = [background.create_task(each) for each in endless]
 
         with contextlib.suppress(TimeoutError):  # The judge finds what is unfinished.
@@ -84,7 +84,7 @@ async def _period(work: asyncio.TaskGroup, scientists: list[Scientist], history:
         for place in range(size):
             await asyncio.sleep(start_s + burst * PERIOD_S / len(BURSTS) + place * IN_BURST_S - history.now_s())
             number, scientist = next(waiting)
-            work.create_task(scientist.work_tidily(number % 5 == 4, SHELF_LIFE_S, keep=number % 10 != 7))
+            work.create_task(scientist.work_tidily(number % 5 == 4, RETENTION_S, keep=number % 10 != 7))
     await asyncio.sleep(start_s + PERIOD_S - history.now_s())
 
 

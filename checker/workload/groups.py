@@ -27,7 +27,7 @@ LOOKS_PER_S = 15
 class Group:
     name: str
     client: Client
-    shelf: list[Scan | Remake] = field(default_factory=list)
+    catalog: list[Scan | Remake] = field(default_factory=list)
 
     @classmethod
     async def founded(cls, operator: Client, name: str) -> "Group":
@@ -38,12 +38,12 @@ class Group:
             await read_everything(self.client, made)
             await self.client.insist(self.client.recipe, made.name)
 
-        await asyncio.gather(*map(read, self.shelf))
+        await asyncio.gather(*map(read, self.catalog))
         await self.client.insist(self.client.list_scans)
 
     @property
     def scans(self) -> list[Scan]:
-        return [made for made in self.shelf if isinstance(made, Scan)]
+        return [made for made in self.catalog if isinstance(made, Scan)]
 
 
 async def look_around(client: Client, made: Sequence[Scan | Remake], rng: random.Random) -> None:
@@ -86,7 +86,7 @@ class Groups:
                 endless = [background.create_task(reader) for reader in self._readers()]
                 await asyncio.gather(
                     self._start_scans(healed, self._fork()),
-                    lend_tokens(self._operator, self._groups[0].shelf, self._revoked, healed, self._fork()),
+                    lend_tokens(self._operator, self._groups[0].catalog, self._revoked, healed, self._fork()),
                     drain_by_turns(self._operator, healed, self._fork()),
                     hoard(self._operator, f"{self._prefix}-hoarders", healed, self._fork()),
                 )
@@ -113,10 +113,10 @@ class Groups:
     def _readers(self) -> list[Coroutine[None, None, None]]:
         first, second = self._groups[:2]
         return [
-            *(browse(group.client, group.shelf, self._fork(), READS_PER_S) for group in self._groups),
-            *(look_around(group.client, group.shelf, self._fork()) for group in self._groups),
+            *(browse(group.client, group.catalog, self._fork(), READS_PER_S) for group in self._groups),
+            *(look_around(group.client, group.catalog, self._fork()) for group in self._groups),
             look_around(self._operator, self._others, self._fork()),
-            trespass(second.client, first.shelf, self._revoked, self._fork()),
+            trespass(second.client, first.catalog, self._revoked, self._fork()),
         ]
 
     async def _start_scans(self, healed: asyncio.Event, rng: random.Random) -> None:
@@ -127,7 +127,7 @@ class Groups:
                 if healed.is_set():
                     return
                 scan = replace(uneven_scan(f"{group.name}/scan-{number}", rng), searched=rng.random() < 0.5)
-                scientist = Scientist(group.client, scan, group.shelf, random.Random(rng.getrandbits(64)))
+                scientist = Scientist(group.client, scan, group.catalog, random.Random(rng.getrandbits(64)))
                 self._scientists.append(scientist)
                 work = scientist.work(next(endings), lossy=rng.random() < 0.25)
                 scientists.create_task(work).add_done_callback(lambda _: room.release())

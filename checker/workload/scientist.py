@@ -22,9 +22,9 @@ ENDINGS: tuple[Ending, ...] = get_args(Ending)
 
 
 class Scientist:
-    def __init__(self, client: Client, scan: Scan, shelf: list[Scan | Remake], rng: random.Random) -> None:
-        """Whatever is made goes on the `shelf`, where the group's readers find it."""
-        self.client, self.scan, self._shelf, self._rng = client, scan, shelf, rng
+    def __init__(self, client: Client, scan: Scan, catalog: list[Scan | Remake], rng: random.Random) -> None:
+        """Whatever is made goes into the `catalog`, where the group's readers find it."""
+        self.client, self.scan, self._catalog, self._rng = client, scan, catalog, rng
         self.detector = Detector(client, scan, random.Random(rng.getrandbits(64)))
         self._lost: list[str] = []
         self._remakes: list[Remake] = []
@@ -35,7 +35,7 @@ class Scientist:
             self._lost = [f"projections/{i}" for i in rng.sample(range(len(self.scan.angles_deg)), rng.randint(1, 3))]
         remakes = [some_remake(f"{name}-r{n}", self.scan, self._lost, rng) for n in range(rng.choice([1, 1, 2]))]
         patient, pause_s = rng.random() < 0.5, rng.choice([0, 0.02, 0.1, 0.5])
-        self._shelf.append(self.scan)
+        self._catalog.append(self.scan)
         await self.detector.send_all_but(self._lost)
         if lossy:
             await (self.detector.wait_for("stalled") if patient else client.insist(client.cancel, name))
@@ -61,14 +61,14 @@ class Scientist:
             await asyncio.sleep(pause_s)
             await self.delete(name)
 
-    async def work_tidily(self, rerun: bool, shelf_life_s: float, keep: bool) -> None:
+    async def work_tidily(self, rerun: bool, retention_s: float, keep: bool) -> None:
         """An ordinary scan: it may be re-run, is looked at for a while, and is then archived or thrown away."""
-        self._shelf.append(self.scan)
+        self._catalog.append(self.scan)
         if not await self.detector.run_tidily():
             return
         if rerun:
             await self.remake(some_remake(f"{self.scan.name}-r", self.scan, [], self._rng), archived=True)
-        await asyncio.sleep(shelf_life_s)
+        await asyncio.sleep(retention_s)
         await (self.archive if keep else self.delete)(self.scan.name)
 
     async def remake(self, remake: Remake, racing: bool = False, archived: bool = False) -> None:
@@ -103,7 +103,7 @@ class Scientist:
         # A request of unknown outcome may have landed before the source was deleted.
         if accepted := (await client.insist(client.status, remake.name)).ok:
             self._remakes.append(remake)
-            self._shelf.append(remake)
+            self._catalog.append(remake)
         return accepted
 
     async def _end(self) -> None:

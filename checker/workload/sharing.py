@@ -21,7 +21,7 @@ HOARD_EVERY_S = 40.0
 
 async def lend_tokens(
     operator: Client,
-    shelf: list[Scan | Remake],
+    catalog: list[Scan | Remake],
     revoked: list[tuple[Client, Scan]],
     healed: asyncio.Event,
     rng: random.Random,
@@ -37,13 +37,13 @@ async def lend_tokens(
     for number in itertools.count():
         if await _rest(healed, 0.5):
             return
-        if known := _accepted(operator, shelf):
+        if known := _accepted(operator, catalog):
             scan = known[max(0, len(known) - 3)]
             guest = await operator.with_new_token(token := f"{group_of(scan.name)}/guest-{number}")
             using = asyncio.create_task(keep_using(guest, scan))
             try:
                 await asyncio.sleep(rng.uniform(0.3, 2))
-                held = guest.held_status(rng.choice(guest.endpoints), _accepted(operator, shelf)[-1].name, wait_s=3)
+                held = guest.held_status(rng.choice(guest.endpoints), _accepted(operator, catalog)[-1].name, wait_s=3)
                 await asyncio.gather(held, operator.insist(operator.revoke, token))
                 revoked.append((guest, scan))
                 await asyncio.sleep(0.5)
@@ -52,8 +52,8 @@ async def lend_tokens(
             await operator.insist(operator.issue, token)
 
 
-def _accepted(client: Client, shelf: list[Scan | Remake]) -> list[Scan]:
-    return [scan for scan in shelf if isinstance(scan, Scan) and scan.name in client.ingest]
+def _accepted(client: Client, catalog: list[Scan | Remake]) -> list[Scan]:
+    return [scan for scan in catalog if isinstance(scan, Scan) and scan.name in client.ingest]
 
 
 async def _use(guest: Client, scan: Scan, rng: random.Random) -> None:
@@ -70,7 +70,7 @@ async def _use(guest: Client, scan: Scan, rng: random.Random) -> None:
 
 
 async def trespass(
-    stranger: Client, shelf: list[Scan | Remake], revoked: list[tuple[Client, Scan]], rng: random.Random
+    stranger: Client, catalog: list[Scan | Remake], revoked: list[tuple[Client, Scan]], rng: random.Random
 ) -> None:
     """Until it is cancelled, asks for another group's scans and the operator's pages, and tries revoked tokens."""
     async with asyncio.TaskGroup() as group:
@@ -78,7 +78,7 @@ async def trespass(
             await asyncio.sleep(rng.expovariate(TRESPASSES_PER_S))
             if revoked:
                 group.create_task(_use(*lately(revoked, rng), rng))
-            if known := _accepted(stranger, shelf):
+            if known := _accepted(stranger, catalog):
                 who = stranger.using(NOBODY) if rng.random() < 0.1 else stranger
                 group.create_task(who.trespass(*_forbidden(stranger, lately(known, rng), rng)))
 

@@ -20,7 +20,7 @@ from slicefarm.blobs.protocol import BandRequest
 from slicefarm.model.messages import Usage
 from slicefarm.model.records import Record, blob_name
 from slicefarm.net.calls import open_session
-from slicefarm.store.archive_shelf import ArchiveShelf
+from slicefarm.store.archive_source import ArchiveSource
 from slicefarm.store.bands import BandService
 from slicefarm.store.disk import Disk
 from slicefarm.store.recent import RecentFrames
@@ -47,7 +47,7 @@ async def stores(tmp_path):
             store = made[name] = SimpleNamespace(recent=RecentFrames(), bad=[], urgency=Urgency())
             Disk(tmp_path / name, print, print).write("5c", BLOBS)
             store.disk, store.pool = Disk(tmp_path / name, print, store.bad.append), stack.enter_context(Threads(1))
-            store.archive = ArchiveShelf(tmp_path / "archive", store.bad.append)
+            store.archive = ArchiveSource(tmp_path / "archive", store.bad.append)
             app = web.Application()
             app.add_routes(
                 BandService(store.recent, store.disk, store.pool, store.urgency, Tally(), store.archive).routes()
@@ -143,8 +143,8 @@ async def test_stores_share_the_reading_of_archived_frames_and_use_either_copy(s
         for name, blob in BLOBS.items():
             (tmp_path / folder / name).write_bytes(blob)
     asked = []
-    read_bands = ArchiveShelf.read_bands
-    monkeypatch.setattr(ArchiveShelf, "read_bands", lambda *some: asked.append(some[0]) or read_bands(*some))
+    read_bands = ArchiveSource.read_bands
+    monkeypatch.setattr(ArchiveSource, "read_bands", lambda *some: asked.append(some[0]) or read_bands(*some))
     assert await fetch((), scan_id="7e") == EVERY and set(asked) == {store.archive for store in stores.values()}
     (tmp_path / "archive/7e" / NAMES[2]).unlink()
     assert await fetch((), scan_id="7e") == EVERY and any(store.bad for store in stores.values())

@@ -14,8 +14,8 @@ from checker.lab.copies import StoredCopy, copies_in
 from slicefarm.blobs import format as blob_format
 from slicefarm.model.errors import Problem
 from slicefarm.store import _native
+from slicefarm.store.blob_source import NoCopyError
 from slicefarm.store.disk import Disk
-from slicefarm.store.shelf import NoCopyError
 
 NAME = "projections.0.abc"
 PIXELS = random.Random(1).randbytes(250)

@@ -15,7 +15,7 @@ from slicefarm.blobs.pictures import reduced
 from slicefarm.blobs.protocol import Link
 from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
 from slicefarm.model.credentials import Credentials
-from slicefarm.store.archive_shelf import ArchiveShelf
+from slicefarm.store.archive_source import ArchiveSource
 from slicefarm.store.disk import Disk
 from slicefarm.store.readers import Previews, ReaderService
 
@@ -48,7 +48,7 @@ async def read(disk, tmp_path):
 
     with ThreadPoolExecutor(2) as pool:
         app = web.Application()
-        archive = ArchiveShelf(tmp_path / "archive", lambda _: None)
+        archive = ArchiveSource(tmp_path / "archive", lambda _: None)
         app.add_routes(ReaderService(CONFIG, disk, Previews(), pool, archive).routes())
         async with TestClient(TestServer(app)) as client:
             yield read

@@ -36,8 +36,8 @@ from slicefarm.ledger.files import sync_directory, write_synced
 from slicefarm.model.errors import unavailable
 from slicefarm.model.paths import exists
 from slicefarm.net.server import message_response, read_message
+from slicefarm.store.blob_source import BAD_MEDIA, NoCopyError
 from slicefarm.store.disk import Disk, remove_folder
-from slicefarm.store.shelf import BAD_MEDIA, NoCopyError
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)

@@ -11,10 +11,10 @@ from slicefarm.blobs.format import Bytes
 from slicefarm.blobs.protocol import BLOB_PATTERN, BandRequest, BlobRequest, join_bands, split_bands
 from slicefarm.model.errors import invalid
 from slicefarm.net.server import message_response, read_message
-from slicefarm.store.archive_shelf import ArchiveShelf
+from slicefarm.store.archive_source import ArchiveSource
+from slicefarm.store.blob_source import BlobSource, NoCopyError
 from slicefarm.store.disk import Disk
 from slicefarm.store.recent import RecentFrames
-from slicefarm.store.shelf import NoCopyError, Shelf
 from slicefarm.store.tally import Tally
 from slicefarm.store.threads import Threads
 from slicefarm.store.urgency import Urgency
@@ -33,7 +33,7 @@ class BandService:
         pool: Threads,
         urgency: Urgency,
         tally: Tally,
-        archive: ArchiveShelf | None = None,
+        archive: ArchiveSource | None = None,
     ) -> None:
         self._recent, self._disk, self._pool, self._urgency, self._archive = recent, disk, pool, urgency, archive
         self._tally = tally
@@ -56,8 +56,8 @@ class BandService:
         if not all(map(_NAME.fullmatch, older)):
             raise invalid("A request for bands must name blobs.")
 
-        def read(shelf: Shelf) -> bytes:
-            found = iter(shelf.read_bands(asked.scan_id, older, asked.shape, asked.rows))
+        def read(source: BlobSource) -> bytes:
+            found = iter(source.read_bands(asked.scan_id, older, asked.shape, asked.rows))
             return join_bands([band or next(found) for band in recent] or list(found))
 
         return await self._read(asked.scan_id, older[0], read)
@@ -65,14 +65,14 @@ class BandService:
     async def _give_manifest(self, request: web.Request) -> web.Response:
         asked = await read_message(request, BlobRequest)
 
-        def read(shelf: Shelf) -> Bytes:
+        def read(source: BlobSource) -> Bytes:
             with contextlib.suppress(NoCopyError):
-                return shelf.read_whole(asked.scan_id, asked.blob)
+                return source.read_whole(asked.scan_id, asked.blob)
             return b""
 
         return message_response(await self._read(asked.scan_id, asked.blob, read))
 
-    async def _read(self, scan_id: str, name: str, read: Callable[[Shelf], T]) -> T:
+    async def _read(self, scan_id: str, name: str, read: Callable[[BlobSource], T]) -> T:
         """From this disk, unless only the archive has that blob. Scans are archived whole, so one tells for all."""
         rank = self._urgency.rank(scan_id)
         if archive := self._archive:

@@ -12,9 +12,9 @@ from slicefarm.blobs.client import Stores
 from slicefarm.model.config import StoreNode, one_a_machine
 from slicefarm.model.errors import unavailable
 from slicefarm.net.hedging import Hedger
+from slicefarm.store.blob_source import NoCopyError
 from slicefarm.store.disk import Disk
 from slicefarm.store.recent import RecentFrames
-from slicefarm.store.shelf import NoCopyError
 from slicefarm.store.threads import Threads
 
 T = TypeVar("T")

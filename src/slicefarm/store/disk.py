@@ -22,9 +22,9 @@ from slicefarm.blobs.protocol import Listing, summary_of
 from slicefarm.ledger.files import sync_directory
 from slicefarm.model.errors import unavailable
 from slicefarm.model.paths import exists
+from slicefarm.store.blob_source import BlobSource
 from slicefarm.store.lines import DIRECT_BYTES
 from slicefarm.store.pack import Extent, Pack, is_ours
-from slicefarm.store.shelf import Shelf
 
 _USUAL_RESERVE_BYTES, _MOST_RESERVE_BYTES = 256 << 20, 8 << 30
 _RESERVE_FILES = 1000
@@ -39,7 +39,7 @@ def reserve_bytes(total_bytes: int) -> int:
     return min(max(total_bytes // 100, _USUAL_RESERVE_BYTES), total_bytes // 16, _MOST_RESERVE_BYTES)
 
 
-class Disk(Shelf):
+class Disk(BlobSource):
     def __init__(self, folder: Path, on_write: Callable[[str], None], on_bad_copy: Callable[[str], None]) -> None:
         """The callbacks get the scan's id after each write, and whenever a read finds a copy missing or damaged."""
         super().__init__(folder / "blobs", on_bad_copy)

@@ -8,9 +8,9 @@ import contextlib
 from slicefarm.blobs.format import Bytes
 from slicefarm.model.errors import unavailable
 from slicefarm.store import lines
+from slicefarm.store.blob_source import NoCopyError
 from slicefarm.store.disk import Disk
 from slicefarm.store.lines import FREE, PAGE_BYTES
-from slicefarm.store.shelf import NoCopyError
 
 _HEAD_BYTES = 1 << 16
 

@@ -8,8 +8,8 @@ from collections.abc import Iterator
 
 from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.net.complaints import Complaints
+from slicefarm.store.blob_source import NoCopyError
 from slicefarm.store.disk import Disk
-from slicefarm.store.shelf import NoCopyError
 
 log = logging.getLogger(__name__)
 

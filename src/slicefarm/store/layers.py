@@ -22,11 +22,11 @@ from slicefarm.blobs.protocol import SCAN_ID_PATTERN
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.net.front import Request, route
 from slicefarm.net.server import message_response
+from slicefarm.store.blob_source import NoCopyError
 from slicefarm.store.copies import CopyWriter
 from slicefarm.store.disk import Disk
 from slicefarm.store.drafts import Draft
 from slicefarm.store.receiving import Receiver
-from slicefarm.store.shelf import NoCopyError
 
 _PATH = rf"/{{scan_id:{SCAN_ID_PATTERN}}}/{{label:layers\.[0-9]+\.[0-9a-f]+}}"
 _PEER_PATIENCE_S = 2.0
@@ -70,7 +70,7 @@ class LayerService:
 
     @contextlib.contextmanager
     def reading(self, scan_id: str, name: str) -> Iterator[ReadAt]:
-        """Like a shelf's, for an early layer."""
+        """Like that of a `BlobSource`, for an early layer."""
         if not (stack := self._by_layer.get((scan_id, name))):
             raise NoCopyError(name)
         blob = functools.cache(lambda: stack.layer(name))

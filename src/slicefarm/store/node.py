@@ -21,7 +21,7 @@ from slicefarm.net.leader import LeaderClient
 from slicefarm.net.loops import run_together
 from slicefarm.net.metrics import Meter
 from slicefarm.store.archive import ArchiveService
-from slicefarm.store.archive_shelf import ArchiveShelf
+from slicefarm.store.archive_source import ArchiveSource
 from slicefarm.store.bands import BAND_THREADS, BandService
 from slicefarm.store.commits import Committer
 from slicefarm.store.copies import CopyWriter
@@ -59,7 +59,7 @@ async def _own(
     outbox, previews = Outbox(), Previews()
     archive = Path(config.archive_dir) if config.archive_dir and node.zone == "tier" else None
     disk = Disk(Path(node.data_dir), outbox.copy_written, outbox.to_repair.add)
-    archived = ArchiveShelf(archive, outbox.to_repair.add) if archive else None
+    archived = ArchiveSource(archive, outbox.to_repair.add) if archive else None
     with (
         Threads(_WRITER_THREADS) as write_pool,
         Threads(BAND_THREADS) as band_pool,

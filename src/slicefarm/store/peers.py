@@ -18,10 +18,10 @@ from slicefarm.model.errors import unavailable
 from slicefarm.net.front import Request, route
 from slicefarm.net.server import message_response, read_message
 from slicefarm.store.archive import for_a_while
+from slicefarm.store.blob_source import NoCopyError
 from slicefarm.store.disk import Disk
 from slicefarm.store.readers import Previews
 from slicefarm.store.receiving import BATCH_PATH, Receiver, require_kind
-from slicefarm.store.shelf import NoCopyError
 
 
 class PeerService:

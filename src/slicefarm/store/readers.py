@@ -34,10 +34,10 @@ from slicefarm.net.allowance import Allowance
 from slicefarm.net.calls import pieces
 from slicefarm.net.server import GROUP, LINK_PATH
 from slicefarm.net.tls import TLS_PIECE_BYTES
-from slicefarm.store.archive_shelf import ArchiveShelf
+from slicefarm.store.archive_source import ArchiveSource
+from slicefarm.store.blob_source import BlobSource, NoCopyError
 from slicefarm.store.disk import Disk
 from slicefarm.store.layers import LayerService
-from slicefarm.store.shelf import NoCopyError, Shelf
 
 T = TypeVar("T")
 
@@ -88,7 +88,7 @@ class _Run(Protocol):
 
 class _Reading(NamedTuple):
     link: Link
-    shelf: Shelf
+    source: BlobSource
     read_at: ReadAt
     run: _Run
     """Gives a thread in which `read_at` may be called."""
@@ -101,7 +101,7 @@ class ReaderService:
         disk: Disk,
         previews: Previews,
         pool: ThreadPoolExecutor,
-        archive: ArchiveShelf | None = None,
+        archive: ArchiveSource | None = None,
         layers: LayerService | None = None,
     ) -> None:
         self._archive, self._layers = archive, layers
@@ -128,17 +128,17 @@ class ReaderService:
             return self._send_elsewhere(link)
         with self._allowance.holding(owner, size_bytes):
             response = web.StreamResponse(headers={"Content-Type": "application/octet-stream", **link.headers})
-            shelf, opening, run = self._source(link)
+            source, opening, run = self._source(link)
             try:
                 with opening as read_at, contextlib.suppress(ConnectionError):
-                    await self._stream(request, response, _Reading(link, shelf, read_at, run))
+                    await self._stream(request, response, _Reading(link, source, read_at, run))
             except NoCopyError as error:
                 if not response.prepared:
                     return self._send_elsewhere(link, self._archive_fault(link, error))
                 response.force_close()  # The reader gets too few bytes, never wrong ones.
             return response
 
-    def _source(self, link: Link) -> tuple[Shelf, contextlib.AbstractContextManager[ReadAt], _Run]:
+    def _source(self, link: Link) -> tuple[BlobSource, contextlib.AbstractContextManager[ReadAt], _Run]:
         if self._layers and link.blob.startswith("layers."):
             return self._disk, self._layers.reading(link.scan_id, link.blob), self._in_thread
         if blob := self._previews.get(link.scan_id, link.blob):
@@ -223,7 +223,7 @@ class ReaderService:
 
 def _batch(reading: _Reading, base: str | None) -> tuple[str, int, Bytes, Iterator[Bytes]]:
     """The label, the size in bytes, the first piece and the others. Only the link's own blob has to be there."""
-    link, shelf, read_at, _ = reading
+    link, source, read_at, _ = reading
     index, beside = blob_format.read_index(link.blob, read_at), {}
     head, start = (base and above(link.blob, read_at, index, base)) or (b"", 0)
     name, size_bytes = renamed(link.blob, "layers") if head else link.blob, len(head) + index.offsets[-1] - start
@@ -233,8 +233,8 @@ def _batch(reading: _Reading, base: str | None) -> tuple[str, int, Bytes, Iterat
     blob_format.verify(name, read_at)
     for other in link.packed_with or ():
         with contextlib.suppress(NoCopyError):  # The reader asks for it again.
-            if shelf.has(link.scan_id, other):
-                beside[other] = shelf.read_whole(link.scan_id, other)
+            if source.has(link.scan_id, other):
+                beside[other] = source.read_whole(link.scan_id, other)
     own = [read_at(size_bytes, 0)] if is_held else _in_pieces(read_at, size_bytes)
     blocks = itertools.chain(own, beside.values())
     return ",".join([name, *beside]), size_bytes + sum(map(len, beside.values())), _next_piece(blocks), blocks

@@ -25,7 +25,7 @@ class NoCopyError(Exception):
     """This disk has no sound copy. That says nothing about other disks."""
 
 
-class Shelf:
+class BlobSource:
     """Every method blocks, and any thread may call it."""
 
     def __init__(self, folder: Path, on_bad_copy: Callable[[str], None]) -> None:

@@ -10,7 +10,7 @@ from typing import TypeVar
 
 from slicefarm.blobs.format import ReadAt
 from slicefarm.blobs.protocol import ARCHIVE_SECOND_COPIES
-from slicefarm.store.shelf import NoCopyError, Shelf
+from slicefarm.store.blob_source import BlobSource, NoCopyError
 
 T = TypeVar("T")
 
@@ -18,7 +18,7 @@ _THREADS = 4
 _PATIENCE_S = 10.0
 
 
-class ArchiveShelf(Shelf):
+class ArchiveSource(BlobSource):
     """Entering `reading` touches nothing. All else must go through `run`."""
 
     def __init__(self, folder: Path, on_bad_copy: Callable[[str], None]) -> None:

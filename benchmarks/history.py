@@ -28,7 +28,7 @@ from slicefarm.blobs.manifests import pack_manifest
 from slicefarm.blobs.protocol import summary_of
 from slicefarm.client import AsyncClient
 from slicefarm.client.access import operator_access
-from slicefarm.coordinator.core.catalog import FORMAT_MARK, folded_values
+from slicefarm.coordinator.core.catalog import FORMAT_MARK, compacted_values
 from slicefarm.coordinator.core.indexes import Indexes
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.upkeep.repair import layout_of
@@ -84,7 +84,7 @@ async def _fill(cluster: BareCluster, ledger: Ledger, history: History) -> None:
                 scan.header, archive="done", archived_twice=True, manifest=Record(digest_of(name.encode()), ())
             )
         else:
-            digest, batch = pack_manifest(folded_values(scan))
+            digest, batch = pack_manifest(compacted_values(scan))
             held = summary_of([batch.label, *(original.name for original in originals)])
             layout = layout_of(dict.fromkeys(_HOLDERS, held), {s.name: s for s in cluster.config.stores}, ended=True)
             header = replace(scan.header, size_bytes=scan.size_bytes, manifest=Record(digest, _HOLDERS), layout=layout)

@@ -1,7 +1,7 @@
 """A farm with a dictionary for a ledger, on which tests play out stories with no sockets and no sleeps."""
 
 from slicefarm.blobs.manifests import pack_manifest
-from slicefarm.coordinator.core.catalog import Catalog, folded_values, take_batch
+from slicefarm.coordinator.core.catalog import Catalog, compacted_values, take_batch
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
 from slicefarm.model.messages import Rates, Result, StoreReport, WorkerReport
@@ -60,7 +60,7 @@ def values_of(ledger, header):
 
 def move_out(catalog, ledger, scan):
     if catalog.may_move_out(scan):
-        digest, _ = pack_manifest(values := folded_values(scan))
+        digest, _ = pack_manifest(values := compacted_values(scan))
         ledger[f"blobs/{digest}"] = values
         catalog.moved_out(scan, Record(digest, HOLDERS))
 

@@ -38,7 +38,7 @@ def with_history(complete=0, stalled=0):
         scan = stage.accept(f"{'abc'[number % 3]}/{number}", TINY)
         if number < complete:
             stage.finish(scan)
-            stage.farm.catalog.fold(scan)
+            stage.farm.catalog.compact(scan)
             move_out(stage.farm.catalog, stage.ledger, scan)
     stage.farm.time_passed(16)
     stage.wait(1)

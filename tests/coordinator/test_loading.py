@@ -111,10 +111,10 @@ async def test_a_scan_leaves_memory_only_once_its_writes_have_landed(takeover, m
 
     scan = await term.scan("g/a")
     assert not takeover.ledger.history[calls]["put"]
-    farm.catalog.fold(scan)
+    farm.catalog.compact(scan)
     del scan
-    assert farm.catalog.in_memory(takeover.scan.id).folded
+    assert farm.catalog.in_memory(takeover.scan.id).compacted
     await term.settle()
     assert not farm.catalog.in_memory(takeover.scan.id)
-    assert (await term.scan("g/a")).folded
+    assert (await term.scan("g/a")).compacted
     writing.cancel()

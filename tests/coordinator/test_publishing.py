@@ -46,12 +46,12 @@ def test_nothing_is_published_while_a_frame_is_missing(stage):
     assert not scan.publications
 
 
-def test_the_order_of_publications_survives_folding_and_takeover(stage):
+def test_the_order_of_publications_survives_compaction_and_takeover(stage):
     stage.save(scan := stage.accept("g/a", settings(rows=12)))
     rows = [11, 2, 10, 0, 1, 3, 9, 8, 7, 6, 5, 4]
     for row in rows:
         stage.result("w0", scan, row)
-    stage.farm.catalog.fold(scan)
+    stage.farm.catalog.compact(scan)
     stage.settle()
     stage.fail_over()
     again = stage.farm.catalog.in_memory(scan.id)
@@ -62,7 +62,7 @@ def test_the_order_of_publications_survives_folding_and_takeover(stage):
 
 def test_a_deleted_name_is_gone_for_ever(stage):
     stage.farm.scan_deleted(scan := stage.accept("g/a", settings()))
-    stage.farm.catalog.fold(scan)
+    stage.farm.catalog.compact(scan)
     stage.settle()
     stage.fail_over()
     entry = stage.farm.catalog.enter("g/a", headers_in(under(stage.ledger, HEADERS_PREFIX))["g/a"])

@@ -15,7 +15,7 @@ def names(stage):
 
 def with_source(stage):
     stage.finish(source := stage.accept("g/source", JOB))
-    stage.farm.catalog.fold(source)
+    stage.farm.catalog.compact(source)
     return source
 
 

@@ -46,7 +46,7 @@ def test_no_worker_hears_of_a_centre_that_a_crash_could_lose_and_the_first_one_l
 
 def saved_in_ledger(stage, name):
     stage.finish(scan := stage.accept(name, settings()))
-    stage.farm.catalog.fold(scan)
+    stage.farm.catalog.compact(scan)
     return scan
 
 

@@ -202,16 +202,16 @@ class Cluster(RuleBasedStateMachine):
 
     @rule(which=any_index, asked=st.booleans())
     def audit(self, which, asked):
-        """As the auditor does it: a scan is folded in one turn, and archived in a later one."""
+        """As the auditor does it: a scan is compacted in one turn, and archived in a later one."""
         if (scan := self.pick(which)) and scan.header.ended and scan.header.on_stores:
             if asked:
                 self.farm.archiving_requested(scan)
-            if scan.folded and scan.header.archive:
+            if scan.compacted and scan.header.archive:
                 self.farm.scan_archived(scan)
             else:
                 self.settle()
                 self.look_for_frames(scan)
-                self.farm.catalog.fold(scan)
+                self.farm.catalog.compact(scan)
 
     @rule(which=any_index)
     def move_values_to_a_blob(self, which):

@@ -163,16 +163,16 @@ class Cluster(RuleBasedStateMachine):
     def worker_crashes(self, which):
         self.workers[which] = SimulatedWorker(self.fresh(), self.worker_settings)
 
-    @rule(name=st.sampled_from("bc"), action=st.sampled_from(["cancel", "delete", "fold"]))
+    @rule(name=st.sampled_from("bc"), action=st.sampled_from(["cancel", "delete", "compact"]))
     def end_a_scan(self, name, action):
         entry = self.farm.catalog.entry(name)
         if scan := entry and self.farm.catalog.in_memory(entry.header.id):
-            if action != "fold":
+            if action != "compact":
                 (self.farm.scan_cancelled if action == "cancel" else self.farm.scan_deleted)(scan)
             elif scan.header.ended:
                 self.settle()
                 self.farm.frames_seen(scan, self.records(scan.id))
-                self.farm.catalog.fold(scan)
+                self.farm.catalog.compact(scan)
 
     @invariant()
     def publications_are_right_and_last(self):

@@ -187,13 +187,13 @@ class Auditor:
         """Until it is archived, the scan is looked after like any other."""
         await self._term.settle()  # Or a deletion under the next leader would not know to clear the archive.
         audited = None
-        if self._farm.audits.is_repair(scan.id) or not scan.folded:
+        if self._farm.audits.is_repair(scan.id) or not scan.compacted:
             audited = await self._audit(scan)
         at_risk = audited.at_risk if audited else False
         if self._archiving.locked():
             return Outcome(_RETRY_S, at_risk)
         async with self._archiving:
-            if scan.folded and await self._archiver.take_a_round(scan):
+            if scan.compacted and await self._archiver.take_a_round(scan):
                 return Outcome(0, at_risk)
         audited = audited or await self._audit(scan)  # Its slices may still have to move to the tier.
         return Outcome(0 if audited.again_in_s == 0 else _RETRY_S, audited.at_risk)
@@ -221,11 +221,11 @@ class Auditor:
 
         lost, unreachable = ([s for s in slots if s != MANIFEST_SLOT] for slots in (repairs.lost, repairs.unreachable))
         if repairs.holders.pop(MANIFEST_SLOT, None) or MANIFEST_SLOT in repairs.lost + repairs.unreachable:
-            scan.folded = False  # It returns to the ledger, and is written anew once all else is repaired.
+            scan.compacted = False  # It returns to the ledger, and is written anew once all else is repaired.
         for slot, holders in repairs.holders.items():
             scan.remember(slot, replace(records[slot], holders=holders))
         if began.ended:
-            self._farm.catalog.fold(scan)
+            self._farm.catalog.compact(scan)
         else:
             self._farm.catalog.save_records(scan, repairs.holders)
         self._farm.audits.awaits_a_store |= bool(repairs.waiting)

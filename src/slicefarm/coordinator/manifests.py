@@ -9,7 +9,7 @@ import secrets
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.manifests import pack_manifest
 from slicefarm.blobs.protocol import ArchiveRequest
-from slicefarm.coordinator.core.catalog import folded_values
+from slicefarm.coordinator.core.catalog import compacted_values
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.term import Term
 from slicefarm.model.config import one_a_machine
@@ -38,7 +38,7 @@ class ManifestWriter:
 
     async def _write_to_stores(self, scan: Scan) -> Record:
         # An earlier leader may still be dropping the blob that it wrote for these values. So no name is used twice.
-        digest, batch = pack_manifest(folded_values(scan) | {"salt": secrets.token_bytes(8)})
+        digest, batch = pack_manifest(compacted_values(scan) | {"salt": secrets.token_bytes(8)})
 
         async def write(store: str) -> None:
             await self._stores.put_copy(store, scan.id, batch)
@@ -52,7 +52,7 @@ class ManifestWriter:
         if len(stores := one_a_machine(self._term.running_tier(), self._stores.nodes)) < 2:
             raise unavailable("No second machine can check the archive just now.")
         writer, checker = random.sample(stores, 2)
-        digest, batch = pack_manifest(folded_values(scan))
+        digest, batch = pack_manifest(compacted_values(scan))
         request = ArchiveRequest(scan.id, list(batch.blobs))
         await self._stores.put_copy(writer, scan.id, batch)
         await self._stores.write_to_archive(writer, request)

@@ -153,7 +153,7 @@ class Term:
             else:
                 async with self._loaders:
                     values = await self._ledger.read_prefix(ScanKeys(scan_id).everything)
-                await self.settle()  # Had another leader folded the scan meanwhile, the pages would not add up.
+                await self.settle()  # Had another leader compacted the scan meanwhile, the pages would not add up.
             scan = self.farm.catalog.load(entry, values)
         except Problem as problem:
             if problem.code != MANIFEST_MISSING or not (other := await self.salvage.other_manifest(entry.header)):
@@ -196,7 +196,7 @@ class Term:
 
     async def look_for_frames(self, scan: Scan, since_s: float = 0) -> None:
         """Finds saved frames whose store never told us, unless a look began in the last `since_s` by the real clock."""
-        if not scan.unsaved or scan.folded:
+        if not scan.unsaved or scan.compacted:
             return
         keys, oldest = ScanKeys(scan.id), time.monotonic() - since_s
         while self._looked_at.get(scan, self._loaded_at) <= oldest:

@@ -92,13 +92,13 @@ class Header(msgspec.Struct, frozen=True):
     manifest: "Record | None" = None
     """The blob that its values have moved to."""
     summary: ScanStatus | None = None
-    """Its status for lists, while it is stalled and once it is folded."""
+    """Its status for lists, while it is stalled and once it is compacted."""
     archived_twice: bool = False
     """The archive was seen to hold two copies of it. Release 0.4.0 wrote one."""
     layout: str | None = None
     """A digest of what each store held of it, when an audit last found it whole."""
     contents: dict[str, str] = {}
-    """Its `contents_of`, once it is folded. They tell its own blobs from any others, should its manifest be lost."""
+    """Its `contents_of`, once it is compacted. They tell its own blobs from any others, should its manifest be lost."""
     predates_rounding: bool = True
     """It was accepted by 0.4.0 or earlier. Its slices are neither rounded nor stitched, whatever its settings imply."""
 
@@ -171,7 +171,7 @@ class ScanKeys:
         """Only in format 2."""
 
     def records_in(self, values: Mapping[str, bytes], only: Container[str] | None = None) -> dict[str, Record]:
-        """The records among ledger values, by slot, whether or not they were folded. `only` saves decoding."""
+        """The records among ledger values, by slot, whether or not they were compacted. `only` saves decoding."""
         loose = {
             slot: msgspec.msgpack.decode(value, type=Record)
             for key, value in values.items()

@@ -22,7 +22,7 @@ class Commit(msgspec.Struct, frozen=True):
 
 class Saved(msgspec.Struct, frozen=True):
     records: dict[str, Record]
-    """The slots' lasting records. Once the scan is not open, some may have none, or have been folded."""
+    """The slots' lasting records. Once the scan is not open, some may have none, or have been compacted."""
     created: set[str]
     scan_is_open: bool = True
 

@@ -153,7 +153,7 @@ class Catalog:
             search = _decoded(values.get(keys.search), CenterSearch)
             settings = _as_released(settings, search, header) if header.predates_rounding else settings
             scan = Scan(name, header, settings, keys.records_in(values), _decoded(values.get(keys.origin), Origin))
-            scan.folded = header.ended and header.summary is not None
+            scan.compacted = header.ended and header.summary is not None
             scan.search = search
             scan.use_found_center()
             self._entry_of[scan] = entry
@@ -162,7 +162,7 @@ class Catalog:
             stalled, told = header.phase == "stalled", header.summary
             if stalled and (not scan.unsaved or (told and len(scan.records) > told.saved_frames)):
                 self.change_phase(scan, "active")
-            elif (stalled and not told) or header.has_stale_summary or (scan.folded and not header.contents):
+            elif (stalled and not told) or header.has_stale_summary or (scan.compacted and not header.contents):
                 self.change_header(scan)
         return scan
 
@@ -201,7 +201,7 @@ class Catalog:
             self.change_phase(scan, "complete", {ScanKeys(scan.id).records + place: msgspec.msgpack.encode(record)})
 
     def save_records(self, scan: Scan, slots: Iterable[str]) -> None:
-        """For a scan that is not folded yet."""
+        """For a scan that is not compacted yet."""
         if self._loaded.get(scan.id) is scan:
             prefix = ScanKeys(scan.id).records
             for place in slots:
@@ -226,23 +226,25 @@ class Catalog:
         if scan := self._loaded.pop(scan_id, None):
             scan.header = entry.header
 
-    def fold(self, scan: Scan) -> None:
+    def compact(self, scan: Scan) -> None:
         """For a scan that has ended, and whose records are all known. Its values are in the ledger afterwards."""
-        if not scan.folded and scan.header.phase != "deleted":
-            scan.header, scan.folded = replace(scan.header, manifest=None), True
-            self._save_header(scan, folded_values(scan), [ScanKeys(scan.id).records])
+        if not scan.compacted and scan.header.phase != "deleted":
+            scan.header, scan.compacted = replace(scan.header, manifest=None), True
+            self._save_header(scan, compacted_values(scan), [ScanKeys(scan.id).records])
 
     def recall(self, scan: Scan) -> None:
-        """Brings a folded scan's values back into the ledger. An audit then writes a new manifest."""
-        scan.folded = False
-        self.fold(scan)
+        """Brings a compacted scan's values back into the ledger. An audit then writes a new manifest."""
+        scan.compacted = False
+        self.compact(scan)
 
     def may_move_out(self, scan: Scan) -> bool:
         """Whether its values are in the ledger, and need not stay there."""
-        return scan.folded and scan.header.phase != "deleted" and not scan.header.manifest and not self.users_of(scan)
+        return (
+            scan.compacted and scan.header.phase != "deleted" and not scan.header.manifest and not self.users_of(scan)
+        )
 
     def moved_out(self, scan: Scan, manifest: Record) -> None:
-        """That blob is safe, and holds the scan's present `folded_values`."""
+        """That blob is safe, and holds the scan's present `compacted_values`."""
         scan.header = replace(scan.header, manifest=manifest)
         self._save_header(scan, {}, [ScanKeys(scan.id).everything])
 
@@ -272,8 +274,8 @@ class Catalog:
     def _save_header(self, scan: Scan, put: Mapping[str, bytes], delete_prefixes: Sequence[str] = ()) -> None:
         if scan.header.phase == "deleted":
             return
-        summary = scan.status(listing_frames=False) if scan.folded or scan.header.phase == "stalled" else None
-        if scan.folded and not scan.header.contents:
+        summary = scan.status(listing_frames=False) if scan.compacted or scan.header.phase == "stalled" else None
+        if scan.compacted and not scan.header.contents:
             blobs = (blob_name(place, record.digest) for place, record in scan.records.items())
             scan.header = replace(scan.header, contents=contents_of(blobs))
         scan.header = replace(scan.header, size_bytes=scan.size_bytes, format=FORMAT, summary=summary)
@@ -298,8 +300,8 @@ class Catalog:
         return self._last_order
 
 
-def folded_values(scan: Scan) -> dict[str, bytes]:
-    """All that `Catalog.load` needs of a folded scan."""
+def compacted_values(scan: Scan) -> dict[str, bytes]:
+    """All that `Catalog.load` needs of a compacted scan."""
     return _description(scan) | {ScanKeys(scan.id).manifest: encode_manifest(scan.records)}
 
 

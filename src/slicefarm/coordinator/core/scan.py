@@ -48,7 +48,7 @@ class Scan:
         self.flaws = Flaws()
         self.checks = Checks()
         self.records: dict[str, Record] = {}
-        self.folded = False
+        self.compacted = False
         """These very records are in its manifest."""
         self.unsaved = Unsaved(settings, has_frames=not origin)
         self.feed: list[tuple[int, Record]] = []
@@ -162,7 +162,7 @@ class Scan:
     def remember(self, place: str, record: Record) -> None:
         """Takes in a new record, or new holders for a known one."""
         known = place in self.records
-        self.records[place], self.folded = record, False
+        self.records[place], self.compacted = record, False
         if (position := self.unsaved.position(place)) is not None:
             self.feed.append((position, record))
             if not known and record.digest == blank_digest(self.declared.rows, self.declared.row_bytes):

@@ -43,7 +43,7 @@ _SHAPES = {
 """Angles, rows and columns. "Usual" is what `simulate` makes by default."""
 _THREADS = 8
 _SWEEP_WIDTH, _SWEEP_STEP = 2.5, 0.5
-_POLL_S, _PATIENCE_S = 0.02, 120
+_POLL_S, _TIMEOUT_S = 0.02, 120
 Frame = tuple[FrameKind, int, Pixels]
 
 
@@ -117,7 +117,7 @@ def _by_requests(trial: Trial, api: Client | PlainHttp, scan: str, wrong: list[s
         list(pool.map(lambda frame: api.put_frame(name, *frame), frames))
 
     def complete(name: str) -> None:
-        if (status := api.wait(name, _PATIENCE_S)).state != "complete":
+        if (status := api.wait(name, _TIMEOUT_S)).state != "complete":
             raise Problem(504, "timeout", f"Gave up on {status}.")
 
     def read_all() -> None:
@@ -157,7 +157,7 @@ def _by_requests(trial: Trial, api: Client | PlainHttp, scan: str, wrong: list[s
 
 def _until(done: Callable[[], bool]) -> None:
     """A 409 means not yet."""
-    deadline = time.monotonic() + _PATIENCE_S
+    deadline = time.monotonic() + _TIMEOUT_S
     while time.monotonic() < deadline:
         try:
             if done():
@@ -166,7 +166,7 @@ def _until(done: Callable[[], bool]) -> None:
             if refusal.status != 409:
                 raise
         time.sleep(_POLL_S)
-    raise Problem(504, "timeout", f"Gave up after {_PATIENCE_S} s.")
+    raise Problem(504, "timeout", f"Gave up after {_TIMEOUT_S} s.")
 
 
 def _trial(cluster: Path, file: Path, shape: tuple[int, int, int]) -> Trial:

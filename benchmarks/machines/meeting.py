@@ -73,13 +73,13 @@ class Meeting:
         """Returns, once every machine has come, the time at which the last did."""
         url = f"{self._place.url}/{self._run}/{stage}/{self._layout.me}"
         # Once the observer has been met, its silence means that it has gone.
-        patience_s, deadline = _FAILURE_TIMEOUT_S if self._met else _TIMEOUT_S, math.inf
+        timeout_s, deadline = _FAILURE_TIMEOUT_S if self._met else _TIMEOUT_S, math.inf
         async with open_session(self._token) as session:
             while True:
                 try:
                     met_at = await call(session, url, msgspec.to_builtins(figures), float, _TIMEOUT_S)
                 except Problem as problem:
-                    deadline = min(deadline, time.monotonic() + patience_s)
+                    deadline = min(deadline, time.monotonic() + timeout_s)
                     if problem.status != 503 or time.monotonic() > deadline:
                         raise
                     await asyncio.sleep(0.2)

@@ -16,7 +16,7 @@ from experiments.dask.graphs import ScanGraph
 from experiments.dask.layout import DRIVER, DaskLayout
 from experiments.dask.saved import SavedFrames
 from slicefarm import engine
-from slicefarm.client.patience import Patience
+from slicefarm.client.retries import Retrier
 from slicefarm.ledger.client import Ledger, open_ledger
 from slicefarm.model.config import Node
 from slicefarm.model.messages import Result, WorkerOrders, WorkerReport
@@ -33,15 +33,15 @@ log = logging.getLogger(__name__)
 _LOOK_S = 0.04
 _NEW_SCANS_S = 0.25
 _PROGRESS_S = 5.0
-_START_PATIENCE_S = 600
+_START_TIMEOUT_S = 600
 _PLENTY = 1e18
-_patiently = Patience(math.inf).persist
+_retrying = Retrier(math.inf).persist
 
 
 async def run_driver(layout: DaskLayout) -> None:
     config, me = layout.config(None), Node(name=DRIVER, port=0, data_dir=str(layout.data_dir))
     async with (
-        Client(layout.scheduler_address, timeout=_START_PATIENCE_S, asynchronous=True) as client,
+        Client(layout.scheduler_address, timeout=_START_TIMEOUT_S, asynchronous=True) as client,
         node_session(for_role(config, "worker")) as session,
         open_ledger(config, me) as ledger,
         contextlib.aclosing(LeaderClient(session, config, "tier")) as leader,
@@ -74,20 +74,20 @@ class _Driver:
         async with asyncio.TaskGroup() as scans:
             while True:
                 await asyncio.sleep(_NEW_SCANS_S)
-                for value in (await _patiently(lambda: self._ledger.read_prefix(HEADERS_PREFIX))).values():
+                for value in (await _retrying(lambda: self._ledger.read_prefix(HEADERS_PREFIX))).values():
                     if not (header := msgspec.msgpack.decode(value, type=Header)).ended and header.id not in taken:
                         taken.add(header.id)
                         scans.create_task(self._reconstruct(header.id))
 
     async def _reconstruct(self, scan_id: str) -> None:
         key = ScanKeys(scan_id).settings
-        outcome = await _patiently(lambda: self._ledger.transact(read=[key]))
+        outcome = await _retrying(lambda: self._ledger.transact(read=[key]))
         frames = SavedFrames(msgspec.msgpack.decode(outcome.values[key], type=ScanSettings))
         unrecorded, stored = set(range(frames.settings.rows)), as_completed(with_results=True, loop=self._client.loop)
 
         async def look() -> None:
             await asyncio.sleep(_LOOK_S)
-            await _patiently(lambda: frames.look(self._ledger, scan_id))
+            await _retrying(lambda: frames.look(self._ledger, scan_id))
             if frames.complete:
                 log.info("The last frame is saved.")
 

@@ -14,7 +14,7 @@ from experiments.dask.layout import DaskLayout
 from experiments.dask.tasks import ENGINE, Toolbox
 from slicefarm.local.limits import raise_open_file_limit
 
-_START_PATIENCE_S = 600
+_START_TIMEOUT_S = 600
 
 
 async def _run_scheduler(layout: DaskLayout) -> None:
@@ -40,7 +40,7 @@ async def _run_worker(layout: DaskLayout) -> None:
         resources={ENGINE: 1},
         memory_limit=0.8,
         local_directory=str(layout.data_dir),
-        death_timeout=_START_PATIENCE_S,
+        death_timeout=_START_TIMEOUT_S,
         plugins=(Toolbox(layout),),
     ) as worker:
         await worker.finished()

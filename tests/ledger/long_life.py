@@ -66,7 +66,7 @@ async def measure(rig, scans, manifest_bytes):
 
 if __name__ == "__main__":
     scans, manifest_bytes = map(int, [*sys.argv[1:], 0][:2])
-    rigs.PATIENCE_S = 600
+    rigs.TIMEOUT_S = 600
     with (
         tempfile.TemporaryDirectory() as folder,
         contextlib.redirect_stdout(io.StringIO()),

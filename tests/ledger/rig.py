@@ -21,7 +21,7 @@ from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
 from slicefarm.model.errors import Problem
 from slicefarm.net.calls import call, node_session
 
-PATIENCE_S = 90
+TIMEOUT_S = 90
 ALL = (0, 1, 2)
 
 
@@ -144,7 +144,7 @@ class Rig:
         return Status()
 
     async def until(self, member, condition):
-        async with asyncio.timeout(PATIENCE_S):
+        async with asyncio.timeout(TIMEOUT_S):
             while not condition(await self.status(member)):
                 await asyncio.sleep(0.02)
 
@@ -154,12 +154,12 @@ class Rig:
 
     async def voters_become(self, *members):
         words = f"The voters are now {', '.join(f'ledger-{member}' for member in members)}."
-        async with asyncio.timeout(PATIENCE_S):
+        async with asyncio.timeout(TIMEOUT_S):
             while not any(words in self.log(member) for member in members):
                 await asyncio.sleep(0.02)
 
     async def says(self, member, words):
-        async with asyncio.timeout(PATIENCE_S):
+        async with asyncio.timeout(TIMEOUT_S):
             while words not in self.log(member):
                 await asyncio.sleep(0.02)
 
@@ -188,7 +188,7 @@ def is_alive(process):
 
 async def eventually(attempt):
     """Repeats a call while the ledger is unavailable."""
-    async with asyncio.timeout(PATIENCE_S):
+    async with asyncio.timeout(TIMEOUT_S):
         while True:
             try:
                 return await attempt()

@@ -15,7 +15,7 @@ from slicefarm.model.credentials import Credentials
 from slicefarm.net.certificates import authority_pem, node_pem
 from tests.ledger.rig import (
     ALL,
-    PATIENCE_S,
+    TIMEOUT_S,
     everything,
     is_alive,
     nothing_lost_under_load,
@@ -97,7 +97,7 @@ async def test_etcd_is_in_its_launchers_group_and_dies_with_it(etcd):
         assert os.getpgid(child.pid) == launcher.pid
         launcher.send_signal(number)
         launcher.wait()
-        async with asyncio.timeout(PATIENCE_S):
+        async with asyncio.timeout(TIMEOUT_S):
             while is_alive(child):
                 await asyncio.sleep(0.02)
 

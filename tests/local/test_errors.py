@@ -16,7 +16,7 @@ from tests.system.commands import refusal
 def test_waiting_for_a_cluster_with_another_secret_names_that(cluster_file, caplog):
     config = msgspec.structs.replace(load_config(cluster_file.with_name("config.toml")), secret="x" * 32)
     with pytest.raises(Problem, match="still waits"):
-        readiness.wait_until_whole(config, patience_s=0)
+        readiness.wait_until_whole(config, timeout_s=0)
     assert "refuses this configuration's credentials" in caplog.text
 
 

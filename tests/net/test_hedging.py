@@ -31,7 +31,7 @@ class Peers:
 
 async def test_only_as_many_peers_are_asked_as_are_needed():
     peers = Peers()
-    assert await Hedger(least_patience_s=60).ask(["a", "b", "c"], peers.ask, 1, need=2) == {"a": "A", "b": "B"}
+    assert await Hedger(least_delay_s=60).ask(["a", "b", "c"], peers.ask, 1, need=2) == {"a": "A", "b": "B"}
     assert peers.asked == ["a", "b"]
 
 
@@ -43,7 +43,7 @@ async def test_dead_and_paused_peers_are_passed_over_and_then_asked_last():
 
 
 async def test_a_peer_known_to_be_down_is_not_waited_for():
-    hedger = Hedger(least_patience_s=3600, is_down=lambda peer: peer == "paused")
+    hedger = Hedger(least_delay_s=3600, is_down=lambda peer: peer == "paused")
     assert await hedger.ask(["paused", "a"], Peers().ask, 1) == {"a": "A"}
 
 
@@ -80,7 +80,7 @@ async def test_a_slow_path_gets_few_turns_until_it_recovers_and_a_quick_one_no_m
 
 
 async def test_peers_that_are_all_slow_get_only_a_few_second_requests():
-    hedger, asked, answer = Hedger(least_patience_s=0.1), [], asyncio.Event()
+    hedger, asked, answer = Hedger(least_delay_s=0.1), [], asyncio.Event()
 
     async def slow(peer):
         asked.append(peer)

@@ -27,7 +27,7 @@ class Bottleneck:
         self.urgency.hear(["early", "late"])
 
     async def send(self, scan_id, size_bytes, is_ahead, waits_s):
-        sent_s, turn = self.now_s, Turn(BULK if is_ahead else LIVE, scan_id, size_bytes, "g", True, patience_s=1)
+        sent_s, turn = self.now_s, Turn(BULK if is_ahead else LIVE, scan_id, size_bytes, "g", True, timeout_s=1)
         try:
             await self.gate.enter(turn)
         except Problem:
@@ -102,7 +102,7 @@ class Queue:
         self.gate = self.store.gate
 
     async def add(self, priority=LIVE, scan_id="early", group="g", **options):
-        turn = Turn(priority, scan_id, 1 << 30, group, patience_s=1 if group else math.inf, **options)
+        turn = Turn(priority, scan_id, 1 << 30, group, timeout_s=1 if group else math.inf, **options)
         self.tasks[turn] = asyncio.create_task(self.gate.enter(turn))
         await asyncio.sleep(0)
         return turn

@@ -36,7 +36,7 @@ T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 _TIMEOUT_S = 5.0
-_PROBE_PATIENCE_S = 2.0
+_PROBE_GRACE_S = 2.0
 _ARCHIVE_TIMEOUT_S = 30.0
 _SLOWEST_BYTES_PER_S = 20e3
 """Hedging deals with slow peers. Timeouts only end requests that nobody is left to hedge."""
@@ -100,7 +100,7 @@ class Stores:
         await self.put(store, "/noise", noise()[:size_bytes])
 
     async def probe_disk(self, store: str, probe: Probe) -> Probed:
-        return await self._call(store, "/probes", probe, Probed, probe.seconds + _PROBE_PATIENCE_S)
+        return await self._call(store, "/probes", probe, Probed, probe.seconds + _PROBE_GRACE_S)
 
     async def list_scans(self, store: str) -> list[str]:
         return await self._call(store, "/scans", None, list[str])

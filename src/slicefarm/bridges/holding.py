@@ -22,8 +22,8 @@ SPILL_AFTER_S = 5.0
 KEEP_FREE_BYTES = 256 << 20
 _WRITERS = 8
 _OVERHEAD_BYTES = 1024
-_DISK_PATIENCE_S = 5.0
-_DELIVERY_PATIENCE_S = 2.0
+_DISK_TIMEOUT_S = 5.0
+_DELIVERY_TIMEOUT_S = 2.0
 _LOOK_AGAIN_S = 0.25
 _MOST_UNDER_WAY_BYTES, _LEAST_UNDER_WAY_BYTES = 400 << 20, 32 << 20
 _COPIES_UNDER_WAY = 3
@@ -48,10 +48,10 @@ class Holding:
 
     async def add(self, pixels: Packed, may_wait: bool) -> int | None:
         """The serial number, or None if there is no room. It may wait while the disk or the cluster makes room."""
-        deadline_s = time.monotonic() + _DISK_PATIENCE_S
+        deadline_s = time.monotonic() + _DISK_TIMEOUT_S
         while self._in_memory and self._held_bytes + _size(pixels) > self._limit_bytes:
             self._disk_fails |= time.monotonic() > deadline_s
-            if not may_wait or (self._disk_fails and time.monotonic() > self._released_s + _DELIVERY_PATIENCE_S):
+            if not may_wait or (self._disk_fails and time.monotonic() > self._released_s + _DELIVERY_TIMEOUT_S):
                 return None
             self._crowded.ring()
             await self._freed.wait(_LOOK_AGAIN_S)

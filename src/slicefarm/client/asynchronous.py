@@ -25,7 +25,7 @@ from slicefarm.client.early import EarlyLayers
 from slicefarm.client.endpoints import Answer, Endpoints
 from slicefarm.client.ingest import Ingest
 from slicefarm.client.packed import Fetcher, checked_slice, slice_digest
-from slicefarm.client.patience import Patience
+from slicefarm.client.retries import Retrier
 from slicefarm.client.tasks import all_of
 from slicefarm.client.volumes import POLL_S, SliceReader, require_hope
 from slicefarm.model.api import (
@@ -91,11 +91,11 @@ class AsyncClient:
         if not endpoints or isinstance(endpoints, str):
             raise invalid("Give a list of at least one endpoint URL.")
         self._session = open_session(token, authority=authority)
-        patience = Patience(patience_s)
-        self._endpoints = Endpoints(self._session, endpoints, patience)
+        retrier = Retrier(patience_s)
+        self._endpoints = Endpoints(self._session, endpoints, retrier)
         self._bulk_session = bulk_session(token, authority)
-        self._bulk = Endpoints(self._bulk_session, endpoints, patience)
-        self._ingest = Ingest(self._session, patience)
+        self._bulk = Endpoints(self._bulk_session, endpoints, retrier)
+        self._ingest = Ingest(self._session, retrier)
         self._open_scans: dict[str, _OpenScan] = {}
 
     @classmethod
@@ -227,7 +227,7 @@ class AsyncClient:
     def slice_reader(self, scan: str, slice_bytes: int) -> SliceReader:
         """What `volume` and exports read with."""
         status, feed = functools.partial(self._held_status, scan), functools.partial(self.publications, scan)
-        stores = Endpoints(self._bulk_session if slice_bytes >= _BULK_BYTES else self._session, [""], Patience(0))
+        stores = Endpoints(self._bulk_session if slice_bytes >= _BULK_BYTES else self._session, [""], Retrier(0))
         early = EarlyLayers(
             lambda after: self._ask(LayerLinks, "GET", f"{scan_path(scan)}/layers?after={after}"), stores
         )
@@ -256,7 +256,7 @@ class AsyncClient:
         A row that is not there after `wait_s` is NaN. Raises 409 `no_preview` if none is.
         """
         deadline, path = time.monotonic() + wait_s, f"{scan_path(scan)}/overview?size={size}"
-        stores, images = Endpoints(self._session, [""], Patience(0)), dict[int, Preview]()
+        stores, images = Endpoints(self._session, [""], Retrier(0)), dict[int, Preview]()
 
         async def fetch(rows: Iterator[OverviewRow], assumed: list[str]) -> None:
             for each in rows:

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 import aiohttp
 from yarl import URL
 
-from slicefarm.client.patience import Patience, pause_s
+from slicefarm.client.retries import Retrier, pause_s
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.calls import exchange
 
@@ -47,8 +47,8 @@ class Endpoints:
     While nothing is answered, all of a client's requests together may retry only twice as often as a single one.
     """
 
-    def __init__(self, session: aiohttp.ClientSession, urls: Sequence[str], patience: Patience) -> None:
-        self._session, self._patience = session, patience
+    def __init__(self, session: aiohttp.ClientSession, urls: Sequence[str], retrier: Retrier) -> None:
+        self._session, self._retrier = session, retrier
         self._urls = [url.rstrip("/") for url in urls]
         self._turns = itertools.cycle(self._urls)
         self._current = next(self._turns)
@@ -84,7 +84,7 @@ class Endpoints:
                     self._outage = None
                 raise
 
-        return await self._patience.persist(attempt)
+        return await self._retrier.persist(attempt)
 
     def _spend_a_retry(self) -> None:
         """Unless another request has only just retried. Then this one fails as the last did, without being sent."""

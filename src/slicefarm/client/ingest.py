@@ -18,7 +18,7 @@ from typing import Any
 import aiohttp
 
 from slicefarm.blobs.chunks import MOST_FRAMES_A_REQUEST, MOST_SHARED_REQUEST_BYTES, SIZES_HEADER
-from slicefarm.client.patience import Patience
+from slicefarm.client.retries import Retrier
 from slicefarm.model.errors import Problem
 from slicefarm.net.calls import pool_of
 from slicefarm.net.connections import Bytes
@@ -44,8 +44,8 @@ class _Batch:
 
 
 class Ingest:
-    def __init__(self, session: aiohttp.ClientSession, patience: Patience) -> None:
-        self._pool, self._patience = pool_of(session), patience
+    def __init__(self, session: aiohttp.ClientSession, retrier: Retrier) -> None:
+        self._pool, self._retrier = pool_of(session), retrier
         self._gathering: dict[tuple[str, bool], _Batch] = {}
         self._under_way, self._last_turn, self._turns = Counter[str](), Counter[str](), itertools.count(1)
         self._refused_at: dict[str, float] = {}
@@ -136,7 +136,7 @@ class Ingest:
                 if time.monotonic() - began > _SLOW_S:
                     self._wary_until = time.monotonic() + _WARY_S
 
-        await self._patience.persist(attempt)
+        await self._retrier.persist(attempt)
 
     def _choose(self, urls: Sequence[str]) -> str:
         """The least busy, and suspects last. Otherwise they take turns, in an order of this sender's own."""

@@ -10,7 +10,7 @@ import msgspec
 from slicefarm.access.tokens import TRUST_S, IssuedToken, TokenList, TokenRecord, TokenRequest
 from slicefarm.client.access import Access
 from slicefarm.client.endpoints import Endpoints
-from slicefarm.client.patience import Patience
+from slicefarm.client.retries import Retrier
 from slicefarm.model.scan import scan_name
 from slicefarm.net.calls import open_session
 
@@ -36,7 +36,7 @@ class Tokens:
 @contextlib.asynccontextmanager
 async def open_tokens(access: Access, patience_s: float = 30) -> AsyncIterator[Tokens]:
     async with open_session(access.token, authority=access.authority) as session:
-        yield Tokens(Endpoints(session, access.endpoints, Patience(patience_s)))
+        yield Tokens(Endpoints(session, access.endpoints, Retrier(patience_s)))
 
 
 def _path(group: str) -> str:

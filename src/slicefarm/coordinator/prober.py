@@ -17,7 +17,7 @@ from slicefarm.net.complaints import Complaints
 log = logging.getLogger(__name__)
 
 _LOOK_EVERY_S = 0.05
-_PATIENCE_S = 1.5
+_GRACE_S = 1.5
 _WORKERS_A_STORE = 8
 """More would only queue there."""
 
@@ -68,7 +68,7 @@ class Prober:
         for worker in workers:
             worker.has_news = True
         farm.changed.update(stores)
-        await self._term.until(order.id, lambda: len(answers) == len(stores), probe.seconds + _PATIENCE_S)
+        await self._term.until(order.id, lambda: len(answers) == len(stores), probe.seconds + _GRACE_S)
         farm.fleet.link_probe = None
         if 2 * len(answers) <= len(stores):
             raise unavailable(f"Only {len(answers)} of {len(stores)} workers answered.")

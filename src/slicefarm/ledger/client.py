@@ -54,7 +54,7 @@ class Ledger:
         self._slots_of_groups = WeakValueDictionary[str, asyncio.Semaphore]()
         self._member = urls[0]
         self._choosing = asyncio.Lock()
-        self._pings = Hedger(least_patience_s=_PAUSE_S)
+        self._pings = Hedger(least_delay_s=_PAUSE_S)
         self._round = 0
         self._latency_s = 0.0
         self._alarm_logged = False
@@ -111,10 +111,10 @@ class Ledger:
                 if (waited_s := time.monotonic() - began) > _RETRY_FOR_S + 2 * work_s and not was_hasty:
                     raise unavailable(f"The ledger cannot be reached. {failure}")
                 # A slow ledger always gets a long attempt, however the time before it was spent.
-                was_hasty = (patience_s := self._patience_s(waited_s)) < _LONG_ATTEMPT_S
+                was_hasty = (timeout_s := self._timeout_s(waited_s)) < _LONG_ATTEMPT_S
                 request = Request(caller=self._caller, floor=self._watermark.stamp, round=self._round, txn=txn)
                 try:
-                    reply = await self._attempt(member, request, patience_s + work_s)
+                    reply = await self._attempt(member, request, timeout_s + work_s)
                 except Problem as problem:
                     self._raise_if_final(problem)
                     await self._give_up(member, request)
@@ -144,7 +144,7 @@ class Ledger:
     async def _ping(self, member: str) -> None:
         await self._connections[member].call("/ping", None, type(None), 2 * _CHOOSING_S)
 
-    def _patience_s(self, waited_s: float) -> float:
+    def _timeout_s(self, waited_s: float) -> float:
         """Short while another member, or a new leader, may do better. After that the ledger may just be slow."""
         if len(self._urls) == 1:
             return _RETRY_FOR_S

@@ -10,12 +10,12 @@ from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import HEADERS_PREFIX, Header, headers_in
 
-_PATIENCE_S = 60
+_TIMEOUT_S = 60
 
 
 def archived_scans(config: ClusterConfig, ledgers: Supervised) -> dict[str, Header]:
     """By name. It waits for the ledgers to start."""
-    deadline = time.monotonic() + _PATIENCE_S
+    deadline = time.monotonic() + _TIMEOUT_S
     with ThreadPoolExecutor(1) as thread:  # The caller may be inside an event loop already.
         while True:
             try:

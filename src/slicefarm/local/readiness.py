@@ -22,20 +22,20 @@ from slicefarm.net.tls import trusting
 
 log = logging.getLogger(__name__)
 
-_PATIENCE_S = 60
-_PATIENCE_S_PER_PROCESS = 1
+_TIMEOUT_S = 60
+_TIMEOUT_S_PER_PROCESS = 1
 _NAMED = 10
 _STEADY_S = 1.5
 """Longer than it takes the leader to miss a store, or a standby to miss the leader."""
 
 
 def wait_until_ready(config: ClusterConfig, workers: list[str], processes: Supervised) -> None:
-    access, patience_s = operator_access(config), _PATIENCE_S + _PATIENCE_S_PER_PROCESS * len(processes.programs)
-    deadline = time.monotonic() + patience_s
+    access, timeout_s = operator_access(config), _TIMEOUT_S + _TIMEOUT_S_PER_PROCESS * len(processes.programs)
+    deadline = time.monotonic() + timeout_s
     while lacking := _lacking(config, access, workers) if processes.all_running() else "its processes":
         if time.monotonic() > deadline:
             advice = f" See the logs in {processes.programs[0].log_file.parent}." if processes.programs else ""
-            raise unavailable(f"After {patience_s} s the cluster still waits for {lacking}.{advice}")
+            raise unavailable(f"After {timeout_s} s the cluster still waits for {lacking}.{advice}")
         time.sleep(0.05)
 
 
@@ -44,18 +44,18 @@ def retire(config: ClusterConfig, workers: list[str]) -> None:
     _ask(config.coordinators[0], operator_access(config), "POST", "/v1/cluster/retire", body)
 
 
-def wait_until_whole(config: ClusterConfig, patience_s: float) -> None:
+def wait_until_whole(config: ClusterConfig, timeout_s: float) -> None:
     """Until every listed node serves, and everything saved has two copies. Waiting does not cure lost frames."""
     access = operator_access(config)
     began = steady_since = time.monotonic()
     while time.monotonic() - steady_since < _STEADY_S:
         if lacking := _ledgers_lacking(config, access) or _lacking(config, access, [], repaired=True):
             steady_since = time.monotonic()
-            if steady_since - began > patience_s:
+            if steady_since - began > timeout_s:
                 # Without a leader nobody would say which stores are down as well.
                 silent = ", ".join(store.name for store in config.stores if not _listens(store))
                 also = f" There is no answer from {silent}." if silent else ""
-                raise unavailable(f"After {patience_s:g} s the cluster still waits for {lacking}.{also}")
+                raise unavailable(f"After {timeout_s:g} s the cluster still waits for {lacking}.{also}")
         time.sleep(0.1)
 
 

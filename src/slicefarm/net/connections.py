@@ -53,19 +53,19 @@ class Connections:
             connection.silent_s += TICK_S
             if connection.silent_s > _CLOSING_S and connection.transport.is_closing():
                 connection.transport.abort()  # Its peer has stopped reading, so its last bytes would stay for ever.
-            if connection.silent_s > connection.patience_s:
+            if connection.silent_s > connection.timeout_s:
                 connection.wake()
         self._on_tick()
 
 
 class Connection(asyncio.BufferedProtocol):
-    """Waiting raises `ConnectionError`, or `TimeoutError` once nothing has moved for `patience_s`."""
+    """Waiting raises `ConnectionError`, or `TimeoutError` once nothing has moved for `timeout_s`."""
 
     transport: asyncio.Transport
 
     def __init__(self, among: Connections) -> None:
         self.unread = bytearray()
-        self.silent_s, self.patience_s = 0.0, math.inf
+        self.silent_s, self.timeout_s = 0.0, math.inf
         self.is_lost = self._is_reading_paused = self._is_writing_paused = False
         self._among, self._loop = among, asyncio.get_running_loop()
         self._room: memoryview | None = None
@@ -118,8 +118,8 @@ class Connection(asyncio.BufferedProtocol):
         if self._waiter and not self._waiter.done():
             self._waiter.set_result(None)
 
-    def allow(self, patience_s: float) -> None:
-        self.silent_s, self.patience_s = 0, patience_s
+    def allow(self, timeout_s: float) -> None:
+        self.silent_s, self.timeout_s = 0, timeout_s
 
     async def read_head(self) -> bytearray:
         searched = 0
@@ -189,8 +189,8 @@ class Connection(asyncio.BufferedProtocol):
     def _wait(self) -> asyncio.Future[None]:
         if self.is_lost:
             raise ConnectionResetError("The connection was closed")
-        if self.silent_s > self.patience_s:
-            raise TimeoutError(f"Nothing has moved for {self.patience_s:g} s")
+        if self.silent_s > self.timeout_s:
+            raise TimeoutError(f"Nothing has moved for {self.timeout_s:g} s")
         if not self._waiter or self._waiter.done():
             self._waiter = self._loop.create_future()
         return self._waiter

@@ -25,7 +25,7 @@ _LARGE_BYTES = 1 << 20
 """Smaller requests say little about a path's rate."""
 _MOST_ROUNDS = 30
 _MOST_HEDGES, _HEDGES_AN_ANSWER = 4.0, 0.01
-_PATIENCES_BEYOND_THE_BUDGET = 8
+_DELAYS_BEYOND_THE_BUDGET = 8
 """After so long a peer counts as stopped, which the leader cannot see if only the path to it is cut."""
 
 
@@ -34,11 +34,11 @@ class Hedger:
 
     def __init__(
         self,
-        least_patience_s: float = 0.15,
+        least_delay_s: float = 0.15,
         is_down: Callable[[str], bool] = lambda _: False,
         first_guess_bytes_per_s: float = _FIRST_GUESS_BYTES_PER_S,
     ) -> None:
-        self._least_patience_s, self._is_down = least_patience_s, is_down
+        self._least_delay_s, self._is_down = least_delay_s, is_down
         self._first_guess_bytes_per_s = first_guess_bytes_per_s
         self._durations_by_size: defaultdict[int, deque[float]] = defaultdict(lambda: deque(maxlen=64))
         self._avoided_until: dict[str, float] = {}
@@ -66,12 +66,12 @@ class Hedger:
 
         return sorted(peers, key=rank)
 
-    def patience_s(self, size_bytes: int) -> float:
+    def delay_s(self, size_bytes: int) -> float:
         """How long to wait before asking another peer: twice what nine in ten requests of this size took."""
         durations = sorted(self._durations_by_size[size_bytes.bit_length()])
         if len(durations) < 4:
-            return 2 * self._least_patience_s + size_bytes / self._first_guess_bytes_per_s
-        return max(self._least_patience_s, 2 * durations[len(durations) * 9 // 10])
+            return 2 * self._least_delay_s + size_bytes / self._first_guess_bytes_per_s
+        return max(self._least_delay_s, 2 * durations[len(durations) * 9 // 10])
 
     async def ask(
         self, peers: Sequence[str], attempt: Callable[[str], Coroutine[Any, Any, T]], size_bytes: int, need: int = 1
@@ -86,14 +86,14 @@ class Hedger:
         running: dict[asyncio.Task[T], tuple[str, float]] = {}
         refused, refused_at = list[str](), 0.0
         failure = unavailable("Too few nodes are left to ask.")
-        patience_s, answered_attempt_began = self.patience_s(size_bytes), 0.0
+        delay_s, answered_attempt_began = self.delay_s(size_bytes), 0.0
         try:
             while (missing := need - len(answers)) > 0:
                 if len(running) + len(untried) < missing:
                     raise failure
-                if not untried and time.monotonic() - refused_at > patience_s:
+                if not untried and time.monotonic() - refused_at > delay_s:
                     untried, refused = deque(refused), []
-                while untried and self._may_add(running.values(), untried[0], missing, patience_s):
+                while untried and self._may_add(running.values(), untried[0], missing, delay_s):
                     peer = untried.popleft()
                     running[asyncio.create_task(attempt(peer))] = peer, time.monotonic()
                     self._under_way[peer] += 1
@@ -123,7 +123,7 @@ class Hedger:
                 self._under_way[peer] -= 1
             await asyncio.gather(*running, return_exceptions=True)
 
-    def _may_add(self, running: Collection[tuple[str, float]], next_peer: str, missing: int, patience_s: float) -> bool:
+    def _may_add(self, running: Collection[tuple[str, float]], next_peer: str, missing: int, delay_s: float) -> bool:
         """Takes from the budget, if the further attempt is a hedge."""
         if len(running) >= missing + _SPARE_ATTEMPTS:
             return False
@@ -131,8 +131,8 @@ class Hedger:
         if len(alive) < missing:
             return True
         # Each spare attempt doubles the wait, so that a slow network is not made slower.
-        patience_s *= 2 ** (len(running) - missing) * (1 if self._hedges_left >= 1 else _PATIENCES_BEYOND_THE_BUDGET)
-        if sum(time.monotonic() - began < patience_s for began in alive) >= missing:
+        delay_s *= 2 ** (len(running) - missing) * (1 if self._hedges_left >= 1 else _DELAYS_BEYOND_THE_BUDGET)
+        if sum(time.monotonic() - began < delay_s for began in alive) >= missing:
             return False
         self._hedges_left = max(0, self._hedges_left - 1)
         return True

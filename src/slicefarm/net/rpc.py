@@ -130,8 +130,8 @@ class RpcConnection:
         try:
             async with asyncio.timeout(_OPEN_WITHIN_S):
                 # A peer that is given up on is not waited for.
-                patience = aiohttp.ClientWSTimeout(ws_receive=self._silence_s, ws_close=0)
-                websocket = await self._session.ws_connect(self._url + RPC_PATH, max_msg_size=0, timeout=patience)
+                timeout = aiohttp.ClientWSTimeout(ws_receive=self._silence_s, ws_close=0)
+                websocket = await self._session.ws_connect(self._url + RPC_PATH, max_msg_size=0, timeout=timeout)
             async with websocket:
                 _end_when_cut_off(websocket.get_extra_info("socket"))
                 await run_together(self._keep_sending(websocket), self._keep_receiving(websocket))

@@ -15,7 +15,7 @@ from slicefarm.store.blob_source import BlobSource, NoCopyError
 T = TypeVar("T")
 
 _THREADS = 4
-_PATIENCE_S = 10.0
+_TIMEOUT_S = 10.0
 
 
 class ArchiveSource(BlobSource):
@@ -28,10 +28,10 @@ class ArchiveSource(BlobSource):
 
     async def run(self, work: Callable[[], T]) -> T:
         try:
-            async with asyncio.timeout(_PATIENCE_S):
+            async with asyncio.timeout(_TIMEOUT_S):
                 return await asyncio.get_running_loop().run_in_executor(self._pool, work)
         except TimeoutError as error:
-            self.complaints.add("The archive does not answer", f"a read took over {_PATIENCE_S:g} s")
+            self.complaints.add("The archive does not answer", f"a read took over {_TIMEOUT_S:g} s")
             raise NoCopyError("The archive does not answer") from error
 
     def has(self, scan_id: str, name: str) -> bool:

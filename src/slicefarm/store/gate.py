@@ -83,7 +83,7 @@ class Turn:
     group: str | None = None
     """That of a frame's sender. Workers have none."""
     has_arrived: bool = False
-    patience_s: float = math.inf
+    timeout_s: float = math.inf
     since_s: float = 0
     is_counted: bool = False
     granted: asyncio.Future[bool] | None = None
@@ -117,7 +117,7 @@ class Gate:
         self._stop_arriving(turn)
         turn.has_arrived, self._moved_s = True, self._clock()
         if not turn.is_counted:
-            turn.patience_s = math.inf  # It has crossed the network.
+            turn.timeout_s = math.inf  # It has crossed the network.
             await self._wait(turn, deque.appendleft)
 
     def leave(self, turn: Turn) -> None:
@@ -143,7 +143,7 @@ class Gate:
         is_stuck = not self._arriving and now_s - self._moved_s > _STUCK_S
         for key, queue in self._queues.items():
             for turn in queue:
-                is_overdue = now_s - turn.since_s > (_SLOW_S if is_stuck else turn.patience_s)
+                is_overdue = now_s - turn.since_s > (_SLOW_S if is_stuck else turn.timeout_s)
                 if is_overdue and turn.granted and not turn.granted.done():
                     turn.granted.set_result(False)
             self._queues[key] = deque(turn for turn in queue if turn.granted and not turn.granted.done())

@@ -26,7 +26,7 @@ from slicefarm.store.threads import Threads
 from slicefarm.store.urgency import Pace, Urgency
 
 _REMEMBERED_SCANS = 256
-_PATIENCE_S, _ARRIVED_PATIENCE_S = 1.0, 20.0
+_TIMEOUT_S, _ARRIVED_TIMEOUT_S = 1.0, 20.0
 """For how long a frame may wait for its turn. Refusing one whose body is here would only make it cross again."""
 _TINY_BYTES = 1 << 18
 """Such a frame is packed sooner than it is handed to a thread."""
@@ -73,7 +73,7 @@ class Ingest:
         request.check_size(layout.most_bytes, layout.is_exact)
         priority = pace.priority(kind, index, time.monotonic())
         turn = Turn(priority, header.id, layout.pixel_bytes, request.match_info["group"], request.has_arrived)
-        turn.patience_s = _ARRIVED_PATIENCE_S if turn.has_arrived else _PATIENCE_S
+        turn.timeout_s = _ARRIVED_TIMEOUT_S if turn.has_arrived else _TIMEOUT_S
         try:
             await self._gate.enter(turn)
             frames = await self._receive(request, turn, layout, slots)

@@ -29,7 +29,7 @@ from slicefarm.store.drafts import Draft
 from slicefarm.store.receiving import Receiver
 
 _PATH = rf"/{{scan_id:{SCAN_ID_PATTERN}}}/{{label:layers\.[0-9]+\.[0-9a-f]+}}"
-_PEER_PATIENCE_S = 2.0
+_PEER_TIMEOUT_S = 2.0
 _UNUSED_S = 30.0
 _ROOM_FACTOR = 4
 """All of a slice's layers may have so many times the bytes of the first."""
@@ -108,7 +108,7 @@ class LayerService:
             self._by_layer[scan_id, layer.label] = stack
             if peer:
                 with contextlib.suppress(Problem, TimeoutError):
-                    async with asyncio.timeout(_PEER_PATIENCE_S):
+                    async with asyncio.timeout(_PEER_TIMEOUT_S):
                         await self._stores.put(peer, request.path, layer.body)
                     holders.append(peer)
         return message_response(holders)

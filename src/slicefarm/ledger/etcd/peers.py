@@ -25,7 +25,7 @@ T = TypeVar("T")
 
 _STATUS_TIMEOUT_S = 1.0
 _COPY_TIMEOUT_S = 120.0
-_LEAST_PATIENCE_S, _MOST_PATIENCE_S = 0.3, 5.0
+_LEAST_TIMEOUT_S, _MOST_TIMEOUT_S = 0.3, 5.0
 """A change that etcd dropped is never answered, and one that was only slow still takes effect."""
 
 
@@ -53,7 +53,7 @@ class Peers:
     def __init__(self, session: aiohttp.ClientSession, own_name: str, members: list[LedgerNode]) -> None:
         self._session, self.own_name = session, own_name
         self._urls = {node.name: node.url for node in members if node.name != own_name}
-        self._patience_s = _LEAST_PATIENCE_S
+        self._timeout_s = _LEAST_TIMEOUT_S
         self._complaints = Complaints(log)
         self.heard: dict[str, int | None] = {}
 
@@ -91,6 +91,6 @@ class Peers:
         """Waits twice as long as the last change took, so that slow disks get their time."""
         began = time.monotonic()
         try:
-            await call(self._session, f"{self._urls[sponsor]}/seats/{verb}", subject, type(None), self._patience_s)
+            await call(self._session, f"{self._urls[sponsor]}/seats/{verb}", subject, type(None), self._timeout_s)
         finally:
-            self._patience_s = min(max(2 * (time.monotonic() - began), _LEAST_PATIENCE_S), _MOST_PATIENCE_S)
+            self._timeout_s = min(max(2 * (time.monotonic() - began), _LEAST_TIMEOUT_S), _MOST_TIMEOUT_S)

@@ -53,11 +53,11 @@ async def salvage(disk: Disk, spawner: Spawner) -> DiskReport:
 
 async def _extract(disk: Disk, spawner: Spawner) -> None:
     await asyncio.to_thread(check_database, disk.database, disk.log)
-    patience_s = _UNSERVED_START_TIMEOUT_S if disk.has_salvaged() else _START_TIMEOUT_S
+    timeout_s = _UNSERVED_START_TIMEOUT_S if disk.has_salvaged() else _START_TIMEOUT_S
     await disk.make_room(disk.copy_bytes())
     async with spawner.salvager() as child:
         try:
-            async with asyncio.timeout(patience_s + disk.copy_bytes() / _START_BYTES_PER_S):
+            async with asyncio.timeout(timeout_s + disk.copy_bytes() / _START_BYTES_PER_S):
                 await child.answers()
         except (Problem, TimeoutError) as error:
             if shutil.disk_usage(disk.etcd_dir).free < SEGMENT_BYTES:

@@ -7,7 +7,7 @@ from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.scan import Scan
 
 WARNING = "Workers get nowhere with this scan, so later ones pass it. Is a store or the archive out of reach?"
-_PATIENCE_S = 8.0
+_TIMEOUT_S = 8.0
 """Backups get their chance first."""
 
 
@@ -26,4 +26,4 @@ class Blockage:
         progress = first.id, len(first.publications), sum(lease.projections for lease in leases)
         if progress != self._progress:
             self._progress, self._since_s = progress, fleet.now_s
-        return first if fleet.now_s - self._since_s > _PATIENCE_S else None
+        return first if fleet.now_s - self._since_s > _TIMEOUT_S else None

@@ -16,7 +16,7 @@ from slicefarm.model.messages import HEARTBEAT_S, WINDOW_S
 
 _MARGIN = 3
 """A worker keeps up if it takes no more than this many times as long as was expected when it got the lease."""
-_PATIENCE_S = 1.5
+_TIMEOUT_S = 1.5
 _STEPS_UNDER_WAY = 4
 _FORGIVING = 0.5
 """Seconds for each second without work."""
@@ -53,7 +53,7 @@ class Lateness:
         overall_s = statistics.median_low(worker.behind_s for worker in due) if len(due) > 2 else 0
         behind = list[Worker]()
         for worker in (worker for worker in workers if worker.behind_s or worker.late):
-            scan_id, own_s = due.get(worker, ("", _PATIENCE_S))
+            scan_id, own_s = due.get(worker, ("", _TIMEOUT_S))
             usual_s = usual.get(scan_id, overall_s if scan_id else 0)
             # What all have lost is forgotten, and so is more than it takes to be late.
             worker.behind_s, worker.late = min(max(0, worker.behind_s - max(0, usual_s - own_s)), 4 * own_s), False
@@ -71,7 +71,7 @@ class Lateness:
                 step_s = self._costs(worker, lease, scan, returning=False).summing_s(len(lease.rows), 1)
             else:
                 continue
-            return scan.id, _PATIENCE_S + _STEPS_UNDER_WAY * step_s
+            return scan.id, _TIMEOUT_S + _STEPS_UNDER_WAY * step_s
         return None
 
     def _costs(self, worker: Worker, lease: Lease | None, scan: Scan, returning: bool) -> Costs:

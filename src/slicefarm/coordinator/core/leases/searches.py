@@ -3,7 +3,7 @@
 from slicefarm.coordinator.core.fleet import Fleet, Worker
 from slicefarm.coordinator.core.scan import Scan
 
-_PATIENCE_S = 3.0
+_TIMEOUT_S = 3.0
 """Doubles with each searcher, since what holds up one may hold up all."""
 
 
@@ -12,7 +12,7 @@ def next_searcher(scan: Scan, fleet: Fleet) -> Worker | None:
         return None
     able = {w.report.boot: w for w in fleet.workers_in_use() if w.report.engine == scan.header.engine}
     asked_at_s = [at_s for boot, at_s in scan.searchers.items() if boot in able]
-    if asked_at_s and fleet.now_s - max(asked_at_s) < _PATIENCE_S * 2 ** (len(asked_at_s) - 1):
+    if asked_at_s and fleet.now_s - max(asked_at_s) < _TIMEOUT_S * 2 ** (len(asked_at_s) - 1):
         return None
 
     def busy(worker: Worker) -> tuple[bool, int, float]:

@@ -24,13 +24,13 @@ def pause_s(failing_s: float) -> float:
     return random.uniform(0.5, 1.5) * max(min(failing_s + 0.01, 0.1), min(failing_s / 20, 1))
 
 
-class Patience:
+class Retrier:
     def __init__(self, seconds: float) -> None:
         self._seconds = seconds
         self._next_warning = 0.0
 
     async def persist(self, attempt: Callable[[], Awaitable[T]]) -> T:
-        """Repeats `attempt` until it gives something other than a 503, or patience runs out."""
+        """Repeats `attempt` until it gives something other than a 503, or the time is up."""
         began = time.monotonic()
         while True:
             try:

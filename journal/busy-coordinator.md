@@ -53,6 +53,8 @@ The first two were judged on a busy machine and with that lock in place, so thei
   four times more work than cores, decoding two million values caused seven takeovers in 50 s. Counting commas first ended those. There, 40 callers
   declaring scans of 30,000 angles still caused one takeover in about half of the runs.
 - A rest of three times any long step made a group's own polls time out behind an admission of 0.4 s. It now lasts at most 0.25 s.
+- That factor of three also held up 16 re-runs that were asked for at once behind 190 others, at 60 ms each. The last answer took 2.6 s, and some got 503.
+  A rest as long as the step gave 1.2 s. Leaving finished stages out of forecasts, and a round of leasing out of each re-run's acceptance, gave 1.0 s. These are single runs on a busy machine.
 
 ## The leader's CPU for a request
 

@@ -2,7 +2,7 @@
 
 A client's request runs in steps, from one `await` to the next. Each step's CPU time is charged to its group. Once a
 group has had its part of this turn of the loop, its steps wait for a later turn, those of the oldest request first. A
-step that took far longer than that is followed by a rest of three times its length, up to 0.25 s.
+step that took far longer than that is followed by a rest of the same length, up to 0.25 s.
 """
 
 import asyncio
@@ -28,7 +28,7 @@ ON_BEHALF_OF = ContextVar[str | None]("on_behalf_of", default=None)
 
 _TURN_S = 0.002
 """For all groups together."""
-_REST_FACTOR, _LONGEST_REST_S = 3, 0.25
+_LONGEST_REST_S = 0.25
 _WOKEN_A_TURN = 32
 _LONGEST_WAIT_S = 1.5
 """A refusal costs nearly as much as a poll and brings the next one sooner, so it comes late."""
@@ -96,7 +96,7 @@ class Turns:
     def _end_turn(self, group: str | None) -> None:
         loop, share = asyncio.get_running_loop(), self._shares[group]
         if share.spent_s > 2 * _TURN_S:
-            loop.call_later(min(_REST_FACTOR * (share.spent_s - 2 * _TURN_S), _LONGEST_REST_S), self._begin_turn, group)
+            loop.call_later(min(share.spent_s - 2 * _TURN_S, _LONGEST_REST_S), self._begin_turn, group)
         else:
             self._begin_turn(group)
 

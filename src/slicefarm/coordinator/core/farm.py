@@ -366,7 +366,8 @@ class Farm:
             self._let_pass(other, scan)
         self.logbook.scan_accepted(scan.name)
         self.notes.add("scan_accepted", f"Accepting scan {scan.name!r}, with the id {scan.id}.", scan=scan.name)
-        self._leasing.grant()
+        if not scan.origin:  # A re-run gets no rows until it is settled.
+            self._leasing.grant()
 
     def _start_tail(self, scan: Scan) -> None:
         if not scan.unsaved and scan.header.saved_at is None and not scan.header.ended:

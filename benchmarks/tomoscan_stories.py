@@ -20,6 +20,7 @@ RHYTHMS = {
     "fly, 10 ms, held up": (0.01, lambda draw: 0.01 + (draw.random() < 1 / 300) * draw.uniform(0, 0.5)),
     "fly, 1 s": (1.0, lambda _: 1.0),
     "steps of 1 s, within 50%": (0.1, lambda draw: draw.uniform(0.5, 1.5)),
+    "steps of 0.3 s and a move": (0.3, lambda draw: 0.3 + draw.uniform(0.1, 0.8)),
 }
 """The exposure, and a way to draw one step."""
 ENDINGS = ("whole", "dummy frames", "write error", "camera timeout")

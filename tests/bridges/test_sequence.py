@@ -351,10 +351,8 @@ def test_live_view_after_done_that_is_just_as_long_as_the_rest_completes_no_scan
     assert beamline.stop() == {0: projections(7, 8, 9)}
 
 
-@pytest.mark.parametrize(
-    ("step_s", "gap_s", "overtaken"), [(0.01, 0.1, 0), (0.01, 0.1, 6), (0.01, 0, 0), (1, 0, 0), (1, 0.2, 1)]
-)
-def test_a_whole_scan_stays_whole_if_done_overtakes_it_or_live_view_follows_in_step(step_s, gap_s, overtaken):
+@pytest.mark.parametrize(("step_s", "gap_s", "overtaken"), [(0.01, 0.1, 0), (0.01, 0.1, 6), (1, 0.1, 0), (1, 0.2, 1)])
+def test_a_whole_scan_stays_whole_if_done_overtakes_it_and_live_view_follows_at_its_pace(step_s, gap_s, overtaken):
     beamline = with_tomoscan()
     beamline.begin(ANGLES - overtaken, [step_s])
     beamline.tomoscan_says(running=False)
@@ -594,3 +592,32 @@ def test_no_loss_gives_a_frame_the_wrong_scan_kind_or_angle_or_goes_unreported(f
     assert not [kind for kind, _ in lacking[0] + lacking[len(losses) + 1] if kind not in unknowable]
     taken = {(kind, index) for kind, indexes in beamline.phases() for index in indexes}
     assert beamline.reports_loss == any(taken & lost for lost in losses)
+
+
+@pytest.mark.parametrize("lacking", [1, 2, 3, 20])
+def test_live_view_that_begins_in_step_and_before_done_gets_no_slot(lacking):
+    beamline = with_tomoscan(NumAngles=40, InterlacedScan="No")
+    beamline.begin(40 - lacking, [0.5])
+    beamline.frames("projections", range(3), steps_s=[0.5])
+    beamline.tomoscan_says(running=False)
+    beamline.frames("projections", range(50), steps_s=[0.5])
+    assert beamline.stop()[0][-lacking:] == projections(*range(40 - lacking, 40)) and beamline.reports_loss
+
+
+def test_a_step_scan_is_whole_if_live_view_begins_in_step_and_then_keeps_a_quicker_pace():
+    beamline = with_tomoscan(NumAngles=40, InterlacedScan="No")
+    beamline.begin(40, [1.5, 1.8])
+    beamline.frames("projections", [0], steps_s=[1.7])
+    beamline.tomoscan_says(running=False)
+    beamline.frames("projections", range(50), steps_s=[1.2])
+    assert beamline.stop() == {0: []} and not beamline.reports_loss
+
+
+@pytest.mark.parametrize("step_s", [0.01, 1])
+def test_a_scan_stalls_if_nothing_shows_whether_its_last_projection_is_live_view(step_s):
+    """A whole scan and one that lacks a projection give this very stream."""
+    beamline = with_tomoscan()
+    beamline.begin(ANGLES, [step_s])
+    beamline.tomoscan_says(running=False)
+    beamline.frames("projections", range(30), steps_s=[step_s])
+    assert beamline.is_held_back()

@@ -4,6 +4,7 @@ tomoscan can end a scan without `AbortScan`: after a write error, or when the ca
 live view, under the projections' label and with the next id, and only afterwards says `Done`. So projections wait once
 one is out of step, until tomoscan is seen to go on, and once it has said `Done`, which can overtake the last frames.
 Those that wait are the scan's if the camera stops at exactly its last projection. The last one always waits for that.
+A slow step can hide the camera's restart, so the frames of a slow scan always wait until tomoscan has gone on.
 
 Without tomoscan, nothing vouches for frames after a seam, so the scan is left incomplete.
 """
@@ -38,8 +39,10 @@ class Ending:
         """Returns the frames that need not wait any longer."""
         self._broke_after_done |= is_done and (tick.restarted or self._is_late(tick, self._restart_s))
         is_doubtful = is_done or self.is_cut_off or not self._is_in_step(tick)
-        if self._doubt_since_s is None and self._ticks and not self._is_soon(tick):
-            self._sure_before = tick.position  # A quick step would have shown that the frame before it is live view.
+        is_slow = self._has_tomoscan and min(self._recent_steps_s(), default=0) > GAP_FACTOR * self._restart_s
+        if self._doubt_since_s is None and self._ticks and not (is_slow and self._is_in_step(tick)):
+            # A quick step shows that the frame before it is live view.
+            self._sure_before = max(self._sure_before, tick.position - self._is_soon(tick))
         self._ticks.append(tick)
         self.waiting.append(tick)
         if is_doubtful:
@@ -47,8 +50,8 @@ class Ending:
         elif self._doubt_since_s is not None and self._clears_doubt(abs(tick.time_s - self._doubt_since_s)):
             self._doubt_since_s = None
         if self._doubt_since_s is None:
-            is_slow = self._has_tomoscan and min(self._recent_steps_s(), default=0) > GAP_FACTOR * self._restart_s
-            self._sure_before = tick.position + (not is_slow)
+            recent = (held.position for held in self.waiting if abs(tick.time_s - held.time_s) <= self._pause_s)
+            self._sure_before = max(self._sure_before, next(recent) if is_slow else tick.position + 1)
         sure = bisect.bisect_left(self.waiting, min(self._sure_before, self._end - 1), key=lambda held: held.position)
         ready, self.waiting = self.waiting[:sure], self.waiting[sure:]
         return ready
@@ -72,13 +75,17 @@ class Ending:
         is_hasty = following and self._is_soon(following) and step_s(last, following) < 2 * self._restart_s
         runs_on = following and not following.breaks and (is_hasty or self._is_in_step(following))
         next_kind_at = following.position if following and following.relabelled and not following.restarted else None
-        # A quick step shows that live view began with the frame before it.
-        fits = (is_hasty and surplus == 1) if runs_on else (surplus == 0 or next_kind_at == self._end)
+        beyond = [tick for tick in self._ticks if tick.position >= self._end - 1]
+        steps_s = [step_s(*pair) for pair in pairwise([*beyond, following] if following and runs_on else beyond)]
+        # Live view keeps a steady pace, so it began after the last projection if the step from there is a longer one.
+        restarts = len(steps_s) > 1 and steps_s[0] > max(steps_s[1:]) + _SLACK_S
+        fits = (restarts and surplus > 0) or (not runs_on and (surplus == 0 or next_kind_at == self._end))
         if self._has_tomoscan:
-            begins_within = runs_on and is_hasty and surplus <= 0
+            is_doubtful = self._doubt_since_s is not None or runs_on or 0 < surplus < DUMMY_FRAMES
             restarted = self._broke_after_done and seam(self._ticks, self._restart_s) is not None
-            if self.is_cut_off or restarted or begins_within or (self._doubt_since_s is not None and not fits):
-                return 0, "they may be live view after a scan that ended early"
+            if self.is_cut_off or restarted or (is_doubtful and not fits):
+                begins_with_last = runs_on and is_hasty and surplus <= 0 and self._doubt_since_s is None
+                return last.position if begins_with_last else 0, "they may be live view after a scan that ended early"
         elif (position := seam(self._ticks, self._restart_s)) is not None:
             index = f"{self._end - position} projections before the end"
             return last.position if fits else position, f"the rhythm or the ids break {index}, so live view may follow"

@@ -92,6 +92,23 @@ falls in step there and only its second is quick. "Twice the usual step" hid the
 overtook. Three step scans in 400 began like dummy frames, so beamlines with `InterlacedScan` are now exempt. And a scan whose
 first projection came after `Done` was not guarded at all.
 
+### Live view that begins in step
+
+The manual still excused one case: live view whose first frames are in step and come before `Done`. None of the four rhythms showed it, since
+their live view was either much quicker than the scan or visibly late. A fifth did, with an exposure of 0.3 s and a move of 0.1 to 0.8 s.
+
+| Of 400 such scans | 0.5.0 | Now |
+|---|---|---|
+| After a write error, with a wrong frame | 120, of which one was complete | 0 |
+| Sound, but stalled | 11 | 0 |
+
+A slow scan's frames now wait until tomoscan has gone on for `--pause-s`, which holds at most ten by default. Fast scans do not wait, since that
+would add 2 s of frames to their tail. If the camera runs past the end, the step from the last projection must be longer than live view's
+own steps. That also lowered the sound scans that stall in the second row above from 16 and 10 to 6 and 2. The price is that a whole scan
+stalls if live view follows it at the same pace with no gap, because a scan that lacks one projection gives the very same stream.
+
+### Other choices
+
 `DarkFieldValue` is sent as one constant dark, which needs no new setting in the recipe, the engine or the exports. Interlaced
 angles are in a file on tomoscan's machine, whose path we could only guess to share, so that mode is refused.
 

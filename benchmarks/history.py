@@ -1,4 +1,4 @@
-"""Times a takeover, lists and a store's start with years of finished scans in etcd, and what the sweep delays.
+"""Times a takeover, lists and a store's start with years of finished scans in etcd, and what the reconciliation delays.
 
 The scans are written straight to the ledger and the disks, as a coordinator leaves them. Their blobs are tiny. The
 oldest ones are recorded as archived, and have no files.
@@ -147,16 +147,16 @@ async def _run(cluster: BareCluster, history: History) -> Figures:
             with figures.timing("From the leader's kill until its standby admits scans"):
                 first.kill()
                 await until(lambda status: status.leader == "coordinator-1" and status.admitting)
-            with figures.timing("A tiny scan during the sweep, from opening to complete"):
+            with figures.timing("A tiny scan during the reconciliation, from opening to complete"):
                 await _tiny_scan(client, "new/during")
-            with figures.timing("The oldest scan's status during the sweep"):
+            with figures.timing("The oldest scan's status during the reconciliation"):
                 await client.status(_name(0))
-            with figures.timing("Repairing a copy that a reader found missing during the sweep"):
+            with figures.timing("Repairing a copy that a reader found missing during the reconciliation"):
                 await _lose_a_copy(cluster, client, history.archived)
             await until(lambda status: not status.audits_pending)
         figures.values["Coordinator's core-seconds until then"] = _cpu_s([second]) - cpu_s[0]
         figures.values["Stores' core-seconds until then"] = _cpu_s(stores) - cpu_s[1]
-        with figures.timing("A tiny scan after the sweep"):
+        with figures.timing("A tiny scan after the reconciliation"):
             await _tiny_scan(client, "new/after")
         for what, query in (
             ("the newest 50 scans", ""),
@@ -175,7 +175,7 @@ async def _run(cluster: BareCluster, history: History) -> Figures:
 
 
 async def _lose_a_copy(cluster: BareCluster, client: AsyncClient, number: int) -> None:
-    """It is of the scan that the sweep comes to last. Returns once there are two copies again."""
+    """It is of the scan that the reconciliation comes to last. Returns once there are two copies again."""
     folders = list(cluster.folder.glob(f"store-*/blobs/{number:016x}"))
     (lost := next(folders[0].glob("slices.0.*"))).unlink()
     for _ in range(16):  # Each goes to either holder first.

@@ -7,7 +7,7 @@ from slicefarm.blobs.protocol import Listing
 from slicefarm.coordinator.auditor import Auditor
 from slicefarm.coordinator.core.upkeep.audits import Outcome
 from slicefarm.coordinator.history import History
-from slicefarm.coordinator.sweeper import Sweeper
+from slicefarm.coordinator.reconciler import Reconciler
 from slicefarm.model.errors import unavailable
 from slicefarm.model.records import blob_name
 from tests.coordinator.memory_ledger import MemoryLedger
@@ -67,7 +67,7 @@ async def test_a_store_that_cannot_drop_an_orphan_does_not_hold_up_repair():
 
 @pytest.mark.parametrize("archive", [None, "asked"])
 async def test_a_drain_waits_for_the_audit_of_a_scan_that_has_left_but_not_for_the_archive(monkeypatch, archive):
-    monkeypatch.setattr("slicefarm.coordinator.sweeper._LOOK_AT_DRAINS_S", 0)
+    monkeypatch.setattr("slicefarm.coordinator.reconciler._LOOK_AT_DRAINS_S", 0)
     stage = Stage()
     stage.finish(scan := stage.accept("g/a", settings()))
     stage.farm.catalog.change_header(scan, archive=archive)
@@ -82,7 +82,7 @@ async def test_a_drain_waits_for_the_audit_of_a_scan_that_has_left_but_not_for_t
         return store.scans_to_move
 
     stores.list_scans = list_scans
-    draining = asyncio.create_task(Sweeper(SettledTerm(stage.farm), stores)._keep_draining())
+    draining = asyncio.create_task(Reconciler(SettledTerm(stage.farm), stores)._keep_draining())
     assert await scans_to_move() == ["g/a"]
     held.clear()
     assert await scans_to_move() == ([] if archive else ["g/a"])

@@ -16,12 +16,12 @@ from tests.coordinator.stage import Stage, config, settings, worker_report
 
 
 class Watched(Stage):
-    """Its roll call finds everyone, and its sweeps find nothing."""
+    """Its roll call finds everyone, and its reconciliations find nothing."""
 
     def tick(self, seconds):
         self.farm.roll_call = RollCall("coordinator", ["coordinator"], ["ledger"], 1)
         super().tick(seconds)
-        self.farm.audits.sweep_due = False
+        self.farm.audits.reconciliation_due = False
 
     def codes(self, after_s=3):
         self.wait(after_s)

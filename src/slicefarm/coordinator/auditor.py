@@ -22,8 +22,8 @@ from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.upkeep.audits import Outcome
 from slicefarm.coordinator.core.upkeep.repair import Copy, Repairs, layout_of, plan_repairs
 from slicefarm.coordinator.manifests import ManifestWriter
+from slicefarm.coordinator.reconciler import Reconciler
 from slicefarm.coordinator.scrubber import Scrubber
-from slicefarm.coordinator.sweeper import Sweeper
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import MANIFEST_SLOT, Header, blob_name
@@ -45,7 +45,7 @@ class Auditor:
     def __init__(self, term: Term, stores: Stores) -> None:
         self._term, self._farm, self._stores = term, term.farm, stores
         self._archiver, self._scrubber = Archiver(term, stores), Scrubber(term, stores)
-        self._manifests, self._sweeper = ManifestWriter(term, stores), Sweeper(term, stores)
+        self._manifests, self._reconciler = ManifestWriter(term, stores), Reconciler(term, stores)
         self._complaints, self._broadcast = Complaints(log), Broadcast(term.farm.fleet)
         self._archiving = asyncio.Semaphore(_SCANS_AT_ONCE // 2)
         """An archive that hangs must leave turns for repairs."""
@@ -56,7 +56,7 @@ class Auditor:
         while not self._farm.admitting:  # Stores are still reporting in.
             await asyncio.sleep(_IDLE_S)
         turns = (self._keep_taking_turns() for _ in range(_SCANS_AT_ONCE))
-        await run_together(self._sweeper.run(), self._scrubber.run(), *turns)
+        await run_together(self._reconciler.run(), self._scrubber.run(), *turns)
 
     async def _keep_taking_turns(self) -> None:
         audits, fleet = self._farm.audits, self._farm.fleet
@@ -78,7 +78,7 @@ class Auditor:
                 if not header.on_stores:
                     await self._term.settle()
                     return await (self._free_stores(name, header) if header.in_archive else self._delete(header))
-                if header.ended and await self._sweeper.is_in_order(name, header):
+                if header.ended and await self._reconciler.is_in_order(name, header):
                     return Outcome()
                 if scan := await self._load(name):
                     return await (self._archive(scan) if header.archive else self._audit_and_move_out(scan))

@@ -65,7 +65,7 @@ class Ending:
         return is_held
 
     @property
-    def patience_s(self) -> float:
+    def timeout_s(self) -> float:
         """After this much silence, the camera has stopped. The longest step is left out, since it may be a pause."""
         return JITTER * min(sorted(self._recent_steps_s())[-2:], default=0) + _DELIVERY_S
 

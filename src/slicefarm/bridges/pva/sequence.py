@@ -157,7 +157,7 @@ class Sequencer:
         self._decide(None)
 
     def heard_nothing_for(self, silent_s: float, is_done: bool = False) -> None:
-        if (scan := self._open) and scan.ending and silent_s > scan.ending.patience_s:
+        if (scan := self._open) and scan.ending and silent_s > scan.ending.timeout_s:
             if scan.reached == scan.end - 1:
                 self._judge_ending(None)
             elif is_done and scan.plan.running:

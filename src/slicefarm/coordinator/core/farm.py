@@ -40,7 +40,7 @@ from slicefarm.model.scan import ScanSettings
 GRACE_S = 0.8
 """After a takeover, nodes get this long to report what they hold before anything is leased or admitted."""
 _READER_RETURNS_S = 1.0
-_BUSY_STORES_PATIENCE = 4
+_BUSY_STORES_FACTOR = 4
 """They may be holding a scan's frames back. If it stalled, its work would drop out of the forecast."""
 
 
@@ -89,12 +89,12 @@ class Farm:
 
     def time_passed(self, elapsed_s: float) -> None:
         held_up = any(scan.reads_archive or scan.blocked for scan in self.catalog.open.values())
-        self.audits.sweep_due |= self.fleet.time_passed(elapsed_s, held_up)
+        self.audits.reconciliation_due |= self.fleet.time_passed(elapsed_s, held_up)
         self.probes.time_passed()
         now_s = self.fleet.now_s
         for scan in self.catalog.active():
             silence_s = max(self.config.stall_after_s, 3 / scan.settings.fps)
-            silence_s *= _BUSY_STORES_PATIENCE if self.fleet.meters.stores_are_busy else 1
+            silence_s *= _BUSY_STORES_FACTOR if self.fleet.meters.stores_are_busy else 1
             self._start_tail(scan)
             if scan.unsaved and now_s - scan.last_frame_s > silence_s:
                 self.catalog.change_phase(scan, "stalled")
@@ -235,7 +235,7 @@ class Farm:
     def store_reported(self, report: StoreReport) -> None:
         if report.name not in self.fleet.stores:
             raise unavailable(f"The leader's configuration has no store named {report.name!r} yet.")
-        self.audits.sweep_due |= self.fleet.store_reported(report)
+        self.audits.reconciliation_due |= self.fleet.store_reported(report)
         for scan_id in report.to_repair:
             self.audits.add(scan_id, repair=True)
         for scan_id in report.to_tidy:

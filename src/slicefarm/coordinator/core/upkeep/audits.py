@@ -1,7 +1,7 @@
 """Which scan is audited next. Scans take turns, and those that may have lost a copy go first.
 
-A sweep may queue thousands, so among those a scan with a reason of its own overtakes it. Every fourth turn goes to a
-less urgent kind, or repairs that find no room would keep out the deletion that makes some.
+A reconciliation may queue thousands, so among those a scan with a reason of its own overtakes it. Every fourth turn
+goes to a less urgent kind, or repairs that find no room would keep out the deletion that makes some.
 """
 
 import itertools
@@ -24,7 +24,7 @@ class _Turn:
     repair: bool
     not_before_s: float = 0
     routine: bool = False
-    """Only a sweep asked for it."""
+    """Only a reconciliation asked for it."""
 
     @property
     def kind(self) -> tuple[bool, bool]:
@@ -33,12 +33,12 @@ class _Turn:
 
 class Audits:
     def __init__(self) -> None:
-        self.sweep_due = True
+        self.reconciliation_due = True
         """Stores came or went, so every scan must be compared with what they hold."""
-        self.sweeping = False
+        self.reconciling = False
         """That is under way."""
         self.awaits_a_store = False
-        """Since that sweep began, an audit has put off a repair because a silent store has its grace."""
+        """Since that reconciliation began, an audit has put off a repair because a silent store has its grace."""
         self._turns_taken = 0
         self._waiting: dict[str, _Turn] = {}
         self._queues: dict[tuple[bool, bool], OrderedDict[str, _Turn]] = {kind: OrderedDict() for kind in _KINDS}
@@ -46,12 +46,16 @@ class Audits:
 
     @property
     def pending(self) -> int:
-        return len(self._waiting) + len(self._running) + (self.sweep_due or self.sweeping)
+        return len(self._waiting) + len(self._running) + (self.reconciliation_due or self.reconciling)
 
     @property
     def repairs_pending(self) -> int:
         waiting = len(self._queues[True, False]) + len(self._queues[True, True])
-        return waiting + sum(turn.repair for turn in self._running.values()) + (self.sweep_due or self.sweeping)
+        return (
+            waiting
+            + sum(turn.repair for turn in self._running.values())
+            + (self.reconciliation_due or self.reconciling)
+        )
 
     @property
     def routine_waiting(self) -> int:

@@ -1,8 +1,8 @@
 """Finds the scans that need an audit, without reading their records.
 
-A scan's header has a digest of what each store held when an audit last found it whole. A sweep asks the stores for a
-summary of each scan, and queues only those that no longer match. That is cheap enough to do every few seconds, so
-copies that vanish are missed even if nobody reads them.
+A scan's header has a digest of what each store held when an audit last found it whole. A reconciliation asks the
+stores for a summary of each scan, and queues only those that no longer match. That is cheap enough to do every few
+seconds, so copies that vanish are missed even if nobody reads them.
 """
 
 import asyncio
@@ -30,37 +30,37 @@ _LOOK_AT_DRAINS_S = 1.0
 _LOOK_FOR_OLD_SCANS_S = 30.0
 
 
-class Sweeper:
+class Reconciler:
     def __init__(self, term: Term, stores: Stores) -> None:
         self._term, self._farm, self._stores = term, term.farm, stores
         self._complaints, self._broadcast = Complaints(log), Broadcast(term.farm.fleet)
         self._failed_last_time = False
 
     async def run(self) -> None:
-        loops = self._keep_sweeping(), self._keep_timing_grace(), self._keep_draining()
+        loops = self._keep_reconciling(), self._keep_timing_grace(), self._keep_draining()
         await run_together(*loops, self._keep_archiving_old_scans())
 
-    async def _keep_sweeping(self) -> None:
-        """A sweep is thorough after a takeover, or when a store has come, gone or used up its grace."""
+    async def _keep_reconciling(self) -> None:
+        """A reconciliation is thorough after a takeover, or when a store has come, gone or used up its grace."""
         audits, next_thorough = self._farm.audits, 0.0
         while True:
             began = time.monotonic()
-            if thorough := audits.sweep_due or began > next_thorough:
+            if thorough := audits.reconciliation_due or began > next_thorough:
                 next_thorough = began + _THOROUGH_EVERY_S
-            audits.awaits_a_store &= not audits.sweep_due
-            audits.sweeping, audits.sweep_due = audits.sweep_due, False
+            audits.awaits_a_store &= not audits.reconciliation_due
+            audits.reconciling, audits.reconciliation_due = audits.reconciliation_due, False
             try:
-                await run_together(self._sweep(thorough), self._until_due(math.inf))
+                await run_together(self._reconcile(thorough), self._until_due(math.inf))
             except Problem as problem:
-                self._complaints.add("A sweep failed, and will be tried again", problem)
+                self._complaints.add("A reconciliation failed, and will be tried again", problem)
                 await asyncio.sleep(_LEAST_REST_S)
-                audits.sweep_due |= thorough
-            audits.sweeping = False
+                audits.reconciliation_due |= thorough
+            audits.reconciling = False
             await self._until_due(min(_THOROUGH_EVERY_S, max(_LEAST_REST_S, _REST_FACTOR * (time.monotonic() - began))))
 
     async def _until_due(self, at_most_s: float) -> None:
         deadline = time.monotonic() + at_most_s
-        while not self._farm.audits.sweep_due and time.monotonic() < deadline:
+        while not self._farm.audits.reconciliation_due and time.monotonic() < deadline:
             await asyncio.sleep(_IDLE_S)
 
     async def _keep_timing_grace(self) -> None:
@@ -68,15 +68,17 @@ class Sweeper:
         while True:
             excused = fleet.excused_stores()
             await asyncio.sleep(_IDLE_S)
-            self._farm.audits.sweep_due |= any(not fleet.is_up(name) for name in excused - fleet.excused_stores())
+            self._farm.audits.reconciliation_due |= any(
+                not fleet.is_up(name) for name in excused - fleet.excused_stores()
+            )
 
-    async def _sweep(self, thorough: bool) -> None:
+    async def _reconcile(self, thorough: bool) -> None:
         """Running scans go first, and then the newest."""
         audits, page = self._farm.audits, dict[str, Header]()
         if thorough:
             for scan in self._farm.catalog.active():
                 for each in (*scan.sources, scan):
-                    audits.add(each.id, repair=audits.sweeping)
+                    audits.add(each.id, repair=audits.reconciling)
             await self._term.settle()
         async for name, header in self._term.history.newest_first():
             if header.phase != "active":
@@ -95,7 +97,7 @@ class Sweeper:
         audits, scan_ids = self._farm.audits, [header.id for header in headers.values()]
         answers, all_told = await self._broadcast.ask("summarise scans", lambda s: self._stores.summarise(s, scan_ids))
         if not all_told and not self._failed_last_time:
-            # If that store has just stopped, a thorough sweep is about to be due.
+            # If that store has just stopped, a thorough reconciliation is about to be due.
             self._failed_last_time = True
             await asyncio.sleep(STORE_LOST_S)
             return await self._compare(headers)
@@ -105,7 +107,7 @@ class Sweeper:
             if not unchanged or self._has_work(name, header):
                 # Reported losses need not hold up those who wait for repairs.
                 news = bool(header.layout) and not unchanged and name not in self._farm.losses
-                audits.add(header.id, repair=audits.sweeping or news, routine=True)
+                audits.add(header.id, repair=audits.reconciling or news, routine=True)
         return None
 
     async def is_in_order(self, name: str, header: Header) -> bool:
@@ -135,7 +137,7 @@ class Sweeper:
         async for _, header in history.indexed(ENDED_PREFIX):
             if not header.on_stores:
                 audits.add(header.id, routine=True)
-        audits.sweeping = False  # No copy depends on the rest, and the archive may hang.
+        audits.reconciling = False  # No copy depends on the rest, and the archive may hang.
         if self._farm.config.archive_dir:
             with self._complaints.noting("Cannot look for deleted scans in the archive"):
                 scan_ids = await self._stores.list_archive(self._term.running_tier()[0])

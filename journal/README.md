@@ -100,5 +100,6 @@ describe it as it is.
 
 - [checker](checker.md): The outside checker, and what it found.
 - [fault-runs](fault-runs.md): Results of fault runs.
+- [earlier-figures](earlier-figures.md): Measurements of earlier releases that the manual no longer gives.
 - [bugs](bugs.md): Each bug that was found, with its test.
 - [assumptions](assumptions.md): What the code assumes about other systems.

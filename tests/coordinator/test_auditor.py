@@ -10,6 +10,7 @@ from slicefarm.coordinator.history import History
 from slicefarm.coordinator.reconciler import Reconciler
 from slicefarm.model.errors import unavailable
 from slicefarm.model.records import blob_name
+from slicefarm.store.disk import Disk
 from tests.coordinator.memory_ledger import MemoryLedger
 from tests.coordinator.stage import Stage, settings
 
@@ -89,3 +90,51 @@ async def test_a_drain_waits_for_the_audit_of_a_scan_that_has_left_but_not_for_t
     stage.farm.audits.finished(stage.farm.audits.begin_next(0), Outcome(), 0)
     assert await scans_to_move() == []
     draining.cancel()
+
+
+class StoresWithOneDisk(StoresThatCannotDrop):
+    def __init__(self, config, disk):
+        super().__init__(config, {})
+        self.disk = disk
+
+    async def list_scans(self, store):
+        return self.disk.scans()
+
+    async def summarise(self, store, scan_ids):
+        return {scan_id: self.disk.summary(scan_id) for scan_id in scan_ids}
+
+    async def erase(self, store, scan_id):
+        self.disk.erase(scan_id)
+
+
+async def test_bytes_that_nothing_describes_hold_up_no_drain_and_are_erased_with_their_scan(monkeypatch, tmp_path):
+    monkeypatch.setattr("slicefarm.coordinator.reconciler._LOOK_AT_DRAINS_S", 0)
+    monkeypatch.setattr("slicefarm.coordinator.reconciler._SCANS_A_PAGE", 1)
+    stage, disk = Stage(), Disk(tmp_path, on_write=lambda _: None, on_bad_copy=lambda _: None)
+    *torn, whole = [stage.accept(name, settings()) for name in ("g/a", "g/b", "g/c")]
+    packs = [tmp_path / "blobs" / scan.id / "pack" for scan in torn]
+    for pack in packs:
+        pack.parent.mkdir()
+        pack.write_bytes(left := bytes(4096) + b"the second page of an append")
+    disk.write(whole.id, {"flats.0.abc": b"a copy"})
+    stage.farm.draining_requested("s0", True)
+    term, stores = SettledTerm(stage.farm), StoresWithOneDisk(stage.config, disk)
+    reconciler, audits = Reconciler(term, stores), stage.farm.audits
+
+    async def scans_to_move():
+        while scan_id := audits.begin_next(0):
+            audits.finished(scan_id, Outcome(), 0)
+        await asyncio.sleep(0.05)
+        return stage.farm.fleet.stores["s0"].scans_to_move
+
+    draining = asyncio.create_task(reconciler._keep_draining())
+    assert "g/c" in await scans_to_move()
+    disk.drop(whole.id, ["flats.0.abc"], disk.listing(whole.id).ticket)
+    await scans_to_move()
+    assert await scans_to_move() == []
+    draining.cancel()
+    assert [pack.read_bytes() for pack in packs] == [left, left]
+
+    assert set(await reconciler._held()) == {"g/a", "g/b"}  # So a store that missed the deletion is found later.
+    await Auditor(term, stores)._delete(torn[0].header)
+    assert [pack.exists() for pack in packs] == [False, True]

@@ -157,7 +157,7 @@ class Reconciler:
                 held = None
                 if name in self._farm.fleet.draining and self._farm.fleet.is_up(name):
                     with self._complaints.noting(f"Cannot see what {name} still holds"):
-                        held = await self._term.history.named(await self._stores.list_scans(name))
+                        held = await self._term.history.named(await self._scans_to_move(name))
                 unsettled = {scan: h for scan, h in moving.get(name, {}).items() if audits.is_pending(h.id)}
                 remaining = unsettled | (held or {})
                 store.scans_to_move = None if held is None else sorted(remaining)
@@ -165,6 +165,19 @@ class Reconciler:
                 for header in (held or {}).values():
                     audits.add(header.id, routine=True)
             await asyncio.sleep(_LOOK_AT_DRAINS_S)
+
+    async def _scans_to_move(self, store: str) -> set[str]:
+        """A pack with nothing but bytes that no line describes has no copy to move. It stays until its scan is erased.
+
+        Telling them apart costs the store a read of each index, so that stops at the first page with a copy.
+        """
+        scan_ids, empty = await self._stores.list_scans(store), set[str]()
+        for start in range(0, len(scan_ids), _SCANS_A_PAGE):
+            summaries = await self._stores.summarise(store, scan_ids[start : start + _SCANS_A_PAGE])
+            empty.update(scan_id for scan_id, summary in summaries.items() if not summary)
+            if any(summaries.values()):
+                break
+        return set(scan_ids) - empty
 
     async def _keep_archiving_old_scans(self) -> None:
         """By the wall clock, which decides only when."""
@@ -181,6 +194,6 @@ class Reconciler:
                             self._farm.archiving_requested(await self._term.scan(name))
 
     async def _held(self) -> dict[str, Header]:
-        """The scans that any store has a copy of, by name."""
+        """The scans that any store has files of, by name."""
         answers, _ = await self._broadcast.ask("list its scans", self._stores.list_scans)
         return await self._term.history.named(set[str]().union(*answers.values()))

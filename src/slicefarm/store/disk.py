@@ -119,7 +119,7 @@ class Disk(BlobSource):
                 pack.names()  # That gives back the space of copies that were dropped while someone read them.
 
     def scans(self) -> list[str]:
-        """Those that it has any copy of."""
+        """Those that it has files of, even if no copy is in them."""
         found = [folder.name for folder in self._blobs.iterdir() if _has_files(folder)]
         self._folders.update(found)
         return found
@@ -136,8 +136,10 @@ class Disk(BlobSource):
         return Listing(names - damaged, damaged, ticket)
 
     def summary(self, scan_id: str) -> str:
-        """Stands for a listing, but gives no right to drop anything."""
-        names = self.names(scan_id)
+        """Stands for a listing, but gives no right to drop anything. It is empty if no copy is here or on its way."""
+        pack = self._pack(scan_id)
+        is_being_written = pack.is_being_written()  # This comes first, since the write may end meanwhile.
+        names = pack.names() or ({"being written"} if is_being_written else set())
         return summary_of({f"{name} damaged" if (scan_id, name) in self._damaged else name for name in names})
 
     def drop(self, scan_id: str, names: list[str], ticket: str) -> None:

@@ -96,6 +96,10 @@ class Pack:
         """None if the folder must be read to tell."""
         return name in self._entries or name in self._loose or (None if self._version is None else False)
 
+    def is_being_written(self) -> bool:
+        with self._lock:
+            return bool(self._rooms or self._appending)
+
     def names(self, reread: bool = False) -> set[str]:
         with self._lock:
             self._refresh(reread or _version_of(self._index) != self._index_version)

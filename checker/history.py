@@ -145,6 +145,14 @@ class Repair(Entry, frozen=True, kw_only=True):
     """The last thing that it waited for."""
 
 
+class Rejoin(Entry, frozen=True, kw_only=True):
+    """A wait for every ledger member to serve and vote again."""
+
+    start_s: float
+    end_s: float
+    done: bool
+
+
 class Exit(Entry, frozen=True, kw_only=True):
     """A node ended although nobody killed it."""
 
@@ -160,6 +168,8 @@ class Copy(msgspec.Struct, frozen=True, array_like=True):
     content: str
     is_its_slice: bool = False
     """Every checksum holds, and it unpacks to the digest in its name. Such copies may differ in their layers."""
+    is_undescribed: bool = False
+    """It is the pack or index of a folder with no blob, whose index marks bytes that nothing describes."""
 
 
 class Archived(msgspec.Struct, frozen=True):
@@ -237,6 +247,7 @@ AnyEntry = (
     | Reference
     | Fault
     | Repair
+    | Rejoin
     | Exit
     | Audit
     | Remains

@@ -73,9 +73,11 @@ def _slot(file: str) -> str:
 
 
 def _by_blob(audit: Audit) -> dict[tuple[str, str], list[Copy]]:
-    groups = defaultdict(list)
+    """Bytes that nothing describes may stay only while the stores have blobs of their scan, which are judged."""
+    groups, in_use = defaultdict(list), {copy.folder for copy in audit.copies if not copy.is_undescribed}
     for copy in audit.copies:
-        groups[copy.folder, _slot(copy.file)].append(copy)
+        if not (copy.is_undescribed and copy.folder in in_use):
+            groups[copy.folder, _slot(copy.file)].append(copy)
     return groups
 
 

@@ -18,7 +18,7 @@ import psutil
 
 from checker.history import Archived, Copy, Exit, History, Repair, Usage
 from checker.lab.clock import Clock
-from checker.lab.copies import StoredCopy, contents_in
+from checker.lab.copies import StoredCopy, contents_in, is_undescribed
 from checker.lab.disks import Folder, Volume
 from checker.lab.layout import Layout, Node
 from checker.lab.network import Bridge, Loopback
@@ -202,7 +202,14 @@ class Cluster:
 
     def copies(self, without: str = "") -> list[Copy]:
         return [
-            Copy(store.node.machine, copy.folder.name, copy.name, digest(content), is_its_slice(copy.name, content))
+            Copy(
+                store.node.machine,
+                copy.folder.name,
+                copy.name,
+                digest(content),
+                is_its_slice(copy.name, content),
+                is_undescribed(copy),
+            )
             for store in self.role("store")
             if store.node.name != without
             for copy, content in contents_in(store.disk.data_dir)

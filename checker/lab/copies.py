@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 _LINE = re.compile(rb"^(!?(\w\S+) (\d+) (\d+)(?: (\d+) \d+)?) ([0-9a-f]{8})$", re.MULTILINE)
+_UNDESCRIBED = re.compile(rb"^(\? (\d+) (\d+) \d+ \d+) ([0-9a-f]{8})$", re.MULTILINE)
 
 
 @dataclass(frozen=True, order=True)
@@ -59,6 +60,15 @@ def copies_in(data_dir: Path) -> list[StoredCopy]:
 
 def contents_in(data_dir: Path) -> Iterator[tuple[StoredCopy, bytes]]:
     return ((StoredCopy(folder, name), _read(*place)) for folder, name, place in _walk(data_dir))
+
+
+def is_undescribed(copy: StoredCopy) -> bool:
+    """Whether this is a file of a pack that is kept for bytes that nothing describes. Zeros are no reason."""
+    if copy.name not in ("pack", "index"):
+        return False
+    marks = _UNDESCRIBED.finditer(_read(*_place(copy.folder, "index", {})))
+    places = [(int(mark[2]), int(mark[3])) for mark in marks if zlib.crc32(mark[1]) == int(mark[4], 16)]
+    return any(any(_read(copy.folder / "pack", *place)) for place in places)
 
 
 def flip_bits(data_dir: Path, rng: random.Random, at_most: int) -> dict[StoredCopy, bytes]:

@@ -3,12 +3,13 @@
 import pytest
 from msgspec.structs import replace
 
-from checker.history import Copy, Declared, Exit, Fetch, History, Remains, Repair
+from checker.history import Copy, Declared, Exit, Fetch, History, Rejoin, Remains, Repair
 from checker.judge import CLUSTER_RULES, SCAN_RULES, judge
 from slicefarm.model.api import Publication
 from tests.checker import group_cases
 from tests.checker.histories import COPIES, FEED, FRAMES, audited, call, cancelled, fault, good, put, read, status
 
+UNDESCRIBED = [Copy("c", COPIES[0].folder, file, "x", is_undescribed=True) for file in ("index", "pack")]
 GOOD = {
     "plain": good(),
     "time-outs and 503 say nothing": good(a=call(33, "slice", None, row=0), b=call(34, "status", 503)),
@@ -31,6 +32,7 @@ GOOD = {
     "cancelled half way": cancelled(a=put(24, "flats/0", status=409)),
     "two copies of everything": audited(COPIES),
     "right copies in different layers": audited([replace(c, content=c.machine, is_its_slice=True) for c in COPIES]),
+    "bytes that nothing describes stay with their scan": audited([*COPIES, *UNDESCRIBED]),
     "a deleted scan left nothing": audited([], a=call(35, "delete")),
     "a refused frame's copy outlives a rollback": audited(
         COPIES, a=Remains(copies=[*COPIES, Copy("c", "id", "flats.0.x", "x")])
@@ -97,11 +99,15 @@ BAD = [
     ("two_copies", good(a=Repair(start_s=40, end_s=100, done=False))),
     ("no_orphans", audited([replace(COPIES[0], machine="c"), *COPIES])),
     ("no_orphans", audited(COPIES, a=call(35, "delete"))),
+    ("no_orphans", audited(UNDESCRIBED, a=call(35, "delete"))),
+    ("no_orphans", audited([*COPIES, *(replace(copy, folder="other") for copy in UNDESCRIBED)])),
+    ("no_orphans", audited([*COPIES, *(replace(copy, is_undescribed=False) for copy in UNDESCRIBED)])),
     ("rollback_removes_nothing", audited(COPIES, a=Remains(copies=COPIES[1:]))),
     ("rollback_removes_nothing", audited(COPIES, a=Remains(copies=[*COPIES, Copy("c", "id", "slices.0.x", "x")]))),
     ("quick_takeover", good(a=fault("kill", 28, 34))),
     ("readable_with_one_down", good(a=fault("pause", 40, 50), b=Fetch(start_s=41, end_s=46.5))),
     ("back_after_second_restart", good(a=fault("second_restart", 40, 58, lone=False))),
+    ("back_after_second_restart", good(a=Rejoin(start_s=40, end_s=50, done=False))),
     ("nodes_stay_up", good(a=Exit(node="a", at_s=5, code=1))),
     *group_cases.BAD,
 ]

@@ -146,3 +146,17 @@ def test_a_seed_fixes_its_plan_and_200_seeds_put_every_fault_on_every_role():
 def test_a_sqlite_ledger_never_loses_its_disk():
     steps = [step for seed in range(200) for step in draw_plan(seed, KINDS, etcd=False).steps]
     assert not [step for step in steps if step.kind in DESTRUCTIVE and step.role == "ledger"]
+
+
+def test_only_a_pack_with_marked_bytes_counts_as_undescribed(tmp_path):
+    (folder := tmp_path / "blobs" / "5c").mkdir(parents=True)
+    (folder / "pack").write_bytes(b"torn")
+
+    def found():
+        return {copy.name: copies.is_undescribed(copy) for copy in copies.copies_in(tmp_path)}
+
+    assert found() == {"pack": False}
+    Disk(tmp_path, on_write=print, on_bad_copy=print).names("5c")
+    assert found() == {"index": True, "pack": True}
+    (folder / "pack").write_bytes(bytes(4))
+    assert found() == {"index": False, "pack": False}

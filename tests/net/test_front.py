@@ -16,7 +16,7 @@ from slicefarm.net.certificates import authority_pem
 from slicefarm.net.front import Front, route
 from slicefarm.net.keys import server_keys
 from slicefarm.net.pool import Pool
-from slicefarm.net.server import checks
+from slicefarm.net.server import CALLER_LEFT, checks
 from slicefarm.net.tls import showing, trusting
 
 MOST_BYTES = 5 << 20
@@ -32,6 +32,8 @@ class Server:
     async def echo(self, request):
         if request.match_info["word"] == "refuse":
             raise unavailable("Busy.")
+        if request.match_info["word"] == "left":
+            return web.Response(status=CALLER_LEFT)
         try:
             await self.go_on.wait()
         except asyncio.CancelledError:
@@ -87,6 +89,10 @@ async def test_bodies_of_any_size_and_refusals_share_one_connection(server, put,
     with pytest.raises(Problem, match="must have at most"):
         await put("a", bytes(MOST_BYTES + 1), awaits_turn=awaits_turn)
     assert (await put("a"), server.accepted) == (b"a", 1)
+
+
+async def test_the_status_for_a_caller_that_has_left_can_be_written(server):
+    assert (await server.raw(b"PUT /echo/left HTTP/1.1\r\nHost: h\r\n\r\n")).startswith(b"HTTP/1.1 499 ")
 
 
 async def test_a_caller_waits_beyond_its_timeouts_for_a_turn_and_sends_nothing_meanwhile(server, put):

@@ -6,6 +6,7 @@ import itertools
 import os
 import signal
 import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -18,7 +19,7 @@ from slicefarm import Client
 from slicefarm.model.records import digest_of
 from slicefarm.model.scan import ScanSettings
 from slicefarm.net.front import Front, route
-from slicefarm.store.processes import Loads, _pass, _passed
+from slicefarm.store.processes import Loads, _pass, _passed, load_of
 from tests.access.test_groups import member
 from tests.system.farm import scan_path
 from tests.system.scans import random_scan
@@ -92,6 +93,24 @@ def test_connections_go_to_the_first_process_that_is_not_busy_and_move_only_for_
     ]:
         loads.shares = shares
         assert ([number for number in range(3) if loads.should_shed(number)], loads.choose()) == (shedding, chosen)
+
+
+@pytest.mark.parametrize(("core_share", "chosen"), [(0.05, 0), (0.4, 1)], ids=["denied a core", "waits for threads"])
+def test_a_late_process_calls_in_a_helper_only_if_it_gets_to_run(core_share, chosen):
+    (loads := Loads(2)).shares[0] = load_of(core_share, late_s=1)
+    assert loads.choose() == chosen
+
+
+def test_a_helper_without_connections_hardly_wakes(start_farm):
+    farm = start_farm(store_cores=2)
+    (helper,) = psutil.Process(farm.nodes["store-0"]["pid"]).children()
+
+    def wakes_in_two_seconds():
+        before = helper.num_ctx_switches().voluntary
+        time.sleep(2)
+        return helper.num_ctx_switches().voluntary - before
+
+    eventually(lambda: wakes_in_two_seconds() < 8)
 
 
 def test_a_connection_that_moves_again_and_again_loses_no_byte():

@@ -25,7 +25,7 @@ from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.net.browsers import allow_origin, preflight_answer
 from slicefarm.net.connections import PROCESSING, Bytes, Connection, Connections
 from slicefarm.net.loops import run_together
-from slicefarm.net.server import Wrapper, problem_response
+from slicefarm.net.server import CALLER_LEFT, Wrapper, problem_response
 
 log = logging.getLogger(__name__)
 
@@ -37,6 +37,7 @@ _MOST_SHED_BYTES = 1 << 17
 _REMEMBERED_BYTES = 1024
 _REQUEST_LINE = re.compile(rb"(?:\r\n)?([A-Z]+) ([^\0- \x7f]+) HTTP/1\.([01])\r\n")
 _STATUS_LINES = {status.value: f"HTTP/1.1 {status.value} {status.phrase}\r\n" for status in HTTPStatus}
+_STATUS_LINES[CALLER_LEFT] = f"HTTP/1.1 {CALLER_LEFT} Client Closed Request\r\n"
 
 if TYPE_CHECKING:
     _Base = web.Request
@@ -203,6 +204,10 @@ class Front:
         self._connections = Connections(self._send_interims)
         self._handled: dict[Connection, Request] = {}
         self._tasks: set[asyncio.Task[None]] = set()
+
+    @property
+    def has_connections(self) -> bool:
+        return bool(self._tasks)
 
     def adopt(self, accepted: socket.socket, context: ssl.SSLContext | None, unread: bytes = b"") -> None:
         """A connection that comes with `unread` bytes was in use elsewhere, and is plain."""

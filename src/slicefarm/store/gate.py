@@ -103,11 +103,12 @@ class Gate:
         self._arriving: set[Turn] = set()
         self._slow: set[Turn] = set()
         self._slow_groups = Counter[str | None]()
-        self._moved_s = clock()
+        self._moved_s, self._needs_review = clock(), asyncio.Event()
 
     async def enter(self, turn: Turn) -> None:
         """Raises a 503 if the turn does not come in time."""
         turn.size_bytes += REQUEST_BYTES
+        self._needs_review.set()
         if not self._queues and self._has_room(turn.priority):
             self._admit(turn)
         else:
@@ -129,9 +130,12 @@ class Gate:
             self._admit_waiters()
 
     async def run(self) -> None:
-        while True:
+        """It rests while the gate is empty, since each of a store's processes has one."""
+        while await self._needs_review.wait():
             await asyncio.sleep(_LOOK_EVERY_S)
             self.review()
+            if not (self._queues or self._arriving or self._slow):
+                self._needs_review.clear()
 
     def review(self) -> None:
         """Passes over slow senders, refuses those that have waited too long, and takes up the leader's latest order."""

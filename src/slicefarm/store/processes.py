@@ -51,7 +51,7 @@ _MOST_MESSAGE_BYTES = 1 << 18
 _REPORT_EVERY_S, _IDLE_REPORT_EVERY_S = 0.1, 0.25
 _IDLE_LOAD, _BUSY_LOAD, _FULL_LOAD = 0.05, 0.65, 0.8
 """Shares of a core that a process takes. A busy one gets no new connections, and a full one sheds some."""
-_FULLY_LATE_S = 0.05
+_FULLY_LATE_S, _MOST_WAITING = 0.05, 2
 _LOAD_OF_A_CONNECTION = 0.001
 """Counted until the next report, so that a burst of connections is spread."""
 _TIMEOUT_S = 65.0
@@ -231,22 +231,33 @@ class Owner(Writer):
         _pass(self._channel, purpose + unread, connection)
 
     async def run(self, intake: Intake, front: Front) -> None:
+        is_needed = asyncio.Event()
+
         async def listen() -> NoReturn:
             while passed := await _passed(self._channel):
                 front.adopt(passed[1], intake.context, passed[2])
+                is_needed.set()
             os._exit(0)  # Nothing that it holds was acknowledged.
 
-        async def keep_reporting() -> None:
+        async def report(load: float) -> None:
             tally, totals, packed = intake.tally, intake.meter.totals, intake.writer.packed
+            figures = load, time.process_time(), tally.held_back.is_running, tally.take(), dict(totals), [*packed]
+            totals.clear()
+            packed.clear()
+            with contextlib.suppress(Problem):
+                news = _Report(self._number, *figures)
+                orders, should_shed = await self._call("/reports", news, tuple[StoreOrders, bool])
+                intake.obey(orders)
+                front.shed(functools.partial(self.pass_on, purpose=_FOR_ANY) if should_shed else None)
+
+        async def keep_reporting() -> None:
+            """One that has no connection is silent, since the reports of many would use up a store that lacks CPU."""
             async for load in _loads():
-                figures = load, time.process_time(), tally.held_back.is_running, tally.take(), dict(totals), [*packed]
-                totals.clear()
-                packed.clear()
-                with contextlib.suppress(Problem):
-                    report = _Report(self._number, *figures)
-                    orders, should_shed = await self._call("/reports", report, tuple[StoreOrders, bool])
-                    intake.obey(orders)
-                    front.shed(functools.partial(self.pass_on, purpose=_FOR_ANY) if should_shed else None)
+                if not front.has_connections and not intake.tally.held_back.is_running:
+                    is_needed.clear()
+                    await report(load := 0)
+                    await is_needed.wait()
+                await report(load)
 
         await run_together(listen(), keep_reporting())
 
@@ -262,18 +273,22 @@ class Owner(Writer):
 
 
 async def _loads() -> AsyncIterator[float]:
-    """Several times a second, the share of a core that this process takes. Its threads share the interpreter's lock.
-
-    The loop's lateness counts too, since it may be waiting for a core.
-    """
+    """Several times a second, how full this process is."""
     load = 0.0
     while True:
         pause_s = _REPORT_EVERY_S if load > _IDLE_LOAD else _IDLE_REPORT_EVERY_S
         began_s, had_s = time.monotonic(), time.process_time()
         await asyncio.sleep(pause_s)
         took_s = time.monotonic() - began_s
-        latest = (time.process_time() - had_s) / took_s + min(took_s - pause_s, _FULLY_LATE_S) / _FULLY_LATE_S
-        yield (load := (load + latest) / 2)
+        yield (load := (load + load_of((time.process_time() - had_s) / took_s, took_s - pause_s)) / 2)
+
+
+def load_of(core_share: float, late_s: float) -> float:
+    """The loop's lateness counts too, since it may be waiting for its own threads, which share the interpreter's lock.
+
+    A process that is late although it hardly runs is being denied a core. More processes would only add to the work.
+    """
+    return core_share + min(late_s / _FULLY_LATE_S, 1, _MOST_WAITING * core_share)
 
 
 def _pass(channel: socket.socket, message: bytes, connection: socket.socket) -> None:

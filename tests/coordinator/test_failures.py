@@ -55,12 +55,12 @@ def test_one_bad_worker_fails_no_scan_even_while_the_others_are_paused():
     stage = Stage(workers=3)
     scan = stage.accept("g/a", settings(columns=64))
     stage.save(scan)
-    stage.workers = {"w0": {}}
-    assert len(fail_row(stage, scan, 3, seconds=60)) > 6
+    stage.workers, row = {"w0": {}}, stage.rows("w0")[0]
+    assert len(fail_row(stage, scan, row, seconds=60)) > 6
     stage.workers |= {"w1": {}, "w2": {}}
-    fail_row(stage, scan, 3, seconds=3, only=["w0"])
+    fail_row(stage, scan, row, seconds=3, only=["w0"])
     assert scan.state == "reconstructing"
-    assert 3 in stage.rows("w1") + stage.rows("w2")
+    assert row in stage.rows("w1") + stage.rows("w2")
 
 
 def test_the_only_worker_gets_more_tries_and_rests_between_them():

@@ -18,7 +18,7 @@ from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.messages import WINDOW_S, Windows
 from slicefarm.model.speed import CORE_BYTES_PER_S
 
-_FULL = 0.5
+_FULL = 0.8
 """Below this share of its rate something else is slow, and later scans may each keep one transfer a worker going."""
 _CUTTING_LEAD = 1.25
 

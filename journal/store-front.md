@@ -57,6 +57,11 @@ half a core, 3,000 frames a second cost 1,234 microseconds each, against about 9
 - The loop's CPU time was taken for its load. The owner then ran at 97% of a core with idle helpers, since its loop spent the
   rest waiting for the writers' threads. Counting the loop's lateness too took two stores of three cores from 5,894 frames a
   second with a p99 of 2.24 s to 7,413 of 7,500 offered with 0.37 s.
+- Lateness then counted in full, so a store that was denied CPU looked busy and spread its connections over all its processes. With three stores of
+  ten processes on 0.15 of a core (`checker overload --scarce stores`, on a busy machine, one run each), a scan of 300 projections took 217 s, against 12 s with one process each.
+  Lateness now counts for at most twice the process's own CPU time. The 27 idle helpers still took two thirds of the quota with their reports
+  and their gates' timers. Without the reports they took 45% and the scan 24 s or more, and without the timers too 10% and 15 s.
+  `benchmarks.ingest --scans 4 --fps 2500 --seconds 4` saved 7,780 and 9,205 frames a second before, and 8,520 and 9,769 after.
 - Moving one connection in 16 requests was too slow, since a full store's connections make only five requests a second. With 13,333 frames
   a second offered to two stores, which shared their eight cores with the senders and the ledger, they saved 8,739. Counting all of a process's threads as
   its load, and not checking a helper's parcel again, gave 9,653 and 9,692. Moving a fifth of the busy connections ten times a second gave 11,364 and 12,133.

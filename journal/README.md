@@ -38,6 +38,7 @@ describe it as it is.
 - [teams](teams.md): The fewest workers for each scan.
 - [windows](windows.md): Granting the link before bytes move, and the stores' capacity.
 - [repeats](repeats.md): Repeating work only for those who have stopped.
+- [shift-runs](shift-runs.md): Every run of the shift and the crowd behind the figures of 0.6.0.
 - [failing-tasks](failing-tasks.md): What an error in a task does.
 - [crowd](crowd.md): Serving 1,000 workers.
 - [ledger](ledger.md): Why an etcd member is never restarted as it was.

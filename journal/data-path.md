@@ -48,6 +48,6 @@ reason that was not found. Neither run separates the gain from kept buffers, whi
 
 ## Before and after, at 839 MB/s
 
-[The one-machine benchmark](../docs/scale.md#839-mbs-on-one-machine) had tails of 19.3, 16.8 and 17.2 s at commit 59bf8d9, before this work, and
+[The one-machine benchmark](earlier-figures.md#839-mbs-on-one-machine) had tails of 19.3, 16.8 and 17.2 s at commit 59bf8d9, before this work, and
 6.9, 7.0 and 6.6 s after it, in turn. The stores' core-seconds fell from 330 or more to about 195.
 The figures on that page are from commit 43a4f05.

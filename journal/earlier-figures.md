@@ -130,3 +130,136 @@ core. The search uses up to 8 threads, and its frames are already in memory.
 | Each centre of a sweep | 1.3 ms | 49 ms |
 | Finding the centre | 0.12 s, 2 MB read | 0.2 s, 0.3 core-s, 41 MB in 48 reads |
 | Finding that there is no sample | 0.13 s, 2 MB read | 0.6 s, 1 core-s, 104 MB in 120 reads |
+
+## The three interfaces
+
+```
+python -m benchmarks.interfaces --data-in /dev/shm --repeats 1
+```
+
+This section and the next three were measured on virtual machines with 32 AMD EPYC cores and 125 GB.
+The cluster has two workers of two cores, and three stores. The client and HTTP use eight threads, and their tail starts at the last
+acknowledgement. The live tail is that of `simulate --fps 300`, from when the last frame was due. Other CLI times are whole
+commands, starting Python included. A sweep has 11 centres. Every slice that is read is compared with `reconstruct`'s.
+
+The table gives seconds, at a load of about 65, before 0.5.0. The client then read one slice a request, whereas
+[`Client.volume`](../docs/client.md#the-whole-volume) and [`export`](../docs/export.md#speed) now read many. Shapes are angles x rows x columns.
+
+| | Tiny, 60 x 8 x 128 | Usual, 400 x 128 x 256 | Ten times, 800 x 320 x 512 | One row, 1,801 x 1 x 1,001 | Wide, 19 x 5 x 4,099 | Tall, 37 x 3,001 x 33 |
+|---|---|---|---|---|---|---|
+| CLI: live tail | 0.08 | 0.14 | 0.64 | 0.09 | 1.9 | 0.64 |
+| CLI: reconstruct | 0.71 | 0.71 | 1.9 | 0.68 | 1.2 | 1.2 |
+| CLI: submit | 0.87 | 1.1 | 3.2 | 1.8 | 2.3 | 1.7 |
+| CLI: no centre | 0.87 | 1.1 | 3.0 | 1.9 | 2.4 | 1.6 |
+| CLI: export | 0.69 | 0.87 | 2.1 | 0.60 | 1.1 | 3.3 |
+| CLI: re-run | 0.57 | 0.85 | 2.1 | 0.71 | 2.1 | 0.99 |
+| CLI: sweep | 0.68 | 0.69 | 0.93 | 1.3 | 5.9 | 1.0 |
+| CLI: cancel | 0.57 | 0.44 | 0.47 | 0.50 | 0.50 | 0.51 |
+| CLI: archive | 0.66 | 0.74 | 0.92 | 1.1 | 0.95 | 0.94 |
+| CLI: delete | 0.41 | 0.42 | 0.39 | 0.52 | 0.58 | 0.52 |
+| Client / HTTP: open | 0.01 / 0.00 | 0.01 / 0.01 | 0.01 / 0.00 | 0.01 / 0.01 | 0.01 / 0.01 | 0.01 / 0.02 |
+| Client / HTTP: send | 0.14 / 0.17 | 0.86 / 0.93 | 2.4 / 3.0 | 3.6 / 3.6 | 0.15 / 0.11 | 0.21 / 0.31 |
+| Client / HTTP: tail | 0.03 / 0.02 | 0.12 / 0.15 | 0.78 / 0.84 | 0.04 / 0.06 | 1.4 / 1.3 | 0.58 / 0.39 |
+| Client / HTTP: read all | 0.02 / 0.02 | 0.21 / 0.33 | 0.74 / 1.1 | 0.02 / 0.02 | 1.2 / 0.58 | 5.1 / 6.9 |
+| Client / HTTP: feed | 0.01 / 0.01 | 0.01 / 0.00 | 0.01 / 0.00 | 0.02 / 0.01 | 0.01 / 0.02 | 0.04 / 0.00 |
+| Client / HTTP: re-run | 0.03 / 0.03 | 0.27 / 0.32 | 1.9 / 1.8 | 0.18 / 0.19 | 1.1 / 0.88 | 0.63 / 0.46 |
+| Client / HTTP: sweep | 0.04 / 0.03 | 0.08 / 0.09 | 0.21 / 0.22 | 0.35 / 0.49 | 1.4 / 1.2 | 0.04 / 0.03 |
+| Client / HTTP: no centre's tail | 0.05 / 0.06 | 0.52 / 0.55 | 1.6 / 1.2 | 0.12 / 0.12 | 0.78 / 0.78 | 0.84 / 0.82 |
+| Client / HTTP: preview | 0.02 / 0.02 | 0.01 / 0.01 | 0.03 / 0.04 | 0.03 / 0.05 | 0.36 / 0.33 | 0.22 / 0.14 |
+| Client / HTTP: cancel | 0.01 / 0.00 | 0.00 / 0.01 | 0.01 / 0.01 | 0.01 / 0.01 | 0.00 / 0.01 | 0.01 / 0.01 |
+| Client / HTTP: archive | 0.06 / 0.08 | 0.10 / 0.13 | 0.57 / 0.68 | 0.48 / 0.60 | 0.33 / 0.40 | 0.36 / 0.39 |
+| Client / HTTP: delete | 0.01 / 0.01 | 0.00 / 0.00 | 0.01 / 0.00 | 0.01 / 0.01 | 0.01 / 0.01 | 0.01 / 0.01 |
+
+## The cost of a band
+
+```
+python -m benchmarks.bands
+```
+
+One store serves one worker on a busy machine. The figures are microseconds of CPU for each band, on 0.5.0.
+The worker's include checking and unpacking.
+
+| Band of uint16, and bands in a request | Store, from memory | Store, from disk | Worker |
+|---|---|---|---|
+| 2 x 128, 512 | 2.8 | 5.2 | 2.7 |
+| 16 x 512, 256 | 10 | 16 | 17 |
+| 32 x 2048, 4 | 104 | 170 | 200 |
+| 32 x 2048, 24 | 59 | 99 | 120 |
+
+## 839 MB/s on one machine
+
+```
+python -m benchmarks.tail --data-in /dev/shm --rows 1024 --columns 2048 --angles 3000 --fps 200 --memory-gb 14 \
+    --workers 8 --stores 16 --deadline-s 600
+```
+
+That is the cluster that `slicefarm up` starts on 32 cores. Senders, stores and workers share a quiet machine, and data is
+in RAM. A version before 0.5.0 and [the baseline](baseline.md) ran in turn, three times each after a first
+round. The longer deadline is for the baseline, which otherwise refuses the scan. All 1,024 slices matched the reference in every run.
+
+| | Tail, s | First look, s | p99 to acknowledge, s | Stores' core-seconds | Workers' |
+|---|---|---|---|---|---|
+| The baseline | 88.8, 82.8, 89.5 | 1.0, 0.6, 2.1 | 0.34, 0.30, 0.27 | 230, 211, 220 | 2,872, 2,721, 2,874 |
+| Before 0.5.0 | 7.25, 6.92, 6.67 | 0.4, 0.7, 0.5 | 0.37, 0.26, 0.25 | 210, 195, 189 | 268, 251, 249 |
+
+The first scan on a freshly started virtual machine also pays for memory that its host has yet to supply. Two such had tails of
+11.3 and 11.5 s, and the six scans after them 6.7 to 7.1 s. The journal shows [where the CPU goes](data-path.md).
+
+## One core
+
+```
+slicefarm simulate --rows 32 --columns 2048 --angles 3000 --out /dev/shm/scan.h5
+time taskset -c 2 slicefarm reconstruct /dev/shm/scan.h5 --out /dev/shm/out.npy
+```
+
+The times are of the whole command. The two versions ran in turn on a quiet machine, three rounds each, and each wrote its own file, which records the centre.
+
+| | As above, s | With `--center 1039.75`, s |
+|---|---|---|
+| 0.4.0 | 4.37, 4.79, 4.43 | 6.89, 4.23, 4.28 |
+| 0.5.0, at commit 7815a9f | 5.64, 5.79, 5.45 | 5.45, 5.87, 5.73 |
+
+**0.5.0 misses the goal of 3 s, and is about 1.2 s slower than 0.4.0.** The difference is user time, and has not been profiled. By default 0.5.0 does more,
+such as [rounding](../docs/engine.md#rounding). The 6.89 s was the fresh machine's first run, and 3.0 s of it was system time.
+
+## The shift on 0.5.0
+
+Each figure is the worst of seeds 10, 11 and 12, on which nothing was tuned, at commit 7815a9f. The machine was virtual, with 32 AMD EPYC cores,
+and ran nothing else. Times are in seconds. [The journal](scheduling.md#unseen-seeds) has every run.
+
+| | Target | Compute, 60% | Link, 60% | Stores, 60% | Compute, 200% | Link, 200% | Stores, 200% | 0.4.0: compute, 60% |
+|---|---|---|---|---|---|---|---|---|
+| Refused | None at 60% | 14 of 36, missed | 9 of 36, missed | 12 of 36, missed | 18 of 35 | 20 of 36 | 18 of 36 | 11 of 34, missed |
+| Most behind the ideal | 2 at 60% | 35.1, missed | 24.4, missed | 18.8, missed | 18.1 | 17.5 | 5.2 | Unfinished, missed |
+| Lost share | 3% at 200% | 41.9% | 22.3% | 30.4% | 26.3%, missed | 14.1%, missed | 6.8%, missed | Unfinished |
+| Scans past their deadline | None at 200% | 6 | 8 | 0 | 1, missed | 4, missed | 0, met | 27 |
+| A refusal's wait | 0.1 at 200% | 0.087 | 0.044 | 0.068 | 0.054, met | 0.034, met | 0.067, met | 0.069 |
+| Acknowledgements, p99 | 0.25 | 14.7, missed | 15.5, missed | 14.5, missed | 8.7, missed | 1.1, missed | 5.7, missed | 145, missed |
+| Reads, p99 | 0.5 | 2.1, missed | 3.4, missed | 0.495, met | 0.15, met | 0.07, met | 0.19, met | 2.3, missed |
+| Previews, p99 | 0.5 | 2.4, missed | 1.6, missed | 2.1, missed | 0.21, met | 1.5, missed | 0.67, missed | 3.4, missed |
+
+Seed 11 gives most of the worst figures, but every seed misses the targets for refusals, tails and acknowledgements at 60%.
+
+0.4.0 ran these seeds only with compute at 60%, on another machine of the same kind, and not in turn with 0.5.0. On each it left scans
+unfinished after 160 s. Its other five cases, on seed 0, are [in the journal](scheduling.md#the-benchmark). To repeat that, copy
+`benchmarks/shift` and `benchmarks/verifier.py` into a checkout of 0.4.0, and run the command there.
+
+### A rush, faults and small frames
+
+These are **one run each**, on the same kind of machine at commit bade084. The shifts have compute scarce, and use **seeds that were tuned on**.
+`--compare` runs a shift twice, and gives the most that any scan's tail grew.
+
+| Command | Target | Measured | Met? |
+|---|---|---|---|
+| `python -m benchmarks.shift --seed 2 --load 2 --compare without-rush` | +1 s | +0.61 s | Met |
+| `python -m benchmarks.shift --seed 3 --compare pause-leader` | +5 s | +3.35 s | Met |
+| `python -m benchmarks.shift --seed 3 --compare kill-store` | +5 s | +11.0 s | Missed: two stores cannot take the peak |
+| `python -m benchmarks.ingest` | 5,000 small frames a second | 4,929 of 5,000 offered, p99 0.248 s, 577 microseconds of stores' CPU a frame | Missed narrowly |
+
+A killed or paused worker, a paused store and a killed leader were not run on the shift.
+
+### Why the targets are missed
+
+As far as is known, the stores' CPU is the cause. Each store is one Python event loop, which saturates near 1,200 mixed frames a second,
+and shifts peak at 2,700 to 6,400 a second. A store is slower still beside 20 workers that burn their cores. Of the 55 refusals at 60%, 52 name `stores`.
+That may not explain the link at 200%, where seed 10 missed four deadlines although acknowledgements took 0.63 s at p99.

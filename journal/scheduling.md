@@ -99,7 +99,7 @@ and 0.8 to 1.3 s after. The benchmark changed with the stores, so that gain is n
 
 ## Unseen seeds
 
-[The manual](../docs/shift.md) judges these against the targets. Each is one run of commit 7815a9f on a quiet virtual machine of 32 cores.
+[The figures of 0.5.0](earlier-figures.md#the-shift-on-050) judge these against the targets. Each is one run of commit 7815a9f on a quiet virtual machine of 32 cores.
 Times are in seconds, and shares in percent. Every slice was right.
 
 | Seed | Scarce | Load | Worst tail | Most behind ideal | Missed deadlines | Refused | Slowest refusal | Lost share | Cores useful | On a CPU | Starved | Repeated | Acknowledgement p99 | Read p99 | Preview p99 | Previews refused | Slices |

@@ -138,3 +138,28 @@ async def test_bytes_that_nothing_describes_hold_up_no_drain_and_are_erased_with
     assert set(await reconciler._held()) == {"g/a", "g/b"}  # So a store that missed the deletion is found later.
     await Auditor(term, stores)._delete(torn[0].header)
     assert [pack.exists() for pack in packs] == [False, True]
+
+
+async def test_a_deleted_scan_is_found_in_an_archive_that_was_unmounted_at_the_takeover():
+    stage = Stage(archive_dir="/archive")
+    stage.farm.scan_deleted(scan := stage.accept("g/a", settings()))
+    term, stores, audits = SettledTerm(stage.farm), StoresThatCannotDrop(stage.config, {}), stage.farm.audits
+    answers = [unavailable("The archive is not mounted."), [scan.id]]
+
+    async def list_archive(_):
+        if isinstance(answer := answers.pop(0), Exception):
+            raise answer
+        return answer
+
+    async def is_audited_after(thorough):
+        while scan_id := audits.begin_next(0):
+            audits.finished(scan_id, Outcome(), 0)
+        await reconciler._reconcile(thorough)
+        return audits.is_pending(scan.id)
+
+    async def named(scan_ids):
+        return {"g/a": scan.header} if scan.id in scan_ids else {}
+
+    stores.list_archive, term.running_tier, term.history.named = list_archive, lambda: ["s0"], named
+    reconciler = Reconciler(term, stores)
+    assert [await is_audited_after(thorough) for thorough in (True, False, False)] == [False, True, False]

@@ -34,7 +34,7 @@ class Reconciler:
     def __init__(self, term: Term, stores: Stores) -> None:
         self._term, self._farm, self._stores = term, term.farm, stores
         self._complaints, self._broadcast = Complaints(log), Broadcast(term.farm.fleet)
-        self._failed_last_time = False
+        self._failed_last_time = self._archive_is_due = False
 
     async def run(self) -> None:
         loops = self._keep_reconciling(), self._keep_timing_grace(), self._keep_draining()
@@ -92,6 +92,8 @@ class Reconciler:
             await self._compare(page)
         if thorough:
             await self._find_leftovers()
+        if self._archive_is_due:
+            await self._find_leftovers_in_archive()
 
     async def _compare(self, headers: dict[str, Header]) -> None:
         audits, scan_ids = self._farm.audits, [header.id for header in headers.values()]
@@ -129,7 +131,7 @@ class Reconciler:
         return unfinished or header.has_stale_summary or name in self._farm.losses
 
     async def _find_leftovers(self) -> None:
-        """Of scans that are deleted or archived: on the stores, in the ledger and in the archive."""
+        """Of scans that are deleted or archived: on the stores and in the ledger."""
         audits, history = self._farm.audits, self._term.history
         for header in (await self._held()).values():
             if not header.on_stores:
@@ -138,12 +140,16 @@ class Reconciler:
             if not header.on_stores:
                 audits.add(header.id, routine=True)
         audits.reconciling = False  # No copy depends on the rest, and the archive may hang.
-        if self._farm.config.archive_dir:
-            with self._complaints.noting("Cannot look for deleted scans in the archive"):
-                scan_ids = await self._stores.list_archive(self._term.running_tier()[0])
-                for header in (await history.named(scan_ids)).values():
-                    if header.phase == "deleted":
-                        audits.add(header.id)
+        self._archive_is_due = bool(self._farm.config.archive_dir)
+
+    async def _find_leftovers_in_archive(self) -> None:
+        """If it is not mounted just now, each later reconciliation tries again."""
+        with self._complaints.noting("Cannot look for deleted scans in the archive"):
+            scan_ids = await self._stores.list_archive(self._term.running_tier()[0])
+            for header in (await self._term.history.named(scan_ids)).values():
+                if header.phase == "deleted":
+                    self._farm.audits.add(header.id)
+            self._archive_is_due = False
 
     async def _keep_draining(self) -> None:
         """Queues whatever a draining store still holds, until that is nothing.

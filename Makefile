@@ -5,8 +5,8 @@ INSTALLED := .venv/installed
 # Installing also compiles the kernel, in place.
 BUILT_FROM := pyproject.toml setup.py $(shell find src -name '*.[ch]')
 PIP_INSTALL := $(BIN)/pip install --quiet --disable-pip-version-check --editable
-# Each test process runs clusters of several processes, so more than 8 only get in each other's way.
-JOBS ?= $(shell n=$$(nproc); echo $$((n > 8 ? 8 : n)))
+# Each test process runs clusters of several processes, so more than these only get in each other's way.
+JOBS ?= $(shell n=$$(nproc); echo $$((n >= 24 ? 12 : n > 8 ? 8 : n)))
 # These hold a cluster of 15 processes to promises in seconds, so on a small machine nothing else runs beside them.
 TIMED := tests/checker/test_fault_runs.py
 TIMED_JOBS ?= $(shell n=$$(nproc); echo $$((n >= 16 ? 3 : 1)))

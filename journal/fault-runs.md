@@ -101,3 +101,70 @@ The machine had 32 cores and a load of 60 to 100.
 Both failures are in [the bugs](bugs.md). No run lost a frame or gave a wrong slice. A separate client and judge kept every
 promise over 584 scans, with phase retrieval, half acquisitions and frames of zeros among them. `shares` passed, and so did
 `overload` for compute, memory, the link and the disk. It failed for the stores' CPU.
+
+## Release 0.6.0
+
+Each run had a virtual machine to itself, with four cores, or eight for `crowd` and `day`. No round lost an acknowledged frame,
+gave a wrong byte, or denied a slice that had been seen.
+
+| Commit | Seeds | Result |
+|---|---|---|
+| 66002bb | 200 | 34 failed only because the checker did not know the code `manifest_missing`. Seeds 23, 24 and 186 failed in a drain. Seed 30 failed because a pool of BLAS threads spun in the lab. `day --periods 10` had not ended after 14 minutes |
+| 6c7a8e7 | 151 | Seed 28 broke `quick_takeover` |
+| 2787956 | 0 to 199: 6,271 scans, 2,405 faults and 3,182,532 requests | Seeds 61, 62 and 171 failed, as below. Eleven more runs with only the faults of disks, of the last copy or of pairs kept every promise |
+
+| Seed | Rule | What is known |
+|---|---|---|
+| 61 | `archive_matches` | An archived scan was deleted just before every node lost power. The archive was unmounted when the next leader looked there for deleted scans. That failure is only logged, and the next look may be six hours away |
+| 62 | `two_copies` | Two of 40 flipped copies were still there after 60 s, and gone 9 s later. The record does not name them. Two copies that the store had reported were of frames that a cancelled scan had refused, and no repair is due for those. That these are the same two is a guess |
+| 171 | `quick_takeover` | No status came for 3.25 s after the leader was cut off. By its log the standby led after about 1.1 s, but it then gave 503 or nothing for 2 s more. The cause was not found. The other 100 timed outages took at most 1.89 s, and the slowest read was this seed's, at 3.93 s |
+
+`shares`, `crowd` and a `day` of five periods kept every promise at 2787956. In that day the median tail was 0.48 to 0.55 s, and 0.79 s during the restart.
+
+| `overload --scarce` | Accepted | Refused | Slowest refusal | Delay to earlier scans | Worst tail | Verdict |
+|---|---|---|---|---|---|---|
+| `compute` | 45 | 14 | 0.11 s | 0.39 s | 38.2 s | Kept |
+| `memory` | 158 | 1 | 0.08 s | 0.41 s | 42.2 s | Kept |
+| `link` | 146 | 28 | 0.12 s | 0.40 s | 51.5 s | Kept |
+| `disk` | 133 | 64 | 0.22 s | 1.73 s | 16.8 s | Kept |
+| `stores` | 19 | 13 | 0.02 s | 54.2 s | 107.7 s | Broken |
+
+### What changed in the checks between these rounds
+
+- The checker now accepts `manifest_missing` at any time. So it would no longer find the false one of 0.5.0's seed 134.
+- After seed 28, a timed outage waits until every ledger member votes, since the 3 s are promised only with no other fault. That wait has a limit of 10 s, and a takeover during it is not timed.
+- A pack that holds only drafts is ignored when a drain is judged. One with only undescribed bytes may stay while its scan is on the stores.
+- The test of a silent worker's rows used to require 32 or 33 rows for each other worker. The dealing changed, and it now allows 32 to 36.
+
+### A separate client on twelve machines
+
+The checker's scans are tiny, its layers are forced, and its machines share a kernel. So 2787956 also met a client and a judge that
+share no code with it, and are not in this repository. Three machines had a ledger and a coordinator, four a store, four a worker, and one the client.
+They used TLS. Each worker's network was capped at 150 Mbit/s, and `link_mb_s` was 75. It ran once, for 300 s, and the machines' speeds vary.
+
+| Scans | Angles x rows x columns | Frames a request | What for |
+|---|---|---|---|
+| 99 | 240 x 12 x 128 | 6 | Small frames in batches |
+| 11 | 60 x 1,536 x 256 | 1 or 3 | Frames of 786 kB, which is enough for direct writes |
+| 39 | 300 x 96 x 1,024 | 1 or 3 | The product's own cuts. Layers were listed for 37 scans |
+
+There were 16 faults. Power was cut to one store, to each control machine in turn, to all stores, to all stores and control machines, and to one worker.
+A store and each control machine were cut off, and one store could not send to the control machines. A worker, a store and two control machines were paused.
+The leader's machine was hit five times, and the longest silence was then 2.1 s.
+
+Of 97,923 requests, 6,813 had an unknown outcome. All 37,014 acknowledged frames read back the same at the end. All 21,828 slices were published once,
+never early, and had the bytes of `reconstruct`. No read denied one that had been seen. `Client.volume` followed 35 scans through the faults, and every volume was right.
+The 134 scans with the default deadline had tails of at most 19.4 s.
+
+**Deadlines were missed in both bursts.** Each offered 14 of the widest scans within 1.4 s, with a `deadline_s` of 15. Those that were not accepted got 429 for the link.
+
+| Burst | Accepted | Tails over 15 s |
+|---|---|---|
+| With no fault | 7 | 15.3 and 15.9 s |
+| A worker lost power 6 s in | 8 | 15.3, 18.5 and 20.8 s |
+
+The cause was not looked for. The cap was on each worker and counted packet headers, so the link carried somewhat less than it was said to, and lost a quarter with the worker.
+Admission's slack for one lost machine did not cover that.
+
+The first miss kept `missed_deadline` raised, so this run does not show that the health's `level` leaves `ok` in a fault, or returns to it.
+Its other codes do tell something. No answer lacked a code for a fault later than 3 s after that fault was ordered, and ordering one took up to 4 s.

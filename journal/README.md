@@ -55,6 +55,7 @@ describe it as it is.
 - [placement](placement.md): Where slices are saved first.
 - [kestrel-tail](kestrel-tail.md): The first runs at full size, and why slices are rounded.
 - [full-size-runs](full-size-runs.md): The runs of 0.5.0 on 64 workers, and what they found.
+- [full-size-0.6](full-size-0.6.md): The runs of 0.6.0 on 64 and 256 workers, and the variants that lost.
 - [full-size-before-0.5](full-size-before-0.5.md): Earlier versions' figures at full size.
 - [series-and-stragglers](series-and-stragglers.md): Acknowledgements in a series, stragglers and lost leases.
 - [returning-early](returning-early.md): Returning results before the scan ends to finishers, which was not adopted.

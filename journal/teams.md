@@ -13,7 +13,7 @@ runs of three. [On one machine](local-collapse.md) it does so too. A cap of 48 w
 | Every worker | Never done | |
 | A fixed cap of 48 | Done in 56 s at full size. Locally 50.8 s, with a worst tail of 7.5 s | A scan that lacks cores needs every worker |
 | The fewest whose planned tail is within 3% and 0.1 s of the best | At full size, done in 49.4 and 49.6 s with worst tails of 7.8 and 7.9 s. Locally 49.7 s and 4.6 s | The plan's tail falls ever more slowly, so a much smaller scan still got 87 workers |
-| The count with the least planned tail plus 40 ms a worker | The beamlines' teams go from 98, 87, 86, 44 and 38 to 85, 38, 86, 33 and 25 | **Chosen.** It prices what a worker costs the others. Its gain in time was not measured apart |
+| The count with the least planned tail plus 40 ms a worker | The beamlines' teams go from 98, 87, 86, 44 and 38 to 85, 38, 86, 33 and 25 | **Chosen.** It prices what a worker costs the others. At 12 ms the worst tail was [twice as long](full-size-0.6.md#the-last-set), in one run each |
 
 One function, `fewest_shares`, now serves scheduling, admission and phase retrieval, whose margins make each further share dearer on
 the link. It replaced three separate rules for the heights of tasks. The plan allows twice the expected time for adding and four times for

@@ -115,7 +115,7 @@ gave a wrong byte, or denied a slice that had been seen.
 
 | Seed | Rule | What is known |
 |---|---|---|
-| 61 | `archive_matches` | An archived scan was deleted just before every node lost power. The archive was unmounted when the next leader looked there for deleted scans. That failure is only logged, and the next look may be six hours away |
+| 61 | `archive_matches` | An archived scan was deleted just before every node lost power. The archive was unmounted when the next leader looked there for deleted scans. That failure was only logged, and the next look could be six hours away. Since a1e0d43 each reconciliation looks again |
 | 62 | `two_copies` | Two of 40 flipped copies were still there after 60 s, and gone 9 s later. The record does not name them. Two copies that the store had reported were of frames that a cancelled scan had refused, and no repair is due for those. That these are the same two is a guess |
 | 171 | `quick_takeover` | No status came for 3.25 s after the leader was cut off. By its log the standby led after about 1.1 s, but it then gave 503 or nothing for 2 s more. The cause was not found. The other 100 timed outages took at most 1.89 s, and the slowest read was this seed's, at 3.93 s |
 

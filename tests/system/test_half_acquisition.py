@@ -40,8 +40,9 @@ def test_readers_that_come_before_the_centre_get_the_wide_volume(farm, tmp_path)
         assert found.reference.shape == (9, 164, 164)
         assert (status["columns"], status["slice_columns"], status["findings"]) == (96, 164, [])
         assert np.array_equal(volume.result(), found.reference)
-        for export, out in zip(exports, OUTS, strict=True):
+        for export in exports:  # They share a folder, which must have nothing unfinished in it.
             export.result()
+        for out in OUTS:
             assert_holds(tmp_path / out, found.reference)
 
 

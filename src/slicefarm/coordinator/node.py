@@ -3,7 +3,6 @@
 import asyncio
 import functools
 import logging
-from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 import aiohttp
@@ -18,7 +17,7 @@ from slicefarm.blobs.client import Stores
 from slicefarm.coordinator.api import internal, openapi, public
 from slicefarm.coordinator.api.metrics import ClusterFigures
 from slicefarm.coordinator.api.reading import RESTS_ON
-from slicefarm.coordinator.api.requests import wait_s
+from slicefarm.coordinator.api.requests import TermHandler, wait_s
 from slicefarm.coordinator.auditor import Auditor
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.forwarding import STANDBY_PATH, Forwarder, serve_standby
@@ -122,7 +121,7 @@ class _Coordinator:
             self._term = None
             term.end()
 
-    def _public(self, handler: Callable[[Term, web.Request], Awaitable[web.Response]]) -> Handler:
+    def _public(self, handler: TermHandler) -> Handler:
         """The one place that honours durability: no answer, not even a refusal, leaves before it is settled."""
 
         async def handle(request: web.Request) -> web.Response:

@@ -6,7 +6,6 @@ These handlers read the farm, which may be ahead of the ledger. `node` holds eac
 import asyncio
 import secrets
 import time
-from collections.abc import Awaitable, Callable
 
 from aiohttp import web
 
@@ -14,7 +13,7 @@ from slicefarm.coordinator.api.layers import get_layers
 from slicefarm.coordinator.api.listing import list_scans
 from slicefarm.coordinator.api.previews import get_overview, get_preview
 from slicefarm.coordinator.api.reading import get_frame, get_packed, get_slice
-from slicefarm.coordinator.api.requests import count, scan_of, wait_s
+from slicefarm.coordinator.api.requests import TermHandler, count, scan_of, wait_s
 from slicefarm.coordinator.core.health.verdict import judge
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.term import STATUS_LAG_S, Term
@@ -28,10 +27,8 @@ from slicefarm.net.server import GROUP, SCAN_PATH, json_response, parse, read_js
 _PUBLICATIONS_A_PAGE = 2048
 _REFUSING_EVERY_S = 0.1
 
-_Handler = Callable[[Term, web.Request], Awaitable[web.Response]]
 
-
-def _listing_refusals(handler: _Handler) -> _Handler:
+def _listing_refusals(handler: TermHandler) -> TermHandler:
     async def handle(term: Term, request: web.Request) -> web.Response:
         try:
             return await handler(term, request)

@@ -2,7 +2,7 @@
 
 import random
 from collections import Counter
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Mapping
 from typing import Annotated
 
 import msgspec
@@ -11,7 +11,7 @@ from aiohttp import web
 from slicefarm.blobs.batches import blobs_a_read
 from slicefarm.blobs.manifests import MANIFEST_MISSING
 from slicefarm.blobs.protocol import Link
-from slicefarm.coordinator.api.requests import scan_of, wait_s
+from slicefarm.coordinator.api.requests import TermHandler, scan_of, wait_s
 from slicefarm.coordinator.core.catalog import Entry
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.term import Term
@@ -25,10 +25,9 @@ RESTS_ON = web.ResponseKey[set[str]]("rests_on")
 """The ledger keys of the publications that an answer gives. They never change, so nothing else has to be settled."""
 
 _Side = Annotated[int, msgspec.Meta(ge=1)]
-_Handler = Callable[[Term, web.Request], Awaitable[web.Response]]
 
 
-def _also_without_manifest(handler: _Handler) -> _Handler:
+def _also_without_manifest(handler: TermHandler) -> TermHandler:
     async def handle(term: Term, request: web.Request) -> web.Response:
         try:
             return await handler(term, request)

@@ -1,5 +1,6 @@
 """What the public handlers all read from a request."""
 
+from collections.abc import Awaitable, Callable
 from typing import Annotated
 
 import msgspec
@@ -10,6 +11,8 @@ from slicefarm.coordinator.term import Term
 from slicefarm.net.server import parse, requested_scan
 
 MAX_WAIT_S = 300.0
+
+TermHandler = Callable[[Term, web.Request], Awaitable[web.Response]]
 
 _Seconds = Annotated[float, msgspec.Meta(ge=0)]
 _Natural = Annotated[int, msgspec.Meta(ge=0)]

@@ -21,13 +21,14 @@ def test_a_tls_peer_that_hangs_up_is_no_error_but_its_lookalikes_are(caplog):
     assert caplog.messages == ["Fatal error on SSL protocol, of ours", "Exception in a callback"]
 
 
-def test_trimming_pauses_while_touching_memory_again_has_cost_too_much(monkeypatch):
-    trimmed, due, usage = [], [()], SimpleNamespace(ru_minflt=0)
-    loop = SimpleNamespace(call_later=lambda _, __, *arguments: due.append(arguments))
+def test_trimming_rests_for_as_long_as_the_bytes_that_it_returned_are_worth(monkeypatch):
+    rests_s, memory, freed = [], SimpleNamespace(rss=900e6), iter([1e6, 70e6, 0, -30e6])
+    loop = SimpleNamespace(call_later=lambda rest_s, _: rests_s.append(rest_s))
     monkeypatch.setattr("slicefarm.net.event_loop.asyncio", SimpleNamespace(get_running_loop=lambda: loop))
-    monkeypatch.setattr("slicefarm.net.event_loop.resource.getrusage", lambda _: usage)
-    monkeypatch.setattr("slicefarm.net.event_loop._malloc_trim", lambda _: trimmed.append(len(due)))
-    for faults in (100, 100, 7000, 0, 0, 100):
-        usage.ru_minflt += faults
-        keep_trimming(*due[-1])
-    assert trimmed == [1, 2, 5, 6]
+    monkeypatch.setattr("slicefarm.net.event_loop.psutil.Process.memory_info", lambda _: memory)
+    monkeypatch.setattr(
+        "slicefarm.net.event_loop._malloc_trim", lambda _: setattr(memory, "rss", memory.rss - next(freed))
+    )
+    for _ in range(4):
+        keep_trimming()
+    assert rests_s == [1, 7, 1, 1]

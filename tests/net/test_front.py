@@ -91,6 +91,20 @@ async def test_bodies_of_any_size_and_refusals_share_one_connection(server, put,
     assert (await put("a"), server.accepted) == (b"a", 1)
 
 
+@pytest.mark.parametrize("server", [False, True], indirect=True)
+async def test_a_large_body_that_trickles_in_is_not_taken_for_silence(server, monkeypatch):
+    monkeypatch.setattr("slicefarm.net.front._BODY_SILENCE_S", 1)
+    context = trusting(authority_pem(SECRET).decode()) if server.node.tls else None
+    reader, writer = await asyncio.open_connection(server.node.host, server.node.port, ssl=context)
+    with contextlib.closing(writer):
+        writer.write(b"PUT /echo/a HTTP/1.1\r\nContent-Length: %d\r\n\r\n" % MOST_BYTES)
+        for _ in range(20):
+            await asyncio.sleep(0.1)
+            writer.write(b"x")
+        writer.write(bytes(MOST_BYTES - 20))
+        assert await reader.readline() == b"HTTP/1.1 200 OK\r\n"
+
+
 async def test_the_status_for_a_caller_that_has_left_can_be_written(server):
     assert (await server.raw(b"PUT /echo/left HTTP/1.1\r\nHost: h\r\n\r\n")).startswith(b"HTTP/1.1 499 ")
 

@@ -5,6 +5,7 @@ aiohttp does this too, at several times the cost for each request and with two m
 
 import asyncio
 import math
+import socket
 from collections.abc import Awaitable, Callable
 from typing import cast
 
@@ -23,6 +24,8 @@ PROCESSING = "processing"
 _UNREAD_BYTES = 1 << 16
 """The most that a head may have. Once this much is unread, the rest waits in the kernel."""
 _PIECE_BYTES = 1 << 20
+_RECORD_BYTES = 1 << 14
+"""So much of a body may have left the kernel, and wait in TLS for the end of its record."""
 _CLOSING_S = 60
 
 
@@ -51,6 +54,7 @@ class Connections:
         self._timer = asyncio.get_running_loop().call_later(TICK_S, self._tick) if self.open else None
         for connection in self.open:
             connection.silent_s += TICK_S
+            connection.sleep_until(1)  # Or a slow body would pass for silence.
             if connection.silent_s > _CLOSING_S and connection.transport.is_closing():
                 connection.transport.abort()  # Its peer has stopped reading, so its last bytes would stay for ever.
             if connection.silent_s > connection.timeout_s:
@@ -71,6 +75,7 @@ class Connection(asyncio.BufferedProtocol):
         self._room: memoryview | None = None
         """The part of a body that has yet to come."""
         self._waiter: asyncio.Future[None] | None = None
+        self._wake_bytes = 1
 
     async def connect(self, connecting: Awaitable[object]) -> None:
         """If that is cancelled just as it succeeds, uvloop closes the socket and never calls `connection_lost`."""
@@ -85,6 +90,7 @@ class Connection(asyncio.BufferedProtocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
         self.is_secure = bool(transport.get_extra_info("sslcontext"))
+        self._socket = transport.get_extra_info("socket")
         self._among.add(self)
 
     def connection_lost(self, _: Exception | None) -> None:
@@ -99,6 +105,7 @@ class Connection(asyncio.BufferedProtocol):
         self.silent_s = 0
         if self._room:
             self._room = self._room[count:]
+            self.sleep_until(max(1, min(_PIECE_BYTES, len(self._room) - _RECORD_BYTES * self.is_secure)))
         else:
             self.unread += self._among.scratch[:count]
             if len(self.unread) > _UNREAD_BYTES and not self._is_reading_paused:
@@ -106,6 +113,12 @@ class Connection(asyncio.BufferedProtocol):
                 self.transport.pause_reading()
         if not self._room:
             self.wake()
+
+    def sleep_until(self, count: int) -> None:
+        """The kernel keeps quiet until it has that many bytes. Waking for each packet costs more than its bytes do."""
+        if count != self._wake_bytes and self._socket and self._socket.fileno() >= 0:
+            self._wake_bytes = count
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, count)
 
     def pause_writing(self) -> None:
         self._is_writing_paused = True
@@ -146,6 +159,7 @@ class Connection(asyncio.BufferedProtocol):
                 await self._receive()
         finally:
             self._room = None
+            self.sleep_until(1)
         return body
 
     async def read_chunks(self, most_bytes: int) -> Bytes:

@@ -4,18 +4,18 @@ import asyncio
 import ctypes
 import gc
 import logging
-import resource
 import time
 from collections.abc import Coroutine
 from typing import Any, TypeVar
 
+import psutil
 import uvloop
 
 T = TypeVar("T")
 
 _LEAST_REST_S, _REST_FACTOR = 5.0, 1000
-_FAULTS_PER_S, _MOST_OWED_FAULTS = 2500, 50_000
-_malloc_trim = getattr(ctypes.CDLL(None), "malloc_trim", None)  # Only glibc has it.
+_TRIMMED_BYTES_PER_S = 10e6
+_malloc_trim = getattr(ctypes.CDLL(None), "malloc_trim", lambda _: 0)  # Only glibc has it.
 
 
 def run_loop(main: Coroutine[Any, Any, T]) -> T:
@@ -35,17 +35,16 @@ def keep_collecting_garbage() -> None:
     asyncio.get_running_loop().call_later(rest_s, keep_collecting_garbage)
 
 
-def keep_trimming(paid_faults: float = 0) -> None:
-    """Returns freed memory to the system every second, unless touching it again has cost over 10 MB a second.
+def keep_trimming() -> None:
+    """Returns freed memory to the system every second, but only 10 MB a second, since it may have to be cleared again.
 
     Each TLS connection has a buffer of 256 kB that it hardly touches. One that gets pages which were used before keeps
     them resident for its whole life, so a node that seldom trims grows for hours (journal/history.md).
     """
-    faults = resource.getrusage(resource.RUSAGE_SELF).ru_minflt
-    paid_faults = min(faults, max(paid_faults, faults - _MOST_OWED_FAULTS) + _FAULTS_PER_S)
-    if paid_faults == faults and _malloc_trim:
-        _malloc_trim(0)
-    asyncio.get_running_loop().call_later(1, keep_trimming, paid_faults)
+    had_bytes = (process := psutil.Process()).memory_info().rss
+    _malloc_trim(0)
+    rest_s = max(1, (had_bytes - process.memory_info().rss) / _TRIMMED_BYTES_PER_S)
+    asyncio.get_running_loop().call_later(rest_s, keep_trimming)
 
 
 def _is_worth_logging(record: logging.LogRecord) -> bool:

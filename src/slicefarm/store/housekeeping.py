@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import time
+from collections import deque
 from collections.abc import Iterator
 
 from slicefarm.model.messages import HEARTBEAT_S
@@ -18,7 +19,7 @@ _SCRUB_LEAST_BYTES = 100_000
 """What reading a blob counts as, or scrubbing tiny ones would take most of a core."""
 _SCRUB_STEP_BYTES = 2_000_000
 _SCRUB_REST_S = 5.0
-_BUSY_SHARE, _MOST_RESTS = 0.25, 10
+_BUSY_SHARE, _BUSY_FACTOR, _LOOKS = 0.25, 10, 4
 
 
 async def keep_measuring(disk: Disk) -> None:
@@ -36,7 +37,14 @@ async def keep_measuring(disk: Disk) -> None:
 
 async def keep_scrubbing(disk: Disk) -> None:
     """Slowly reads every blob, so that damage is found while the other copy is still sound."""
-    complaints = Complaints(log)
+    complaints, looks = Complaints(log), deque([(time.monotonic(), time.thread_time(), disk.written_bytes)], _LOOKS)
+
+    def is_busy() -> bool:
+        """The event loop or the disk, over the last few steps. Large frames leave long gaps between their writes."""
+        looks.append((time.monotonic(), time.thread_time(), disk.written_bytes))
+        took_s, cpu_s, written_bytes = (now - then for now, then in zip(looks[-1], looks[0], strict=True))
+        return max(cpu_s, written_bytes / _SCRUB_BYTES_PER_S) > _BUSY_SHARE * took_s
+
     while True:
         began = time.monotonic()
         with complaints.noting("Cannot list the scans to scrub", OSError):
@@ -44,21 +52,8 @@ async def keep_scrubbing(disk: Disk) -> None:
                 with complaints.noting("Cannot scrub a scan", OSError):
                     names = iter(await asyncio.to_thread(disk.names, scan_id, reread=True))
                     while size_bytes := await asyncio.to_thread(_scrub_some, disk, scan_id, names):
-                        await _rest(disk, size_bytes)
+                        await asyncio.sleep(size_bytes / _SCRUB_BYTES_PER_S * (_BUSY_FACTOR if is_busy() else 1))
         await asyncio.sleep(max(_SCRUB_REST_S, time.monotonic() - began))
-
-
-async def _rest(disk: Disk, size_bytes: int) -> None:
-    """For up to ten times as long while the event loop or the disk is busy, since scrubbing takes from both."""
-    seconds = size_bytes / _SCRUB_BYTES_PER_S
-    for _ in range(_MOST_RESTS):
-        before_s, before_bytes = time.thread_time(), disk.written_bytes
-        await asyncio.sleep(seconds)
-        if (
-            max((time.thread_time() - before_s) / seconds, (disk.written_bytes - before_bytes) / size_bytes)
-            < _BUSY_SHARE
-        ):
-            return
 
 
 def _scrub_some(disk: Disk, scan_id: str, names: Iterator[str]) -> int:

@@ -48,7 +48,8 @@ class Saver:
         batch.size_bytes += (size_bytes := sum([len(frame.blob) for frame in frames]))
         if size_bytes >= SMALL_BYTES or len(frames) >= _FEW_FRAMES or batch.size_bytes >= _BATCH_BYTES:
             self._send_off(scan_id)
-        self._wanted.set()
+        else:
+            self._wanted.set()
         batch.waiters.append(self._loop.create_future())
         if isinstance(outcome := await batch.waiters[-1], Problem):
             raise Problem(outcome.status, outcome.code, outcome.detail)

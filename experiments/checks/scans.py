@@ -325,5 +325,7 @@ FAULTY = {
     "flats five times too dark": (lambda s: s.but(spoil=lambda t: 5 * t, counts=2000), {"not_transmission"}),
     "swings out of view": (lambda s: s.but(off_axis=1.15 - s.size / 2), {"leaves_view"}),
     **{f"wide: {name}": (lambda s, f=fault: f(_wide(s)), codes) for name, (fault, codes) in _FAULTS.items()},
+    "wide: helical": (lambda s: _FAULTS["helical"][0](_wide(s)), {"unmirrored"}),
+    "wide: a lean": (lambda s: _wide(s).but(rows=256, grain_height=0.03, lean_deg=5), {"unmirrored"}),
 }
 """Each with the findings that count as catching it."""

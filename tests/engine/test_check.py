@@ -39,6 +39,23 @@ def test_the_troubles_of_a_beamline_raise_no_alarm_and_do_not_move_the_centre(ki
 
 
 @pytest.mark.parametrize(
+    ("kind", "seed", "is_doubted"),
+    [
+        ("a stripe: faint", 3007, False),
+        ("five stripes: faint", 3023, False),
+        ("a furnace: faint", 3026, True),
+        ("five stripes: round", 3018, True),
+        ("a furnace: round", 3004, True),
+        ("a furnace: round", 3012, True),
+    ],
+)
+def test_a_stripe_or_a_tube_does_not_capture_the_centre(kind, seed, is_doubted):
+    scan = TROUBLED[kind](random_scan(seed)).but(rows=16)
+    search = engine.find_center(scan.settings, scan.read_band)
+    assert (search.center, bool(search.doubt)) == (pytest.approx(scan.center, abs=0.6), is_doubted)
+
+
+@pytest.mark.parametrize(
     ("kind", "words"),
     [
         ("clean", []),

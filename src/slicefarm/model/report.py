@@ -12,6 +12,7 @@ Code = Literal[
     "blended_turns",
     "changing_sample",
     "motion",
+    "unmirrored",
     "blocked_views",
     "left_out",
     "leaves_view",
@@ -25,6 +26,8 @@ Symptom = Literal[
 ]  # fmt: skip
 Runs = tuple[Run, ...]
 
+MOVING: set[Code] = {"motion", "unmirrored", "blended_turns"}
+"""These may also come of wrong angles."""
 PARTNER_ROWS = 2
 
 

@@ -8,19 +8,19 @@ turns. That difference is its own mirror image about the axis, with the sign cha
 import math
 import statistics
 from collections.abc import Iterator, Sequence
-from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
 
-from slicefarm.engine.center.mirror import Match, mirror_match, mismatch
+from slicefarm.engine.center.mirror import Match, Powers, mirror_match, powers_about
 from slicefarm.engine.center.views import Opposites
 from slicefarm.engine.outliers import without_outliers
 
 ROW_EVIDENCE = 14
 TURNING_EVIDENCE, TURNING_CORRELATION = 2 * 12, 0.6
 """A difference meets each of its columns twice, which doubles the evidence."""
-STILL_MISMATCH = 3
+STILL_MISMATCH, RIVAL_SLACK, UNMIRRORED_SHARE = 3, 1.25, 0.05
+WINDOW_DIVISORS = 3, 4, 5, 6
 PRECISE, VAGUE = 0.2, 2
 """In columns. A beam that drifts also differs between the two sides, but matches only vaguely."""
 
@@ -73,20 +73,37 @@ class Facing(NamedTuple):
         for rival in (rival for rival in rivals if rival is not None and abs(rival - best.center) > 1):
             if abs(rival - best.center) <= best.blur:
                 stands = not self.has_still_part(best)
-            else:
-                stands = self._mismatch(-1, rival, best.blur) < 2 * self._mismatch(-1, best.center, best.blur)
+            else:  # Around a stripe the differences may be empty, which must not pass for a fit.
+                theirs, own = (self._powers(-1, center, best.blur) for center in (rival, best.center))
+                stands = theirs.mismatch * own.paired < 2 * own.mismatch * theirs.paired
+                stands &= theirs.unmirrored < RIVAL_SLACK * own.unmirrored
             if stands:
                 return None
-        return replace(best, error=best.error * math.sqrt(2))
+        return best._replace(evidence=best.evidence / 2, error=best.error * math.sqrt(2))
 
     def has_still_part(self, turning: Match) -> bool:
         """Whether the views' sum mirrors much worse than their difference. Noise and motion spoil both alike."""
-        of_sum, of_difference = (self._mismatch(sign, turning.center, turning.blur) for sign in (1, -1))
-        return of_sum > STILL_MISMATCH * of_difference
+        of_sum, of_difference = (self._powers(sign, turning.center, turning.blur) for sign in (1, -1))
+        return of_sum.mismatch > STILL_MISMATCH * of_difference.mismatch
 
-    def _mismatch(self, sign: int, center: float, blur: int) -> float:
+    def innermost_match(self, center: float) -> Match | None:
+        """If nothing turns, and yet much has no mirror image about this centre, then a stripe or a tube may have won.
+
+        The sample is taken to be what is inside. So this is the best match in ever narrower windows about the bulk.
+        """
+        first, stop, width = self.lit.start, self.lit.stop, len(self.lit)
+        of_sum, of_difference = (self._powers(sign, center, max(2, width // 64)) for sign in (1, -1))
+        if of_sum.unmirrored <= max(UNMIRRORED_SHARE * of_sum.whole, 2 * STILL_MISMATCH * of_difference.whole):
+            return None
+        bulk = round(max(self._matches(0), key=lambda match: match.blur, default=Match(center, 0, 0)).center)
+        windows = (range(max(first, bulk - width // k), min(stop, bulk + width // k)) for k in WINDOW_DIVISORS)
+        matches = (match for window in windows for match in self._replace(lit=window)._matches(ROW_EVIDENCE))
+        near = (match for match in matches if abs(match.center - bulk) < width / 10)
+        return max(near, key=lambda match: match.evidence * match.correlation * match.correlation, default=None)
+
+    def _powers(self, sign: int, center: float, blur: int) -> Powers:
         views = next(iter(self.views.values()))[..., self.lit.start : self.lit.stop]
-        return mismatch(views + sign * views[::-1], center - self.lit.start, blur)
+        return powers_about(views + sign * views[::-1], center - self.lit.start, blur)
 
     def _matches(self, least_evidence: float) -> Iterator[Match]:
         widest = max(1, len(self.lit) // 10)
@@ -95,7 +112,7 @@ class Facing(NamedTuple):
             while blur <= widest:
                 match = mirror_match(lines[..., self.lit.start : self.lit.stop], blur)
                 if match and match.evidence >= least_evidence:
-                    yield replace(match, center=self.lit.start + match.center)
+                    yield match._replace(center=self.lit.start + match.center)
                 blur *= 2
 
 

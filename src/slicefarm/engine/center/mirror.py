@@ -4,7 +4,7 @@ Every sum is a sum of integers, so it is exact in any order, on any CPU.
 """
 
 import math
-from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
@@ -18,8 +18,7 @@ FAINTEST = 1e-5
 """Of the lines' power. An overlap with less is empty, however well it matches."""
 
 
-@dataclass(frozen=True, eq=False)
-class Match:
+class Match(NamedTuple):
     center: float
     evidence: float
     """The logarithm of how unlikely so good a match is by chance."""
@@ -52,12 +51,23 @@ def mirror_match(lines: np.ndarray, blur: int) -> Match | None:
     return Match((peak + (after - before) / (2 * curvature) + lost) / 2, float(evidence[peak]), error, top, blur)
 
 
-def mismatch(lines: np.ndarray, center: float, blur: int) -> float:
-    """How far the two sides are from being mirror images about this centre, as a mean square."""
+class Powers(NamedTuple):
+    """Sums of squared slopes: of all columns, of those whose mirror image is in view, and of how far it differs."""
+
+    whole: float
+    paired: float
+    mismatch: float
+
+    @property
+    def unmirrored(self) -> float:
+        return self.whole - self.paired + self.mismatch
+
+
+def powers_about(lines: np.ndarray, center: float, blur: int) -> Powers:
     slopes = _slopes(lines, blur).astype(float)
     pairing = max(round(2 * center) - (lines.shape[-1] - slopes.shape[-1]), -1)
-    front, back = slopes[..., max(pairing - slopes.shape[-1] + 1, 0) : pairing + 1]
-    return math.fsum(((front + back[..., ::-1]) ** 2).ravel()) / front.size if front.size else math.inf
+    front, back = paired = slopes[..., max(pairing - slopes.shape[-1] + 1, 0) : pairing + 1]
+    return Powers(*(math.fsum((some * some).ravel()) for some in (slopes, paired, front + back[..., ::-1])))
 
 
 def _slopes(lines: np.ndarray, blur: int) -> np.ndarray:

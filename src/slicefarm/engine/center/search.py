@@ -18,7 +18,7 @@ from slicefarm.engine.center.looks import Looks
 from slicefarm.engine.center.mass import mass_match
 from slicefarm.engine.center.matching import ROW_EVIDENCE, Facing, least_blur
 from slicefarm.engine.center.mirror import Match
-from slicefarm.engine.center.verdict import no_verdict, uncontradicted, verdict
+from slicefarm.engine.center.verdict import SURE_WITHIN, found, no_verdict, uncontradicted, verdict
 from slicefarm.engine.center.views import Opposites, meeting_directions
 from slicefarm.engine.chosen import reading_chosen
 from slicefarm.engine.flat_field import SHADED, Exposures, flat_field, least_beam
@@ -115,12 +115,12 @@ def _search(
 
     together = Facing.joined([own.facing for own in seen.values()])
     if len(turning) < min(ENOUGH_ROWS, len(seen)):  # A few may have matched by chance.
-        joint = together.turning_match(verdict(list(rows.values()), rows, 0, 0).center if rows else None)
+        joint = together.turning_match(verdict(list(rows.values()), rows).center if rows else None)
         turning = {settings.rows // 2: joint} if joint else {}
     slack = settings.columns / 2 * math.radians(gap_deg) / 2
     rows, by_mass = rows and (uncontradicted(rows, turning, slack) or turning), uncontradicted(by_mass, turning, slack)
     if 2 * len(by_mass) > len(rows):
-        search = verdict(list(by_mass.values()), by_mass, 0, settings.columns)
+        search = verdict(list(by_mass.values()), by_mass)
     elif gap_deg > WIDEST_GAP_DEG:
         return too_short, 0
     elif rows:
@@ -131,6 +131,12 @@ def _search(
         )
     else:
         search = no_verdict(settings.columns, "no row shows a sample that looks the same from opposite sides")
+    inner = None if turning or settings.is_full_turn else together.innermost_match(search.center)
+    if inner and abs(inner.center - search.center) > SURE_WITHIN:
+        rival = (
+            f"nothing is seen to turn, and a stripe or a tube that stands still suggests {search.center:.2f} instead"
+        )
+        search = found(inner.center, rival)
     return search, _lopsidedness(together.views[choices[-1]][..., together.lit.start : together.lit.stop])
 
 
@@ -160,7 +166,7 @@ def _read_rows(
     frames = sorted({*screened, *weighed})
     field = flat_field(settings, *exposures.values())
     lines, spans, beams = field.logarithms(read_band("projections", frames, rows)), field.lit(), field.beams()
-    found = {}
+    groups = {}
     for group in np.array_split(np.arange(len(rows)), math.ceil(len(rows) / math.ceil(settings.rows / 4))):
         group = group[beams[group] >= SHADED * beams[group].max()]
         lit = range(max(spans[row].start for row in group), min(spans[row].stop for row in group))
@@ -170,8 +176,8 @@ def _read_rows(
         looks.add(screened, averages[np.searchsorted(frames, screened)])
         facing = Facing.of(choices, settings.angles_deg, viewed, averages[np.searchsorted(frames, viewed)], lit)
         by_mass = mass_match(np.take(settings.angles_deg, weighed), averages[np.searchsorted(frames, weighed)], lit)
-        found[rows[group[len(group) // 2]]] = _Row(facing, beams[group].max(), by_mass)
-    return found
+        groups[rows[group[len(group) // 2]]] = _Row(facing, beams[group].max(), by_mass)
+    return groups
 
 
 def _lopsidedness(views: np.ndarray) -> int:

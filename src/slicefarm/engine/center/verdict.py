@@ -15,10 +15,10 @@ SURE_WITHIN = 1.0
 """In columns."""
 
 
-def verdict(matches: list[Match], rows: dict[int, Match], gap_deg: float, columns: int) -> CenterSearch:
+def verdict(matches: list[Match], rows: dict[int, Match], gap_deg: float = 0, columns: int = 0) -> CenterSearch:
     """`matches` are those of `rows`, or if no row shows enough by itself, the one match of all rows together."""
-    median = _weighted_median({match: match.center for match in matches})
-    usual = _weighted_median({match: abs(match.center - median) for match in matches})
+    median = _weighted_median(matches, [match.center for match in matches])
+    usual = _weighted_median(matches, [abs(match.center - median) for match in matches])
     believed = [match for match in matches if abs(match.center - median) <= max(SURE_WITHIN, 4 * usual)]
     centers = [match.center for match in believed]
     center, spread = statistics.median(centers), max(centers) - min(centers)
@@ -32,19 +32,20 @@ def verdict(matches: list[Match], rows: dict[int, Match], gap_deg: float, column
         reason = f"rows disagree by {spread:.1f} columns, so the scan is noisy, the axis is tilted or the sample moved"
     elif 2 * error > SURE_WITHIN or not rows or math.fsum(match.evidence for match in believed) < SURE_EVIDENCE:
         reason = "the sample shows little sharp detail above the noise"
-    return CenterSearch(
-        center=round(center, 2),
-        spread=round(spread, 2),
-        by_row={row: round(match.center, 2) for row, match in sorted(rows.items())},
-        doubt=reason and f"The centre that was found, {center:.2f}, is doubtful: {reason}. {CHECK_THE_CENTER}",
-    )
+    by_row = {row: round(match.center, 2) for row, match in sorted(rows.items())}
+    return found(center, reason, round(spread, 2), by_row)
+
+
+def found(center: float, reason: str | None, spread: float = 0, by_row: dict[int, float] | None = None) -> CenterSearch:
+    doubt = reason and f"The centre that was found, {center:.2f}, is doubtful: {reason}. {CHECK_THE_CENTER}"
+    return CenterSearch(center=round(center, 2), spread=spread, by_row=by_row or {}, doubt=doubt)
 
 
 def uncontradicted(rows: dict[int, Match], turning: dict[int, Match], slack: float) -> dict[int, Match]:
     """The rows, unless their verdict is further from that of what turns than `slack` columns and the errors allow."""
     if not turning or not rows:
         return rows
-    usual, own = (verdict(list(some.values()), some, 0, 0) for some in (rows, turning))
+    usual, own = (verdict(list(some.values()), some) for some in (rows, turning))
     error = statistics.median(match.error for match in turning.values()) / math.sqrt(len(turning))
     return rows if abs(usual.center - own.center) <= SURE_WITHIN / 2 + slack + 3 * error + own.spread / 2 else {}
 
@@ -60,7 +61,7 @@ def _weight(match: Match) -> float:
     return 1 / (match.error * match.error + 0.01)
 
 
-def _weighted_median(values: dict[Match, float]) -> float:
-    ranked = sorted(values, key=values.__getitem__)
-    totals = list(accumulate(map(_weight, ranked)))
-    return values[ranked[bisect_left(totals, totals[-1] / 2)]]
+def _weighted_median(matches: list[Match], values: list[float]) -> float:
+    ranked = sorted(zip(values, map(_weight, matches), strict=True))
+    totals = list(accumulate(weight for _, weight in ranked))
+    return ranked[bisect_left(totals, totals[-1] / 2)][0]

@@ -79,10 +79,10 @@ _WORDS: dict[Symptom, tuple[Code, str]] = {
         "The picture jumps at projection {:.0f}. The sample moved there, or the angles or the order are wrong.",
     ),
     "unmirrored": (
-        "motion",
-        "Projections from opposite sides are not mirror images. The angles are off, or the sample moved, as in a "
-        "helical scan, or it changed, or the flats show it, or something in view does not turn, or the axis leans "
-        "along the beam.",
+        "unmirrored",
+        "Projections from opposite sides are not mirror images, though the picture never jumps. The axis leans along "
+        "the beam, or the angles are off, or the sample crept or changed, or the flats show it, or something in view "
+        "does not turn. To tell which, scan a small sample that stays in view.",
     ),
     "leaves": (
         "leaves_view",
@@ -111,7 +111,7 @@ def report_of(
     lit, partners = [check for check in checks if check.beam >= least], partner_rows(rows)
     checks = [check for check in lit if check.row not in partners]
     findings = list(_symptoms(checks))
-    explained = any(finding.code in ("motion", "changing_sample") for finding in findings)
+    explained = any(finding.code in ("motion", "unmirrored", "changing_sample") for finding in findings)
     if lean_deg := lean_of(lit, _SIGMAS if explained else _LEAN_SIGMAS):
         others = [replace(c, symptoms={s: c.symptoms[s] for s in c.symptoms.keys() - _OF_A_LEAN}) for c in checks]
         findings = list(_symptoms(others))

@@ -10,7 +10,7 @@ from slicefarm.engine.check.report import report_of
 from slicefarm.engine.check.rows import examine
 from slicefarm.engine.check.sinogram import Sinogram
 from slicefarm.engine.chosen import reading_chosen
-from slicefarm.model.report import RowCheck, checked_rows
+from slicefarm.model.report import MOVING, RowCheck, checked_rows
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
 
 ReadBand = Callable[[FrameKind, range, range], np.ndarray]
@@ -43,7 +43,7 @@ def supported_angles(
         used = [angles_deg[index] for index in settings.used("projections")]
         checks = [examine(sinogram, row, used) for row, sinogram in sinograms.items()]
         codes = {finding.code for finding in report_of(checks, settings.rows, None).findings}
-        return _CONTRADICTED if "wrong_angles" in codes else _DOUBTED * bool(codes & {"motion", "blended_turns"})
+        return _CONTRADICTED if "wrong_angles" in codes else _DOUBTED * bool(codes & MOVING)
 
     doubts = list(map(doubt, candidates))
     return [index for index, own in enumerate(doubts) if own == min(doubts) < _CONTRADICTED]

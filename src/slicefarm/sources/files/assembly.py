@@ -16,6 +16,7 @@ from slicefarm.model.blanks import skipping_blanks
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.processing import given, merged
 from slicefarm.model.recipe import without_center_doubts
+from slicefarm.model.report import MOVING
 from slicefarm.model.scan import (
     FRAME_KINDS,
     MAX_ANGLES,
@@ -214,9 +215,7 @@ def _supported(candidates: list[Degrees], settings: ScanSettings, frames: Mappin
         if is_scattered and supported_angles(settings, scan.read_band, lists[:1], scan.packed):
             return []
         checks = check_scan(replace(settings, angles_deg=lists[best[0]]), scan.read_band, packed=scan.packed)
-        if any(
-            finding.code in ("motion", "blended_turns") for finding in report_of(checks, settings.rows, None).findings
-        ):
+        if any(finding.code in MOVING for finding in report_of(checks, settings.rows, None).findings):
             return []
     return best
 

@@ -39,7 +39,8 @@ class Guard:
         if not request.match_info.http_exception:  # A sender's liveness probe has no route, and must not wait.
             await self._require_in_force(holder)
         if "signature" not in request.match_info and not _reaches(holder.group, request):
-            raise Problem(403, "forbidden", f"This token reaches only the scans of group {holder.group!r}.")
+            detail = f"This token reaches only the scans of group {holder.group!r}. Only the operator's reaches more."
+            raise Problem(403, "forbidden", detail)
         request[BIND] = lambda url: self._bound(url, holder)
         response = await handler(request)
         if request.method == "GET" and not response.prepared:  # It may have been held for minutes.

@@ -4,11 +4,11 @@ import gc
 import os
 import signal
 import sys
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
 
-from slicefarm.cli import access, bridges, demo, export, manage, nodes, scans
+from slicefarm.cli import access, bridges, export, manage, nodes, reruns, scans, upkeep
 from slicefarm.model.errors import Problem
 
 app = typer.Typer(
@@ -17,8 +17,19 @@ app = typer.Typer(
     add_completion=False,
     pretty_exceptions_enable=False,  # Rich tracebacks can show locals, which hold the secret.
 )
-for module in (demo, nodes, scans, export, manage, bridges, access):
-    module.add_commands(app)
+_PANELS: dict[str, list[Any]] = {
+    "Starting and sending": [scans.demo, nodes.up, scans.simulate, scans.submit, scans.reconstruct],
+    "Scans and their results": [manage.scans, manage.status, manage.report, manage.preview, export.export],
+    "Changing scans": [reruns.rerun, reruns.sweep, manage.cancel, manage.delete, upkeep.archive],
+    "Looking after a cluster": [upkeep.health, upkeep.nodes, upkeep.drain, upkeep.retire],
+    "Running one node": [nodes.coordinator, nodes.store, nodes.worker, nodes.ledger],
+    "A cluster on several machines": [nodes.check, nodes.ready, nodes.describe, access.certificates, access.roles],
+    "Groups' tokens": [access.token, access.tokens, access.revoke],
+}
+for panel, commands in _PANELS.items():
+    for command in commands:
+        app.command(rich_help_panel=panel)(command)
+app.add_typer(bridges.app, name="bridge", rich_help_panel="Starting and sending")
 
 
 def _print_version(asked: bool) -> None:

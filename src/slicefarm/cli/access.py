@@ -1,70 +1,63 @@
 """Commands for tokens, certificates and the files of the roles."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
-from datetime import datetime
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, TypeVar
+from typing import TYPE_CHECKING, Annotated
 
 import msgspec
 import typer
 
+from slicefarm.cli.connecting import connected
 from slicefarm.cli.nodes import ConfigFile
-from slicefarm.model.config import CLUSTER_VARIABLE, load_config
+from slicefarm.cli.reports import aligned, local_time, printable
+from slicefarm.model.config import load_config
 from slicefarm.model.credentials import Credentials
-from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.errors import invalid
 from slicefarm.model.paths import exists, is_dir
 from slicefarm.net.keys import for_role
 
 if TYPE_CHECKING:
-    from slicefarm.client.tokens import Tokens
-
-T = TypeVar("T")
+    from slicefarm.client import AsyncClient
 
 Group = Annotated[str, typer.Argument(metavar="GROUP", help="The first part of its scans' names.")]
-OperatorFile = Annotated[
-    Path, typer.Option(metavar="FILE", envvar=CLUSTER_VARIABLE, help="The operator's cluster.json.")
-]
 
 
-def token(
+@connected
+async def token(
+    client: "AsyncClient",
     group: Group,
-    cluster: OperatorFile,
     label: Annotated[str, typer.Option(help="Whom it is for, to be shown by `slicefarm tokens`.")] = "",
     out: Annotated[Path | None, typer.Option(metavar="FILE", help="Also write a cluster.json for the group.")] = None,
 ) -> None:
     """Print a new token that reaches this group's scans and no others."""
-    from slicefarm.client.access import load_access
-
     if out and exists(out):  # It could be the operator's own.
         raise invalid(f"{out} exists already. Remove it, or choose another name.")
     if out and not is_dir(out.parent):
         raise invalid(f"Cannot write {out}: there is no folder {out.parent}.")
-    issued = _as_operator(cluster, lambda tokens: tokens.issue(group, label))
+    issued = await client.issue_token(group, label)
     typer.echo(issued.token)
     if out:
-        access = msgspec.structs.replace(load_access(cluster), token=issued.token)
+        access = msgspec.structs.replace(client.access, token=issued.token)
         _save(out, msgspec.json.format(msgspec.json.encode(access)) + b"\n")
 
 
-def tokens(
-    cluster: OperatorFile,
+@connected
+async def tokens(
+    client: "AsyncClient",
     group: Annotated[str | None, typer.Argument(metavar="[GROUP]", help="Default: every group.")] = None,
 ) -> None:
     """List the tokens that were issued, by id. The tokens themselves are kept nowhere."""
-    from rich.console import Console
-    from rich.table import Column, Table
-
-    table = Table("Group", Column("Id", no_wrap=True), "Issued", "Revoked", "Label", box=None, pad_edge=False)
-    for record in _as_operator(cluster, lambda tokens: tokens.records(group)):
-        times = (f"{datetime.fromtimestamp(at):%F %R}" if at else "-" for at in (record.issued_at, record.revoked_at))
-        table.add_row(record.group, record.id, *times, record.label)
-    Console(markup=False, emoji=False, width=400).print(table)
+    rows = [["Group", "Id", "Issued", "Revoked", "Label"]]
+    for each in await client.tokens(group):
+        times = (local_time(at, "%F %R") or "-" for at in (each.issued_at, each.revoked_at))
+        rows.append([each.group, each.id, *times, printable(each.label)])
+    typer.echo("\n".join(aligned(rows)))
 
 
-def revoke(
+@connected
+async def revoke(
+    client: "AsyncClient",
     group: Group,
-    cluster: OperatorFile,
     ids: Annotated[
         list[str] | None, typer.Argument(metavar="[ID]...", help="As `slicefarm tokens` lists them.")
     ] = None,
@@ -73,19 +66,14 @@ def revoke(
     """Revoke tokens. Once this ends, no node accepts them. The group's scans stay."""
     if bool(ids) == every:
         raise invalid("Give either the ids of tokens, as `slicefarm tokens` lists them, or --all.")
-
-    async def revoke_chosen(tokens: "Tokens") -> list[str]:
-        known = [record.id for record in await tokens.records(group)]
-        if not known:
-            raise invalid(f"Group {group!r} has no tokens.")
-        # A whole token is taken too, as when one has leaked: its id is the third of its four parts.
-        chosen = [given.split(".")[2] if given.count(".") == 3 else given for given in ids or known]
-        if unknown := [each for each in chosen if each not in known]:
-            raise invalid(f"Group {group!r} has no token {unknown[0]!r}, so none was revoked.")
-        await asyncio.gather(*(tokens.revoke(group, each) for each in chosen))
-        return chosen
-
-    typer.echo(f"Revoked, of group {group}: {', '.join(_as_operator(cluster, revoke_chosen))}")
+    if not (known := [each.id for each in await client.tokens(group)]):
+        raise invalid(f"Group {group!r} has no tokens.")
+    # A whole token is taken too, as when one has leaked: its id is the third of its four parts.
+    chosen = [given.split(".")[2] if given.count(".") == 3 else given for given in ids or known]
+    if unknown := [each for each in chosen if each not in known]:
+        raise invalid(f"Group {group!r} has no token {unknown[0]!r}, so none was revoked.")
+    await asyncio.gather(*(client.revoke_token(group, each) for each in chosen))
+    typer.echo(f"Revoked, of group {group}: {', '.join(chosen)}")
 
 
 def certificates(
@@ -125,22 +113,6 @@ def roles(config: ConfigFile, out: Annotated[Path, typer.Option(metavar="FOLDER"
         typer.echo(f"Wrote {file}{', which holds the secret' if own.secret else ''}.")
 
 
-def _as_operator(cluster: Path, work: Callable[["Tokens"], Awaitable[T]]) -> T:
-    from slicefarm.client.access import load_access
-    from slicefarm.client.tokens import open_tokens
-
-    async def connected() -> T:
-        async with open_tokens(load_access(cluster)) as tokens:
-            return await work(tokens)
-
-    try:
-        return asyncio.run(connected())
-    except Problem as problem:
-        if problem.status == 403:
-            raise invalid(f"Only the operator manages tokens, and {cluster} is a group's.") from problem
-        raise
-
-
 def _save(path: Path, content: bytes) -> None:
     from slicefarm.local.folder import write_private
 
@@ -148,8 +120,3 @@ def _save(path: Path, content: bytes) -> None:
         write_private(path, content)
     except OSError as error:
         raise invalid(f"Cannot write {path}: {error.strerror}.") from error
-
-
-def add_commands(app: typer.Typer) -> None:
-    for command in (token, tokens, revoke, certificates, roles):
-        app.command(rich_help_panel="Access")(command)

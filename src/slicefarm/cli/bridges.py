@@ -3,7 +3,6 @@
 import contextlib
 import dataclasses
 import functools
-import inspect
 import logging
 import sys
 from collections.abc import Callable, Iterator
@@ -13,10 +12,11 @@ from typing import TYPE_CHECKING, Annotated, Any, Literal, cast
 import typer
 
 from slicefarm.cli.connecting import Cluster
-from slicefarm.cli.processing import OF_ONE_SCAN, with_recipe_flags
+from slicefarm.cli.flags import OF_ONE_SCAN, option, recipe_flags, takes
 from slicefarm.model.errors import invalid
 from slicefarm.model.processing import RECIPE
 from slicefarm.model.scan import FRAME_KINDS, MAX_ANGLES, MAX_REFERENCE_FRAMES, FrameKind
+from slicefarm.net.event_loop import run_loop
 
 if TYPE_CHECKING:
     from slicefarm.bridges.bridge import Detector, Intake
@@ -24,7 +24,6 @@ if TYPE_CHECKING:
     Connect = Callable[[Intake], Detector] | None
 
 _HOLDING = "Holding frames"
-_FOR_NEW_SCANS = ("group", "prefix", "scans", "silence_s")
 _EXTRA_MODULES = ("cbor2", "p4p", "zmq")
 
 Mode = Literal["start", "end", "both", "none"]
@@ -33,36 +32,37 @@ RotationStep = Annotated[float | None, typer.Option(help="Degrees from one proje
 Count = Annotated[int | None, typer.Option(min=0, max=MAX_REFERENCE_FRAMES, help="How many are taken at a time.")]
 
 
-def _option(panel: str, text: str, *names: str, **more: Any) -> Any:
-    return typer.Option(*names, help=text, rich_help_panel=panel, **more)
-
-
 def _lender(text: str) -> Any:
-    return _option(RECIPE, text, metavar="GROUP/NAME|previous")
+    return option(RECIPE, text, metavar="GROUP/NAME|previous")
 
 
-@with_recipe_flags(without=OF_ONE_SCAN)
-def _run(
-    connect: "Connect",
-    recipe: dict[str, Any],
-    cluster: Cluster,
-    group: Annotated[str | None, typer.Option(help="The group that gets the scans.")],
+def _new_scans(
+    group: Annotated[str, typer.Option(help="The group that gets the scans.")],
     prefix: Annotated[str, typer.Option(help="Scans are named PREFIX-DATE-TIME-ID.")] = "scan",
     scans: Annotated[int | None, typer.Option(min=1, help="Stop after this many scans.")] = None,
+    silence_s: Annotated[float, option(_HOLDING, "Stop waiting for a scan's frames after this.", min=0.1)] = 60,
+) -> dict[str, Any]:
+    return locals()
+
+
+@takes(recipe=recipe_flags(without=OF_ONE_SCAN))
+def _run(
+    connect: "Connect",
+    new_scans: dict[str, Any],
+    recipe: dict[str, Any],
+    cluster: Cluster,
     center_from: Annotated[str | None, _lender("Reuse this scan's centre.")] = None,
     flats_from: Annotated[str | None, _lender("Use this scan's flats. `previous`: if a scan has none.")] = None,
     darks_from: Annotated[str | None, _lender("Use this scan's darks. `previous`: if a scan has none.")] = None,
-    flat_value: Annotated[float | None, _option(RECIPE, "The open beam's counts, if a scan has no flats.")] = None,
-    fps: Annotated[float | None, _option(RECIPE, "Frames a second. Default: as the detector shows.")] = None,
-    deadline_s: Annotated[float, _option(RECIPE, "The tail to ask for.")] = 60,
-    spool: Annotated[Path, _option(_HOLDING, "Frames wait here.", metavar="FOLDER")] = Path("slicefarm-spool"),
-    memory_mb: Annotated[int | None, _option(_HOLDING, "For frames. Default: half of what is free.", min=1)] = None,
-    drain_s: Annotated[float, _option(_HOLDING, "After a signal, deliver for this long.", min=0, max=1e6)] = 10,
-    silence_s: Annotated[float, _option(_HOLDING, "Stop waiting for a scan's frames after this.", min=0.1)] = 60,
+    flat_value: Annotated[float | None, option(RECIPE, "The open beam's counts, if a scan has no flats.")] = None,
+    fps: Annotated[float | None, option(RECIPE, "Frames a second. Default: as the detector shows.")] = None,
+    deadline_s: Annotated[float, option(RECIPE, "The tail to ask for.")] = 60,
+    spool: Annotated[Path, option(_HOLDING, "Frames wait here.", metavar="FOLDER")] = Path("slicefarm-spool"),
+    memory_mb: Annotated[int | None, option(_HOLDING, "For frames. Default: half of what is free.", min=1)] = None,
+    drain_s: Annotated[float, option(_HOLDING, "After a signal, deliver for this long.", min=0, max=1e6)] = 10,
 ) -> None:
     given = locals()
     from slicefarm.blobs.heap import keep_freed_memory
-    from slicefarm.net.event_loop import run_loop
     from slicefarm.net.memory_limit import allowed_bytes, free_bytes
 
     with _needing("dectris"):
@@ -71,7 +71,7 @@ def _run(
 
     choices = Choices(**{field.name: given[field.name] for field in dataclasses.fields(Choices)})
     memory_bytes = int(min(memory_mb * 1e6, 0.75 * allowed_bytes()) if memory_mb else free_bytes() / 2)
-    operation = Operation(cluster, spool, memory_bytes, group, prefix, scans, drain_s, silence_s)
+    operation = Operation(cluster, spool, memory_bytes, drain_s=drain_s, **new_scans)
     logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%Y-%m-%d %H:%M:%S", force=True)
     logging.getLogger("slicefarm.bridges").setLevel(logging.INFO)
     keep_freed_memory()  # Or each thread's arena keeps its own peak.
@@ -156,11 +156,6 @@ def pva(
     return functools.partial(Monitor, channel, attribute, tomoscan, given, pause_s)
 
 
-def deliver() -> "Connect":
-    """Deliver what a bridge has kept in its spool, without a detector."""
-    return None
-
-
 def _kinds(order: str) -> tuple[FrameKind, ...]:
     kinds = [word.strip().lower().removesuffix("s") + "s" for word in order.split(",")]
     if set(kinds) <= set(FRAME_KINDS) and kinds.count("projections") == 1:
@@ -181,24 +176,11 @@ def _needing(extra: str) -> Iterator[None]:
         raise invalid(f"This command needs the extra {extra}, and {error.name} is missing. {install}") from error
 
 
-def _command(protocol: Callable[..., "Connect"]) -> Callable[..., None]:
-    """A command with the protocol's own options, followed by those that all bridges share."""
-    own, shared = inspect.signature(protocol).parameters, list(inspect.signature(_run).parameters.values())[1:]
-    shared = [parameter for parameter in shared if own or parameter.name not in _FOR_NEW_SCANS]
-
-    def command(**options: Any) -> None:
-        _run(connect=protocol(**{name: options.pop(name) for name in own}), group=options.pop("group", None), **options)
-
-    parameters = [parameter.replace(kind=parameter.KEYWORD_ONLY) for parameter in (*own.values(), *shared)]
-    command.__dict__["__signature__"] = inspect.Signature(parameters)
-    return command
-
-
-def add_commands(app: typer.Typer) -> None:
-    bridge = typer.Typer(
-        help="Stream a live detector to a cluster. Exits 3 if frames were lost, and 4 if some wait in the spool.",
-        no_args_is_help=True,
-    )
-    for protocol in (dectris, pva, deliver):
-        bridge.command(protocol.__name__, help=protocol.__doc__)(_command(protocol))
-    app.add_typer(bridge, name="bridge")
+app = typer.Typer(
+    help="Stream a live detector to a cluster. Exits 3 if frames were lost, and 4 if some wait in the spool.",
+    no_args_is_help=True,
+)
+for protocol in (dectris, pva):
+    app.command(protocol.__name__, help=protocol.__doc__)(takes(connect=protocol, new_scans=_new_scans)(_run))
+_deliver = takes(connect=lambda: None, new_scans=lambda: {"group": None})(_run)
+app.command("deliver", help="Deliver what a bridge has kept in its spool, without a detector.")(_deliver)

@@ -1,35 +1,42 @@
 """What the commands that talk to a running cluster share."""
 
-from collections.abc import Awaitable, Callable
+import functools
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, TypeVar
+from typing import Annotated, Any
 
 import msgspec
 import typer
 
+from slicefarm.cli.flags import Command, takes
 from slicefarm.model.config import CLUSTER_VARIABLE
-
-if TYPE_CHECKING:
-    from slicefarm.client import AsyncClient
-
-T = TypeVar("T")
+from slicefarm.net.event_loop import run_loop
 
 Scan = Annotated[str, typer.Argument(metavar="GROUP/NAME", help="The scan.")]
 Cluster = Annotated[
     Path, typer.Option(metavar="FILE", envvar=CLUSTER_VARIABLE, help="A running cluster's cluster.json.")
 ]
+PatienceS = Annotated[float, typer.Option(min=0, help="Give up when the cluster is unavailable for this long.")]
 Json = Annotated[bool, typer.Option("--json", help="Print JSON, for programs.")]
 
 
-def with_client(cluster: Path, patience_s: float, work: Callable[["AsyncClient"], Awaitable[T]]) -> T:
-    from slicefarm.client import AsyncClient
-    from slicefarm.net.event_loop import run_loop
+def connected(command: Command, timeout_s: float = 60) -> Command:
+    """Makes a command of a coroutine. Its argument `client` is for the cluster that --cluster names."""
 
-    async def run() -> T:
-        async with AsyncClient.from_file(cluster, patience_s) as client:
-            return await work(client)
+    def flags(cluster: Cluster, patience_s: PatienceS = timeout_s) -> tuple[Path, float]:
+        return cluster, patience_s
 
-    return run_loop(run())
+    @takes(client=flags)
+    @functools.wraps(command)
+    def run(client: tuple[Path, float], **given: Any) -> None:
+        from slicefarm.client import AsyncClient
+
+        async def connect() -> None:
+            async with AsyncClient.from_file(*client) as opened:
+                await command(client=opened, **given)
+
+        run_loop(connect())
+
+    return run
 
 
 def answer(as_json: bool, for_programs: object, for_people: str) -> None:

@@ -3,21 +3,25 @@
 import gc
 import re
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
-from slicefarm.cli.connecting import Cluster, Scan, with_client
-from slicefarm.cli.scans import PatienceS, warn
+from slicefarm.cli.connecting import Scan, connected
+from slicefarm.cli.reports import warn
 from slicefarm.model.errors import invalid
 
+if TYPE_CHECKING:
+    from slicefarm.client import AsyncClient
 
-def export(
+
+@connected
+async def export(
+    client: "AsyncClient",
     scan: Scan,
     out: Annotated[
         Path, typer.Argument(metavar="OUT", help="Ends in .h5, .zarr or .npy, or is a new or empty folder for TIFFs.")
     ],
-    cluster: Cluster,
     bits: Annotated[int, typer.Option(metavar="8|16|32", help="32 is float. The others have one grey range.")] = 32,
     grey_range: Annotated[
         tuple[float, float] | None,
@@ -29,37 +33,26 @@ def export(
         Literal["1/pixel", "1/cm"], typer.Option(help="Of attenuation. 1/cm needs the pixel size.")
     ] = "1/pixel",
     frames: Annotated[bool, typer.Option("--frames", help="Write the raw frames instead, as DXchange.")] = False,
-    patience_s: PatienceS = 60,
 ) -> None:
     """Write a scan's slices to disk, with its recipe. It follows a running scan. If it is interrupted, run it again."""
     gc.disable()  # Imports leave no garbage, and looking for it takes a fifth of their time.
     from slicefarm.cli.progress import counter, progress_bars
-    from slicefarm.client import AsyncClient
-    from slicefarm.export import Record, export_frames_async, export_slices_async
+    from slicefarm.export import export_frames_async, export_slices_async
 
     gc.enable()
     if frames and (bits != 32 or grey_range or crop or bin > 1 or unit != "1/pixel"):
         raise invalid(
             "Frames are written as they were saved. Leave out --bits, --grey-range, --crop, --bin and --unit."
         )
-    if crop is not None and not re.fullmatch(
-        r"[0-9]{0,9}:[0-9]{0,9}(,[0-9]{0,9}:[0-9]{0,9}){2}", crop.replace(" ", "")
-    ):
-        raise invalid(f"--crop is {crop!r}. Give FIRST:STOP for each of z, y and x, such as 10:50,:,100:400.")
-    parts = (
-        [slice(*(int(end) if end.strip() else None for end in part.split(":"))) for part in crop.split(",")]
-        if crop
-        else []
-    )
-
-    async def run(client: AsyncClient) -> Record:
-        with progress_bars() as bars:
-            show = counter(bars, "Frames written" if frames else "Slices written")
-            if frames:
-                return await export_frames_async(client, scan, out, show)
-            return await export_slices_async(client, scan, out, bits, grey_range, show, crop=parts, bin=bin, unit=unit)
-
-    record = with_client(cluster, patience_s, run)
+    parts = [] if crop is None else _ranges(crop)
+    with progress_bars() as bars:
+        if frames:
+            record = await export_frames_async(client, scan, out, counter(bars, "Frames written"))
+        else:
+            show = counter(bars, "Slices written")
+            record = await export_slices_async(
+                client, scan, out, bits, grey_range, show, crop=parts, bin=bin, unit=unit
+            )
     warn(record.warnings)
     what = "the frames" if frames else f"all {record.recipe.settings.rows:,} slices"
     what = f"{' x '.join(map(str, region.shape))} voxels" if (region := record.request.region) else what
@@ -68,5 +61,8 @@ def export(
     typer.echo(f"{out} holds {what} of {record.request.title}.{grey}")
 
 
-def add_commands(app: typer.Typer) -> None:
-    app.command()(export)
+def _ranges(crop: str) -> list[slice]:
+    parts = [re.fullmatch(r"([0-9]{1,9})?:([0-9]{1,9})?", part) for part in crop.replace(" ", "").split(",")]
+    if len(parts) != 3 or None in parts:
+        raise invalid(f"--crop is {crop!r}. Give FIRST:STOP for each of z, y and x, such as 10:50,:,100:400.")
+    return [slice(*(end and int(end) for end in part.groups())) for part in parts if part]

@@ -139,28 +139,16 @@ def worker(
     prefetch_chunks: Annotated[int | None, typer.Option(help="How far fetching may run ahead of computing.")] = None,
 ) -> None:
     """Run a worker, which reconstructs slices. Flags override the file's workers table."""
+    flags = {field: value for field, value in locals().items() if value is not None and field not in ("config", "name")}
     name = name or socket.gethostname()
     cluster = _prepare(config, name, "worker")
-    settings = _overridden(
-        cluster.workers,
-        zone=zone,
-        cores=cores,
-        gups=gups,
-        memory_mb=memory_mb,
-        chunk_angles=chunk_angles,
-        prefetch_chunks=prefetch_chunks,
-    )
+    try:
+        settings = msgspec.convert(msgspec.structs.asdict(cluster.workers) | flags, WorkerSettings)
+    except msgspec.ValidationError as error:
+        raise invalid(f"A flag is out of range: {error}.") from error
     from slicefarm.worker.node import run_worker
 
     _run(name, run_worker(cluster, name, settings), trimming=False)
-
-
-def _overridden(settings: WorkerSettings, **flags: float | str | None) -> WorkerSettings:
-    given = {field: value for field, value in flags.items() if value is not None}
-    try:
-        return msgspec.convert(msgspec.structs.asdict(settings) | given, WorkerSettings)
-    except msgspec.ValidationError as error:
-        raise invalid(f"A flag is out of range: {error}.") from error
 
 
 def _prepare(config: Path, name: str, role: Role) -> ClusterConfig:
@@ -211,9 +199,3 @@ def _explained(name: str, error: Exception) -> Problem | None:
     if isinstance(error, PermissionError | NotADirectoryError | FileExistsError):
         return invalid(f"{name} cannot use its port or its data_dir: {error}")
     return error if isinstance(error, Problem) else None
-
-
-def add_commands(app: typer.Typer) -> None:
-    app.command()(up)
-    for command in (coordinator, store, worker, ledger, check, ready, describe):
-        app.command(rich_help_panel="A cluster on several machines")(command)

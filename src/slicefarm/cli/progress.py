@@ -4,7 +4,9 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING
 
 from rich.console import Console
-from rich.progress import BarColumn, MofNCompleteColumn, Progress, TextColumn, TimeElapsedColumn, TimeRemainingColumn
+from rich.progress import BarColumn, MofNCompleteColumn, Progress, TimeElapsedColumn, TimeRemainingColumn
+
+from slicefarm.model.api import ScanStatus
 
 if TYPE_CHECKING:  # `reconstruct` needs no client, whose import takes a tenth of a second.
     from slicefarm.client import AsyncClient
@@ -14,13 +16,8 @@ _REFRESH_S = 0.25
 
 def progress_bars() -> Progress:
     console = Console(stderr=True)
-    columns = (
-        TextColumn("{task.description}"),
-        BarColumn(),
-        MofNCompleteColumn(),
-        TimeElapsedColumn(),
-        TimeRemainingColumn(),
-    )
+    times = TimeElapsedColumn(), TimeRemainingColumn()
+    columns = "{task.description}", BarColumn(), MofNCompleteColumn(), *times
     return Progress(*columns, console=console, disable=not console.is_terminal)
 
 
@@ -30,11 +27,11 @@ def counter(bars: Progress, description: str) -> Callable[[int, int], None]:
     return lambda done, total: bars.update(bar, completed=done, total=total)
 
 
-async def follow(client: "AsyncClient", scan: str, bars: Progress) -> None:
+async def follow(client: "AsyncClient", scan: str, bars: Progress) -> ScanStatus:
     """Shows a scan's final slices until it is complete."""
-    slices = bars.add_task("Slices final", total=None)
+    show = counter(bars, "Slices final")
     while True:
         status = await client.wait(scan, _REFRESH_S)
-        bars.update(slices, total=status.rows, completed=status.final_slices)
+        show(status.final_slices, status.rows)
         if status.state == "complete":
-            return
+            return status

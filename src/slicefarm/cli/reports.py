@@ -1,7 +1,9 @@
 """Scans in words, for people. Whatever users wrote is shown as it is, never as markup or as a terminal's codes."""
 
 import time
+from collections.abc import Iterable
 
+import typer
 from rich.filesize import decimal
 
 from slicefarm.model.api import ClusterStatus, Refusal, ScanList, ScanStatus
@@ -14,11 +16,29 @@ from slicefarm.model.selection import runs_of
 _MOST_RUNS = 20
 
 
+def warn(warnings: Iterable[str]) -> None:
+    for warning in warnings:
+        typer.echo(f"Warning: {printable(warning)}", err=True)
+
+
+def tell(made: Recipe, told: Iterable[str]) -> None:
+    """What a reconstruction found, and those of its warnings that were not `told` at its start."""
+    if made.settings.paganin and not (made.origin and made.origin.asked.sweep and made.origin.asked.sweep.setting):
+        typer.echo(f"Phase retrieval used {optics_of(made.settings)}.")
+    for line in (*(f"Note: {note}" for note in made.report.notes), *made.report.advice):
+        typer.echo(printable(line))
+    if (search := made.search) and search.by_row:
+        typer.echo(
+            f"Found the centre at {search.center:g}, with a spread of {search.spread:g} over {len(search.by_row)} rows."
+        )
+    warn(warning for warning in made.warnings if warning not in told)
+
+
 def scan_table(listed: ScanList) -> str:
     lines = ["No scans."]
     if listed.scans:
         heads = ["Scan", "State", "Frames", "Slices", "Size", "Left", "Centre", "Accepted", "Notes"]
-        lines = _aligned([heads, *(_table_row(status, listed.size_bytes.get(status.name)) for status in listed.scans)])
+        lines = aligned([heads, *(_table_row(status, listed.size_bytes.get(status.name)) for status in listed.scans)])
     if listed.more:
         lines.append("There are older scans. See them with --skip or --limit.")
     if listed.refusals:
@@ -27,7 +47,7 @@ def scan_table(listed: ScanList) -> str:
 
 
 def refusal_line(refusal: Refusal) -> str:
-    return f"{refusal.name} was refused at {_local_time(refusal.at)}: {printable(refusal.detail)}"
+    return f"{refusal.name} was refused at {local_time(refusal.at)}: {printable(refusal.detail)}"
 
 
 def scan_report(scan: str, status: ScanStatus, recipe: Recipe) -> str:
@@ -39,7 +59,7 @@ def scan_report(scan: str, status: ScanStatus, recipe: Recipe) -> str:
     facts = [
         ["Scan", scan],
         ["State", _state(status) + left],
-        ["Accepted", _local_time(status.accepted_at)],
+        ["Accepted", local_time(status.accepted_at)],
         [
             "Frames",
             f"{status.saved_frames:,} of {status.frames:,} saved" + f" in {status.rerun_of}" * bool(status.rerun_of),
@@ -71,7 +91,7 @@ def scan_report(scan: str, status: ScanStatus, recipe: Recipe) -> str:
     if status.state in ("stalled", "cancelled") and status.saved_frames < status.frames and not status.rerun_of:
         resend = "Send the missing frames, or use" if status.state == "stalled" else "Use"
         facts.append(["Next", f"{resend} the saved ones with `slicefarm rerun --incomplete`."])
-    return "\n".join(_aligned([fact for fact in facts if fact[1]]))
+    return "\n".join(aligned([fact for fact in facts if fact[1]]))
 
 
 def check_report(report: Report) -> str:
@@ -87,39 +107,22 @@ def check_report(report: Report) -> str:
     facts += (["Advice", printable(advice)] for advice in report.advice)
     facts += [[finding.code, printable(finding.detail)] for finding in report.findings] or [["Findings", "none"]]
     facts += (["Note", printable(note)] for note in report.notes)
-    return "\n".join(_aligned(facts))
+    return "\n".join(aligned(facts))
 
 
 def node_tables(cluster: ClusterStatus) -> str:
-    workers = [
-        [
-            printable(w.name),
-            _health(w.healthy, w.draining, not w.leased_rows),
-            str(w.cores),
-            f"{w.gups:,.1f}",
-            str(w.leased_rows),
-        ]
-        for w in cluster.workers
-    ]
-    stores = [
-        [
-            s.name,
-            _health(s.healthy, s.draining, s.scans_to_move == 0),
-            f"{s.free_bytes / 1e9:,.1f}",
-            f"{s.total_bytes / 1e9:,.1f}",
-        ]
-        for s in cluster.stores
-    ]
+    workers, stores = [["Worker", "State", "Cores", "Gups", "Leased rows"]], [["Store", "State", "Free GB", "Of GB"]]
+    for worker in cluster.workers:
+        state = _health(worker.healthy, worker.draining, not worker.leased_rows)
+        workers.append(
+            [printable(worker.name), state, f"{worker.cores}", f"{worker.gups:,.1f}", f"{worker.leased_rows}"]
+        )
+    for store in cluster.stores:
+        state = _health(store.healthy, store.draining, store.scans_to_move == 0)
+        stores.append([store.name, state, f"{store.free_bytes / 1e9:,.1f}", f"{store.total_bytes / 1e9:,.1f}"])
+    leader = f"{cluster.leader} leads{'' if cluster.admitting else ', and admits no scans yet'}."
     repairs = f"Scans that wait for a second copy: {cluster.repairs_pending:,}."
-    return "\n".join(
-        [
-            f"{cluster.leader} leads{'' if cluster.admitting else ', and admits no scans yet'}. {repairs}",
-            "",
-            *_aligned([["Worker", "State", "Cores", "Gups", "Leased rows"], *workers]),
-            "",
-            *_aligned([["Store", "State", "Free GB", "Of GB"], *stores]),
-        ]
-    )
+    return "\n".join([f"{leader} {repairs}", "", *aligned(workers), "", *aligned(stores)])
 
 
 def runs(indexes: list[int]) -> str:
@@ -145,7 +148,7 @@ def _table_row(status: ScanStatus, size_bytes: int | None) -> list[str]:
         decimal(size_bytes) if size_bytes else "",
         "" if status.time_left_s is None else _duration(status.time_left_s),
         "" if status.center is None or status.is_sweep else f"{status.center:g}",
-        _local_time(status.accepted_at),
+        local_time(status.accepted_at),
         ", ".join(notes),
     ]
 
@@ -177,11 +180,11 @@ def _duration(seconds: float) -> str:
     return f"{seconds / 60:.0f} min" if seconds < 7200 else f"{seconds / 3600:.1f} h"
 
 
-def _local_time(unix_time: float | None) -> str:
-    return "" if unix_time is None else time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(unix_time))
+def local_time(unix_time: float | None, form: str = "%F %T") -> str:
+    return "" if unix_time is None else time.strftime(form, time.localtime(unix_time))
 
 
-def _aligned(rows: list[list[str]]) -> list[str]:
+def aligned(rows: list[list[str]]) -> list[str]:
     """Never cut or wrapped, so that a name can be copied, and a line found with grep."""
     from rich.cells import cell_len
 

@@ -8,9 +8,9 @@ from typing import TYPE_CHECKING, Annotated, Any, Literal
 import msgspec
 import typer
 
-from slicefarm.cli.connecting import Cluster, Json, Scan, answer, with_client
-from slicefarm.cli.processing import take_list, with_recipe_flags
-from slicefarm.cli.scans import PatienceS, Rows, row_range, warn
+from slicefarm.cli.connecting import Json, Scan, answer, connected
+from slicefarm.cli.flags import Rows, recipe_flags, row_range, take_list, takes
+from slicefarm.cli.reports import warn
 from slicefarm.model.api import ScanStatus
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.recipe import Rerun
@@ -24,12 +24,13 @@ _TIDYING_S = 10.0
 _Incomplete = Annotated[bool, typer.Option("--incomplete", help="Do without frames that never came or are lost.")]
 
 
-@with_recipe_flags()
-def rerun(
+@takes(recipe=recipe_flags())
+@connected
+async def rerun(
+    client: "AsyncClient",
     recipe: dict[str, Any],
     scan: Scan,
     name: Annotated[str, typer.Argument(metavar="NAME", help="The name for the result, in the same group.")],
-    cluster: Cluster,
     rows: Rows = None,
     angles: Annotated[
         Path | None, typer.Option(metavar="FILE", help="Use these angles, one for each projection.")
@@ -43,34 +44,28 @@ def rerun(
     ] = None,
     incomplete: _Incomplete = False,
     as_json: Json = False,
-    patience_s: PatienceS = 60,
 ) -> None:
     """Reconstruct a saved scan again, and wait until every slice is final. What is not given stays as it was."""
     if (angles and angle_range) or (angle_units and not angles):
         raise invalid("Give either --angles, with any --angle-units, or --angle-range.")
-    listed = _listed_angles(angles, angle_units) if angles else None
-
-    async def run(client: "AsyncClient") -> ScanStatus:
-        chosen = None if rows is None else row_range(rows, 0, (await client.recipe(scan)).detector.rows)
-        angles_deg = listed
-        if angle_range:
-            made, (first, last) = await client.recipe(scan), angle_range
-            count = made.settings.angles + len(made.origin.missing_frames.get("projections", ()) if made.origin else ())
-            angles_deg = tuple(first + (last - first) * index / max(1, count - 1) for index in range(count))
-        asked = Rerun(**recipe, row_range=chosen, incomplete=incomplete, angles_deg=angles_deg, flats_from=flats_from)
-        return await _run_again(client, scan, name, asked)
-
-    done = with_client(cluster, patience_s, run)
-    warn(done.warnings)
+    angles_deg = _listed_angles(angles, angle_units) if angles else None
+    chosen = None if rows is None else row_range(rows, (await client.recipe(scan)).detector.rows)
+    if angle_range:
+        made, (first, last) = await client.recipe(scan), angle_range
+        count = made.settings.angles + len(made.origin.missing_frames.get("projections", ()) if made.origin else ())
+        angles_deg = tuple(first + (last - first) * index / max(1, count - 1) for index in range(count))
+    asked = Rerun(**recipe, row_range=chosen, incomplete=incomplete, angles_deg=angles_deg, flats_from=flats_from)
+    done = await _run_again(client, scan, name, asked)
     lost = " It is INCOMPLETE: it does without frames that never came." * done.incomplete
     answer(as_json, done, f"All {done.rows:,} slices of {done.name} are final.{lost}")
 
 
-@with_recipe_flags(lists=True)
-def sweep(
+@takes(recipe=recipe_flags(lists=True))
+@connected
+async def sweep(
+    client: "AsyncClient",
     recipe: dict[str, Any],
     scan: Scan,
-    cluster: Cluster,
     row: Annotated[int | None, typer.Option(help="The detector row. Default: the middle one.")] = None,
     around: Annotated[float | None, typer.Option(help="The middle of the sweep. Default: the scan's centre.")] = None,
     width: Annotated[float, typer.Option(help="How far to go to each side, in columns.")] = 10,
@@ -83,7 +78,6 @@ def sweep(
         str | None, typer.Option(metavar="NAME", help="Keep the slices in the cluster, under this name.")
     ] = None,
     incomplete: _Incomplete = False,
-    patience_s: PatienceS = 60,
 ) -> None:
     """Reconstruct one row at many centres, and write a picture of each, so that you can pick the best.
 
@@ -96,36 +90,35 @@ def sweep(
     if around is not None and (listed or "center" in recipe):
         raise invalid("--around is the middle of a sweep of centres. Leave it out, or leave out --center and the list.")
     around = around if listed else recipe.pop("center", around)
-
-    async def run(client: "AsyncClient") -> str:
-        made, (group, _, own_name) = await client.recipe(scan), scan.partition("/")
+    made, (group, _, own_name) = await client.recipe(scan), scan.partition("/")
+    if row is None:
         middle = made.settings.rows // 2
-        middle = made.origin.detector_rows(range(middle, middle + 1))[0] if made.origin else middle
-        chosen = middle if row is None else row
-        planned = listed_sweep(chosen, *listed) if listed else plan_sweep(made.detector, chosen, around, width, step)
-        folder = out or Path(f"{own_name[:50]}-{planned.setting or 'sweep'}-{planned.row}")
-        pictures = Pictures(folder, f"{scan} ({made.id})", planned)
-        name = keep_as or f"{group}/{own_name[:50]}-sweep-{secrets.token_hex(4)}"
-        try:
-            done = await _run_again(client, scan, name, Rerun(**recipe, sweep=planned, incomplete=incomplete))
-            with progress_bars() as bars:
-                await pictures.save_scan(client, done.name, counter(bars, "Pictures"))
-        finally:
-            if not keep_as:
-                try:
-                    async with asyncio.timeout(_TIDYING_S):
-                        await client.delete(name)
-                except (Problem, TimeoutError) as error:
-                    if not isinstance(error, Problem) or error.status >= 500:  # Or else it was never accepted.
-                        warn([f"{name} may be left on the cluster. Remove it with `slicefarm delete`."])
-        warn(done.warnings)
-        what, flag = f"values of {planned.setting}" if planned.setting else "centres", planned.name.replace("_", "-")
-        return (
-            f"{folder} holds row {planned.row} at {len(planned.numbers)} {what}, from {planned.numbers[0]:g} to "
-            f"{planned.numbers[-1]:g}. Pick the best, and give its number to `slicefarm rerun --{flag}`."
-        )
+        row = made.origin.detector_rows(range(middle, middle + 1))[0] if made.origin else middle
+    planned = listed_sweep(row, *listed) if listed else plan_sweep(made.detector, row, around, width, step)
+    folder = out or Path(f"{own_name[:50]}-{planned.setting or 'sweep'}-{row}")
+    pictures = Pictures(folder, f"{scan} ({made.id})", planned)
+    name = keep_as or f"{group}/{own_name[:50]}-sweep-{secrets.token_hex(4)}"
+    try:
+        done = await _run_again(client, scan, name, Rerun(**recipe, sweep=planned, incomplete=incomplete))
+        with progress_bars() as bars:
+            await pictures.save_scan(client, done.name, counter(bars, "Pictures"))
+    finally:
+        if not keep_as:
+            await _remove(client, name)
+    what, flag = f"values of {planned.setting}" if planned.setting else "centres", planned.name.replace("_", "-")
+    typer.echo(
+        f"{folder} holds row {row} at {len(planned.numbers)} {what}, from {planned.numbers[0]:g} to "
+        f"{planned.numbers[-1]:g}. Pick the best, and give its number to `slicefarm rerun --{flag}`."
+    )
 
-    typer.echo(with_client(cluster, patience_s, run))
+
+async def _remove(client: "AsyncClient", scan: str) -> None:
+    try:
+        async with asyncio.timeout(_TIDYING_S):
+            await client.delete(scan)
+    except (Problem, TimeoutError) as error:
+        if not isinstance(error, Problem) or error.status >= 500:  # Or else it was never accepted.
+            warn([f"{scan} may be left on the cluster. Remove it with `slicefarm delete`."])
 
 
 def _listed_angles(file: Path, units: str | None) -> tuple[float, ...]:
@@ -154,4 +147,5 @@ async def _run_again(client: "AsyncClient", scan: str, name: str, changes: Rerun
     accepted = await when_there_is_room(lambda: client.rerun(scan, name, unhurried))
     with progress_bars() as bars:
         await follow(client, accepted.name, bars)
-    return await client.status(accepted.name)
+    warn((done := await client.status(accepted.name)).warnings)
+    return done

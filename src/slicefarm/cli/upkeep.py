@@ -1,15 +1,15 @@
 """Commands that look after a running cluster: its nodes, and its archive."""
 
 import asyncio
+import functools
 import math
 import time
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from slicefarm.cli.connecting import Cluster, Json, answer, with_client
-from slicefarm.cli.reports import node_tables, printable
-from slicefarm.cli.scans import PatienceS, warn
+from slicefarm.cli.connecting import Json, answer, connected
+from slicefarm.cli.reports import node_tables, printable, warn
 from slicefarm.model.api import ClusterStatus, ScanStatus
 from slicefarm.model.errors import Problem
 from slicefarm.model.health import Health
@@ -27,90 +27,81 @@ _ADVICE = (
 _Wait = Annotated[bool, typer.Option(help="Wait until it is done. The cluster carries on either way.")]
 
 
-def health(cluster: Cluster, as_json: Json = False, patience_s: PatienceS = 10) -> None:
+@functools.partial(connected, timeout_s=10)
+async def health(client: "AsyncClient", as_json: Json = False) -> None:
     """Say whether all is well, and if not, what to do. Exits with 0 only if it is."""
-    found = with_client(cluster, patience_s, lambda client: client.cluster()).health
+    found = (await client.cluster()).health
     answer(as_json, found, _verdict(found))
     raise typer.Exit(found.level != "ok")
 
 
-def nodes(cluster: Cluster, as_json: Json = False, patience_s: PatienceS = 60) -> None:
+@connected
+async def nodes(client: "AsyncClient", as_json: Json = False) -> None:
     """List the workers and stores, with their health and load."""
-    found = with_client(cluster, patience_s, lambda client: client.cluster())
+    found = await client.cluster()
     answer(as_json, found, f"{_verdict(found.health)}\n\n{node_tables(found)}")
 
 
-def drain(
+@connected
+async def drain(
+    client: "AsyncClient",
     node: Annotated[str, typer.Argument(metavar="NODE", help="A worker's or a store's name.")],
-    cluster: Cluster,
     undo: Annotated[bool, typer.Option("--undo", help="Put the node back in use.")] = False,
     wait: _Wait = True,
-    patience_s: PatienceS = 60,
 ) -> None:
     """Empty a worker or a store, so that it can be stopped at no cost."""
-
-    async def run(client: "AsyncClient") -> str:
-        found, told = await client.drain(node, not undo), None
-        if undo or not wait:
-            return f"{node} is {'back in use' if undo else 'draining'}."
-        advise_at_s = math.inf
-        while left := _left_to_drain(found, node):
-            if left != told:
-                typer.echo(f"{node} {(told := left)}.", err=True)
-                holds_copies = any(store.name == node and store.scans_to_move for store in found.stores)
-                advise_at_s = time.monotonic() + _ADVISE_AFTER_S if holds_copies else math.inf
-            elif time.monotonic() > advise_at_s:
-                typer.echo(_ADVICE, err=True)
-                advise_at_s = math.inf
-            await asyncio.sleep(_POLL_S)
-            found = await client.cluster()
-        return f"{node} is empty, and can be stopped."
-
-    typer.echo(with_client(cluster, patience_s, run))
+    found, told, advise_at_s = await client.drain(node, not undo), None, math.inf
+    if undo or not wait:
+        typer.echo(f"{node} is {'back in use' if undo else 'draining'}.")
+        return
+    while left := _left_to_drain(found, node):
+        if left != told:
+            typer.echo(f"{node} {(told := left)}.", err=True)
+            holds_copies = any(store.name == node and store.scans_to_move for store in found.stores)
+            advise_at_s = time.monotonic() + _ADVISE_AFTER_S if holds_copies else math.inf
+        elif time.monotonic() > advise_at_s:
+            typer.echo(_ADVICE, err=True)
+            advise_at_s = math.inf
+        await asyncio.sleep(_POLL_S)
+        found = await client.cluster()
+    typer.echo(f"{node} is empty, and can be stopped.")
 
 
-def retire(
+@connected
+async def retire(
+    client: "AsyncClient",
     workers: Annotated[list[str], typer.Argument(metavar="WORKER...", help="Workers that are down.")],
-    cluster: Cluster,
-    patience_s: PatienceS = 60,
 ) -> None:
     """Stop missing workers that are gone for good. One that reports again is back in use."""
-
-    async def run(client: "AsyncClient") -> None:
-        if unknown := set(workers) - {worker.name for worker in (await client.cluster()).workers}:
-            raise Problem(404, "unknown_node", f"No worker is named {min(unknown)!r}. See `slicefarm nodes`.")
-        await client.retire(workers)
-
-    with_client(cluster, patience_s, run)
+    if unknown := set(workers) - {worker.name for worker in (await client.cluster()).workers}:
+        raise Problem(404, "unknown_node", f"No worker is named {min(unknown)!r}. See `slicefarm nodes`.")
+    await client.retire(workers)
     typer.echo(f"Retired {', '.join(workers)}.")
 
 
-def archive(
+@connected
+async def archive(
+    client: "AsyncClient",
     scans: Annotated[list[str], typer.Argument(metavar="GROUP/NAME...", help="Scans that have ended.")],
-    cluster: Cluster,
     wait: _Wait = True,
     as_json: Json = False,
-    patience_s: PatienceS = 60,
 ) -> None:
     """Move scans from the stores' disks to the archive. They stay readable."""
-
-    async def until_archived(client: "AsyncClient", status: ScanStatus) -> ScanStatus:
-        told: set[str] = set()
-        while status.archive != "done":
-            troubles = {warning for warning in status.warnings if warning.startswith("Archiving is held up")}
-            warn(f"{status.name}: {trouble}" for trouble in troubles - told)
-            told |= troubles
-            await asyncio.sleep(_POLL_S)
-            status = await client.status(status.name)
-        return status
-
-    async def run(client: "AsyncClient") -> list[ScanStatus]:
-        asked = [await client.archive(scan) for scan in scans]
-        return [await until_archived(client, status) for status in asked] if wait else asked
-
-    found = with_client(cluster, patience_s, run)
+    found = [await client.archive(scan) for scan in scans]
+    found = [await _until_archived(client, status) for status in found] if wait else found
     lines = (f"{status.name} is {'archived' if status.archive == 'done' else 'being archived'}." for status in found)
     answer(as_json, found, "\n".join(lines))
+
+
+async def _until_archived(client: "AsyncClient", status: ScanStatus) -> ScanStatus:
+    told: set[str] = set()
+    while status.archive != "done":
+        troubles = {warning for warning in status.warnings if warning.startswith("Archiving is held up")}
+        warn(f"{status.name}: {trouble}" for trouble in troubles - told)
+        told |= troubles
+        await asyncio.sleep(_POLL_S)
+        status = await client.status(status.name)
+    return status
 
 
 def _verdict(health: Health) -> str:

@@ -7,6 +7,7 @@ import io
 import math
 import operator
 import os
+import secrets
 import statistics
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -19,7 +20,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from slicefarm.client.access import load_access
+from slicefarm.access.tokens import TRUST_S, IssuedToken, TokenList, TokenRecord, TokenRequest
+from slicefarm.client.access import Access, load_access
 from slicefarm.client.bulk import bulk_session
 from slicefarm.client.early import EarlyLayers
 from slicefarm.client.endpoints import Answer, Endpoints
@@ -90,6 +92,7 @@ class AsyncClient:
     ) -> None:
         if not endpoints or isinstance(endpoints, str):
             raise invalid("Give a list of at least one endpoint URL.")
+        self.access = Access(list(endpoints), token, authority)
         self._session = open_session(token, authority=authority)
         retrier = Retrier(patience_s)
         self._endpoints = Endpoints(self._session, endpoints, retrier)
@@ -319,6 +322,18 @@ class AsyncClient:
     async def cluster(self) -> ClusterStatus:
         return await self._ask(ClusterStatus, "GET", "/v1/cluster")
 
+    async def issue_token(self, group: str, label: str = "") -> IssuedToken:
+        """The id is chosen here, so that a repeat after silence cannot make a second token."""
+        path = f"{_tokens_path(group)}/{secrets.token_hex(5)}"
+        return await self._ask(IssuedToken, "PUT", path, data=_json(TokenRequest(label)))
+
+    async def tokens(self, group: str | None = None) -> list[TokenRecord]:
+        return (await self._ask(TokenList, "GET", "/v1/tokens" if group is None else _tokens_path(group))).tokens
+
+    async def revoke_token(self, group: str, token_id: str) -> None:
+        """Returns once no node accepts the token, or a link that was made for it."""
+        await self._endpoints.ask("DELETE", f"{_tokens_path(group)}/{quote(token_id, safe='')}", TRUST_S)
+
     async def _held_status(self, scan: str, held_s: float) -> ScanStatus:
         return await self._ask(ScanStatus, "GET", f"{scan_path(scan)}?wait={held_s}", held_s=held_s)
 
@@ -350,6 +365,11 @@ def scan_path(scan: str) -> str:
     if not slash:
         raise invalid(f"A scan is named GROUP/NAME, such as g01/tooth, not {scan!r}.")
     return f"/v1/scans/{quote(scan_name(group, name))}"
+
+
+def _tokens_path(group: str) -> str:
+    scan_name(group, "any")
+    return f"/v1/tokens/{quote(group)}"
 
 
 def _room_for_volume(shape: tuple[int, int, int], out: NDArray[np.float32] | None) -> NDArray[np.float32]:

@@ -87,6 +87,9 @@ class Client:
     drain = _blocking(AsyncClient.drain)
     retire = _blocking(AsyncClient.retire)
     cluster = _blocking(AsyncClient.cluster)
+    issue_token = _blocking(AsyncClient.issue_token)
+    tokens = _blocking(AsyncClient.tokens)
+    revoke_token = _blocking(AsyncClient.revoke_token)
 
     def run(self, work: Callable[[AsyncClient], Coroutine[Any, Any, T]]) -> T:
         """Runs code that is written for `AsyncClient`."""

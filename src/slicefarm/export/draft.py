@@ -94,7 +94,7 @@ class Draft:
             shutil.rmtree(self._folder)
 
     def finish(self) -> None:
-        _sync(self.root)
+        sync_tree(self.root)
         if (record := self._kind.beside(self.root)) and (target := self._kind.beside(self._out)):
             _require_no_other(target)
             record.replace(target)
@@ -211,7 +211,7 @@ def _locked(folder: Path) -> Iterator[None]:
         os.close(descriptor)
 
 
-def _sync(root: Path) -> None:
+def sync_tree(root: Path) -> None:
     """Many at once, so that they share their waits for the disk."""
     with ThreadPoolExecutor(_SYNCS) as pool:
         list(pool.map(sync_result, [*root.rglob("*"), root]))

@@ -7,9 +7,9 @@ import asyncio
 import functools
 import math
 import mmap
-from collections.abc import AsyncIterator, Callable, Mapping, Sequence
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from typing import Protocol, TypeVar
+from typing import TypeVar
 
 import numpy as np
 
@@ -27,21 +27,20 @@ T = TypeVar("T")
 _HELD_BYTES = 1 << 30
 
 
-class Reader(Protocol):
-    """The part of a `SliceReader` that a feed needs."""
-
-    def follow(self, rows: Sequence[int], check: Callable[[ScanStatus], None]) -> AsyncIterator[list[int]]: ...
-    async def read(self, images: Mapping[int, Image]) -> None: ...
-    def close(self) -> None: ...
-
-
 class Feed:
     """Its rows are those of the region."""
 
     def __init__(
-        self, reader: Reader, scan: str, recipe: Recipe, slab_rows: int, band_lines: int, region: Region | None = None
+        self,
+        client: AsyncClient,
+        scan: str,
+        recipe: Recipe,
+        slab_rows: int,
+        band_lines: int,
+        region: Region | None = None,
     ) -> None:
-        self._reader, self._scan, self._band_lines, self._is_whole = reader, scan, band_lines, not region
+        self._reader = client.slice_reader(scan, recipe.settings.slice_bytes)
+        self._scan, self._band_lines, self._is_whole = scan, band_lines, not region
         self._region, side = region or Region.whole(recipe), recipe.settings.slice_columns
         self._published = {row: asyncio.Event() for row in self._region.slices_of(range(self._region.shape[0]))}
         self._read_shape = region.bin if region else slab_rows, side, side

@@ -3,32 +3,23 @@
 import asyncio
 import contextlib
 import functools
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
 
-import numpy as np
-
 from slicefarm.blobs.strips import Image
 from slicefarm.client import AsyncClient
 from slicefarm.client.tasks import all_of
 from slicefarm.export import grey
-from slicefarm.export.bands import Band, Bands
-from slicefarm.export.draft import Draft, Slab, drafting
-from slicefarm.export.feed import Feed, Reader, sized_recipe
+from slicefarm.export.bands import Band, Bands, bands_of
+from slicefarm.export.draft import Draft, Slab, drafting, sync_tree, writing_to
+from slicefarm.export.feed import Feed, sized_recipe
 from slicefarm.export.formats import format_of
 from slicefarm.export.formats.volume import Volume
 from slicefarm.export.pieces import is_intact, write_piece
-from slicefarm.export.record import (
-    GreyRange,
-    OnProgress,
-    Record,
-    Request,
-    record_of,
-    unwatched,
-)
+from slicefarm.export.record import GreyRange, OnProgress, Record, Request, record_of, unwatched
 from slicefarm.export.region import Unit, region_of
 from slicefarm.model.errors import invalid
 from slicefarm.model.paths import exists
@@ -72,59 +63,35 @@ async def export_slices_async(
         grey_range=asked_range,
         region=region_of(recipe, crop, bin, unit),
     )
-    reader = client.slice_reader(scan, recipe.settings.slice_bytes)
-    return await _export(reader, lambda: client.recipe(scan), recipe, request, Path(out), kind, on_progress)
-
-
-async def export_file(slices: Path, recipe: Recipe, name: str, out: Path) -> Record:
-    """The same for the slices of a `.npy` file, which were made from the scan `name`."""
-
-    async def same_recipe() -> Recipe:
-        return recipe
-
-    request = Request(
-        scan=name, scan_id=recipe.id, content="slices", missing_frames=recipe.settings.lost_frames, bits=32
-    )
-    return await _export(
-        _FileReader(np.load(slices, "r")), same_recipe, recipe, request, out, format_of(out), unwatched
-    )
-
-
-@dataclass(frozen=True)
-class _FileReader:
-    volume: Image
-
-    async def follow(self, rows: Sequence[int], check: object) -> AsyncIterator[list[int]]:
-        yield list(rows)
-
-    async def read(self, images: Mapping[int, Image]) -> None:
-        for row, image in images.items():
-            image[:] = self.volume[row]
-
-    def close(self) -> None:
-        """The mapping ends with its last reference."""
-
-
-async def _export(
-    reader: Reader,
-    latest_recipe: Callable[[], Awaitable[Recipe]],
-    recipe: Recipe,
-    request: Request,
-    out: Path,
-    kind: type[Volume],
-    on_progress: OnProgress,
-) -> Record:
     layout = kind(request, recipe, None)
-    feed = Feed(reader, request.scan, recipe, layout.slab_rows, layout.band_lines, request.region)
-    with drafting(out, request, kind) as draft, ThreadPoolExecutor(_THREADS) as threads, contextlib.closing(feed):
+    feed = Feed(client, scan, recipe, layout.slab_rows, layout.band_lines, request.region)
+    with drafting(Path(out), request, kind) as draft, ThreadPoolExecutor(_THREADS) as threads, contextlib.closing(feed):
         if isinstance(draft, Record):
             return draft
-        return await _Export(latest_recipe, request, recipe, kind, draft, feed, threads, on_progress).run()
+        return await _Export(client, request, recipe, kind, draft, feed, threads, on_progress).run()
+
+
+def convert(slices: Image, recipe: Recipe, name: str, out: Path) -> None:
+    """Writes the slices that were made from the file `name` to the new `out`, as an export would, and syncs it."""
+    lost = recipe.settings.lost_frames
+    request = Request(scan=name, scan_id=recipe.id, content="slices", missing_frames=lost, bits=32)
+    volume = format_of(out)(request, recipe, None)
+
+    def write(rows: range) -> tuple[float, float]:
+        for piece in volume.pieces(rows, bands_of(slab := slices[rows.start : rows.stop], volume.band_lines)):
+            write_piece(out, piece)
+        return _extremes(slab)
+
+    with writing_to(out), ThreadPoolExecutor(_THREADS) as threads:
+        volume.prepare(out)
+        lows, highs = zip(*threads.map(write, volume.slabs()), strict=True)
+        volume.describe(out, record_of(request, recipe, None, (min(lows), max(highs))))
+        sync_tree(out)
 
 
 @dataclass(frozen=True)
 class _Export:
-    latest_recipe: Callable[[], Awaitable[Recipe]]
+    client: AsyncClient
     request: Request
     recipe: Recipe
     kind: type[Volume]
@@ -140,7 +107,7 @@ class _Export:
         warnings = []
         if clipped := sum(slab.clipped for slab in slabs):
             warnings.append(f"{clipped:,} voxels lie outside the grey range, and were clipped to its ends.")
-        final_recipe = await self.latest_recipe()  # The centre and the flaws come late.
+        final_recipe = await self.client.recipe(self.request.scan)  # The centre and the flaws come late.
         record = record_of(self.request, final_recipe, self.draft.grey_range, _value_range(slabs), warnings)
         await self._in_thread(self._volume().describe, self.draft.root, record)
         await self._in_thread(self.draft.finish)

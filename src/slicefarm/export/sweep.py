@@ -88,13 +88,13 @@ class Pictures:
     async def save_scan(self, client: AsyncClient, swept: str, on_progress: OnProgress) -> None:
         """Saves every slice of `swept`, the re-run that made this sweep."""
         settings, done = (recipe := await client.recipe(swept)).settings, itertools.count(1)
-        middle, reader = settings.rows // 2, client.slice_reader(swept, settings.slice_bytes)
+        middle = settings.rows // 2
 
         async def save(index: int) -> None:
             await feed.take(range(index, index + 1), lambda bands: self.save(index, next(bands)[0]))
             on_progress(next(done), settings.rows)
 
-        with contextlib.closing(Feed(reader, swept, recipe, slab_rows=1, band_lines=settings.slice_columns)) as feed:
+        with contextlib.closing(Feed(client, swept, recipe, slab_rows=1, band_lines=settings.slice_columns)) as feed:
             await feed.follow()
             await save(middle)
             await all_of(save(index) for index in range(settings.rows) if index != middle)

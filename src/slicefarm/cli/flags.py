@@ -1,0 +1,109 @@
+"""Flags that several commands share, among them one for each setting of the recipe."""
+
+import functools
+import inspect
+import re
+from collections.abc import Callable, Collection
+from typing import Annotated, Any
+
+import typer
+
+from slicefarm.model.errors import invalid
+from slicefarm.model.processing import FRAMES, QUANTITIES, SETTINGS, Numbers
+from slicefarm.model.selection import numbers_in
+
+Command = Callable[..., Any]
+
+Rows = Annotated[
+    str | None, typer.Option(metavar="FIRST:STOP", help="Only these detector rows, from FIRST to before STOP.")
+]
+
+OF_ONE_SCAN = [name for name, (_, about) in SETTINGS.items() if about.panel == FRAMES]
+"""They make no sense for frames that are yet to be taken."""
+
+
+def option(panel: str, text: str, *names: str, **more: Any) -> Any:
+    return typer.Option(*names, help=text, rich_help_panel=panel, **more)
+
+
+def takes(**sources: Command) -> Callable[[Command], Command]:
+    """Adds the flags of each source to a command. Its argument of that name gets what the source makes of them."""
+
+    def decorate(command: Command) -> Command:
+        flags = {name: inspect.signature(source).parameters for name, source in sources.items()}
+
+        @functools.wraps(command)
+        def run(**given: Any) -> Any:
+            made = {name: sources[name](**{flag: given.pop(flag) for flag in flags[name]}) for name in sources}
+            return command(**given, **made)
+
+        own = [one for one in inspect.signature(command).parameters.values() if one.name not in sources]
+        return _signed(run, own + [one for some in flags.values() for one in some.values()])
+
+    return decorate
+
+
+def recipe_flags(without: Collection[str] = (), lists: bool = False) -> Command:
+    """A source for `takes`, which gives the settings that were given, by name. With `lists`, see `take_list`."""
+
+    def read(**flags: Any) -> dict[str, Any]:
+        return {name: _read(name, value) for name, value in flags.items() if value is not None}
+
+    return _signed(read, [_parameter(name, lists) for name in SETTINGS if name not in without])
+
+
+def row_range(text: str, rows: int) -> tuple[int, int]:
+    """Reads --rows for a scan with this many. An end that is left out is the scan's own."""
+    if not (ends := re.fullmatch(r"\s*([0-9]{0,9})\s*:\s*([0-9]{0,9})\s*", text)):
+        raise invalid(f"--rows is {text!r}. Give FIRST:STOP, such as 60:80 for rows 60 to 79.")
+    first, stop = int(ends[1] or 0), int(ends[2] or rows)
+    if not first < stop <= rows:
+        raise invalid(f"--rows is {text}, but must hold at least one row, and be within 0:{rows}.")
+    return first, stop
+
+
+def take_list(recipe: dict[str, Any]) -> tuple[str, tuple[float, ...]] | None:
+    """Removes the setting that was given several numbers, and returns its name and those."""
+    listed = [name for name in QUANTITIES if isinstance(recipe.get(name), tuple)]
+    if len(listed) > 1:
+        raise invalid(f"A sweep varies one setting, but {' and '.join(map(_flag, listed))} each have several numbers.")
+    return (listed[0], recipe.pop(listed[0])) if listed else None
+
+
+def _signed(function: Command, parameters: list[inspect.Parameter]) -> Command:
+    """Typer finds a command's flags in its signature."""
+    function.__dict__["__signature__"] = inspect.Signature([one.replace(kind=one.KEYWORD_ONLY) for one in parameters])
+    function.__annotations__ = {one.name: one.annotation for one in parameters}
+    return function
+
+
+def _parameter(name: str, lists: bool) -> inspect.Parameter:
+    kind, about = SETTINGS[name]
+    flag, text, metavar = _flag(name), about.help, about.metavar
+    if kind is bool:
+        flag = f"{flag}/{about.off}"
+    elif kind == Numbers:
+        kind, text, metavar = str, f"{text.removesuffix('.')}, or {about.off!r}.", "3,70-74"
+    elif lists and name in QUANTITIES:
+        kind, metavar = str, f"{metavar or 'FLOAT'}[,...]"
+    annotation: Any = Annotated[kind | None, option(about.panel, text, flag, metavar=metavar)]
+    return inspect.Parameter(name, inspect.Parameter.KEYWORD_ONLY, default=None, annotation=annotation)
+
+
+def _read(name: str, value: Any) -> Any:
+    kind, about = SETTINGS[name]
+    if name in QUANTITIES and isinstance(value, str):
+        try:
+            numbers = tuple(map(float, value.split(",")))
+        except ValueError:
+            raise invalid(
+                f"{_flag(name)} is {value[:80]!r}. Give a number, or for a sweep several, such as 100,300,1000."
+            ) from None
+        return numbers if len(numbers) > 1 else numbers[0]
+    if kind != Numbers:
+        return value
+    return () if value == about.off else numbers_in(value, _flag(name))
+
+
+def _flag(name: str) -> str:
+    return "--" + name.replace("_", "-")

@@ -1,0 +1,205 @@
+"""`reconstruct`: a file's slices on this machine, and their recipe."""
+
+import contextlib
+import tempfile
+import uuid
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import typer
+
+from slicefarm import engine
+from slicefarm.cli.flags import row_range
+from slicefarm.cli.progress import progress_bars
+from slicefarm.cli.reports import printable, tell, warn
+from slicefarm.engine.check import check_scan, listing_frames, refuse_wrong_angles, report_of
+from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.paths import exists, is_dir, is_file
+from slicefarm.model.recipe import (
+    SOFTWARE,
+    CenterSearch,
+    Flaws,
+    Origin,
+    Recipe,
+    Rerun,
+    Sweep,
+    pretty_json,
+    warnings_about,
+)
+from slicefarm.model.report import Report
+from slicefarm.model.scan import ScanSettings
+from slicefarm.sources.files import FileScan
+from slicefarm.sources.files.unpacked import Unpacked, unpacked_once
+from slicefarm.sources.output import refusing_unwritable, sync_result, whole_file, write_volume
+
+
+@dataclass(frozen=True)
+class Reconstruction:
+    file: Path
+    scan: FileScan
+    threads: engine.Threads
+    out: Path
+
+    def rows(self, text: str, trust_angles: bool) -> None:
+        """The frames are checked first, so that wrong angles are refused before any time is spent on them."""
+        scan, flaws = self.scan, list[Flaws]()
+        rows = range(*row_range(text, scan.settings.rows))
+        with self._npy(for_sweep=False) as npy, self._by_bands(rows, len(rows) * scan.settings.slice_bytes) as source:
+            checks = check_scan(scan.settings, source.read_band, rows, scan.packed)
+            if not trust_angles:
+                refuse_wrong_angles(report_of(checks, len(rows), None))
+            settings, search = self._with_center(source if len(rows) == scan.settings.rows else None)
+            slices = engine.reconstruct(settings, source.read_band, self.threads, rows, flaws.append)
+            _write(slices, len(rows), settings, npy)
+            total, report = Flaws.total(flaws), report_of(checks, len(rows), settings.center, settings.pixel_size_um)
+            made = self._write_recipe(npy, settings, rows, search, total, listing_frames(report, total, len(rows)))
+        self._tell(made)
+
+    def sweep(
+        self, row: int, listed: tuple[str, tuple[float, ...]] | None, around: float | None, width: float, step: float
+    ) -> None:
+        from slicefarm.export.sweep import Pictures, listed_sweep, plan_sweep  # With the client, a tenth of a second.
+
+        with self._npy(for_sweep=True) as npy:
+            settings, search = self._with_center()
+            sweep = listed_sweep(row, *listed) if listed else plan_sweep(settings, row, around, width, step)
+            folder = self.out.with_name(f"{self.out.stem}-row-{row}" + (f"-{sweep.setting}" if sweep.setting else ""))
+            pictures = Pictures(folder, printable(str(self.file.resolve())), sweep)
+            settings, count, flaws = sweep.applied_to(settings), len(sweep.numbers), list[Flaws]()
+            with self._by_bands(range(row, row + 1), count * settings.slice_bytes) as source:
+                slices = engine.reconstruct_sweep(settings, source.read_band, self.threads, sweep, flaws.append)
+                _write(slices, count, settings, npy)
+            made = self._write_recipe(npy, settings, sweep, search, flaws[0], Report())
+            pictures.save_all(npy)
+        self._tell(made)
+        flag = sweep.name.replace("_", "-")
+        typer.echo(f"{folder} has a picture of each. Pick the best, and give its number with --{flag}.")
+
+    @contextlib.contextmanager
+    def _npy(self, for_sweep: bool) -> Iterator[Path]:
+        """Yields where the slices and their recipe go. For another format, they are converted after the block."""
+        _require_free(out := self.out, self.scan, for_sweep)
+        warn(self.scan.settings.notes)
+        if out.suffix.lower() == ".npy":
+            yield out
+            return
+        from slicefarm.export.slices import convert
+
+        with refusing_unwritable(out):
+            scratch = tempfile.TemporaryDirectory(".partial", f".{out.name[:50]}.", out.parent)
+        with scratch as folder:
+            yield (slices := Path(folder, "slices.npy"))
+            recipe, whole = _own_recipe(_recipe_path(slices)), Path(folder, f"whole{out.suffix}")
+            assert recipe
+            convert(np.load(slices, "r"), recipe, printable(self.file.absolute().name), whole)
+            _require_new(out)
+            whole.rename(out)
+        sync_result(out.parent)
+
+    def _with_center(self, opened: FileScan | Unpacked | None = None) -> tuple[ScanSettings, CenterSearch | None]:
+        """Searches for the centre, unless it is known. `opened` is a source of all the rows, if there is one."""
+        if (settings := self.scan.settings).center is not None:
+            return settings, None
+        with contextlib.nullcontext(opened) if opened else self._by_bands(range(settings.rows)) as source:
+            search = engine.find_center(settings, source.read_band)
+        return msgspec.structs.replace(settings, center=search.center), search
+
+    def _by_bands(self, rows: range, spare_bytes: int = 0) -> contextlib.AbstractContextManager[FileScan | Unpacked]:
+        if not self.scan.packed:
+            return contextlib.nullcontext(self.scan)
+        rows = self.scan.settings.with_margins(rows)
+        return unpacked_once(self.scan, rows, self.out.parent, self.scan.readers, spare_bytes)
+
+    def _write_recipe(
+        self,
+        npy: Path,
+        settings: ScanSettings,
+        part: range | Sweep,
+        search: CenterSearch | None,
+        flaws: Flaws,
+        report: Report,
+    ) -> Recipe:
+        """Beside the slices, and in the form that a cluster gives for a re-run of that part."""
+        asked = Rerun(sweep=part) if isinstance(part, Sweep) else Rerun(row_range=(part.start, part.stop))
+        count = len(part.numbers if isinstance(part, Sweep) else part)
+        recipe = Recipe(
+            id=uuid.uuid4().hex,
+            settings=msgspec.structs.replace(settings, rows=count),
+            engine=engine.fingerprint(),
+            software=SOFTWARE,
+            search=search,
+            origin=Origin(scan=printable(str(self.file.absolute())), scan_id="", rows=settings.rows, asked=asked),
+            flaws=flaws.of_pixels,
+            left_out=flaws.left_out,
+            report=report,
+            warnings=report.warnings + warnings_about(settings, search, flaws, 1 if asked.sweep else count),
+        )
+        with whole_file(_recipe_path(npy)) as stream:
+            stream.write(pretty_json(recipe))
+        return recipe
+
+    def _tell(self, made: Recipe) -> None:
+        tell(made, made.settings.notes)
+        side = made.settings.slice_columns
+        typer.echo(f"Wrote {made.settings.rows} slices of {side} x {side} to {self.out}.")
+
+
+def _write(slices: Iterable[np.ndarray], count: int, settings: ScanSettings, out: Path) -> None:
+    with progress_bars() as bars:
+        write_volume(bars.track(slices, count, description="Slices"), count, settings.slice_columns, out)
+
+
+def _require_free(out: Path, scan: FileScan, for_sweep: bool) -> None:
+    """Only an earlier result of `reconstruct` may be replaced, and a sweep replaces only a sweep."""
+    with refusing_unwritable(out):
+        if is_file(out) and any(map(out.samefile, scan.files)):
+            raise invalid(f"--out is the scan itself, or a part of it: {out}. Give the name of a new .npy file.")
+        if not is_dir(out.parent):
+            raise invalid(f"Cannot write {out}: there is no folder {out.parent}.")
+        if out.suffix.lower() != ".npy":
+            from slicefarm.export.formats import format_of  # With the client, a tenth of a second.
+
+            format_of(out)
+            return _require_new(out)
+        recipe = _own_recipe(beside := _recipe_path(out))
+        if exists(beside) and not recipe:
+            raise _left_alone(beside, "is not a recipe that `reconstruct` wrote")
+        if not is_file(out) or not out.stat().st_size:  # Scripts reserve a name with an empty file.
+            return None
+    if not recipe or not _describes(recipe, out):
+        raise _left_alone(out, f"is not a result of `reconstruct` with its recipe in {beside.name}")
+    if for_sweep and recipe.origin and not recipe.origin.asked.sweep:
+        raise _left_alone(out, "holds a volume, which a sweep does not replace")
+    return None
+
+
+def _require_new(out: Path) -> None:
+    if exists(out, follow_symlinks=False):
+        raise _left_alone(out, "exists")
+
+
+def _recipe_path(out: Path) -> Path:
+    return out.with_suffix(".recipe.json")
+
+
+def _own_recipe(path: Path) -> Recipe | None:
+    """Unlike a cluster's, its origin is a file, which has no id."""
+    with contextlib.suppress(msgspec.DecodeError, UnicodeError, Problem):
+        recipe = msgspec.json.decode(path.read_bytes() if is_file(path) else b"", type=Recipe)
+        return recipe if recipe.origin and not recipe.origin.scan_id else None
+    return None
+
+
+def _describes(recipe: Recipe, out: Path) -> bool:
+    """A recipe may have outlived its slices."""
+    with contextlib.suppress(FileNotFoundError, ValueError):
+        slices, side = np.lib.format.open_memmap(out, "r"), recipe.settings.slice_columns
+        return bool(slices.shape == (recipe.settings.rows, side, side) and slices.dtype == "<f4")
+    return False
+
+
+def _left_alone(path: Path, why: str) -> Problem:
+    return invalid(f"{path} {why}, and was left as it is. Give --out another name, or remove the file.")

@@ -15,7 +15,7 @@ import msgspec
 import psutil
 
 from slicefarm.ledger.client import open_ledger
-from slicefarm.ledger.protocol import Status
+from slicefarm.ledger.protocol import LOSS_KEY, Status
 from slicefarm.local.ports import Ports
 from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
 from slicefarm.model.errors import Problem
@@ -206,7 +206,9 @@ async def write_records(ledger, prefix, count):
 
 
 async def everything(ledger):
-    return await eventually(lambda: ledger.read_prefix(""))
+    """All that callers wrote."""
+    found = await eventually(lambda: ledger.read_prefix(""))
+    return {key: value for key, value in found.items() if key != LOSS_KEY}
 
 
 @contextlib.asynccontextmanager

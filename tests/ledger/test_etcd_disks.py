@@ -1,13 +1,15 @@
 """Nothing acknowledged is lost, whatever is on the disk of a member that restarts."""
 
 import asyncio
+import os
+import re
 import signal
 
 import pytest
 
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE
 from slicefarm.model.errors import Problem
-from tests.ledger.rig import ALL, everything, write_records
+from tests.ledger.rig import ALL, eventually, everything, running_rig, write_records
 
 FATES = ["intact", "empty", "old", "flipped"]
 
@@ -168,10 +170,11 @@ async def test_bits_that_flip_under_a_running_member_are_never_served(etcd):
     await etcd.until(1, lambda status: status.serving and status.seat_id != seat_id)
 
 
-@pytest.mark.parametrize("hidden", ["record", "deletion"])
+@pytest.mark.parametrize("hidden", ["record", "deletion", "both"])
 async def test_a_disk_on_which_a_flipped_bit_hides_something_from_etcd_founds_nothing(etcd, hidden):
     async with etcd.caller() as ledger:
         records = await write_records(ledger, "k", 10)
+        records |= await write_records(ledger, "fone", 1)
         await write_records(ledger, "gone", 1)
         await ledger.transact(delete_prefixes=["gone"])
     await asyncio.sleep(0.5)  # etcd writes its database file every 0.1 s. With equal disks, the first member founds.
@@ -180,8 +183,40 @@ async def test_a_disk_on_which_a_flipped_bit_hides_something_from_etcd_founds_no
     sound, flipped = {
         "record": (b"\x0a\x07data/k3", b"\x4a\x07data/k3"),
         "deletion": (b"t\x0a\x0adata/gone0", b"t\x0a\x0adata/gone1"),
+        "both": (b"t\x0a\x0adata/gone0", b"t\x0a\x0adata/fone0"),
     }[hidden]
     assert sound in database.read_bytes()
     database.write_bytes(database.read_bytes().replace(sound, flipped))
     etcd.start(*ALL)
     await assert_every_member_has(etcd, records)
+
+
+async def test_a_joiner_refuses_a_copy_in_which_a_flipped_bit_hides_something(tmp_path):
+    with running_rig(tmp_path, 3) as rig:
+        await rig.serving()
+        rig.kill(*ALL)
+        for member in ALL:  # A joiner is sent the database file only once the log has been cut.
+            rig.wrap_etcd(member, 'exec $ETCD "$@" --snapshot-count=1000 --auto-compaction-retention=0')
+        rig.start(*ALL)
+        await rig.serving()
+        async with rig.caller() as ledger:
+            await write_records(ledger, "fone", 1)
+            await write_records(ledger, "gone", 1)
+            await ledger.transact(delete_prefixes=["gone"])
+
+            async def lengthen_the_log():
+                for _ in range(400):
+                    await eventually(lambda: ledger.transact(put={"filler": b""}))
+
+            await asyncio.gather(*(lengthen_the_log() for _ in range(8)))
+        named = b"gone0"
+        for misnamed, finding in ((b"gone1", "where another member's has"), (b"fone0", "has missed a key")):
+            rig.kill(2)
+            for member in (0, 1):
+                with (rig.data_dir(member) / "etcd/member/snap/db").open("r+b") as file:
+                    for found in re.finditer(b"t\x0a\x0adata/(%s)" % named, file.read()):
+                        os.pwrite(file.fileno(), misnamed, found.start(1))
+            rig.start(2)
+            await rig.says(2, finding)
+            assert not (await rig.status(2)).serving
+            named = misnamed

@@ -2,6 +2,8 @@
 
 import pytest
 
+from slicefarm.access.register import Register
+from slicefarm.access.tokens import Holder
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, MARK_FILE
 from slicefarm.model.errors import Problem
 from tests.ledger.rig import eventually, everything, write_records
@@ -42,6 +44,27 @@ async def test_old_disks_stop_every_caller_until_the_operator_accepts_the_loss(r
     async with rig.caller("victim") as victim:
         assert await everything(victim) == kept
     assert not (rig.data_dir(0) / ACCEPT_LOSS_FILE).exists()
+
+
+async def test_a_token_whose_revocation_was_lost_is_never_in_force_again(rig):
+    revoked, later = Holder("g01", "revoked"), Holder("g01", "later")
+    async with rig.caller() as ledger:
+        await Register(ledger).issue(revoked, "")
+        rig.copy_disks(*rig.members)
+        await Register(ledger).revoke(revoked)
+    (rig.folder / "caller" / MARK_FILE).unlink()
+    (rig.folder / "copy-0" / ACCEPT_LOSS_FILE).touch()
+    await restart(rig, rig.put_copies_back)
+    await rig.says(0, "accepted")
+
+    async with rig.caller() as ledger:
+        assert not await Register(ledger).in_force(revoked)
+        assert (await Register(ledger).issue(revoked, ""))[0].revoked_at
+        await Register(ledger).issue(later, "")
+    await restart(rig)
+    async with rig.caller() as ledger:
+        assert await Register(ledger).in_force(later)
+        assert [bool(record.revoked_at) for record in await Register(ledger).records("g01")] == [True, False]
 
 
 async def test_a_restarted_caller_knows_a_wiped_ledger_from_a_new_one(rig):

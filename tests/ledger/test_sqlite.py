@@ -44,25 +44,48 @@ def test_a_file_that_can_answer_nothing_stops_the_start_with_advice(tmp_path, so
         sqlite._open(tmp_path).close()
 
 
+def answers(database, records):
+    """Whether each read of a key or a page was right, or else the code of its refusal."""
+    wanted = [(Txn(read=[key]), {key: value}) for key, value in records.items()]
+    for prefix in sorted({key.partition("/")[0] + "/" for key in records}):
+        wanted.append(
+            (Txn(page=Page(prefix, prefix)), {k: value for k, value in records.items() if k.startswith(prefix)})
+        )
+    replies = sqlite._commit(database, [Request(caller="c", floor=0, round=0, txn=txn) for txn, _ in wanted])
+    return {
+        r.code if isinstance(r, Problem) else r.values == right for r, (_, right) in zip(replies, wanted, strict=True)
+    }
+
+
 def test_a_key_that_is_damaged_after_the_start_never_makes_an_answer_wrong(tmp_path):
     records = {f"key-{number // 100}/{number:03}": bytes(40) for number in range(300)}
     apply(tmp_path, put=records)
-    sound, refused = (file := tmp_path / "ledger.sqlite").read_bytes(), 0
+    sound = (file := tmp_path / "ledger.sqlite").read_bytes()
     for damaged, (place, bit) in itertools.product(list(records)[::7], [(0, 0x10), (4, 1), (8, 4)]):
         file.write_bytes(sound)
         with contextlib.closing(sqlite._open(tmp_path)) as database, file.open("r+b") as disk:
             for found in re.finditer(damaged.encode(), sound):
                 os.pwrite(disk.fileno(), bytes([sound[found.start() + place] ^ bit]), found.start() + place)
-            database.execute("PRAGMA shrink_memory")
-            wanted = [(Txn(read=[key]), {key: value}) for key, value in records.items()]
-            for prefix in ("key-0/", "key-1/", "key-2/"):
-                under = {key: value for key, value in records.items() if key.startswith(prefix)}
-                wanted.append((Txn(page=Page(prefix, prefix)), under))
-            replies = sqlite._commit(database, [Request(caller="c", floor=0, round=0, txn=txn) for txn, _ in wanted])
-        for reply, (_, values) in zip(replies, wanted, strict=True):
-            assert reply.code == "ledger_damaged" if isinstance(reply, Problem) else reply.values == values
-        refused += any(isinstance(reply, Problem) for reply in replies)
-    assert refused > 100
+            assert answers(database, records) == {True}
+
+
+def test_pages_that_lose_records_after_the_start_are_not_read_until_they_are_checked_again(tmp_path):
+    records = {f"key-{number // 500}/{number:04}": bytes(900) for number in range(4000)}  # Beyond the usual cache.
+    apply(tmp_path, put=records)
+    with contextlib.closing(sqlite._open(tmp_path)) as database, (tmp_path / "ledger.sqlite").open("r+b") as disk:
+        content = disk.read()
+        leaves = [at for at in range(4096, len(content), 4096) if content[at] == 10 and content[at + 4] > 1]
+        for at in leaves:
+            os.pwrite(disk.fileno(), bytes([content[at + 4] - 1]), at + 4)  # Its count of records.
+        assert len(leaves) > 500
+        assert answers(database, records) == {True}
+        database.execute("PRAGMA wal_checkpoint(RESTART)")
+        assert answers(database, records) == {True}
+
+        database.execute("PRAGMA query_only = 1")
+        assert answers(database, records) == {"unavailable"}
+        database.executescript("PRAGMA query_only = 0; PRAGMA shrink_memory")  # As after an error of the disk.
+        assert answers(database, records) == {"ledger_damaged"}
 
 
 def test_a_caller_s_stamp_from_an_earlier_release_is_kept_and_gets_a_checksum(tmp_path):

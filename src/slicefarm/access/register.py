@@ -3,6 +3,8 @@
 A node trusts a reading for `TRUST_S` from when it asked, and renews it in the background while the token is in use.
 A revocation waits that long before it is answered. So no node accepts the token afterwards, whether it was paused,
 cut off or restarted meanwhile, and a busy token never waits for the ledger.
+
+Nobody knows which revocations were among writes that the ledger has lost. So accepting a loss ends every token.
 """
 
 import asyncio
@@ -11,14 +13,21 @@ import time
 from dataclasses import dataclass
 
 import msgspec
+from msgspec.structs import asdict, replace
 
 from slicefarm.access.tokens import TOKENS_PREFIX, TRUST_S, Holder, TokenRecord
 from slicefarm.ledger.client import Ledger
+from slicefarm.ledger.protocol import LOSS_KEY
 from slicefarm.model.errors import Problem, unavailable
 
 _RENEW_AFTER_S = TRUST_S / 4
 _CLOCK_SLACK = 1.01
 """Machines' clocks run at slightly different rates."""
+
+
+class _Issue(msgspec.Struct):
+    after_loss: bytes = b""
+    """The value of `LOSS_KEY` when the token was issued. It is stored beside the fields of the record."""
 
 
 @dataclass
@@ -48,24 +57,25 @@ class Register:
 
     async def issue(self, holder: Holder, label: str) -> tuple[TokenRecord, bool]:
         """The token's lasting record, and whether this call wrote it."""
-        record = TokenRecord(*holder, label, time.time())
-        put = {holder.key: msgspec.msgpack.encode(record)}
+        record, loss = TokenRecord(*holder, label, time.time()), await self._loss()
+        put = {holder.key: msgspec.msgpack.encode(asdict(record) | asdict(_Issue(loss)))}
         found = (await self._ledger.transact(expect={holder.key: None}, put=put, read=[holder.key])).values
-        return _decode(found[holder.key]), found == put
+        return _decode(found[holder.key], loss), found == put
 
     async def revoke(self, holder: Holder) -> TokenRecord:
         """Returns once no node accepts the token."""
         if not (record := await self._read(holder)):
             raise Problem(404, "unknown_token", f"Group {holder.group!r} has no token {holder.id!r}.")
         if record.revoked_at is None:
-            record = msgspec.structs.replace(record, revoked_at=time.time())
+            record = replace(record, revoked_at=time.time())
             await self._ledger.transact(put={holder.key: msgspec.msgpack.encode(record)})
         await asyncio.sleep(TRUST_S * _CLOCK_SLACK)  # A repeat waits too, since the first may still be waiting.
         return record
 
     async def records(self, group: str | None) -> list[TokenRecord]:
         found = await self._ledger.read_prefix(TOKENS_PREFIX if group is None else f"{TOKENS_PREFIX}{group}/")
-        return sorted(map(_decode, found.values()), key=lambda record: (record.group, record.issued_at))
+        loss = await self._loss()
+        return sorted((_decode(value, loss) for value in found.values()), key=lambda r: (r.group, r.issued_at))
 
     async def aclose(self) -> None:
         renewals = [reading.renewal for reading in self._readings.values() if reading.renewal]
@@ -90,9 +100,15 @@ class Register:
         return reading.renewal
 
     async def _read(self, holder: Holder) -> TokenRecord | None:
-        found = (await self._ledger.transact(read=[holder.key])).values
-        return _decode(found[holder.key]) if found else None
+        found = (await self._ledger.transact(read=[holder.key, LOSS_KEY])).values
+        return _decode(found[holder.key], found.get(LOSS_KEY, b"")) if holder.key in found else None
+
+    async def _loss(self) -> bytes:
+        return (await self._ledger.transact(read=[LOSS_KEY])).values.get(LOSS_KEY, b"")
 
 
-def _decode(value: bytes) -> TokenRecord:
-    return msgspec.msgpack.decode(value, type=TokenRecord)
+def _decode(value: bytes, loss: bytes) -> TokenRecord:
+    record = msgspec.msgpack.decode(value, type=TokenRecord)
+    if loss and record.revoked_at is None and msgspec.msgpack.decode(value, type=_Issue).after_loss != loss:
+        return replace(record, revoked_at=msgspec.msgpack.decode(loss, type=float))
+    return record

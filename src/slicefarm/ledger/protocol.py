@@ -1,5 +1,6 @@
 """What callers and ledger nodes say to each other, whichever back end holds the data."""
 
+import time
 from typing import NamedTuple
 
 import msgspec
@@ -14,6 +15,8 @@ MARK_FILE = "ledger-mark"
 """In a caller's data_dir: the stamp of its last acknowledged transaction."""
 ACCEPT_LOSS_FILE = "accept-loss"
 """An operator creates it in a ledger node's data_dir to carry on with whatever data is left."""
+LOSS_KEY = "loss"
+"""The ledger itself writes this key, with the Unix time at which a loss was last accepted."""
 
 ROLLED_BACK = "ledger_rolled_back"
 
@@ -145,6 +148,10 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
 def key_range(prefix: bytes) -> tuple[bytes, bytes]:
     """Half-open bounds of all keys under a prefix. UTF-8 never holds the byte 0xff."""
     return prefix, prefix + b"\xff"
+
+
+def loss_mark() -> bytes:
+    return msgspec.msgpack.encode(time.time())
 
 
 def rolled_back(finder: str) -> Problem:

@@ -1,8 +1,11 @@
-"""The ledger of a cluster on one machine: a SQLite file, synced before every answer."""
+"""The ledger of a cluster on one machine: a SQLite file, synced before every answer.
+
+SQLite's pages have no checksums, and a search through a damaged one just misses its key. So the whole file is checked
+as it is read into SQLite's cache, which is never emptied, and no answer rests on a later read.
+"""
 
 import asyncio
 import contextlib
-import itertools
 import logging
 import sqlite3
 import struct
@@ -18,6 +21,7 @@ from slicefarm.ledger.checksums import DamagedError, seal, unseal
 from slicefarm.ledger.files import sync_directory
 from slicefarm.ledger.protocol import (
     ACCEPT_LOSS_FILE,
+    LOSS_KEY,
     MAX_BYTES,
     PAGE_KEYS,
     Applied,
@@ -27,6 +31,7 @@ from slicefarm.ledger.protocol import (
     Superseded,
     Txn,
     key_range,
+    loss_mark,
     rolled_back,
 )
 from slicefarm.ledger.reserve import PIECE_BYTES, Reserve
@@ -42,18 +47,18 @@ _SETUP = """
 PRAGMA locking_mode = EXCLUSIVE;
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
+PRAGMA cache_size = 1000000000;
 CREATE TABLE IF NOT EXISTS records (key BLOB PRIMARY KEY, sealed BLOB NOT NULL) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS callers (name TEXT PRIMARY KEY, stamp INTEGER NOT NULL, round INTEGER NOT NULL);
 CREATE TABLE IF NOT EXISTS alarm (finder TEXT NOT NULL);
 """
-_FROM_KEY = "SELECT key, sealed FROM records WHERE key >= ? ORDER BY key LIMIT ?"
-_BEFORE_KEY = "SELECT key, sealed FROM records WHERE key < ? ORDER BY key DESC LIMIT ?"
+_BETWEEN = "SELECT key, sealed FROM records WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
 _CALLERS, _CALLER = b"\xff", struct.Struct("<QQ")
 """Each caller's stamp and round are a record beyond all keys. Up to 0.5.0 they were in `callers`, with no checksum."""
 
 
 class _Database(sqlite3.Connection):
-    loss_accepted = False
+    loss_accepted = is_checked = False
 
 
 class SqliteLedger:
@@ -102,17 +107,17 @@ def _open(data_dir: Path) -> _Database:
             database = sqlite3.connect(path, isolation_level=None, check_same_thread=False, factory=_Database)
             on_failure.callback(database.close)
             database.executescript(_SETUP)
-            if (verdict := database.execute("PRAGMA quick_check(1)").fetchone()[0]) != "ok":
-                raise sqlite3.DatabaseError(verdict)
+            # Only a request meets a damaged name of a column, or a header that forbids writing.
+            database.execute("BEGIN IMMEDIATE")
+            _answer(database, Request(caller="", floor=0, round=0, txn=Txn(read=["any"])))
+            database.execute("ROLLBACK")
+            database.loss_accepted = exists(data_dir / ACCEPT_LOSS_FILE)
+            _check(database)
             _seal_callers(database)
-            if exists(data_dir / ACCEPT_LOSS_FILE):
-                database.loss_accepted = True
-                _forget_damaged_callers(database)
-                database.execute("DELETE FROM alarm")
+            if database.loss_accepted:
+                _accept_loss(database)
                 (data_dir / ACCEPT_LOSS_FILE).unlink()
                 log.warning("The operator has accepted any loss of data.")
-            else:
-                _audit(database)
             on_failure.pop_all()
     except (OSError, sqlite3.Error, DamagedError, UnicodeDecodeError) as error:
         # SQLite's message quotes a damaged schema, which need not be text any more.
@@ -130,32 +135,37 @@ def _seal_callers(database: _Database) -> None:
         database.execute("DELETE FROM callers WHERE name IS NOT NULL")
 
 
-def _forget_damaged_callers(database: _Database) -> None:
-    for key, sealed in database.execute(_FROM_KEY, [_CALLERS, -1]).fetchall():
+def _accept_loss(database: _Database) -> None:
+    for key, sealed in database.execute(_BETWEEN, [_CALLERS, 2 * _CALLERS, -1]).fetchall():
         try:
             unseal(key, sealed)
         except DamagedError:
             database.execute("DELETE FROM records WHERE key = ?", [key])
+    _put(database, {LOSS_KEY.encode(): loss_mark()})
+    database.execute("DELETE FROM alarm")
 
 
-def _audit(database: _Database) -> None:
-    """Damage is reported at once, while there may still be a backup, and not when it is next read."""
-    for key, sealed in database.execute("SELECT * FROM records"):
+def _check(database: _Database) -> None:
+    if (verdict := database.execute("PRAGMA quick_check(1)").fetchone()[0]) != "ok":
+        raise DamagedError(verdict)
+    for key, sealed in () if database.loss_accepted else database.execute("SELECT * FROM records"):
         if not (isinstance(key, bytes) and isinstance(sealed, bytes)):
             raise DamagedError("A record is of the wrong type.")
         unseal(key, sealed)
-    # Only a request meets a damaged name of a column, or a header that forbids writing.
-    database.execute("BEGIN IMMEDIATE")
-    _answer(database, Request(caller="", floor=0, round=0, txn=Txn(read=["any"])))
-    database.execute("ROLLBACK")
+    database.is_checked = True
 
 
 def _commit(database: _Database, requests: list[Request]) -> list[Reply | Problem]:
     try:
+        if not database.is_checked:
+            _check(database)
         with database:
             database.execute("BEGIN IMMEDIATE")
             return [_answer(database, request) for request in requests]
+    except DamagedError as error:
+        return [_damaged(error)] * len(requests)
     except sqlite3.Error as error:
+        database.is_checked = False  # A rollback drops pages from the cache.
         log.error("The ledger cannot commit: %s", error)
         return [unavailable(f"The ledger cannot commit: {error}.")] * len(requests)
 
@@ -174,28 +184,25 @@ def _answer(database: _Database, request: Request) -> Reply | Problem:
         _put(database, {caller: _CALLER.pack(stamp + 1, request.round)})
         return Applied(stamp + 1, *_apply(database, request.txn))
     except DamagedError as error:
-        log.error("%s Restore the ledger's data_dir.", error)
-        return Problem(503, "ledger_damaged", f"The ledger's disk is damaged. {error}")
+        return _damaged(error)
+
+
+def _damaged(error: DamagedError) -> Problem:
+    log.error("%s Restore the ledger's data_dir.", error)
+    return Problem(503, "ledger_damaged", f"The ledger's disk is damaged. {error}")
 
 
 def _apply(database: _Database, txn: Txn) -> tuple[bool, dict[str, bytes]]:
-    ranges = [key_range(prefix.encode()) for prefix in txn.delete_prefixes]
-    named = map(str.encode, {*txn.expect, *txn.put, *txn.read})
-    found = _find(database, itertools.chain(named, *ranges))
+    found = _find(database, map(str.encode, txn.expect))
     if succeeded := all(found.get(key.encode()) == value for key, value in txn.expect.items()):
+        ranges = [key_range(prefix.encode()) for prefix in txn.delete_prefixes]
         database.executemany("DELETE FROM records WHERE key >= ? AND key < ?", ranges)
-        _put(database, records := {key.encode(): value for key, value in txn.put.items()})
-        found = _find(database, map(str.encode, txn.read)) if ranges else found | records
-    values = {key: found[key.encode()] for key in txn.read if key.encode() in found}
+        _put(database, {key.encode(): value for key, value in txn.put.items()})
+    values = _find(database, map(str.encode, txn.read))
     if txn.page:
-        start, end = txn.page.start.encode(), key_range(txn.page.prefix.encode())[1]
-        _find(database, [start])
-        for key, sealed in database.execute(_FROM_KEY, [start, PAGE_KEYS]):
-            if key >= end:
-                _check_neighbour(database, key, sealed)  # A damaged key can look like the end.
-                break
-            values[key.decode()] = unseal(key, sealed)
-    return succeeded, values
+        bounds = txn.page.start.encode(), key_range(txn.page.prefix.encode())[1]
+        values |= {key: unseal(key, sealed) for key, sealed in database.execute(_BETWEEN, [*bounds, PAGE_KEYS])}
+    return succeeded, {key.decode(): value for key, value in values.items()}
 
 
 def _put(database: _Database, records: dict[bytes, bytes]) -> None:
@@ -203,23 +210,5 @@ def _put(database: _Database, records: dict[bytes, bytes]) -> None:
 
 
 def _find(database: _Database, keys: Iterable[bytes]) -> dict[bytes, bytes]:
-    """A damaged key can lead a search astray. It has not, if the records on both sides of where it ends are sound.
-
-    The other keys that lie between those two then need no search.
-    """
-    found, absent_until = {}, b""
-    for key in sorted(keys):
-        if key >= absent_until:
-            following = database.execute(_FROM_KEY, [key, 1]).fetchall()
-            absent_until = following[0][0] if following else b"\xff\xff"
-            if absent_until == key:
-                found[key] = unseal(*following[0])
-            else:
-                for neighbour in following + database.execute(_BEFORE_KEY, [key, 1]).fetchall():
-                    _check_neighbour(database, *neighbour)
-    return found
-
-
-def _check_neighbour(database: _Database, key: bytes, sealed: bytes) -> None:
-    if not database.loss_accepted:
-        unseal(key, sealed)
+    rows = (row for key in keys for row in database.execute("SELECT key, sealed FROM records WHERE key = ?", [key]))
+    return {key: unseal(key, sealed) for key, sealed in rows}

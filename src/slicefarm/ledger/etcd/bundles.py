@@ -5,9 +5,11 @@ request. etcd weighs all conditions before it makes any write, and lets a key be
 bundle only if none expects or writes a key that another writes.
 """
 
+import msgspec
+
 from slicefarm.ledger.checksums import seal
 from slicefarm.ledger.etcd import gateway as etcd
-from slicefarm.ledger.etcd.layout import ALARM, DATA, WITNESS, Founding, sealed_put, unsealed
+from slicefarm.ledger.etcd.layout import ALARM, DATA, DELETED, WITNESS, Founding, sealed_put, unsealed
 from slicefarm.ledger.protocol import (
     MAX_BYTES,
     MAX_KEYS,
@@ -108,7 +110,9 @@ def _transaction(txn: Txn) -> etcd.Json:
         etcd.absent(etcd.only(_data(key))) if value is None else etcd.holds(_data(key), seal(_data(key), value))
         for key, value in txn.expect.items()
     ]
-    writes = [etcd.delete(key_range(_data(prefix))) for prefix in txn.delete_prefixes]
+    prefixes = list(map(_data, txn.delete_prefixes))
+    writes = [etcd.delete(key_range(prefix)) for prefix in prefixes]
+    writes += [sealed_put(DELETED, msgspec.msgpack.encode(prefixes))] if prefixes else []
     writes += [sealed_put(_data(key), value) for key, value in txn.put.items()]
     reads = [etcd.get(etcd.only(_data(key))) for key in txn.read]
     if txn.page:

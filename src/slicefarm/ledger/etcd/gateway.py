@@ -20,6 +20,8 @@ Json = dict[str, Any]
 Span = tuple[bytes, bytes]
 """Half-open bounds of keys. An empty end means the first key alone."""
 
+EVERYTHING = b"\0", b"\xff"
+
 _TIMEOUT_S = 10.0
 
 
@@ -127,9 +129,10 @@ class Gateway:
     async def commit(self, steps: Sequence[Json]) -> Committed:
         return await self._post("kv/txn", nest([], steps)["request_txn"], Committed)
 
-    async def read_own_copy(self, span: Span, limit: int = 0) -> Range:
-        """Asks no other member, so the answer may be stale."""
-        return await self._post("kv/range", _bounds(span) | {"limit": limit, "serializable": True}, Range)
+    async def read_own_copy(self, span: Span, limit: int = 0, revision: int = 0) -> Range:
+        """Asks no other member, so the answer may be stale. It is as of the latest revision, unless one is given."""
+        asked = _bounds(span) | {"limit": limit, "revision": revision, "serializable": True}
+        return await self._post("kv/range", asked, Range)
 
     async def seats(self) -> list[Seat]:
         """As far as this member knows. A learner refuses to say."""

@@ -56,7 +56,7 @@ class Incarnation:
         """Set once this member serves."""
         self.sync_s: float | None = None
         self._child, self._disk, self.peers, self._owners = child, disk, peers, owners
-        self._keyspace = Keyspace(child.gateway)
+        self.keyspace = Keyspace(child.gateway)
         self._damage: DamagedError | None = None
         self._commits = Batcher(self._apply_together, _OVERTAKE_AFTER_S)
 
@@ -66,7 +66,7 @@ class Incarnation:
     async def _apply_together(self, requests: list[Request]) -> list[Reply | Problem]:
         if self.founding and not self._damage:
             try:
-                return await self._keyspace.apply(requests, self.founding)
+                return await self.keyspace.apply(requests, self.founding)
             except DamagedError as error:
                 self._damage = error
         return [unavailable("This ledger member is catching up.")] * len(requests)
@@ -83,7 +83,7 @@ class Incarnation:
         """Fills a new cluster, of which this member is the only one."""
         async with asyncio.timeout(_CATCH_UP_TIMEOUT_S):
             await self._child.answers()
-        await self._keyspace.load(contents)
+        await self.keyspace.load(contents)
         await self._disk.note_voting()
         self._seats = await self.gateway.seats()
         await self.membership.enrol(self._seats[0].id)
@@ -98,7 +98,7 @@ class Incarnation:
                 raise DamagedError("Another member has a cluster of its own, or a newer copy.")
             if not rules.may_open(cluster, seats, followers, peers):
                 return False
-            await self._keyspace.open(contents)
+            await self.keyspace.open(contents)
             return True
 
         self.votes, waiting_for = True, f"{' and '.join(invitation.names)} to join"
@@ -119,7 +119,9 @@ class Incarnation:
         async def catch_up() -> None:
             async with asyncio.timeout(_CATCH_UP_TIMEOUT_S):
                 await self._child.answers()
-                await self._keyspace.audit(hurry=True)
+                await _until(lambda: self._compare_with([next(sponsors)]), "a voter to compare this copy with")
+                await self.keyspace.check_deletions()
+                await self.keyspace.audit(hurry=True)
                 await self._disk.note_voting()
                 await _until(enrolled, "a place on the roster")
                 await _until(promoted, "a vote")
@@ -129,7 +131,7 @@ class Incarnation:
 
     async def _serve_after(self, prepare: Callable[[], Awaitable[None]]) -> None:
         async def is_open() -> bool:
-            self.founding = await self._keyspace.founding()
+            self.founding = await self.keyspace.founding()
             return self.founding is not None
 
         await prepare()
@@ -190,14 +192,30 @@ class Incarnation:
             began = time.monotonic()
             try:
                 await self._heed_operator()
-                await self._keyspace.audit()
+                seat_ids = {seat.id for seat in self._seats}
+                await self._compare_with([name for name, seat in self.peers.heard.items() if seat in seat_ids])
+                await self.keyspace.audit()
             except Problem as problem:
                 log.warning("Could not finish checking this member's copy: %s", problem.detail)
             await asyncio.sleep(max(_AUDIT_EVERY_S, (time.monotonic() - began) / _AUDIT_DUTY))
 
+    async def _compare_with(self, names: list[str]) -> bool:
+        """Whether one of them has as many keys. Raises `DamagedError` if only others answer.
+
+        etcd builds its index anew from a copy that it is sent. Damage in that file can hide a key from every checksum.
+        """
+        own, theirs = await self.keyspace.count(0), None
+        for name in names:
+            with contextlib.suppress(Problem):
+                if (theirs := await self.peers.count(name, own.header.revision)) == own.count:
+                    return True
+        if theirs is not None:
+            raise DamagedError(f"This copy has {own.count} keys, where another member's has {theirs}.")
+        return False
+
     async def _heed_operator(self) -> None:
         if self._disk.written_off() is not None:
-            await self._keyspace.clear_alarm()
+            await self.keyspace.accept_loss()
             self._disk.accept_loss.unlink()
             log.warning("The operator has accepted any loss of data.")
 

@@ -15,7 +15,9 @@ from slicefarm.ledger.etcd.gateway import Committed, Gateway, Json, only
 from slicefarm.ledger.etcd.layout import (
     ALARM,
     DATA,
+    DELETED,
     FOUNDING,
+    LOSS,
     TICK,
     WITNESS,
     Contents,
@@ -25,7 +27,7 @@ from slicefarm.ledger.etcd.layout import (
     unsealed,
 )
 from slicefarm.ledger.etcd.paging import Unread
-from slicefarm.ledger.protocol import MAX_BYTES, MAX_KEYS, Rank, Reply, Request, key_range
+from slicefarm.ledger.protocol import MAX_BYTES, MAX_KEYS, Rank, Reply, Request, key_range, loss_mark
 from slicefarm.model.errors import Problem
 from slicefarm.net.loops import Bell
 
@@ -70,15 +72,33 @@ class Keyspace:
         found = unsealed((await self.commit_durably([etcd.get(only(FOUNDING))])).records)
         return msgspec.msgpack.decode(found[FOUNDING], type=Founding) if found else None
 
-    async def clear_alarm(self) -> None:
-        await self.commit_durably([etcd.delete(key_range(ALARM))])
+    async def accept_loss(self) -> None:
+        await self.commit_durably([etcd.delete(key_range(ALARM)), sealed_put(LOSS, loss_mark())])
 
     async def audit(self, hurry: bool = False) -> None:
         """Raises `DamagedError` if any record in this member's copy fails its checksum."""
         await self._read_all(lambda page: unsealed(page.kvs), _READING_LANES if hurry else 1)
 
+    async def count(self, revision: int) -> etcd.Range:
+        """Of all keys, as of that revision. 0 stands for the latest."""
+        return await self._gateway.read_own_copy(etcd.EVERYTHING, 1, revision)
+
+    async def check_deletions(self) -> None:
+        """Raises `DamagedError` if a key has outlived its deletion, as far back as etcd keeps its history."""
+        revision = 0
+        try:
+            while found := (await self._gateway.read_own_copy(only(DELETED), revision=revision)).kvs:
+                for prefix in msgspec.msgpack.decode(unsealed(found)[DELETED], type=list[bytes]):
+                    if (await self._gateway.read_own_copy(key_range(prefix), 1, found[0].mod_revision)).count:
+                        raise DamagedError(f"The deletion of {prefix[:200]!r} has missed a key.")
+                revision = found[0].mod_revision - 1
+        except Problem as problem:
+            if "has been compacted" not in problem.detail:
+                raise
+
     async def dump(self) -> Contents | None:
         """The copy of a member that nobody writes to. None if its cluster was never opened."""
+        await self.check_deletions()
         pages: list[etcd.Range] = []
         await self._read_all(pages.append, _READING_LANES)
         records = {record.key: record for page in pages for record in page.kvs}

@@ -24,11 +24,11 @@ from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.etcd import rules
 from slicefarm.ledger.etcd.disk import Disk
 from slicefarm.ledger.etcd.incarnation import Incarnation
-from slicefarm.ledger.etcd.layout import Contents
+from slicefarm.ledger.etcd.layout import LOSS, Contents
 from slicefarm.ledger.etcd.peers import Peers, peer_routes
 from slicefarm.ledger.etcd.process import Child, Spawner, peer_url
 from slicefarm.ledger.etcd.salvage import salvage
-from slicefarm.ledger.protocol import DiskReport, Reply, Request, Seat, Status, Version
+from slicefarm.ledger.protocol import DiskReport, Reply, Request, Seat, Status, Version, loss_mark
 from slicefarm.model.config import ClusterConfig, LedgerNode
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.calls import node_session
@@ -61,7 +61,7 @@ class Launcher:
         self._log_at = math.inf
 
     def routes(self) -> list[web.RouteDef]:
-        return peer_routes(lambda: self._running().membership, self._disk)
+        return peer_routes(lambda: self._running().membership, lambda: self._running().keyspace, self._disk)
 
     async def status(self) -> Status:
         incarnation = self._incarnation
@@ -133,7 +133,8 @@ class Launcher:
             case rules.Found(_, source) if disks[source].rank != report.rank:
                 await self._adopt(await peers.salvaged(source), disks[source])
             case rules.Found(invited=invited):
-                await self._found(peers, report, followers=set(invited) - {name})
+                is_loss = any(disk.written_off is not None for disk in disks.values())
+                await self._found(peers, report, set(invited) - {name}, is_loss)
 
     def _versions(self, statuses: dict[str, Status]) -> dict[str, Version]:
         return {name: each.etcd_version for name, each in statuses.items()} | {self._node.name: self._spawner.version}
@@ -158,9 +159,11 @@ class Launcher:
             await self._disk.keep_salvaged(contents)
             await self._disk.clear_etcd_dir()
 
-    async def _found(self, peers: Peers, report: DiskReport, followers: set[str]) -> None:
+    async def _found(self, peers: Peers, report: DiskReport, followers: set[str], is_loss: bool) -> None:
         self._cluster, self._report = secrets.token_hex(8), None
         contents = await self._disk.salvaged() if report.rank else Contents()
+        if is_loss:
+            contents.records[LOSS] = loss_mark()
         self._explain("Starting etcd.")
         log.info("Founding an etcd cluster from this disk: %d keys, %s.", len(contents.records), contents.rank)
         await self._start_afresh(contents)

@@ -5,6 +5,7 @@ witness/CALLER/ROUND   one a caller, rewritten by each of its transactions, so i
 alarm/CALLER           this caller found that the ledger had gone backwards
 founding               the generation, and the stamps given out by earlier ones. Nothing is served without it
 roster                 who may vote in this generation
+deleted                the prefixes of the last deletion. A deleted key has no value that could carry a checksum
 tick                   put first by every transaction, which forces reads through the log. Random, to be found there
 """
 
@@ -12,10 +13,10 @@ import msgspec
 
 from slicefarm.ledger.checksums import seal, unseal
 from slicefarm.ledger.etcd import gateway as etcd
-from slicefarm.ledger.protocol import Rank
+from slicefarm.ledger.protocol import LOSS_KEY, Rank
 
 DATA, WITNESS, ALARM, FOUNDING, TICK = b"data/", b"witness/", b"alarm/", b"founding", b"tick"
-ROSTER = b"roster"
+ROSTER, DELETED, LOSS = b"roster", b"deleted", DATA + LOSS_KEY.encode()
 
 _REVISIONS = 1 << 44
 

@@ -10,6 +10,7 @@ import aiohttp
 from aiohttp import web
 
 from slicefarm.ledger.etcd.disk import Disk
+from slicefarm.ledger.etcd.keyspace import Keyspace
 from slicefarm.ledger.etcd.layout import Contents
 from slicefarm.ledger.etcd.membership import Membership
 from slicefarm.ledger.protocol import Seat, Status
@@ -29,7 +30,9 @@ _LEAST_TIMEOUT_S, _MOST_TIMEOUT_S = 0.3, 5.0
 """A change that etcd dropped is never answered, and one that was only slow still takes effect."""
 
 
-def peer_routes(membership: Callable[[], Membership], disk: Disk) -> list[web.RouteDef]:
+def peer_routes(
+    membership: Callable[[], Membership], keyspace: Callable[[], Keyspace], disk: Disk
+) -> list[web.RouteDef]:
     def change(verb: str, method: Callable[[Membership, T], Awaitable[None]], subject: type[T]) -> web.RouteDef:
         async def handle(request: web.Request) -> web.Response:
             await method(membership(), await read_message(request, subject))
@@ -40,12 +43,16 @@ def peer_routes(membership: Callable[[], Membership], disk: Disk) -> list[web.Ro
     async def copy(_: web.Request) -> web.Response:
         return message_response(await disk.salvaged())
 
+    async def count(request: web.Request) -> web.Response:
+        return message_response((await keyspace().count(await read_message(request, int))).count)
+
     return [
         change("add", Membership.add_learner, str),
         change("enrol", Membership.enrol, int),
         change("promote", Membership.promote, int),
         change("remove", Membership.remove, int),
         web.post("/copy", copy),
+        web.post("/copy/count", count),
     ]
 
 
@@ -74,6 +81,9 @@ class Peers:
 
     async def salvaged(self, name: str) -> Contents:
         return await call(self._session, f"{self._urls[name]}/copy", None, Contents, _COPY_TIMEOUT_S)
+
+    async def count(self, name: str, revision: int) -> int:
+        return await call(self._session, f"{self._urls[name]}/copy/count", revision, int, _MOST_TIMEOUT_S)
 
     async def add_learner(self, sponsor: str, peer_url: str) -> None:
         await self._change(sponsor, "add", peer_url)

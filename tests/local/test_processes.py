@@ -64,3 +64,14 @@ def test_a_program_that_cannot_start_stops_those_before_it(tmp_path):
     with pytest.raises(FileNotFoundError), supervising([first, missing]) as processes:
         eventually(processes.all_running)
     assert first.process.returncode is not None
+
+
+def test_a_long_log_moves_to_a_second_file_and_the_process_goes_on_in_the_first(tmp_path, monkeypatch):
+    monkeypatch.setattr("slicefarm.local.processes.LOG_BYTES", 1000)
+    program = shell(
+        tmp_path, f"seq 1000; until [ ! -s {tmp_path}/node.log ]; do sleep 0.02; done; echo later; sleep 60"
+    )
+    with supervising([program]):
+        eventually(lambda: program.log_file.exists() and program.log_file.read_text() == "later\n")
+    older = tmp_path / "node.log.1"
+    assert (older.read_text().split(), older.stat().st_mode & 0o777) == ([str(n) for n in range(1, 1001)], 0o600)

@@ -6,6 +6,7 @@ from aiohttp.test_utils import TestServer
 
 from slicefarm.blobs.format import pack_blocks
 from slicefarm.blobs.protocol import ArchiveCheck, ArchiveRequest
+from slicefarm.model.config import LedgerNode
 from slicefarm.net.calls import call, open_session
 from slicefarm.store.archive import ArchiveService
 from slicefarm.store.disk import Disk
@@ -13,13 +14,13 @@ from slicefarm.store.disk import Disk
 
 async def test_on_a_slow_file_system_a_batch_is_cut_short_and_what_was_done_counts(tmp_path, monkeypatch):
     monkeypatch.setattr("slicefarm.store.archive.time", SimpleNamespace(monotonic=itertools.count(step=2).__next__))
-    names = [f"slices.{row}.ab" for row in range(5)]
+    names = [f"projections.{row}.ab" for row in range(5)]
     disk = Disk(tmp_path / "store", print, print)
     disk.write("0a", {name: pack_blocks(name, b"pixels!!") for name in names})
     (tmp_path / "archive").mkdir()
     (tmp_path / "archive/identity-0").touch()
     app = web.Application()
-    app.add_routes(ArchiveService(tmp_path / "archive", disk).routes())
+    app.add_routes(ArchiveService(tmp_path / "archive", disk, [LedgerNode(name="l", port=1, data_dir="l")]).routes())
     async with TestServer(app) as server, open_session("token") as session:
         request = ArchiveRequest("0a", names)
         await call(session, str(server.make_url("/archive/identity-0/writes")), request, type(None), 5)

@@ -1,9 +1,11 @@
 """Copies vanish, rot or go silent. What can be mended is, and the rest is reported."""
 
 import shutil
+from pathlib import Path
 
 import numpy as np
 
+from slicefarm.blobs.format import BLOSC_MAGIC, blosc_chunk, join_blocks
 from tests.system.commands import refusal, succeeds
 from tests.system.farm import problem_code, scan_path
 from tests.system.scans import random_scan
@@ -37,6 +39,25 @@ def restart(farm, *names):
 
 def ready(farm):
     return "ready", "--config", farm.file.with_name("config.toml")
+
+
+def test_a_false_slice_with_sound_checksums_is_never_taken_for_a_copy(start_farm):
+    farm = start_farm(stores=3)
+    settled(farm, scan := random_scan())
+    for is_on_a_holder in (False, True):
+        lost, kept = copies_of(farm, scan, "slices.3.")
+        true, false = kept.read_bytes(), join_blocks(lost.name, BLOSC_MAGIC, 64, [blosc_chunk(bytes(64), 4)])
+        (third,) = {"store-0", "store-1", "store-2"} - {lost.store, kept.store}
+        for store in (lost.store, third):
+            farm.kill(store)
+        lost.unlink()
+        liar = Path(farm.nodes[lost.store if is_on_a_holder else third]["data_dir"])
+        (liar / "blobs" / lost.folder.name / lost.name).write_bytes(false)
+        for store in (lost.store, third):
+            farm.restart(store)
+        eventually(lambda true=true: [each.read_bytes() for each in copies_of(farm, scan, "slices.3.")] == [true] * 2)
+        eventually(lambda: farm.cluster()["audits_pending"] == 0)
+    farm.check(scan)
 
 
 def test_a_lost_frame_shows_everywhere_even_after_restarts_until_it_is_put_back(start_farm):

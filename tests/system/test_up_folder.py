@@ -1,5 +1,6 @@
 """What `up` does to the folders that it is given: it leaks nothing from them, and loses nothing in them."""
 
+import contextlib
 import json
 import shutil
 import stat
@@ -7,7 +8,7 @@ import stat
 import pytest
 
 from tests.system.commands import refusal, succeeds, up
-from tests.system.farm import scan_path
+from tests.system.farm import Farm, scan_path
 from tests.system.scans import random_scan
 from tests.system.test_retention import archived
 from tests.waiting import eventually
@@ -138,3 +139,27 @@ def test_a_copy_is_known_after_its_original_has_moved_and_can_be_told_to_replace
     with up(copy, *SMALL) as (farm, _):
         farm.check(scan)
     assert f"is a copy of {copy}" in refused(moved)
+
+
+def test_nodes_that_are_started_by_hand_on_a_copy_leave_the_archive_of_the_original_alone(tmp_path):
+    folder, copy, archive = tmp_path / "farm", tmp_path / "copy", tmp_path / "archive"
+    with up(folder, *SMALL, "--archive-dir", archive) as (farm, _):
+        farm.run(scan := random_scan())
+        archived(farm, scan)
+        described = farm.file.read_text()
+    shutil.copytree(folder, copy)
+    (copy / "cluster.json").write_text(described)
+    for file in (copy / "cluster.json", *copy.rglob("*.toml")):
+        file.write_text(file.read_text().replace(str(folder), str(copy)))
+    files = sorted(archive.rglob("*"))
+
+    with contextlib.closing(Farm(copy / "cluster.json")) as farm:
+        for name in farm.nodes:
+            farm.restart(name)
+        assert f"is a copy of {folder}" in eventually(lambda: farm.status(scan)["unreachable"])["note"]
+        farm.ask("DELETE", scan_path(scan.name))
+        eventually(lambda: farm.cluster()["audits_pending"])
+        farm.run(random_scan())  # Its audits come after the deletion's.
+    assert sorted(archive.rglob("*")) == files
+    with up(folder, *SMALL) as (farm, _):
+        farm.check(scan)

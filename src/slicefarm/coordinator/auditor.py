@@ -161,19 +161,17 @@ class Auditor:
     async def _list(self, scan_id: str) -> tuple[dict[str, Listing], bool]:
         return await self._broadcast.ask("list a scan", lambda store: self._stores.list_blobs(store, scan_id))
 
-    async def _safe_to_drop(
-        self, scan_id: str, drops: Mapping[str, list[str]], listings: Mapping[str, Listing]
-    ) -> dict[str, list[str]]:
-        """A listing knows only of damage that was noticed. So the copies that stay are read before any other goes."""
-        going = set[str]().union(*drops.values())
-        staying = {store: (listed.sound & going).difference(drops.get(store, ())) for store, listed in listings.items()}
+    async def _unproven(
+        self, scan_id: str, blobs: set[str], listings: Mapping[str, Listing], repairs: Repairs
+    ) -> set[str]:
+        """A listing knows only of damage that was noticed. So the copies that stay are read first."""
+        staying = {s: (listed.sound & blobs).difference(repairs.drops.get(s, ())) for s, listed in listings.items()}
 
         async def read(store: str) -> list[str]:
             return await self._stores.verify(store, scan_id, sorted(staying[store])) if staying.get(store) else []
 
         sound, _ = await self._broadcast.ask("read the copies that stay", read)
-        unproven = set[str]().union(*(blobs.difference(sound.get(store, ())) for store, blobs in staying.items()))
-        return {store: [blob for blob in blobs if blob not in unproven] for store, blobs in drops.items()}
+        return set[str]().union(*(held.difference(sound.get(store, ())) for store, held in staying.items()))
 
     async def _drop(self, scan_id: str, drops: Mapping[str, list[str]], listings: Mapping[str, Listing]) -> bool:
         async def drop(store: str) -> None:
@@ -215,6 +213,7 @@ class Auditor:
         repairs = await asyncio.to_thread(
             plan_repairs, records, listings, nodes, targets, began.ended, set(fleet.draining), awaited
         )
+        repairs.put_off(await self._unproven(scan.id, repairs.relied_on(records), listings, repairs))
         source, lender = await self._term.sources_of(scan) if repairs.lost else (scan, None)
         if self._farm.catalog.in_memory(scan.id) is not scan:
             return Outcome(again_in_s=0, at_risk=None)  # Deleted meanwhile.
@@ -234,8 +233,7 @@ class Auditor:
         self._note_layout(scan, began, repairs, kept)
         recomputing = self._farm.restoring.audited(scan, source, lost, unreachable, lender)
         await self._term.settle()
-        drops = await self._safe_to_drop(scan.id, repairs.drops, listings)
-        all_dropped = await self._drop(scan.id, drops, listings) and drops == repairs.drops
+        all_dropped = await self._drop(scan.id, repairs.drops, listings) and not repairs.unproven
         copied = await self._copy(scan.id, repairs.copies[:_COPIES_A_ROUND], blob_bytes, streams=len(listings))
 
         if repairs.short:

@@ -8,6 +8,7 @@ from pathlib import Path
 import msgspec
 
 from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, archive_identity
+from slicefarm.ledger.archive_owner import belongs_to, claim_archive, owner_of
 from slicefarm.ledger.files import sync_directory, write_synced
 from slicefarm.local.folder import Folder
 from slicefarm.model.config import ClusterConfig
@@ -23,8 +24,6 @@ class _Description(msgspec.Struct):
 def choose_archive(directory: Path, asked: Path | str | None, previous: ClusterConfig | None) -> str | None:
     """Unlike the other flags, this one is remembered: archived scans cannot be read without it."""
     archive = Path(asked).resolve() if asked is not None else _remembered(directory, previous)
-    if archive and previous:
-        _refuse_to_share(directory, archive, previous)
     return str(archive) if archive else None
 
 
@@ -36,14 +35,6 @@ def create_archive(archive: Path, secret: str) -> None:
             sync_directory(archive)
     except OSError as error:
         raise invalid(f"Cannot keep an archive in {archive}: {error.strerror}. Choose another folder.") from error
-
-
-def note_owner(directory: Path, config: ClusterConfig) -> None:
-    """In the archive's identity file. Moving a file or a folder keeps its inode, and copying it does not."""
-    if config.archive_dir:
-        identity = Path(config.archive_dir, archive_identity(config.secret))
-        with contextlib.suppress(OSError):  # It is not mounted, or read-only. Then nothing can be erased there either.
-            write_synced(identity, b"%d %d %s" % (identity.stat().st_ino, directory.stat().st_ino, bytes(directory)))
 
 
 def refuse_to_strand(archived: Mapping[str, Header], old: Path, new: Path) -> None:
@@ -83,23 +74,16 @@ def _remembered(directory: Path, previous: ClusterConfig | None) -> Path | None:
     return archive
 
 
-def _refuse_to_share(directory: Path, archive: Path, previous: ClusterConfig) -> None:
-    """A copy has the ids of its original's scans, so deleting one there would erase it for both."""
-    identity, noted = archive / archive_identity(previous.secret), list[str]()
-    with contextlib.suppress(FileNotFoundError, NotADirectoryError):
-        noted = os.fsdecode(identity.read_bytes()).split(" ", 2)
-    if len(noted) == 3:
-        owner = Path(noted[2])
-        is_taken = noted[0] == str(identity.stat().st_ino) and noted[1] != str(directory.stat().st_ino)
-    else:  # Release 0.5.0 noted no owner.
-        owner = _home(previous)
-        is_taken = _same_folder(archive, Path(previous.archive_dir or "")) and exists(Folder(owner).config_file)
-    if is_taken and not _same_folder(owner, directory):
-        raise invalid(
-            f"{directory} is a copy of {owner}, and deleting a scan in one would erase it from the archive of both. "
-            f"Copy {archive} too and give that as --archive-dir. If this folder replaces the other, remove that one, "
-            f"and empty the file {identity}."
-        )
+def refuse_to_share(config: ClusterConfig, previous: ClusterConfig) -> None:
+    """The stores would refuse another ledger's archive too, but only once the cluster runs."""
+    archive, home = Path(config.archive_dir or ""), _home(previous)
+    identity = archive / archive_identity(config.secret)
+    is_unowned = not (exists(identity) and owner_of(identity, archive))  # As earlier releases left it.
+    is_copy = exists(Folder(home).config_file) and not _same_folder(home, _home(config))
+    if is_unowned and is_copy and _same_folder(archive, Path(previous.archive_dir or "")):
+        raise belongs_to(str(home), identity)
+    if exists(identity):
+        claim_archive(identity, archive, config.ledgers)
 
 
 def _home(config: ClusterConfig) -> Path:

@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 
 from slicefarm.client.access import operator_access
-from slicefarm.local.archive import create_archive, note_owner, refuse_to_strand
+from slicefarm.local.archive import create_archive, refuse_to_share, refuse_to_strand
 from slicefarm.local.catalog import archived_scans
 from slicefarm.local.folder import Folder, occupying, write_private
 from slicefarm.local.layout import lay_out, numbered
@@ -50,10 +50,7 @@ def local_cluster(directory: Path, plan: LocalPlan) -> Iterator[Path]:
             wait_until_ready(config, workers, processes)
             retire(config, numbered("worker", MAX_NODES_IN_A_ROLE)[plan.workers :])  # It may have had more before.
             write_private(folder.cluster_file, _description(folder, config, nodes, roles))
-            try:
-                yield folder.cluster_file
-            finally:
-                note_owner(folder.path, config)  # The leader may have claimed an older archive meanwhile.
+            yield folder.cluster_file
 
 
 def _configure(folder: Folder, plan: LocalPlan, ports: Ports) -> ClusterConfig:
@@ -61,11 +58,12 @@ def _configure(folder: Folder, plan: LocalPlan, ports: Ports) -> ClusterConfig:
     config = lay_out(folder.path, plan, previous, ports)
     if config.uses_etcd and not shutil.which("etcd"):
         raise invalid("More than one coordinator needs etcd on PATH. On Debian or Ubuntu: apt-get install etcd-server")
+    if previous and config.archive_dir:
+        refuse_to_share(config, previous)
     if previous and previous.archive_dir and config.archive_dir and config.archive_dir != previous.archive_dir:
         refuse_to_strand(_ask_for_archived(folder, config), Path(previous.archive_dir), Path(config.archive_dir))
     if config.archive_dir and config.archive_dir != (previous and previous.archive_dir):
         create_archive(Path(config.archive_dir), config.secret)
-    note_owner(folder.path, config)
     # The secret is saved first. All nodes are on one host, so each role has one file.
     for node in (config.coordinators[0], config.ledgers[0], config.stores[0]):
         write_private(folder.role_file(node.role), msgspec.toml.encode(for_role(config, node.role, node.host)))

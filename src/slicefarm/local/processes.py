@@ -7,6 +7,7 @@ Ctrl-C, which interrupts only the main thread, cannot leave a process started an
 import contextlib
 import logging
 import os
+import shutil
 import signal
 import subprocess
 import threading
@@ -22,6 +23,7 @@ log = logging.getLogger(__name__)
 
 STOP_GRACE_S = 10.0
 _POLL_S = 0.05
+LOG_BYTES = 20_000_000
 
 
 @dataclass
@@ -59,6 +61,15 @@ class Program:
         self.signal_group(signal.SIGKILL)
         self.process.wait()
         return True
+
+    def rotate_log(self) -> None:
+        """The process appends to its open file, so that is copied and then emptied."""
+        with contextlib.suppress(OSError):  # With no room for the copy, the log stays as it is.
+            if self.log_file.stat().st_size > LOG_BYTES:
+                (older := self.log_file.with_name(f"{self.log_file.name}.1")).touch(mode=0o600)
+                with self.log_file.open("r+b", buffering=0) as current, older.open("wb") as copy:
+                    shutil.copyfileobj(current, copy)
+                    current.truncate(0)
 
     def log_end(self) -> str:
         return "\n".join(self.log_file.read_bytes()[-4000:].decode(errors="replace").splitlines()[-15:])
@@ -99,6 +110,7 @@ def _supervise(programs: list[Program], stopping: threading.Event, grace_s: floa
                 program.start()
         while not stopping.wait(_POLL_S):
             for program in programs:
+                program.rotate_log()
                 if program.reap():
                     log.warning("%s has exited, and is not restarted. Its log is %s", program.name, program.log_file)
     finally:

@@ -32,7 +32,9 @@ from slicefarm.blobs.protocol import (
     ScanRequest,
     SummaryRequest,
 )
+from slicefarm.ledger.archive_owner import claim_archive
 from slicefarm.ledger.files import sync_directory, write_synced
+from slicefarm.model.config import LedgerNode
 from slicefarm.model.errors import unavailable
 from slicefarm.model.paths import exists
 from slicefarm.net.server import message_response, read_message
@@ -48,8 +50,8 @@ _BATCH_S = 3.0
 class ArchiveService:
     """It has one thread, so that neither a large scan nor a hanging file system holds up the store."""
 
-    def __init__(self, folder: Path, disk: Disk) -> None:
-        self._folder, self._disk, self._thread = folder, disk, ThreadPoolExecutor(1)
+    def __init__(self, folder: Path, disk: Disk, ledgers: list[LedgerNode]) -> None:
+        self._folder, self._disk, self._ledgers, self._thread = folder, disk, ledgers, ThreadPoolExecutor(1)
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -74,6 +76,7 @@ class ArchiveService:
                         f"The archive {self._folder} lacks this cluster's file {identity}. Is it mounted? "
                         "If this folder really is to be the archive, create that file, which may be empty."
                     )
+                claim_archive(root / identity, self._folder, self._ledgers)
                 return work(root, asked)
             finally:
                 os.close(descriptor)
@@ -93,7 +96,7 @@ class ArchiveService:
             _make(root, first)
             if _read_sound(first / name) is None:
                 with contextlib.suppress(NoCopyError):  # The disk has reported it, and the check will not find it.
-                    _write_whole(first / name, self._disk.read_whole(asked.scan_id, name))
+                    _write_whole(first / name, self._disk.read_whole(asked.scan_id, name, prove=True))
         _sync(root, asked.scan_id)
 
     def _check(self, root: Path, asked: ArchiveRequest) -> ArchiveCheck:

@@ -12,6 +12,7 @@ from slicefarm.blobs import bands
 from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.bands import Band, Place
 from slicefarm.blobs.format import Bytes, DamagedError, ReadAt, RowShape
+from slicefarm.model.records import digest_of
 from slicefarm.net.complaints import Complaints
 
 log = logging.getLogger(__name__)
@@ -58,10 +59,14 @@ class BlobSource:
         found = [band for file in self._places(scan_id, names) for band in bands.read_bands(*file, shape, rows)]
         return [band or self._read_band(scan_id, name, shape, rows) for name, band in zip(names, found, strict=True)]
 
-    def read_whole(self, scan_id: str, name: str) -> Bytes:
+    def read_whole(self, scan_id: str, name: str, prove: bool = False) -> Bytes:
+        """With `prove`, a slice must also have the digest in its name, since any worker can make checksums."""
         with self.reading(scan_id, name) as read_at:
             blob = read_at(blob_format.read_index(name, read_at).offsets[-1], 0)
-            blob_format.verify(name, blob_format.in_memory(blob))
+            index = blob_format.verify(name, in_memory := blob_format.in_memory(blob))
+            is_doubted = name.startswith("slices.") and (prove or (scan_id, name) in self._damaged)
+            if is_doubted and not name.endswith(digest_of(*blob_format.unpack(name, in_memory, index))):
+                raise DamagedError(f"{name} does not have the digest in its name")
             self._note_sound(scan_id, name)  # The error has passed, or the operator has put the file back.
             return blob
 

@@ -83,6 +83,6 @@ class CopyWriter(Writer):
         blobs = dict(batch.blobs)
         for name in self._disk.held(scan_id, blobs):
             with contextlib.suppress(NoCopyError):
-                blobs[name] = self._disk.read_whole(scan_id, name)
+                blobs[name] = self._disk.read_whole(scan_id, name, prove=True)
         self._disk.write(scan_id, blobs)
         self.recent.keep(scan_id, blobs)

@@ -50,6 +50,8 @@ class Disk(BlobSource):
         self._in_use: dict[str, tuple[Pack, float]] = {}
         """Keeps the indexes of the scans that were written or read lately in memory."""
         self._packs_lock = threading.Lock()
+        self.proven: set[str] = set()
+        """The scans whose slices scrubbing has checked against their digests, since their last write."""
         self._tickets: dict[str, str] = {}
         self._listing_lock, self._space_lock, self._promised_bytes = threading.Lock(), threading.Lock(), 0
         self._marks = folder / "damaged"
@@ -93,6 +95,7 @@ class Disk(BlobSource):
 
     def note_written(self, scan_id: str, names: Iterable[str]) -> None:
         self._folders.add(scan_id)
+        self.proven.discard(scan_id)
         with self.refusing():
             for name in names if self._damaged else ():
                 self._note_sound(scan_id, name)
@@ -153,6 +156,7 @@ class Disk(BlobSource):
     def erase(self, scan_id: str) -> None:
         self._tickets.pop(scan_id, None)
         self._folders.discard(scan_id)
+        self.proven.discard(scan_id)
         self._damaged.difference_update([key for key in self._damaged.copy() if key[0] == scan_id])
         try:
             self._pack(scan_id).erase(remove_folder)

@@ -17,6 +17,8 @@ log = logging.getLogger(__name__)
 _SCRUB_BYTES_PER_S = 50e6
 _SCRUB_LEAST_BYTES = 100_000
 """What reading a blob counts as, or scrubbing tiny ones would take most of a core."""
+_PROVING_COST = 4
+"""A slice that is unpacked counts at about its unpacked size."""
 _SCRUB_STEP_BYTES = 2_000_000
 _SCRUB_REST_S = 5.0
 _BUSY_SHARE, _BUSY_FACTOR, _LOOKS = 0.25, 10, 4
@@ -50,15 +52,18 @@ async def keep_scrubbing(disk: Disk) -> None:
         with complaints.noting("Cannot list the scans to scrub", OSError):
             for scan_id in await asyncio.to_thread(disk.scans):
                 with complaints.noting("Cannot scrub a scan", OSError):
+                    prove = scan_id not in disk.proven
+                    disk.proven.add(scan_id)
                     names = iter(await asyncio.to_thread(disk.names, scan_id, reread=True))
-                    while size_bytes := await asyncio.to_thread(_scrub_some, disk, scan_id, names):
+                    while size_bytes := await asyncio.to_thread(_scrub_some, disk, scan_id, names, prove):
                         await asyncio.sleep(size_bytes / _SCRUB_BYTES_PER_S * (_BUSY_FACTOR if is_busy() else 1))
         await asyncio.sleep(max(_SCRUB_REST_S, time.monotonic() - began))
 
 
-def _scrub_some(disk: Disk, scan_id: str, names: Iterator[str]) -> int:
+def _scrub_some(disk: Disk, scan_id: str, names: Iterator[str], prove: bool) -> int:
     size_bytes = 0
     while size_bytes < _SCRUB_STEP_BYTES and (name := next(names, None)):
         with contextlib.suppress(NoCopyError):  # The disk has reported it.
-            size_bytes += max(len(disk.read_whole(scan_id, name)), _SCRUB_LEAST_BYTES)
+            cost = _PROVING_COST if prove and name.startswith("slices.") else 1
+            size_bytes += max(cost * len(disk.read_whole(scan_id, name, prove)), _SCRUB_LEAST_BYTES)
     return size_bytes

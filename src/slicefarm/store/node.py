@@ -82,7 +82,7 @@ async def _own(
                 *bands,
                 *readers.routes(),
                 *ProbeService(Path(node.data_dir), disk).routes(),
-                *(ArchiveService(archive, disk).routes() if archive else ()),
+                *(ArchiveService(archive, disk, config.ledgers).routes() if archive else ()),
                 web.get("/metrics", intake.meter.report),
             ]
             async with contextlib.aclosing(intake.front(routes)) as front:

@@ -64,7 +64,7 @@ class PeerService:
         def read() -> None:
             for name in for_a_while(asked.blobs):
                 with contextlib.suppress(NoCopyError):  # The disk has reported it.
-                    self._disk.read_whole(asked.scan_id, name)
+                    self._disk.read_whole(asked.scan_id, name, prove=True)
                     sound.append(name)
 
         await asyncio.to_thread(read)
@@ -73,7 +73,7 @@ class PeerService:
     async def _copy(self, request: web.Request) -> web.Response:
         asked = await read_message(request, CopyRequest)
         try:
-            blob = await asyncio.to_thread(self._disk.read_whole, asked.scan_id, asked.blob)
+            blob = await asyncio.to_thread(self._disk.read_whole, asked.scan_id, asked.blob, prove=True)
         except NoCopyError as error:
             raise unavailable(f"This store has no sound copy of {asked.blob}.") from error
         await self._stores.put_copy(asked.to, asked.scan_id, BlobBatch.of({asked.blob: blob}))

@@ -33,11 +33,25 @@ class Repairs:
     """Slots with no sound copy, though all their holders answered."""
     unreachable: list[str] = field(default_factory=list)
     """Slots with no sound copy on any store that answered, and a holder that did not."""
+    unproven: bool = False
+    """Some of the plan was put off."""
 
     @property
     def whole(self) -> bool:
         """After the drops, nothing is left to do."""
-        return not (self.copies or self.short or self.waiting or self.lost or self.unreachable)
+        return not (self.copies or self.short or self.waiting or self.lost or self.unreachable or self.unproven)
+
+    def relied_on(self, records: Mapping[str, Record]) -> set[str]:
+        """The blobs that lose a copy, and the slices that get a new holder, whose copy any worker could have made."""
+        adopted = {blob_name(slot, records[slot].digest) for slot in self.holders if slot.startswith("slices/")}
+        return adopted.union(*self.drops.values())
+
+    def put_off(self, blobs: set[str]) -> None:
+        """Leaves the holders and copies of their slots as they are."""
+        slots, self.unproven = set(map(blob_slot, blobs)), bool(blobs)
+        self.holders = {slot: holders for slot, holders in self.holders.items() if slot not in slots}
+        for dropped in self.drops.values():
+            dropped[:] = [blob for blob in dropped if blob_slot(blob) not in slots]
 
 
 def layout_of(summaries: Mapping[str, str], stores: Mapping[str, StoreNode], ended: bool) -> str:

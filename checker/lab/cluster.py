@@ -182,7 +182,7 @@ class Cluster:
         obstacle = ""
         while (now_s := client.history.now_s()) < min(unsettled_s + 1.3, start_s + REPAIR_WITHIN_S):
             unmended = [copy for copy, bad in damaged.items() if copy.read_bytes().startswith(bad)]
-            if found := f"{len(unmended)} damaged copies" if unmended else await self._why_unsettled(client, tidy):
+            if found := f"damage in {unmended[:3]}" if unmended else await self._why_unsettled(client, tidy):
                 obstacle, unsettled_s = found, client.history.now_s() + 0.2
             await asyncio.sleep(0.2)
         done = now_s < start_s + REPAIR_WITHIN_S

@@ -72,8 +72,11 @@ def is_undescribed(copy: StoredCopy) -> bool:
 
 
 def flip_bits(data_dir: Path, rng: random.Random, at_most: int) -> dict[StoredCopy, bytes]:
-    """Flips one bit in each of some copies, in place. Returns their damaged contents."""
-    found, damaged = sorted(_walk(data_dir)), {}
+    """Flips one bit in each of some copies, in place. Returns their damaged contents.
+
+    A pack with only drafts or undescribed bytes holds no copy, and nothing could mend it.
+    """
+    found, damaged = sorted(each for each in _walk(data_dir) if each[1] not in ("pack", "index")), {}
     for folder, name, (file, offset, size) in rng.sample(found, min(at_most, len(found))):
         with suppress(FileNotFoundError), file.open("r+b") as opened:
             if content := bytearray(os.pread(opened.fileno(), size, offset)):

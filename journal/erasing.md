@@ -56,3 +56,20 @@ check sends what it should be. That also corrects the recipes that 0.5.0 wrote w
 Both faults of the second start were rules that ran at every load and did not give the same result twice. One undid its own result once that had been stored.
 The other asked whether the scan had ended, where it meant which engine had made it. One restart, which is all that the tests made, shows neither. They now
 make three starts, on fixtures from 0.4.0, from 0.5.0, and from 0.4.0 as damaged by 0.5.0.
+
+## Whose archive it is
+
+Only `up` knew a copied folder from its original, so nodes started by hand on a copy erased the original's archived scans.
+
+| Option | Verdict |
+|---|---|
+| Each leader changes a secret in the archive | Whichever starts first wins, and that may be the copy |
+| Each store notes the inode of its own folder | A copy of the ledger alone, with empty stores, passes. A store restored from a backup does not |
+| **The identity file notes the places of the ledger's members** | Chosen. A copy that runs must be somewhere else. Stores check it on each request, and `up` calls the same function |
+
+## A false copy with sound checksums
+
+Checksums have no key, so a worker could put other bytes under a published slice's name, and repair counted that as a copy.
+Checking each slice's digest as it arrives would unpack every slice twice within the tail. It is checked off that path instead: before a
+copy is sent on, archived, named as a holder or preferred to another, and in the first pass of scrubbing after a write. That pass counts a
+slice at four times its size, to keep its share of a core small.

@@ -15,7 +15,11 @@ ledger could say that a frame had no record until its next start. Callers' stamp
 | **The same in one pass over the sorted keys, where one gap vouches for all keys in it** | 7 µs, or 14 if three stores' frames interleave | Chosen |
 
 A search ends between two neighbours that it has compared with the key. If both are sound, nothing belongs between them. Stamps became
-ordinary records. A page that loses whole records still passes, until `quick_check` at the next start.
+ordinary records. But a page that lost whole records still passed, until `quick_check` at the next start.
+
+So 0.7.0 replaced this with a simpler rule. The start reads and checks the whole file anyway, and SQLite's cache is now large enough to keep
+it. No answer then rests on a later read of the disk, and the check of neighbours is gone. The price is memory, about 1 kB a scan.
+A rollback drops pages from the cache, so the check is repeated after a failed write.
 
 ## etcd's files are still parsed
 
@@ -27,5 +31,14 @@ Three simpler rules were weighed against the 275 lines that read etcd's database
 | Trust a stopped copy only if another agrees | Copies stop at different revisions, and only their logs could tell a lag from damage |
 | Write a digest of all records from time to time, and check that | The writes after the last digest are those that a salvage is for |
 
-So a damaged deletion that names another live key, and hidden damage in a copy sent to a joiner, still go unnoticed. Comparing all keys with another
-member's at one revision would find both, but a large ledger takes longer to read than etcd keeps a revision.
+Two holes were left beside the parsers: a damaged deletion that names another live key, and hidden damage in a copy that is sent to a joiner.
+
+| Option | Verdict |
+|---|---|
+| Compare all keys with another member's, page by page | It would double a rejoin, which takes 30 s with ten years of scans. Not built |
+| Pause the joiner's etcd, and parse its file | It refuses harmless damage that the sender never notices, so the joiner could be kept out for good. Not built |
+| A checksum in each key | It changes every stored key, and their order. Not built |
+| **Compare the number of keys at one revision** | Chosen. It finds a hidden or revived key, but not one of each |
+| **Record each deletion's prefixes, and see that they were empty at that revision** | Chosen. It finds one of each, through etcd's own interface |
+
+A deletion that etcd is just compacting away is covered only by the count.

@@ -43,6 +43,8 @@ def to_residuals(
 ) -> tuple[int, int]:
     """Returns how many planes are used, and how many bytes of each. The estimate may be empty."""
 
-def from_residuals(strip: _Strip, packed: _Bytes, pixels: NDArray[Any], on_estimate: bool, /) -> None: ...
+def from_residuals(
+    strip: _Strip, packed: memoryview, swapped: bool, pixels: NDArray[Any], on_estimate: bool, /
+) -> None: ...
 def inflate(blocks: _Bytes, block_bytes: int, pixel_bytes: int, out: NDArray[Any], /) -> None:
     """Fills `out` from LZ4 blocks as native/lz4.h describes them, or raises `ValueError`."""

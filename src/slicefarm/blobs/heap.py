@@ -6,8 +6,10 @@ faulted in again. A virtual machine may have handed those on to its host, and th
 
 import ctypes
 
+import numpy as np
+
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
-_KEPT_BYTES = 256 << 20
+_KEPT_BYTES = 512 << 20
 _LARGEST_KEPT_BUFFER_BYTES = 32 << 20
 """The most that glibc allows."""
 
@@ -18,3 +20,9 @@ def keep_freed_memory() -> None:
         mallopt(_M_TRIM_THRESHOLD, _KEPT_BYTES)
         mallopt(_M_MMAP_THRESHOLD, _LARGEST_KEPT_BUFFER_BYTES)
         mallopt(_M_ARENA_MAX, 1)
+
+
+def warm_heap(size_bytes: int) -> None:
+    """Takes the faults for that many bytes of buffers now, before a scan needs them."""
+    piece_bytes = _LARGEST_KEPT_BUFFER_BYTES // 2
+    _held = [np.ones(piece_bytes, np.uint8) for _ in range(min(size_bytes, _KEPT_BYTES * 7 // 8) // piece_bytes)]

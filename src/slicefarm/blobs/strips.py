@@ -1,7 +1,8 @@
 """The lossless codec of rounded slices. A strip is some whole rows of one layer of a slice.
 
-    strip: the slice's shape, the strip's rows, the step, the base, the weights | one zstd frame of spans and planes
+    strip: the slice's shape, the strip's rows, the step, the base, the weights | zstd frames
 
+The spans have a frame, and so has each half of a plane. Up to 0.6.0, all were in one.
 The base is the digest of the estimate that the strip lies on, or zeros. native/strips.h describes the prediction. The
 ramp filter colours a slice's noise, which is why neighbours tell anything about it. What a narrow range of angles adds
 to an estimate is all streaks in one direction, and they tell far more. The weights are fitted by least squares.
@@ -31,7 +32,10 @@ _OLD_NEIGHBOURS = [13 * row + column for row in (3, 4, 5) for column in range(3,
 _PIXELS_A_SAMPLE, _LEAST_SAMPLES, _MOST_SAMPLES = 50, 300, 4000
 _DAMPING = 1e-7
 """Huge weights gain little in the circle, and lose more at its edge."""
-_HUFFMAN = zstandard.ZstdCompressionParameters(strategy=zstandard.STRATEGY_FAST, hash_log=6, min_match=7, window_log=21)
+_WINDOW_BITS = 21
+_HUFFMAN = zstandard.ZstdCompressionParameters(
+    strategy=zstandard.STRATEGY_FAST, hash_log=6, min_match=7, window_log=_WINDOW_BITS
+)
 """Repeats in noise are chance, and cost more than they save. So zstd gets its smallest table for finding them."""
 
 
@@ -48,7 +52,7 @@ class Strip(NamedTuple):
     base: str
     """Empty in a slice's first layer."""
     prediction: tuple[float, int, bytes]
-    frame: memoryview
+    frames: memoryview
 
     @classmethod
     def parse(cls, chunk: memoryview, is_old: bool = False) -> "Strip":
@@ -65,13 +69,14 @@ class Strip(NamedTuple):
 
     def unpack(self, out: Image) -> None:
         """If the strip has a base, `out` must hold those rows of it."""
+        packed = np.empty(self.rows * (4 + _MOST_PLANES * self.shape[1]), np.uint8).data
+        zstd, fields = zstandard.ZstdDecompressor(None, 1 << _WINDOW_BITS), (self.rows, self.shape[1], *self.prediction)
         try:
-            if not 0 < zstandard.frame_content_size(self.frame) <= self.rows * (4 + _MOST_PLANES * self.shape[1]):
-                raise ValueError("No strip has that size")
-            packed = zstandard.decompress(self.frame)
+            is_swapped = zstandard.frame_content_size(self.frames) == 4 * self.rows
+            size = zstd.stream_reader(self.frames, len(self.frames), read_across_frames=True).readinto(packed)
         except zstandard.ZstdError as error:
             raise ValueError(str(error)) from error
-        _native.from_residuals((self.rows, self.shape[1], *self.prediction), packed, out, bool(self.base))
+        _native.from_residuals(fields, packed[:size], is_swapped, out, bool(self.base))
 
 
 def npy_header(shape: tuple[int, ...]) -> bytes:
@@ -91,11 +96,9 @@ def pack_strips(image: Image, step: float, base: Estimate | None = None) -> Iter
         spans, planes = np.empty((len(strip), 2), "<u2"), room[: _MOST_PLANES * strip.size].reshape(_MOST_PLANES, -1)
         fields = len(strip), columns, step, _WEIGHT_BITS, weights
         used, count = _native.to_residuals(fields, strip, below, spans, planes)
-        frame = zstd.compressobj(spans.nbytes + used * count)
-        parts = [_HEADER.pack(height, columns, len(strip), step, digest, weights), frame.compress(spans.tobytes())]
-        for plane in planes[:used, :count] if count else ():
-            parts += frame.flush(zstandard.COMPRESSOBJ_FLUSH_BLOCK), frame.compress(plane.data)  # A code for each.
-        yield b"".join([*parts, frame.flush()])
+        halves = (half for plane in planes[:used] for half in (plane[: count // 2], plane[count // 2 : count]))
+        frames = [zstd.compress(part.data) for part in (spans.reshape(-1), *halves) if part.size]  # A code for each.
+        yield b"".join([_HEADER.pack(height, columns, len(strip), step, digest, weights), *frames])
 
 
 def _fitted_weights(image: Image, step: float, base: Estimate | None) -> bytes:
@@ -105,7 +108,7 @@ def _fitted_weights(image: Image, step: float, base: Estimate | None) -> bytes:
         picked = _windows(image, samples) / step
         inside = (picked[:, [0, 2 * _REACH, -1 - 2 * _REACH, -1]] != 0).all(axis=1)  # The circle's edge would mislead.
         picked = (picked - np.rint(_windows(base.image, samples) / step) if base else picked)[inside]
-        rises = picked[:, : _WEIGHTS + 1] - picked[:, _WEIGHTS - 1, None]
+        rises = (picked[:, : _WEIGHTS + 1] - picked[:, _WEIGHTS - 1, None]).astype(float)
         moments = rises.T @ rises
         if (scale := moments.trace() / _WEIGHTS) > 0:
             fit = np.linalg.solve(moments[:-2, :-2] / scale + _DAMPING * np.eye(_WEIGHTS - 1), moments[:-2, -1] / scale)
@@ -114,8 +117,7 @@ def _fitted_weights(image: Image, step: float, base: Estimate | None) -> bytes:
     return weights.tobytes()
 
 
-def _windows(image: Image, count: int) -> NDArray[np.float64]:
+def _windows(image: Image, count: int) -> Image:
     """The neighbourhoods of scattered pixels."""
     windows, order = np.lib.stride_tricks.sliding_window_view(image, (_REACH + 1, 2 * _REACH + 1)), np.arange(count)
-    picked = windows[order * len(windows) // count, order * 7919 % windows.shape[1]]
-    return np.asarray(picked, float).reshape(count, -1)
+    return np.reshape(windows[order * len(windows) // count, order * 7919 % windows.shape[1]], (count, -1))

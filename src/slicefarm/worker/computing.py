@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from slicefarm.blobs.bands import unpack_bands
+from slicefarm.blobs.heap import warm_heap
 from slicefarm.engine import RunningSum, Threads
 from slicefarm.engine.rounding import Rounded
 from slicefarm.engine.running_sum import margins_of
@@ -81,9 +82,10 @@ class Computer:
         return self._sums[job].preview(row - job.task.start)
 
     async def reserve(self, size_bytes: int) -> None:
-        """Makes this much memory ready for sums. That can take seconds, so adding goes on meanwhile."""
+        """Makes this much memory ready for sums, and half as much for buffers. Adding goes on meanwhile."""
         if size_bytes:
             await asyncio.to_thread(self._threads.memory.reserve, size_bytes, self._cores)
+            await asyncio.to_thread(warm_heap, size_bytes // 2)
 
     async def calibrate(self) -> None:
         """Measures the speed on a made-up chunk, when there is no real work to go by."""

@@ -195,14 +195,15 @@ static PyObject *pack_strip(PyObject *module, PyObject *arguments) {
 static PyObject *unpack_strip(PyObject *module, PyObject *arguments) {
     Strip strip;
     Py_buffer packed, pixels;
-    int has_estimate;
-    if (!PyArg_ParseTuple(arguments, "O&y*w*p", to_strip, &strip, &packed, &pixels, &has_estimate)) return NULL;
+    int swapped, has_estimate;
+    if (!PyArg_ParseTuple(arguments, "O&w*pw*p", to_strip, &strip, &packed, &swapped, &pixels, &has_estimate))
+        return NULL;
     strip.estimate = has_estimate ? pixels.buf : NULL;
     void *scratch = holds(&pixels, strip.rows * strip.columns, sizeof(float)) ? new_scratch(&strip) : NULL;
     bool fine = false;
     if (scratch) {
         PyThreadState *state = leave_python(pixels.len);
-        fine = from_residuals(&strip, packed.buf, packed.len, pixels.buf, scratch);
+        fine = from_residuals(&strip, packed.buf, packed.len, swapped, pixels.buf, scratch);
         enter_python(state);
         require(fine, "The residuals do not fit their spans");
     }

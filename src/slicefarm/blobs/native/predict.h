@@ -32,6 +32,7 @@ TARGET static int NAMED(pack)(const Strip *shared, const float *pixels, uint16_t
                               void *scratch) {
     const Strip strip = *shared; /* No store can then change it. */
     const ptrdiff_t columns = strip.columns, stride = padded(columns);
+    int used = 1;
     uint32_t all_bits = 0, *lines[REACH + PIECE], *residuals = aligned(scratch);
     *count = 0;
     for (size_t top = 0; top < strip.rows; top += PIECE) {
@@ -53,19 +54,24 @@ TARGET static int NAMED(pack)(const Strip *shared, const float *pixels, uint16_t
             spans[2 * row] = first, spans[2 * row + 1] = stop;
             if (first < stop) start = first < start ? first : start, end = stop > end ? stop : end;
         }
-        for (ptrdiff_t x = start / LANES * LANES; x < end; x += LANES) NAMED(subtract)(&strip, lines, x, residuals, stride);
+        for (ptrdiff_t x = start / LANES * LANES; x < end; x += LANES) {
+            prefetch(pixels + x, columns, PIECE);
+            if (strip.estimate) prefetch(strip.estimate + bottom * columns + x, columns, PIECE);
+            NAMED(subtract)(&strip, lines, x, residuals, stride);
+        }
         for (size_t row = top; row < bottom; row++) {
             const ptrdiff_t length = spans[2 * row + 1] - spans[2 * row];
             const uint32_t *own = residuals + (row - top) * stride + spans[2 * row];
             for (ptrdiff_t x = 0; x < length; x++) all_bits |= own[x];
-            for (int plane = 0; plane < MOST_PLANES; plane++) {
+            while (used < MOST_PLANES && all_bits >> 8 * used) memset(planes + used++ * strip.rows * columns, 0, *count);
+            for (int plane = 0; plane < used; plane++) {
                 uint8_t *restrict bytes = planes + plane * strip.rows * columns + *count;
                 for (ptrdiff_t x = 0; x < length; x++) bytes[x] = own[x] >> 8 * plane;
             }
             *count += length;
         }
     }
-    return 1 + (all_bits > 0xFF) + (all_bits > 0xFFFF) + (all_bits > 0xFFFFFF);
+    return used;
 }
 
 TARGET INLINE void NAMED(transpose)(Lanes square[LANES]) {
@@ -131,6 +137,7 @@ TARGET static void NAMED(unpack)(const Strip *shared, const uint8_t *packed, siz
             each[DEPTH - 1] = (Lanes){0};
         }
         for (uint32_t time = start / LANES * LANES; time < end; time += LANES) {
+            prefetch(pixels + time, columns - LAG, LANES);
             UNROLLED for (int lane = 0; lane < LANES; lane++) square[lane] = *(Lanes *)(lines + lane * times + time);
             NAMED(transpose)(square);
             for (int at = 0; at < LANES; at += PIECE) NAMED(advance)(&strip, wave, time + at, firsts, stops, square + at);

@@ -28,6 +28,19 @@ INLINE uint32_t bits_of(float value) { return (union { float value; uint32_t bit
 /* Adding this constant leaves the nearest whole number in the lowest bits. */
 INLINE uint32_t in_steps(float value, float step) { return bits_of(value / step + 0x1.8p23f) - bits_of(0x1.8p23f); }
 
+/* The pixels of the next turn come from memory while this one multiplies. They may lie beyond the strip. */
+INLINE void prefetch(const float *pixels, ptrdiff_t stride, int rows) {
+    UNROLLED for (int row = 0; row < rows; row++) __builtin_prefetch(pixels + row * stride, 0, 2);
+}
+
+/* It is its own inverse. */
+static void swap_nibbles(uint8_t *restrict low, uint8_t *restrict high, size_t count) {
+    for (size_t at = 0; at < count; at++) {
+        const uint8_t change = (low[at] >> 4 ^ high[at]) & 15;
+        low[at] ^= change << 4, high[at] ^= change;
+    }
+}
+
 #define LANES 4
 #define TARGET
 #define NAMED(name) name##_portable
@@ -59,10 +72,13 @@ INLINE uint32_t in_steps(float value, float step) { return bits_of(value / step 
 #endif
 
 int to_residuals(const Strip *strip, const float *pixels, uint16_t *spans, uint8_t *planes, size_t *count, void *scratch) {
-    return WIDEST(pack)(strip, pixels, spans, planes, count, scratch);
+    const int used = WIDEST(pack)(strip, pixels, spans, planes, count, scratch);
+    for (int plane = 0; plane < used; plane++, planes += strip->rows * strip->columns)
+        swap_nibbles(planes, planes + *count / 2, *count / 2);
+    return used;
 }
 
-bool from_residuals(const Strip *strip, const uint8_t *packed, size_t size, float *pixels, void *scratch) {
+bool from_residuals(const Strip *strip, uint8_t *packed, size_t size, bool swapped, float *pixels, void *scratch) {
     uint16_t span[2];
     const size_t spans_bytes = strip->rows * sizeof span;
     size_t count = 0;
@@ -74,6 +90,8 @@ bool from_residuals(const Strip *strip, const uint8_t *packed, size_t size, floa
     }
     const size_t planes = count ? (size - spans_bytes) / count : 1;
     if (planes < 1 || planes > MOST_PLANES || spans_bytes + planes * count != size) return false;
+    for (uint8_t *plane = packed + spans_bytes; swapped && plane < packed + size; plane += count)
+        swap_nibbles(plane, plane + count / 2, count / 2);
     WIDEST(unpack)(strip, packed, planes, count, pixels, scratch);
     return true;
 }

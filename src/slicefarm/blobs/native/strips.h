@@ -6,6 +6,9 @@
  *
  *     spans:  for each row, its first pixel that is not 0 and the one after its last. Only those have residuals.
  *     planes: the residuals' lowest bytes, then their next bytes, and so on. The sign is the lowest bit.
+ *
+ * A plane's halves swap nibbles, so that the first has all the low ones and the second all the high ones. Up to 0.6.0
+ * they did not. Bytes that hold only a few bits repeat by chance, which makes zstd slow and its output larger.
  */
 #include <stdbool.h>
 #include <stddef.h>
@@ -25,5 +28,5 @@ typedef struct {
 size_t strip_scratch_bytes(size_t columns);
 /* Each plane has room for every pixel. Returns how many planes are used, or 0 if a pixel is no multiple of the step. */
 int to_residuals(const Strip *strip, const float *pixels, uint16_t *spans, uint8_t *planes, size_t *count, void *scratch);
-/* Here the planes follow the spans without gaps. False if they do not fit each other. */
-bool from_residuals(const Strip *strip, const uint8_t *packed, size_t size, float *pixels, void *scratch);
+/* Here the planes follow the spans without gaps, and are changed. False if they do not fit each other. */
+bool from_residuals(const Strip *strip, uint8_t *packed, size_t size, bool swapped, float *pixels, void *scratch);

@@ -1,5 +1,7 @@
 /* From one row's grid to its slice. The grid is only read, so a preview leaves the sum as it is. */
 
+enum { AHEAD = 24 }; /* The processor does not foresee long strides, so rows are asked for this early. */
+
 /* Two neighbouring columns of the slice in each lane, after the first transform. */
 typedef struct {
     Point even, odd;
@@ -15,6 +17,7 @@ TARGET static void gather_strip(const Plan *plan, const float *sum, int across, 
         if (left < 0 || left + LANES / 2 > SIDE) continue;
         for (int top = 0, down = wrap(tile->down, size); top < SIDE; top++, down = down + 1 < size ? down + 1 : 0) {
             const float *cells = sum + 2 * (top * SIDE + left);
+            for (int next = 0; next < 2; next++) __builtin_prefetch(cells + 2 * SIDE * AHEAD + LANES + next * (LANES - 1));
             halves[down][0] += load(cells);
             if (left + LANES <= SIDE) halves[down][1] += load(cells + LANES);
         }

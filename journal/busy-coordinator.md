@@ -30,6 +30,17 @@ A coordinator has one event loop, and its lead depends on a ledger write every 1
 
 With 1,600, up to 44% of polls still time out while the pollers arrive and just after the pause. The core cannot shake hands any faster.
 
+### Sharing answers
+
+On a machine with more work than cores, that script still failed about half of its runs. Pollers who wait ask less often, so 1,600 of them are answered
+within their 2 s only while the core serves over 800 a second. Below that they hang up, and their handshakes take the rest.
+Polls of one status that wait for their turn now share one answer, which is begun after the last of them came. A standby passes on only that one.
+
+| Polls answered, at a load of about 40 on 32 cores; one run each | Before | After |
+|---|---|---|
+| 1,600 pollers and a busy loop: in the worst 5 s | 47% | 79% |
+| 3,200 pollers: from 17 to 42 s after the pause | Not run; 52 to 82% when quiet | 94% |
+
 ## Options that lost
 
 | Option | Why not |
@@ -38,7 +49,6 @@ With 1,600, up to 44% of polls still time out while the pollers arrive and just 
 | A limit on requests in flight, or one request in each turn | A listing costs a thousand times a poll, and pays after its first `await`. Only metering every step bounds a turn |
 | A cheaper key exchange | This machine's OpenSSL configuration prefers P-384, at 1.9 ms a handshake against 0.22 with X25519. That is still [the administrator's to choose](ledger-connections.md#options) |
 | Answering statuses under the read lease | It saves the ledger write, but a stale `not_final` would then rest on clocks too |
-| Keeping a status for the length of one write | Making it was 8% of a poll in a profile, and few polls share a write outside a storm |
 
 ## Wrong guesses
 

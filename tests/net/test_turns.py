@@ -2,9 +2,12 @@ import asyncio
 import types
 
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import make_mocked_request
 
 from slicefarm.model.errors import Problem
 from slicefarm.net import turns
+from slicefarm.net.server import GROUP
 from slicefarm.net.turns import Turns
 
 
@@ -75,3 +78,28 @@ async def test_errors_time_limits_and_cancellations_reach_a_request_also_while_i
     await asyncio.wait([given_up])
     assert given_up.cancelled() and ended == [0.001, None]
     await shared.run("b", working(clock, 0, 1))
+
+
+async def test_polls_that_wait_together_share_an_answer_that_was_begun_after_they_came():
+    shared, begun, going_on = Turns(), [], asyncio.Event()
+
+    async def handler(request):
+        begun.append(request.path_qs)
+        number = len(begun)
+        await going_on.wait()
+        return web.Response(text=str(number))
+
+    def ask(path, group="g"):
+        (request := make_mocked_request("GET", path))[GROUP] = group
+        return asyncio.create_task(shared(request, handler))
+
+    leaving, *early = [ask("/v1/scans/g/a") for _ in range(50)]
+    await asyncio.sleep(0)
+    leaving.cancel()
+    await asyncio.sleep(0.05)
+    others = [ask("/v1/scans/g/a"), ask("/v1/scans/g/a", None), ask("/v1/scans/g/b")]
+    others += [ask(path) for path in 2 * ["/v1/scans/g/a?wait=1", "/v1/scans/g/a/slices/0"]]
+    await asyncio.sleep(0.05)
+    going_on.set()
+    assert {answer.text for answer in await asyncio.gather(*early)} == {"1"}
+    assert sorted(answer.text for answer in await asyncio.gather(*others)) == list("2345678")

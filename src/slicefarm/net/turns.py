@@ -3,11 +3,15 @@
 A client's request runs in steps, from one `await` to the next. Each step's CPU time is charged to its group. Once a
 group has had its part of this turn of the loop, its steps wait for a later turn, those of the oldest request first. A
 step that took far longer than that is followed by a rest of the same length, up to 0.25 s.
+
+Polls of one scan's status that wait together share one answer. Its making begins after the last of them came, so it is
+as fresh as their own would be.
 """
 
 import asyncio
 import heapq
 import itertools
+import re
 import time
 import types
 from collections.abc import Awaitable, Callable, Generator
@@ -18,8 +22,8 @@ from typing import Any, TypeVar
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from slicefarm.model.errors import unavailable
-from slicefarm.net.server import GROUP, ROLE
+from slicefarm.model.errors import Problem, unavailable
+from slicefarm.net.server import GROUP, ROLE, problem_response
 
 T = TypeVar("T")
 
@@ -28,6 +32,7 @@ ON_BEHALF_OF = ContextVar[str | None]("on_behalf_of", default=None)
 
 _TURN_S = 0.002
 """For all groups together."""
+_POLL = re.compile(r"/v1/scans/[^/?]+/[^/?]+")
 _LONGEST_REST_S = 0.25
 _WOKEN_A_TURN = 32
 _LONGEST_WAIT_S = 1.5
@@ -45,10 +50,41 @@ class Turns:
         self._shares: dict[str | None, _Share] = {}
         """Of the groups that ran in the last turn, or are waiting."""
         self._arrivals = itertools.count()
+        self._polls: dict[tuple[str | None, str], asyncio.Future[web.Response | None]] = {}
 
     async def __call__(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         """Goes inside the guard."""
-        return await (handler(request) if ROLE in request else self.run(request[GROUP], lambda: handler(request)))
+        if ROLE in request:
+            return await handler(request)
+        if request.method != "GET" or request.body_exists or not _POLL.fullmatch(request.raw_path):
+            return await self.run(request[GROUP], lambda: handler(request))
+        while first := self._polls.get(key := (request[GROUP], request.raw_path)):
+            if (answer := await asyncio.shield(first)) is not None:
+                return _copy(answer)
+        return await self._poll_for_all(key, lambda: handler(request))
+
+    async def _poll_for_all(self, key: tuple[str | None, str], ask: Callable[[], Awaitable[Any]]) -> web.Response:
+        """The others get None if this caller leaves, and then ask again."""
+        shared = self._polls[key] = asyncio.get_running_loop().create_future()
+
+        def close() -> None:
+            if self._polls.get(key) is shared:
+                del self._polls[key]
+
+        def begin() -> Awaitable[web.Response]:
+            close()
+            return ask()
+
+        answer = None
+        try:
+            await asyncio.sleep(0)  # The other requests of this turn join first.
+            answer = await self.run(key[0], begin)
+        except Problem as problem:
+            answer = problem_response(problem)
+        finally:
+            close()
+            shared.set_result(None if answer is None else _copy(answer))
+        return answer
 
     async def run(self, group: str | None, begin: Callable[[], Awaitable[T]]) -> T:
         """Raises a 503, with nothing begun, if the group is too far behind."""
@@ -110,3 +146,8 @@ class Turns:
             if not (turn := heapq.heappop(share.waiting)[-1]).done():
                 turn.set_result(None)
         asyncio.get_running_loop().call_soon(self._end_turn, group)
+
+
+def _copy(response: web.Response) -> web.Response:
+    """A response is changed while it is sent."""
+    return web.Response(status=response.status, headers=response.headers, body=response.body)

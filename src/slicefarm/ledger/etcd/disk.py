@@ -65,6 +65,9 @@ class Disk:
         """The size of this member's copy, in whichever form it has it."""
         return max((path.stat().st_size for path in (self.database, self._salvaged) if exists(path)), default=0)
 
+    def has_snapshot(self) -> bool:
+        return any(self.database.parent.glob("*.snap"))
+
     def has_voted(self) -> bool:
         return exists(self._votes)
 

@@ -119,8 +119,9 @@ class Incarnation:
         async def catch_up() -> None:
             async with asyncio.timeout(_CATCH_UP_TIMEOUT_S):
                 await self._child.answers()
-                await _until(lambda: self._compare_with([next(sponsors)]), "a voter to compare this copy with")
-                await self.keyspace.check_deletions()
+                if self._disk.has_snapshot():  # Otherwise it was made from the log, which has checksums.
+                    await _until(lambda: self._compare_with([next(sponsors)]), "a voter to compare this copy with")
+                    await self.keyspace.check_deletions()
                 await self.keyspace.audit(hurry=True)
                 await self._disk.note_voting()
                 await _until(enrolled, "a place on the roster")

@@ -1,6 +1,7 @@
 """The ledger's operations on one etcd member."""
 
 import asyncio
+import contextlib
 import os
 from collections.abc import Callable, Coroutine, Iterator, Mapping, Sequence
 from dataclasses import replace
@@ -85,16 +86,20 @@ class Keyspace:
 
     async def check_deletions(self) -> None:
         """Raises `DamagedError` if a key has outlived its deletion, as far back as etcd keeps its history."""
-        revision = 0
-        try:
-            while found := (await self._gateway.read_own_copy(only(DELETED), revision=revision)).kvs:
-                for prefix in msgspec.msgpack.decode(unsealed(found)[DELETED], type=list[bytes]):
-                    if (await self._gateway.read_own_copy(key_range(prefix), 1, found[0].mod_revision)).count:
+        deletions, read = list[tuple[bytes, int]](), self._gateway.read_own_copy
+        with _until_compacted():
+            while found := (await read(only(DELETED), revision=deletions[-1][1] - 1 if deletions else 0)).kvs:
+                prefixes = msgspec.msgpack.decode(unsealed(found)[DELETED], type=list[bytes])
+                deletions += [(prefix, found[0].mod_revision) for prefix in prefixes]
+
+        async def lane() -> None:
+            with _until_compacted():
+                for prefix, revision in unchecked:
+                    if (await read(key_range(prefix), 1, revision)).count:
                         raise DamagedError(f"The deletion of {prefix[:200]!r} has missed a key.")
-                revision = found[0].mod_revision - 1
-        except Problem as problem:
-            if "has been compacted" not in problem.detail:
-                raise
+
+        unchecked = iter(deletions)
+        await _in_lanes(lane, _READING_LANES)
 
     async def dump(self) -> Contents | None:
         """The copy of a member that nobody writes to. None if its cluster was never opened."""
@@ -158,6 +163,15 @@ class Keyspace:
         while (later_term := (await self.commit([])).header.raft_term) != term:
             term = later_term
         return committed
+
+
+@contextlib.contextmanager
+def _until_compacted() -> Iterator[None]:
+    try:
+        yield
+    except Problem as problem:
+        if "has been compacted" not in problem.detail:
+            raise
 
 
 def _batches(records: Mapping[bytes, bytes]) -> Iterator[list[Json]]:

@@ -35,7 +35,7 @@ def without_wording(answer):
     }
 
 
-@pytest.mark.parametrize("releases", ["0.4.0", "0.5.0", "0.4.0-0.5.0"])
+@pytest.mark.parametrize("releases", ["0.4.0", "0.5.0", "0.4.0-0.5.0", "0.6.0"])
 def test_answers_last_through_an_upgrade_and_two_restarts(tmp_path, releases):
     shutil.unpack_archive(Path(__file__).with_name(f"kinds-{releases}.zip"), folder := tmp_path / "cluster")
     released = json.loads((folder / "answers.json").read_text())

@@ -1,6 +1,8 @@
 """Makes a fixture with every kind of scan. The first release writes it, and each further one starts on it three times.
 
 python -m tests.upgrade.write_kinds OUT.zip PATH/TO/slicefarm [PATH/TO/A/LATER/slicefarm]
+
+The workers of 0.6.0 ran with `checker/lab/errors` and CHECKER_LAYERS, so that some of its slices are in layers.
 """
 
 import contextlib

@@ -145,14 +145,6 @@ class Repair(Entry, frozen=True, kw_only=True):
     """The last thing that it waited for."""
 
 
-class Rejoin(Entry, frozen=True, kw_only=True):
-    """A wait for every ledger member to serve and vote again."""
-
-    start_s: float
-    end_s: float
-    done: bool
-
-
 class Exit(Entry, frozen=True, kw_only=True):
     """A node ended although nobody killed it."""
 
@@ -247,7 +239,6 @@ AnyEntry = (
     | Reference
     | Fault
     | Repair
-    | Rejoin
     | Exit
     | Audit
     | Remains

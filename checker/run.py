@@ -10,8 +10,8 @@ from pathlib import Path
 
 import msgspec
 
-from checker.history import Audit, Call, Declared, Drained, History, Remains
-from checker.judge.copies import archive_matches, no_orphans, two_copies
+from checker.history import Audit, Call, Declared, Drained, Fault, History, Remains
+from checker.judge.copies import UNSEEN, archive_matches, no_orphans, two_copies
 from checker.lab.cluster import REPAIR_WITHIN_S, Cluster
 from checker.lab.faults import Saboteur
 from checker.lab.plan import Plan
@@ -103,6 +103,7 @@ async def settled_audit(cluster: Cluster, client: Client) -> Audit:
 
 async def run_against(cluster_file: Path, seed: int, seconds: float, history: History, history_file: Path) -> None:
     async with connect(msgspec.json.decode(cluster_file.read_bytes(), type=Access), history) as client:
+        history.add(Fault(kind=UNSEEN, roles=[], nodes=[], start_s=0, end_s=seconds))
         # A name is never used twice, so each run has a group of its own.
         workload = Workload(client, seed, group=f"check-{secrets.token_hex(3)}")
         groups = Groups(client, seed, workload.group, workload.scans)

@@ -38,6 +38,7 @@ CLUSTER_RULES: Sequence[Callable[[History], Iterator[str]]] = (
     copies.two_copies,
     copies.no_orphans,
     copies.archive_matches,
+    copies.no_false_alarm,
     copies.drained_store_can_go,
     copies.rollback_removes_nothing,
     access.groups_private,

@@ -3,10 +3,16 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from checker.history import Audit, Call, Copy, Declared, Drained, History, Remains, Repair
-from checker.judge.story import Story, missing, stories
+from checker.history import Audit, Call, Copy, Declared, Drained, Fault, History, Remains, Repair
+from checker.judge.story import Story, cite, missing, stories
+from checker.judge.timing import RECOVERY_S
 from slicefarm.model.records import MANIFEST_SLOT
 from slicefarm.model.scan import FRAME_KINDS
+
+UNSEEN = "unseen"
+"""The kind of a fault that stands for any that someone else injects."""
+_HIDE_BOTH_COPIES = ("partition", "one_way", "unmount", "power", "last_copy", UNSEEN)
+_LASTING = ("empty", "old", "flip", "last_copy")
 
 
 def two_copies(history: History) -> Iterator[str]:
@@ -65,6 +71,21 @@ def rollback_removes_nothing(history: History) -> Iterator[str]:
         for folder in (folder for audit in history.all(Audit) for folder in audit.archive):
             if folder not in remains.archive:
                 yield f"the archive's {folder.scan} was removed or changed after the ledger went back"
+
+
+def no_false_alarm(history: History) -> Iterator[str]:
+    """Only `last_copy` leaves data without a known sound copy. A manifest is missing only if both copies are hit."""
+    faults = history.all(Fault)
+    for call in history.all(Call):
+        if call.report and call.report.lost:
+            if not any(fault.kind in ("last_copy", UNSEEN) and fault.start_s < call.end_s for fault in faults):
+                yield f"{cite(call)} reports a loss: {call.report.lost}"
+        elif call.code == "manifest_missing":
+            begun = [fault for fault in faults if fault.start_s < call.end_s]
+            near = [fault for fault in begun if fault.kind in _LASTING or call.start_s < fault.end_s + RECOVERY_S]
+            stores = {node for fault in near for node in fault.nodes if node.startswith("store")}
+            if len(stores) < 2 and not any(fault.kind in _HIDE_BOTH_COPIES for fault in near):
+                yield f"{cite(call)} calls its manifest missing, though no faults hit both copies"
 
 
 def _slot(file: str) -> str:

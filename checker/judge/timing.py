@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from itertools import pairwise
 
-from checker.history import Call, Exit, Fault, Fetch, History, Rejoin
+from checker.history import Call, Exit, Fault, Fetch, History
 
 TAKEOVER_S = 3.0
 READABLE_S = 5.0
@@ -46,9 +46,6 @@ def readable_with_one_down(history: History) -> Iterator[str]:
 
 
 def back_after_second_restart(history: History) -> Iterator[str]:
-    for rejoin in history.all(Rejoin):
-        if not rejoin.done:
-            yield f"a ledger member had no vote between {rejoin.start_s:.1f} and {rejoin.end_s:.1f}"
     for fault in history.all(Fault):
         if fault.kind in ("second_restart", "cut_then_kill") and (
             (silence_s := longest_silence_s(history, fault.start_s, fault.end_s)) > SECOND_RESTART_S

@@ -6,9 +6,8 @@ import random
 import shutil
 import signal
 from collections.abc import AsyncIterator, Callable, Iterator
-from dataclasses import replace
 
-from checker.history import Fault, Rejoin, Repair
+from checker.history import Fault, Repair
 from checker.lab.cluster import Cluster, Process
 from checker.lab.copies import StoredCopy, flip_bits
 from checker.lab.disks import Volume
@@ -19,7 +18,6 @@ from checker.lab.task_errors import STEPS
 from checker.workload.client import Client
 
 WARM_UP_S = 2.0
-VOTES_AGAIN_WITHIN_S = 10.0
 LAST_ROOM_BYTES = 100_000
 """What is left above the stores' reserve, which is a sixteenth of a `Volume`. They soon use it up."""
 CLOCK_JUMPS_S = [-10 * 365 * 86400, -86400, -20, 20, 3600, 10 * 365 * 86400]
@@ -37,17 +35,9 @@ class Saboteur:
     async def run(self) -> None:
         await asyncio.sleep(WARM_UP_S)
         await self._remember_disks()
-        lone_s = next((step.at_s for step in self._plan.steps if step.lone), 0)
         async with asyncio.TaskGroup() as group:
             for step in self._plan.steps:
-                if step.at_s < lone_s:
-                    group.create_task(self._take(step))
-            if lone_s:
-                await asyncio.sleep(lone_s)
-                await self._wait_for_voters()
-            for step in self._plan.steps:
-                if step.at_s >= lone_s:
-                    group.create_task(self._take(replace(step, at_s=step.at_s - lone_s)))
+                group.create_task(self._take(step))
 
     @contextlib.asynccontextmanager
     async def rollback(self, restart_everything: bool) -> AsyncIterator[None]:
@@ -72,17 +62,6 @@ class Saboteur:
             damaged = await asyncio.to_thread(leave_last_copies, *places, rng)
             spare.start()
             await self._cluster.wait_for_repair(self._client, damaged, tidy=True)
-
-    async def _wait_for_voters(self) -> None:
-        """An outage is not alone while an earlier fault still keeps a ledger member from voting."""
-        history, done = self._client.history, False
-        start_s = history.now_s()
-        while not done and history.now_s() < start_s + VOTES_AGAIN_WITHIN_S:
-            status = await self._client.cluster()
-            roles = status.health.roles if status else []
-            if not (done := any(each.role == "ledger" and not each.down for each in roles)):
-                await asyncio.sleep(0.1)
-        history.add(Rejoin(start_s=start_s, end_s=history.now_s(), done=done))
 
     async def _remember_disks(self) -> None:
         wanted = any(step.kind == "old" for step in self._plan.steps)

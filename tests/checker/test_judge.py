@@ -3,14 +3,26 @@
 import pytest
 from msgspec.structs import replace
 
-from checker.history import Copy, Declared, Exit, Fetch, History, Rejoin, Remains, Repair
+from checker.history import Copy, Declared, Exit, Fetch, History, Remains, Repair
 from checker.judge import CLUSTER_RULES, SCAN_RULES, judge
-from slicefarm.model.api import Publication
+from slicefarm.model.api import Absent, Publication
 from tests.checker import group_cases
 from tests.checker.histories import COPIES, FEED, FRAMES, audited, call, cancelled, fault, good, put, read, status
 
 UNDESCRIBED = [Copy("c", COPIES[0].folder, file, "x", is_undescribed=True) for file in ("index", "pack")]
+MISSING = call(33, "slice", 503, row=0, code="manifest_missing")
+LOST = replace(status(33, "complete", 3, 2), report=replace(status(33, "complete", 3, 2).report, lost=Absent(1, 0, [])))
+
+
+def hurt(kind, start_s, end_s, *nodes):
+    return replace(fault(kind, start_s, end_s, lone=False), nodes=list(nodes))
+
+
 GOOD = {
+    "a manifest's two stores are hurt": good(
+        a=MISSING, b=hurt("kill", 32, 34, "store-0"), c=hurt("flip", 5, 6, "store-1")
+    ),
+    "a frame is lost until its last copy is found": good(a=LOST, b=hurt("last_copy", 32, 34, "store-0")),
     "plain": good(),
     "time-outs and 503 say nothing": good(a=call(33, "slice", None, row=0), b=call(34, "status", 503)),
     "a frame of unknown outcome was saved": good(last=put(20, "projections/1", status=None)),
@@ -107,7 +119,10 @@ BAD = [
     ("quick_takeover", good(a=fault("kill", 28, 34))),
     ("readable_with_one_down", good(a=fault("pause", 40, 50), b=Fetch(start_s=41, end_s=46.5))),
     ("back_after_second_restart", good(a=fault("second_restart", 40, 58, lone=False))),
-    ("back_after_second_restart", good(a=Rejoin(start_s=40, end_s=50, done=False))),
+    ("no_false_alarm", good(a=MISSING)),
+    ("no_false_alarm", good(a=MISSING, b=hurt("kill", 32, 34, "store-0", "ledger-0"), c=hurt("flip", 5, 6, "store-0"))),
+    ("no_false_alarm", good(a=MISSING, b=hurt("kill", 20, 27, "store-0", "store-1"), c=hurt("unmount", 40, 45))),
+    ("no_false_alarm", good(a=LOST, b=hurt("power", 32, 34, "store-0", "store-1"), c=hurt("last_copy", 40, 45))),
     ("nodes_stay_up", good(a=Exit(node="a", at_s=5, code=1))),
     *group_cases.BAD,
 ]

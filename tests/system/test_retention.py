@@ -141,3 +141,20 @@ def test_a_drain_ends_beside_a_stalled_scan_and_keeps_a_copy_that_could_still_be
     farm.send(scan, scan.slots[-1:])
     farm.check(scan)
     eventually(lambda: uncommitted not in [blob.name for blob in blobs_on(farm)])
+
+
+def test_a_drain_ends_although_a_pack_has_only_bytes_that_nothing_describes(start_farm):
+    farm = start_farm(stores=3, workers=1)
+    farm.run(scan := random_scan())
+    farm.open(waiting := random_scan())
+    torn_id = farm.get(f"{scan_path(waiting.name)}/recipe").json()["id"]
+    farm.kill("store-0")
+    (pack := Path(farm.nodes["store-0"]["data_dir"], "blobs", torn_id, "pack")).parent.mkdir()
+    pack.write_bytes(b"what a power loss left")
+    farm.restart("store-0")
+    assert farm.ask("PUT", "/v1/cluster/draining/store-0").status_code == 200
+    eventually(lambda: farm.cluster()["stores"][0]["scans_to_move"] == 0)
+    assert {blob.name for blob in blobs_on(farm, "store-0")} <= {"pack", "index"}
+    assert pack.read_bytes().startswith(b"what a power loss left")
+    farm.kill("store-0")
+    farm.check(scan)

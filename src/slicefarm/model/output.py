@@ -48,7 +48,7 @@ class OutputGeometry:
         """About the most. The corners are zero, and elsewhere noise takes a bit more than log2(1 / tolerance) bits."""
         if self.tolerance < _FINEST_PACKED_TOLERANCE:
             return 0.7 * self.slice_bytes
-        return math.pi / 4 * max(2, 1.1 - math.log2(self.tolerance)) / 32 * self.slice_bytes
+        return math.pi / 4 * max(1.5, 1.1 - math.log2(self.tolerance)) / 32 * self.slice_bytes
 
     def updates(self, rows: float, angles: float) -> float:
         """The usual unit of tomography's cost: one update adds one projection to one pixel of one slice."""

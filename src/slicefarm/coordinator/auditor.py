@@ -112,16 +112,19 @@ class Auditor:
         if outcome.again_in_s is None and self._farm.catalog.may_move_out(scan):
             if had_blob:
                 return Outcome(0)  # That round drops the old one.
-            try:
-                await self._manifests.move_out(scan)
-            except Problem as problem:
-                self._complaints.add("A manifest stays in the ledger for now", problem)
+            if not await self._move_out(scan.name):
                 return Outcome(_RETRY_S)
             if kept and (manifest := scan.header.manifest):
                 for store in manifest.holders:
                     kept.setdefault(store, set()).add(blob_name(MANIFEST_SLOT, manifest.digest))
                 self._farm.catalog.change_header(scan, layout=self._layout(kept, ended=True))
         return outcome
+
+    async def _move_out(self, name: str) -> bool:
+        with self._complaints.noting("A manifest stays in the ledger for now"):
+            await self._manifests.move_out(await self._term.scan(name))
+            return True
+        return False
 
     async def _erase(self, header: Header) -> bool:
         return (await self._broadcast.ask("erase a scan", lambda store: self._stores.erase(store, header.id)))[1]
@@ -143,12 +146,8 @@ class Auditor:
             return Outcome(_RETRY_S)
         self._archiver.forget(header)
         async with self._archiving:
-            if not header.manifest:
-                try:
-                    await self._manifests.move_out(await self._term.scan(name))
-                except Problem as problem:
-                    self._complaints.add("A manifest stays in the ledger for now", problem)
-                    return Outcome(_RETRY_S)
+            if not header.manifest and not await self._move_out(name):
+                return Outcome(_RETRY_S)
             if just_checked:
                 return Outcome(None if await self._erase(header) else _RETRY_S)
             listings, all_listed = await self._list(header.id)

@@ -13,8 +13,9 @@ import logging
 import math
 import secrets
 import time
+from collections.abc import Awaitable
 from time import CLOCK_BOOTTIME, clock_gettime
-from typing import Protocol
+from typing import Protocol, TypeVar
 
 import msgspec
 
@@ -25,6 +26,7 @@ from slicefarm.model.records import LEADER_KEY
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.loops import Bell
 
+T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 SILENCE_S = 1.2
@@ -35,7 +37,7 @@ READ_LEASE_S = 0.9 * _AFTER_STALL_S
 """The rest allows for clocks that run at different rates."""
 _BEATS_OF_PROOF = 3
 """After a stall, the first may be from before it, and the second a write whose answer the leader never hears."""
-_POLL_S = 0.1
+_POLL_S, _BEAT_S = 0.1, 0.3
 _HEAD_START_S = 0.6
 """How long before a takeover is due the next term is prepared. A healthy leader never lets it come to that."""
 
@@ -101,6 +103,18 @@ class Fence:
                 raise DeposedError("another coordinator has taken over")
             self._beat, self.proven_at, self._leased_until = following, began, leased_until
             return
+
+    async def keep_during(self, reading: Awaitable[T]) -> T:
+        """Beats until it has ended. If it fails, one more beat rules out that another leader is the cause."""
+        task = asyncio.ensure_future(reading)
+        try:
+            while not (await asyncio.wait([task], timeout=_BEAT_S))[0]:
+                await self.commit(Write({}))
+            if task.exception():
+                await self.commit(Write({}))
+            return task.result()
+        finally:
+            task.cancel()
 
 
 def _lease_clock() -> float:

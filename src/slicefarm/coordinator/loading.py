@@ -34,7 +34,6 @@ from slicefarm.model.records import (
     headers_in,
 )
 
-_BEAT_S = 0.3
 _READ_AHEAD_S = 1.0
 _LARGE_READS_AT_ONCE = 8
 """Beats would wait behind more, until they timed out."""
@@ -81,15 +80,11 @@ class Loader:
         return catalog
 
     async def _proven(self, fence: Fence) -> Catalog | None:
-        reading = self.begin()
         try:
-            while fence.proven_at <= self._ended_at:
-                await asyncio.wait([reading], timeout=_BEAT_S)
-                ended = reading.done()
+            catalog = await fence.keep_during(self.begin())
+            if fence.proven_at <= self._ended_at:
                 await fence.commit(Write({}))
-                if ended:  # Also if it failed: that may be another leader's doing, which the commit has ruled out.
-                    break
-            return reading.result()
+            return catalog
         finally:
             self.abandon()
 

@@ -4,11 +4,8 @@ This builds the indexes. Audits move the scans' values to blobs afterwards. The 
 new leader starts over. Earlier releases refuse the ledger from the first write on, since that has a newer header.
 """
 
-import asyncio
 import logging
 from collections import deque
-from collections.abc import Awaitable
-from typing import TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -21,20 +18,18 @@ from slicefarm.ledger.client import Ledger
 from slicefarm.model.api import ScanStatus
 from slicefarm.model.records import FORMAT, HEADERS_PREFIX, ScanKeys, headers_in
 
-T = TypeVar("T")
 log = logging.getLogger(__name__)
 
-_BEAT_S = 0.3
 _SCANS_A_STEP = 500
 
 
 async def build_indexes(ledger: Ledger, fence: Fence) -> None:
-    headers = list(headers_in(await _keeping_the_lead(fence, ledger.read_prefix(HEADERS_PREFIX))).items())
+    headers = list(headers_in(await fence.keep_during(ledger.read_prefix(HEADERS_PREFIX))).items())
     log.info("Indexing %d scans for format %d.", len(headers), FORMAT, extra={"event": "migrating"})
     indexes, writes = Indexes({}), deque[Write]()
     for first in range(0, len(headers), _SCANS_A_STEP):
         some = headers[first : first + _SCANS_A_STEP]
-        summaries = await _keeping_the_lead(fence, read_keys(ledger, [ScanKeys(h.id).summary for _, h in some]))
+        summaries = await fence.keep_during(read_keys(ledger, [ScanKeys(h.id).summary for _, h in some]))
         for name, header in some:
             stored = summaries.get(ScanKeys(header.id).summary)
             told = msgspec.msgpack.decode(stored, type=ScanStatus) if stored else None
@@ -44,13 +39,3 @@ async def build_indexes(ledger: Ledger, fence: Fence) -> None:
         while writes:
             await fence.commit(take_batch(writes))
     await fence.commit(Write(FORMAT_MARK))
-
-
-async def _keeping_the_lead(fence: Fence, reading: Awaitable[T]) -> T:
-    task = asyncio.ensure_future(reading)
-    try:
-        while not (await asyncio.wait([task], timeout=_BEAT_S))[0]:
-            await fence.commit(Write({}))
-        return task.result()
-    finally:
-        task.cancel()

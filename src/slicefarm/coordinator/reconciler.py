@@ -2,7 +2,8 @@
 
 A scan's header has a digest of what each store held when an audit last found it whole. A reconciliation asks the
 stores for a summary of each scan, and queues only those that no longer match. That is cheap enough to do every few
-seconds, so copies that vanish are missed even if nobody reads them.
+seconds, so copies that vanish are missed even if nobody reads them. It also finds the scans that are due for the
+archive.
 """
 
 import asyncio
@@ -27,7 +28,6 @@ _LEAST_REST_S, _REST_FACTOR = 1.0, 50
 _SCANS_A_PAGE = 250
 _IDLE_S = 0.1
 _LOOK_AT_DRAINS_S = 1.0
-_LOOK_FOR_OLD_SCANS_S = 30.0
 
 
 class Reconciler:
@@ -35,10 +35,10 @@ class Reconciler:
         self._term, self._farm, self._stores = term, term.farm, stores
         self._complaints, self._broadcast = Complaints(log), Broadcast(term.farm.fleet)
         self._failed_last_time = self._archive_is_due = False
+        self._excused = term.farm.fleet.excused_stores()
 
     async def run(self) -> None:
-        loops = self._keep_reconciling(), self._keep_timing_grace(), self._keep_draining()
-        await run_together(*loops, self._keep_archiving_old_scans())
+        await run_together(self._keep_reconciling(), self._keep_draining())
 
     async def _keep_reconciling(self) -> None:
         """A reconciliation is thorough after a takeover, or when a store has come, gone or used up its grace."""
@@ -59,18 +59,11 @@ class Reconciler:
             await self._until_due(min(_THOROUGH_EVERY_S, max(_LEAST_REST_S, _REST_FACTOR * (time.monotonic() - began))))
 
     async def _until_due(self, at_most_s: float) -> None:
-        deadline = time.monotonic() + at_most_s
-        while not self._farm.audits.reconciliation_due and time.monotonic() < deadline:
+        audits, fleet, deadline = self._farm.audits, self._farm.fleet, time.monotonic() + at_most_s
+        while not audits.reconciliation_due and time.monotonic() < deadline:
             await asyncio.sleep(_IDLE_S)
-
-    async def _keep_timing_grace(self) -> None:
-        fleet = self._farm.fleet
-        while True:
-            excused = fleet.excused_stores()
-            await asyncio.sleep(_IDLE_S)
-            self._farm.audits.reconciliation_due |= any(
-                not fleet.is_up(name) for name in excused - fleet.excused_stores()
-            )
+            before, self._excused = self._excused, fleet.excused_stores()
+            audits.reconciliation_due |= not all(map(fleet.is_up, before - self._excused))
 
     async def _reconcile(self, thorough: bool) -> None:
         """Running scans go first, and then the newest."""
@@ -110,6 +103,11 @@ class Reconciler:
                 # Reported losses need not hold up those who wait for repairs.
                 news = bool(header.layout) and not unchanged and name not in self._farm.losses
                 audits.add(header.id, repair=audits.reconciling or news, routine=True)
+            # The wall clock decides only when.
+            is_old = time.time() - (header.accepted_at or 0) > (self._farm.config.archive_after_s or math.inf)
+            if is_old and header.ended and not header.archive and not audits.reconciling:
+                with self._complaints.noting("Cannot begin to archive an old scan"):
+                    self._farm.archiving_requested(await self._term.scan(name))
         return None
 
     async def is_in_order(self, name: str, header: Header) -> bool:
@@ -184,20 +182,6 @@ class Reconciler:
             if any(summaries.values()):
                 break
         return set(scan_ids) - empty
-
-    async def _keep_archiving_old_scans(self) -> None:
-        """By the wall clock, which decides only when."""
-        after_s = self._farm.config.archive_after_s or math.inf
-        while True:
-            await asyncio.sleep(min(_LOOK_FOR_OLD_SCANS_S, after_s / 2))
-            if after_s == math.inf:
-                continue
-            with self._complaints.noting("Cannot look for old scans"):
-                for name, header in (await self._held()).items():
-                    old = time.time() - (header.accepted_at or 0) > after_s
-                    if old and header.ended and header.on_stores and not header.archive:
-                        with self._complaints.noting("Cannot begin to archive an old scan"):
-                            self._farm.archiving_requested(await self._term.scan(name))
 
     async def _held(self) -> dict[str, Header]:
         """The scans that any store has files of, by name."""

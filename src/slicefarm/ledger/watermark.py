@@ -10,6 +10,7 @@ from pathlib import Path
 from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.files import read_file, write_file
 from slicefarm.model.paths import exists
+from slicefarm.net.complaints import Complaints
 from slicefarm.net.loops import wait_until_set
 
 log = logging.getLogger(__name__)
@@ -31,28 +32,19 @@ async def kept_watermark(path: Path, caller: str) -> AsyncIterator[Watermark]:
             watermark.stamp = read_file(path, dict[str, int]).get(caller, 0)
     except (OSError, DamagedError) as error:
         log.warning("Cannot read %s, so this node cannot tell if the ledger went backwards meanwhile: %s", path, error)
-    saved, failing = watermark.stamp, False
-    closed = asyncio.Event()
+    closed, complaints = asyncio.Event(), Complaints(log)
 
-    async def save() -> None:
-        nonlocal saved, failing
-        if (stamp := watermark.stamp) == saved:
-            return
-        try:
-            await asyncio.to_thread(write_file, path, {caller: stamp})
-            saved, failing = stamp, False
-        except OSError as error:
-            if not failing:
-                log.warning("Cannot save %s, so a restart would not notice the ledger going backwards: %s", path, error)
-            failing = True
-
-    async def save_until_closed() -> None:
-        while not closed.is_set():
+    async def save_until_closed(saved: int) -> None:
+        is_last = False
+        while not is_last:
             await wait_until_set(closed, _SAVE_EVERY_S)
-            await save()
-        await save()
+            is_last, stamp = closed.is_set(), watermark.stamp
+            with complaints.noting(f"Cannot save {path}, so a restart would miss the ledger going backwards", OSError):
+                if stamp != saved:
+                    await asyncio.to_thread(write_file, path, {caller: stamp})
+                    saved = stamp
 
-    saver = asyncio.create_task(save_until_closed())
+    saver = asyncio.create_task(save_until_closed(watermark.stamp))
     try:
         yield watermark
     finally:

@@ -108,12 +108,12 @@ class Incarnation:
         sponsors = itertools.cycle([self._owners[each.peer_url] for each in self._seats if each.votes])
 
         async def enrolled() -> bool:
-            await self.peers.enrol(next(sponsors), seat)
+            await self.peers.change(next(sponsors), "enrol", seat.id)
             return True
 
         async def promoted() -> bool:
             with contextlib.suppress(Problem):  # Refused while it lags, and again if only the answer was lost.
-                await self.peers.promote(next(sponsors), seat)
+                await self.peers.change(next(sponsors), "promote", seat.id)
             return any(each.id == seat.id and each.votes for each in await self.gateway.seats())
 
         async def catch_up() -> None:

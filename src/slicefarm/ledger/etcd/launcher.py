@@ -205,9 +205,9 @@ class Launcher:
             try:
                 if own is None:
                     await asyncio.sleep(self._back_off_until - time.monotonic())
-                    await peers.add_learner(sponsor, own_url)
+                    await peers.change(sponsor, "add", own_url)
                 elif own.votes or own in old_seats:
-                    await peers.remove(sponsor, own)
+                    await peers.change(sponsor, "remove", own.id)
                 elif rules.all_voters_know(own, status.seats, self._owners, statuses):
                     return own, status.seats
                 else:

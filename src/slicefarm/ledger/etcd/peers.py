@@ -4,7 +4,7 @@ import asyncio
 import logging
 import time
 from collections.abc import Awaitable, Callable
-from typing import TypeVar
+from typing import Literal, TypeVar
 
 import aiohttp
 from aiohttp import web
@@ -13,7 +13,7 @@ from slicefarm.ledger.etcd.disk import Disk
 from slicefarm.ledger.etcd.keyspace import Keyspace
 from slicefarm.ledger.etcd.layout import Contents
 from slicefarm.ledger.etcd.membership import Membership
-from slicefarm.ledger.protocol import Seat, Status
+from slicefarm.ledger.protocol import Status
 from slicefarm.model.config import LedgerNode
 from slicefarm.model.errors import Problem
 from slicefarm.net.calls import call
@@ -85,19 +85,9 @@ class Peers:
     async def count(self, name: str, revision: int) -> int:
         return await call(self._session, f"{self._urls[name]}/copy/count", revision, int, _MOST_TIMEOUT_S)
 
-    async def add_learner(self, sponsor: str, peer_url: str) -> None:
-        await self._change(sponsor, "add", peer_url)
-
-    async def enrol(self, sponsor: str, seat: Seat) -> None:
-        await self._change(sponsor, "enrol", seat.id)
-
-    async def promote(self, sponsor: str, seat: Seat) -> None:
-        await self._change(sponsor, "promote", seat.id)
-
-    async def remove(self, sponsor: str, seat: Seat) -> None:
-        await self._change(sponsor, "remove", seat.id)
-
-    async def _change(self, sponsor: str, verb: str, subject: str | int) -> None:
+    async def change(
+        self, sponsor: str, verb: Literal["add", "enrol", "promote", "remove"], subject: str | int
+    ) -> None:
         """Waits twice as long as the last change took, so that slow disks get their time."""
         began = time.monotonic()
         try:

@@ -49,8 +49,8 @@ BESIDES_COORDINATORS = {
         for path in ("claims", "writes", "checks", "scans", "listings", "erasures")
     },
     ("store", "POST", "/a-later-route"): set(),
-    ("coordinator", "GET", "/trunk"): {"store", "worker"},
-    ("ledger", "GET", "/trunk"): {"store"},
+    ("coordinator", "GET", "/rpc"): {"store", "worker"},
+    ("ledger", "GET", "/rpc"): {"store"},
     ("ledger", "POST", "/status"): {"ledger"},
     ("ledger", "POST", "/seats/remove"): {"ledger"},
     ("ledger", "POST", "/txn"): set(),

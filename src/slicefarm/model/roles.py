@@ -8,10 +8,10 @@ Role = Literal["coordinator", "ledger", "store", "worker"]
 
 _ROUTES: dict[tuple[Role, Role], set[str]] = {
     ("worker", "store"): {"greetings", "bands", "pairs", "layers", "joins", "previews", "noise"},
-    ("worker", "coordinator"): {"trunk"},
+    ("worker", "coordinator"): {"rpc"},
     ("store", "store"): {"greetings", "copies", "layers", "joins", "manifests"},
-    ("store", "coordinator"): {"trunk"},
-    ("store", "ledger"): {"trunk"},
+    ("store", "coordinator"): {"rpc"},
+    ("store", "ledger"): {"rpc"},
     ("ledger", "ledger"): {"status", "seats", "copy"},
 }
 """By caller and server, the first parts of the paths."""

@@ -25,7 +25,7 @@ T = TypeVar("T")
 Answerer = Callable[[str, msgspec.Raw], Awaitable[object]]
 """Gets a call's path and its message, still encoded."""
 
-RPC_PATH = "/trunk"
+RPC_PATH = "/rpc"
 """Its last part is also the name under which `model.roles` grants these calls."""
 _NUMBER_BYTES = 8
 _MAX_CALL_BYTES = 16_000_000

@@ -15,7 +15,7 @@ from benchmarks.live_detectors import area_detector_bytes, hdf5_chunk, nt_array,
 from slicefarm.bridges.assembly import Assembly, Frame
 from slicefarm.bridges.dectris import cbor
 from slicefarm.bridges.dectris.messages import Image, Start, decode, marker
-from slicefarm.bridges.dectris.series import Agreement, Memory, Sorter
+from slicefarm.bridges.dectris.series import Memory, SeriesOptions, Sorter
 from slicefarm.bridges.pixels import Packed, Shape, UnusableError
 from slicefarm.bridges.pva import updates
 from tests.bridges.test_dectris_bridge import RECORDED_SHA256
@@ -138,7 +138,7 @@ def test_damaged_messages(message):
 @fuzz
 @given(st.lists(st.tuples(st.sampled_from(MESSAGES[:2]), st.data()), max_size=3), st.sampled_from([None, "a", "b"]))
 def test_fields_of_any_type_reach_the_sorter_or_are_refused(messages, channel):
-    sorter = Sorter(Assembly(), Agreement(), Memory())
+    sorter = Sorter(Assembly(), SeriesOptions(), Memory())
     for serial, (message, data) in enumerate(messages):
         fields = dict(cbor2.loads(message))
         fields[data.draw(st.sampled_from([*fields, "user_data", "frame_time", "pixel_size_x"]))] = data.draw(items)

@@ -7,7 +7,7 @@ import pytest
 
 from slicefarm.bridges.assembly import Assembly, Frame
 from slicefarm.bridges.dectris.messages import Axis, Image, Start
-from slicefarm.bridges.dectris.series import Agreement, Memory, Sorter
+from slicefarm.bridges.dectris.series import Memory, SeriesOptions, Sorter
 from slicefarm.bridges.pixels import Shape
 
 SHAPE = Shape(2, 4, "uint16")
@@ -19,12 +19,12 @@ class Detector:
     """Its state goes through a restart after every series."""
 
     def __init__(self, order="", **agreed):
-        self.agreement = Agreement(order=tuple(KINDS[letter] for letter in order), **agreed)
+        self.options = SeriesOptions(order=tuple(KINDS[letter] for letter in order), **agreed)
         self.assembly, self.memory, self.ids, self.truth = Assembly(), Memory(), itertools.count(1), []
 
     def series(self, letters, marked="start", lost=(), goniometer=MOVING, shape=SHAPE):
         """One letter for each image."""
-        sorter, series_id = Sorter(self.assembly, self.agreement, self.memory), next(self.ids)
+        sorter, series_id = Sorter(self.assembly, self.options, self.memory), next(self.ids)
         marker = KINDS[letters[0]] if marked == "start" else None
         sorter.started(
             Start(series_id=series_id, number_of_images=len(letters), goniometer=goniometer, marker=marker), ""
@@ -45,7 +45,7 @@ class Detector:
 
     def scans(self):
         """Each as its frames by slot: kind, series and image, or - for one that is lost."""
-        sorter = Sorter(self.assembly, self.agreement, self.memory)
+        sorter = Sorter(self.assembly, self.options, self.memory)
         sorter.fell_silent(connected=True)
         fates = [*self.assembly.dropped, *(held.serial for held in (*self.assembly.aside, *sorter.held()))]
         fates += [serial for scan in self.assembly.scans for *_, serial in scan.unsaved()]
@@ -74,7 +74,7 @@ def test_flats_and_darks_go_to_the_next_scan_only_and_retaken_ones_replace_the_f
     assert len(detector.assembly.aside) == 2 and detector.angles == (100, 110)
 
 
-def test_single_flats_add_up_to_the_agreed_count():
+def test_single_flats_add_up_to_the_given_count():
     assert Detector(counts={"flats": 2}).take("f f f ppp").scans() == ["f2.0 f3.0 p4.0 p4.1 p4.2"]
 
 

@@ -6,7 +6,7 @@ import os
 import numpy as np
 import tifffile
 
-from slicefarm.bridges import holding, spool
+from slicefarm.bridges import buffer, spool
 from slicefarm.bridges.assembly import Aside, Frame, Geometry
 from slicefarm.bridges.pixels import Packed, Shape
 from slicefarm.model.scan import ScanSettings
@@ -18,8 +18,8 @@ FULL_DISK = 1 << 60
 
 
 async def test_a_burst_waits_for_a_slower_cluster_when_the_disk_is_full(tmp_path, monkeypatch):
-    monkeypatch.setattr(holding, "KEEP_FREE_BYTES", FULL_DISK)
-    held, serials = holding.Holding(tmp_path, 10 * len(FRAME.data), next_serial=1), asyncio.Queue()
+    monkeypatch.setattr(buffer, "KEEP_FREE_BYTES", FULL_DISK)
+    held, serials = buffer.FrameBuffer(tmp_path, 10 * len(FRAME.data), next_serial=1), asyncio.Queue()
 
     async def burst():
         for _ in range(50):
@@ -36,8 +36,8 @@ async def test_a_burst_waits_for_a_slower_cluster_when_the_disk_is_full(tmp_path
 
 
 async def on_disk(opened):
-    serial = await opened.holding.add(FRAME, may_wait=True)
-    await run_together(opened.holding.keep_spilling(), opened.holding.flush())
+    serial = await opened.buffer.add(FRAME, may_wait=True)
+    await run_together(opened.buffer.keep_spilling(), opened.buffer.flush())
     return serial
 
 
@@ -79,5 +79,5 @@ async def test_a_held_frame_that_cannot_be_read_is_reported_with_its_cause(tmp_p
     with spool.open_spool(tmp_path, 10 * len(FRAME.data)) as opened:
         serial = await on_disk(opened)
         (tmp_path / "frames" / str(serial)).unlink()
-        assert await opened.holding.get(serial) is None
+        assert await opened.buffer.get(serial) is None
     assert "No such file" in caplog.text

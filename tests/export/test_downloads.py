@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import functools
+import itertools
+import shutil
 import socket
 import threading
 import time
@@ -170,15 +172,21 @@ def test_bands_give_the_same_files_as_whole_slices(finished, client, tmp_path, m
 
 
 def test_memory_does_not_grow_with_the_rows(finished, client, tmp_path, monkeypatch):
+    """With room for only two slabs, no format may hold more than a few. A slab of Zarr is eight of these slices."""
     monkeypatch.setattr("slicefarm.export.feed._HELD_BYTES", 0)
-    scan = finished(rows=48, columns=520)
-    tracemalloc.start()
-    try:
-        export_slices(client, scan.name, tmp_path / "volume.h5")
-        assert tracemalloc.get_traced_memory()[1] < scan.reference.nbytes / 3
-    finally:
-        tracemalloc.stop()
-    assert_holds(tmp_path / "volume.h5", scan.reference)
+    monkeypatch.setattr("slicefarm.export.slices._THREADS", 1)
+    scan = finished(rows=192, columns=520)
+    for name, bits in itertools.product(OUTS, (16, 32)):
+        tracemalloc.start()
+        try:
+            export_slices(client, scan.name, tmp_path / str(bits) / name, bits)
+            peak_slices = tracemalloc.get_traced_memory()[1] / scan.reference[0].nbytes
+        finally:
+            tracemalloc.stop()
+        assert peak_slices < 8 * (8 if name.endswith(".zarr") else 1), (name, bits)
+        if bits == 32:
+            assert_holds(tmp_path / "32" / name, scan.reference)
+        shutil.rmtree(tmp_path / str(bits))
 
 
 async def test_an_export_trusts_the_clusters_own_authority(start_cluster, tmp_path):

@@ -22,7 +22,7 @@ from slicefarm.blobs.batches import BlobBatch
 from slicefarm.blobs.protocol import Link
 from slicefarm.bridges.assembly import Assembly, Frame, Geometry
 from slicefarm.bridges.dectris.messages import Image, Start, decode
-from slicefarm.bridges.dectris.series import Agreement, Memory, Sorter
+from slicefarm.bridges.dectris.series import Memory, SeriesOptions, Sorter
 from slicefarm.bridges.pixels import Packed, Shape, UnusableError
 from slicefarm.bridges.pva.plan import plan_from
 from slicefarm.bridges.pva.sequence import Sequencer
@@ -187,7 +187,7 @@ def _series(codec, **marked):
 @target(_series(""), _series("lz4", user_data='{"kind": "flat"}') + b"NEXT" + _series("bslz4"))
 def stream_v2(data):
     order = ("flats", "projections", "flats")[: len(data) % 2 * 3]
-    sorter, serials = Sorter(assembly := Assembly(), Agreement(order=order), Memory()), []
+    sorter, serials = Sorter(assembly := Assembly(), SeriesOptions(order=order), Memory()), []
     for encoded in data.split(b"NEXT"):
         with contextlib.suppress(UnusableError):
             match decode(encoded, None):

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from slicefarm.model.errors import Problem
-from slicefarm.sources.files import Choices, hdf5_frames, open_scan
+from slicefarm.sources.files import Choices, open_scan
 from slicefarm.sources.files.contents import Frame
 from slicefarm.sources.files.unpacked import unpacked_once
 from tests.sources.scan_files import DARKS, FLATS, PROJECTIONS, STACK, Read, dxchange, nxtomo, tiffs, write_hdf5
@@ -30,7 +30,7 @@ FILTERS = {
 @pytest.mark.parametrize("name", FILTERS)
 @pytest.mark.parametrize("chunks", [(1, 5, 7), (1, 2, 7), (5, 2, 3), (12, 1, 7)])
 def test_every_filter_and_chunk_shape(h5, name, chunks, monkeypatch):
-    monkeypatch.setattr(hdf5_frames, "SLAB_BYTES", PROJECTIONS[:7].nbytes)
+    monkeypatch.setattr("slicefarm.sources.files.hdf5.SLAB_BYTES", PROJECTIONS[:7].nbytes)
     assert Read(dxchange(h5, data={"data": PROJECTIONS.astype(">u2"), "chunks": chunks, **FILTERS[name]})).is_the_scan()
 
 

@@ -7,7 +7,7 @@ import tifffile
 
 from slicefarm.model.errors import Problem
 from slicefarm.sources.dxchange import write_dxchange
-from slicefarm.sources.files import Choices, open_scan, views
+from slicefarm.sources.files import Choices, open_scan
 from tests.sources.scan_files import (
     ANGLES,
     DARKS,
@@ -138,7 +138,7 @@ def test_axes_are_found_by_their_labels(h5, order, own, group):
 
 
 def test_sinograms_are_read_when_the_user_says_so(h5, tmp_path, monkeypatch):
-    monkeypatch.setattr(views, "SLAB_BYTES", PROJECTIONS[:5].nbytes)
+    monkeypatch.setattr("slicefarm.sources.files.hdf5.SLAB_BYTES", PROJECTIONS[:5].nbytes)
     tiffs(folder := tmp_path / "scan", "sino_{}.tif", SINOGRAMS)
     tifffile.imwrite(one := tmp_path / "one.tif", SINOGRAMS[2])
     for path in (folder, one):

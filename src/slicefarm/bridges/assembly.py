@@ -10,6 +10,7 @@ import msgspec
 
 from slicefarm.bridges.pixels import Shape
 from slicefarm.model.scan import FRAME_KINDS, MAX_REFERENCE_FRAMES, FrameKind, ScanSettings
+from slicefarm.model.selection import runs_of
 
 NEVER_CAME, NOT_HELD, DAMAGED = "never came", "could not be held", "came damaged"
 
@@ -186,11 +187,6 @@ class Assembly(msgspec.Struct):
 
 def ranges(numbers: Iterable[int], most: int | None = None) -> str:
     """Such as `0, 4-7`."""
-    spans: list[list[int]] = []
-    for number in sorted(set(numbers)):
-        if spans and number == spans[-1][1] + 1:
-            spans[-1][1] = number
-        else:
-            spans.append([number, number])
+    spans = runs_of(numbers)
     listed = ", ".join(f"{first}" if first == last else f"{first}-{last}" for first, last in spans[:most])
     return listed + (" and more" if most and len(spans) > most else "")

@@ -1,4 +1,4 @@
-"""Running a bridge: a detector on one side, the courier on the other, and the spool between them."""
+"""Running a bridge: a detector on one side, the uploader on the other, and the spool between them."""
 
 import asyncio
 import contextlib
@@ -14,20 +14,20 @@ import msgspec
 
 from slicefarm.bridges.assembly import NOT_HELD, Assembly, Frame, Remark
 from slicefarm.bridges.choices import Choices
-from slicefarm.bridges.courier import Courier
 from slicefarm.bridges.pixels import Packed
 from slicefarm.bridges.report import Report
 from slicefarm.bridges.spool import Spool, open_spool
+from slicefarm.bridges.uploader import Uploader
 from slicefarm.client import AsyncClient, Problem
 from slicefarm.model.errors import invalid
 from slicefarm.model.scan import scan_name
-from slicefarm.net.loops import Bell, run_together
+from slicefarm.net.loops import Bell, run_together, wait_until_set
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
 
-_PATIENCE_S = 4.0
-"""Of one round of attempts. The courier goes on for ever."""
+_TIMEOUT_S = 4.0
+"""Of one round of attempts. The uploader goes on for ever."""
 _FIRST_CONTACT_S = 2.0
 _SAVE_EVERY_S = 0.5
 _LONGEST_PREFIX = 50
@@ -35,7 +35,7 @@ _MAX_BACKLOG_BYTES = 1 << 30
 
 
 @dataclass(frozen=True)
-class Operation:
+class RunOptions:
     cluster: Path
     spool: Path
     memory_bytes: int
@@ -79,12 +79,12 @@ class Intake:
     async def hold(self, pixels: Packed, number: int, backlog_frames: int) -> Frame:
         """While this waits for the disk, up to `backlog_frames` more may queue in the protocol's library."""
         may_wait = len(pixels.data) * backlog_frames <= _MAX_BACKLOG_BYTES
-        return Frame(await self._spool.holding.add(pixels, may_wait), number, pixels.shape)
+        return Frame(await self._spool.buffer.add(pixels, may_wait), number, pixels.shape)
 
     def settle(self) -> None:
         """Acts on what the protocol has done to the assembly."""
         while self.assembly.dropped:
-            self._spool.holding.release(self.assembly.dropped.pop())
+            self._spool.buffer.release(self.assembly.dropped.pop())
         while self.assembly.remarks:
             self.report.remark(self.assembly.remarks.pop(0))
         self.changed.ring()
@@ -98,12 +98,12 @@ class Detector(Protocol):
         """What a restart needs, and the frames that this refers to."""
 
 
-async def run_bridge(connect: Callable[[Intake], Detector] | None, choices: Choices, operation: Operation) -> int:
+async def run_bridge(connect: Callable[[Intake], Detector] | None, choices: Choices, options: RunOptions) -> int:
     """Returns the exit status. With nothing to connect to, it only delivers what the spool holds."""
-    async with AsyncClient.from_file(operation.cluster, _PATIENCE_S) as client:
-        await _check_access(client, operation.group, choices)
-        with open_spool(operation.spool, operation.memory_bytes) as spool:
-            return await _Bridge(client, connect, choices, operation, spool).run()
+    async with AsyncClient.from_file(options.cluster, _TIMEOUT_S) as client:
+        await _check_access(client, options.group, choices)
+        with open_spool(options.spool, options.memory_bytes) as spool:
+            return await _Bridge(client, connect, choices, options, spool).run()
 
 
 class _Bridge:
@@ -112,14 +112,14 @@ class _Bridge:
         client: AsyncClient,
         connect: Callable[[Intake], Detector] | None,
         choices: Choices,
-        operation: Operation,
+        options: RunOptions,
         spool: Spool,
     ) -> None:
-        self._operation, self._spool, self._report = operation, spool, Report()
-        self._intake = Intake(spool, self._report, operation.silence_s)
+        self._options, self._spool, self._report = options, spool, Report()
+        self._intake = Intake(spool, self._report, options.silence_s)
         self._assembly, self._changed = self._intake.assembly, self._intake.changed
-        self._assembly.stem = f"{operation.group}/{operation.prefix}"
-        self._courier = Courier(client, choices, spool, self._report, self._changed)
+        self._assembly.stem = f"{options.group}/{options.prefix}"
+        self._uploader = Uploader(client, choices, spool, self._report, self._changed)
         self._detector = connect(self._intake) if connect else None
         spool.protocol_memory = self._detector.memory if self._detector else None
         self._out_of_time = asyncio.Event()
@@ -134,34 +134,34 @@ class _Bridge:
         self._intake.settle()
         if self._assembly.scans:
             log.info("Carrying on with %d scans from %s.", len(self._assembly.scans), self._spool.folder)
-        await run_together(self._spool.holding.keep_spilling(), self._keep_saving(), self._work_and_keep())
+        await run_together(self._spool.buffer.keep_spilling(), self._keep_saving(), self._work_and_keep())
         return self._conclude(await self._spool.save(is_final=True))
 
     async def _work_and_keep(self) -> None:
         try:
-            await run_together(self._listen_and_drain(), self._courier.run(), self._keep_writing_aside())
+            await run_together(self._listen_and_drain(), self._uploader.run(), self._keep_writing_aside())
         except Exception:
-            await self._spool.holding.flush()  # A fault of ours must not cost frames.
+            await self._spool.buffer.flush()  # A fault of ours must not cost frames.
             await self._spool.save()
             raise
-        await self._spool.holding.flush()
+        await self._spool.buffer.flush()
 
     async def _listen_and_drain(self) -> None:
         if self._detector:
             await run_together(self._detector.listen(), self._stop_after_scans())
             self._intake.settle()
-        await run_together(self._until_drained(), self._until_out_of_time())
+        await run_together(self._until_drained(), wait_until_set(self._out_of_time, None))
 
     def _stop(self) -> None:
         if self._intake.stopping.is_set():
             self._out_of_time.set()
             return
-        log.info("Stopping. What is not delivered in %g s, or at a second signal, is kept.", self._operation.drain_s)
+        log.info("Stopping. What is not delivered in %g s, or at a second signal, is kept.", self._options.drain_s)
         self._intake.stopping.set()
-        asyncio.get_running_loop().call_later(self._operation.drain_s, self._out_of_time.set)
+        asyncio.get_running_loop().call_later(self._options.drain_s, self._out_of_time.set)
 
     async def _stop_after_scans(self) -> None:
-        while self._operation.scans is None or self._report.scans < self._operation.scans:
+        while self._options.scans is None or self._report.scans < self._options.scans:
             await asyncio.sleep(0.02)
         if not self._intake.stopping.is_set():
             self._stop()
@@ -169,14 +169,11 @@ class _Bridge:
 
     async def _until_drained(self) -> None:
         def is_busy() -> bool:
-            scan = self._courier.next_scan()
+            scan = self._uploader.next_scan()
             return bool(self._assembly.aside or (scan and (scan.ended or (scan.unsaved() and not scan.uncounted))))
 
         while is_busy():
             await asyncio.sleep(0.02)
-
-    async def _until_out_of_time(self) -> None:
-        await self._out_of_time.wait()
 
     async def _keep_writing_aside(self) -> None:
         while True:
@@ -191,7 +188,7 @@ class _Bridge:
             await asyncio.sleep(_SAVE_EVERY_S)
 
     def _conclude(self, is_saved: bool) -> int:
-        on_disk = self._spool.holding.on_disk if is_saved else set()
+        on_disk = self._spool.buffer.on_disk if is_saved else set()
         for scan in self._assembly.scans:
             for kind, index, serial in scan.unsaved():
                 if serial not in on_disk:

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import fcntl
 import logging
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -12,12 +11,12 @@ import msgspec
 import tifffile
 
 from slicefarm.bridges.assembly import Aside, Assembly, Frame
-from slicefarm.bridges.holding import Holding, require_room
+from slicefarm.bridges.buffer import FrameBuffer, require_room
 from slicefarm.bridges.pixels import Packed, UnusableError
 from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.files import read_file, sync_directory, write_file
 from slicefarm.model.errors import Problem, invalid
-from slicefarm.model.paths import exists
+from slicefarm.model.paths import exists, locked
 from slicefarm.sources.output import whole_file
 
 log = logging.getLogger(__name__)
@@ -42,7 +41,7 @@ class Spool:
     def __init__(self, folder: Path, state: State, memory_bytes: int) -> None:
         self.folder, self.state = folder, state
         self.after_crash = not state.is_final
-        self.holding = Holding(folder / "frames", memory_bytes, state.next_serial)
+        self.buffer = FrameBuffer(folder / "frames", memory_bytes, state.next_serial)
         self._writer = ThreadPoolExecutor(1)  # One, so that a write that was cancelled cannot overtake the next.
         self.protocol_memory: Callable[[], tuple[bytes, list[Frame]]] | None = None
         self._saving, self._saved, self._save_fails = asyncio.Lock(), b"", False
@@ -56,7 +55,7 @@ class Spool:
                     scan.lose("may be live view", kind, index)
         unsaved = (serial for scan in assembly.scans for *_, serial in scan.unsaved())
         known = {*self.state.undecided, *unsaved, *(aside.serial for aside in assembly.aside)}
-        if strays := sorted(self.holding.on_disk - known):
+        if strays := sorted(self.buffer.on_disk - known):
             assembly.aside += [Aside("crash", serial, serial) for serial in strays]
             assembly.remark(f"{len(strays)} frames of unknown place go to aside/crash in the spool.")
         for draft in (self.folder / "frames").glob("*.draft"):
@@ -68,11 +67,11 @@ class Spool:
             if self.protocol_memory:
                 self.state.protocol, frames = self.protocol_memory()
                 self.state.undecided = [frame.serial for frame in frames if frame.serial is not None]
-            self.state.next_serial, self.state.is_final = self.holding.next_serial, is_final
+            self.state.next_serial, self.state.is_final = self.buffer.next_serial, is_final
             if (snapshot := msgspec.msgpack.encode(self.state)) == self._saved:
                 return True
             try:
-                await asyncio.get_running_loop().run_in_executor(self._writer, self._write_state, snapshot)
+                await asyncio.wrap_future(self._writer.submit(write_file, self.folder / "state", msgspec.Raw(snapshot)))
                 self._saved, self._save_fails = snapshot, False
             except OSError as error:
                 if not self._save_fails:
@@ -80,24 +79,21 @@ class Spool:
                 self._save_fails = True
             return not self._save_fails
 
-    def _write_state(self, snapshot: bytes) -> None:
-        write_file(self.folder / "state", msgspec.Raw(snapshot))
-
     async def write_aside(self, aside: Aside) -> str | None:
         """Turns a held frame into a TIFF file and releases it. Returns what went wrong, if anything did."""
         failure = None
         try:
-            if pixels := await self.holding.get(aside.serial):
+            if pixels := await self.buffer.get(aside.serial):
                 await asyncio.to_thread(self._write_tiff, aside, pixels)
             else:
                 failure = "it could not be held"
         except UnusableError as error:
             failure = str(error)
         except (OSError, Problem) as error:
-            if aside.serial in self.holding.on_disk:
+            if aside.serial in self.buffer.on_disk:
                 return f"{error}. It stays in the spool, and the next start puts it in aside/crash."
             failure = str(error)
-        self.holding.release(aside.serial)
+        self.buffer.release(aside.serial)
         return failure
 
     def _write_tiff(self, aside: Aside, pixels: Packed) -> None:
@@ -117,15 +113,14 @@ def open_spool(folder: Path, memory_bytes: int) -> Iterator[Spool]:
     with contextlib.ExitStack() as stack:
         try:
             folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-            fcntl.flock(stack.enter_context((folder / "lock").open("a")), fcntl.LOCK_EX | fcntl.LOCK_NB)
+            in_use = Problem(409, "in_use", f"Another bridge is using {folder}. Give each its own --spool.")
+            stack.enter_context(locked(folder / "lock", in_use))
             if not exists(folder / "state"):
                 if exists(folder / "frames"):
                     raise invalid(f"{folder} has a folder named frames, but is no spool. Give another --spool.")
                 write_file(folder / "state", State())
                 sync_directory(folder.parent)
             spool = Spool(folder, read_file(folder / "state", State), memory_bytes)
-        except BlockingIOError:
-            raise Problem(409, "in_use", f"Another bridge is using {folder}. Give each its own --spool.") from None
         except (OSError, DamagedError, UnusableError, msgspec.DecodeError) as error:
             raise invalid(f"Cannot use {folder} as a spool: {error}. Give another --spool.") from error
         yield spool

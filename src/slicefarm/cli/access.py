@@ -114,9 +114,6 @@ def roles(config: ConfigFile, out: Annotated[Path, typer.Option(metavar="FOLDER"
 
 
 def _save(path: Path, content: bytes) -> None:
-    from slicefarm.local.folder import write_private
+    from slicefarm.sources.output import write_private  # It brings numpy.
 
-    try:
-        write_private(path, content)
-    except OSError as error:
-        raise invalid(f"Cannot write {path}: {error.strerror}.") from error
+    write_private(path, content)

@@ -66,16 +66,16 @@ def _run(
     from slicefarm.net.memory_limit import allowed_bytes, free_bytes
 
     with _needing("dectris"):
-        from slicefarm.bridges.bridge import Operation, run_bridge
+        from slicefarm.bridges.bridge import RunOptions, run_bridge
         from slicefarm.bridges.choices import Choices
 
     choices = Choices(**{field.name: given[field.name] for field in dataclasses.fields(Choices)})
     memory_bytes = int(min(memory_mb * 1e6, 0.75 * allowed_bytes()) if memory_mb else free_bytes() / 2)
-    operation = Operation(cluster, spool, memory_bytes, drain_s=drain_s, **new_scans)
+    options = RunOptions(cluster, spool, memory_bytes, drain_s=drain_s, **new_scans)
     logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%Y-%m-%d %H:%M:%S", force=True)
     logging.getLogger("slicefarm.bridges").setLevel(logging.INFO)
     keep_freed_memory()  # Or each thread's arena keeps its own peak.
-    sys.exit(run_loop(run_bridge(connect, choices, operation)))
+    sys.exit(run_loop(run_bridge(connect, choices, options)))
 
 
 def dectris(
@@ -93,17 +93,17 @@ def dectris(
     """Stream a Dectris detector's series (Stream V2) to a cluster, scan after scan."""
     with _needing("dectris"):
         from slicefarm.bridges.dectris.listener import Listener
-        from slicefarm.bridges.dectris.series import Agreement
+        from slicefarm.bridges.dectris.series import SeriesOptions
 
     counts: dict[FrameKind, int | None] = {"darks": darks, "flats": flats}
-    agreement = Agreement(
+    options = SeriesOptions(
         order=_kinds(order) if order else (),
         counts={kind: count for kind, count in counts.items() if count},
         axis=axis,
         start_deg=rotation_start,
         step_deg=rotation_step,
     )
-    return functools.partial(Listener, address, channel, agreement)
+    return functools.partial(Listener, address, channel, options)
 
 
 def pva(

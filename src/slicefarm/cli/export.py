@@ -47,18 +47,18 @@ async def export(
     parts = [] if crop is None else _ranges(crop)
     with progress_bars() as bars:
         if frames:
-            record = await export_frames_async(client, scan, out, counter(bars, "Frames written"))
+            metadata = await export_frames_async(client, scan, out, counter(bars, "Frames written"))
         else:
             show = counter(bars, "Slices written")
-            record = await export_slices_async(
+            metadata = await export_slices_async(
                 client, scan, out, bits, grey_range, show, crop=parts, bin=bin, unit=unit
             )
-    warn(record.warnings)
-    what = "the frames" if frames else f"all {record.recipe.settings.rows:,} slices"
-    what = f"{' x '.join(map(str, region.shape))} voxels" if (region := record.request.region) else what
-    span = record.grey_range
+    warn(metadata.warnings)
+    what = "the frames" if frames else f"all {metadata.recipe.settings.rows:,} slices"
+    what = f"{' x '.join(map(str, region.shape))} voxels" if (region := metadata.request.region) else what
+    span = metadata.grey_range
     grey = f" Grey levels 0 to {2**bits - 1} stand for {span[0]:.6g} to {span[1]:.6g}." if span else ""
-    typer.echo(f"{out} holds {what} of {record.request.title}.{grey}")
+    typer.echo(f"{out} holds {what} of {metadata.request.title}.{grey}")
 
 
 def _ranges(crop: str) -> list[slice]:

@@ -16,14 +16,16 @@ P = ParamSpec("P")
 T = TypeVar("T")
 
 
-def _blocking(
+def blocking(
     method: Callable[Concatenate[AsyncClient, P], Coroutine[Any, Any, T]],
 ) -> Callable[Concatenate["Client", P], T]:
-    @functools.wraps(method)
-    def call(self: "Client", /, *args: P.args, **kwargs: P.kwargs) -> T:
-        return self._run(method(self._client, *args, **kwargs))
+    """Makes a coroutine of an `AsyncClient` into a function of a `Client`."""
 
-    return call
+    @functools.wraps(method)
+    def call(client: "Client", *args: P.args, **kwargs: P.kwargs) -> T:
+        return client._run(method(client._client, *args, **kwargs))
+
+    return call  # type: ignore[return-value]  # The client may be given by name.
 
 
 class Client:
@@ -64,32 +66,32 @@ class Client:
             self._run(self._disconnect())
             self._stop_loop()
 
-    open = _blocking(AsyncClient.open)
-    dry_run = _blocking(AsyncClient.dry_run)
-    put_frame = _blocking(AsyncClient.put_frame)
-    put_bslz4_frame = _blocking(AsyncClient.put_bslz4_frame)
-    rerun = _blocking(AsyncClient.rerun)
-    frame = _blocking(AsyncClient.frame)
-    scans = _blocking(AsyncClient.scans)
-    recipe = _blocking(AsyncClient.recipe)
-    report = _blocking(AsyncClient.report)
-    status = _blocking(AsyncClient.status)
-    wait = _blocking(AsyncClient.wait)
-    slice = _blocking(AsyncClient.slice)
-    slice_file = _blocking(AsyncClient.slice_file)
-    volume = _blocking(AsyncClient.volume)
-    preview = _blocking(AsyncClient.preview)
-    overview = _blocking(AsyncClient.overview)
-    publications = _blocking(AsyncClient.publications)
-    cancel = _blocking(AsyncClient.cancel)
-    delete = _blocking(AsyncClient.delete)
-    archive = _blocking(AsyncClient.archive)
-    drain = _blocking(AsyncClient.drain)
-    retire = _blocking(AsyncClient.retire)
-    cluster = _blocking(AsyncClient.cluster)
-    issue_token = _blocking(AsyncClient.issue_token)
-    tokens = _blocking(AsyncClient.tokens)
-    revoke_token = _blocking(AsyncClient.revoke_token)
+    open = blocking(AsyncClient.open)
+    dry_run = blocking(AsyncClient.dry_run)
+    put_frame = blocking(AsyncClient.put_frame)
+    put_bslz4_frame = blocking(AsyncClient.put_bslz4_frame)
+    rerun = blocking(AsyncClient.rerun)
+    frame = blocking(AsyncClient.frame)
+    scans = blocking(AsyncClient.scans)
+    recipe = blocking(AsyncClient.recipe)
+    report = blocking(AsyncClient.report)
+    status = blocking(AsyncClient.status)
+    wait = blocking(AsyncClient.wait)
+    slice = blocking(AsyncClient.slice)
+    slice_file = blocking(AsyncClient.slice_file)
+    volume = blocking(AsyncClient.volume)
+    preview = blocking(AsyncClient.preview)
+    overview = blocking(AsyncClient.overview)
+    publications = blocking(AsyncClient.publications)
+    cancel = blocking(AsyncClient.cancel)
+    delete = blocking(AsyncClient.delete)
+    archive = blocking(AsyncClient.archive)
+    drain = blocking(AsyncClient.drain)
+    retire = blocking(AsyncClient.retire)
+    cluster = blocking(AsyncClient.cluster)
+    issue_token = blocking(AsyncClient.issue_token)
+    tokens = blocking(AsyncClient.tokens)
+    revoke_token = blocking(AsyncClient.revoke_token)
 
     def run(self, work: Callable[[AsyncClient], Coroutine[Any, Any, T]]) -> T:
         """Runs code that is written for `AsyncClient`."""

@@ -3,7 +3,6 @@
 The frames are copied, so the new scan does not depend on the earlier one, which may then be deleted.
 """
 
-import asyncio
 from collections.abc import Container
 from dataclasses import dataclass
 from typing import Any
@@ -11,6 +10,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from slicefarm.client.asynchronous import AsyncClient
+from slicefarm.client.tasks import all_of
 from slicefarm.model.errors import invalid
 from slicefarm.model.recipe import Recipe, without_center_doubts
 from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings
@@ -64,12 +64,7 @@ class Reuse:
                 if only is None or (kind, index) in only:
                     await client.put_frame(scan, kind, index, await client.frame(lender, kind, index, settings))
 
-        copiers = [asyncio.create_task(copy()) for _ in range(_AT_ONCE)]
-        try:
-            await asyncio.gather(*copiers)
-        finally:
-            for copier in copiers:
-                copier.cancel()
+        await all_of(copy() for _ in range(_AT_ONCE))
 
 
 def _center(name: str, earlier: Recipe, own: ScanSettings) -> float:

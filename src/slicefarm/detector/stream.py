@@ -11,6 +11,7 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 from slicefarm.client import AsyncClient
+from slicefarm.client.tasks import all_of
 from slicefarm.detector.report import Delivery
 from slicefarm.detector.schedule import Exposure
 from slicefarm.model.scan import FrameKind, ScanSettings
@@ -47,11 +48,5 @@ async def stream(
 
     count = min(max(_HELD_BYTES // settings.frame_bytes, _STREAMS[0]), _STREAMS[-1])
     with ThreadPoolExecutor(readers) as reader:  # Only compressed frames gain from more than one.
-        streams = [asyncio.create_task(one_stream(reader)) for _ in range(count)]
-        try:
-            await asyncio.gather(*streams)
-        finally:
-            for task in streams:
-                task.cancel()
-            await asyncio.wait(streams)
+        await all_of(one_stream(reader) for _ in range(count))
     return deliveries

@@ -9,8 +9,6 @@ Nothing here replaces or removes anything outside that folder, and the folder is
 
 import contextlib
 import errno
-import fcntl
-import os
 import shutil
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -18,12 +16,12 @@ from pathlib import Path
 
 import msgspec
 
-from slicefarm.export.formats.tiff import RECORD_FOLDER
+from slicefarm.export.formats.tiff import METADATA_FOLDER
 from slicefarm.export.formats.volume import Volume
+from slicefarm.export.metadata import GreyRange, Metadata, Request
 from slicefarm.export.pieces import Receipt
-from slicefarm.export.record import GreyRange, Record, Request
 from slicefarm.model.errors import Problem, invalid
-from slicefarm.model.paths import exists, is_dir
+from slicefarm.model.paths import exists, is_dir, locked
 from slicefarm.sources.output import sync_result, whole_file
 
 _UNFINISHED = "unfinished"
@@ -55,17 +53,17 @@ class Draft:
         self.claimed: list[Slab] = []
         """What earlier runs say that they wrote."""
 
-    def take_up(self) -> Record | None:
-        """Starts the draft, or carries on with it. Gives the record if the export turns out to be finished."""
+    def take_up(self) -> Metadata | None:
+        """Starts the draft, or carries on with it. Gives the metadata if the export turns out to be finished."""
         if exists(self._progress):
             self._read_progress()
         elif any(not name.startswith(f".{_PROGRESS}") for name in contents(self._folder)):
             raise in_the_way(self._folder, "is not an export")
         if exists(self._whole):
             self._hand_over()
-        if record := _finished(self._out, self._request, self._kind):
+        if metadata := _finished(self._out, self._request, self._kind):
             shutil.rmtree(self._folder)
-            return record
+            return metadata
         self.restart(self.grey_range, self.claimed)
         return None
 
@@ -95,9 +93,9 @@ class Draft:
 
     def finish(self) -> None:
         sync_tree(self.root)
-        if (record := self._kind.beside(self.root)) and (target := self._kind.beside(self._out)):
+        if (metadata := self._kind.beside(self.root)) and (target := self._kind.beside(self._out)):
             _require_no_other(target)
-            record.replace(target)
+            metadata.replace(target)
         self.root.rename(self._whole)
         self._hand_over()
         shutil.rmtree(self._folder)
@@ -118,8 +116,8 @@ class Draft:
     def _hand_over(self) -> None:
         """A folder that the user made is filled, not replaced: it may be a mount point, or have rights of its own."""
         if filling := self._kind.is_folder and is_dir(self._out):
-            record_last = sorted(self._whole.iterdir(), key=lambda path: path.name in (".zattrs", RECORD_FOLDER))
-            moves = [(path, self._out / path.name) for path in record_last]
+            metadata_last = sorted(self._whole.iterdir(), key=lambda path: path.name in (".zattrs", METADATA_FOLDER))
+            moves = [(path, self._out / path.name) for path in metadata_last]
         else:
             moves = [(self._whole, self._out)]
         for _, target in moves:
@@ -133,24 +131,24 @@ class Draft:
 
 
 @contextlib.contextmanager
-def drafting(out: Path, request: Request, kind: type[Volume]) -> Iterator[Draft | Record]:
-    """Yields the draft, which no other export can use meanwhile, or the record if OUT already is this very export."""
+def drafting(out: Path, request: Request, kind: type[Volume]) -> Iterator[Draft | Metadata]:
+    """Yields the draft, which no other export can use meanwhile, or the metadata if OUT already is this very export."""
     with writing_to(out):
         out = out.expanduser().resolve()
         folder = out.parent / f"{out.name}.{_UNFINISHED}"
         if kind.is_folder and is_dir(out) and not exists(folder):
             folder = out / _UNFINISHED
-        if not exists(folder) and (record := _finished(out, request, kind)):
-            yield record
+        if not exists(folder) and (metadata := _finished(out, request, kind)):
+            yield metadata
             return
         folder.mkdir(parents=True, exist_ok=True)
-        with _locked(folder):
+        with locked(folder, Problem(409, "in_the_way", f"Another export is writing {folder} just now.")):
             draft = Draft(out, folder, request, kind)
-            record = draft.take_up()
+            metadata = draft.take_up()
             try:
-                yield record or draft
+                yield metadata or draft
             except BaseException:
-                if not record:
+                if not metadata:
                     draft.drop_if_empty()
                 raise
 
@@ -164,30 +162,30 @@ def writing_to(out: Path) -> Iterator[None]:
         raise invalid(f"Cannot write {out}: {error.strerror or error}. {advice}") from error
 
 
-def _finished(out: Path, request: Request, kind: type[Volume]) -> Record | None:
+def _finished(out: Path, request: Request, kind: type[Volume]) -> Metadata | None:
     """None if OUT is free. Raises if it holds anything but this export."""
-    if not exists(out) and (record_file := kind.beside(out)):
-        _require_no_other(record_file)
+    if not exists(out) and (metadata_file := kind.beside(out)):
+        _require_no_other(metadata_file)
     if not exists(out) or (kind.is_folder and is_dir(out) and contents(out) <= {_UNFINISHED}):
         return None
     try:
-        record = kind.read_record(out)
+        metadata = kind.read_metadata(out)
     except (OSError, LookupError, TypeError, msgspec.DecodeError) as error:
         if isinstance(error, OSError) and error.errno in (errno.EACCES, errno.EIO, errno.ESTALE):
             raise  # It may well be a whole export.
         raise in_the_way(out, "holds something other than a whole export") from error
-    if record.request != request:
-        raise in_the_way(out, f"is an export {record.request.unlike(request)}")
-    return record
+    if metadata.request != request:
+        raise in_the_way(out, f"is an export {metadata.request.unlike(request)}")
+    return metadata
 
 
-def _require_no_other(record_file: Path) -> None:
-    """Only a record that has outlived its export may be replaced."""
+def _require_no_other(metadata_file: Path) -> None:
+    """Only metadata that has outlived its export may be replaced."""
     try:
-        if exists(record_file):
-            msgspec.json.decode(record_file.read_bytes(), type=Record)
+        if exists(metadata_file):
+            msgspec.json.decode(metadata_file.read_bytes(), type=Metadata)
     except (msgspec.DecodeError, UnicodeError) as error:
-        raise in_the_way(record_file, "is not an export's record") from error
+        raise in_the_way(metadata_file, "is not an export's metadata") from error
 
 
 def contents(folder: Path) -> set[str]:
@@ -196,19 +194,6 @@ def contents(folder: Path) -> set[str]:
 
 def in_the_way(path: Path, why: str) -> Problem:
     return Problem(409, "in_the_way", f"{path} {why}, and was left as it is. Export somewhere else.")
-
-
-@contextlib.contextmanager
-def _locked(folder: Path) -> Iterator[None]:
-    descriptor = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError as error:
-            raise Problem(409, "in_the_way", f"Another export is writing {folder} just now.") from error
-        yield
-    finally:
-        os.close(descriptor)
 
 
 def sync_tree(root: Path) -> None:

@@ -16,7 +16,6 @@ import numpy as np
 from slicefarm.blobs.strips import Image
 from slicefarm.client import AsyncClient
 from slicefarm.client.packed import STREAMS
-from slicefarm.export.bands import Bands, bands_of
 from slicefarm.export.region import Region
 from slicefarm.model.api import ScanStatus
 from slicefarm.model.errors import Problem
@@ -36,11 +35,10 @@ class Feed:
         scan: str,
         recipe: Recipe,
         slab_rows: int,
-        band_lines: int,
         region: Region | None = None,
     ) -> None:
         self._reader = client.slice_reader(scan, recipe.settings.slice_bytes)
-        self._scan, self._band_lines, self._is_whole = scan, band_lines, not region
+        self._scan, self._is_whole = scan, not region
         self._region, side = region or Region.whole(recipe), recipe.settings.slice_columns
         self._published = {row: asyncio.Event() for row in self._region.slices_of(range(self._region.shape[0]))}
         self._read_shape = region.bin if region else slab_rows, side, side
@@ -65,8 +63,9 @@ class Feed:
         for row in self._region.slices_of(rows):
             await self._published[row].wait()
 
-    async def take(self, rows: range, work: Callable[[Bands], T]) -> T:
-        """Has a thread do `work` on a published slab, whose slices have all matched their digests."""
+    async def take(self, rows: range, work: Callable[[Image], T]) -> T:
+        """Has a thread do `work` on a slab, once its slices are published and have matched their digests."""
+        await self.until_published(rows)
         async with self._room:
             buffer = self._idle.pop() if self._idle else _whole_pages(self._read_shape)
             if self._is_whole:
@@ -76,7 +75,7 @@ class Feed:
                 for row, plane in zip(rows, slab, strict=True):
                     await self._reader.read(dict(zip(self._region.slices_of(range(row, row + 1)), buffer, strict=True)))
                     plane[:] = await asyncio.wrap_future(self._writers.submit(self._region.plane, buffer))
-            outcome = await asyncio.wrap_future(self._writers.submit(work, bands_of(slab, self._band_lines)))
+            outcome = await asyncio.wrap_future(self._writers.submit(work, slab))
             self._idle.append(buffer)
             return outcome
 

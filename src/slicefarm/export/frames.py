@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import h5py
-import msgspec
+from msgspec.structs import replace
 
 from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.format import Bytes
@@ -16,17 +16,9 @@ from slicefarm.client import AsyncClient
 from slicefarm.client.volumes import POLL_S
 from slicefarm.export.draft import Draft, drafting
 from slicefarm.export.formats import format_of
-from slicefarm.export.formats.hdf5 import Hdf5, write_record
+from slicefarm.export.formats.hdf5 import Hdf5, write_metadata
+from slicefarm.export.metadata import INCOMPLETE, Metadata, OnProgress, Request, first_row, metadata_of, unwatched
 from slicefarm.export.pieces import Piece, write_piece
-from slicefarm.export.record import (
-    INCOMPLETE,
-    OnProgress,
-    Record,
-    Request,
-    first_row,
-    record_of,
-    unwatched,
-)
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.scan import FRAME_KINDS, MAX_NOTES, FrameKind, ScanSettings
 from slicefarm.sources.dxchange import lay_out_dxchange
@@ -34,7 +26,7 @@ from slicefarm.sources.dxchange import lay_out_dxchange
 
 async def export_frames_async(
     client: AsyncClient, scan: str, out: Path | str, on_progress: OnProgress = unwatched
-) -> Record:
+) -> Metadata:
     """Writes the frames that a scan's slices are made from, with its settings, to the `.h5` file `out`.
 
     It waits until the scan has ended. A stalled or cancelled one gives the frames that it has, marked incomplete.
@@ -55,7 +47,7 @@ async def export_frames_async(
     whole = (await client.recipe(owner)).settings
     if lender:
         await client.status(lender)  # It may be deleted.
-        whole = msgspec.structs.replace(
+        whole = replace(
             whole,
             flats=recipe.settings.flats,
             darks=recipe.settings.darks,
@@ -73,8 +65,8 @@ async def export_frames_async(
     lost = recipe.settings.lost_frames + never_came
     request = Request(scan=scan, scan_id=recipe.id, content="frames", missing_frames=lost)
     marks = [f"{INCOMPLETE}: {never_came:,} of the scan's frames never came."] if never_came else []
-    record = record_of(request, recipe, warnings=marks)
-    settings = msgspec.structs.replace(
+    metadata = metadata_of(request, recipe, warnings=marks)
+    settings = replace(
         recipe.settings if origin else recipe.settings.without(missing),
         lost_frames=lost,
         notes=tuple(dict.fromkeys([*marks, *recipe.center_doubts, *recipe.settings.notes]))[:MAX_NOTES],
@@ -82,24 +74,24 @@ async def export_frames_async(
     rows = slice(first_row(recipe), first_row(recipe) + settings.rows)
     done = itertools.count(1)
     with drafting(Path(out), request, Hdf5) as draft, ThreadPoolExecutor(1) as thread:
-        if isinstance(draft, Record):
+        if isinstance(draft, Metadata):
             return draft
-        for kind, start in (await asyncio.wrap_future(thread.submit(_lay_out, draft, settings, record))).items():
+        for kind, start in (await asyncio.wrap_future(thread.submit(_lay_out, draft, settings, metadata))).items():
             offsets = {index: start + place * settings.frame_bytes for place, index in enumerate(saved[kind])}
             holder = lender if lender and kind != "projections" else owner
             with contextlib.closing(client.fetcher(holder, kind, whole.frame_bytes)) as fetcher:
                 write = functools.partial(_write, draft.root, whole, rows, offsets)
                 await fetcher.fetch(offsets, write, lambda: on_progress(next(done), settings.frames))
         await asyncio.wrap_future(thread.submit(draft.finish))
-    return record
+    return metadata
 
 
-def _lay_out(draft: Draft, settings: ScanSettings, record: Record) -> dict[FrameKind, int]:
+def _lay_out(draft: Draft, settings: ScanSettings, metadata: Metadata) -> dict[FrameKind, int]:
     """Writes all but the pixels, and gives where each kind's start. Whatever an earlier run left is removed."""
     draft.clear()
     draft.require_room(settings.frames * settings.frame_bytes)
     with draft.root.open("w+b") as stream, h5py.File(stream, "w") as file:
-        write_record(file, record)
+        write_metadata(file, metadata)
         return {kind: frames.id.get_offset() for kind, frames in lay_out_dxchange(file, settings).items()}
 
 

@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from slicefarm.export.record import GreyRange
+from slicefarm.export.metadata import GreyRange
 from slicefarm.model.errors import invalid
 
 _SAMPLED_ROWS = 16

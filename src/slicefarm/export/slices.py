@@ -13,13 +13,12 @@ from slicefarm.blobs.strips import Image
 from slicefarm.client import AsyncClient
 from slicefarm.client.tasks import all_of
 from slicefarm.export import grey
-from slicefarm.export.bands import Band, Bands, bands_of
 from slicefarm.export.draft import Draft, Slab, drafting, sync_tree, writing_to
 from slicefarm.export.feed import Feed, sized_recipe
 from slicefarm.export.formats import format_of
-from slicefarm.export.formats.volume import Volume
+from slicefarm.export.formats.volume import Band, Volume
+from slicefarm.export.metadata import GreyRange, Metadata, OnProgress, Request, metadata_of, unwatched
 from slicefarm.export.pieces import is_intact, write_piece
-from slicefarm.export.record import GreyRange, OnProgress, Record, Request, record_of, unwatched
 from slicefarm.export.region import Unit, region_of
 from slicefarm.model.errors import invalid
 from slicefarm.model.paths import exists
@@ -41,7 +40,7 @@ async def export_slices_async(
     crop: Sequence[slice] = (),
     bin: int = 1,
     unit: Unit = "1/pixel",
-) -> Record:
+) -> Metadata:
     """Writes every slice to `out`: an `.h5` or `.npy` file, a `.zarr` folder, or any other folder for a TIFF stack.
 
     It follows a scan that is still running. `out` appears once it is whole, and after any interruption the same call
@@ -63,10 +62,9 @@ async def export_slices_async(
         grey_range=asked_range,
         region=region_of(recipe, crop, bin, unit),
     )
-    layout = kind(request, recipe, None)
-    feed = Feed(client, scan, recipe, layout.slab_rows, layout.band_lines, request.region)
+    feed = Feed(client, scan, recipe, kind(request, recipe, None).slab_rows, request.region)
     with drafting(Path(out), request, kind) as draft, ThreadPoolExecutor(_THREADS) as threads, contextlib.closing(feed):
-        if isinstance(draft, Record):
+        if isinstance(draft, Metadata):
             return draft
         return await _Export(client, request, recipe, kind, draft, feed, threads, on_progress).run()
 
@@ -78,14 +76,14 @@ def convert(slices: Image, recipe: Recipe, name: str, out: Path) -> None:
     volume = format_of(out)(request, recipe, None)
 
     def write(rows: range) -> tuple[float, float]:
-        for piece in volume.pieces(rows, bands_of(slab := slices[rows.start : rows.stop], volume.band_lines)):
+        for piece in volume.pieces(rows, volume.bands(slab := slices[rows.start : rows.stop])):
             write_piece(out, piece)
         return _extremes(slab)
 
     with writing_to(out), ThreadPoolExecutor(_THREADS) as threads:
         volume.prepare(out)
         lows, highs = zip(*threads.map(write, volume.slabs()), strict=True)
-        volume.describe(out, record_of(request, recipe, None, (min(lows), max(highs))))
+        volume.describe(out, metadata_of(request, recipe, None, (min(lows), max(highs))))
         sync_tree(out)
 
 
@@ -100,7 +98,7 @@ class _Export:
     threads: ThreadPoolExecutor
     on_progress: OnProgress
 
-    async def run(self) -> Record:
+    async def run(self) -> Metadata:
         self.on_progress(0, self._volume().shape[0])
         outcomes: list[Any] = await all_of([self.feed.follow(), self._write_in_one_grey_range()])
         slabs: list[Slab] = outcomes[1]
@@ -108,10 +106,10 @@ class _Export:
         if clipped := sum(slab.clipped for slab in slabs):
             warnings.append(f"{clipped:,} voxels lie outside the grey range, and were clipped to its ends.")
         final_recipe = await self.client.recipe(self.request.scan)  # The centre and the flaws come late.
-        record = record_of(self.request, final_recipe, self.draft.grey_range, _value_range(slabs), warnings)
-        await self._in_thread(self._volume().describe, self.draft.root, record)
+        metadata = metadata_of(self.request, final_recipe, self.draft.grey_range, _value_range(slabs), warnings)
+        await self._in_thread(self._volume().describe, self.draft.root, metadata)
         await self._in_thread(self.draft.finish)
-        return record
+        return metadata
 
     async def _write_in_one_grey_range(self) -> list[Slab]:
         """A range guessed from some rows usually spares a pass. If it clips anything, the true one takes its place."""
@@ -124,15 +122,8 @@ class _Export:
         return slabs
 
     async def _guess_grey_range(self) -> GreyRange:
-        def measure(bands: Bands) -> tuple[float, float]:
-            lows, highs = zip(*map(_extremes, bands), strict=True)
-            return min(lows), max(highs)
-
-        async def extremes(row: int) -> tuple[float, float]:
-            await self.feed.until_published(rows := range(row, row + 1))
-            return await self.feed.take(rows, measure)
-
-        lows, highs = zip(*await all_of(map(extremes, grey.sampled_rows(self._volume().shape[0]))), strict=True)
+        sampled = (range(row, row + 1) for row in grey.sampled_rows(self._volume().shape[0]))
+        lows, highs = zip(*await all_of(self.feed.take(rows, _extremes) for rows in sampled), strict=True)
         return grey.with_headroom(min(lows), max(highs), self.request.bits or 16)
 
     async def _write_volume(self) -> list[Slab]:
@@ -157,7 +148,7 @@ class _Export:
     def _is_intact(self, slab: Slab) -> bool:
         return all(is_intact(self.draft.root, receipt) for receipt in slab.receipts)
 
-    def _write_slab(self, volume: Volume, rows: range, bands: Bands) -> Slab:
+    def _write_slab(self, volume: Volume, rows: range, pixels: Image) -> Slab:
         seen: list[tuple[float, float, int]] = []
 
         def as_stored(band: Band) -> Band:
@@ -166,7 +157,8 @@ class _Export:
             seen.append((low, high, clipped))
             return grey.to_levels(band, span, volume.dtype) if span else band
 
-        write, pieces = functools.partial(write_piece, self.draft.root), volume.pieces(rows, map(as_stored, bands))
+        pieces = volume.pieces(rows, map(as_stored, volume.bands(pixels)))
+        write = functools.partial(write_piece, self.draft.root)
         receipts = list(self.threads.map(write, pieces) if volume.has_independent_pieces else map(write, pieces))
         lows, highs, clipped = zip(*seen, strict=True)
         self.draft.note(slab := Slab(rows.start, min(lows), max(highs), sum(clipped), receipts))

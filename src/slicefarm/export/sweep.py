@@ -13,7 +13,7 @@ from slicefarm.client import AsyncClient
 from slicefarm.client.tasks import all_of
 from slicefarm.export.draft import contents, in_the_way, writing_to
 from slicefarm.export.feed import Feed
-from slicefarm.export.record import OnProgress
+from slicefarm.export.metadata import OnProgress
 from slicefarm.model.errors import invalid
 from slicefarm.model.paths import exists
 from slicefarm.model.recipe import MAX_SWEEP_CENTERS, Sweep
@@ -24,11 +24,9 @@ _SHOWN_QUANTILES = 0.001, 0.9995
 _ABOUT = "sweep.txt"
 
 
-def plan_sweep(
-    settings: ScanSettings, row: int | None, around: float | None, width: float, step: float, first_row: int = 0
-) -> Sweep:
+def plan_sweep(settings: ScanSettings, row: int | None, around: float | None, width: float, step: float) -> Sweep:
     """Centres up to `width` to each side of `around`, as far as they are on the detector."""
-    rows, last = range(first_row, first_row + settings.rows), settings.columns - 1
+    rows, last = range(settings.rows), settings.columns - 1
     if not (_FINEST_STEP <= step < math.inf and 0 <= width < math.inf):
         raise invalid(f"A sweep needs a width of 0 or more and a step of {_FINEST_STEP} or more.")
     if around is None:
@@ -91,10 +89,10 @@ class Pictures:
         middle = settings.rows // 2
 
         async def save(index: int) -> None:
-            await feed.take(range(index, index + 1), lambda bands: self.save(index, next(bands)[0]))
+            await feed.take(range(index, index + 1), lambda slab: self.save(index, slab[0]))
             on_progress(next(done), settings.rows)
 
-        with contextlib.closing(Feed(client, swept, recipe, slab_rows=1, band_lines=settings.slice_columns)) as feed:
+        with contextlib.closing(Feed(client, swept, recipe, slab_rows=1)) as feed:
             await feed.follow()
             await save(middle)
             await all_of(save(index) for index in range(settings.rows) if index != middle)

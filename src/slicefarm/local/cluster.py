@@ -11,7 +11,7 @@ import msgspec
 from slicefarm.client.access import operator_access
 from slicefarm.local.archive import create_archive, refuse_to_share, refuse_to_strand
 from slicefarm.local.catalog import archived_scans
-from slicefarm.local.folder import Folder, occupying, write_private
+from slicefarm.local.folder import Folder, occupying
 from slicefarm.local.layout import lay_out, numbered
 from slicefarm.local.limits import raise_open_file_limit
 from slicefarm.local.plan import MAX_NODES_IN_A_ROLE, LocalPlan
@@ -24,6 +24,7 @@ from slicefarm.model.paths import exists
 from slicefarm.model.records import Header
 from slicefarm.model.roles import Role
 from slicefarm.net.keys import for_role
+from slicefarm.sources.output import write_private
 
 __all__ = ["LocalPlan", "local_cluster"]
 
@@ -89,18 +90,18 @@ def _program(folder: Folder, name: str, module: str, *arguments: str, config: Pa
     return Program(name, argv, folder.logs / f"{name}.log")
 
 
-def _description(folder: Folder, config: ClusterConfig, nodes: list[Program], roles: dict[str, Role]) -> bytes:
-    description = {
-        **msgspec.to_builtins(operator_access(config)),
-        "nodes": [
-            {
-                "name": node.name,
-                "role": roles[node.name],
-                "pid": node.pid,
-                "data_dir": str(folder.path / node.name),
-                "argv": node.argv,
-            }
-            for node in nodes
-        ],
-    }
-    return msgspec.json.format(msgspec.json.encode(description)) + b"\n"
+def _description(folder: Folder, config: ClusterConfig, programs: list[Program], roles: dict[str, Role]) -> bytes:
+    nodes = [
+        {
+            "name": one.name,
+            "role": roles[one.name],
+            "pid": one.pid,
+            "data_dir": str(folder.path / one.name),
+            "argv": one.argv,
+        }
+        for one in programs
+    ]
+    return (
+        msgspec.json.format(msgspec.json.encode(msgspec.to_builtins(operator_access(config)) | {"nodes": nodes}))
+        + b"\n"
+    )

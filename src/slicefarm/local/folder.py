@@ -1,10 +1,7 @@
 """The folder of a local cluster: its files, and the lock that lets one cluster at a time use it."""
 
 import contextlib
-import fcntl
-import os
 import re
-import tempfile
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -17,7 +14,7 @@ from slicefarm.ledger.formats import STAMP_FILE, read_stamp, stamp_folder
 from slicefarm.model.config import load_config
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, invalid
-from slicefarm.model.paths import exists, is_file
+from slicefarm.model.paths import exists, is_file, locked
 from slicefarm.model.roles import Role
 
 _LOG_NAME = re.compile(r"((ledger|coordinator|store|node-store|worker)-\d+|link)\.log")
@@ -61,21 +58,17 @@ def occupying(directory: Path) -> Iterator[Folder]:
     The folder may be the user's own, so its mode and the files that `up` did not write are left alone.
     """
     folder = Folder(directory.resolve())
-    try:
-        folder.path.mkdir(mode=0o700, parents=True, exist_ok=True)
-        folder.logs.mkdir(mode=0o700, exist_ok=True)
-        for log in folder.logs.iterdir():
-            if _LOG_NAME.fullmatch(log.name) and is_file(log) and log.stat().st_mode & 0o077:
-                log.chmod(0o600)
-        (folder.path / "lock").touch(mode=0o600)
-        lock = (folder.path / "lock").open("a")
-    except OSError as error:
-        raise invalid(f"Cannot keep a cluster in {directory}: {error.strerror}. Choose another folder.") from error
-    with lock:
+    running = _in_use(f"A cluster is already running in {folder.path}. Stop it, or use another folder.")
+    with contextlib.ExitStack() as lock:
         try:
-            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise _in_use(f"A cluster is already running in {folder.path}. Stop it, or use another folder.") from None
+            folder.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+            folder.logs.mkdir(mode=0o700, exist_ok=True)
+            for log in folder.logs.iterdir():
+                if _LOG_NAME.fullmatch(log.name) and is_file(log) and log.stat().st_mode & 0o077:
+                    log.chmod(0o600)
+            lock.enter_context(locked(folder.path / "lock", running))
+        except OSError as error:
+            raise invalid(f"Cannot keep a cluster in {directory}: {error.strerror}. Choose another folder.") from error
         if not exists(folder.config_file) and exists(folder.path / STAMP_FILE) and not read_stamp(folder.path):
             raise _in_the_way(folder.path / STAMP_FILE)
         for file in (folder.role_file(role) for role in get_args(Role) if role != "coordinator"):
@@ -91,20 +84,6 @@ def occupying(directory: Path) -> Iterator[Folder]:
             yield folder
         finally:
             _remove_own_cluster_file(folder)
-
-
-def write_private(path: Path, content: bytes) -> None:
-    """Replaces the file whole at once, for its owner only. It is synced, since the secret cannot be made again."""
-    with tempfile.NamedTemporaryFile(dir=path.parent, prefix=f".{path.name}.", delete=False) as draft:
-        draft.write(content)
-        draft.flush()
-        os.fsync(draft.fileno())
-    Path(draft.name).replace(path)
-    parent = os.open(path.parent, os.O_RDONLY)
-    try:
-        os.fsync(parent)
-    finally:
-        os.close(parent)
 
 
 def _remove_own_cluster_file(folder: Folder) -> None:

@@ -1,10 +1,15 @@
-"""Asking what is at a path. These raise if the disk cannot tell, since a file that is out of reach is not gone.
+"""Asking what is at a path, and locking it.
 
+The questions raise if the disk cannot tell, since a file that is out of reach is not gone.
 From Python 3.14 on, the methods of `Path` with the same names answer False after any error, as `os.path` always has.
 """
 
+import contextlib
 import errno
+import fcntl
+import os
 import stat
+from collections.abc import Iterator
 from pathlib import Path
 
 _NOTHING_THERE = (errno.ENOENT, errno.ENOTDIR)
@@ -20,6 +25,20 @@ def is_file(path: Path) -> bool:
 
 def is_dir(path: Path) -> bool:
     return stat.S_ISDIR(_mode(path))
+
+
+@contextlib.contextmanager
+def locked(path: Path, refusal: Exception) -> Iterator[None]:
+    """Locks a folder, or a file that it creates if need be. It raises `refusal` if another has the lock."""
+    descriptor = os.open(path, os.O_RDONLY if is_dir(path) else os.O_WRONLY | os.O_CREAT, 0o600)
+    try:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise refusal from None
+        yield
+    finally:
+        os.close(descriptor)
 
 
 def _mode(path: Path, follow_symlinks: bool = True) -> int:

@@ -17,20 +17,26 @@ from slicefarm.model.paths import exists, is_dir, is_file
 
 
 @contextlib.contextmanager
-def whole_file(path: Path) -> Iterator[BinaryIO]:
+def whole_file(path: Path, mode: int = 0o666) -> Iterator[BinaryIO]:
     """Yields a new file that replaces `path` once the block has ended well."""
     with refusing_unwritable(path):
         if exists(path) and not is_file(path):
             raise invalid(f"Cannot write {path}, which is a folder or a device. Give the name of a file.")
         partial = path.with_name(f".{path.name[:50]}.{secrets.token_hex(4)}.partial")  # Fits wherever `path` does.
         with contextlib.ExitStack() as cleanup:
-            stream = cleanup.enter_context(partial.open("w+b"))
+            partial.touch(mode, exist_ok=False)
             cleanup.callback(partial.unlink, missing_ok=True)
-            yield stream
+            yield (stream := cleanup.enter_context(partial.open("r+b")))
             stream.flush()
             os.fsync(stream.fileno())
             partial.replace(path)
         sync_result(path.parent)
+
+
+def write_private(path: Path, content: bytes) -> None:
+    """For its owner only."""
+    with whole_file(path, 0o600) as stream:
+        stream.write(content)
 
 
 @contextlib.contextmanager

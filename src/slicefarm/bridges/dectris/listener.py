@@ -13,7 +13,7 @@ from zmq.utils.monitor import parse_monitor_message
 from slicefarm.bridges.assembly import Frame
 from slicefarm.bridges.bridge import Intake
 from slicefarm.bridges.dectris.messages import Image, Start, decode
-from slicefarm.bridges.dectris.series import Agreement, Memory, Sorter
+from slicefarm.bridges.dectris.series import Memory, SeriesOptions, Sorter
 from slicefarm.bridges.pixels import UnusableError
 from slicefarm.model.errors import invalid
 
@@ -38,9 +38,9 @@ _OPTIONS = {
 
 
 class Listener:
-    def __init__(self, address: str, channel: str | None, agreement: Agreement, intake: Intake) -> None:
+    def __init__(self, address: str, channel: str | None, options: SeriesOptions, intake: Intake) -> None:
         self._url, self._channel, self._intake = _url(address), channel, intake
-        self._sorter = Sorter(intake.assembly, agreement, intake.recall(Memory) or Memory())
+        self._sorter = Sorter(intake.assembly, options, intake.recall(Memory) or Memory())
         self._connected = False
 
     def memory(self) -> tuple[bytes, list[Frame]]:

@@ -20,7 +20,7 @@ _MAX_IMAGES = MAX_ANGLES + 4 * MAX_REFERENCE_FRAMES
 
 
 @dataclass(frozen=True, kw_only=True)
-class Agreement:
+class SeriesOptions:
     """What the user says about the series, beyond what they say themselves."""
 
     order: tuple[FrameKind, ...] = ()
@@ -78,8 +78,8 @@ class Memory(msgspec.Struct):
 
 
 class Sorter:
-    def __init__(self, assembly: Assembly, agreement: Agreement, memory: Memory) -> None:
-        self._assembly, self._agreed, self.memory = assembly, agreement, memory
+    def __init__(self, assembly: Assembly, options: SeriesOptions, memory: Memory) -> None:
+        self._assembly, self._given, self.memory = assembly, options, memory
 
     def held(self) -> list[Frame]:
         unsorted = self.memory.series.unsorted.values() if self.memory.series else ()
@@ -121,7 +121,7 @@ class Sorter:
         self.memory.series = None
         if any(part.kind == "projections" and part.ids[-1] > series.last_id for part in series.parts or ()):
             # It may have been aborted. Then what looks like its trailing flats would be the next scan's leading ones.
-            self.memory.to_follow = [due for due in self.memory.to_follow if due[0] not in self._agreed.before]
+            self.memory.to_follow = [due for due in self.memory.to_follow if due[0] not in self._given.before]
         if not self.memory.to_follow or len(series.parts or ()) > 1:
             self._end_scan()
 
@@ -144,7 +144,7 @@ class Sorter:
         def part(kind: FrameKind | None, ids: range) -> Part:
             return Part(kind, start.series_id, series.label, list(ids))
 
-        agreed, total = self._agreed, start.number_of_images
+        given, total = self._given, start.number_of_images
         if first.marker in (None, start.marker):
             kind = start.marker or (None if self._looks_like_references(start) else "projections")
             return [part(kind, range(total))]
@@ -152,21 +152,21 @@ class Sorter:
             has_flats = any(waiting.kind != "darks" for waiting in self.memory.waiting)
             if has_flats and first.image_id == 0:
                 return [part("projections", range(total))]
-        elif total == agreed.counts.get(first.marker):
+        elif total == given.counts.get(first.marker):
             return [part(first.marker, range(total))]
         # The images' own markers may change within this series.
-        counts = [agreed.counts.get(kind, 0) for kind in agreed.order]
-        if first.marker in agreed.before and counts.count(0) == 1 and sum(counts) < total:
-            counts[len(agreed.before)] = total - sum(counts)
+        counts = [given.counts.get(kind, 0) for kind in given.order]
+        if first.marker in given.before and counts.count(0) == 1 and sum(counts) < total:
+            counts[len(given.before)] = total - sum(counts)
             ends = [sum(counts[: place + 1]) for place in range(len(counts))]
-            return [part(k, range(end - n, end)) for k, n, end in zip(agreed.order, counts, ends, strict=True)]
+            return [part(k, range(end - n, end)) for k, n, end in zip(given.order, counts, ends, strict=True)]
         return None
 
     def _looks_like_references(self, start: Start) -> bool:
-        """The goniometer's settings often stay as they were while flats are taken, so a length that was agreed wins."""
-        if self._agreed.order and start.number_of_images in self._agreed.counts.values():
+        """The goniometer's settings often stay as they were while flats are taken, so a length that was given wins."""
+        if self._given.order and start.number_of_images in self._given.counts.values():
             return True
-        return self._agreed.step_deg is None and not any(axis.increment for axis in start.goniometer.values())
+        return self._given.step_deg is None and not any(axis.increment for axis in start.goniometer.values())
 
     def _sort_by_markers(self, series: Series, start: Start) -> None:
         """A lost image counts as a projection unless it lies among flats and darks, so that no angle is left out."""
@@ -176,7 +176,7 @@ class Sorter:
             around = [image_id] if image_id in series.unsorted else seen[max(after - 1, 0) : after + 1]
             kinds = [series.unsorted[neighbour][0] for neighbour in around]
             ids["projections" if "projections" in kinds else kinds[0]].append(image_id)
-            if self._agreed.start_deg is not None and len(set(kinds)) > 1 and kinds[-1] == "projections":
+            if self._given.start_deg is not None and len(set(kinds)) > 1 and kinds[-1] == "projections":
                 series.fault = "an image was lost where the projections begin, so the first angle has no known image"
         series.parts = [Part(kind, start.series_id, series.label, ids[kind]) for kind in FRAME_KINDS if ids[kind]]
         for part in series.parts:
@@ -213,26 +213,26 @@ class Sorter:
         for place, (kind, series_id, first_slot) in enumerate(to_follow if scan and follows else ()):
             # Where a kind comes both before and after, only the series id tells one from the other.
             in_turn = series_id == part.series_id
-            if (part.kind is None and in_turn) or (part.kind == kind and (in_turn or kind not in self._agreed.before)):
+            if (part.kind is None and in_turn) or (part.kind == kind and (in_turn or kind not in self._given.before)):
                 del to_follow[: place + 1]
                 part.kind, part.first_slot = kind, first_slot
                 if first_slot is None and scan:
                     scan.uncounted.remove(kind)
                     part.first_slot = self._assembly.expect(kind, len(part.ids))
-                elif len(part.ids) != (count := self._agreed.counts.get(kind)):
+                elif len(part.ids) != (count := self._given.counts.get(kind)):
                     self._assembly.remark(f"Series {series_id} has {len(part.ids)} {kind}, but --{kind} is {count}.")
                 return
         self._end_scan()
-        if part.kind is None and not self._agreed.order:
+        if part.kind is None and not self._given.order:
             series.fault = "their series has neither a marker nor a moving axis. See --order and --rotation-step"
             return
         self.memory.waiting.append(Part(part.kind, part.series_id, part.label, part.ids))
         self._forget_superseded()
 
     def _forget_superseded(self) -> None:
-        """Keeps the latest series of each kind, and earlier ones only as far as they make up the agreed count."""
-        room = {kind: self._agreed.counts.get(kind, 1) for kind in FRAME_KINDS}
-        unmarked, kept = len(self._agreed.before), list[Part]()
+        """Keeps the latest series of each kind, and earlier ones only as far as they make up the given count."""
+        room = {kind: self._given.counts.get(kind, 1) for kind in FRAME_KINDS}
+        unmarked, kept = len(self._given.before), list[Part]()
         for part in reversed(self.memory.waiting):
             if part.kind is None:
                 unmarked -= 1
@@ -251,7 +251,7 @@ class Sorter:
         if isinstance(geometry := self._geometry(start, part.ids), str):
             series.fault = geometry
             return
-        lead, before = dict[FrameKind, References](), self._agreed.before
+        lead, before = dict[FrameKind, References](), self._given.before
         for waiting in self.memory.waiting:
             distance = start.series_id - waiting.series_id
             if kind := waiting.kind or (before[-distance] if 0 < distance <= len(before) else None):
@@ -267,24 +267,24 @@ class Sorter:
         source = f"From Dectris series {start.series_id} {start.series_unique_id!r}."
         self._assembly.begin(series.label, source, first.shape, geometry, lead)
         part.first_slot, separate = 0, len(series.parts or ()) == 1
-        for distance, kind in enumerate(self._agreed.after if follows else (), 1):
-            count = self._agreed.counts.get(kind)
+        for distance, kind in enumerate(self._given.after if follows else (), 1):
+            count = self._given.counts.get(kind)
             first_slot = self._assembly.expect(kind, count) if count else None
             self.memory.to_follow.append((kind, start.series_id + distance * separate, first_slot))
             self._assembly.scans[-1].uncounted += [] if count else [kind]
 
     def _geometry(self, start: Start, ids: list[int]) -> Geometry | str:
         """Or why there is none."""
-        agreed, axes = self._agreed, start.goniometer
-        names = [agreed.axis] if agreed.axis else [name for name, axis in axes.items() if axis.increment]
-        if agreed.step_deg is None and (len(names) != 1 or names[0] not in axes):
+        given, axes = self._given, start.goniometer
+        names = [given.axis] if given.axis else [name for name, axis in axes.items() if axis.increment]
+        if given.step_deg is None and (len(names) != 1 or names[0] not in axes):
             return "their series has no single moving axis. Give --axis or --rotation-step"
         axis = axes.get(names[0], Axis()) if len(names) == 1 else Axis()
-        step = axis.increment if agreed.step_deg is None else agreed.step_deg
-        if agreed.start_deg is None:
+        step = axis.increment if given.step_deg is None else given.step_deg
+        if given.start_deg is None:
             angles = tuple(axis.start + image_id * step for image_id in ids)
         else:
-            angles = tuple(agreed.start_deg + index * step for index in range(len(ids)))
+            angles = tuple(given.start_deg + index * step for index in range(len(ids)))
         if not step or not all(map(math.isfinite, angles)):
             return "their series has no usable angles. Give --rotation-start and --rotation-step"
         fps, pixel_size_um = start.frame_time and 1 / start.frame_time, start.pixel_size_x and start.pixel_size_x * 1e6

@@ -14,6 +14,8 @@ _RESTART_S = 0.4
 
 @dataclass(frozen=True)
 class Tick:
+    """A frame, with its place in the stream."""
+
     frame: Frame
     kind: FrameKind | None
     time_s: float

@@ -6,15 +6,15 @@ one is out of step, until tomoscan is seen to go on, and once it has said `Done`
 Those that wait are the scan's if the camera stops at exactly its last projection. The last one always waits for that.
 A slow step can hide the camera's restart, so the frames of a slow scan always wait until tomoscan has gone on.
 
-Without tomoscan, nothing vouches for frames after a seam, so the scan is left incomplete.
+Without tomoscan, nothing vouches for frames after a break in the rhythm, so the scan is left incomplete.
 """
 
 import bisect
 from itertools import pairwise
 
-from slicefarm.bridges.pva.cadence import GAP_FACTOR, seam, step_s
 from slicefarm.bridges.pva.counter import JITTER, Tick
 from slicefarm.bridges.pva.dummies import DUMMY_FRAMES
+from slicefarm.bridges.pva.rhythm import GAP_FACTOR, first_break, step_s
 
 _SLACK_S = 0.03
 _SLACK_OF_A_PAUSE = 0.05
@@ -82,11 +82,11 @@ class Ending:
         fits = (restarts and surplus > 0) or (not runs_on and (surplus == 0 or next_kind_at == self._end))
         if self._has_tomoscan:
             is_doubtful = self._doubt_since_s is not None or runs_on or 0 < surplus < DUMMY_FRAMES
-            restarted = self._broke_after_done and seam(self._ticks, self._restart_s) is not None
+            restarted = self._broke_after_done and first_break(self._ticks, self._restart_s) is not None
             if self.is_cut_off or restarted or (is_doubtful and not fits):
                 begins_with_last = runs_on and is_hasty and surplus <= 0 and self._doubt_since_s is None
                 return last.position if begins_with_last else 0, "they may be live view after a scan that ended early"
-        elif (position := seam(self._ticks, self._restart_s)) is not None:
+        elif (position := first_break(self._ticks, self._restart_s)) is not None:
             index = f"{self._end - position} projections before the end"
             return last.position if fits else position, f"the rhythm or the ids break {index}, so live view may follow"
         if (runs_on and not self._has_tomoscan) or (surplus == DUMMY_FRAMES and not runs_on):
@@ -97,7 +97,7 @@ class Ending:
         if self._has_tomoscan:
             return in_step_s >= self._pause_s
         is_due = len(self.waiting) >= 4 and len(self.waiting).bit_count() == 1  # Seldom, since it reads every frame.
-        return is_due and seam(self._ticks, self._restart_s) is None
+        return is_due and first_break(self._ticks, self._restart_s) is None
 
     def _is_in_step(self, tick: Tick) -> bool:
         return not self._ticks or not (tick.breaks or self._is_soon(tick) or self._is_late(tick, _SLACK_S))

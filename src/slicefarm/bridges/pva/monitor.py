@@ -16,6 +16,7 @@ from slicefarm.bridges.pixels import UnusableError
 from slicefarm.bridges.pva import updates
 from slicefarm.bridges.pva.plan import OPTIONAL_VARIABLES, SIGNALS, VARIABLES, Plan, plan_from
 from slicefarm.bridges.pva.sequence import Sequencer
+from slicefarm.net.loops import wait_until_set
 
 log = logging.getLogger(__name__)
 
@@ -89,9 +90,7 @@ class Monitor:
                 await self._wait()
 
     async def _wait(self) -> None:
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_LOOK_UP_S):
-                await self._arrived.wait()
+        await wait_until_set(self._arrived, _LOOK_UP_S)
         self._arrived.clear()
 
     def _note_silence(self, silent_s: float) -> None:

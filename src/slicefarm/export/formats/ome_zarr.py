@@ -17,10 +17,9 @@ from numcodecs import blosc
 from numpy.typing import NDArray
 
 from slicefarm.export import grey
-from slicefarm.export.bands import Band, Bands
-from slicefarm.export.formats.volume import Volume
+from slicefarm.export.formats.volume import Band, Bands, Volume
+from slicefarm.export.metadata import Metadata
 from slicefarm.export.pieces import Piece
-from slicefarm.export.record import Record
 from slicefarm.model.recipe import pretty_json
 
 _Y, _X = 1, 2
@@ -35,7 +34,7 @@ _COMPRESSOR = {"id": "blosc", "cname": "lz4", "clevel": 5, "shuffle": blosc.SHUF
 
 
 class _Attributes(msgspec.Struct):
-    slicefarm: Record
+    slicefarm: Metadata
 
 
 class _Grid(msgspec.Struct):
@@ -75,20 +74,24 @@ class OmeZarr(Volume):
                     break
                 y //= 2
 
-    def describe(self, root: Path, record: Record) -> None:
+    def describe(self, root: Path, metadata: Metadata) -> None:
         for level in range(self._levels):
             (root / f"{level}/.zarray").write_bytes(pretty_json(self._array(level)))
-        attributes = {"multiscales": [self._multiscale(record)], "omero": self._display(record), "slicefarm": record}
+        attributes = {
+            "multiscales": [self._multiscale(metadata)],
+            "omero": self._display(metadata),
+            "slicefarm": metadata,
+        }
         (root / ".zgroup").write_bytes(pretty_json({"zarr_format": 2}))
         (root / ".zattrs").write_bytes(pretty_json(attributes))
 
     @staticmethod
-    def read_record(root: Path) -> Record:
-        record = msgspec.json.decode((root / ".zattrs").read_bytes(), type=_Attributes).slicefarm
+    def read_metadata(root: Path) -> Metadata:
+        metadata = msgspec.json.decode((root / ".zattrs").read_bytes(), type=_Attributes).slicefarm
         msgspec.json.decode((root / ".zgroup").read_bytes())
-        for level in range(OmeZarr(record.request, record.recipe, record.grey_range)._levels):
+        for level in range(OmeZarr(metadata.request, metadata.recipe, metadata.grey_range)._levels):
             _require_chunks(root / str(level))
-        return record
+        return metadata
 
     @property
     def _levels(self) -> int:
@@ -120,14 +123,14 @@ class OmeZarr(Volume):
             "dimension_separator": "/",
         }
 
-    def _multiscale(self, record: Record) -> dict[str, object]:
+    def _multiscale(self, metadata: Metadata) -> dict[str, object]:
         size_um = self.settings.pixel_size_um
         size, unit = size_um or 1.0, {"unit": "micrometer"} if size_um else {}
 
         def dataset(level: int) -> dict[str, object]:
             """A coarse voxel lies at the middle of those that it stands for, and z counts from detector row 0."""
             factors = self.region.bin * np.array(self._factors(level))
-            scale, shift = size * factors, size * ((factors - 1) / 2 + [record.first_row, *self.region.start[1:]])
+            scale, shift = size * factors, size * ((factors - 1) / 2 + [metadata.first_row, *self.region.start[1:]])
             steps = [{"type": "scale", "scale": scale.tolist()}, {"type": "translation", "translation": shift.tolist()}]
             return {"path": str(level), "coordinateTransformations": steps}
 
@@ -142,9 +145,9 @@ class OmeZarr(Volume):
             },
         }
 
-    def _display(self, record: Record) -> dict[str, object]:
+    def _display(self, metadata: Metadata) -> dict[str, object]:
         """The label and the contrast that a viewer starts with."""
-        values = np.array(record.value_range, np.float32)
+        values = np.array(metadata.value_range, np.float32)
         low, high = (grey.to_levels(values, self.grey, self.dtype) if self.grey else values).tolist()
         high = high if high > low else low + 1
         window = {"min": low, "max": high, "start": low, "end": high}

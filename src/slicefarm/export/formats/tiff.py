@@ -10,37 +10,36 @@ from pathlib import Path
 import msgspec
 
 from slicefarm.export import grey
-from slicefarm.export.bands import Bands, raw
-from slicefarm.export.formats.volume import Volume
+from slicefarm.export.formats.volume import Bands, Volume, bytes_of
+from slicefarm.export.metadata import INCOMPLETE, Metadata, first_row
 from slicefarm.export.pieces import Piece
-from slicefarm.export.record import INCOMPLETE, Record, first_row
 from slicefarm.model.recipe import pretty_json
 
-RECORD_FOLDER = "recipe"
-"""Beside the slices, ImageJ would count the record as one more of them, and napari would refuse the folder."""
-_RECORD = f"{RECORD_FOLDER}/slicefarm.json"
+METADATA_FOLDER = "recipe"
+"""Beside the slices, ImageJ would count the metadata as one more of them, and napari would refuse the folder."""
+_METADATA = f"{METADATA_FOLDER}/slicefarm.json"
 _STRAIGHT_LINE = 0  # ImageJ's number for the calibration c0 + c1 * level.
 
 
 class TiffStack(Volume):
     def pieces(self, slab: range, bands: Bands) -> Iterator[Piece]:
-        parts = (raw(lines) for band in bands for lines in band)
+        parts = bytes_of(bands)
         for index in slab:
             pixels = itertools.islice(parts, math.ceil(self.shape[1] / self.band_lines))
             yield Piece(_file_name(self, index), itertools.chain([self._header], pixels))
 
-    def describe(self, root: Path, record: Record) -> None:
-        (root / RECORD_FOLDER).mkdir(exist_ok=True)
-        (root / _RECORD).write_bytes(pretty_json(record))
+    def describe(self, root: Path, metadata: Metadata) -> None:
+        (root / METADATA_FOLDER).mkdir(exist_ok=True)
+        (root / _METADATA).write_bytes(pretty_json(metadata))
 
     @staticmethod
-    def read_record(root: Path) -> Record:
-        record = msgspec.json.decode((root / _RECORD).read_bytes(), type=Record)
-        stack = TiffStack(record.request, record.recipe, record.grey_range)
+    def read_metadata(root: Path) -> Metadata:
+        metadata = msgspec.json.decode((root / _METADATA).read_bytes(), type=Metadata)
+        stack = TiffStack(metadata.request, metadata.recipe, metadata.grey_range)
         sizes = {(root / _file_name(stack, index)).stat().st_size for index in range(stack.shape[0])}
         if len(sizes) > 1 or min(sizes) <= stack.slice_bytes:  # The header's size may depend on tifffile's version.
             raise LookupError("A slice is cut short.")
-        return record
+        return metadata
 
     @functools.cached_property
     def _header(self) -> bytes:
@@ -48,7 +47,7 @@ class TiffStack(Volume):
         import tifffile  # Takes as long to import as a small scan takes to export in another format.
 
         size_um, file = self.voxel_um, io.BytesIO()
-        metadata: dict[str, object] = {"Info": f"{self.request.title}\nThe recipe is in {_RECORD}."}
+        metadata: dict[str, object] = {"Info": f"{self.request.title}\nThe recipe is in {_METADATA}."}
         if size_um:
             metadata |= {"unit": "um", "spacing": size_um}
         if self.grey:

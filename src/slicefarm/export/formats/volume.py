@@ -1,17 +1,25 @@
-"""What every format offers."""
+"""What every format offers.
+
+A *slab* is a run of consecutive slices that is written, and resumed, as one. It is converted a *band* at a time.
+"""
 
 import abc
+import mmap
 from collections.abc import Iterator
 from pathlib import Path
-from typing import ClassVar
+from typing import Any, ClassVar
 
 import numpy as np
+from numpy.typing import NDArray
 
-from slicefarm.export.bands import Bands
+from slicefarm.export.metadata import GreyRange, Metadata, Request
 from slicefarm.export.pieces import Piece
-from slicefarm.export.record import GreyRange, Record, Request
 from slicefarm.export.region import Region
 from slicefarm.model.recipe import Recipe
+
+Band = NDArray[Any]
+"""The same lines of pixels of each slice of a slab, (slice, line, column)."""
+Bands = Iterator[Band]
 
 _SLAB_BYTES = 1 << 20
 _BAND_BYTES = 1 << 23
@@ -41,13 +49,16 @@ class Volume(abc.ABC):
         """A slab of several slices is one band, so their bytes come in the order of a file."""
         return min(_BAND_BYTES * self.shape[1] // self.float_slice_bytes, self.shape[1])
 
+    def bands(self, slab: NDArray[Any]) -> Bands:
+        return (slab[:, first : first + self.band_lines] for first in range(0, slab.shape[1], self.band_lines))
+
     def slabs(self) -> list[range]:
         rows = range(self.shape[0])
         return [rows[first : first + self.slab_rows] for first in rows[:: self.slab_rows]]
 
     @staticmethod
     def beside(root: Path) -> Path | None:
-        """The file with the record, for a format that cannot hold one."""
+        """The file with the metadata, for a format that cannot hold it."""
         return None
 
     def prepare(self, root: Path) -> None:
@@ -59,13 +70,41 @@ class Volume(abc.ABC):
         """Touches no file, and may run in many threads at once."""
 
     @abc.abstractmethod
-    def describe(self, root: Path, record: Record) -> None:
+    def describe(self, root: Path, metadata: Metadata) -> None:
         """Adds the metadata, once every piece is there."""
 
     @staticmethod
     @abc.abstractmethod
-    def read_record(root: Path) -> Record:
+    def read_metadata(root: Path) -> Metadata:
         """Raises `OSError`, `LookupError` or `msgspec.DecodeError` unless `root` is a whole export.
 
         Every part must be there, at its full size. Pixels are not read.
         """
+
+
+class OneFile(Volume):
+    """A header, and then the slices one after another."""
+
+    is_folder = False
+
+    @property
+    @abc.abstractmethod
+    def header(self) -> bytes: ...
+
+    def offset(self, row: int) -> int:
+        return len(self.header) + row * self.slice_bytes
+
+    def prepare(self, root: Path) -> None:
+        root.touch()
+        with root.open("r+b") as file:
+            file.truncate(self.offset(self.shape[0]))
+            file.write(self.header)
+
+    def pieces(self, slab: range, bands: Bands) -> Iterator[Piece]:
+        # Writes to one file through the cache take turns, so slices that are whole pages bypass it.
+        direct = not (self.grey or self.slice_bytes % mmap.PAGESIZE or len(self.header) % mmap.PAGESIZE)
+        yield Piece("", bytes_of(bands), self.offset(slab.start), direct)
+
+
+def bytes_of(bands: Bands) -> Iterator[memoryview]:
+    return (lines.data.cast("B") for band in bands for lines in band)

@@ -14,9 +14,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from slicefarm.model.errors import invalid
+from slicefarm.model.selection import runs
 from slicefarm.sources.files.angle_steps import LARGEST_DEG, Degrees, Indexes, are_usable, is_even, while_moving
 from slicefarm.sources.files.choices import Choices
-from slicefarm.sources.files.contents import AngleList, Contents, FrameIds, Rotation, listed, runs
+from slicefarm.sources.files.contents import AngleList, Contents, FrameIds, Rotation
 from slicefarm.sources.files.names import may_restart_at
 from slicefarm.sources.files.readings import BY_NAME, Reading, by_names, in_orders, in_units, those_that_fit
 
@@ -145,7 +146,7 @@ class Angles:
         ):
             return self._from_plan(values[moving], own).noting(
                 f"{name} has {len(values)} angles for {len(moving)} projections. Those where the stage stands still "
-                f"are taken to be of flats and darks, which leaves these, from 1: {listed(runs(moving + 1))}."
+                f"are taken to be of flats and darks, which leaves these, from 1: {runs(moving + 1)}."
             )
         places = self._certain_places(ids, len(values))
         count, ends_early = int(places[-1]) + 1, bool(ids and ids.from_camera and not self._given)

@@ -27,11 +27,12 @@ from slicefarm.model.scan import (
     FrameKind,
     ScanSettings,
 )
+from slicefarm.model.selection import runs
 from slicefarm.sources.dxchange import Recorded
 from slicefarm.sources.files.angle_steps import TURN_RAD, Degrees
 from slicefarm.sources.files.angles import Angles
 from slicefarm.sources.files.choices import Choices
-from slicefarm.sources.files.contents import READERS, AngleList, Contents, Flips, Frame, Frames, Stack, listed, runs
+from slicefarm.sources.files.contents import READERS, AngleList, Contents, Flips, Frame, Frames, Stack
 from slicefarm.sources.files.hdf5_frames import read_together
 from slicefarm.sources.files.pixels import are_unsigned, convert, pixel_type
 from slicefarm.sources.files.readings import choose
@@ -100,7 +101,9 @@ def assemble(
     filled = _without_blanks(stored)
     written = present if recorded else filled
     readings = Angles(contents, angles, np.array(written), is_projection, choices).readings()
-    pixel_size_um = _pixel_size_um(contents, choices, own)
+    pixel_size_um = choices.pixel_size_um
+    if pixel_size_um is None:
+        pixel_size_um = own.pixel_size_um or contents.pixel_size_um()
     if (times := contents.magnification()) > 1:
         contents.notes.append(
             f"The beam spreads from its source and magnifies {times:.3g} times, so the file's distance and its "
@@ -139,7 +142,7 @@ def assemble(
         rows=first.frame_shape[0],
         columns=first.frame_shape[1],
         angles_deg=tuple(np.linspace(0, 90, len(written)).tolist()),  # Until a reading is chosen.
-        center=_center(contents, choices),
+        center=_center(contents, own.center if choices.center is None else choices.center),
         flats=len(frames["flats"]),
         flat_value=flat_value,
         darks=len(frames["darks"]),
@@ -153,7 +156,7 @@ def assemble(
     if lost.size:
         notes.append(
             f"Incomplete: {len(lost)} of {reading.planned} projections were lost or never taken "
-            f"(counting from 0: {listed(runs(lost))}). The others keep their own angles."
+            f"(counting from 0: {runs(lost)}). The others keep their own angles."
         )
     degrees, blank = reading.degrees, np.isin(present, filled, invert=True)
     if len(written) < len(present) and len({frame.stack.frame_shape for frame in stored if frame}) == 1:
@@ -186,9 +189,9 @@ def _picked(choices: Choices, count: int, notes: list[str]) -> dict[FrameKind, l
             if not all(some and some.stop <= count for some in ranges):
                 raise invalid(f"--{kind} is {text}, but each FIRST:STOP must hold a frame, and be within 0:{count}.")
             picked[kind] = sorted(set(itertools.chain(*ranges)))
-            notes.append(f"The {kind} are these of the stack's frames, from 0: {listed(runs(picked[kind]))}.")
+            notes.append(f"The {kind} are these of the stack's frames, from 0: {runs(picked[kind])}.")
     if both := sorted(set(picked.get("flats", ())) & set(picked.get("darks", ()))):
-        raise invalid(f"--flats and --darks both name the frames {listed(runs(both))}.")
+        raise invalid(f"--flats and --darks both name the frames {runs(both)}.")
     return picked
 
 
@@ -231,9 +234,8 @@ def _without_blanks(stored: Frames) -> list[int]:
     middle = next(iter(present.values())).stack.frame_shape[0] // 2
     rows = read_together(list(present.values()), range(middle, middle + 1))
     filled = [size > small for size in sizes] if rows is None else map(np.any, rows)
-    return [index for index, known in zip(present, filled, strict=True) if known or not present[index].is_blank()] or [
-        *present
-    ]
+    kept = [index for index, known in zip(present, filled, strict=True) if known or not present[index].is_blank()]
+    return kept or list(present)
 
 
 def _references(kind: FrameKind, found: Frames, notes: list[str]) -> list[Frame]:
@@ -275,17 +277,12 @@ def _dark_level(contents: Contents, shape: tuple[int, int]) -> list[Frame]:
     return [Frame(_Level(level, shape), 0)]
 
 
-def _center(contents: Contents, choices: Choices) -> float | None:
-    center = contents.own_center() if choices.center is None else choices.center
+def _center(contents: Contents, center: float | None) -> float | None:
     if center is None and (hint := contents.foreign_center()) is not None:
         contents.notes.append(
             f"The file puts the rotation axis at {hint:g}. Programs count from different origins, so that is not used."
         )
     return center
-
-
-def _pixel_size_um(contents: Contents, choices: Choices, own: Recorded) -> float | None:
-    return (own.pixel_size_um or contents.pixel_size_um()) if choices.pixel_size_um is None else choices.pixel_size_um
 
 
 def _place(stack: Stack) -> str:

@@ -12,7 +12,6 @@ from numpy.typing import NDArray
 
 from slicefarm.model.errors import invalid
 from slicefarm.model.scan import FrameKind
-from slicefarm.model.selection import runs_of
 from slicefarm.sources.dxchange import Recorded
 from slicefarm.sources.source import Pixels
 
@@ -167,11 +166,6 @@ class Contents:
         """By which the two above are corrected already, if the beam spreads."""
         return 1
 
-    def own_center(self) -> float | None:
-        """A centre that slicefarm recorded."""
-        recorded = self.recorded()
-        return recorded.center if recorded else None
-
     def foreign_center(self) -> float | None:
         """A centre that another program recorded, from an origin that the file does not state."""
         return None
@@ -203,8 +197,3 @@ def listed(items: Iterable[object]) -> str:
     """The first few, so that a message stays readable."""
     names = [str(item) for item in items]
     return ", ".join(names[:_LISTED]) + (f" and {len(names) - _LISTED} more" if len(names) > _LISTED else "")
-
-
-def runs(numbers: Sequence[int] | NDArray[np.intp]) -> list[str]:
-    """Ascending numbers as, say, `3`, `7 to 9`."""
-    return [f"{first} to {last}" if last > first else f"{first}" for first, last in runs_of(map(int, numbers))]

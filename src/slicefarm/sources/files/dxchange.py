@@ -13,7 +13,6 @@ from slicefarm.sources.files.hdf5_frames import frames_of
 
 _ROTATION = "/process/acquisition/rotation"
 _LEVELS = {"flats": FLAT_VALUE, "darks": "/process/acquisition/dark_fields/dark_field_value"}
-_SIMULATED_CENTER = "/process/simulate/center"
 _SCAN_TYPE = "/process/acquisition/scan_type"
 _IDS = "/defaults/NDArrayUniqueId"
 _DESTINATIONS = ("/defaults/HDF5FrameLocation", "/defaults/SaveDest")
@@ -91,9 +90,6 @@ class Dxchange(Contents):
 
     def magnification(self) -> float:
         return hdf5.magnification(hdf5.distance_mm(self._file, _SOURCE), hdf5.distance_mm(self._file, _DISTANCE))
-
-    def own_center(self) -> float | None:
-        return super().own_center() if self.recorded() else hdf5.number(self._file, _SIMULATED_CENTER)
 
     def recorded(self) -> Recorded | None:
         json = hdf5.text(hdf5.get(self._file, RECORDED))

@@ -20,6 +20,7 @@ from slicefarm.sources.files.contents import READERS, AngleList, in_micrometres,
 
 FAILURES = (RuntimeError, KeyError, ValueError, TypeError)
 """What h5py raises for a damaged file, beside OSError."""
+SLAB_BYTES = 1 << 28
 _MAX_LIST = 1 << 22
 _MAX_LINKS = 16
 _LEAST_SPREAD = 0.02
@@ -37,10 +38,17 @@ class Hdf5Files(contextlib.ExitStack):
         self._slabs = functools.lru_cache(2)(lambda read, frames, rows: read(frames, rows))
         self._reading_slab = threading.RLock()  # Sinograms may be read from slabs in their turn.
 
-    def slab(self, read: Callable[[range, range], np.ndarray], frames: range, rows: range) -> np.ndarray:
-        """`read(frames, rows)`. The last results are kept, for all datasets together, so that memory is bounded."""
+    def from_slab(
+        self, read: Callable[[range, range], np.ndarray], sharing: range, index: int, rows: range, row_bytes: int
+    ) -> np.ndarray:
+        """One of the frames that are `sharing` the cost of `read(frames, rows)`. As many as fit are read together.
+
+        The last such slabs are kept, for all datasets together, so that memory is bounded.
+        """
+        fitting = max(1, SLAB_BYTES // (len(rows) * row_bytes or 1))
+        slab = sharing[sharing.index(index) // fitting * fitting :][:fitting]
         with self._reading_slab:
-            pixels: np.ndarray = self._slabs(read, frames, rows)
+            pixels: np.ndarray = self._slabs(read, slab, rows)[index - slab.start]
             return pixels
 
     def open(self, path: Path) -> h5py.File:

@@ -19,7 +19,6 @@ from slicefarm.sources.files.contents import Frame, Frames, reading
 from slicefarm.sources.files.hdf5_gzip import GzipChunks
 from slicefarm.sources.source import Pixels
 
-SLAB_BYTES = 1 << 28
 MAX_STORED_FRAMES = 200_000
 _MAX_NESTING = 8
 _AXIS_LABELS = [
@@ -51,8 +50,12 @@ class DatasetStack:
 
     def read(self, index: int, rows: range) -> Pixels:
         with reading(self.path, *hdf5.FAILURES):
-            if self.packed and self._chunk[0] > 1:
-                return self._from_slab(index, rows)
+            if self.packed and (depth := self._chunk[0]) > 1:
+                sharing, row_bytes = (
+                    range(self.count)[index - index % depth :][:depth],
+                    self.frame_shape[1] * self.dtype.itemsize,
+                )
+                return self._files.from_slab(self._select, sharing, index, rows, row_bytes)
             frame: Pixels = self._select(range(index, index + 1), rows)[0]
             return frame
 
@@ -92,14 +95,6 @@ class DatasetStack:
         if pixels is None:
             pixels = np.asarray(self._dataset[tuple(slice(side.start, side.stop) for side in box)])
         return pixels[None] if single else pixels.transpose(self._axes)
-
-    def _from_slab(self, index: int, rows: range) -> Pixels:
-        """Frames that share chunks are unpacked together, as many as fit."""
-        depth, fitting = self._chunk[0], SLAB_BYTES // (len(rows) * self.frame_shape[1] * self.dtype.itemsize or 1)
-        sharing = range(self.count)[index - index % depth :][:depth]
-        slab = sharing[index % depth - index % depth % max(1, fitting) :][: max(1, fitting)]
-        pixels: Pixels = self._files.slab(self._select, slab, rows)[index - slab.start]
-        return pixels
 
 
 def read_together(frames: Sequence[Frame], rows: range) -> Pixels | None:

@@ -10,9 +10,10 @@ from numpy.typing import NDArray
 
 from slicefarm.model.errors import invalid
 from slicefarm.model.scan import FrameKind
+from slicefarm.model.selection import runs, runs_of
 from slicefarm.sources.files import hdf5, nexus_geometry
 from slicefarm.sources.files.choices import Choices
-from slicefarm.sources.files.contents import AngleList, Contents, Flips, Frames, listed, runs
+from slicefarm.sources.files.contents import AngleList, Contents, Flips, Frames
 from slicefarm.sources.files.hdf5_frames import DatasetStack, frames_of
 
 _KEYS: dict[FrameKind, int] = {"projections": 0, "flats": 1, "darks": 2}
@@ -49,8 +50,8 @@ class KeyedFrames(Contents):
 
     def frames(self, kind: FrameKind) -> Frames:
         indexes = np.flatnonzero(self._keys == _KEYS[kind])
-        if kind != "projections" and len(series := runs(indexes)) > 1:
-            self.notes.append(f"The {kind} were taken in {len(series)} series, and all are averaged: {listed(series)}.")
+        if kind != "projections" and (series := len(runs_of(indexes))) > 1:
+            self.notes.append(f"The {kind} were taken in {series} series, and all are averaged: {runs(indexes)}.")
         return frames_of(self._data, self._files, indexes.tolist())
 
     def angles(self) -> AngleList | None:
@@ -124,7 +125,7 @@ class KeyedFrames(Contents):
             keys[hdf5.values(control) == _ALIGNMENT] = _ALIGNMENT
         for value, what in ((_INVALID, "invalid"), (_ALIGNMENT, "for alignment")):
             if skipped := runs(np.flatnonzero(keys == value)):
-                self.notes.append(f"Frames that are marked {what} are left out: {listed(skipped)}.")
+                self.notes.append(f"Frames that are marked {what} are left out: {skipped}.")
         return keys
 
     def _check_length(self, name: str, count: int) -> None:

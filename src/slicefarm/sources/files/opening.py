@@ -99,13 +99,10 @@ class _Opening:
             return Dxchange(file, self._files)
         entries = find_entries(file)
         if choices.projections and not isinstance(node := hdf5.get(file, choices.projections), h5py.Dataset):
-            chosen = _images(file, choices.projections)
+            if (chosen := _images(file, choices.projections)) and node is None:
+                return self._named(file, _images(file), chosen, taken)
             if chosen:  # Those in a group are still told apart by their names.
-                return (
-                    self._named(file, _images(file), chosen, taken)
-                    if node is None
-                    else self._named(file, chosen, [], taken)
-                )
+                return self._named(file, chosen, [], taken)
         if choices.projections:  # An entry's keys and angles are for its own frames only.
             frames = hdf5.require(file, choices.projections)
             own = [
@@ -189,10 +186,7 @@ class _Opening:
 
     def _tiffs(self, locator: str) -> list[Path]:
         found = (
-            tiff.matching(pattern, root)
-            for root in (Path(), self._folder)
-            if root
-            for pattern in (locator, f"{locator}/*")
+            tiff.matching(glob, root) for root in (Path(), self._folder) if root for glob in (locator, f"{locator}/*")
         )
         return next(filter(None, found), [])
 

@@ -7,7 +7,6 @@ import numpy as np
 from slicefarm.model.errors import invalid
 from slicefarm.sources.files.contents import Flips, Frame, Frames, Stack
 from slicefarm.sources.files.hdf5 import Hdf5Files
-from slicefarm.sources.files.hdf5_frames import SLAB_BYTES
 from slicefarm.sources.source import Pixels
 
 
@@ -39,10 +38,8 @@ class _Sinograms:
 
     def read(self, index: int, rows: range) -> Pixels:
         """Projections are read together, as many as fit, so that each sinogram is opened seldom."""
-        fitting = max(1, SLAB_BYTES // (len(rows) * self.frame_shape[1] * self.dtype.itemsize))
-        slab = range(self.count)[index - index % fitting :][:fitting]
-        pixels: Pixels = self._files.slab(self._select, slab, rows)[index - slab.start]
-        return pixels
+        row_bytes = self.frame_shape[1] * self.dtype.itemsize
+        return self._files.from_slab(self._select, range(self.count), index, rows, row_bytes)
 
     def _select(self, projections: range, rows: range) -> Pixels:
         return np.stack([self._sinograms[row].read(projections) for row in rows], axis=1)

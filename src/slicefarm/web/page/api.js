@@ -92,18 +92,18 @@ export class Api extends EventTarget {
   }
 
   async #fetch(url, options, signal, answerMs, read) {
-    const patience = new AbortController();
-    let timer = setTimeout(() => patience.abort(), answerMs);
+    const timeout = new AbortController();
+    let timer = setTimeout(() => timeout.abort(), answerMs);
     try {
       const reply = await fetch(url, {
         headers: { Authorization: `Bearer ${this.#token}` },
         ...options,
         cache: "no-store",
         credentials: "omit",
-        signal: AbortSignal.any([signal, patience.signal]),
+        signal: AbortSignal.any([signal, timeout.signal]),
       });
       clearTimeout(timer);
-      timer = setTimeout(() => patience.abort(), BODY_MS);
+      timer = setTimeout(() => timeout.abort(), BODY_MS);
       if (reply.ok) return await read(reply);
       if (reply.status === 401 && !reply.redirected && !options.headers) this.dispatchEvent(new Event("unauthorized"));
       if (reply.headers.get("Content-Type")?.includes("problem+json")) throw new Problem(await reply.json());

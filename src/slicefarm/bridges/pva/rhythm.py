@@ -1,6 +1,6 @@
 """Finding, without tomoscan's word, where a scan's projections may give way to another acquisition. Pure.
 
-A camera that is stopped and started leaves a *seam*: a gap, ids that restart, or another rate.
+A camera that is stopped and started leaves a *break*: a gap, ids that restart, or another rate.
 """
 
 import math
@@ -18,7 +18,7 @@ _STEPS_OF_A_RATE = 3
 _FEW_STEPS_FACTOR = 3
 
 
-def seam(ticks: list[Tick], slack_s: float) -> int | None:
+def first_break(ticks: list[Tick], slack_s: float) -> int | None:
     """The position of the first frame that may be of another acquisition. No camera restarts within `slack_s`."""
     if len(ticks) < 2:
         return None

@@ -30,7 +30,7 @@ _COPIES_UNDER_WAY = 3
 """A frame is copied as it is written, read back and unpacked."""
 
 
-class Holding:
+class FrameBuffer:
     def __init__(self, folder: Path, memory_bytes: int, next_serial: int) -> None:
         spare_bytes = min(max(memory_bytes // 8 - _LEAST_UNDER_WAY_BYTES, 0), _MOST_UNDER_WAY_BYTES)
         self.under_way_bytes = max(spare_bytes, _LEAST_UNDER_WAY_BYTES)

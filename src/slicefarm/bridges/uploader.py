@@ -18,26 +18,27 @@ from slicefarm.bridges.pixels import Packed, UnusableError
 from slicefarm.bridges.report import Report
 from slicefarm.bridges.spool import Spool
 from slicefarm.client import AsyncClient, Problem, Reuse, ScanSettings
+from slicefarm.client.tasks import together
 from slicefarm.model.scan import FRAME_KINDS, MAX_DEADLINE_S, FrameKind
 from slicefarm.net.loops import Bell
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
 
-_COMPLAIN_EVERY_S = 15.0
+_WARN_EVERY_S = 15.0
 _LONGEST_WAIT_S = 5.0
 _UNPACKED_IN_PLACE_BYTES = 1 << 17
 """Smaller frames cost less to unpack than to hand to a thread."""
 
 
-class Courier:
+class Uploader:
     def __init__(self, client: AsyncClient, choices: Choices, spool: Spool, report: Report, changed: Bell) -> None:
         self._client, self._choices, self._spool, self._report, self._changed = client, choices, spool, report, changed
         self._scans = spool.state.assembly.scans
         self._restored = list(self._scans)
         self._refused: list[LiveScan] = []
         """They stay in the spool, for a start with other choices."""
-        self._next_complaint = 0.0
+        self._next_warning_s = 0.0
 
     def next_scan(self) -> LiveScan | None:
         return next((scan for scan in self._scans if not any(scan is other for other in self._refused)), None)
@@ -74,10 +75,10 @@ class Courier:
 
     async def _open(self, scan: LiveScan) -> ScanSettings:
         if accepted := scan.settings:
-            await self._persist(lambda: self._client.open(scan.name, accepted))
+            await self._retrying(lambda: self._client.open(scan.name, accepted))
             return accepted
         choices, previous = self._choices, self._spool.state.previous
-        settings = await self._persist(lambda: choices.settings(self._client, scan, previous))
+        settings = await self._retrying(lambda: choices.settings(self._client, scan, previous))
         scan.name, settings = await self._declare(scan.name, settings)
         scan.settings, scan.lenders = settings, choices.reuse(scan, previous).lenders
         await self._spool.save()  # Before any frame, so that a restart finds the scan that they went to.
@@ -90,7 +91,7 @@ class Courier:
         name = next(names)
         while True:
             try:
-                await self._persist(functools.partial(self._client.open, name, settings), wait_for_room=False)
+                await self._retrying(functools.partial(self._client.open, name, settings), wait_for_room=False)
                 return name, settings
             except Problem as problem:
                 if problem.code in ("conflict", "deleted"):
@@ -105,38 +106,28 @@ class Courier:
 
     async def _send(self, scan: LiveScan, settings: ScanSettings) -> None:
         reuse = Reuse(flats_from=scan.lenders.get("flats"), darks_from=scan.lenders.get("darks"))
-        room = asyncio.Semaphore(min(max(self._spool.holding.under_way_bytes // settings.frame_bytes, 4), 64))
-        try:
-            async with asyncio.TaskGroup() as senders:
-                senders.create_task(self._persist(lambda: reuse.send_frames(self._client, scan.name, settings)))
-                senders.create_task(self._send_dark_value(scan, settings))
-                while await self._changed.until(lambda: scan.queue or scan.ended or None) and scan.queue:
-                    batch, scan.queue = scan.queue, []
-                    for kind, index in batch:
-                        await room.acquire()
-                        sender = senders.create_task(self._send_frame(scan, kind, index))
-                        sender.add_done_callback(lambda _: room.release())
-        except ExceptionGroup as failures:  # Before Python 3.11.4, `except*` would wrap the problem again.
-            problems, others = failures.split(Problem)
-            if others or not problems:
-                raise
-            first: BaseException = problems
-            while isinstance(first, ExceptionGroup):
-                first = first.exceptions[0]
-            raise first from None
+        room = asyncio.Semaphore(min(max(self._spool.buffer.under_way_bytes // settings.frame_bytes, 4), 64))
+        async with together() as senders:
+            senders.create_task(self._retrying(lambda: reuse.send_frames(self._client, scan.name, settings)))
+            senders.create_task(self._send_dark_value(scan, settings))
+            while await self._changed.until(lambda: scan.queue or scan.ended or None) and scan.queue:
+                batch, scan.queue = scan.queue, []
+                for kind, index in batch:
+                    await room.acquire()
+                    senders.create_task(self._send_frame(scan, kind, index)).add_done_callback(lambda _: room.release())
         for slots in scan.lost.values():
             slots[:] = [(kind, index) for kind, index in slots if kind not in scan.lenders]
 
     async def _send_dark_value(self, scan: LiveScan, settings: ScanSettings) -> None:
         if settings.darks and not scan.counts["darks"] and "darks" not in scan.lenders:
             dark = np.full((settings.rows, settings.columns), dark_level(scan), settings.dtype)
-            await self._persist(lambda: self._client.put_frame(scan.name, "darks", 0, dark))
+            await self._retrying(lambda: self._client.put_frame(scan.name, "darks", 0, dark))
 
     async def _send_frame(self, scan: LiveScan, kind: FrameKind, index: int) -> None:
-        serial, holding = scan.placed[kind][index], self._spool.holding
+        serial, buffer = scan.placed[kind][index], self._spool.buffer
         assert serial is not None
         try:
-            if (packed := await holding.get(serial)) is None:
+            if (packed := await buffer.get(serial)) is None:
                 scan.lose(NOT_HELD, kind, index)
             elif kind not in scan.lenders:
                 await self._put(scan.name, kind, index, packed)
@@ -148,19 +139,19 @@ class Courier:
                 raise
             scan.lose("differ from what another sender saved", kind, index)
         scan.placed[kind][index] = None
-        holding.release(serial)
+        buffer.release(serial)
 
     async def _put(self, name: str, kind: FrameKind, index: int, packed: Packed) -> None:
         """Stores unpack Dectris's usual codec. If they refuse a frame, unpacking it here shows any damage."""
         if packed.codec == "bslz4hdf5":
             try:
-                await self._persist(lambda: self._client.put_bslz4_frame(name, kind, index, packed.data))
+                await self._retrying(lambda: self._client.put_bslz4_frame(name, kind, index, packed.data))
                 return
             except Problem as problem:
                 if problem.status != 422:
                     raise
         pixels = await _unpack(packed)
-        await self._persist(lambda: self._client.put_frame(name, kind, index, pixels))
+        await self._retrying(lambda: self._client.put_frame(name, kind, index, pixels))
 
     async def _strike_saved_from_lost(self, scan: LiveScan, settings: ScanSettings) -> None:
         """The cluster may have acknowledged frames after the state was last written."""
@@ -171,7 +162,7 @@ class Courier:
 
     async def _is_saved(self, scan: LiveScan, kind: FrameKind, index: int, settings: ScanSettings) -> bool:
         try:
-            await self._persist(lambda: self._client.frame(scan.name, kind, index, settings))
+            await self._retrying(lambda: self._client.frame(scan.name, kind, index, settings))
         except Problem as problem:
             if problem.code != "not_saved":
                 log.warning("%s: Cannot tell whether %s %d is saved. %s", scan.name, kind, index, problem)
@@ -181,7 +172,7 @@ class Courier:
     async def _is_over(self, scan: LiveScan) -> bool:
         """Whether it is this scan that someone cancelled or deleted, and not one that lends it frames."""
         try:
-            return (await self._persist(lambda: self._client.status(scan.name))).state in ("cancelled", "failed")
+            return (await self._retrying(lambda: self._client.status(scan.name))).state in ("cancelled", "failed")
         except Problem as problem:
             return problem.code == "deleted"
 
@@ -189,10 +180,10 @@ class Courier:
         """Says whether those were the last."""
         for kind, index, serial in scan.unsaved():
             scan.placed[kind][index] = None
-            self._spool.holding.release(serial)
+            self._spool.buffer.release(serial)
         return scan.ended
 
-    async def _persist(self, request: Callable[[], Awaitable[T]], wait_for_room: bool = True) -> T:
+    async def _retrying(self, request: Callable[[], Awaitable[T]], wait_for_room: bool = True) -> T:
         while True:
             try:
                 return await request()
@@ -202,8 +193,8 @@ class Courier:
                 await self._wait_out(problem)
 
     async def _wait_out(self, problem: Problem) -> None:
-        if time.monotonic() > self._next_complaint:
-            self._next_complaint = time.monotonic() + _COMPLAIN_EVERY_S
+        if time.monotonic() > self._next_warning_s:
+            self._next_warning_s = time.monotonic() + _WARN_EVERY_S
             held = sum(len(scan.unsaved()) for scan in self._scans)
             log.warning("Holding %d frames, and still trying. %s", held, problem.__cause__ or problem)
         await asyncio.sleep(min(problem.extra.get("retry_after_s", 0), _LONGEST_WAIT_S))
@@ -212,9 +203,9 @@ class Courier:
 def _lends(scan: LiveScan, settings: ScanSettings) -> list[str]:
     """What later scans can reuse. No centre is searched for in a scan that has lost frames."""
     lost = {kind for slots in scan.lost.values() for kind, _ in slots}
-    whole: list[str] = [
+    whole = list[str](
         kind for kind in FRAME_KINDS[:2] if (scan.counts[kind] or kind in scan.lenders) and kind not in lost
-    ]
+    )
     return whole if lost and settings.center is None else [*whole, "center"]
 
 

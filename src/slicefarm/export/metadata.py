@@ -50,7 +50,7 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
         return f"of this scan with {self.bits} bits{grey}"
 
 
-class Record(msgspec.Struct, frozen=True, kw_only=True):
+class Metadata(msgspec.Struct, frozen=True, kw_only=True):
     scan: str
     incomplete: bool
     """Frames were lost, and this does without them."""
@@ -68,14 +68,14 @@ def first_row(recipe: Recipe) -> int:
     return recipe.origin.first_row if recipe.origin else 0
 
 
-def record_of(
+def metadata_of(
     request: Request,
     recipe: Recipe,
     grey_range: GreyRange | None = None,
     value_range: tuple[float, float] | None = None,
     warnings: Sequence[str] = (),
-) -> Record:
-    return Record(
+) -> Metadata:
+    return Metadata(
         scan=request.scan,
         incomplete=request.missing_frames > 0,
         warnings=[*warnings, *recipe.warnings],

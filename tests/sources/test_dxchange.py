@@ -52,6 +52,32 @@ def test_a_written_scan_reads_back_with_its_settings(h5, references, center):
     assert (chosen.center, chosen.filter, chosen.remove_rings) == (1, "shepp", False)
 
 
+@pytest.mark.parametrize(
+    ("changes", "words"),
+    [
+        ({"data": None}, "has no projections"),
+        ({"data": PROJECTIONS[0, 0]}, "frame, row, column"),
+        ({"data": PROJECTIONS[:0]}, "has no projections"),
+        ({"data": "words"}, "not an array of numbers"),
+        ({"data": ExternalLink("frames.h5", "/data")}, "frames.h5"),
+        ({"data": {"shape": (3, 5, 7), "dtype": "u2"}}, "none was ever written"),
+        ({"data": {"shape": (10**9, 5, 7), "dtype": "u2", "chunks": (1, 5, 7)}}, "at most 200000"),
+        ({"data": {"shape": (3, 5, 7), "dtype": "u2", "compression": 511, "allow_unknown_filter": True}}, "filter 511"),
+        ({"data_white": None}, "--flat-value"),
+        ({"data_white": 0 * FLATS[:1]}, "--flat-value"),
+        ({"data_white": FLATS[:, :1]}, r"data_white has frames of 1 x 7, but .*scan.h5::/exchange/data of 5 x 7"),
+        ({"theta": None}, "--angle-range"),
+        ({"theta": np.where(ANGLES == 15, np.nan, ANGLES)}, "projection 1 the angle nan"),
+        ({"theta": np.r_[np.nan, 0, ANGLES]}, "Angle 1 of 14 .* is nan"),
+        ({"theta": 0 * ANGLES}, "Every angle .* is 0"),
+        ({"theta": ANGLES[:2]}, "2 angles for 12 projections"),
+        ({"theta": np.arange(13) * 15}, "13 angles for 12 projections.*--stopped-early"),
+        ({"theta": (ANGLES, "mm")}, "neither degrees nor radians"),
+        ({"theta": np.radians(ANGLES)}, "looks like radians.*--angle-units"),
+        ({"theta": (ANGLES, "rad")}, "says rad, but spans 165"),
+        ({"theta": (np.radians(ANGLES), "deg")}, "says deg, but spans 2.88.*--angle-units"),
+    ],
+)
 def test_an_unusable_file_is_refused_with_the_reason(h5, changes, words):
     with pytest.raises(Problem, match=words):
         Read(dxchange(h5, **changes))

@@ -4,7 +4,6 @@ The HDF5 library takes one write at a time, and a kill can leave its structure u
 contiguous dataset, the slices go straight to their offsets, and every run writes the header afresh.
 """
 
-import functools
 import math
 import mmap
 import tempfile
@@ -55,7 +54,11 @@ class Hdf5(OneFile):
                 raise LookupError("A dataset is missing, or has another shape.")
         return metadata
 
-    @functools.cached_property
+    def offset(self, row: int) -> int:
+        """It needs no header, so that `prepare` meets a disk that is too small before HDF5 does."""
+        return _HEADER_BYTES + row * self.slice_bytes
+
+    @property
     def header(self) -> bytes:
         """The whole structure of a file with only the dataset, from a sparse one."""
         creation = h5py.h5p.create(h5py.h5p.DATASET_CREATE)
@@ -64,9 +67,7 @@ class Hdf5(OneFile):
             with h5py.File(sparse.name, "w", meta_block_size=_HEADER_BYTES, locking=False) as file:
                 dataset = file.create_dataset(_DATA, self.shape, self.dtype, dcpl=creation, fill_time="never")
                 assert dataset.id.get_offset() == _HEADER_BYTES
-            assert (
-                Path(sparse.name).stat().st_size == _HEADER_BYTES + self.shape[0] * self.slice_bytes
-            )  # Nothing follows.
+            assert Path(sparse.name).stat().st_size == self.offset(self.shape[0])  # Nothing follows.
             return sparse.read(_HEADER_BYTES)
 
 

@@ -102,7 +102,7 @@ class OneFile(Volume):
 
     def pieces(self, slab: range, bands: Bands) -> Iterator[Piece]:
         # Writes to one file through the cache take turns, so slices that are whole pages bypass it.
-        direct = not (self.grey or self.slice_bytes % mmap.PAGESIZE or len(self.header) % mmap.PAGESIZE)
+        direct = not (self.grey or self.slice_bytes % mmap.PAGESIZE or self.offset(0) % mmap.PAGESIZE)
         yield Piece("", bytes_of(bands), self.offset(slab.start), direct)
 
 

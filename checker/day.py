@@ -8,6 +8,9 @@ import contextlib
 import gc
 import random
 from dataclasses import replace
+from typing import Any
+
+import aiohttp
 
 from checker.history import History, Period
 from checker.lab.cluster import Cluster
@@ -19,7 +22,6 @@ from checker.workload.mix import FINISH_WITHIN_S
 from checker.workload.readers import browse, read_frames
 from checker.workload.scans import Scan, noisy_scan, references
 from checker.workload.scientist import Scientist
-from slicefarm.net.calls import NewestFirst
 
 DAY_LAYOUT = Layout(workers=4, gups=0.05, stall_after_s=15, tls=True)
 GROUPS = 14
@@ -35,6 +37,15 @@ READS_PER_S = 100
 SAMPLE_EVERY_S = 2.0
 
 
+class _NewestFirst(aiohttp.TCPConnector):
+    """As the Python client does. aiohttp lets idle connections take turns, so its pool would keep its peak size."""
+
+    def _release(self, key: Any, protocol: Any, *, should_close: bool = False) -> None:
+        super()._release(key, protocol, should_close=should_close)
+        if (idle := self._conns.get(key)) and idle[-1][0] is protocol:
+            idle.rotate()
+
+
 async def run_day(cluster: Cluster, seed: int, history: History, periods: int = PERIODS) -> None:
     rng = random.Random(f"day {seed}")
     weights = [1 / rank for rank in range(1, GROUPS + 1)]
@@ -43,7 +54,7 @@ async def run_day(cluster: Cluster, seed: int, history: History, periods: int = 
     scans = [_scan(f"g{owner:02}/scan-{number}", number, rng) for number, owner in enumerate(owners)]
 
     # aiohttp's own pool never shrinks under steady traffic, and its idle connections would count against the nodes.
-    async with cluster.running(history, NewestFirst) as operator, asyncio.TaskGroup() as background:
+    async with cluster.running(history, _NewestFirst) as operator, asyncio.TaskGroup() as background:
         groups = [await Group.founded(operator, f"g{number:02}") for number in range(GROUPS)]
         scientists = [
             Scientist(groups[owner].client, scan, groups[owner].catalog, _fork(rng))

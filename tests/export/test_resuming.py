@@ -239,7 +239,7 @@ def test_altered_bytes_are_never_written(finished, client, tmp_path, monkeypatch
         flips["left"] -= 1
         blobs = BlobBatch.checked(names, answer.body).blobs.items()
         pieces = [bytes(blob[:-1]) + bytes([blob[-1] ^ name.startswith("slices.5.")]) for name, blob in blobs]
-        return dataclasses.replace(answer, pieces=pieces)
+        return dataclasses.replace(answer, body=b"".join(pieces))
 
     monkeypatch.setattr(Endpoints, "ask", flipping)
     with pytest.raises(Problem, match=r"Slice 5 .* differed from its published digest"):

@@ -22,9 +22,8 @@ from numpy.typing import NDArray
 
 from slicefarm.access.tokens import TRUST_S, IssuedToken, TokenList, TokenRecord, TokenRequest
 from slicefarm.client.access import Access, load_access
-from slicefarm.client.bulk import bulk_session
 from slicefarm.client.early import EarlyLayers
-from slicefarm.client.endpoints import Answer, Endpoints
+from slicefarm.client.endpoints import Endpoints
 from slicefarm.client.ingest import Ingest
 from slicefarm.client.packed import Fetcher, checked_slice, slice_digest
 from slicefarm.client.retries import Retrier
@@ -47,15 +46,15 @@ from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.recipe import Recipe, Rerun
 from slicefarm.model.report import Report
 from slicefarm.model.scan import FrameKind, ScanSettings, scan_name, slot
-from slicefarm.net.calls import open_session
+from slicefarm.net.connections import Bytes
+from slicefarm.net.pool import Answer, Pool
+from slicefarm.net.tls import trusting
 
 __all__ = ["PATIENCE_S", "AsyncClient", "Preview", "scan_path", "slice_digest"]
 
 T = TypeVar("T")
 
 PATIENCE_S = 60.0
-_BULK_BYTES = 1 << 20
-"""Smaller slices and frames are not worth starting processes for."""
 _OVERVIEW_STREAMS = 8
 _HELD_S = 0.5  # A long wait is many short ones, since a paused coordinator looks like one that is holding its answer.
 
@@ -92,13 +91,18 @@ class AsyncClient:
     ) -> None:
         if not endpoints or isinstance(endpoints, str):
             raise invalid("Give a list of at least one endpoint URL.")
-        self.access = Access(list(endpoints), token, authority)
-        self._session = open_session(token, authority=authority)
+        try:
+            self.access = msgspec.convert(
+                {"endpoints": list(endpoints), "token": token, "authority": authority}, Access
+            )
+        except msgspec.ValidationError as error:
+            raise invalid(f"Give endpoints as URLs, and a token without spaces: {error}.") from error
+        self._pool = Pool(lambda _: token, trusting(authority) if authority else None)
         retrier = Retrier(patience_s)
-        self._endpoints = Endpoints(self._session, endpoints, retrier)
-        self._bulk_session = bulk_session(token, authority)
-        self._bulk = Endpoints(self._bulk_session, endpoints, retrier)
-        self._ingest = Ingest(self._session, retrier)
+        self._endpoints = Endpoints(self._pool, endpoints, retrier)
+        self._stores = Endpoints(self._pool, [""], Retrier(0))
+        """For links."""
+        self._ingest = Ingest(self._pool, retrier)
         self._open_scans: dict[str, _OpenScan] = {}
 
     @classmethod
@@ -115,8 +119,7 @@ class AsyncClient:
 
     async def close(self) -> None:
         await self._ingest.close()
-        await self._session.close()
-        await self._bulk_session.close()
+        await self._pool.aclose()
 
     async def open(self, scan: str, settings: ScanSettings) -> bool:
         """Declares a scan, or joins one that has the same settings. A 429 carries `extra["retry_after_s"]`.
@@ -188,7 +191,7 @@ class AsyncClient:
 
     async def slice_file(self, scan: str, row: int, wait_s: float = 0.0) -> bytes:
         """Like `slice`, as the `.npy` file whose digest is in the publication."""
-        return (await self._when_final(scan, f"slices/{row}", wait_s)).body
+        return bytes((await self._when_final(scan, f"slices/{row}", wait_s)).body)
 
     async def volume(
         self,
@@ -230,21 +233,19 @@ class AsyncClient:
     def slice_reader(self, scan: str, slice_bytes: int) -> SliceReader:
         """What `volume` and exports read with."""
         status, feed = functools.partial(self._held_status, scan), functools.partial(self.publications, scan)
-        stores = Endpoints(self._bulk_session if slice_bytes >= _BULK_BYTES else self._session, [""], Retrier(0))
         early = EarlyLayers(
-            lambda after: self._ask(LayerLinks, "GET", f"{scan_path(scan)}/layers?after={after}"), stores
+            lambda after: self._ask(LayerLinks, "GET", f"{scan_path(scan)}/layers?after={after}"), self._stores
         )
         return SliceReader(self.fetcher(scan, "slices", slice_bytes), status, feed, early)
 
     def fetcher(self, scan: str, kind: FrameKind | Literal["slices"], unpacked_bytes: int) -> Fetcher:
-        endpoints = self._bulk if unpacked_bytes >= _BULK_BYTES else self._endpoints
-        path = scan_path(scan)
+        endpoints, path = self._endpoints, scan_path(scan)
         return Fetcher(lambda what, **rest: endpoints.ask("GET", f"{path}/{what}", **rest), scan, kind, unpacked_bytes)
 
     async def frame_link(self, scan: str, kind: FrameKind, index: int) -> str:
         """A URL at a store that serves a saved frame, and needs no token. Raises 409 `not_saved`."""
         path = f"{scan_path(scan)}/{slot(kind, index)}"
-        return (await self._endpoints.ask("GET", path, allow_redirects=False)).headers["Location"]
+        return (await self._endpoints.ask("GET", path, follow=False)).headers["Location"]
 
     async def preview(self, scan: str, row: int) -> Preview:
         """The slice so far. Raises 409 `no_preview` if there is none, as before the first projections."""
@@ -259,12 +260,12 @@ class AsyncClient:
         A row that is not there after `wait_s` is NaN. Raises 409 `no_preview` if none is.
         """
         deadline, path = time.monotonic() + wait_s, f"{scan_path(scan)}/overview?size={size}"
-        stores, images = Endpoints(self._session, [""], Retrier(0)), dict[int, Preview]()
+        images = dict[int, Preview]()
 
         async def fetch(rows: Iterator[OverviewRow], assumed: list[str]) -> None:
             for each in rows:
                 with contextlib.suppress(Problem):  # The next answer has another link.
-                    image = _image((await stores.ask("GET", each.url)).body)
+                    image = _image((await self._stores.ask("GET", each.url)).body)
                     images[each.row] = Preview(image, each.partial, each.projections, assumed * each.partial)
 
         while True:
@@ -383,7 +384,7 @@ def _room_for_volume(shape: tuple[int, int, int], out: NDArray[np.float32] | Non
     return out
 
 
-def _decoded(body: bytes, answer: type[T], request: str) -> T:
+def _decoded(body: Bytes, answer: type[T], request: str) -> T:
     try:
         return msgspec.json.decode(body, type=answer)
     except msgspec.DecodeError as error:
@@ -402,7 +403,7 @@ def _plain(value: object) -> object:
     raise invalid(f"A setting cannot be a {type(value).__name__}. Give numbers, text, lists, ranges or arrays.")
 
 
-def _image(file: bytes) -> NDArray[np.float32]:
+def _image(file: Bytes) -> NDArray[np.float32]:
     image: NDArray[np.float32] = np.load(io.BytesIO(file))
     return image
 

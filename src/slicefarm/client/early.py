@@ -85,8 +85,7 @@ class EarlyLayers:
                 return
             with contextlib.suppress(Problem, DamagedError):
                 if room is not None or self._left_bytes > 0:
-                    answer = await self._stores.ask("GET", link.url)
-                    blob = await fetcher.in_thread(lambda: answer.body)
+                    blob = (await self._stores.ask("GET", link.url)).body
                     estimate.digest, estimate.packed = "", [*(estimate.packed if link.base else ()), (link, blob)]
                     if room is None:
                         self._left_bytes -= len(blob)

@@ -1,34 +1,20 @@
 """Asking whichever endpoint answers."""
 
-import asyncio
+import functools
 import itertools
+import ssl
 import time
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
-from typing import Any, NamedTuple
-
-import aiohttp
-from yarl import URL
+from typing import NamedTuple
+from urllib.parse import urljoin
 
 from slicefarm.client.retries import Retrier, pause_s
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.net.calls import exchange
+from slicefarm.net.pool import Answer, Pool, server_and_path
 
 _FIRST_SILENCE_S = 1.0
 _LONGEST_SILENCE_S = 8.0
-_LONGEST_ANSWER_S = 3600.0
-
-
-@dataclass(frozen=True)
-class Answer:
-    status: int
-    headers: Mapping[str, str]
-    pieces: list[bytes]
-    """As they came, so that a large body can be joined in another thread."""
-
-    @property
-    def body(self) -> bytes:
-        return b"".join(self.pieces)
+_MOST_REDIRECTS = 10
 
 
 class _Outage(NamedTuple):
@@ -47,8 +33,8 @@ class Endpoints:
     While nothing is answered, all of a client's requests together may retry only twice as often as a single one.
     """
 
-    def __init__(self, session: aiohttp.ClientSession, urls: Sequence[str], retrier: Retrier) -> None:
-        self._session, self._retrier = session, retrier
+    def __init__(self, pool: Pool, urls: Sequence[str], retrier: Retrier) -> None:
+        self._pool, self._retrier = pool, retrier
         self._urls = [url.rstrip("/") for url in urls]
         self._turns = itertools.cycle(self._urls)
         self._current = next(self._turns)
@@ -56,7 +42,15 @@ class Endpoints:
         self._outage: _Outage | None = None
         self._retry_at = 0.0
 
-    async def ask(self, method: str, path: str, held_s: float = 0.0, **options: Any) -> Answer:
+    async def ask(
+        self,
+        method: str,
+        path: str,
+        held_s: float = 0.0,
+        data: bytes = b"",
+        headers: Mapping[str, str] = {},
+        follow: bool = True,
+    ) -> Answer:
         """`held_s` is how long the request allows the endpoint to hold back its answer."""
         silences, unverified, attempts = 0, set[str](), itertools.count()
 
@@ -66,14 +60,21 @@ class Endpoints:
                 self._spend_a_retry()
             url = self._current
             silence_s = min(self._silence_s * 2 ** (silences // len(self._urls)), _LONGEST_SILENCE_S)
+            due, answer = time.monotonic() + held_s, None
+            exchange = functools.partial(self._pool.exchange, method, body=data, silence_s=silence_s)
             try:
-                return await self._listen(method, url + path, held_s, silence_s, options)
-            except TimeoutError as error:
-                silences += 1
-                self._leave(url, silence := unavailable(f"No answer from {url} for {held_s + silence_s:g} s."))
-                raise silence from error
+                answer = await exchange(*server_and_path(asked := url + path), headers=headers, held_s=held_s)
+                for _ in range(_MOST_REDIRECTS * follow):
+                    if answer.status == 307:  # A link needs no token.
+                        asked = urljoin(asked, answer.headers["Location"])
+                        answer = await exchange(*server_and_path(asked), headers={**headers, "Authorization": ""})
+                if follow or answer.status != 307:
+                    answer.checked(asked)
+                self._outage, self._silence_s = None, max(_FIRST_SILENCE_S, 3 * (answer.began_at - due))
+                return answer
             except Problem as problem:
-                if _fails_verification(url, problem):
+                silences += isinstance(problem.__cause__, TimeoutError)
+                if not answer and isinstance(problem.__cause__, ssl.SSLCertVerificationError):
                     unverified.add(url)
                 if unverified == set(self._urls):  # Waiting would not help.
                     advice = "The authority in cluster.json is missing or another cluster's, or a host is misnamed."
@@ -98,24 +99,3 @@ class Endpoints:
         self._outage = _Outage(began_at, problem.detail, problem.__cause__)
         if url == self._current:  # Otherwise another request has moved on already.
             self._current = next(self._turns)
-
-    async def _listen(self, method: str, url: str, held_s: float, silence_s: float, options: dict[str, Any]) -> Answer:
-        loop, pieces, due = asyncio.get_running_loop(), [], time.monotonic() + held_s
-        async with (
-            asyncio.timeout(held_s + silence_s) as silence,
-            exchange(self._session, method, url, _LONGEST_ANSWER_S, **options) as response,
-        ):
-            self._outage, self._silence_s = None, max(_FIRST_SILENCE_S, 3 * (time.monotonic() - due))
-            silence.reschedule(loop.time() + silence_s)
-            async for piece in response.content.iter_any():
-                pieces.append(piece)
-                silence.reschedule(loop.time() + silence_s)
-            return Answer(response.status, response.headers, pieces)
-
-
-def _fails_verification(url: str, problem: Problem) -> bool:
-    """The endpoint itself, rather than a store that it redirected to."""
-    error, endpoint = problem.__cause__, URL(url)
-    if not isinstance(error, aiohttp.ClientConnectorCertificateError):
-        return False
-    return (error.host, error.port) == (endpoint.raw_host, endpoint.port)

@@ -15,14 +15,11 @@ from collections.abc import Coroutine, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
-import aiohttp
-
 from slicefarm.blobs.chunks import MOST_FRAMES_A_REQUEST, MOST_SHARED_REQUEST_BYTES, SIZES_HEADER
 from slicefarm.client.retries import Retrier
 from slicefarm.model.errors import Problem
-from slicefarm.net.calls import pool_of
 from slicefarm.net.connections import Bytes
-from slicefarm.net.pool import KEEP_IDLE_S, SILENCE_S
+from slicefarm.net.pool import KEEP_IDLE_S, Pool
 
 _ATTEMPT_TIMEOUT_S = 30.0
 _SLOWEST_BYTES_PER_S = 1e6
@@ -44,8 +41,8 @@ class _Batch:
 
 
 class Ingest:
-    def __init__(self, session: aiohttp.ClientSession, retrier: Retrier) -> None:
-        self._pool, self._retrier = pool_of(session), retrier
+    def __init__(self, pool: Pool, retrier: Retrier) -> None:
+        self._pool, self._retrier = pool, retrier
         self._gathering: dict[tuple[str, bool], _Batch] = {}
         self._under_way, self._last_turn, self._turns = Counter[str](), Counter[str](), itertools.count(1)
         self._refused_at: dict[str, float] = {}
@@ -155,7 +152,7 @@ class Ingest:
         async def greet() -> None:
             while True:
                 with contextlib.suppress(Problem):
-                    await self._pool.request("HEAD", url, "/v1/", timeout_s=SILENCE_S)
+                    await self._pool.exchange("HEAD", url, "/v1/")
                     return self._silent.discard(url)
                 await asyncio.sleep(_AVOID_S * random.uniform(0.5, 1))
 

@@ -1,6 +1,6 @@
 """Fetching slices or frames as the stores keep them, many to a request, and unpacking them in threads.
 
-The event loop only receives. Joining, checking and unpacking all give up the interpreter's lock.
+The event loop only receives. Checking and unpacking give up the interpreter's lock.
 """
 
 import asyncio
@@ -17,10 +17,10 @@ from slicefarm.blobs.format import Bytes, DamagedError
 from slicefarm.blobs.layers import BASE_HEADER
 from slicefarm.blobs.slices import unpack_slice
 from slicefarm.blobs.strips import Image, npy_header
-from slicefarm.client.endpoints import Answer
 from slicefarm.client.tasks import all_of
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import blob_slot, digest_of
+from slicefarm.net.pool import Answer
 
 T = TypeVar("T")
 Unpack = Callable[[int, str, Bytes], object]

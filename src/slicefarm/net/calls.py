@@ -1,6 +1,5 @@
-"""Calling HTTP: one session type, and every failure as a `Problem`."""
+"""A node's session. aiohttp opens its WebSockets, and its pool makes every other request."""
 
-import contextlib
 from collections.abc import AsyncIterator, Callable
 from typing import Any, TypeVar, cast
 
@@ -10,8 +9,7 @@ from yarl import URL
 
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.credentials import Credentials, RoleKey
-from slicefarm.model.errors import Problem
-from slicefarm.net.pool import KEEP_IDLE_S, Pool, no_answer, problem_in
+from slicefarm.net.pool import Pool, server_and_path
 from slicefarm.net.tls import authorities, trusting
 
 T = TypeVar("T")
@@ -21,16 +19,7 @@ NODE_MARK = "slicefarm-node"
 _SEND_BUFFER_BYTES = 1 << 19
 
 
-class NewestFirst(aiohttp.TCPConnector):
-    """aiohttp lets idle connections take turns, so under steady traffic a pool would keep its peak size for ever."""
-
-    def _release(self, key: Any, protocol: Any, *, should_close: bool = False) -> None:
-        super()._release(key, protocol, should_close=should_close)
-        if (idle := self._conns.get(key)) and idle[-1][0] is protocol:
-            idle.rotate()
-
-
-class _WithPool(NewestFirst):
+class _WithPool(aiohttp.TCPConnector):
     pool: Pool
 
     async def close(self, *, abort_ssl: bool = False) -> None:
@@ -39,7 +28,7 @@ class _WithPool(NewestFirst):
 
 
 def pool_of(session: aiohttp.ClientSession) -> Pool:
-    """For calling stores with the session's tokens and authorities. It closes with the session."""
+    """It has the session's tokens and authorities. It closes with the session."""
     return cast(_WithPool, session.connector).pool
 
 
@@ -76,38 +65,21 @@ def _session(
     `authority` is the PEM text of those that vouch for the servers. It defaults to the system's.
     """
     context = trusting(authority, *protocols) if authority else None
-    connector = _WithPool(limit=0, keepalive_timeout=KEEP_IDLE_S, ssl=context or True)
+    connector = _WithPool(limit=0, ssl=context or True)
     connector.pool = Pool(token_for, context, _SEND_BUFFER_BYTES if behind_link else None)
     return aiohttp.ClientSession(connector=connector, read_bufsize=1 << 20, **options)
 
 
-@contextlib.asynccontextmanager
-async def exchange(
-    session: aiohttp.ClientSession, method: str, url: str | URL, timeout_s: float, **options: Any
-) -> AsyncIterator[aiohttp.ClientResponse]:
-    """One request. Raises the server's `Problem`, or a 503 if no whole answer came within `timeout_s`."""
-    try:
-        async with session.request(method, url, timeout=aiohttp.ClientTimeout(timeout_s), **options) as response:
-            if response.status >= 400:
-                raise await _problem(response)
-            yield response
-    except (aiohttp.ClientError, TimeoutError) as error:
-        raise no_answer(url, error) from error
-
-
 async def call(session: aiohttp.ClientSession, url: str, message: object, answer: type[T], timeout_s: float) -> T:
-    """Posts a message to another node and decodes its answer."""
-    async with exchange(session, "POST", url, timeout_s, data=msgspec.msgpack.encode(message)) as response:
-        return msgspec.msgpack.decode(await response.read(), type=answer)
+    """Posts a message to another node and decodes its answer. Raises its `Problem`, or a 503 after `timeout_s`."""
+    body, headers = msgspec.msgpack.encode(message), {"User-Agent": NODE_MARK}
+    answered = await pool_of(session).exchange(
+        "POST", *server_and_path(url), body, headers, timeout_s=timeout_s, silence_s=timeout_s
+    )
+    return msgspec.msgpack.decode(answered.checked(url).body, type=answer)
 
 
 async def pieces(body: memoryview, piece_bytes: int) -> AsyncIterator[memoryview]:
     """A large body goes in pieces, without copies, so that a cancelled request stops using the network."""
     for start in range(0, len(body), piece_bytes):
         yield body[start : start + piece_bytes]
-
-
-async def _problem(response: aiohttp.ClientResponse) -> Problem:
-    if response.method == "HEAD" and response.content_type == "application/problem+json":  # The document is left out.
-        return Problem(response.status, "refused", f"{response.url} answered {response.status} {response.reason}.")
-    return problem_in(response.url, response.status, response.content_type, await response.read())

@@ -1,24 +1,47 @@
-"""Calling stores, on connections that are kept for the next request."""
+"""Calling nodes, on connections that are kept for the next request."""
 
 import asyncio
 import contextlib
 import functools
 import socket
 import ssl
+import time
 from collections import defaultdict
 from collections.abc import Callable, Mapping
-from urllib.parse import urlsplit
+from dataclasses import dataclass
+from typing import Any
+from urllib.parse import urlsplit, urlunsplit
 
 import httptools
 import msgspec
+from multidict import CIMultiDict
 
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.connections import PROCESSING, Bytes, Connection, Connections
 
 KEEP_IDLE_S = 30.0
 SILENCE_S = 5.0
-_MOST_CHUNKED_BYTES = 1 << 20
+_MOST_CHUNKED_BYTES = 1 << 30
 """Only a proxy's answers come in chunks."""
+
+
+@dataclass(frozen=True, slots=True)
+class Answer:
+    status: int
+    headers: Mapping[str, str]
+    body: Bytes
+    began_at: float
+    """When its head came."""
+
+    def checked(self, url: str) -> "Answer":
+        """Raises the server's `Problem`."""
+        if self.status < 300:
+            return self
+        if not self.headers.get("Content-Type", "").startswith("application/problem+json"):
+            raise unavailable(f"{url} answered {self.status}.")
+        document = msgspec.json.decode(self.body)
+        extra = {key: value for key, value in document.items() if key not in ("title", "status", "code", "detail")}
+        raise Problem(self.status, document["code"], document["detail"], extra)
 
 
 class Pool:
@@ -30,17 +53,19 @@ class Pool:
         dial: Callable[[], socket.socket] | None = None,
     ) -> None:
         """`token_for` takes a server's URL. `context` defaults to the system's. `dial` takes the place of TCP."""
-        self._token_for, self._context, self._send_buffer_bytes, self._dial = (
-            token_for,
-            context,
-            send_buffer_bytes,
-            dial,
-        )
+        self._context, self._send_buffer_bytes, self._dial = context, send_buffer_bytes, dial
+        self._token_for = functools.lru_cache(maxsize=4096)(token_for)
         self._connections = Connections(self._close_idle)
         self._idle = defaultdict[str, list[Connection]](list)
-        self._common_head = functools.lru_cache(maxsize=4096)(self._make_common_head)
 
     async def request(
+        self, method: str, server: str, path: str, body: Bytes = b"", headers: Mapping[str, str] = {}, **waits: Any
+    ) -> Bytes:
+        """The body of a store's answer, or else its `Problem`. A store that is at work on it is not silent."""
+        answer = await self.exchange(method, server, path, body, {"Connection": PROCESSING, **headers}, **waits)
+        return answer.checked(server + path).body
+
+    async def exchange(
         self,
         method: str,
         server: str,
@@ -48,37 +73,39 @@ class Pool:
         body: Bytes = b"",
         headers: Mapping[str, str] = {},
         *,
-        timeout_s: float,
+        timeout_s: float | None = None,
         silence_s: float = SILENCE_S,
+        held_s: float = 0,
         awaits_turn: bool = False,
-    ) -> Bytes:
-        """The answer's body. Raises the server's `Problem`, or a 503 after `timeout_s`, or `silence_s` of silence.
+    ) -> Answer:
+        """Raises a 503 after `timeout_s`, or `silence_s` of silence. Before its head, an answer has `held_s` more.
 
         With `awaits_turn`, the body is sent and `timeout_s` begins only once the server asks for it.
         """
-        prefix, common = self._common_head(server)
-        lines = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
-        lines += "Expect: 100-continue\r\n" * awaits_turn
-        head = f"{method} {prefix}{path} HTTP/1.1\r\n{common}{lines}Content-Length: {len(body)}\r\n\r\n".encode()
-        connection = None
+        url, fields = urlsplit(server), {"Authorization": f"Bearer {self._token_for(server)}", **headers}
+        lines = "".join([f"{name}: {value}\r\n" for name, value in fields.items() if value])
+        lines += "Expect: 100-continue\r\n" * awaits_turn + f"Content-Length: {len(body)}\r\n"
+        head, connection = f"{method} {url.path}{path} HTTP/1.1\r\nHost: {url.netloc}\r\n{lines}\r\n".encode(), None
         try:
-            connection = self._reused(server) or await self._connect(server, silence_s)
-            connection.allow(silence_s)
+            connection = self._reused(server) or await self._connect(server, held_s + silence_s)
+            connection.allow(held_s + silence_s)
             if awaits_turn:
                 await connection.send(head)
-                answer, head = await _read_answer(connection, until=100), b""
+                answer, head = await _read_head(connection, until=100), b""
             async with asyncio.timeout(timeout_s):
                 if not awaits_turn or answer.status == 100:
                     with contextlib.suppress(ConnectionError):  # It may have answered before it hung up.
                         await connection.send(head, body)
-                    answer = await _read_answer(connection)
+                    answer = await _read_head(connection)
+                began_at, found = time.monotonic(), answer.headers
+                connection.allow(silence_s)
                 if method == "HEAD":
                     content: Bytes = b""
-                elif b"transfer-encoding" in answer:
+                elif "Transfer-Encoding" in found:
                     content = await connection.read_chunks(_MOST_CHUNKED_BYTES)
                 else:
-                    content = await connection.read_exactly(int(answer.get(b"content-length", 0)))
-            if answer.keeps_alive and b"content-length" in answer:
+                    content = await connection.read_exactly(int(found.get("Content-Length", 0)))
+            if answer.keeps_alive:
                 connection.allow(KEEP_IDLE_S)
                 self._idle[server].append(connection)
                 connection = None
@@ -87,16 +114,10 @@ class Pool:
         finally:
             if connection:
                 connection.transport.abort()
-        if answer.status >= 300 and method != "HEAD":
-            raise problem_in(server + path, answer.status, answer.get(b"content-type", b"").decode("latin-1"), content)
-        return content
+        return Answer(answer.status, found, content, began_at)
 
     async def aclose(self) -> None:
         await self._connections.aclose()
-
-    def _make_common_head(self, server: str) -> tuple[str, str]:
-        url, token = urlsplit(server), self._token_for(server)
-        return url.path, f"Host: {url.netloc}\r\nAuthorization: Bearer {token}\r\nConnection: {PROCESSING}\r\n"
 
     def _reused(self, server: str) -> Connection | None:
         """The newest, so that a pool shrinks again after a peak."""
@@ -125,34 +146,32 @@ class Pool:
                 idle.pop(0).transport.abort()
 
 
-class _Answer(dict[bytes, bytes]):
-    """Its headers, in lower case."""
-
-    def __init__(self, head: bytes) -> None:
-        (parser := httptools.HttpResponseParser(self)).feed_data(head)
-        self.status, self.keeps_alive = parser.get_status_code(), self.get(b"connection", b"").lower() != b"close"
+class _Head:
+    def __init__(self, text: bytes) -> None:
+        self.headers = CIMultiDict[str]()
+        (parser := httptools.HttpResponseParser(self)).feed_data(text)
+        self.status = parser.get_status_code()
+        is_delimited = "Content-Length" in self.headers or self.status == 204
+        self.keeps_alive = is_delimited and self.headers.get("Connection", "").lower() != "close"
 
     def on_header(self, name: bytes, value: bytes) -> None:
-        self[name.lower()] = value
+        self.headers[name.decode()] = value.decode(errors="replace")
 
 
-_parsed = functools.lru_cache(maxsize=64)(_Answer)
+_parsed = functools.lru_cache(maxsize=64)(_Head)
 
 
-async def _read_answer(connection: Connection, until: int = 200) -> _Answer:
+async def _read_head(connection: Connection, until: int = 200) -> _Head:
     """Passes over interim answers, but for `until`."""
-    while (answer := _parsed(bytes(await connection.read_head()))).status < 200 and answer.status != until:
+    while (head := _parsed(bytes(await connection.read_head()))).status < 200 and head.status != until:
         pass
-    return answer
+    return head
+
+
+def server_and_path(url: str) -> tuple[str, str]:
+    parts = urlsplit(url)
+    return f"{parts.scheme}://{parts.netloc}", urlunsplit(("", "", parts.path or "/", parts.query, ""))
 
 
 def no_answer(peer: object, cause: Exception) -> Problem:
     return unavailable(f"No answer from {peer}: {str(cause) or type(cause).__name__}")
-
-
-def problem_in(url: object, status: int, content_type: str, content: Bytes) -> Problem:
-    if not content_type.startswith("application/problem+json"):
-        return unavailable(f"{url} answered {status}.")
-    document = msgspec.json.decode(content)
-    extra = {key: value for key, value in document.items() if key not in ("title", "status", "code", "detail")}
-    return Problem(status, document["code"], document["detail"], extra)

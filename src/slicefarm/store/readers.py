@@ -31,9 +31,7 @@ from slicefarm.model.config import ClusterConfig, node_named
 from slicefarm.model.credentials import Credentials, LinkKey
 from slicefarm.model.errors import unavailable
 from slicefarm.net.allowance import Allowance
-from slicefarm.net.calls import pieces
 from slicefarm.net.server import GROUP, LINK_PATH
-from slicefarm.net.tls import TLS_PIECE_BYTES
 from slicefarm.store.archive_source import ArchiveSource
 from slicefarm.store.blob_source import BlobSource, NoCopyError
 from slicefarm.store.disk import Disk
@@ -42,7 +40,6 @@ from slicefarm.store.layers import LayerService
 T = TypeVar("T")
 
 READER_THREADS = 2
-_READER_SILENCE_S = 30
 _PREVIEW_BYTES = 256_000_000
 _REDUCED_BYTES = 128_000_000
 _UNUSED_S = 30.0
@@ -158,9 +155,7 @@ class ReaderService:
         await response.prepare(request)
         while request.method == "GET" and block:
             try:
-                async for piece in pieces(memoryview(block), TLS_PIECE_BYTES if request.secure else _PIECE_BYTES):
-                    async with asyncio.timeout(_READER_SILENCE_S):
-                        await response.write(piece)
+                await response.write(block)
             except TimeoutError:
                 return response.force_close()
             left_bytes -= len(block)

@@ -87,6 +87,7 @@ describe it as it is.
 - [export](export.md): How exports are written and resumed.
 - [health](health.md): Judging the cluster once, and what a storm of refusals may cost.
 - [web-page](web-page.md): What the page asks of the cluster.
+- [simplifying](simplifying.md): What could go from the ways in and out, and what could not.
 
 ## Access and running
 

@@ -1,12 +1,17 @@
-"""The documents' links lead somewhere, and every page can be found."""
+"""The documents' links lead somewhere, every page can be found, and the manual's files and flags exist."""
 
 import re
 from pathlib import Path
 
 import pytest
+import typer
+
+from slicefarm.cli import app
 
 ROOT = Path(__file__).resolve().parents[1]
 PAGES = sorted(page for folder in ("", "docs", "journal", "experiments") for page in (ROOT / folder).glob("*.md"))
+MANUAL = [ROOT / "README.md", ROOT / "CONTRIBUTING.md", *sorted((ROOT / "docs").glob("*.md"))]
+CODE = ("src", "tests", "benchmarks", "checker", "experiments")
 
 
 def prose(page):
@@ -37,3 +42,26 @@ def test_every_link_has_its_file_and_heading():
 def test_an_index_lists_every_page(index, folder):
     listed = {target for target, _ in links(ROOT / index)}
     assert set((ROOT / folder).glob("*.md")) - listed - {ROOT / index} == set()
+
+
+def test_the_manual_names_only_files_that_exist():
+    files = [f"/{path.relative_to(ROOT)}" for folder in CODE for path in (ROOT / folder).rglob("*")]
+    named = [(page.name, name) for page in MANUAL for name in re.findall(r"`([\w/]+\.(?:py|c|js))`", prose(page))]
+    assert len(named) > 50
+    known = [*files, "/setup.py"]
+    assert [(page, name) for page, name in named if not any(file.endswith(f"/{name}") for file in known)] == []
+
+
+def test_the_manuals_commands_have_the_flags_that_it_gives_them():
+    commands, unknown, seen = typer.main.get_command(app).commands, [], 0
+    for page in MANUAL:
+        for line in re.findall(r"(?:^ *|`|\$ |&& )slicefarm ([a-z][^`#&>\n]*)", page.read_text(), re.MULTILINE):
+            first, *rest = line.split()
+            if first == "turns":  # The README's first sentence.
+                continue
+            command = commands[first].commands[rest[0]] if first == "bridge" else commands[first]
+            flags = {flag for one in command.params for flag in (*one.opts, *one.secondary_opts)}
+            unknown += [(page.name, first, flag) for flag in re.findall(r"--[a-z-]+", line) if flag not in flags]
+            seen += 1
+    assert seen > 80
+    assert unknown == []

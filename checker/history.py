@@ -96,6 +96,8 @@ class Call(Entry, frozen=True, kw_only=True):
     draining: dict[str, bool] = {}
     leases: dict[str, list[str]] = {}
     """The scans of which each worker holds rows."""
+    health: str = ""
+    """The level of the cluster's health."""
     malformed: str = ""
     """Why the answer could not be read."""
 

@@ -49,6 +49,7 @@ CLUSTER_RULES: Sequence[Callable[[History], Iterator[str]]] = (
     operations.draining_lasts,
     timing.quick_takeover,
     timing.readable_with_one_down,
+    timing.outages_show,
     timing.back_after_second_restart,
     timing.nodes_stay_up,
 )

@@ -8,6 +8,8 @@ from checker.history import Call, Exit, Fault, Fetch, History
 TAKEOVER_S = 3.0
 READABLE_S = 5.0
 SECOND_RESTART_S = 10.0
+NOTICED_S = 4.0
+"""The leader asks the other roles every second, and waits 2 s for an answer."""
 RECOVERY_S = 5.0
 """After a fault heals, its machine still counts as down for this long."""
 
@@ -43,6 +45,15 @@ def readable_with_one_down(history: History) -> Iterator[str]:
     for fault, until_s in lone_outages(history):
         if (fetch_s := longest_fetch_s(history, fault.start_s, until_s)) > READABLE_S:
             yield f"a published slice took {fetch_s:.2f} s during {fault}"
+
+
+def outages_show(history: History) -> Iterator[str]:
+    """The health leaves draining nodes out."""
+    for fault, until_s in lone_outages(history):
+        for call in history.all(Call):
+            is_due = fault.start_s + NOTICED_S < call.start_s and call.end_s < until_s
+            if is_due and call.health == "ok" and not all(map(call.draining.get, fault.nodes)):
+                yield f"the health was ok at {call.start_s:.2f} during {fault}"
 
 
 def back_after_second_restart(history: History) -> Iterator[str]:

@@ -250,6 +250,7 @@ def _nodes(cluster: ClusterStatus) -> dict[str, Any]:
     draining = {store.name: store.draining for store in cluster.stores}
     return {
         "draining": draining | {worker.name: worker.draining for worker in cluster.workers},
+        "health": cluster.health.level,
         "leases": {worker.name: sorted({lease.scan for lease in worker.leases}) for worker in cluster.workers},
     }
 

@@ -49,6 +49,7 @@ GOOD = {
     "a refused frame's copy outlives a rollback": audited(
         COPIES, a=Remains(copies=[*COPIES, Copy("c", "id", "flats.0.x", "x")])
     ),
+    "an outage takes a moment to show": good(a=fault("kill", 28, 33), b=call(31, "cluster", health="ok")),
     "a quick takeover": good(a=fault("kill", 28, 33), b=Fetch(start_s=28, end_s=32)),
     "silence while two machines are down": good(a=fault("kill", 40, 50), b=fault("pause", 41, 50, lone=False)),
     "an exit on a full disk": good(a=fault("full", 40, 50, lone=False), b=Exit(node="a", at_s=45, code=1)),
@@ -119,6 +120,7 @@ BAD = [
     ("quick_takeover", good(a=fault("kill", 28, 34))),
     ("readable_with_one_down", good(a=fault("pause", 40, 50), b=Fetch(start_s=41, end_s=46.5))),
     ("back_after_second_restart", good(a=fault("second_restart", 40, 58, lone=False))),
+    ("outages_show", good(a=fault("kill", 28, 33), b=call(32.5, "cluster", health="ok"))),
     ("no_false_alarm", good(a=MISSING)),
     ("no_false_alarm", good(a=MISSING, b=hurt("kill", 32, 34, "store-0", "ledger-0"), c=hurt("flip", 5, 6, "store-0"))),
     ("no_false_alarm", good(a=MISSING, b=hurt("kill", 20, 27, "store-0", "store-1"), c=hurt("unmount", 40, 45))),

@@ -8,7 +8,7 @@ import typer
 from msgspec.structs import replace
 
 from benchmarks.scenes import Scene, turn
-from slicefarm.engine import RunningSum, SweepSum, Threads, find_center
+from slicefarm.engine import RunningSum, Threads, find_center
 from slicefarm.model.scan import FRAME_KINDS
 
 CHUNK_FRAMES = 64
@@ -60,7 +60,7 @@ def sums(seed: int, columns: int, angles: int, rows: int = 8, centers: int = 16)
         print(f"  Rings and noise, as a share of the sample's attenuation: from {before:.3f} to {after:.3f}")
 
         began = time.perf_counter()
-        sweep = SweepSum(settings, scene.center + np.arange(centers) / 2, threads)
+        sweep = RunningSum(settings, 1, threads, centers=scene.center + np.arange(centers) / 2)
         label = f"Sweep, after {(time.perf_counter() - began) / centers * 1e3:.1f} ms a centre for tables"
         swept = timed_slices(label, sweep, centers, {kind: stack[:, :1] for kind, stack in frames.items()})
         if swept[0].tobytes() != plain[0].tobytes():

@@ -3,7 +3,7 @@
 import numpy as np
 from scipy import fft, ndimage, signal
 
-from slicefarm.engine import SweepSum, Threads
+from slicefarm.engine import RunningSum, Threads
 from slicefarm.model.scan import ScanSettings
 
 
@@ -54,7 +54,7 @@ def least_negative(sinogram, degrees):
 
     def negative_masses(centers):
         with Threads(1) as threads:
-            sweep = SweepSum(settings, centers, threads)
+            sweep = RunningSum(settings, 1, threads, centers=centers)
             sweep.add("projections", np.exp(-sinogram[:, None]).astype(np.float32))
         return [-np.minimum(ndimage.gaussian_filter(sweep.slice(k), 1), 0).sum() for k in range(len(centers))]
 

@@ -27,7 +27,7 @@ from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
 
 def report(source: Source, settings: ScanSettings | None = None) -> Report:
     settings = settings or source.settings
-    return report_of(check_scan(settings, source.read_band), settings.rows, settings.center)
+    return report_of(check_scan(settings, source.read_band), settings)
 
 
 def trial(name: str, seed: int) -> tuple[list[str], float, float, float]:
@@ -55,7 +55,7 @@ def findings_in_parts(scan: Source, center: float) -> Counter[str]:
         part = slice(first, first + 2 * whole.columns // share if share else whole.columns)
         settings = replace(whole, columns=part.stop - first, center=center - first)
         checks = check_scan(settings, lambda *asked, part=part: scan.read_band(*asked)[:, :, part], rows)
-        codes = [finding.code for finding in report_of(checks, len(rows), settings.center).findings]
+        codes = [finding.code for finding in report_of(checks, settings, rows).findings]
         found.update(f"{'cropped' if share else 'whole'}: {code}" for code in codes or ["none"])
     return found
 

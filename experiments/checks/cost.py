@@ -30,7 +30,7 @@ def measure(rows: int, columns: int, angles: int) -> str:
         fed = time.process_time()
         check = examine(sinogram, 0)
         examined = time.process_time()
-        report_of([msgspec.structs.replace(check, row=row) for row in checked], rows, settings.center)
+        report_of([msgspec.structs.replace(check, row=row) for row in checked], settings)
         reported = time.process_time()
         with engine.Threads(1) as threads:
             list(

@@ -111,6 +111,8 @@ class Made:
         rng, half = np.random.default_rng(self.seed), self.columns / 2
         radians, up = np.radians(self.angles)[:, None], row - (self.rows - 1) / 2
         u = np.arange(self.columns) - self.center - up * np.tan(np.radians(self.tilt_deg)) - self.shift_px(time)
+        cos, sin = np.cos(np.radians(self.tilt_deg)), np.sin(np.radians(self.tilt_deg))
+        u, up = u * cos, up / cos + u * sin if sin else up
         u, z = u / half, up / (self.rows / 2) + self.rise(time)
         body = self.off_axis * np.exp(2j * np.pi * rng.random())
         parts = [(body, 0.0, self.size, self.flatness, self.height, 0.5 * self.body / self.size)]

@@ -10,7 +10,6 @@ from slicefarm.blobs.slices import pack_slice
 from slicefarm.blobs.strips import Estimate
 from slicefarm.engine import RunningSum, Threads
 from slicefarm.engine.rounding import Rounded, rounded
-from slicefarm.engine.running_sum import margins_of
 from slicefarm.model.scan import ScanSettings
 from slicefarm.sources.synthetic import SyntheticScan, as_half_acquisition, synthetic_settings
 
@@ -25,7 +24,7 @@ def _sums(truth: ScanSettings, center_error: float = 0, flats_seed: int = 0, bla
     scan, flats = SyntheticScan(truth), SyntheticScan(truth)
     flats.seed = flats_seed  # The same sensor, with other noise.
     with Threads(2) as threads:
-        running = RunningSum(settings, 1, threads, margins_of(_ROW, band))
+        running = RunningSum(settings, 1, threads, _ROW.start)
         for kind in ("darks", "flats"):
             running.add(kind, flats.read_band(kind, range(settings.count(kind)), band))
         for stop in range(_CHUNK, settings.angles + 1, _CHUNK):

@@ -6,7 +6,7 @@ import numpy as np
 
 from experiments.engines.image_space import LARGEST_FILTERED, ImageSum
 from slicefarm.engine import Threads
-from slicefarm.engine.flat_field import Exposures, flat_field
+from slicefarm.engine.flat_field import flat_field, no_references
 from slicefarm.engine.rounding import Rounded, rounded
 from slicefarm.model.recipe import Flaws
 from slicefarm.model.scan import FrameKind, ScanSettings
@@ -17,15 +17,15 @@ _LARGEST = {"float": None, "integer": LARGEST_FILTERED}
 class RivalSum:
     def __init__(self, settings: ScanSettings, rows: int, threads: Threads) -> None:
         self._settings, self.projections = settings, 0
-        self._exposures = {kind: Exposures(rows, settings.columns) for kind in ("darks", "flats")}
+        self._exposures = no_references(rows, settings.columns)
         self._sum = ImageSum(settings, rows, threads.instruction_set, _LARGEST[os.environ["RIVAL_ENGINE"]])
 
     def add(self, kind: FrameKind, frames: np.ndarray) -> None:
         if kind != "projections":
-            self._exposures[kind].add(frames)
+            self._exposures[kind].append(frames.copy())
             return
         if not self.projections:
-            self._sum.field = flat_field(self._settings, **self._exposures)
+            self._sum.field = flat_field(self._settings, *map(np.concatenate, self._exposures.values()))[0]
         self._sum.add(frames)
         self.projections += len(frames)
 

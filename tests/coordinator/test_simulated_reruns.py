@@ -43,7 +43,11 @@ class Worker(SimulatedWorker):
         if choice := self.conveyor.next_return(most_unsent=1):
             self.conveyor.returned(choice)
             job = choice.job
-            scan, rows, frames = job.scan, job.detector_rows, list(zip(job.scan.slots, self.sums[job], strict=True))
+            scan, rows, frames = (
+                job.scan,
+                job.scan.whole_slices(job.task),
+                list(zip(job.scan.slots, self.sums[job], strict=True)),
+            )
             for row in choice.rows:
                 center = scan.sweep.centers[row] if scan.sweep else scan.settings.center
                 digest = slice_digest(frames, (rows[0 if scan.sweep else row - job.task.start], float(center)))

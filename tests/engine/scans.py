@@ -45,10 +45,9 @@ def slices_of(settings, frames, *, task_rows=None, chunk=None, threads=1, instru
     task_rows, chunk = task_rows or settings.rows, chunk or settings.frames
     slices = []
     with Threads(threads, instruction_set) as pool:
-        for first in range(0, settings.rows, task_rows):
-            rows = min(task_rows, settings.rows - first)
-            band = settings.with_margins(range(first, first + rows))
-            running = RunningSum(settings, rows, pool, (first - band.start, band.stop - first - rows))
+        for first in range(0, settings.slices, task_rows):
+            rows = min(task_rows, settings.slices - first)
+            band = (running := RunningSum(settings, rows, pool, first)).band
             for kind in FRAME_KINDS:
                 for start in range(0, settings.count(kind), chunk):
                     running.add(kind, frames[kind][start : start + chunk, band.start : band.stop])

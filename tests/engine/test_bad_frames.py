@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from benchmarks.good_scans import GOOD_SCANS, good_scan
 from benchmarks.scenes import Scene, turn
-from slicefarm.engine import RunningSum, SweepSum, Threads, find_center, instruction_sets
+from slicefarm.engine import RunningSum, Threads, find_center, instruction_sets
 from slicefarm.model.recipe import Flaws, LeftOut, Origin, Rerun, warnings_about
 from slicefarm.model.scan import FRAME_KINDS
 from tests.engine.scans import frames_of, reader, slices_of
@@ -173,7 +173,7 @@ def test_a_sweep_leaves_out_the_same_frames():
     settings, frames = spoilt_in_many_ways(angles_deg=turn(300, ANGLES))
     settings, centers = replace(settings, slice_width=80), [24.0, 31.5, 40.0]
     with Threads(2) as threads:
-        sweep = SweepSum(settings, centers, threads)
+        sweep = RunningSum(settings, 1, threads, centers=centers)
         for kind in FRAME_KINDS:
             sweep.add(kind, frames[kind][:, 1:2])
     for index, center in enumerate(centers):

@@ -56,7 +56,7 @@ def test_a_half_turn_that_stops_short_gets_the_centre_that_the_check_reports(sho
     scene = Scene(seed, 8, 200, turn(180 - short_deg, 180), radius=0.15, off_axis=0.2, grains=seed * 5, beam=30_000)
     search = search_in(scene)
     assert (search.center, search.doubt) == (pytest.approx(scene.center, abs=0.15), None)
-    checked = report_of(check_scan(scene.settings, scene.read_band), 8, search.center)
+    checked = report_of(check_scan(scene.settings, scene.read_band), replace(scene.settings, center=search.center))
     assert (checked.center, checked.findings) == (pytest.approx(search.center, abs=0.15), [])
 
 

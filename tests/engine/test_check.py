@@ -19,7 +19,7 @@ SCAN = random_scan(0)
 
 def report(source, **changes):
     own = replace(source.settings, **changes)
-    return report_of(check_scan(own, source.read_band), own.rows, own.center)
+    return report_of(check_scan(own, source.read_band), own)
 
 
 def codes(found):
@@ -91,6 +91,11 @@ def test_the_axis_is_placed_to_a_third_of_a_pixel_and_a_twentieth_of_a_degree(ti
     assert codes(found) == ["tilt"] * bool(tilt_deg)
 
 
+@pytest.mark.parametrize("seed", [3, 4, 9])
+def test_a_sample_that_narrows_upwards_does_not_hide_a_tilt(seed):
+    assert report(random_scan(seed).but(rows=256, tilt_deg=1)).tilt_deg == pytest.approx(1, abs=0.05)
+
+
 def test_the_offset_is_the_distance_of_the_sample_from_the_axis():
     assert report(Made(grains=0, off_axis=0.25)).sample_offset == pytest.approx(0.25 * 128, abs=0.1)
 
@@ -98,7 +103,7 @@ def test_the_offset_is_the_distance_of_the_sample_from_the_axis():
 @pytest.mark.parametrize("seed", range(4))
 def test_the_moves_undo_the_place_that_the_sample_has_in_its_slice(seed):
     scan = Made(seed=seed, rows=4, grains=0, off_axis=0.25, angles=np.arange(360) / 2 - 50 * seed)
-    found = report_of(check_scan(scan.settings, scan.read_band), scan.rows, scan.center, pixel_size_um=0.5)
+    found = report(scan, pixel_size_um=0.5)
     with engine.Threads(1) as threads:
         row, column = np.nonzero(next(engine.reconstruct(scan.settings, scan.read_band, threads)) > 0.003)
     place = column.mean() - 128, 127 - row.mean()
@@ -140,7 +145,7 @@ def test_a_stale_centre_is_told_before_the_scan_ends_and_nothing_is_claimed_too_
         sinogram.add(kind, scan.read_band(kind, range(scan.settings.count(kind)), range(32, 33)))
     for frames in np.split(scan.read_band("projections", range(360), range(32, 33)), 18):
         sinogram.add("projections", frames)
-        told.append(report_of([examine(sinogram, 32)], scan.rows, scan.settings.center))
+        told.append(report_of([examine(sinogram, 32)], scan.settings))
     assert told[0].center is None
     assert all(found.center is None or abs(found.center - scan.center) < 1 for found in told)
     assert {tuple(codes(found)) for found in told[:9]} <= {(), ("wrong_center",)}
@@ -235,7 +240,7 @@ def test_any_frames_give_a_report_of_finite_numbers(columns, angles, count, valu
     if pattern == "blob":
         frames[:, :, np.abs(np.arange(columns) - columns / 2) > columns / 8] = 1
     checks = check_scan(own, lambda _, some, rows: frames[some.start : some.stop, rows.start : rows.stop])
-    found = report_of(checks, 3, 1)
+    found = report_of(checks, replace(own, center=1))
     assert found.projections == count
     assert np.isfinite([value or 0 for value in (found.center, found.tilt_deg, found.sample_offset)]).all()
     assert not any(word in finding.detail.split() for finding in found.findings for word in ("nan", "inf"))
@@ -270,5 +275,5 @@ def test_a_full_turn_has_its_centre_after_half_of_it(kind):
     sinogram = Sinogram(scan.settings)
     for frames, count in (("darks", 5), ("flats", 10), ("projections", 181)):
         sinogram.add(frames, scan.read_band(frames, range(count), range(32, 33)))
-    found = report_of([examine(sinogram, 32)], scan.rows, scan.center)
+    found = report_of([examine(sinogram, 32)], scan.settings)
     assert (found.center, found.findings) == (pytest.approx(scan.center, abs=0.3), [])

@@ -108,7 +108,7 @@ def test_the_centre_is_found_and_the_slice_is_that_of_a_wider_detector(name):
     assert len(image) > 1.3 * scene.columns
     assert error(image, true_slice(scene, len(image))) < 0.03
     checks = check_scan(replace(scene.settings, center=search.center), read_band, range(8), False)
-    assert report_of(checks, 8, search.center).findings == []
+    assert report_of(checks, replace(scene.settings, center=search.center)).findings == []
 
 
 @pytest.mark.parametrize(("axis", "grains"), [(0.015, 150), (0.97, 10), (0.3, 0)])
@@ -117,7 +117,7 @@ def test_a_narrow_overlap_or_a_smooth_sample_is_enough_to_find_the_centre(axis, 
     read_band = reader(frames_of(scene))
     assert find_center(scene.settings, read_band).center == pytest.approx(scene.center, abs=0.3)
     checks = check_scan(replace(scene.settings, center=scene.center), read_band, range(16), False)
-    assert report_of(checks, 16, scene.center).findings == []
+    assert report_of(checks, replace(scene.settings, center=scene.center)).findings == []
 
 
 @pytest.mark.parametrize("instruction_set", instruction_sets())

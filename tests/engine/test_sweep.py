@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from slicefarm.engine import SweepSum, Threads, instruction_sets, reconstruct_sweep, reference, sum_bytes
+from slicefarm.engine import RunningSum, Threads, instruction_sets, reconstruct_sweep, reference, sum_bytes
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import Flaws, Sweep
 from slicefarm.model.scan import FRAME_KINDS
@@ -22,7 +22,7 @@ def test_each_slice_of_a_sweep_has_the_bytes_of_an_ordinary_slice(instruction_se
     settings, frames = noisy_scan(1, 70, angles, remove_rings=remove_rings, center=None, slice_width=96)
     frames["flats"][..., 9], frames["projections"][:4, :, 20] = 0, 0
     with Threads(3, instruction_set) as threads:
-        sweep = SweepSum(settings, CENTERS, threads)
+        sweep = RunningSum(settings, 1, threads, centers=CENTERS)
         for kind in FRAME_KINDS:
             for part in np.array_split(frames[kind], 5):
                 sweep.add(kind, part)

@@ -79,7 +79,7 @@ def test_rows_that_the_ceiling_marks_as_a_gap_are_neither_air_nor_the_brightest(
     marked = frames | {kind: np.where(lit[:, None], frames[kind], 65535) for kind in ("flats", "projections")}
     assert error(slices_of(settings, marked)[lit], slices_of(settings, frames)[lit], 30) < 0.03
     assert find_center(settings, reader(marked)).center == pytest.approx(settings.center, abs=0.3)
-    assert report_of(check_scan(settings, reader(marked)), 40, None).center == pytest.approx(settings.center, abs=0.3)
+    assert report_of(check_scan(settings, reader(marked)), settings).center == pytest.approx(settings.center, abs=0.3)
 
 
 @pytest.mark.parametrize(("shadow", "least", "most"), [(0, 0, 0.03), (1, 0.99, 1)])

@@ -1,5 +1,8 @@
 """Each correction gives the same bytes streamed, from a file, as a re-run and from `reconstruct`."""
 
+import json
+
+import msgspec
 import numpy as np
 import pytest
 
@@ -25,6 +28,9 @@ def spoil(transmission):
         ({"ring_strength": 3}, {"remove_rings": True} | OPTICS),
         ({"remove_zingers": True}, {}),
         ({"closing_flats": 5}, {}),
+        ({"bin": 5}, {}),
+        ({"tilt_deg": -3.5}, {}),
+        ({"bin": 2, "tilt_deg": 2, "ring_strength": 2}, OPTICS),
         ({"closing_flats": 5, "remove_zingers": True, "ring_strength": 2}, OPTICS),
     ],
 )
@@ -45,3 +51,33 @@ def test_every_way_in_gives_the_same_bytes(farm, tmp_path, recipe, base):
         for way in ("streamed", "file", "again"):
             assert client.volume(f"{name}-{way}").tobytes() == expected.tobytes(), way
         assert not np.array_equal(client.volume(name), expected)
+
+
+def test_a_binned_and_tilted_scan_is_searched_reported_cut_swept_and_exported_as_on_one_machine(farm, tmp_path):
+    held = Held(Made(rows=61, columns=96, angles=np.arange(120) * 1.5, tilt_deg=3, height=30, given_px=None))
+    write_dxchange(held, file := tmp_path / "scan.h5")
+    name, cluster, flags = held.scan.name, ("--cluster", farm.file), ("--bin=2", "--tilt-deg=3", "--pixel-size-um=5")
+    succeeds("reconstruct", file, "--out", tmp_path / "whole.npy", *flags)
+    succeeds("reconstruct", file, "--out", tmp_path / "part.npy", "--rows", "41:46", *flags)
+    succeeds("submit", file, "--scan", name, *cluster, *flags)
+    succeeds("rerun", name, f"{name}-part", "--rows", "41:46", *cluster)
+    succeeds(
+        "sweep", name, "--row=45", "--tilt-deg=0,3", f"--keep-as={name}-swept", *cluster, "--out", tmp_path / "pictures"
+    )
+    succeeds("export", f"{name}-part", tmp_path / "part.zarr", *cluster)
+    whole, alone = np.load(tmp_path / "whole.npy"), json.loads((tmp_path / "whole.recipe.json").read_text())
+    assert whole.shape == (30, 48, 48)
+    with Client.from_file(farm.file) as client:
+        assert client.volume(name).tobytes() == client.overview(name).image.tobytes() == whole.tobytes()
+        assert (
+            client.volume(f"{name}-part").tobytes()
+            == np.load(tmp_path / "part.npy").tobytes()
+            == whole[20:23].tobytes()
+        )
+        assert client.slice(f"{name}-swept", 1).tobytes() == whole[22].tobytes()
+        assert msgspec.json.decode(msgspec.json.encode(report := client.report(name))) == alone["report"]
+        assert (report.tilt_deg, report.findings) == (pytest.approx(3, abs=0.2), [])
+        assert client.report(f"{name}-part").findings == []
+    levels = json.loads((tmp_path / "part.zarr/.zattrs").read_text())["multiscales"][0]["datasets"]
+    scale, shift = levels[0]["coordinateTransformations"]
+    assert (scale["scale"], shift["translation"]) == ([10, 10, 10], [202.5, 2.5, 2.5])

@@ -50,7 +50,7 @@ def test_a_stale_centre_is_obeyed_and_told_everywhere(farm, tmp_path):
     found = report(farm, scan.name)
     assert codes(found) == ["wrong_center"]
     assert found["center"] == pytest.approx(SMALL.center, abs=0.3)
-    alone = report_of(check_scan(held.settings, held.read_band), scan.rows, held.settings.center)
+    alone = report_of(check_scan(held.settings, held.read_band), held.settings)
     assert found == json.loads(msgspec.json.encode(alone))
     farm.check(scan)
 

@@ -54,7 +54,7 @@ async def export(
                 client, scan, out, bits, grey_range, show, crop=parts, bin=bin, unit=unit
             )
     warn(metadata.warnings)
-    what = "the frames" if frames else f"all {metadata.recipe.settings.rows:,} slices"
+    what = "the frames" if frames else f"all {metadata.recipe.settings.slices:,} slices"
     what = f"{' x '.join(map(str, region.shape))} voxels" if (region := metadata.request.region) else what
     span = metadata.grey_range
     grey = f" Grey levels 0 to {2**bits - 1} stand for {span[0]:.6g} to {span[1]:.6g}." if span else ""

@@ -46,15 +46,16 @@ class Reconstruction:
     def rows(self, text: str, trust_angles: bool) -> None:
         """The frames are checked first, so that wrong angles are refused before any time is spent on them."""
         scan, flaws = self.scan, list[Flaws]()
-        rows = range(*row_range(text, scan.settings.rows))
-        with self._npy(for_sweep=False) as npy, self._by_bands(rows, len(rows) * scan.settings.slice_bytes) as source:
+        rows = scan.settings.slices_of(*row_range(text, scan.settings.rows))
+        band, size_bytes = scan.settings.with_margins(rows), len(rows) * scan.settings.slice_bytes
+        with self._npy(for_sweep=False) as npy, self._by_bands(band, size_bytes) as source:
             checks = check_scan(scan.settings, source.read_band, rows, scan.packed)
             if not trust_angles:
-                refuse_wrong_angles(report_of(checks, len(rows), None))
-            settings, search = self._with_center(source if len(rows) == scan.settings.rows else None)
+                refuse_wrong_angles(report_of(checks, scan.settings, rows))
+            settings, search = self._with_center(source if len(band) == scan.settings.rows else None)
             slices = engine.reconstruct(settings, source.read_band, self.threads, rows, flaws.append)
             _write(slices, len(rows), settings, npy)
-            total, report = Flaws.total(flaws), report_of(checks, len(rows), settings.center, settings.pixel_size_um)
+            total, report = Flaws.total(flaws), report_of(checks, settings, rows)
             made = self._write_recipe(npy, settings, rows, search, total, listing_frames(report, total, len(rows)))
         self._tell(made)
 
@@ -69,7 +70,8 @@ class Reconstruction:
             folder = self.out.with_name(f"{self.out.stem}-row-{row}" + (f"-{sweep.setting}" if sweep.setting else ""))
             pictures = Pictures(folder, printable(str(self.file.resolve())), sweep)
             settings, count, flaws = sweep.applied_to(settings), len(sweep.numbers), list[Flaws]()
-            with self._by_bands(range(row, row + 1), count * settings.slice_bytes) as source:
+            band = settings.with_margins(settings.slices_of(row, row + 1))
+            with self._by_bands(band, count * settings.slice_bytes) as source:
                 slices = engine.reconstruct_sweep(settings, source.read_band, self.threads, sweep, flaws.append)
                 _write(slices, count, settings, npy)
             made = self._write_recipe(npy, settings, sweep, search, flaws[0], Report())
@@ -110,7 +112,6 @@ class Reconstruction:
     def _by_bands(self, rows: range, spare_bytes: int = 0) -> contextlib.AbstractContextManager[FileScan | Unpacked]:
         if not self.scan.packed:
             return contextlib.nullcontext(self.scan)
-        rows = self.scan.settings.with_margins(rows)
         return unpacked_once(self.scan, rows, self.out.parent, self.scan.readers, spare_bytes)
 
     def _write_recipe(
@@ -123,11 +124,11 @@ class Reconstruction:
         report: Report,
     ) -> Recipe:
         """Beside the slices, and in the form that a cluster gives for a re-run of that part."""
-        asked = Rerun(sweep=part) if isinstance(part, Sweep) else Rerun(row_range=(part.start, part.stop))
-        count = len(part.numbers if isinstance(part, Sweep) else part)
+        size, count = settings.bin, len(part.numbers if isinstance(part, Sweep) else part)
+        asked = Rerun(sweep=part) if isinstance(part, Sweep) else Rerun(row_range=(part.start * size, part.stop * size))
         recipe = Recipe(
             id=uuid.uuid4().hex,
-            settings=msgspec.structs.replace(settings, rows=count),
+            settings=msgspec.structs.replace(settings, rows=count * size),
             engine=engine.fingerprint(),
             software=SOFTWARE,
             search=search,
@@ -144,7 +145,7 @@ class Reconstruction:
     def _tell(self, made: Recipe) -> None:
         tell(made, made.settings.notes)
         side = made.settings.slice_columns
-        typer.echo(f"Wrote {made.settings.rows} slices of {side} x {side} to {self.out}.")
+        typer.echo(f"Wrote {made.settings.slices} slices of {side} x {side} to {self.out}.")
 
 
 def _write(slices: Iterable[np.ndarray], count: int, settings: ScanSettings, out: Path) -> None:
@@ -197,7 +198,7 @@ def _describes(recipe: Recipe, out: Path) -> bool:
     """A recipe may have outlived its slices."""
     with contextlib.suppress(FileNotFoundError, ValueError):
         slices, side = np.lib.format.open_memmap(out, "r"), recipe.settings.slice_columns
-        return bool(slices.shape == (recipe.settings.rows, side, side) and slices.dtype == "<f4")
+        return bool(slices.shape == (recipe.settings.slices, side, side) and slices.dtype == "<f4")
     return False
 
 

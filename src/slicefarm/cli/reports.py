@@ -67,6 +67,8 @@ def scan_report(scan: str, status: ScanStatus, recipe: Recipe) -> str:
         *(["Missing", f"{kind} {runs(lost)}"] for kind, lost in status.missing_frames.items() if lost),
         ["Slices", f"{status.final_slices:,} of {status.rows:,} final{size}"],
         ["Centre", _center(recipe)],
+        ["Tilt", f"{settings.tilt_deg:g} degrees are corrected" if settings.tilt_deg else ""],
+        ["Binning", f"{settings.bin} x {settings.bin}" if settings.bin > 1 else ""],
         ["Filter", settings.filter + ", sharp" * settings.sharp + ", with ring removal" * settings.remove_rings],
         ["Rings", f"strength {settings.ring_strength:g}" if settings.ring_strength else ""],
         ["Zingers", "removed" * settings.remove_zingers],
@@ -78,7 +80,8 @@ def scan_report(scan: str, status: ScanStatus, recipe: Recipe) -> str:
         if len(used := settings.used(kind)) < settings.count(kind):
             facts.append(["Uses", f"{kind} {runs(recipe.origin.numbers(kind, used) if recipe.origin else list(used))}"])
     if origin := recipe.origin:
-        first, last = origin.first_row, origin.first_row + (0 if origin.asked.sweep else status.rows - 1)
+        first = recipe.first_slice * settings.bin
+        last = first + (settings.bin if origin.asked.sweep else settings.rows) - 1
         facts.append(
             ["Re-run of", f"{origin.scan}, " + (f"rows {first} to {last}" if last > first else f"row {first}")]
         )

@@ -92,8 +92,8 @@ async def sweep(
     around = around if listed else recipe.pop("center", around)
     made, (group, _, own_name) = await client.recipe(scan), scan.partition("/")
     if row is None:
-        middle = made.settings.rows // 2
-        row = made.origin.detector_rows(range(middle, middle + 1))[0] if made.origin else middle
+        is_sweep = made.origin and made.origin.asked.sweep
+        row = made.first_slice * made.settings.bin + (0 if is_sweep else made.settings.rows // 2)
     planned = listed_sweep(row, *listed) if listed else plan_sweep(made.detector, row, around, width, step)
     folder = out or Path(f"{own_name[:50]}-{planned.setting or 'sweep'}-{row}")
     pictures = Pictures(folder, f"{scan} ({made.id})", planned)

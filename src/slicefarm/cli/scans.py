@@ -162,7 +162,7 @@ def submit(
             await send_file(client, scan, source, lambda: bars.advance(frames), source.readers, reuse)
             await follow(client, scan, bars)
         tell(await client.recipe(scan), source.settings.notes)
-        typer.echo(f"All {source.settings.rows} slices of {scan} are final.")
+        typer.echo(f"All {source.settings.slices} slices of {scan} are final.")
 
     with open_scan(file, Choices(**recipe, **flags, reused=frozenset(reuse.lenders))) as source:
         send(cluster=cluster, patience_s=patience_s)

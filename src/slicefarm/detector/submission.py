@@ -68,7 +68,7 @@ async def vet_angles(client: AsyncClient, source: Source, packed: bool = False, 
         return lent[kind][None, rows.start : rows.stop] if kind in lent else source.read_band(kind, frames, rows)
 
     checks = await asyncio.to_thread(check_scan, settings, read_band, None, packed)
-    refuse_wrong_angles(report_of(checks, settings.rows, None))
+    refuse_wrong_angles(report_of(checks, settings))
 
 
 def _rounds(frames: list[Frame], saved: list[Frame]) -> list[list[Frame]]:

@@ -4,12 +4,11 @@ from slicefarm.engine.center.search import find_center
 from slicefarm.engine.full_turn import check_geometry
 from slicefarm.engine.probe import fingerprint
 from slicefarm.engine.reference import reconstruct, reconstruct_sweep
-from slicefarm.engine.running_sum import RunningSum, SweepSum, sum_bytes
+from slicefarm.engine.running_sum import RunningSum, sum_bytes
 from slicefarm.engine.threads import Threads, instruction_sets
 
 __all__ = [
     "RunningSum",
-    "SweepSum",
     "Threads",
     "check_geometry",
     "find_center",

@@ -24,8 +24,7 @@ class BeamChange(NamedTuple):
 
     @classmethod
     def of(cls, factors: np.ndarray, shares: np.ndarray) -> "BeamChange":
-        ones = np.ones_like(factors)
-        return cls(factors, FlatField(0 * ones, ones, np.inf * ones[:, :1]).logarithms(factors[None])[0], shares)
+        return cls(factors, FlatField.of_gain(np.ones_like(factors)).logarithms(factors[None])[0], shares)
 
 
 @np.errstate(all="ignore")

@@ -8,10 +8,11 @@ import numpy as np
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
 from slicefarm.model.selection import runs_of
 
+ReadBand = Callable[[FrameKind, Any, range], np.ndarray]
+"""Gives (frame, row, column), for ascending numbers of frames and some rows."""
 
-def reading_chosen(
-    settings: ScanSettings, read_band: Callable[[FrameKind, Any, range], np.ndarray]
-) -> Callable[[FrameKind, Sequence[int], range], np.ndarray]:
+
+def reading_chosen(settings: ScanSettings, read_band: ReadBand) -> ReadBand:
     """A `read_band` for `settings.chosen`, from one for `settings`. Asked for a range, it asks only for ranges."""
     used = {kind: settings.used(kind) for kind in FRAME_KINDS}
 

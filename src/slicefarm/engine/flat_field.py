@@ -40,6 +40,11 @@ class FlatField(NamedTuple):
     ceiling: np.ndarray
     """(row, 1): the count at which pixels clip."""
 
+    @classmethod
+    def of_gain(cls, gain: np.ndarray) -> "FlatField":
+        """With no dark and no ceiling."""
+        return cls(np.zeros_like(gain), gain, np.full((len(gain), 1), np.inf, np.float32))
+
     def logarithms(self, frames: np.ndarray) -> np.ndarray:
         """ln T, mended and clamped exactly as a sum does it."""
         lines = np.empty(frames.shape, np.float32)
@@ -74,30 +79,16 @@ def readable(frames: np.ndarray) -> np.ndarray:
     return frames.view(frames.dtype.name)  # Drops an explicit byte order, as h5py gives.
 
 
-class Exposures:
-    """Darks or flats. They are kept until all are there, since each is judged by the others."""
-
-    def __init__(self, rows: int, columns: int) -> None:
-        self._stacks = [np.empty((0, rows, columns), np.uint8)]
-
-    def add(self, frames: np.ndarray) -> None:
-        self._stacks.append(frames.copy())
-
-    @property
-    def frames(self) -> np.ndarray:
-        return np.concatenate(self._stacks)
-
-
-def flat_field(settings: ScanSettings, darks: Exposures, flats: Exposures) -> FlatField:
-    return screened_flat_field(settings, darks, flats)[0]
+def no_references(rows: int, columns: int) -> dict[FrameKind, list[np.ndarray]]:
+    """Stacks of darks and flats go into these lists until all are there, since each is judged by the others."""
+    return {kind: [np.empty((0, rows, columns), np.uint8)] for kind in ("darks", "flats")}
 
 
 @np.errstate(all="ignore")
-def screened_flat_field(
-    settings: ScanSettings, darks: Exposures, flats: Exposures
+def flat_field(
+    settings: ScanSettings, dark_frames: np.ndarray, flat_frames: np.ndarray
 ) -> tuple[FlatField, dict[FrameKind, np.ndarray], np.ndarray]:
     """Also gives the verdicts on the darks and flats, (frame, row), and each row's number of saturated pixels."""
-    dark_frames, flat_frames = darks.frames, flats.frames
     dark_verdicts, flat_verdicts = judge_exposures(settings, dark_frames, flat_frames)
     dark, dark_excess = mean_and_excess(dark_frames, dark_verdicts == GOOD)
     flat, flat_excess = mean_and_excess(flat_frames, flat_verdicts == GOOD)

@@ -26,9 +26,12 @@ def check_geometry(settings: ScanSettings) -> None:
 
 
 def check_axis(settings: ScanSettings, center: float) -> None:
-    if min(center, settings.columns - 1 - center) + 0.5 < min(LEAST_MARGIN + 0.5, settings.columns / 4):
+    swing = settings.rows / 2 * math.tan(math.radians(abs(settings.tilt_deg)))
+    room = min(center, settings.columns - 1 - center) + 0.5 - swing
+    if room < min((LEAST_MARGIN + 0.5) * settings.bin, settings.columns / 4):
+        sign = f"the axis is at column {center:g} of {settings.columns}"
         refuse_if_full_turn(
-            settings, f"the axis is at column {center:g} of {settings.columns}, at the very edge", center
+            settings, sign + (", and its tilt takes it to the edge" if swing else ", at the very edge"), center
         )
 
 

@@ -9,7 +9,6 @@ import functools
 import itertools
 import math
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
@@ -19,7 +18,7 @@ from slicefarm.engine.flat_field import SHADED, FlatField, readable
 from slicefarm.engine.fourier import fft_size, twiddles
 from slicefarm.engine.threads import Threads
 from slicefarm.engine.verdicts import READING
-from slicefarm.model.phase import LEAST_REACH, decay_pixels
+from slicefarm.model.phase import LEAST_REACH, phase_margin
 from slicefarm.model.scan import ScanSettings
 
 _WHOLE_DECAYS = 9
@@ -29,21 +28,19 @@ _LEAST_PADDING = 32
 
 def margins_bytes(settings: ScanSettings) -> int:
     """The most that a sum holds for its margins: their darks and flats twice over, their field and their stripes."""
-    return (
-        2 * settings.margin_rows * (2 * (settings.darks + settings.flats) * settings.row_bytes + 128 * settings.columns)
-    )
+    row_bytes = 2 * (settings.darks + settings.flats) * settings.row_bytes + 128 * settings.columns
+    return 2 * settings.margin_rows * row_bytes
 
 
 class Retrieval:
     """Filters the rows `own` of a band that has their margins, except beyond the detector's edges."""
 
-    def __init__(self, settings: ScanSettings, field: FlatField, own: slice, threads: Threads) -> None:
-        self._tables = _tables(settings.columns, decay_pixels(settings), settings.margin_rows)
+    def __init__(self, decay: float, field: FlatField, own: slice, threads: Threads) -> None:
+        self._tables = _tables(field.gain.shape[1], decay, margin := phase_margin(decay))
         self.raw_field, self._threads = field, threads
         self.ceiling = field.ceiling[own]
-        self._stretches = list(_stretches(field.beams(), own, settings.margin_rows))
-        gain = field.gain[own] * 0 + 1  # Bad pixels stay so.
-        self.field = FlatField(np.zeros_like(gain), gain, np.full_like(self.ceiling, np.inf))
+        self._stretches = list(_stretches(field.beams(), own, margin))
+        self.field = FlatField.of_gain(field.gain[own] * 0 + 1)  # Bad pixels stay so.
         """For the frames that `filtered` gives."""
 
     def filtered(self, frames: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
@@ -53,11 +50,11 @@ class Retrieval:
     def blurred(self, factors: np.ndarray) -> np.ndarray:
         """What factors near 1 on the band's pixels amount to after the filter. There may be several bands of them."""
         ones = np.ones_like(self.raw_field.gain)
-        lines, _ = self._filtered(factors.reshape(-1, *ones.shape), FlatField(0 * ones, ones, np.inf * ones[:, :1]))
+        lines, _ = self._filtered(factors.reshape(-1, *ones.shape), FlatField.of_gain(ones))
         return lines.reshape(-1, ones.shape[1])
 
     def _filtered(self, frames: np.ndarray, field: FlatField) -> tuple[np.ndarray, np.ndarray]:
-        frames, step = readable(frames), math.ceil(len(frames) / self._threads.count)
+        frames = readable(frames)
 
         def retrieve(rows: range, band: slice, counted: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
             dark, gain, ceiling = field.part(band)
@@ -70,8 +67,7 @@ class Retrieval:
                     name, frames[some, band], *tables, rows.start - band.start, readings[some], lines[some]
                 )
 
-            with ThreadPoolExecutor(self._threads.count) as pool:
-                list(pool.map(run, (slice(first, first + step) for first in range(0, len(frames), step))))
+            self._threads.share(run, len(frames))
             return lines, readings
 
         parts = zip(*itertools.starmap(retrieve, self._stretches), strict=True)

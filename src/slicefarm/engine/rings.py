@@ -7,7 +7,7 @@ With a strength over 1, each eighth is split again, and what still stands far ou
 That follows stripes which are wider, which come and go, or which belong to a column that does not respond.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
@@ -59,19 +59,21 @@ class Stripes:
                 self._counts[self._part_of[self._seen], :, 0] += good[self._seen]
                 self._seen += 1
 
-    def factors(self, centers: Sequence[float]) -> np.ndarray:
-        """What to multiply the transmission by, as (part, row or centre, column). One part stands for all."""
+    def factors(self, centers: np.ndarray) -> np.ndarray:
+        """What to multiply the transmission by, as (part, sum, column), for centres that are (centre, row).
+
+        One part stands for all."""
         totals, counts = (some.reshape(-1, self._splits, *some.shape[1:]).cumsum(axis=1)[:, -1] for some in self._sums)
         reach = min(max(self._totals.shape[-1] // 100, LEAST_REACH), MOST_REACH)
         found = _lasting(np.moveaxis(_standing_out(_means(totals, counts), reach), 0, -1))
-        steady = np.stack([np.where(_is_real(found[0], center), 0, found[0] * found[1]) for center in centers])
+        steady = np.stack([np.where(_is_real(found[0], some), 0, found[0] * found[1]) for some in centers])
         if self._splits == 1:
             return exp(-steady).reshape(1, -1, steady.shape[-1])
         means, reach = _means(*self._sums).swapaxes(0, 1), round(reach * self._strength)
         each = [
             own + _unsteady(row - own, reach, center)
-            for center, rows in zip(centers, steady, strict=True)
-            for row, own in zip(means, rows, strict=True)
+            for some, rows in zip(centers, steady, strict=True)
+            for center, row, own in zip(some, means, rows, strict=True)
         ]
         return exp(-np.stack(each, axis=1))
 
@@ -146,12 +148,12 @@ def _lasting(by_part: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     return median[..., 0], (median * median / (median * median + doubt * doubt + 1e-30))[..., 0]
 
 
-def _is_real(stripes: np.ndarray, center: float) -> np.ndarray:
+def _is_real(stripes: np.ndarray, centers: np.ndarray | float) -> np.ndarray:
     """A round part of the sample on the axis stands out too, but on both sides of the axis. A faulty pixel does not."""
     columns = stripes.shape[1]
-    opposite = round(2 * center) - np.arange(columns)
+    opposite = np.rint(2 * np.reshape(centers, (-1, 1))).astype(int) - np.arange(columns)
     padded = np.pad(stripes, [(0, 0), (1, 1)])
-    near = np.stack([padded[:, np.clip(opposite + step, -1, columns) + 1] for step in (-1, 0, 1)])
+    near = np.stack([np.take_along_axis(padded, np.clip(opposite + step, -1, columns) + 1, 1) for step in (-1, 0, 1)])
     shared = np.minimum(np.abs(stripes), (near * np.sign(stripes)).max(axis=0))
     return np.asarray(shared > np.maximum(REAL_SIGMAS * scatter(stripes), np.abs(stripes) / 2))
 

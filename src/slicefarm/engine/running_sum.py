@@ -12,12 +12,13 @@ from slicefarm.engine import _native
 from slicefarm.engine.bad_projections import Screen
 from slicefarm.engine.beam_change import BeamChange, halfway
 from slicefarm.engine.drift import Drift
-from slicefarm.engine.flat_field import Exposures, FlatField, readable, screened_flat_field
+from slicefarm.engine.flat_field import FlatField, flat_field, no_references, readable
 from slicefarm.engine.full_turn import column_shares, is_one_sided
 from slicefarm.engine.grid import floats_per_sum
 from slicefarm.engine.paganin import Retrieval
 from slicefarm.engine.plan import Plan, plan_for
 from slicefarm.engine.ramp import response
+from slicefarm.engine.resampling import Resampler
 from slicefarm.engine.rings import PARTS, SPLITS, Stripes
 from slicefarm.engine.rounding import Rounded, rounded
 from slicefarm.engine.saturation import clipped_pixels
@@ -26,6 +27,7 @@ from slicefarm.engine.unseen_rays import STEP_PIXELS, UnseenRays
 from slicefarm.engine.verdicts import GOOD, READING, listed
 from slicefarm.engine.zingers import Zingers
 from slicefarm.model.errors import invalid
+from slicefarm.model.phase import decay_pixels, phase_margin
 from slicefarm.model.recipe import Flaws
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
 
@@ -35,32 +37,36 @@ CACHE_LINE_FLOATS = 16
 _NONE = np.empty((0, 0))
 _T = TypeVar("_T")
 
-Margins = tuple[int, int]
-"""How many rows the frames have above a sum's own, and below them. See `ScanSettings.with_margins`."""
-
-
-def margins_of(rows: range, band: range) -> Margins:
-    return rows.start - band.start, band.stop - rows.stop
-
 
 def sum_bytes(settings: ScanSettings, rows: int) -> int:
     """The memory that a `RunningSum` holds: each row's grid, dark, gain and verdicts, and the centre's tables."""
     tables = 8 + 8 * PARTS * SPLITS * bool(settings.ring_strength)
-    return (
-        rows * (4 * floats_per_sum(settings.slice_columns) + tables * settings.columns + 6 * settings.angles)
-        + 20 * settings.slice_columns
-    )
+    row_bytes = 4 * floats_per_sum(settings.slice_columns) + tables * settings.columns + 6 * settings.angles
+    return rows * row_bytes + 20 * settings.slice_columns
 
 
-class _Sums:
-    """Sums of detector rows about centres. There is one row for all centres, or one centre for all rows."""
+class RunningSum:
+    """The sums of `rows` consecutive slices, from the one numbered `first` on.
+
+    Feed it all darks, then all flats, then the projections, each with the rows `band` of the detector.
+    With `centers`, it has one row's sums about each of those instead, all as wide as the settings say.
+    """
 
     def __init__(
-        self, settings: ScanSettings, rows: int, centers: Sequence[float], threads: Threads, margins: Margins
+        self, settings: ScanSettings, rows: int, threads: Threads, first: int = 0, centers: Sequence[float] = ()
     ) -> None:
-        if not all(0 <= margin <= settings.margin_rows for margin in margins):
-            raise invalid(f"This scan's margins have up to {settings.margin_rows} rows, not {margins}.")
-        self._own, self._band_rows = slice(margins[0], margins[0] + rows), rows + sum(margins)
+        if not (rows >= 1 and 0 <= first <= settings.slices - rows):
+            raise invalid(f"A sum of this scan holds 1 to {settings.slices} rows, not {rows} from row {first} on.")
+        self.band, self._raw = settings.with_margins(range(first, first + rows)), settings
+        self._decay = decay_pixels(settings) / settings.bin
+        margin = phase_margin(self._decay)
+        lines = range(max(0, first - margin), min(settings.slices, first + rows + margin))
+        self._own = slice(first - lines.start, first - lines.start + rows)
+        """Among the lines, which also have the margins that phase retrieval needs."""
+        self._resampler = Resampler(settings, lines, self.band, threads)
+        self._centers = self._resampler.centers(np.array(centers if len(centers) else [settings.known_center], float))
+        """(centre, line)"""
+        settings = self._resampler.settings
         self._retrieval: Retrieval | None = None
         self._zingers: Zingers | None = None
         self._band_change: BeamChange | None = None
@@ -70,15 +76,14 @@ class _Sums:
         self._used = {kind: np.array(settings.used(kind), int) for kind in FRAME_KINDS}
         settings = settings.chosen  # Frames that are not used are dropped as they come in.
         self._settings, self._rows, self._threads = settings, rows, threads
-        self._centers = list(map(float, centers))  # A numpy float32 would round differently.
         self._summed = 0
-        self._exposures = {kind: Exposures(self._band_rows, settings.columns) for kind in ("darks", "flats")}
+        self._exposures = no_references(len(lines), settings.columns)
         self._field: FlatField | None = None
         self._verdicts: dict[FrameKind, np.ndarray] = {}
         self._saturated = np.zeros(rows, int)
         self._clipped = np.zeros((settings.angles, rows), np.uint16)
-        self._stripes = Stripes(settings, self._band_rows) if settings.remove_rings else None
-        count = rows * len(centers)
+        self._stripes = Stripes(settings, len(lines)) if settings.remove_rings else None
+        count = rows * len(self._centers)
         self._continued = np.zeros(count, int)
         self._sums = threads.memory.zeros(count * floats_per_sum(settings.slice_columns)).reshape(count, -1)
         self._changing = threading.Lock()
@@ -86,7 +91,7 @@ class _Sums:
     def _arrange(self, lit: list[range]) -> None:
         """Weighs each sum's columns and angles, once the flats have shown which columns of each row are lit."""
         settings, columns = self._settings, self._settings.columns
-        pairs = list(itertools.product(self._centers, lit))
+        pairs = list(zip(self._centers[:, self._own].ravel().tolist(), lit * len(self._centers), strict=True))
         one_sided = {pair: is_one_sided(settings, *pair) for pair in set(pairs)}
         views = [(center, span if one_sided[center, span] else None) for center, span in pairs]
         self._plans: list[Plan] = []
@@ -96,10 +101,8 @@ class _Sums:
         for sums, (center, span) in _runs(views):
             plan, rows = plan_for(columns, settings.slice_columns, settings.angles_deg, bool(span)), len(views[sums])
             shares = column_shares(columns, center, span) if span else np.ones(columns, np.float32)
-            tables[center, span] = own, _ = (
-                response(settings.filter, settings.sharp, settings.slice_columns, center),
-                shares,
-            )
+            own = response(settings.filter, settings.sharp, settings.slice_columns, center)
+            tables[center, span] = own, shares
             self._plans += [plan] * rows
             if span:
                 unseen = UnseenRays(settings, center, span, plan, shares, rows) if plan.unpaired.any() else None
@@ -122,11 +125,11 @@ class _Sums:
             self._check(kind, frames)
             first, count, used = self._given[kind], len(frames), self._used[kind]
             wanted = used[slice(*np.searchsorted(used, [first, first + count]))] - first
-            frames = frames if len(wanted) == count else frames[wanted]
+            frames = self._resampler(frames if len(wanted) == count else frames[wanted])
             if kind == "projections":
                 self._add_projections(frames)
             elif len(frames):
-                self._exposures[kind].add(frames)
+                self._exposures[kind].append(frames.copy())
             self._given[kind] += count
 
     def flaws(self, row: int) -> Flaws:
@@ -151,29 +154,27 @@ class _Sums:
 
     def final(self, row: int) -> Rounded:
         """The slice with its step, once every projection is in."""
-        self._check_row(row)
         return rounded(self._invert(row), self._settings.tolerance)
 
     def preview(self, row: int) -> tuple[np.ndarray, int]:
         """The slice so far, unrounded, and the number of projections in it."""
-        self._check_row(row)
         with self._changing:
             return self._invert(row), self.projections
 
     def estimate(self, row: int) -> Rounded:
         """What the projections so far add to the slice, without making up for those to come."""
-        self._check_row(row)
         with self._changing:
             image = self._invert(row, scale=1.0)
         return rounded(image, self._settings.tolerance)
 
     def _invert(self, row: int, scale: float | None = None) -> np.ndarray:
+        self._check_row(row)
         shape = (self._settings.slice_columns,) * 2
         if not self._summed:
             return np.zeros(shape, np.float32)
         plan = self._plans[row]
         image, workspace = np.empty(shape, np.float32), _aligned(_native.workspace_floats(plan.native))
-        scale = scale or plan.scale(self._summed, self._screen.lost_weight(row))
+        scale = (scale or plan.scale(self._summed, self._screen.lost_weight(row))) * self._resampler.scale
         _native.invert(self._threads.instruction_set, plan.native, self._sums[row], scale, image, workspace)
         return image
 
@@ -182,12 +183,12 @@ class _Sums:
             raise invalid(f"This sum holds rows 0 to {len(self._sums) - 1}, not {row}.")
 
     def _check(self, kind: FrameKind, frames: np.ndarray) -> None:
-        settings = self._declared
+        settings = self._raw
         if kind not in FRAME_KINDS:
             raise invalid(f"Frames are {', '.join(FRAME_KINDS)}, not {kind!r}.")
-        if frames.shape[1:] != (self._band_rows, settings.columns) or frames.dtype != settings.dtype:
+        if frames.shape[1:] != (len(self.band), settings.columns) or frames.dtype != settings.dtype:
             raise invalid(
-                f"Expected {settings.dtype} frames shaped (frame, {self._band_rows}, {settings.columns}), "
+                f"Expected {settings.dtype} frames shaped (frame, {len(self.band)}, {settings.columns}), "
                 f"but got {frames.dtype} shaped {frames.shape}."
             )
         for earlier in FRAME_KINDS[: FRAME_KINDS.index(kind)]:
@@ -198,13 +199,13 @@ class _Sums:
 
     def _add_projections(self, frames: np.ndarray) -> None:
         if self._field is None:
-            field, verdicts, saturated = screened_flat_field(self._settings, *self._exposures.values())
+            darks, flats = map(np.concatenate, self._exposures.values())
+            field, verdicts, saturated = flat_field(self._settings, darks, flats)
             if self._settings.closing_flats:
-                flats, good = self._exposures["flats"].frames, verdicts["flats"] == GOOD
-                field, self._band_change = halfway(self._declared, field, flats, good)
+                field, self._band_change = halfway(self._declared, field, flats, verdicts["flats"] == GOOD)
             self._zingers = Zingers(field) if self._settings.remove_zingers else None
-            if self._settings.margin_rows:
-                self._retrieval = Retrieval(self._settings, field, self._own, self._threads)
+            if self._decay:
+                self._retrieval = Retrieval(self._decay, field, self._own, self._threads)
                 field, saturated = self._retrieval.field, saturated[self._own]
                 verdicts = {kind: some[:, self._own] for kind, some in verdicts.items()}
             if change := self._band_change:
@@ -224,10 +225,8 @@ class _Sums:
         screen, opening = self._screen, self._screen.opening_lacks
         ceiling = self._retrieval.ceiling if self._retrieval else field.ceiling[: self._rows]
         clipped = clipped_pixels(self._summed, frames[:, self._own], ceiling)
-        if (
-            self._stripes and self._retrieval
-        ):  # The filter would blur them. Margins have no verdicts, so all lines count.
-            every = np.ones((self._summed + len(frames), self._band_rows), bool)
+        if self._stripes and self._retrieval:  # The filter would blur them. Margins have no verdicts.
+            every = np.ones((self._summed + len(frames), frames.shape[1]), bool)
             self._stripes.watch(frames, self._retrieval.raw_field, every, self._band_change)
         frames, readings = self._retrieval.filtered(frames) if self._retrieval else (frames, _NONE)
         screen.note(frames, self._spread(frames, self._summed, field, histories=screen.histories, measured=readings))
@@ -253,7 +252,7 @@ class _Sums:
                 counted = screen.good.astype(np.float32)
                 for angle, _, weights in stand_ins:
                     counted[angle] += weights
-                self._spread_gain(field.gain * 0 + change.factors, field, counted * change.shares[:, None])
+                self._spread_gain(field.gain * 0 + change.factors, counted * change.shares[:, None])
             self._finish_off_middle(field)
         return field
 
@@ -277,7 +276,7 @@ class _Sums:
         for sums, drift, _, _ in watched:
             excesses[:, sums] = drift.excesses(self._screen.good[:, sums])
         if excesses.any():
-            self._spread_gain(np.full_like(field.gain, 1 / math.e), field, -excesses)
+            self._spread_gain(np.full_like(field.gain, 1 / math.e), -excesses)
         for sums, _, unseen, filtering in watched:
             if unseen:
                 ones = np.ones_like(field.gain[sums])
@@ -294,20 +293,19 @@ class _Sums:
             factors = self._retrieval.blurred(factors).reshape(len(factors), *field.gain.shape)
         ones = np.where(np.isnan(field.gain), field.gain, np.float32(1))
         if len(factors) == 1:
-            self._spread_gain(ones * factors[0], field, good)
+            self._spread_gain(ones * factors[0], good)
         else:
-            plain = FlatField(np.zeros_like(ones), ones, np.full_like(field.ceiling, np.inf))
             for first, frames in stripes.by_projection(factors):
-                self._spread(frames, first, plain, good[first : first + len(frames)])
+                self._spread(frames, first, FlatField.of_gain(ones), good[first : first + len(frames)])
             if not self._retrieval:
                 field = field._replace(gain=np.where(stripes.dead(), np.float32(np.nan), field.gain))
         with np.errstate(over="ignore"):
             return field._replace(gain=field.gain * stripes.to_come(factors))
 
-    def _spread_gain(self, gain: np.ndarray, field: FlatField, weights: np.ndarray) -> None:
+    def _spread_gain(self, gain: np.ndarray, weights: np.ndarray) -> None:
         """Adds a projection with these transmissions at each angle so far."""
         ones = np.broadcast_to(np.ones(self._settings.columns, np.uint8), (self._summed, *gain.shape))
-        self._spread(ones, 0, FlatField(np.zeros_like(gain), gain, np.full_like(field.ceiling, np.inf)), weights)
+        self._spread(ones, 0, FlatField.of_gain(gain), weights)
 
     def _spread(
         self,
@@ -356,33 +354,6 @@ class _Sums:
         arrays: Any = frames, *tables, np.ascontiguousarray(weights, np.float32), histories, readings, sums, given
         _native.add(self._threads.team, self._threads.instruction_set, plan.native, first_angle, *arrays)
         return readings
-
-
-class RunningSum(_Sums):
-    """The sums of `rows` consecutive detector rows. Feed it all darks, then all flats, then the projections."""
-
-    def __init__(self, settings: ScanSettings, rows: int, threads: Threads, margins: Margins = (0, 0)) -> None:
-        if not 1 <= rows <= settings.rows:
-            raise invalid(f"A sum of this scan holds 1 to {settings.rows} rows, not {rows}.")
-        super().__init__(settings, rows, [settings.known_center], threads, margins)
-
-
-class SweepSum(_Sums):
-    """One detector row about many centres. Slice k has the bytes that a `RunningSum` gives with `centers[k]`.
-
-    All are as wide as the settings say, so give it those of `Sweep.applied_to`.
-    """
-
-    def __init__(
-        self, settings: ScanSettings, centers: Sequence[float], threads: Threads, margins: Margins = (0, 0)
-    ) -> None:
-        check_centers(settings, centers)
-        super().__init__(settings, 1, centers, threads, margins)
-
-
-def check_centers(settings: ScanSettings, centers: Sequence[float]) -> None:
-    if not len(centers) or not all(0 <= center <= settings.columns - 1 for center in centers):
-        raise invalid(f"A sweep needs one or more centres, each from 0 to {settings.columns - 1}.")
 
 
 def _runs(items: Iterable[_T]) -> Iterator[tuple[slice, _T]]:

@@ -3,7 +3,7 @@
 import numpy as np
 
 from slicefarm.engine.rounding import Rounded
-from slicefarm.engine.running_sum import Margins, RunningSum, SweepSum
+from slicefarm.engine.running_sum import RunningSum
 from slicefarm.engine.threads import Threads
 from slicefarm.model.recipe import Flaws, Sweep
 from slicefarm.model.scan import FrameKind, ScanSettings
@@ -12,14 +12,13 @@ from slicefarm.model.scan import FrameKind, ScanSettings
 class SettingSums:
     """One detector row under several settings. They share the frames, and each takes the margins that it needs."""
 
-    def __init__(self, each: list[ScanSettings], threads: Threads, margins: Margins) -> None:
-        own = [(min(margins[0], one.margin_rows), min(margins[1], one.margin_rows)) for one in each]
-        self._sums = [RunningSum(one, 1, threads, pair) for one, pair in zip(each, own, strict=True)]
-        self._bands = [slice(margins[0] - above, margins[0] + 1 + below) for above, below in own]
+    def __init__(self, each: list[ScanSettings], threads: Threads, first: int) -> None:
+        self._sums = [RunningSum(one, 1, threads, first) for one in each]
+        self.band = max((running.band for running in self._sums), key=len)
 
     def add(self, kind: FrameKind, frames: np.ndarray) -> None:
-        for running, band in zip(self._sums, self._bands, strict=True):
-            running.add(kind, np.ascontiguousarray(frames[:, band]))
+        for running in self._sums:
+            running.add(kind, frames[:, running.band.start - self.band.start :][:, : len(running.band)])
 
     def slice(self, index: int) -> np.ndarray:
         return self._sums[index].slice(0)
@@ -37,12 +36,12 @@ class SettingSums:
         return self._sums[index].flaws(0)
 
 
-Sums = RunningSum | SweepSum | SettingSums
+Sums = RunningSum | SettingSums
 
 
-def sweep_sums(settings: ScanSettings, sweep: Sweep, slices: range, threads: Threads, margins: Margins) -> Sums:
-    """`settings` and `margins` are those of `Sweep.applied_to`."""
-    numbers = sweep.numbers[slices.start : slices.stop]
+def sweep_sums(settings: ScanSettings, sweep: Sweep, slices: range, threads: Threads) -> Sums:
+    """`settings` are those of `Sweep.applied_to`, with all the detector's rows."""
+    numbers, first = sweep.numbers[slices.start : slices.stop], sweep.row // settings.bin
     if not sweep.setting:
-        return SweepSum(settings, numbers, threads, margins)
-    return SettingSums([settings.changed({sweep.setting: number}) for number in numbers], threads, margins)
+        return RunningSum(settings, 1, threads, first, numbers)
+    return SettingSums([settings.changed({sweep.setting: number}) for number in numbers], threads, first)

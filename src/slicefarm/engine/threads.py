@@ -1,5 +1,7 @@
 """The cores that sums are computed on."""
 
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from typing import Self
 
 from slicefarm.engine import _native
@@ -37,6 +39,12 @@ class Threads:
         if team is None:
             raise RuntimeError("These threads have been closed")
         return team
+
+    def share(self, work: Callable[[slice], object], items: int) -> None:
+        """Gives each core its share of so many items, for work that is not the team's."""
+        count = min(self.count, items)
+        with ThreadPoolExecutor(self.count) as pool:
+            list(pool.map(work, (slice(k * items // count, (k + 1) * items // count) for k in range(count))))
 
     def __enter__(self) -> Self:
         return self

@@ -17,7 +17,7 @@ from slicefarm.client.volumes import POLL_S
 from slicefarm.export.draft import Draft, drafting
 from slicefarm.export.formats import format_of
 from slicefarm.export.formats.hdf5 import Hdf5, write_metadata
-from slicefarm.export.metadata import INCOMPLETE, Metadata, OnProgress, Request, first_row, metadata_of, unwatched
+from slicefarm.export.metadata import INCOMPLETE, Metadata, OnProgress, Request, metadata_of, unwatched
 from slicefarm.export.pieces import Piece, write_piece
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.scan import FRAME_KINDS, MAX_NOTES, FrameKind, ScanSettings
@@ -40,8 +40,8 @@ async def export_frames_async(
     origin = recipe.origin
     if origin and origin.asked.sweep:
         raise invalid(f"{scan} is a sweep, which has no one recipe to record. Export the frames of {origin.scan}.")
-    if origin and recipe.settings.paganin and recipe.settings.rows < origin.rows:
-        raise invalid(f"{scan} has phase retrieval, which needs more rows than its own. Export those of {origin.scan}.")
+    if origin and recipe.settings.margin_rows and recipe.settings.rows < origin.rows:
+        raise invalid(f"{scan} is made from more rows than its own. Export those of {origin.scan}.")
     owner = origin.scan if origin else scan
     lender = origin and origin.lender
     whole = (await client.recipe(owner)).settings
@@ -71,7 +71,7 @@ async def export_frames_async(
         lost_frames=lost,
         notes=tuple(dict.fromkeys([*marks, *recipe.center_doubts, *recipe.settings.notes]))[:MAX_NOTES],
     )
-    rows = slice(first_row(recipe), first_row(recipe) + settings.rows)
+    rows = slice(first := recipe.first_slice * settings.bin, first + settings.rows)
     done = itertools.count(1)
     with drafting(Path(out), request, Hdf5) as draft, ThreadPoolExecutor(1) as thread:
         if isinstance(draft, Metadata):

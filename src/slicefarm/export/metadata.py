@@ -64,10 +64,6 @@ class Metadata(msgspec.Struct, frozen=True, kw_only=True):
     recipe: Recipe
 
 
-def first_row(recipe: Recipe) -> int:
-    return recipe.origin.first_row if recipe.origin else 0
-
-
 def metadata_of(
     request: Request,
     recipe: Recipe,
@@ -79,7 +75,7 @@ def metadata_of(
         scan=request.scan,
         incomplete=request.missing_frames > 0,
         warnings=[*warnings, *recipe.warnings],
-        first_row=first_row(recipe) + (request.region.start[0] if request.region else 0),
+        first_row=(recipe.first_slice + (request.region.start[0] if request.region else 0)) * recipe.settings.bin,
         grey_range=grey_range,
         value_range=value_range,
         request=request,

@@ -27,7 +27,7 @@ class Region(msgspec.Struct, frozen=True, kw_only=True):
 
     @classmethod
     def whole(cls, recipe: Recipe) -> "Region":
-        return cls(start=(0, 0, 0), shape=(recipe.settings.rows, *[recipe.settings.slice_columns] * 2))
+        return cls(start=(0, 0, 0), shape=(recipe.settings.slices, *[recipe.settings.slice_columns] * 2))
 
     def slices_of(self, planes: range) -> range:
         """Those that these planes of the export are made from."""

@@ -86,13 +86,13 @@ class Pictures:
     async def save_scan(self, client: AsyncClient, swept: str, on_progress: OnProgress) -> None:
         """Saves every slice of `swept`, the re-run that made this sweep."""
         settings, done = (recipe := await client.recipe(swept)).settings, itertools.count(1)
-        middle = settings.rows // 2
+        middle = settings.slices // 2
 
         async def save(index: int) -> None:
             await feed.take(range(index, index + 1), lambda slab: self.save(index, slab[0]))
-            on_progress(next(done), settings.rows)
+            on_progress(next(done), settings.slices)
 
         with contextlib.closing(Feed(client, swept, recipe, slab_rows=1)) as feed:
             await feed.follow()
             await save(middle)
-            await all_of(save(index) for index in range(settings.rows) if index != middle)
+            await all_of(save(index) for index in range(settings.slices) if index != middle)

@@ -13,7 +13,9 @@ class OutputGeometry:
     """A part of `ScanSettings`. It adds no fields."""
 
     __slots__ = ()
+    rows: int
     columns: int
+    bin: int
     center: float | None
     slice_width: int | None
     tolerance: float
@@ -30,9 +32,18 @@ class OutputGeometry:
         return self.columns
 
     @property
+    def slices(self) -> int:
+        """Rows and columns that do not fill a last bin are left out."""
+        return self.rows // self.bin
+
+    @property
+    def unbinned_slice_columns(self) -> int:
+        return self.slice_width or min(self.view_columns_about(self.center), MAX_SIDE)
+
+    @property
     def slice_columns(self) -> int:
         """The side of a slice. Until that is known, this is the most that it can be, and so are the sizes below."""
-        return self.slice_width or min(self.view_columns_about(self.center), MAX_SIDE)
+        return min(self.unbinned_slice_columns // self.bin, 2 * (self.columns // self.bin))
 
     @property
     def knows_slice_columns(self) -> bool:

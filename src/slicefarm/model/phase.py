@@ -61,7 +61,6 @@ def check_optics(recipe: Processing, columns: int) -> None:
     )
 
 
-def margin_rows(recipe: Processing) -> int:
-    """A slice is made from its own row, and from this many above it and below it."""
-    decay = decay_pixels(recipe)
+def phase_margin(decay: float) -> int:
+    """The filter takes in this many rows above a slice's own, and as many below."""
     return math.ceil(max(_MARGIN_DECAYS * decay, 4 * decay + LEAST_REACH)) if decay else 0

@@ -37,6 +37,12 @@ Numbers = tuple[int, ...]
 class Processing(msgspec.Struct, frozen=True, kw_only=True):
     center: Annotated[float | None, About("The rotation axis, as a column. The middle of column k is k.")] = None
     """Without one, the centre is searched for once every frame is there."""
+    tilt_deg: Annotated[
+        float, About("Corrects an axis that is tilted so far, as the report gives it. Usually 0.", (-10, 10))
+    ] = 0.0
+    """`center` is then the axis's column halfway up the detector."""
+    bin: Annotated[int, About("Join so many rows and columns into one, for a quick trial. Usually 1.", (1, 8))] = 1
+    """Centres, rows and sizes are still given in the detector's own pixels."""
     filter: Annotated[FilterName, About("The ramp filter's window. Usually shepp.")] = "shepp"
     sharp: Annotated[
         bool, About("Keep the finest detail, as gridrec does, with more noise and ringing. Usually off.", off="--soft")

@@ -123,8 +123,7 @@ class Sweep(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbi
 
     def applied_to(self, settings: ScanSettings) -> ScanSettings:
         """Checks it. The middle centre decides the width of all its slices, and the widest margins what is read."""
-        if not 0 <= self.row < settings.rows:
-            raise invalid(f"Cannot sweep row {self.row}. Choose a row from 0 to {settings.rows - 1}.")
+        settings.slices_of(self.row, self.row + 1)
         others = [name for name in QUANTITIES if name != "center"]
         if (self.setting not in others or self.centers) if self.setting is not None else self.values:
             raise invalid(
@@ -203,10 +202,10 @@ class Origin(msgspec.Struct, frozen=True, kw_only=True):
     def first_row(self) -> int:
         return self.asked.sweep.row if self.asked.sweep else (self.asked.row_range or [0])[0]
 
-    def detector_rows(self, rows: range) -> range:
-        """Those that these slices are made from."""
-        first = self.first_row
-        return range(first, first + 1) if self.asked.sweep else range(first + rows.start, first + rows.stop)
+    def whole_slices(self, settings: ScanSettings, slices: range) -> range:
+        """What these slices of a re-run with these settings are numbered in the whole volume."""
+        first = self.first_row // settings.bin
+        return range(first, first + 1) if self.asked.sweep else range(first + slices.start, first + slices.stop)
 
     def numbers(self, kind: FrameKind, indexes: Sequence[int]) -> list[int]:
         """What these frames of the re-run are numbered in the original scan."""
@@ -244,14 +243,23 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def detector(self) -> ScanSettings:
-        """The settings with all the rows of the frames."""
-        return msgspec.structs.replace(self.settings, rows=self.origin.rows) if self.origin else self.settings
+        return detector_of(self.settings, self.origin)
+
+    @property
+    def first_slice(self) -> int:
+        """Its number in the whole volume."""
+        return self.origin.first_row // self.settings.bin if self.origin else 0
 
     @property
     def center_doubts(self) -> list[str]:
         """About a centre that was only guessed, for this scan or for the one that it was taken from."""
         own = [self.search.doubt] if self.search and self.search.doubt else []
         return own + [note for note in self.settings.notes if note.endswith(CHECK_THE_CENTER)]
+
+
+def detector_of(settings: ScanSettings, origin: Origin | None) -> ScanSettings:
+    """The settings with all the rows of the frames, of which a re-run may have only some."""
+    return msgspec.structs.replace(settings, rows=origin.rows) if origin and origin.rows != settings.rows else settings
 
 
 def pretty_json(value: object) -> bytes:
@@ -267,7 +275,7 @@ def warnings_about(
     settings: ScanSettings, search: CenterSearch | None, flaws: Flaws, rows: int, origin: Origin | None = None
 ) -> list[str]:
     """`flaws` are those of this many rows."""
-    pixels, angles, found = rows * settings.columns, settings.chosen.angles, list[str]()
+    pixels, angles, found = rows * (settings.columns // settings.bin), settings.chosen.angles, list[str]()
     gone = {k for some in flaws.left_out if some.kind == "projections" and 2 * some.rows >= rows for k in some.frames}
     left = [settings.angles_deg[k] for k in settings.used("projections") if k not in gone] if gone else []
     if wedges := missing_wedges(left) if gone else settings.wedges:

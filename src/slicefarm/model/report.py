@@ -90,6 +90,8 @@ class Weight(msgspec.Struct, frozen=True, array_like=True):
     y: float
     cos: float
     sin: float
+    inertia: float = 0
+    """Its second moment about the axis."""
 
 
 class RowCheck(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

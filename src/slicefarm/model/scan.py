@@ -15,7 +15,7 @@ from msgspec.structs import force_setattr, replace
 from slicefarm.model.errors import invalid
 from slicefarm.model.output import MAX_SIDE as MAX_SIDE
 from slicefarm.model.output import OutputGeometry
-from slicefarm.model.phase import decay_pixels, margin_rows
+from slicefarm.model.phase import decay_pixels, phase_margin
 from slicefarm.model.processing import Processing, drop_repeats, merged, require_within
 from slicefarm.model.selection import turns
 from slicefarm.model.wedges import arc_deg, missing_wedges
@@ -93,6 +93,9 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
         if self.slice_width is not None:
             require_within("slice_width", self.slice_width, self.columns, min(2 * self.columns, MAX_SIDE))
         self.check_processing()
+        require_within(
+            f"For frames of {self.rows} x {self.columns}, bin", self.bin, 1, min(self.rows, self.columns // 2)
+        )
         require_within("closing_flats", self.closing_flats or 0, 0, self.flats)
         decay_pixels(self)
         drop_repeats(self)
@@ -145,8 +148,8 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
         unused = {kind: set(range(self.count(kind))).difference(self.used(kind)) for kind in FRAME_KINDS}
         if not any(unused.values()):
             return self
-        fewer = self.without(unused)
-        return fewer if fewer.slice_columns == self.slice_columns else replace(fewer, slice_width=self.slice_columns)
+        fewer, width = self.without(unused), self.unbinned_slice_columns
+        return fewer if fewer.unbinned_slice_columns == width else replace(fewer, slice_width=width)
 
     def without(self, frames: Mapping[FrameKind, Collection[int]]) -> "ScanSettings":
         """As if these frames had never been taken. The others move up, and those that were unused stay so."""
@@ -186,16 +189,24 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
 
     @functools.cached_property
     def margin_rows(self) -> int:
-        return margin_rows(self)
+        """A slice is made from its own bin of rows, and from this many above it and below it."""
+        climb = self.columns / self.bin / 2 * math.tan(math.radians(abs(self.tilt_deg)))
+        return phase_margin(decay_pixels(self) / self.bin) + (math.ceil(climb) + 1 if climb else 0)
 
-    def band_rows(self, rows: float) -> float:
+    def band_rows(self, slices: float) -> float:
         """About how many rows are read for so many slices."""
-        return rows + 2 * self.margin_rows
+        return self.bin * (slices + 2 * self.margin_rows)
 
-    def with_margins(self, rows: range, detector_rows: int | None = None) -> range:
-        """The rows that the slices of these are made from. A re-run's frames may have more rows than it has."""
-        stop = min(detector_rows or self.rows, rows.stop + self.margin_rows)
-        return range(max(0, rows.start - self.margin_rows), stop)
+    def with_margins(self, slices: range) -> range:
+        """The detector's rows that these slices are made from."""
+        first, stop = max(0, slices.start - self.margin_rows), min(self.slices, slices.stop + self.margin_rows)
+        return range(self.bin * first, self.bin * stop)
+
+    def slices_of(self, first: int, stop: int) -> range:
+        """Those whose bins hold any of these rows of the detector."""
+        if not (0 <= first < stop <= self.rows and first < self.slices * self.bin):
+            raise invalid(f"Cannot use rows {first} to {stop - 1}. Choose rows from 0 to {self.slices * self.bin - 1}.")
+        return range(first // self.bin, min(math.ceil(stop / self.bin), self.slices))
 
     @functools.cached_property
     def is_full_turn(self) -> bool:

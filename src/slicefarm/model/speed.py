@@ -14,6 +14,8 @@ _RINGS, _RING_STRENGTH, _ZINGERS, _CLOSING_FLATS = 0.9, 0.1, 0.5, 0.8
 """What corrections cost, as shares of adding a row."""
 _RETRIEVING, _RETRIEVING_MARGIN = 0.5, 0.2
 """Phase retrieval's cost for a task's own row and for one of its margins, as a share of that of adding a row."""
+_RESAMPLING, _TILTING = 0.15, 0.4
+"""Likewise, of taking in a row of the detector to bin or straighten it, and of straightening a slice's line."""
 
 
 class Speed(msgspec.Struct, frozen=True, array_like=True):
@@ -27,18 +29,18 @@ class Speed(msgspec.Struct, frozen=True, array_like=True):
         correcting += settings.remove_zingers * _ZINGERS
         correcting += bool(settings.closing_flats) * _CLOSING_FLATS
         work = rows * (1 + correcting)
-        if settings.margin_rows:
+        if settings.paganin:
             work += rows * _RETRIEVING + 2 * settings.margin_rows * (_RETRIEVING_MARGIN + correcting)
+        if settings.bin > 1 or settings.tilt_deg:
+            work += settings.band_rows(rows) * settings.bin * _RESAMPLING + rows * _TILTING * bool(settings.tilt_deg)
         by_engine_s = work * angles * settings.slice_columns / self.samples_per_s
         return max(by_engine_s, settings.updates(rows, angles) / self.updates_per_s)
 
     def whole_scan_s(self, settings: ScanSettings) -> float:
         """Finishing, packing and sending a pixel of a slice costs about as much as adding a sample."""
-        side = settings.slice_columns
-        with_finishing_s = settings.rows * (settings.angles + side) * side / self.samples_per_s
-        return max(
-            with_finishing_s, settings.rows * _LEAST_SLICE_S, self.adding_s(settings, settings.rows, settings.angles)
-        )
+        side, slices = settings.slice_columns, settings.slices
+        with_finishing_s = slices * (settings.angles + side) * side / self.samples_per_s
+        return max(with_finishing_s, slices * _LEAST_SLICE_S, self.adding_s(settings, slices, settings.angles))
 
     def gups(self, columns: int) -> float:
         return min(self.updates_per_s, self.samples_per_s * columns) / 1e9

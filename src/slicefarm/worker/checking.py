@@ -36,14 +36,14 @@ class _Watch:
 
     def __init__(self, job: Job[Pixels]) -> None:
         settings = job.scan.settings
-        rows = [] if job.scan.sweep else [row for row in checked_rows(settings.rows) if row in job.task.rows]
+        rows = [] if job.scan.sweep else [row for row in checked_rows(settings.slices) if row in job.task.rows]
         self.sinograms = {row: Sinogram(settings) for row in rows}
         self.last: dict[int, asyncio.Future[RowCheck | None]] = {}
         self.projections = self.told = 0
         self.fed_at_s = 0.0
         self._settings = settings
         self._half_turn = half_turn(settings.chosen.angles_deg) if rows else 0
-        self._places = [row - job.task.start + job.detector_rows.start - job.band.start for row in rows]
+        self._places = [(row - job.task.start + job.first_slice) * settings.bin - job.band.start for row in rows]
         used = ((kind, index) for kind in FRAME_KINDS if rows for index in settings.used(kind))
         self._kinds = {settings.position(kind, index): kind for kind, index in used}
         self._to_come = sorted(self._kinds, reverse=True)

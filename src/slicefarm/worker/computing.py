@@ -17,7 +17,6 @@ from slicefarm.blobs.bands import unpack_bands
 from slicefarm.blobs.heap import warm_heap
 from slicefarm.engine import RunningSum, Threads
 from slicefarm.engine.rounding import Rounded
-from slicefarm.engine.running_sum import margins_of
 from slicefarm.engine.sweeps import Sums, sweep_sums
 from slicefarm.model.messages import Usage
 from slicefarm.model.recipe import Flaws
@@ -93,10 +92,9 @@ class Computer:
         self.speed = Speed(await self._run(self._probe_samples_per_s), self._cap)
 
     def _new_sum(self, job: Job[Pixels]) -> Sums:
-        margins = margins_of(job.detector_rows, job.band)
         if sweep := job.scan.sweep:
-            return sweep_sums(job.scan.settings, sweep, job.task.rows, self._threads, margins)
-        return RunningSum(job.scan.settings, len(job.task.rows), self._threads, margins)
+            return sweep_sums(job.scan.detector, sweep, job.task.rows, self._threads)
+        return RunningSum(job.scan.detector, len(job.task.rows), self._threads, job.first_slice)
 
     def _add(self, chunk: ComputeChunk[Pixels], frames: Future[NDArray[np.generic]], updates: float) -> float:
         """Returns how long it took."""

@@ -20,7 +20,7 @@ from slicefarm.engine.estimates import first_cut
 from slicefarm.model.blanks import blank_digest, skipping_blanks
 from slicefarm.model.config import WorkerSettings
 from slicefarm.model.messages import HEARTBEAT_S, WINDOW_S, ScanNews, StandIns, Task, Windows, WorkerOrders
-from slicefarm.model.recipe import Origin, Sweep
+from slicefarm.model.recipe import Origin, Sweep, detector_of
 from slicefarm.model.records import Record, inputs_digest
 from slicefarm.model.scan import FRAME_KINDS, FRAME_PACKING, FrameKind, ScanSettings
 from slicefarm.model.speed import CORE_BYTES_PER_S, Speed
@@ -65,7 +65,7 @@ class KnownScan:
 
     @property
     def all_rows(self) -> Task:
-        return Task(self.id, 0, self.settings.rows)
+        return Task(self.id, 0, self.settings.slices)
 
     @property
     def left_s(self) -> float:
@@ -96,12 +96,16 @@ class KnownScan:
         is_lent = self.origin and self.origin.lender_id and position < self.settings.position("projections", 0)
         return self.id if not self.origin else self.origin.lender_id if is_lent else self.origin.scan_id
 
-    def detector_rows(self, task: Task) -> range:
-        return self.origin.detector_rows(task.rows) if self.origin else task.rows
+    @property
+    def detector(self) -> ScanSettings:
+        return detector_of(self.settings, self.origin)
+
+    def whole_slices(self, task: Task) -> range:
+        return self.origin.whole_slices(self.settings, task.rows) if self.origin else task.rows
 
     def band(self, task: Task) -> range:
-        """The rows that are fetched for it."""
-        return self.settings.with_margins(self.detector_rows(task), self.origin.rows if self.origin else None)
+        """The detector's rows that are fetched for it."""
+        return self.detector.with_margins(self.whole_slices(task))
 
     def kind_at(self, position: int) -> tuple[FrameKind, int]:
         """The kind of this frame, and the position at which that kind ends."""
@@ -133,8 +137,9 @@ class Job(Generic[Pixels]):
     """Rows whose early layer was begun, and those of them whose layer is not on the stores yet."""
 
     @property
-    def detector_rows(self) -> range:
-        return self.scan.detector_rows(self.task)
+    def first_slice(self) -> int:
+        """Its number in the whole volume."""
+        return self.scan.whole_slices(self.task).start
 
     @functools.cached_property
     def band(self) -> range:
@@ -318,7 +323,7 @@ class Conveyor(Generic[Pixels]):
         unsent = [self._place(each.job) for each in self.returns if not each.is_sending]
         choices = list[tuple[tuple[bool, int, int], Job[Pixels], int]]()
         for job in (job for job in self.jobs.values() if job.summed):
-            place, awaited, middle = self._place(job), job.scan.awaited, job.scan.settings.rows
+            place, awaited, middle = self._place(job), job.scan.awaited, job.scan.settings.slices
             has_room = sum(other <= place for other in unsent) < most_unsent
             for row in job.rows_to_return() if has_room or (awaited and len(unsent) < 2 * most_unsent) else ():
                 if row in awaited or (has_room and (row not in job.cutting or not self.returns)):
@@ -360,7 +365,7 @@ class Conveyor(Generic[Pixels]):
             if is_time and sum(len(job.cutting) for job in jobs) * layer_bytes < scan.windows.early:
                 far_enough = (job for job in jobs if job.projections >= (first_cut(scan.settings) or math.inf))
                 rows = ((job, row) for job in far_enough for row in job.task.rows if row not in job.cut_rows)
-                if cut := min(rows, key=lambda cut: abs(2 * cut[1] - scan.settings.rows), default=None):
+                if cut := min(rows, key=lambda cut: abs(2 * cut[1] - scan.settings.slices), default=None):
                     cut[0].cut_rows.add(cut[1])
                     cut[0].cutting.add(cut[1])
                     return cut

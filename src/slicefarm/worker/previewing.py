@@ -19,7 +19,6 @@ from slicefarm.blobs.bands import unpack_bands
 from slicefarm.blobs.pictures import reduced
 from slicefarm.blobs.slices import Packed, pack_slice
 from slicefarm.engine.rounding import rounded
-from slicefarm.engine.running_sum import margins_of
 from slicefarm.model.errors import unavailable
 from slicefarm.model.messages import Preview, Task
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings, slot
@@ -119,7 +118,7 @@ class Previewer:
         assumed: list[str],
     ) -> _Work | None:
         """Gathers the frames, adds to `assumed` what it makes do with, and returns the work for a thread."""
-        settings, stand_ins, task = scan.settings, scan.stand_ins, Task(scan.id, row, row + 1)
+        settings, stand_ins, task = scan.detector, scan.stand_ins, Task(scan.id, row, row + 1)
         band, come = scan.band(task), saved["projections"]
         if not stand_ins or len(come) < 2:
             return None
@@ -147,7 +146,7 @@ class Previewer:
             parts = (staged, range(skipped_rows, skipped_rows + len(band))), (fetched, range(len(band)))
             pixels = np.concatenate([unpack_bands(list(bands.values()), rows, settings) for bands, rows in parts])
             frames["projections"] = pixels[np.argsort(positions)]
-            return _sketched(settings, angles_deg, frames, margins_of(scan.detector_rows(task), band)), len(positions)
+            return _sketched(settings, angles_deg, frames, scan.whole_slices(task).start), len(positions)
 
         return make
 
@@ -173,7 +172,7 @@ class Previewer:
 
 
 def _sketched(
-    settings: ScanSettings, angles_deg: tuple[float, ...], frames: _Frames, margins: tuple[int, int]
+    settings: ScanSettings, angles_deg: tuple[float, ...], frames: _Frames, first: int
 ) -> NDArray[np.float32]:
     flat_value = settings.flat_value
     if flat_value is None and not len(frames["flats"]):
@@ -186,13 +185,13 @@ def _sketched(
         flats=len(frames["flats"]),
         darks=len(frames["darks"]),
         flat_value=flat_value,
-        slice_width=settings.slice_columns,
+        slice_width=settings.unbinned_slice_columns,
         remove_rings=False,
         ring_strength=None,
         closing_flats=None,
     )
     with engine.Threads(1) as threads:
-        running = engine.RunningSum(few, 1, threads, margins)
+        running = engine.RunningSum(few, 1, threads, first)
         for kind in FRAME_KINDS:
             running.add(kind, frames[kind])
         return running.preview(0)[0]

@@ -4,7 +4,6 @@ import asyncio
 from collections.abc import Callable, Sequence
 
 import numpy as np
-from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from slicefarm import engine
@@ -28,7 +27,7 @@ async def search(scan: KnownScan, fetcher: Fetcher, wanted: Callable[[], bool]) 
     """The centre, or why the scan cannot be reconstructed. None if it was no longer wanted, or frames did not come."""
     loop, running = asyncio.get_running_loop(), True
     # A re-run of a few rows searches them all, and so finds the centre that the original would.
-    settings = replace(scan.settings, rows=scan.origin.rows) if scan.origin else scan.settings
+    settings = scan.detector
 
     async def fetch_all(rows: range, positions: list[int]) -> list[Pixels]:
         frames: dict[int, Pixels] = {}

@@ -104,8 +104,8 @@ async def picture_of(term: Term, request: web.Request) -> tuple[Scan, int, int |
 
 
 def _checked_row(scan: Scan, row: int) -> int:
-    if not 0 <= row < scan.settings.rows:
-        raise invalid(f"The scan has {scan.settings.rows} rows, counted from 0, so {row} is out of range.")
+    if not 0 <= row < scan.settings.slices:
+        raise invalid(f"The scan has {scan.settings.slices} rows, counted from 0, so {row} is out of range.")
     return row
 
 

@@ -328,7 +328,7 @@ def _description(scan: Scan) -> dict[str, bytes]:
 
 
 def _records(scan: Scan) -> int:
-    return scan.settings.frames + scan.settings.rows
+    return scan.settings.frames + scan.settings.slices
 
 
 def _decoded(value: bytes | None, kind: type[T]) -> T | None:

@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 
 from slicefarm.engine.check import listing_frames, report_of
-from slicefarm.model.recipe import Flaws, Origin
+from slicefarm.model.recipe import Flaws, Origin, detector_of
 from slicefarm.model.report import Report, RowCheck, checked_rows
 from slicefarm.model.scan import ScanSettings
 
@@ -21,7 +21,7 @@ class Checks:
     def take(self, check: RowCheck, settings: ScanSettings) -> bool:
         """Returns whether it is news. A worker that takes a row over starts again from its first projection."""
         known = self.by_row.get(check.row)
-        if check.row not in checked_rows(settings.rows) or (known and known.projections >= check.projections):
+        if check.row not in checked_rows(settings.slices) or (known and known.projections >= check.projections):
             return False
         self.by_row[check.row] = check
         self._reports.clear()
@@ -29,6 +29,6 @@ class Checks:
 
     def report(self, settings: ScanSettings, flaws: Flaws, slices: int, origin: Origin | None) -> Report:
         if settings.center not in self._reports:
-            found = report_of(self.by_row.values(), settings.rows, settings.center, settings.pixel_size_um)
-            self._reports[settings.center] = found
+            whole = origin.whole_slices(settings, range(settings.slices)) if origin else None
+            self._reports[settings.center] = report_of(self.by_row.values(), detector_of(settings, origin), whole)
         return listing_frames(self._reports[settings.center], flaws, slices, origin)

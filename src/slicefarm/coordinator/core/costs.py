@@ -71,7 +71,7 @@ def fitting_rows(settings: ScanSettings, memory_bytes: float) -> int:
 def goes_in_layers(scan: Scan, returning_bytes_per_s: float) -> bool:
     """Whether sending estimates before its last frame would shorten its tail by enough to be worth the work."""
     settings, slice_s = scan.settings, scan.settings.packed_slice_bytes / returning_bytes_per_s
-    if slice_s < _WORTH_LAYERS_A_SLICE_S or settings.rows * slice_s < _WORTH_LAYERS_S:
+    if slice_s < _WORTH_LAYERS_A_SLICE_S or settings.slices * slice_s < _WORTH_LAYERS_S:
         return False
     return (
         bool(scan.unsaved)

@@ -18,8 +18,8 @@ def plan_rerun(
     """`source` has the frames, but for any flats and darks of `lender`. `lost` are those that have no copy left."""
     if source.origin:
         raise invalid(f"{source.name!r} is a re-run, and its frames are those of {source.origin.scan!r}.")
-    # A centre that was found with other angles or flats is searched for again.
-    settings = source.declared if lender or asked.angles_deg is not None else source.settings
+    # A centre that was found with other angles or flats, or another tilt, is searched for again.
+    settings = source.declared if lender or asked.angles_deg or "tilt_deg" in given(asked) else source.settings
     changes = ({"slice_width": None} if source.header.predates_rounding else {}) | given(asked)
     missing, blanks, sweep = source.missing_frames(lost), source.blanks, asked.sweep
     if asked.angles_deg is not None:
@@ -40,12 +40,9 @@ def plan_rerun(
     if asked.deadline_s is not None:
         settings = replace(settings, deadline_s=asked.deadline_s)
     if sweep:
-        settings = replace(sweep.applied_to(settings), rows=len(sweep.numbers))
+        settings = replace(sweep.applied_to(settings), rows=len(sweep.numbers) * settings.bin)
     elif asked.row_range:
-        first, stop = asked.row_range
-        if not 0 <= first < stop <= settings.rows:
-            raise invalid(f"row_range is {first} to {stop}, but must hold some of the rows 0 to {settings.rows}.")
-        settings = replace(settings, rows=stop - first)
+        settings = replace(settings, rows=len(settings.slices_of(*asked.row_range)) * settings.bin)
     if asked.center is not None or (sweep and sweep.centers):
         settings = replace(settings, notes=without_center_doubts(settings.notes))
     elif source.search and source.search.doubt and settings.center is not None:

@@ -54,7 +54,7 @@ class Scan:
         self.feed: list[tuple[int, Record]] = []
         """Frames by position, in the order heard of. Workers follow it with a cursor."""
         self.publications: list[Publication] = []
-        self.unpublished = set(range(settings.rows))
+        self.unpublished = set(range(settings.slices))
         self.inputs: str | None = None
         """Known once every frame is saved."""
         self.last_frame_s = 0.0
@@ -96,7 +96,7 @@ class Scan:
         if self.header.archive == "done":
             return 0
         frames = 0 if self.origin else settings.frames - ended * len(self.unsaved)
-        slices = len(self.publications) if ended else settings.rows
+        slices = len(self.publications) if ended else settings.slices
         return frames * settings.frame_bytes + slices * settings.packed_slice_bytes
 
     @property
@@ -245,7 +245,7 @@ class Scan:
         settings, origin = self.settings, self.origin
         return ScanStatus(
             state=self.state,
-            rows=settings.rows,
+            rows=settings.slices,
             columns=settings.columns,
             final_slices=len(self.publications),
             frames=settings.frames,

@@ -7,27 +7,26 @@ Answers that the turning part of the views contradicts are dropped.
 
 import functools
 import math
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
-from slicefarm.engine.center.looks import Looks
+from slicefarm.engine.angles import cos_sin
+from slicefarm.engine.center.looks import bad_frames, looks_of, probes
 from slicefarm.engine.center.mass import mass_match
 from slicefarm.engine.center.matching import ROW_EVIDENCE, Facing, least_blur
 from slicefarm.engine.center.mirror import Match
 from slicefarm.engine.center.verdict import SURE_WITHIN, found, no_verdict, uncontradicted, verdict
 from slicefarm.engine.center.views import Opposites, meeting_directions
-from slicefarm.engine.chosen import reading_chosen
-from slicefarm.engine.flat_field import SHADED, Exposures, flat_field, least_beam
+from slicefarm.engine.chosen import ReadBand, reading_chosen
+from slicefarm.engine.flat_field import SHADED, flat_field, least_beam, no_references
 from slicefarm.engine.full_turn import check_axis, is_stitched, refuse_if_full_turn
 from slicefarm.engine.medians import middle, running_median, scatter
 from slicefarm.model.recipe import CenterSearch
 from slicefarm.model.scan import BLOCK_ROWS, FrameKind, ScanSettings
-
-ReadBand = Callable[[FrameKind, Sequence[int], range], np.ndarray]
 
 FIRST_BLOCKS, MORE_BLOCKS, ENOUGH_ROWS = 16, 24, 3
 """More blocks are read only if too few rows of the first show anything."""
@@ -49,22 +48,16 @@ class _Row(NamedTuple):
     facing: Facing
     beam: float
     by_mass: Match | None
-
-
-class _BadFramesError(Exception):
-    """The search starts again without these projections."""
-
-    def __init__(self, frames: tuple[int, ...]) -> None:
-        self.frames = frames
+    looks: np.ndarray
 
 
 def find_center(settings: ScanSettings, read_band: ReadBand) -> CenterSearch:
     """`read_band(kind, frames, rows)` gives (frame, row, column). It is called from several threads at once, with
     ascending frames that need not be consecutive. Refuses a half acquisition whose halves show no overlap."""
     settings, read_band = settings.chosen, reading_chosen(settings, read_band)
-    search, lopsided = _screened_search(settings, read_band, FEW_DIRECTIONS)
+    search, lopsided = _search(settings, read_band, FEW_DIRECTIONS)
     if settings.is_full_turn and (lopsided or is_stitched(settings, search.center)):
-        search, lopsided = _screened_search(settings, read_band, MANY_DIRECTIONS)
+        search, lopsided = _search(settings, read_band, MANY_DIRECTIONS)
     check_axis(settings, search.center)
     on_that_side = is_stitched(settings, search.center) and lopsided * (2 * search.center - settings.columns) > 0
     if lopsided and not on_that_side and (search.doubt or not search.by_row):
@@ -72,18 +65,8 @@ def find_center(settings: ScanSettings, read_band: ReadBand) -> CenterSearch:
     return search
 
 
-def _screened_search(settings: ScanSettings, read_band: ReadBand, most_directions: int) -> tuple[CenterSearch, int]:
-    for restarts in range(0 if settings.keep_bad_frames else MOST_RESTARTS):
-        try:
-            return _search(settings, read_band, most_directions, screening=True, widely=restarts >= EXACT_RESTARTS)
-        except _BadFramesError as error:
-            fewer = replace(settings, skip_projections=error.frames)
-            settings, read_band = fewer.chosen, reading_chosen(fewer, read_band)
-    return _search(settings, read_band, most_directions, screening=False)
-
-
 def _search(
-    settings: ScanSettings, read_band: ReadBand, most_directions: int, screening: bool, widely: bool = False
+    settings: ScanSettings, read_band: ReadBand, most_directions: int, restarts: int = 0
 ) -> tuple[CenterSearch, int]:
     """Also gives the side of the detector that the sample runs off, as `_lopsidedness` does."""
     directions, gap_deg = meeting_directions(settings.angles_deg, most_directions)
@@ -97,8 +80,10 @@ def _search(
     seen: dict[int, _Row] = {}
     rows, turning, by_mass = (dict[int, Match]() for _ in range(3))
     weighed = _spread_over(range(settings.angles), WEIGHED_FRAMES * (gap_deg > USUAL_GAP_STEPS * 180 / settings.angles))
-    looks = Looks(settings.angles, widely)
-    read = functools.partial(_read_rows, settings, read_band, choices, looks, weighed)
+    cos, sin = map(float, cos_sin(np.array(float(settings.tilt_deg))))
+    looks, widely = list[np.ndarray](), EXACT_RESTARTS <= restarts < MOST_RESTARTS
+    screened = sorted(probes(settings.angles, widely).union(*(choice.frames for choice in choices)))
+    read = functools.partial(_read_rows, settings, read_band, choices, screened, weighed)
     with ThreadPoolExecutor(READERS) as readers:
         for blocks in (first, more):
             if len(rows | by_mass) >= ENOUGH_ROWS:
@@ -108,10 +93,14 @@ def _search(
             for row, own in ((row, own) for row, own in new.items() if own.beam >= least):
                 seen[row], usual = own, match_of(own.facing, ROW_EVIDENCE)
                 of_turning = own.facing.turning_match(usual.center if usual else None)
+                shift = (row - (settings.rows - 1) / 2) * sin / cos
                 for matches, match in ((rows, usual), (turning, of_turning), (by_mass, own.by_mass)):
-                    matches.update({row: match} if match else {})
-            if screening and (bad := looks.bad_frames()) and len(set(np.delete(settings.angles_deg, bad))) > 1:
-                raise _BadFramesError(bad)
+                    matches.update({row: match._replace(center=match.center - shift)} if match else {})
+            looks += (own.looks for own in new.values())
+            bad = bad_frames(settings.angles, screened, looks, widely) * (not settings.keep_bad_frames)
+            if bad and restarts < MOST_RESTARTS and len(set(np.delete(settings.angles_deg, bad))) > 1:
+                fewer = replace(settings, skip_projections=bad)
+                return _search(fewer.chosen, reading_chosen(fewer, read_band), most_directions, restarts + 1)
 
     together = Facing.joined([own.facing for own in seen.values()])
     if len(turning) < min(ENOUGH_ROWS, len(seen)):  # A few may have matched by chance.
@@ -133,9 +122,7 @@ def _search(
         search = no_verdict(settings.columns, "no row shows a sample that looks the same from opposite sides")
     inner = None if turning or settings.is_full_turn else together.innermost_match(search.center)
     if inner and abs(inner.center - search.center) > SURE_WITHIN:
-        rival = (
-            f"nothing is seen to turn, and a stripe or a tube that stands still suggests {search.center:.2f} instead"
-        )
+        rival = f"nothing is seen to turn, and a stripe or a tube that stands still suggests {search.center:.2f}"
         search = found(inner.center, rival)
     return search, _lopsidedness(together.views[choices[-1]][..., together.lit.start : together.lit.stop])
 
@@ -151,20 +138,17 @@ def _read_rows(
     settings: ScanSettings,
     read_band: ReadBand,
     choices: list[Opposites],
-    looks: Looks,
+    screened: list[int],
     weighed: list[int],
     block: int,
 ) -> dict[int, _Row]:
     """By the middle row of each group."""
     rows = range(settings.rows)[block * BLOCK_ROWS :][:BLOCK_ROWS]
-    exposures = {kind: Exposures(len(rows), settings.columns) for kind in MOST_EXPOSURES}
-    for kind, most in MOST_EXPOSURES.items():
-        if settings.count(kind):
-            exposures[kind].add(read_band(kind, _spread_over(range(settings.count(kind)), most), rows))
-    viewed = sorted({frame for choice in choices for frame in choice.frames})
-    screened = sorted({*viewed, *looks.wanted})
-    frames = sorted({*screened, *weighed})
-    field = flat_field(settings, *exposures.values())
+    references = no_references(len(rows), settings.columns)
+    for kind in filter(settings.count, references):
+        references[kind].append(read_band(kind, _spread_over(range(settings.count(kind)), MOST_EXPOSURES[kind]), rows))
+    viewed, frames = sorted({frame for choice in choices for frame in choice.frames}), sorted({*screened, *weighed})
+    field = flat_field(settings, *map(np.concatenate, references.values()))[0]
     lines, spans, beams = field.logarithms(read_band("projections", frames, rows)), field.lit(), field.beams()
     groups = {}
     for group in np.array_split(np.arange(len(rows)), math.ceil(len(rows) / math.ceil(settings.rows / 4))):
@@ -173,10 +157,10 @@ def _read_rows(
         lit = lit if 2 * len(lit) > len(spans[group[0]]) else spans[group[0]]
         # The median drops narrow stripes, each of which is its own mirror image.
         averages = running_median(_mean(lines[:, row] for row in group), min(2, settings.columns // 32))
-        looks.add(screened, averages[np.searchsorted(frames, screened)])
+        looks = looks_of(averages[np.searchsorted(frames, screened)])
         facing = Facing.of(choices, settings.angles_deg, viewed, averages[np.searchsorted(frames, viewed)], lit)
         by_mass = mass_match(np.take(settings.angles_deg, weighed), averages[np.searchsorted(frames, weighed)], lit)
-        groups[rows[group[len(group) // 2]]] = _Row(facing, beams[group].max(), by_mass)
+        groups[rows[group[len(group) // 2]]] = _Row(facing, beams[group].max(), by_mass, looks)
     return groups
 
 

@@ -2,7 +2,7 @@
 
 import math
 import statistics
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -23,9 +23,23 @@ _LEAST_SWAY = 0.002
 def weight_of(angles_deg: np.ndarray, moments: Moments, size: int) -> Weight | None:
     """Of a sample that stays in view, once it has turned far enough. `size` is the columns to a bin."""
     angles_deg, mass = angles_deg[moments.contained], moments.mass[moments.contained] * size
-    path, sway = fit_path(angles_deg, moments.position[moments.contained] * size), fit_path(angles_deg, mass)
-    mean = float(mass.mean())
-    return Weight(mean, mean * path.x, mean * path.y, sway.x, sway.y) if path.leverage < 3 else None
+    position, spread = moments.position[moments.contained] * size, moments.spread[moments.contained] * size**2
+    path, sway, mean = fit_path(angles_deg, position), fit_path(angles_deg, mass), float(mass.mean())
+    inertia = fit_path(angles_deg, mass * (spread + (position - path.center) ** 2)).center
+    return Weight(mean, mean * path.x, mean * path.y, sway.x, sway.y, inertia) if path.leverage < 3 else None
+
+
+def by_height(checks: Mapping[int, RowCheck]) -> dict[float, RowCheck]:
+    """Each by the height at which a tilted axis has the column that this row gives, instead of by its row.
+
+    A row cuts a tilted sample aslant, and so has more of it on the side where that widens. A ball shows no tilt at all.
+    """
+    weights = {row: check.weight for row, check in sorted(checks.items()) if check.weight}
+    shifts = dict[int, float]()
+    if len(weights) > 2:
+        widening = np.gradient([weight.inertia for weight in weights.values()], list(weights), edge_order=2).tolist()
+        shifts = {row: more / weight.mass for (row, weight), more in zip(weights.items(), widening, strict=True)}
+    return {row + shifts.get(row, 0): check for row, check in checks.items()}
 
 
 def least_offset(angles_deg: np.ndarray, lines: np.ndarray, center: float) -> tuple[complex, float] | None:
@@ -78,8 +92,8 @@ def move_of(exact: list[tuple[float, float]], least: list[tuple[float, float]]) 
     return Move(-x, -y, bool(least))
 
 
-def lean_of(checks: Collection[RowCheck], sigmas: float) -> float | None:
-    """In degrees, if the rows show one beyond so many standard errors.
+def lean_of(checks: Collection[RowCheck], sigmas: float, size: int) -> float | None:
+    """In degrees, if the rows show one beyond so many standard errors. `size` is the rows to a slice.
 
     About an axis that leans by an angle a, a part at the depth s along the beam is seen a * s rows higher. So a row's
     mass changes by -a times the change from row to row of its first moment in s, which a pair of rows gives.
@@ -89,7 +103,7 @@ def lean_of(checks: Collection[RowCheck], sigmas: float) -> float | None:
     if len(pairs) < 2:
         return None
     seen = np.ravel([(one.cos + other.cos, one.sin + other.sin) for one, other in pairs]) / 2
-    due = np.ravel([(one.y - other.y, other.x - one.x) for one, other in pairs]) / PARTNER_ROWS
+    due = np.ravel([(one.y - other.y, other.x - one.x) for one, other in pairs]) / (PARTNER_ROWS * size)
     if not due.any() or np.abs(seen).max() < _LEAST_SWAY * statistics.fmean(one.mass for one, _ in pairs):
         return None
     slope = float(seen @ due / (due @ due))

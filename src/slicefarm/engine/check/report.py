@@ -8,11 +8,12 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from slicefarm.engine.check.placing import lean_of, move_of
+from slicefarm.engine.check.placing import by_height, lean_of, move_of
 from slicefarm.engine.flat_field import least_beam
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import Flaws, Origin
 from slicefarm.model.report import Code, Estimate, Finding, Report, RowCheck, Runs, Symptom, partner_rows
+from slicefarm.model.scan import ScanSettings
 from slicefarm.model.selection import runs, runs_of
 
 _KNOWN_WITHIN = 1.0
@@ -102,21 +103,20 @@ class _Line(NamedTuple):
     slope_error: float
 
 
-def report_of(
-    checks: Collection[RowCheck], rows: int, given_center: float | None, pixel_size_um: float | None = None
-) -> Report:
-    """For a scan of this many rows. `given_center` is the one that the slices are made with."""
+def report_of(checks: Collection[RowCheck], settings: ScanSettings, slices: range | None = None) -> Report:
+    """For the settings that the slices are made with. The checks count from the first of `slices`."""
+    slices, pixel_size_um = slices or range(settings.slices), settings.pixel_size_um
     rows_checked, projections = sorted(c.row for c in checks), min((c.projections for c in checks), default=0)
     least = least_beam(check.beam for check in checks)
-    lit, partners = [check for check in checks if check.beam >= least], partner_rows(rows)
+    lit, partners = [check for check in checks if check.beam >= least], partner_rows(len(slices))
     checks = [check for check in lit if check.row not in partners]
     findings = list(_symptoms(checks))
     explained = any(finding.code in ("motion", "unmirrored", "changing_sample") for finding in findings)
-    if lean_deg := lean_of(lit, _SIGMAS if explained else _LEAN_SIGMAS):
+    if lean_deg := lean_of(lit, _SIGMAS if explained else _LEAN_SIGMAS, settings.bin):
         others = [replace(c, symptoms={s: c.symptoms[s] for s in c.symptoms.keys() - _OF_A_LEAN}) for c in checks]
         findings = list(_symptoms(others))
     sound = all(finding.code == "leaves_view" for finding in findings)
-    center, tilt_deg, of_axis = _axis(checks, rows, given_center) if sound else (None, None, [])
+    center, tilt_deg, of_axis = _axis(checks, settings, slices) if sound else (None, None, [])
     offsets = [check.offset for check in checks if check.offset and check.by_mass and _is_known(check.by_mass)]
     move = move_of(offsets, [check.least_offset for check in checks if check.least_offset]) if sound else None
     if lean_deg := lean_deg if sound else None:
@@ -230,12 +230,13 @@ def _is_known(estimate: Estimate) -> bool:
 
 
 def _axis(
-    checks: Collection[RowCheck], rows: int, given: float | None
+    checks: Collection[RowCheck], settings: ScanSettings, slices: range
 ) -> tuple[float | None, float | None, list[Finding]]:
     """Centres of mass are the more precise, and are known sooner. Mirror images are the less biased."""
-    by_mass = {check.row: check.by_mass for check in checks if check.by_mass and _is_known(check.by_mass)}
-    by_mirror = {check.row: check.by_mirror for check in checks if check.by_mirror and _is_known(check.by_mirror)}
-    turning = {check.row: check.by_turning for check in checks if check.by_turning}
+    rows, by_row = len(slices) * settings.bin, by_height({check.row * settings.bin: check for check in checks})
+    by_mass = {row: check.by_mass for row, check in by_row.items() if check.by_mass and _is_known(check.by_mass)}
+    by_mirror = {row: one.by_mirror for row, one in by_row.items() if one.by_mirror and _is_known(one.by_mirror)}
+    turning = {row: check.by_turning for row, check in by_row.items() if check.by_turning}
     if len(turning) > 1 or any(map(_is_known, turning.values())):
         by_mass, by_mirror = (_uncontradicted(some, _line(turning, rows), rows) for some in (by_mass, by_mirror))
         by_mirror = by_mirror if by_mass or by_mirror else turning
@@ -250,23 +251,34 @@ def _axis(
         return None, None, [Finding("motion", detail)]
     center, error, _, _ = min(lines, key=lambda line: line.error)
     _, _, slope, slope_error = min(lines, key=lambda line: line.slope_error)
+    heights = sorted((by_row[height].row * settings.bin, height) for height in by_mass | by_mirror)
+    if heights[-1][1] - heights[0][1] < (heights[-1][0] - heights[0][0]) / 2:  # The sample is too much like a ball.
+        slope, slope_error = math.tan(math.radians(settings.tilt_deg)), math.inf
     tilt_deg, findings = math.degrees(math.atan(slope)), []
-    if given is not None and all(
-        abs(line.center - given) > max(_HARMLESS, 0.7 + _SIGMAS * line.error) for line in lines
-    ):
-        detail = f"The frames put the axis at column {center:.2f}, but the slices are made with {given:g}."
-        advice = f"Re-run with the centre {center:.2f}."
+    # A tilt that is corrected has its centre halfway up the detector, and so this many rows above the report's.
+    above, corrected = (
+        slices.start * settings.bin + (rows - settings.rows) / 2,
+        math.tan(math.radians(settings.tilt_deg)),
+    )
+    given = None if settings.center is None else settings.center + above * corrected
+    if given is not None and all(abs(one.center - given) > max(_HARMLESS, 0.7 + _SIGMAS * one.error) for one in lines):
+        detail = f"The frames put the axis at column {center:.2f}, but the slices are made with {round(given, 2):g}."
+        advice = f"Re-run with the centre {center - above * corrected:.2f}."
         if not turning and not any(check.varies for check in checks):
             advice = "But nothing is seen to turn, so that may be the middle of a tube or a stripe. Try a sweep."
         findings.append(Finding("wrong_center", f"{detail} {advice}"))
-    if (abs(slope) - _SIGMAS * slope_error) * rows > _HARMLESS:
-        detail = f"The axis is tilted by {tilt_deg:.2f} degrees, so its column changes by {slope * rows:.1f}"
-        findings.append(Finding("tilt", f"{detail} over the rows. Slices far from the middle row are blurred."))
+    if (abs(slope - corrected) - _SIGMAS * slope_error) * rows > _HARMLESS:
+        detail = (
+            f"The axis is tilted by {tilt_deg:.2f} degrees, so slices far from the middle row are blurred, by up to "
+            f"{abs(slope - corrected) * rows / 2:.1f} columns. Align the stage, or re-run with the tilt {tilt_deg:.3f} "
+            f"and the centre {center - above * slope:.2f}."
+        )
+        findings.append(Finding("tilt", detail))
     known = slope_error < math.radians(_KNOWN_TILT_DEG)
     return center if error <= _KNOWN_WITHIN else None, tilt_deg if known else None, findings
 
 
-def _uncontradicted(estimates: dict[int, Estimate], turning: _Line, rows: int) -> dict[int, Estimate]:
+def _uncontradicted(estimates: dict[float, Estimate], turning: _Line, rows: int) -> dict[float, Estimate]:
     """Something that stands still draws an estimate towards itself. If it has drawn many, none is trusted."""
     agreeing = {}
     for row, own in estimates.items():
@@ -277,7 +289,7 @@ def _uncontradicted(estimates: dict[int, Estimate], turning: _Line, rows: int) -
     return agreeing if 4 * len(agreeing) > 3 * len(estimates) else {}
 
 
-def _line(estimates: dict[int, Estimate], rows: int) -> _Line:
+def _line(estimates: dict[float, Estimate], rows: int) -> _Line:
     """A weighted fit, without stray rows."""
     points = [(row - (rows - 1) / 2, e.center, math.hypot(e.noise, e.bias / 2, 0.01)) for row, e in estimates.items()]
     if len(points) > 3:

@@ -8,7 +8,7 @@ import numpy as np
 
 from slicefarm.engine.center.search import WIDEST_GAP_DEG, view_choices
 from slicefarm.engine.center.views import Opposites, meeting_directions
-from slicefarm.engine.flat_field import Exposures, FlatField, flat_field
+from slicefarm.engine.flat_field import FlatField, flat_field, no_references
 from slicefarm.model.scan import FrameKind, ScanSettings
 
 MOST_BINS = 256
@@ -38,12 +38,12 @@ class Sinogram:
         self._lines = np.empty((0, 0), np.float32)
         self.flat_lines = self._lines
         """Some flats, taken as projections. They show how much the beam itself flickers and drifts."""
-        self._exposures = {kind: Exposures(1, settings.columns) for kind in ("darks", "flats")}
+        self._exposures = no_references(1, settings.columns)
 
     def add(self, kind: FrameKind, frames: np.ndarray) -> None:
         """Takes the row of the next frames of this kind, as (frame, 1, column)."""
         if kind != "projections":
-            self._exposures[kind].add(frames)
+            self._exposures[kind].append(frames.copy())
             return
         logarithms, first = self._field.logarithms(frames)[:, 0], self.projections
         for index in self._wanted.intersection(range(first, first + len(frames))):
@@ -75,7 +75,8 @@ class Sinogram:
 
     @functools.cached_property
     def _field(self) -> FlatField:
-        field, flats = flat_field(self.settings, *self._exposures.values()), self._exposures["flats"].frames
+        darks, flats = map(np.concatenate, self._exposures.values())
+        field = flat_field(self.settings, darks, flats)[0]
         self.lit, self.beam = field.lit()[0], float(field.beams()[0])
         self.bin = math.ceil(len(self.lit) / MOST_BINS)
         self._lines = np.empty((self.settings.angles, len(self.lit) // self.bin), np.float32)

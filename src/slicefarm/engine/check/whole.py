@@ -1,7 +1,7 @@
 """The check of a scan whose frames can all be read here."""
 
 import functools
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -9,11 +9,9 @@ import numpy as np
 from slicefarm.engine.check.report import report_of
 from slicefarm.engine.check.rows import examine
 from slicefarm.engine.check.sinogram import Sinogram
-from slicefarm.engine.chosen import reading_chosen
+from slicefarm.engine.chosen import ReadBand, reading_chosen
 from slicefarm.model.report import MOVING, RowCheck, checked_rows
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
-
-ReadBand = Callable[[FrameKind, range, range], np.ndarray]
 
 _READ_BYTES = 1 << 25
 _UNPACKERS = 8
@@ -23,7 +21,7 @@ _CONTRADICTED, _DOUBTED = 2, 1
 def check_scan(
     settings: ScanSettings, read_band: ReadBand, rows: range | None = None, packed: bool = False
 ) -> list[RowCheck]:
-    """The answers of the rows that a cluster would check, counted from the first of `rows`.
+    """The answers of the slices that a cluster would check, counted from the first of `rows`. Each has its first row.
 
     `packed` says that one row of a frame costs as much as all of them, as in a compressed file.
     """
@@ -42,7 +40,7 @@ def supported_angles(
     def doubt(angles_deg: Sequence[float]) -> int:
         used = [angles_deg[index] for index in settings.used("projections")]
         checks = [examine(sinogram, row, used) for row, sinogram in sinograms.items()]
-        codes = {finding.code for finding in report_of(checks, settings.rows, None).findings}
+        codes = {finding.code for finding in report_of(checks, settings).findings}
         return _CONTRADICTED if "wrong_angles" in codes else _DOUBTED * bool(codes & MOVING)
 
     doubts = list(map(doubt, candidates))
@@ -50,9 +48,10 @@ def supported_angles(
 
 
 def _read(settings: ScanSettings, read_band: ReadBand, rows: range | None, packed: bool) -> dict[int, Sinogram]:
-    rows = range(settings.rows) if rows is None else rows
+    rows = range(settings.slices) if rows is None else rows
     sinograms = {row: Sinogram(settings) for row in checked_rows(len(rows))}
-    chosen, read_chosen, wanted = settings.chosen, reading_chosen(settings, read_band), [rows[row] for row in sinograms]
+    chosen, read_chosen = settings.chosen, reading_chosen(settings, read_band)
+    wanted = [rows[row] * settings.bin for row in sinograms]
     span = range(wanted[0], wanted[-1] + 1)
 
     def read(kind: FrameKind, frames: range) -> np.ndarray:

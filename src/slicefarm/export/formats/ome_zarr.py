@@ -129,8 +129,9 @@ class OmeZarr(Volume):
 
         def dataset(level: int) -> dict[str, object]:
             """A coarse voxel lies at the middle of those that it stands for, and z counts from detector row 0."""
-            factors = self.region.bin * np.array(self._factors(level))
-            scale, shift = size * factors, size * ((factors - 1) / 2 + [metadata.first_row, *self.region.start[1:]])
+            factors = self.settings.bin * self.region.bin * np.array(self._factors(level))
+            corner = [metadata.first_row, *(self.settings.bin * start for start in self.region.start[1:])]
+            scale, shift = size * factors, size * ((factors - 1) / 2 + corner)
             steps = [{"type": "scale", "scale": scale.tolist()}, {"type": "translation", "translation": shift.tolist()}]
             return {"path": str(level), "coordinateTransformations": steps}
 

@@ -11,7 +11,7 @@ import msgspec
 
 from slicefarm.export import grey
 from slicefarm.export.formats.volume import Bands, Volume, bytes_of
-from slicefarm.export.metadata import INCOMPLETE, Metadata, first_row
+from slicefarm.export.metadata import INCOMPLETE, Metadata
 from slicefarm.export.pieces import Piece
 from slicefarm.model.recipe import pretty_json
 
@@ -78,4 +78,4 @@ def _file_name(stack: Volume, index: int) -> str:
     index = stack.region.slices_of(range(index, index + 1)).start
     if (origin := stack.recipe.origin) and (sweep := origin.asked.sweep):
         return f"{mark}sweep_{index:05d}_{sweep.name}_{sweep.numbers[index]:{'g' if sweep.setting else '.2f'}}.tiff"
-    return f"{mark}recon_{first_row(stack.recipe) + index:05d}.tiff"
+    return f"{mark}recon_{stack.recipe.first_slice + index:05d}.tiff"

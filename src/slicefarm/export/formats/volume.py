@@ -38,7 +38,7 @@ class Volume(abc.ABC):
         self.dtype = np.dtype("<f4" if not grey else "u1" if request.bits == 8 else "<u2")
         self.slice_bytes = self.shape[1] * self.shape[2] * self.dtype.itemsize
         self.float_slice_bytes = self.shape[1] * self.shape[2] * 4
-        self.voxel_um = self.settings.pixel_size_um and self.settings.pixel_size_um * self.region.bin
+        self.voxel_um = (pixel_um := self.settings.pixel_size_um) and pixel_um * self.region.bin * self.settings.bin
 
     @property
     def slab_rows(self) -> int:

@@ -218,7 +218,7 @@ def _supported(candidates: list[Degrees], settings: ScanSettings, frames: Mappin
         if is_scattered and supported_angles(settings, scan.read_band, lists[:1], scan.packed):
             return []
         checks = check_scan(replace(settings, angles_deg=lists[best[0]]), scan.read_band, packed=scan.packed)
-        if any(finding.code in MOVING for finding in report_of(checks, settings.rows, None).findings):
+        if any(finding.code in MOVING for finding in report_of(checks, settings).findings):
             return []
     return best
 

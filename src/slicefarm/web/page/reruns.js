@@ -80,8 +80,8 @@ export class Reruns {
   }
 
   get #detectorRow() {
-    const asked = this.#watch.recipe.origin?.asked;
-    return asked?.sweep?.row ?? (asked?.row_range?.[0] ?? 0) + this.#slice.row;
+    const { origin, settings } = this.#watch.recipe;
+    return origin?.asked.sweep?.row ?? (Math.floor((origin?.asked.row_range?.[0] ?? 0) / settings.bin) + this.#slice.row) * settings.bin;
   }
 
   #suggest(field, value) {
@@ -137,7 +137,8 @@ export class Reruns {
     if (!/^[^./\\][^/\\]*$/.test(name)) throw new RangeError("A name has no slash or backslash, and no dot at the start.");
     const center = rerunCenter.value ? rerunCenter.valueAsNumber : undefined;
     const changes = { ...this.#slice.swept, center, row_range: this.#watch.recipe.origin?.asked.row_range };
-    const address = `?row=${this.#detectorRow - (changes.row_range?.[0] ?? 0)}`;
+    const bin = this.#changedSettings().bin ?? this.#watch.recipe.settings.bin;
+    const address = `?row=${Math.floor(this.#detectorRow / bin) - Math.floor((changes.row_range?.[0] ?? 0) / bin)}`;
     return { name: this.#edited.has(rerunName) ? name : () => rerunName.value, changes, address };
   }
 

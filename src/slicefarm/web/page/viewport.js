@@ -30,7 +30,7 @@ export class Viewport extends EventTarget {
     super();
     this.#ui = ui;
     this.#columns = columns;
-    this.#pixelUm = recipe.settings.pixel_size_um;
+    this.#pixelUm = recipe.settings.pixel_size_um && recipe.settings.pixel_size_um * recipe.settings.bin;
     this.#source = source;
     const { zoom = 1, x = 0.5, y = 0.5 } = kept.source === source ? kept : {};
     this.#zoom = zoom;

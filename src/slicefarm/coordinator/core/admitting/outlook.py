@@ -96,21 +96,21 @@ class Outlook:
         frame_packing = (scan.source or scan).frame_packing.seen or (1 if self.bad_data else meters.frame_packing)
         slice_packing = scan.slice_packing.seen or max(self.bad_data, meters.slice_packing)
         frames_bytes = raw_bytes * frame_packing
-        slices_bytes = settings.rows * settings.packed_slice_bytes * slice_packing * self._slices_reach_tier
+        slices_bytes = settings.slices * settings.packed_slice_bytes * slice_packing * self._slices_reach_tier
         computing_s, unevenness, adding = self._computing(settings)
         cold = scan.is_cold or (self.bad_data and scan.may_turn_cold)
         tasks, read, crowding = self._tasks(scan, computing_s)
         fetched_bytes = frames_bytes * read
         leases = (lease for worker, lease in self._leases[scan.id] if not worker.late)
         added = sum(len(scan.unpublished.intersection(lease.rows)) * lease.projections for lease in leases)
-        returned = len(scan.publications) / settings.rows
+        returned = len(scan.publications) / settings.slices
         # Frames that busy stores keep waiting look like a slow detector's, but will come as soon as they can.
         as_declared = self.bad_data or meters.stores_are_busy
         back: Supply = "fetching" if meters.link_is_shared else "returning"
         return Demand(
             acquiring_s=len(scan.unsaved) / settings.fps if as_declared else scan.arrival.left_s * bool(scan.unsaved),
             saved=1 - len(scan.unsaved) / settings.frames,
-            computed=min(1, returned + adding * added / settings.angles / settings.rows),
+            computed=min(1, returned + adding * added / settings.angles / settings.slices),
             returned=returned,
             saving=self._writing(frames_bytes, settings.frames, raw_bytes),
             fetching={
@@ -124,17 +124,17 @@ class Outlook:
             early=0 if cold else adding,
             stageable=min(1, tasks / len(self._workers)) * self._staging_bytes / fetched_bytes if cold else 1,
             search_s=_SEARCH_S * (settings.center is None),
-            sums=sum_bytes(settings, settings.rows) / self._memory_bytes,
+            sums=sum_bytes(settings, settings.slices) / self._memory_bytes,
         )
 
     def _tasks(self, scan: Scan, computing_s: float) -> tuple[int, float, float]:
         """How many it is cut into, how many times over they read the frames, and their crowding."""
         settings, usual, workers = scan.settings, self._workers[len(self._workers) // 2], len(self._workers)
         most, link = fitting_rows(settings, usual.memory_bytes), self._meters.fetching.rate
-        tasks = fewest_shares(scan, settings.rows, most, usual, [0] * workers, link)
+        tasks = fewest_shares(scan, settings.slices, most, usual, [0] * workers, link)
         if not settings.margin_rows:  # A busier cluster would give it more workers, at no cost to the link.
             return tasks, 1, 1
-        height, detector_rows = math.ceil(settings.rows / tasks), scan.origin.rows if scan.origin else settings.rows
+        height, detector_rows = math.ceil(settings.slices / tasks), scan.origin.rows if scan.origin else settings.rows
         longest_s = math.ceil(tasks / workers) * usual.speed.adding_s(settings, height, settings.angles)
         read_rows = tasks * min(settings.band_rows(height), detector_rows)
         return tasks, read_rows / settings.rows, max(1, longest_s / computing_s)
@@ -157,8 +157,8 @@ class Outlook:
         sample = [worker.speed for worker in able[: count : math.ceil(count / _SAMPLED_SPEEDS)]]
         one_worker_s = len(sample) / sum(1 / speed.whole_scan_s(settings) for speed in sample)
         usual = sample[len(sample) // 2]
-        adding = usual.adding_s(settings, settings.rows, settings.angles) / usual.whole_scan_s(settings)
-        return one_worker_s / count, count * math.ceil(settings.rows / count) / settings.rows, adding
+        adding = usual.adding_s(settings, settings.slices, settings.angles) / usual.whole_scan_s(settings)
+        return one_worker_s / count, count * math.ceil(settings.slices / count) / settings.slices, adding
 
     def _left_of(self, ascending: list[float]) -> list[float]:
         return ascending if self.bad_data else ascending[:-1] or ascending

@@ -18,7 +18,7 @@ class WaitingRows:
         rows.difference_update(row for row, count in late.items() if count >= _MOST_LEASES_A_ROW)
         self.held_by_late = rows & late.keys()
         self._first = [row for row in scan.awaited if row in rows]
-        self._middle, self._runs = scan.settings.rows // 2, list[range]()
+        self._middle, self._runs = scan.settings.slices // 2, list[range]()
         for row in sorted(rows):  # A gap that the margins would be read for anyway does not end a run.
             joins = self._runs and row - self._runs[-1].stop <= scan.settings.margin_rows
             self._runs.append(range(self._runs.pop().start if joins else row, row + 1))

@@ -74,7 +74,7 @@ def first_come(scans: list[Scan], fleet: Fleet) -> Iterator[Grant]:
         for worker in [worker for worker in idle if worker.report.engine == scan.header.engine]:
             if free:
                 start, most = min(free), min(_GROUP_ROWS, fitting_rows(scan.settings, worker.report.memory_bytes))
-                task = Task(scan.id, start, min(start + most, scan.settings.rows))
+                task = Task(scan.id, start, min(start + most, scan.settings.slices))
                 free.difference_update(task.rows)
                 idle.remove(worker)
                 yield Grant(worker, task)

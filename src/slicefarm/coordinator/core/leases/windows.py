@@ -44,7 +44,7 @@ def grant_windows(scans: Sequence[Scan], fleet: Fleet) -> dict[str, Windows]:
     windows = {scan.id: Windows(window_bytes(scan, 0), window_bytes(scan, 1)) for scan in scans}
     link_rate = max(rates[1], fleet.meters.returning.rate)  # If only the disks are short, layers would delay frames.
     layered = [scan for scan in scans if goes_in_layers(scan, link_rate) and not fleet.meters.stores_are_busy]
-    all_s = sum(scan.settings.rows * scan.settings.packed_slice_bytes for scan in layered) / rates[1]
+    all_s = sum(scan.settings.slices * scan.settings.packed_slice_bytes for scan in layered) / rates[1]
     for scan in (cutting := [scan for scan in layered if scan.arrival.left_s < _CUTTING_LEAD * all_s + WINDOW_S]):
         spare_bytes = left_bytes[0 if fleet.meters.link_is_shared else 1] / len(cutting)
         windows[scan.id] = replace(windows[scan.id], early=spare_bytes / max(1, len(waiting[scan.id, 1])))

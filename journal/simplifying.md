@@ -11,7 +11,7 @@ The aim was 3,500 fewer there, with no promise weaker and no file or program bro
 |---|---|
 | `vulture` | Nothing unused in these parts |
 | A search for repeated runs of lines | The file flags of two commands, and the signature of `export_slices` |
-| Line coverage by the tests of files, and the stories of both bridges | 89% or more of each module that reads files or sorts frames. What is not reached is mostly refusals, and no unreached rule was idle |
+| Line coverage by the tests of files, and the stories of both bridges | 92% or more of each module that reads files or sorts frames. What is not reached is mostly refusals, and no unreached rule was idle |
 | Reading all of it | Logic that was written twice in different shapes, which no tool showed |
 
 ## What went
@@ -36,7 +36,7 @@ None of these options was built. The savings are estimates from the lines that e
 
 | Option | Would save | Why not |
 |---|---|---|
-| Trust `--no-live-view`, and drop the pvAccess bridge's search for a break in the rhythm | 90 | A user who is mistaken would get wrong final slices where the scan now stalls. [Without these rules, live view completed scans](bridges.md#options-for-an-ending-that-tomoscan-does-not-announce). Four stories in the tests would have had to go |
+| Trust `--no-live-view`, and drop the pvAccess bridge's search for a break in the rhythm | 90 | A user who is mistaken would get wrong final slices where the scan now stalls. [Without these rules, live view completed scans](bridges.md#options-for-an-ending-that-tomoscan-does-not-announce). Several stories in the tests would have had to go |
 | Set aside every pvAccess scan whose first projection is lost, or whose ids restart | 250 | One lost frame would turn a scan into loose TIFF files, and tomoscan's fly scans select ids that may restart |
 | Take angles without a unit as degrees if they span 45 to 400, and refuse the rest unless the frames tell | 25 | Golden angles in radians can span that much, and would be misread where the frames cannot tell. Several turns in degrees, which work today, would be refused |
 | Take only one angle on each line | 180 | Tables, logs and lists with titles work today, and are what people have |

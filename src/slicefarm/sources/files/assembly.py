@@ -18,7 +18,6 @@ from slicefarm.model.processing import given, merged
 from slicefarm.model.recipe import without_center_doubts
 from slicefarm.model.report import MOVING
 from slicefarm.model.scan import (
-    FRAME_KINDS,
     MAX_ANGLES,
     MAX_NOTE_LENGTH,
     MAX_NOTES,
@@ -91,46 +90,18 @@ def assemble(
     borrowed = {**borrowed, **{kind: [stored[index] for index in indexes] for kind, indexes in picked.items()}}
     is_projection = ~np.isin(np.arange(len(stored)), list(itertools.chain(*picked.values())))
     stored = list(itertools.compress(stored, is_projection))
-    if not (present := [index for index, frame in enumerate(stored) if frame]):
-        raise invalid(f"{contents.name} has no projections" + (": none was ever written." if stored else "."))
-    if len(present) > MAX_ANGLES:
-        raise invalid(f"{contents.name} has {len(present)} projections, but a scan can have at most {MAX_ANGLES}.")
-    first = next(filter(None, stored)).stack
-    if max(first.frame_shape) > MAX_SIDE:
-        raise invalid(f"{first.name} has frames of {_size(first)}, but each side can be at most {MAX_SIDE}.")
+    present = _present(contents.name, stored)
     filled = _without_blanks(stored)
     written = present if recorded else filled
     readings = Angles(contents, angles, np.array(written), is_projection, choices).readings()
-    pixel_size_um = choices.pixel_size_um
-    if pixel_size_um is None:
-        pixel_size_um = own.pixel_size_um or contents.pixel_size_um()
-    if (times := contents.magnification()) > 1:
-        contents.notes.append(
-            f"The beam spreads from its source and magnifies {times:.3g} times, so the file's distance and its "
-            "detector's pixel size are divided by that. The rays are taken as parallel, which suits only a narrow cone."
-        )
+    pixel_size_um = _pixel_size_um(contents, own.pixel_size_um, choices.pixel_size_um)
     if not choices.as_stored:
         contents.refuse_motion(pixel_size_um)
 
-    frames: dict[FrameKind, list[Frame]] = {kind: [] for kind in FRAME_KINDS}
+    flats, darks = (_own_or_given(kind, contents, choices, borrowed) for kind in ("flats", "darks"))
+    frames: dict[FrameKind, list[Frame]] = {"darks": darks, "flats": flats}
     frames["projections"] = [frame for index in written if (frame := stored[index])]
-    for kind in ("flats", "darks"):
-        if kind in choices.reused or (kind == "flats" and choices.flat_value is not None):
-            continue
-        found = borrowed[kind] if kind in borrowed else contents.frames(kind)
-        frames[kind] = list(filter(None, found)) if recorded else _references(kind, found, contents.notes)
-        if kind in borrowed and not frames[kind]:
-            raise invalid(f"The {kind} that were given are empty.")
-    for frame in itertools.chain(*frames.values()):
-        if frame.stack.frame_shape != first.frame_shape:
-            raise invalid(
-                f"{_place(frame.stack)} has frames of {_size(frame.stack)}, but {_place(first)} of {_size(first)}."
-            )
-    for frame in frames["projections"]:
-        if frame.stack is not first and frame.stack.dtype.name != first.dtype.name:
-            raise invalid(
-                f"{frame.stack.name} has {frame.stack.dtype.name} pixels, but {first.name} {first.dtype.name}."
-            )
+    _require_alike(first := next(filter(None, stored)).stack, frames)
     flips, unsigned = _flips(contents, choices), are_unsigned(frames, contents.notes)
     frames = {kind: viewed(some, flips, unsigned) for kind, some in frames.items()}
     flat_value = None if frames["flats"] else _flat_value(contents, choices)
@@ -177,6 +148,48 @@ def assemble(
     replaced = {f"skip_{kind}": () for kind in ("flats", "darks") if getattr(choices, kind) or not frames[kind]}
     settings = settings.changed(contents.optics() | merged(given(own) | replaced, given(choices)))
     return FileScan(skipping_blanks(settings, blanks), frames)
+
+
+def _present(name: str, stored: Frames) -> list[int]:
+    """The projections that were written, if they are within a scan's limits."""
+    if not (present := [index for index, frame in enumerate(stored) if frame]):
+        raise invalid(f"{name} has no projections" + (": none was ever written." if stored else "."))
+    if len(present) > MAX_ANGLES:
+        raise invalid(f"{name} has {len(present)} projections, but a scan can have at most {MAX_ANGLES}.")
+    if max((first := next(filter(None, stored)).stack).frame_shape) > MAX_SIDE:
+        raise invalid(f"{first.name} has frames of {_size(first)}, but each side can be at most {MAX_SIDE}.")
+    return present
+
+
+def _pixel_size_um(contents: Contents, recorded: float | None, chosen: float | None) -> float | None:
+    size_um = (recorded or contents.pixel_size_um()) if chosen is None else chosen
+    if (times := contents.magnification()) > 1:
+        contents.notes.append(
+            f"The beam spreads from its source and magnifies {times:.3g} times, so the file's distance and its "
+            "detector's pixel size are divided by that. The rays are taken as parallel, which suits only a narrow cone."
+        )
+    return size_um
+
+
+def _own_or_given(
+    kind: FrameKind, contents: Contents, choices: Choices, given: Mapping[FrameKind, Frames]
+) -> list[Frame]:
+    if kind in choices.reused or (kind == "flats" and choices.flat_value is not None):
+        return []
+    found = given[kind] if kind in given else contents.frames(kind)
+    frames = list(filter(None, found)) if contents.recorded() else _references(kind, found, contents.notes)
+    if kind in given and not frames:
+        raise invalid(f"The {kind} that were given are empty.")
+    return frames
+
+
+def _require_alike(first: Stack, frames: Mapping[FrameKind, list[Frame]]) -> None:
+    for stack in (frame.stack for frame in itertools.chain(*frames.values())):
+        if stack.frame_shape != first.frame_shape:
+            raise invalid(f"{_place(stack)} has frames of {_size(stack)}, but {_place(first)} of {_size(first)}.")
+    for stack in (frame.stack for frame in frames["projections"]):
+        if stack is not first and stack.dtype.name != first.dtype.name:
+            raise invalid(f"{stack.name} has {stack.dtype.name} pixels, but {first.name} {first.dtype.name}.")
 
 
 def _picked(choices: Choices, count: int, notes: list[str]) -> dict[FrameKind, list[int]]:

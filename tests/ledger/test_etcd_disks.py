@@ -191,12 +191,14 @@ async def test_a_disk_on_which_a_flipped_bit_hides_something_from_etcd_founds_no
     await assert_every_member_has(etcd, records)
 
 
-async def test_a_joiner_refuses_a_copy_in_which_a_flipped_bit_hides_something(tmp_path):
+async def test_a_joiner_that_is_sent_a_copy_waits_for_no_timeout_and_refuses_hidden_damage(tmp_path):
     with running_rig(tmp_path, 3) as rig:
         await rig.serving()
         rig.kill(*ALL)
         for member in ALL:  # A joiner is sent the database file only once the log has been cut.
-            rig.wrap_etcd(member, 'exec $ETCD "$@" --snapshot-count=1000 --auto-compaction-retention=0')
+            rig.wrap_etcd(
+                member, 'exec $ETCD "$@" --snapshot-count=1000 --auto-compaction-retention=0 --log-level=warn'
+            )
         rig.start(*ALL)
         await rig.serving()
         async with rig.caller() as ledger:
@@ -209,6 +211,12 @@ async def test_a_joiner_refuses_a_copy_in_which_a_flipped_bit_hides_something(tm
                     await eventually(lambda: ledger.transact(put={"filler": b""}))
 
             await asyncio.gather(*(lengthen_the_log() for _ in range(8)))
+        for _ in range(4):
+            rig.kill(2)
+            rig.start(2)
+            await rig.serving()
+        assert "failed to publish" not in rig.log(2)
+
         named = b"gone0"
         for misnamed, finding in ((b"gone1", "where another member's has"), (b"fone0", "has missed a key")):
             rig.kill(2)

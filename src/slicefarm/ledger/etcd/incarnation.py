@@ -30,6 +30,7 @@ _WATCH_S = 0.25
 _OVERTAKE_AFTER_S = 0.05
 """A commit that went to a dead leader is never answered."""
 _CATCH_UP_TIMEOUT_S = 120.0
+_OPENING_S, _OPENING_BYTES_PER_S = 0.5, 20e6
 _SEATS_TIMEOUT_S = 0.5
 _MOST_UNANSWERED = 20
 """Counted, not timed, so that a pause of the whole node does not add to it."""
@@ -40,6 +41,13 @@ _LONGEST_ROLL_CALL_S = 2.0
 """Any more is a pause of this node, in which it cannot tell who was away."""
 _AUDIT_EVERY_S = 5.0
 _AUDIT_DUTY = 0.02
+
+
+class UnannouncedError(Exception):
+    """A new etcd serves once it has applied its own announcement, and waits 6 s for that before it sends another.
+
+    The copy that it is sent may already contain it. It has no vote yet, so it can be restarted on its files.
+    """
 
 
 class Incarnation:
@@ -104,7 +112,7 @@ class Incarnation:
         self.votes, waiting_for = True, f"{' and '.join(invitation.names)} to join"
         await run_together(self._watch(), self._commits.run(), self._serve_after(lambda: _until(opened, waiting_for)))
 
-    async def run_as_joiner(self, seat: Seat) -> None:
+    async def run_as_joiner(self, seat: Seat, may_restart: bool) -> None:
         sponsors = itertools.cycle([self._owners[each.peer_url] for each in self._seats if each.votes])
 
         async def enrolled() -> bool:
@@ -118,7 +126,7 @@ class Incarnation:
 
         async def catch_up() -> None:
             async with asyncio.timeout(_CATCH_UP_TIMEOUT_S):
-                await self._child.answers()
+                await run_together(self._child.answers(), self._notice_if_unannounced(may_restart))
                 if self._disk.has_snapshot():  # Otherwise it was made from the log, which has checksums.
                     await _until(lambda: self._compare_with([next(sponsors)]), "a voter to compare this copy with")
                     await self.keyspace.check_deletions()
@@ -129,6 +137,13 @@ class Incarnation:
             self.votes = True
 
         await run_together(self._watch(), self._commits.run(), self._serve_after(catch_up))
+
+    async def _notice_if_unannounced(self, may_restart: bool) -> NoReturn:
+        while not (may_restart and self._disk.has_snapshot()):
+            await asyncio.sleep(_RETRY_S)
+        await asyncio.sleep(_OPENING_S)
+        await asyncio.sleep(self._disk.copy_bytes() / _OPENING_BYTES_PER_S)
+        raise UnannouncedError
 
     async def _serve_after(self, prepare: Callable[[], Awaitable[None]]) -> None:
         async def is_open() -> bool:

@@ -1,6 +1,6 @@
 """Keeps one etcd member in the cluster, whatever is on its disk.
 
-etcd restarted on an empty or old disk votes, and acknowledged writes vanish. So etcd is never restarted here:
+etcd restarted on an empty or old disk votes, and acknowledged writes vanish. So no voter is restarted here:
 
 - If the others have a quorum, this node gives up its old seat, clears its files and joins as a learner. It gets a
   vote once it has caught up.
@@ -9,6 +9,7 @@ etcd restarted on an empty or old disk votes, and acknowledged writes vanish. So
 """
 
 import asyncio
+import contextlib
 import logging
 import math
 import random
@@ -23,7 +24,7 @@ from aiohttp import web
 from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.etcd import rules
 from slicefarm.ledger.etcd.disk import Disk
-from slicefarm.ledger.etcd.incarnation import Incarnation
+from slicefarm.ledger.etcd.incarnation import Incarnation, UnannouncedError
 from slicefarm.ledger.etcd.layout import LOSS, Contents
 from slicefarm.ledger.etcd.peers import Peers, peer_routes
 from slicefarm.ledger.etcd.process import Child, Spawner, peer_url
@@ -182,9 +183,12 @@ class Launcher:
         if self._spawner.version[:2] < status.etcd_version[:2]:
             log.warning("This node's etcd is older than %s's. If it is not let in, upgrade it.", sponsor)
         await self._start_afresh(Contents(rules.VOUCHING if status.serving else None))
-        async with self._spawner.member(status.cluster, {self._owners[s.peer_url]: s.peer_url for s in seats}) as child:
-            self._incarnation = self._new_incarnation(child, peers, seats)
-            await self._incarnation.run_as_joiner(self._seat)
+        urls = {self._owners[seat.peer_url]: seat.peer_url for seat in seats}
+        for may_restart in (True, False):
+            with contextlib.suppress(UnannouncedError):
+                async with self._spawner.member(status.cluster, urls) as child:
+                    self._incarnation = self._new_incarnation(child, peers, seats)
+                    return await self._incarnation.run_as_joiner(self._seat, may_restart)
 
     def _new_incarnation(self, child: Child, peers: Peers, seats: list[Seat]) -> Incarnation:
         return Incarnation(child, self._disk, peers, self._owners, seats, self._config.ledger_dead_after_s)

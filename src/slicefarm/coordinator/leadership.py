@@ -64,7 +64,7 @@ class Fence:
     """One term's right to write."""
 
     def __init__(self, ledger: Ledger, beat: Beat, claimed_at: float) -> None:
-        self._ledger, self._beat = ledger, beat
+        self._ledger, self._beat, self._complaints = ledger, beat, Complaints(log)
         self.proven_at = claimed_at
         """When the last write that landed was sent. No other coordinator had taken over by then."""
         self.coordinator, self.term = beat.coordinator, beat.term
@@ -101,6 +101,8 @@ class Fence:
                 continue
             if outcome.values.get(LEADER_KEY) != new:
                 raise DeposedError("another coordinator has taken over")
+            if (took_s := time.monotonic() - began) > _AFTER_STALL_S:
+                self._complaints.add("The ledger is slow", f"a write took {took_s:.2f} s")
             self._beat, self.proven_at, self._leased_until = following, began, leased_until
             return
 

@@ -100,6 +100,7 @@ class _Coordinator:
             catalog = await self._loader.finish(fence)
         finally:
             self._not_loading.set()
+        log.info("Serving, with %d active scans.", len(catalog.open))
         farm, stores = (
             Farm(self._config, catalog, self._engine, fence.term),
             Stores(self._session, self._config, "tier"),

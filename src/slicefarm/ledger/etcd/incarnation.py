@@ -163,13 +163,15 @@ class Incarnation:
 
     async def _call_the_roll(self) -> None:
         """Takes their seats from members that stay away. Ends if only a new cluster can help."""
-        away_s, last = dict[int, float](), time.monotonic()
+        away_s, last, leader = dict[int, float](), time.monotonic(), 0
         while True:
             await asyncio.sleep(_ROLL_CALL_S)
             try:
                 if (health := await self.gateway.health()).is_over_quota:
                     log.error("etcd is over a quota. It starts anew, with only the live records.")
                     return
+                if health.leader != leader and (leader := health.leader):
+                    log.info("etcd follows the seat %x.", leader)
                 peers = await self.peers.statuses()
                 if not health.leader and any(peer.gave_up_joining for peer in peers.values()):
                     log.warning("There is no quorum, and the operator has written a member off.")

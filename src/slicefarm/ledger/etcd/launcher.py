@@ -188,7 +188,8 @@ class Launcher:
             with contextlib.suppress(UnannouncedError):
                 async with self._spawner.member(status.cluster, urls) as child:
                     self._incarnation = self._new_incarnation(child, peers, seats)
-                    return await self._incarnation.run_as_joiner(self._seat, may_restart)
+                    await self._incarnation.run_as_joiner(self._seat, may_restart)
+                    return
 
     def _new_incarnation(self, child: Child, peers: Peers, seats: list[Seat]) -> Incarnation:
         return Incarnation(child, self._disk, peers, self._owners, seats, self._config.ledger_dead_after_s)

@@ -5,6 +5,7 @@ The restart comes last because it empties every node's memory, which would hide 
 
 import asyncio
 import contextlib
+import functools
 import gc
 import random
 from dataclasses import replace
@@ -17,7 +18,7 @@ from checker.lab.cluster import Cluster
 from checker.lab.layout import Layout
 from checker.lab.rolling import restart_one_by_one
 from checker.run import settled_audit
-from checker.workload.groups import Group, look_around
+from checker.workload.groups import Group, for_each, look_around
 from checker.workload.mix import FINISH_WITHIN_S
 from checker.workload.readers import browse, read_frames
 from checker.workload.scans import Scan, noisy_scan, references
@@ -80,7 +81,7 @@ async def run_day(cluster: Cluster, seed: int, history: History, periods: int = 
             async with asyncio.timeout(2 * FINISH_WITHIN_S * max(1, periods / PERIODS)):
                 for group in groups:
                     await group.read_back()
-                    await asyncio.gather(*(read_frames(group.client, scan) for scan in group.scans))
+                    await for_each(functools.partial(read_frames, group.client), group.scans)
         await cluster.wait_for_repair(operator, damaged={}, tidy=True)
         history.add(await settled_audit(cluster, operator))
         tasks[0].cancel()

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field, replace
 from checker.history import Reference
 from checker.workload.client import Client
 from checker.workload.mix import FINISH_WITHIN_S
-from checker.workload.readers import browse, lately, read_everything, read_frames
+from checker.workload.readers import Thing, browse, lately, read_everything, read_frames
 from checker.workload.scans import Remake, Scan, uneven_scan
 from checker.workload.scientist import ENDINGS, Scientist
 from checker.workload.sharing import drain_by_turns, hoard, lend_tokens, trespass
@@ -21,6 +21,18 @@ SCANS_AT_ONCE = 3
 READS_PER_S = 15
 """For each group."""
 LOOKS_PER_S = 15
+READ_BACK_AT_ONCE = 64
+"""More than any group has in a day of five periods. With hundreds, this process does nothing but shake hands."""
+
+
+async def for_each(read: Callable[[Thing], Awaitable[None]], scans: Sequence[Thing]) -> None:
+    room = asyncio.Semaphore(READ_BACK_AT_ONCE)
+
+    async def in_turn(scan: Thing) -> None:
+        async with room:
+            await read(scan)
+
+    await asyncio.gather(*map(in_turn, scans))
 
 
 @dataclass
@@ -38,7 +50,7 @@ class Group:
             await read_everything(self.client, made)
             await self.client.insist(self.client.recipe, made.name)
 
-        await asyncio.gather(*map(read, self.catalog))
+        await for_each(read, self.catalog)
         await self.client.insist(self.client.list_scans)
 
     @property

@@ -28,6 +28,7 @@ from slicefarm.client.ingest import Ingest
 from slicefarm.client.packed import Fetcher, checked_slice, slice_digest
 from slicefarm.client.retries import Retrier
 from slicefarm.client.tasks import all_of
+from slicefarm.client.tunnels import Tunnels
 from slicefarm.client.volumes import POLL_S, SliceReader, require_hope
 from slicefarm.model.api import (
     OVERVIEW_SIZE,
@@ -55,6 +56,8 @@ __all__ = ["PATIENCE_S", "AsyncClient", "Preview", "scan_path", "slice_digest"]
 T = TypeVar("T")
 
 PATIENCE_S = 60.0
+_BULK_BYTES = 1 << 20
+"""Smaller slices and frames are not worth starting processes for."""
 _OVERVIEW_STREAMS = 8
 _HELD_S = 0.5  # A long wait is many short ones, since a paused coordinator looks like one that is holding its answer.
 
@@ -100,8 +103,9 @@ class AsyncClient:
         self._pool = Pool(lambda _: token, trusting(authority) if authority else None)
         retrier = Retrier(patience_s)
         self._endpoints = Endpoints(self._pool, endpoints, retrier)
-        self._stores = Endpoints(self._pool, [""], Retrier(0))
-        """For links."""
+        self._tunnels = Tunnels(authority)
+        self._bulk_pool = Pool(lambda _: token, dial=self._tunnels.open)
+        self._bulk = Endpoints(self._bulk_pool, endpoints, retrier)
         self._ingest = Ingest(self._pool, retrier)
         self._open_scans: dict[str, _OpenScan] = {}
 
@@ -120,6 +124,8 @@ class AsyncClient:
     async def close(self) -> None:
         await self._ingest.close()
         await self._pool.aclose()
+        await self._bulk_pool.aclose()
+        self._tunnels.close()
 
     async def open(self, scan: str, settings: ScanSettings) -> bool:
         """Declares a scan, or joins one that has the same settings. A 429 carries `extra["retry_after_s"]`.
@@ -233,13 +239,14 @@ class AsyncClient:
     def slice_reader(self, scan: str, slice_bytes: int) -> SliceReader:
         """What `volume` and exports read with."""
         status, feed = functools.partial(self._held_status, scan), functools.partial(self.publications, scan)
+        stores = Endpoints(self._bulk_pool if slice_bytes >= _BULK_BYTES else self._pool, [""], Retrier(0))
         early = EarlyLayers(
-            lambda after: self._ask(LayerLinks, "GET", f"{scan_path(scan)}/layers?after={after}"), self._stores
+            lambda after: self._ask(LayerLinks, "GET", f"{scan_path(scan)}/layers?after={after}"), stores
         )
         return SliceReader(self.fetcher(scan, "slices", slice_bytes), status, feed, early)
 
     def fetcher(self, scan: str, kind: FrameKind | Literal["slices"], unpacked_bytes: int) -> Fetcher:
-        endpoints, path = self._endpoints, scan_path(scan)
+        endpoints, path = self._bulk if unpacked_bytes >= _BULK_BYTES else self._endpoints, scan_path(scan)
         return Fetcher(lambda what, **rest: endpoints.ask("GET", f"{path}/{what}", **rest), scan, kind, unpacked_bytes)
 
     async def frame_link(self, scan: str, kind: FrameKind, index: int) -> str:
@@ -260,12 +267,12 @@ class AsyncClient:
         A row that is not there after `wait_s` is NaN. Raises 409 `no_preview` if none is.
         """
         deadline, path = time.monotonic() + wait_s, f"{scan_path(scan)}/overview?size={size}"
-        images = dict[int, Preview]()
+        stores, images = Endpoints(self._pool, [""], Retrier(0)), dict[int, Preview]()
 
         async def fetch(rows: Iterator[OverviewRow], assumed: list[str]) -> None:
             for each in rows:
                 with contextlib.suppress(Problem):  # The next answer has another link.
-                    image = _image((await self._stores.ask("GET", each.url)).body)
+                    image = _image((await stores.ask("GET", each.url)).body)
                     images[each.row] = Preview(image, each.partial, each.projections, assumed * each.partial)
 
         while True:

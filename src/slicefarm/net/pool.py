@@ -50,9 +50,9 @@ class Pool:
         token_for: Callable[[str], str],
         context: ssl.SSLContext | None = None,
         send_buffer_bytes: int | None = None,
-        dial: Callable[[], socket.socket] | None = None,
+        dial: Callable[[str], socket.socket | None] = lambda _: None,
     ) -> None:
-        """`token_for` takes a server's URL. `context` defaults to the system's. `dial` takes the place of TCP."""
+        """`token_for` takes a server's URL. `context` defaults to the system's. `dial` may stand in for TCP."""
         self._context, self._send_buffer_bytes, self._dial = context, send_buffer_bytes, dial
         self._token_for = functools.lru_cache(maxsize=4096)(token_for)
         self._connections = Connections(self._close_idle)
@@ -128,8 +128,8 @@ class Pool:
 
     async def _connect(self, server: str, timeout_s: float) -> Connection:
         loop, url, connection = asyncio.get_running_loop(), urlsplit(server), Connection(self._connections)
-        if self._dial:
-            await connection.connect(loop.create_unix_connection(lambda: connection, sock=self._dial()))
+        if dialled := self._dial(server):
+            await connection.connect(loop.create_unix_connection(lambda: connection, sock=dialled))
             return connection
         context = (self._context or True) if url.scheme == "https" else None
         async with asyncio.timeout(timeout_s):

@@ -264,7 +264,7 @@ class Owner(Writer):
     async def _call(self, path: str, message: object, answer: type[T]) -> T:
         return msgspec.msgpack.decode(await self._ask("POST", path, msgspec.msgpack.encode(message)), type=answer)
 
-    def _dial(self) -> socket.socket:
+    def _dial(self, _: str) -> socket.socket:
         near, far = socket.socketpair()
         with far:
             near.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4 << 20)

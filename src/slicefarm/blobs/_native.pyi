@@ -46,5 +46,5 @@ def to_residuals(
 def from_residuals(
     strip: _Strip, packed: memoryview, swapped: bool, pixels: NDArray[Any], on_estimate: bool, /
 ) -> None: ...
-def inflate(blocks: _Bytes, block_bytes: int, pixel_bytes: int, out: NDArray[Any], /) -> None:
+def inflate(lz4: int, blocks: _Bytes, block_bytes: int, pixel_bytes: int, out: NDArray[Any], /) -> None:
     """Fills `out` from LZ4 blocks as native/lz4.h describes them, or raises `ValueError`."""

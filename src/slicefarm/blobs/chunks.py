@@ -6,9 +6,12 @@ Each function raises `ValueError` unless the blocks make `size_bytes`, and alloc
 readers of this format, it ignores any padding after the last block.
 """
 
+import ctypes
+import functools
 import struct
 
 import numpy as np
+from numcodecs import lz4
 
 from slicefarm.blobs import _native
 from slicefarm.blobs.format import Bytes
@@ -31,5 +34,11 @@ def unpack_chunk(chunk: Bytes, size_bytes: int, shuffled_pixel_bytes: int = 0) -
 def unpack_blocks(blocks: Bytes, size_bytes: int, shuffled_pixel_bytes: int, block_bytes: int = 8192) -> Bytes:
     """A chunk without its header, as areaDetector sends it."""
     pixels = np.empty(size_bytes, np.uint8)
-    _native.inflate(blocks, block_bytes, shuffled_pixel_bytes, pixels)
+    _native.inflate(_liblz4(), blocks, block_bytes, shuffled_pixel_bytes, pixels)
     return pixels.data
+
+
+@functools.cache
+def _liblz4() -> int:
+    """The address of the decoder that numcodecs brings, so that building needs no headers."""
+    return ctypes.cast(ctypes.CDLL(lz4.__file__).LZ4_decompress_safe, ctypes.c_void_p).value or 0

@@ -1,44 +1,8 @@
-/* LZ4 blocks with shuffled bits, as detectors frame them for HDF5. A frame has a thousand, and a library call for each
- * would pass the GIL round as often. The bytes come from clients, so every length is checked. */
+/* LZ4 blocks with shuffled bits, as detectors frame them for HDF5. A frame has a thousand, and a call from Python
+ * for each would pass the GIL round as often. They come from clients, so every length is checked. */
 #include "lz4.h"
 
 #include <string.h>
-
-enum { MORE = 15, LEAST_MATCH = 4, SHORT = 16 };
-
-/* Returns SIZE_MAX if the input ends first. */
-static size_t length_of(size_t length, const uint8_t **from, const uint8_t *end) {
-    for (bool more = length == MORE; more; more = *(*from)++ == 255) {
-        if (*from == end) return SIZE_MAX;
-        length += **from;
-    }
-    return length;
-}
-
-static bool inflate_block(const uint8_t *from, const uint8_t *end, uint8_t *out, size_t size) {
-    for (size_t at = 0; from < end;) {
-        const uint8_t token = *from++;
-        const size_t literals = length_of(token >> 4, &from, end);
-        if (literals > (size_t)(end - from) || literals > size - at) return false;
-        if (literals <= SHORT && end - from >= SHORT && size - at >= SHORT)
-            memcpy(out + at, from, SHORT);
-        else
-            memcpy(out + at, from, literals);
-        from += literals, at += literals;
-        if (end - from < 2) return from == end && at == size;
-        const size_t distance = from[0] | from[1] << 8;
-        from += 2;
-        size_t left = length_of(token & MORE, &from, end);
-        if (!distance || distance > at || left > size || (left += LEAST_MATCH) > size - at) return false;
-        /* A match may overlap itself. What was copied then doubles the stretch that can be copied next. */
-        for (const size_t start = at - distance; left;) {
-            const size_t step = left < at - start ? left : at - start;
-            memcpy(out + at, out + start, step);
-            at += step, left -= step;
-        }
-    }
-    return false;
-}
 
 typedef uint64_t Bits __attribute__((vector_size(16)));
 typedef uint8_t Bytes __attribute__((vector_size(16)));
@@ -88,25 +52,25 @@ static inline __attribute__((always_inline)) void unshuffle(const uint8_t *block
         unshuffle_some(block + whole, eights, eights - whole, pixel_bytes, out + whole * 8 * pixel_bytes);
 }
 
-static bool inflate_one(const uint8_t *from, size_t packed, size_t pixel_bytes, uint8_t *scratch, uint8_t *out,
-                        size_t size) {
-    if (!pixel_bytes) return packed == size ? !!memcpy(out, from, size) : inflate_block(from, from + packed, out, size);
-    if (!inflate_block(from, from + packed, scratch, size)) return false;
+static bool inflate_one(Lz4 lz4, const uint8_t *from, int packed, size_t pixel_bytes, uint8_t *scratch, uint8_t *out,
+                        int size) {
+    if (!pixel_bytes) return packed == size ? !!memcpy(out, from, size) : lz4(from, out, packed, size) == size;
+    if (lz4(from, scratch, packed, size) != size) return false;
     if (pixel_bytes == 1) unshuffle(scratch, size, 1, out);
     if (pixel_bytes == 2) unshuffle(scratch, size, 2, out);
     if (pixel_bytes == 4) unshuffle(scratch, size, 4, out);
     return true;
 }
 
-bool inflate_blocks(const uint8_t *from, size_t available, size_t block_bytes, size_t pixel_bytes, uint8_t *scratch,
-                    uint8_t *out, size_t size) {
+bool inflate_blocks(Lz4 lz4, const uint8_t *from, size_t available, size_t block_bytes, size_t pixel_bytes,
+                    uint8_t *scratch, uint8_t *out, size_t size) {
     const size_t unit = pixel_bytes ? 8 * pixel_bytes : 1, left_over = size % unit;
     for (size -= left_over; size;) {
         const size_t wanted = size < block_bytes ? size : block_bytes;
         if (!wanted || wanted % unit || available < 4) return false;
         const size_t packed = (uint32_t)from[0] << 24 | from[1] << 16 | from[2] << 8 | from[3];
         from += 4, available -= 4;
-        if (packed > available || !inflate_one(from, packed, pixel_bytes, scratch, out, wanted)) return false;
+        if (packed > available || !inflate_one(lz4, from, packed, pixel_bytes, scratch, out, wanted)) return false;
         from += packed, available -= packed, out += wanted, size -= wanted;
     }
     return available >= left_over && memcpy(out, from, left_over);

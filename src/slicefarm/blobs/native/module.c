@@ -215,13 +215,14 @@ static PyObject *unpack_strip(PyObject *module, PyObject *arguments) {
 static PyObject *inflate(PyObject *module, PyObject *arguments) {
     Py_buffer blocks, out;
     uint32_t block_bytes, pixel_bytes;
-    if (!PyArg_ParseTuple(arguments, "y*IIw*", &blocks, &block_bytes, &pixel_bytes, &out)) return NULL;
+    unsigned long lz4;
+    if (!PyArg_ParseTuple(arguments, "ky*IIw*", &lz4, &blocks, &block_bytes, &pixel_bytes, &out)) return NULL;
     uint8_t *scratch = PyMem_Malloc(block_bytes < out.len ? block_bytes : out.len);
     bool fine = (scratch || PyErr_NoMemory()) &&
                 require(pixel_bytes <= 2 || pixel_bytes == 4, "No pixel has that size");
     if (fine) {
         PyThreadState *state = leave_python(out.len);
-        fine = inflate_blocks(blocks.buf, blocks.len, block_bytes, pixel_bytes, scratch, out.buf, out.len);
+        fine = inflate_blocks((Lz4)lz4, blocks.buf, blocks.len, block_bytes, pixel_bytes, scratch, out.buf, out.len);
         enter_python(state);
         require(fine, "its blocks are damaged or too few");
     }

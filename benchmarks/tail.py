@@ -46,6 +46,8 @@ class Cluster:
     placement: Placement = flag(LocalPlan.placement, "tier or nodes")
     link_mb_s: float | None = flag(None, "cap the workers' link at this many MB/s each way", float)
     shared_link: bool = flag(False, "both directions share that cap")
+    tls: bool = flag(False, "use TLS, as on separate machines")
+    reserve_mb: float | None = flag(None, "of each worker, made ready before the first scan", float)
     task_rows: int | None = flag(None, "rows in a lease", int)
     chunk_angles: int | None = flag(None, "angles fetched and computed at a time", int)
     prefetch_chunks: int | None = flag(None, "how far fetching may run ahead of computing", int)
@@ -67,9 +69,13 @@ class Cluster:
             link_mb_s=self.link_mb_s,
             shared_link=self.shared_link,
             gups=gups,
+            tls=self.tls,
             task_rows=self.task_rows,
             worker_settings=WorkerSettings(
-                memory_mb=self.worker_memory_mb, chunk_angles=self.chunk_angles, prefetch_chunks=self.prefetch_chunks
+                memory_mb=self.worker_memory_mb,
+                reserve_mb=self.reserve_mb,
+                chunk_angles=self.chunk_angles,
+                prefetch_chunks=self.prefetch_chunks,
             ),
         )
         with (

@@ -43,9 +43,8 @@ def above(name: str, read_at: ReadAt, index: Index, base: str) -> tuple[bytes, i
     """For the layers that lie on the estimate with this digest: an index of their own, and where they start."""
     for place in range(index.blocks) if index.magic == STRIPS_MAGIC else ():
         if _base(name, read_at, index, place) == base:
-            return joint_index(renamed(name, "layers"), [replace(index, offsets=index.offsets[place:])]), index.offsets[
-                place
-            ]
+            upper = replace(index, offsets=index.offsets[place:])
+            return joint_index(renamed(name, "layers"), [upper]), upper.offsets[0]
     return None
 
 

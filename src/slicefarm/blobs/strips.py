@@ -32,10 +32,7 @@ _OLD_NEIGHBOURS = [13 * row + column for row in (3, 4, 5) for column in range(3,
 _PIXELS_A_SAMPLE, _LEAST_SAMPLES, _MOST_SAMPLES = 50, 300, 4000
 _DAMPING = 1e-7
 """Huge weights gain little in the circle, and lose more at its edge."""
-_WINDOW_BITS = 21
-_HUFFMAN = zstandard.ZstdCompressionParameters(
-    strategy=zstandard.STRATEGY_FAST, hash_log=6, min_match=7, window_log=_WINDOW_BITS
-)
+_HUFFMAN = zstandard.ZstdCompressionParameters(strategy=zstandard.STRATEGY_FAST, hash_log=6, min_match=7, window_log=21)
 """Repeats in noise are chance, and cost more than they save. So zstd gets its smallest table for finding them."""
 
 
@@ -70,13 +67,15 @@ class Strip(NamedTuple):
     def unpack(self, out: Image) -> None:
         """If the strip has a base, `out` must hold those rows of it."""
         packed = np.empty(self.rows * (4 + _MOST_PLANES * self.shape[1]), np.uint8).data
-        zstd, fields = zstandard.ZstdDecompressor(None, 1 << _WINDOW_BITS), (self.rows, self.shape[1], *self.prediction)
+        zstd = zstandard.ZstdDecompressor(max_window_size=1 << _HUFFMAN.window_log)
         try:
             is_swapped = zstandard.frame_content_size(self.frames) == 4 * self.rows
             size = zstd.stream_reader(self.frames, len(self.frames), read_across_frames=True).readinto(packed)
         except zstandard.ZstdError as error:
             raise ValueError(str(error)) from error
-        _native.from_residuals(fields, packed[:size], is_swapped, out, bool(self.base))
+        _native.from_residuals(
+            (self.rows, self.shape[1], *self.prediction), packed[:size], is_swapped, out, bool(self.base)
+        )
 
 
 def npy_header(shape: tuple[int, ...]) -> bytes:

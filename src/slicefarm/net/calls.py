@@ -1,7 +1,7 @@
 """A node's session. aiohttp opens its WebSockets, and its pool makes every other request."""
 
-from collections.abc import AsyncIterator, Callable
-from typing import Any, TypeVar, cast
+from collections.abc import Callable
+from typing import TypeVar, cast
 
 import aiohttp
 import msgspec
@@ -17,6 +17,7 @@ T = TypeVar("T")
 NODE_MARK = "slicefarm-node"
 """It is in the first bytes that a node sends: among the protocols that it offers for TLS, or else as its user agent."""
 _SEND_BUFFER_BYTES = 1 << 19
+"""Behind the link, a connection may have little in flight, since heartbeats wait in the link's queue behind it."""
 
 
 class _WithPool(aiohttp.TCPConnector):
@@ -41,33 +42,26 @@ def node_session(config: ClusterConfig, behind_link: bool = False) -> aiohttp.Cl
         for url in map(URL, (node.url, config.relays.get(node.url, node.url)))
     }
 
-    def token_for(url: str | URL) -> str:
-        return tokens.get(((url := URL(url)).host, url.port), "")
+    def token_for(server: str) -> str:
+        return tokens.get(((url := URL(server)).host, url.port), "")
 
+    return _session(token_for, authorities(config), _SEND_BUFFER_BYTES if behind_link else None)
+
+
+def open_session(token: str, authority: str | None = None) -> aiohttp.ClientSession:
+    return _session(lambda _: token, authority, None)
+
+
+def _session(token_for: Callable[[str], str], authority: str | None, send_bytes: int | None) -> aiohttp.ClientSession:
     async def identify(request: aiohttp.ClientRequest, send: aiohttp.ClientHandlerType) -> aiohttp.ClientResponse:
-        if token := token_for(request.url):
-            request.headers.setdefault("Authorization", f"Bearer {token}")  # A standby passes on its client's own.
+        if token := token_for(str(request.url)):
+            request.headers["Authorization"] = f"Bearer {token}"
         return await send(request)
 
-    options: dict[str, Any] = {"middlewares": [identify], "headers": {"User-Agent": NODE_MARK}}
-    return _session(token_for, behind_link, authorities(config), NODE_MARK, **options)
-
-
-def open_session(token: str, behind_link: bool = False, authority: str | None = None) -> aiohttp.ClientSession:
-    return _session(lambda _: token, behind_link, authority, headers={"Authorization": f"Bearer {token}"})
-
-
-def _session(
-    token_for: Callable[[str], str], behind_link: bool, authority: str | None, *protocols: str, **options: Any
-) -> aiohttp.ClientSession:
-    """Behind the link, each connection may have little in flight: heartbeats wait in the link's queue behind it.
-
-    `authority` is the PEM text of those that vouch for the servers. It defaults to the system's.
-    """
-    context = trusting(authority, *protocols) if authority else None
+    context = trusting(authority, NODE_MARK) if authority else None
     connector = _WithPool(limit=0, ssl=context or True)
-    connector.pool = Pool(token_for, context, _SEND_BUFFER_BYTES if behind_link else None)
-    return aiohttp.ClientSession(connector=connector, read_bufsize=1 << 20, **options)
+    connector.pool, headers = Pool(token_for, context, send_bytes), {"User-Agent": NODE_MARK}
+    return aiohttp.ClientSession(connector=connector, read_bufsize=1 << 20, middlewares=[identify], headers=headers)
 
 
 async def call(session: aiohttp.ClientSession, url: str, message: object, answer: type[T], timeout_s: float) -> T:
@@ -77,9 +71,3 @@ async def call(session: aiohttp.ClientSession, url: str, message: object, answer
         "POST", *server_and_path(url), body, headers, timeout_s=timeout_s, silence_s=timeout_s
     )
     return msgspec.msgpack.decode(answered.checked(url).body, type=answer)
-
-
-async def pieces(body: memoryview, piece_bytes: int) -> AsyncIterator[memoryview]:
-    """A large body goes in pieces, without copies, so that a cancelled request stops using the network."""
-    for start in range(0, len(body), piece_bytes):
-        yield body[start : start + piece_bytes]

@@ -18,7 +18,6 @@ from slicefarm.model.roles import Role, require_route
 from slicefarm.model.scan import scan_name
 from slicefarm.net.accepting import accepting_in_turn
 from slicefarm.net.browsers import admit_browsers
-from slicefarm.net.calls import pieces
 from slicefarm.net.tls import TLS_PIECE_BYTES, showing
 
 T = TypeVar("T")
@@ -183,9 +182,14 @@ async def _sending_in_pieces(request: web.Request, handler: Handler) -> web.Stre
     """That suits TLS. It also frees a large body once it is sent: an idle connection keeps its last answer."""
     response = await handler(request)
     if isinstance(response, web.Response) and isinstance(body := response.body, bytes) and len(body) > TLS_PIECE_BYTES:
-        response.body = pieces(memoryview(body), TLS_PIECE_BYTES)
+        response.body = _pieces(memoryview(body))
         response.headers["Content-Length"] = str(len(body))
     return response
+
+
+async def _pieces(body: memoryview) -> AsyncIterator[memoryview]:
+    for start in range(0, len(body), TLS_PIECE_BYTES):
+        yield body[start : start + TLS_PIECE_BYTES]
 
 
 def problem_response(problem: Problem) -> web.Response:

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any, cast
 
 from aiohttp import web
+from prometheus_client import Gauge
 
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.heap import keep_freed_memory
@@ -30,7 +31,6 @@ from slicefarm.store.heartbeat import Outbox, keep_reporting
 from slicefarm.store.housekeeping import keep_measuring, keep_scrubbing
 from slicefarm.store.intake import Intake
 from slicefarm.store.layers import LayerService
-from slicefarm.store.metrics import StoreFigures
 from slicefarm.store.peers import PeerService
 from slicefarm.store.probes import ProbeService
 from slicefarm.store.processes import Helpers, Owner, cores_of, fork_helpers
@@ -59,6 +59,8 @@ async def _own(
     outbox, previews = Outbox(), Previews()
     archive = Path(config.archive_dir) if config.archive_dir and node.zone == "tier" else None
     disk = Disk(Path(node.data_dir), outbox.copy_written, outbox.to_repair.add)
+    free = Gauge("slicefarm_disk_free_bytes", "Free for this store, above the reserve", registry=None)
+    free.set_function(lambda: disk.last_free_bytes)
     archived = ArchiveSource(archive, outbox.to_repair.add) if archive else None
     with (
         Threads(_WRITER_THREADS) as write_pool,
@@ -72,7 +74,7 @@ async def _own(
         ):
             stores, committer = Stores(session, config, node.zone), Committer(ledger, outbox)
             writer = CopyWriter(node, disk, stores, write_pool, recent)
-            intake = Intake(config, node, stores, ledger, writer, committer.commit, Meter(StoreFigures(disk)))
+            intake = Intake(config, node, stores, ledger, writer, committer.commit, Meter(free))
             layers = LayerService(node.name, disk, writer, intake.receiver, stores)
             readers = ReaderService(config, disk, previews, read_pool, archived, layers)
             bands = BandService(recent, disk, band_pool, intake.urgency, intake.tally, archived).routes()

@@ -52,16 +52,6 @@ static inline __attribute__((always_inline)) void unshuffle(const uint8_t *block
         unshuffle_some(block + whole, eights, eights - whole, pixel_bytes, out + whole * 8 * pixel_bytes);
 }
 
-static bool inflate_one(Lz4 lz4, const uint8_t *from, int packed, size_t pixel_bytes, uint8_t *scratch, uint8_t *out,
-                        int size) {
-    if (!pixel_bytes) return packed == size ? !!memcpy(out, from, size) : lz4(from, out, packed, size) == size;
-    if (lz4(from, scratch, packed, size) != size) return false;
-    if (pixel_bytes == 1) unshuffle(scratch, size, 1, out);
-    if (pixel_bytes == 2) unshuffle(scratch, size, 2, out);
-    if (pixel_bytes == 4) unshuffle(scratch, size, 4, out);
-    return true;
-}
-
 bool inflate_blocks(Lz4 lz4, const uint8_t *from, size_t available, size_t block_bytes, size_t pixel_bytes,
                     uint8_t *scratch, uint8_t *out, size_t size) {
     const size_t unit = pixel_bytes ? 8 * pixel_bytes : 1, left_over = size % unit;
@@ -70,7 +60,12 @@ bool inflate_blocks(Lz4 lz4, const uint8_t *from, size_t available, size_t block
         if (!wanted || wanted % unit || available < 4) return false;
         const size_t packed = (uint32_t)from[0] << 24 | from[1] << 16 | from[2] << 8 | from[3];
         from += 4, available -= 4;
-        if (packed > available || !inflate_one(lz4, from, packed, pixel_bytes, scratch, out, wanted)) return false;
+        if (packed > available) return false;
+        if (!pixel_bytes && packed == wanted) memcpy(out, from, wanted);
+        else if (lz4(from, pixel_bytes ? scratch : out, packed, wanted) != (int)wanted) return false;
+        if (pixel_bytes == 1) unshuffle(scratch, wanted, 1, out);
+        if (pixel_bytes == 2) unshuffle(scratch, wanted, 2, out);
+        if (pixel_bytes == 4) unshuffle(scratch, wanted, 4, out);
         from += packed, available -= packed, out += wanted, size -= wanted;
     }
     return available >= left_over && memcpy(out, from, left_over);

@@ -167,8 +167,7 @@ static bool holds(const Py_buffer *buffer, size_t count, size_t item_bytes) {
 }
 
 static void *new_scratch(const Strip *strip) {
-    void *scratch = PyMem_Calloc(1, strip_scratch_bytes(strip->columns));
-    return scratch ? scratch : PyErr_NoMemory();
+    return PyMem_Calloc(1, strip_scratch_bytes(strip->columns)) ?: PyErr_NoMemory();
 }
 
 static PyObject *pack_strip(PyObject *module, PyObject *arguments) {

@@ -1,6 +1,7 @@
 #include "rows.h"
 
 #include <string.h>
+#include <unistd.h>
 
 #define INLINE static inline __attribute__((always_inline))
 
@@ -35,14 +36,15 @@ static uint32_t crc_by_table(uint32_t crc, const uint8_t *data, size_t size) {
     return crc;
 }
 
-static uint32_t (*crc_by_words)(uint32_t, const uint8_t *, size_t) = crc_by_table;
-
 #ifdef __x86_64__
 __attribute__((target("sse4.2"))) static uint32_t crc_by_instruction(uint32_t crc, const uint8_t *data, size_t size) {
     uint64_t wide = crc;
     for (size_t at = 0; at < size; at += 8) wide = __builtin_ia32_crc32di(wide, load(data + at));
     return wide;
 }
+#define CRC_BY_WORDS (__builtin_cpu_supports("sse4.2") ? crc_by_instruction : crc_by_table)
+#else
+#define CRC_BY_WORDS crc_by_table
 #endif
 
 void prepare_checksums(void) {
@@ -51,14 +53,11 @@ void prepare_checksums(void) {
         for (int bit = 0; bit < 8; bit++) crc = crc >> 1 ^ (crc & 1) * 0x82F63B78u;
         crc_table[byte] = crc;
     }
-#ifdef __x86_64__
-    if (__builtin_cpu_supports("sse4.2")) crc_by_words = crc_by_instruction;
-#endif
 }
 
 uint32_t crc32c(uint32_t crc, const void *data, size_t size) {
     const size_t whole = size / 8 * 8;
-    return ~crc_by_table(crc_by_words(~crc, data, whole), (const uint8_t *)data + whole, size - whole);
+    return ~crc_by_table(CRC_BY_WORDS(~crc, data, whole), (const uint8_t *)data + whole, size - whole);
 }
 
 static uint32_t checksum(uint32_t seed, uint32_t row, const uint8_t *packed, size_t size) {
@@ -208,4 +207,19 @@ void unpack_row(Shape shape, const uint8_t *packed, const uint8_t *end, uint8_t 
         unpack_plane(packed, end, shape.columns, 2, pixels);
     else
         unpack_plane(unpack_plane(packed, end, shape.columns, 4, pixels), end, shape.columns, 4, pixels + 2);
+}
+
+/* As blobs/format.py lays out a blob's start. */
+enum { COUNT_AT = 4, HEADER_BYTES = 16, END_BYTES = 4, INDEX_CHECKSUM_BYTES = 8 };
+
+size_t read_band(int file, Place blob, Shape shape, uint32_t first, uint32_t count, uint8_t *band) {
+    uint8_t index[HEADER_BYTES + END_BYTES * MOST_ROWS + OVERRUN];
+    const ssize_t needed = HEADER_BYTES + END_BYTES * (first + count);
+    if (blob.size < needed || pread(file, index, needed, blob.offset) != needed) return 0;
+    const int64_t rows_at = HEADER_BYTES + END_BYTES * (int64_t)(uint32_t)load(index + COUNT_AT) + INDEX_CHECKSUM_BYTES;
+    const int64_t start = first ? (uint32_t)load(index + HEADER_BYTES + END_BYTES * (first - 1)) : 0;
+    const int64_t size = (uint32_t)load(index + needed - END_BYTES) - start;
+    if (size <= 0 || (size_t)size > count * row_room(shape) || rows_at + start + size > blob.size) return 0;
+    if (pread(file, band, size, blob.offset + rows_at + start) != size) return 0;
+    return rows_are_sound(shape, blob.seed, first, count, band, size) ? size : 0;
 }

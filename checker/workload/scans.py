@@ -6,7 +6,7 @@ import random
 import sys
 import tempfile
 from collections.abc import Awaitable, Callable, Iterable, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
@@ -17,6 +17,7 @@ import numpy.typing as npt
 import xxhash
 
 from checker.history import Declared, Reference
+from slicefarm.model.processing import given
 from slicefarm.model.recipe import Rerun, Sweep
 
 SLICEFARM = [sys.executable, "-m", "slicefarm"]
@@ -42,11 +43,16 @@ class Scan:
     searched: bool = False
     """The centre is kept from the cluster."""
     deadline_s: float | None = None
-    paganin: float | None = None
+    recipe: dict[str, Any] = field(default_factory=dict)
+
+    @property
+    def detector_rows(self) -> int:
+        return int(self.frames["projections/0"].shape[0])
 
     @property
     def rows(self) -> int:
-        return int(self.frames["projections/0"].shape[0])
+        """Of its slices."""
+        return int(self.detector_rows // self.recipe.get("bin", 1))
 
     @property
     def columns(self) -> int:
@@ -58,7 +64,7 @@ class Scan:
 
     def settings(self) -> dict[str, Any]:
         return {
-            "rows": self.rows,
+            "rows": self.detector_rows,
             "columns": self.columns,
             "dtype": self.frames["projections/0"].dtype.name,
             "angles_deg": self.angles_deg,
@@ -66,8 +72,8 @@ class Scan:
             "darks": len(stack(self.frames, "darks")),
             "fps": self.fps,
             "center": None if self.searched else self.center,
-            "paganin": self.paganin,
             **OPTICS,
+            **self.recipe,
         } | ({"deadline_s": self.deadline_s} if self.deadline_s else {})
 
     def declared(self, **marks: Any) -> Declared:
@@ -90,12 +96,22 @@ class Remake:
     source: Scan
     asked: Rerun
     lacks: Sequence[str] = ()
+    lender: Scan | None = None
+
+    @property
+    def chosen(self) -> range:
+        """Its rows, or the one that it sweeps, among the slices of a whole volume with its recipe."""
+        size, sweep, height = (
+            self.asked.bin or self.source.recipe.get("bin", 1),
+            self.asked.sweep,
+            self.source.detector_rows,
+        )
+        first, stop = (sweep.row, sweep.row + 1) if sweep else self.asked.row_range or (0, height)
+        return range(first // size, min((stop - 1) // size + 1, height // size))
 
     @property
     def rows(self) -> int:
-        if self.asked.sweep:
-            return len(self.asked.sweep.centers)
-        return len(range(*self.asked.row_range or [self.source.rows]))
+        return len(self.asked.sweep.numbers if self.asked.sweep else self.chosen)
 
     def declared(self, optional: bool) -> Declared:
         facts: dict[str, Any] = {"source": self.source.name, "asked": self.asked, "lacks": list(self.lacks)}
@@ -138,20 +154,28 @@ def uneven_scan(name: str, rng: random.Random) -> Scan:
     dtype = rng.choice(["uint16"] * 5 + ["uint8", "uint32", "float32"])
     seed = rng.getrandbits(32)
     scan = noisy_scan(name, seed, shape, seconds=rng.uniform(1, 3), dtype=dtype, stitched=seed % 5 == 0)
-    return replace(scan, paganin=DELTA_BETAS[seed % 3] if seed % 4 == 0 else None)
+    phase = {"paganin": DELTA_BETAS[seed % 3]} if seed % 4 == 0 else {}
+    return replace(scan, recipe=phase | _corrections(scan, random.Random(seed), may_resample=seed % 5 > 0))
 
 
-def some_remake(name: str, source: Scan, lacks: Sequence[str], rng: random.Random) -> Remake:
+def _corrections(scan: Scan, rng: random.Random, may_resample: bool) -> dict[str, Any]:
+    """Each with a chance of one in five. The overlap of a narrow half acquisition may leave no room for a bin."""
+    every: dict[str, Any] = {"remove_zingers": True, "closing_flats": 1, "ring_strength": 3}
+    every |= {"tilt_deg": rng.uniform(-5, 5), "bin": min(rng.randint(2, 3), scan.detector_rows)} if may_resample else {}
+    return {name: value for name, value in every.items() if rng.random() < 0.2}
+
+
+def some_remake(name: str, source: Scan, lacks: Sequence[str], rng: random.Random, may_borrow: bool = False) -> Remake:
     """One in four is a sweep. The others change any of the centre, the filter, the rings and the rows.
 
-    Half of either kind turn phase retrieval on or off, or change it.
+    Half of either kind turn phase retrieval on or off, or change it. Some have other corrections, angles or flats.
     """
     row, centers = rng.randrange(source.rows), tuple(source.center + step / 2 for step in rng.sample(range(-5, 6), 2))
     changes: dict[str, Any] = {
         "center": centers[0],
         "filter": rng.choice(["ramlak", "hann", "parzen"]),
         "remove_rings": True,
-        "row_range": (row, rng.randint(row + 1, source.rows)),
+        "row_range": (row, rng.randint(row + 1, source.detector_rows)),
     }
     changes = {key: value for key, value in changes.items() if rng.random() < 0.5}
     if rng.random() < 0.25:
@@ -159,7 +183,27 @@ def some_remake(name: str, source: Scan, lacks: Sequence[str], rng: random.Rando
         changes |= {"slice_width": source.columns * 3 // 2} if source.angles_deg[-1] > 180 else {}
     changes |= {"paganin": random.Random(str(centers)).choice([0, *DELTA_BETAS, *[None] * 4])}
     changes |= {"sharp": True} if row % 3 == 0 else {}
-    return Remake(name, source, Rerun(**changes, incomplete=bool(lacks) or rng.random() < 0.2), lacks)
+    more, lender = random.Random(name + str(centers)), None
+    changes |= _corrections(source, more, may_resample=source.angles_deg[-1] < 180)
+    if row + changes.get("bin", source.recipe.get("bin", 1)) > source.detector_rows:  # It may be beyond the last bin.
+        changes["bin"] = 1
+    if "sweep" in changes and more.random() < 0.5:
+        changes |= {"sweep": Sweep(row=row, setting="paganin", values=DELTA_BETAS[::2]), "paganin": None}
+    if more.random() < 0.2:
+        changes["angles_deg"] = tuple(angle + 7 for angle in source.angles_deg)
+    if may_borrow and more.random() < 0.2:
+        lender = _lender(f"{name}-lender", source)
+        changes["flats_from"] = lender.name
+    incomplete = bool(lacks) or rng.random() < 0.2
+    return Remake(name, source, Rerun(**changes, incomplete=incomplete), lacks, lender)
+
+
+def _lender(name: str, source: Scan) -> Scan:
+    """A short scan from the same detector, with two dimmer flats and one dark."""
+    own = source.frames
+    flats = {f"flats/{index}": (own["flats/0"] * (0.9 - index / 50)).astype(own["flats/0"].dtype) for index in range(2)}
+    frames = {"darks/0": own["darks/0"]} | flats | {f"projections/{k}": own[f"projections/{k}"] for k in range(4)}
+    return Scan(name, source.angles_deg[:4], source.center, source.fps, frames)
 
 
 def rival(pixels: Pixels) -> Pixels:
@@ -167,22 +211,24 @@ def rival(pixels: Pixels) -> Pixels:
     return np.asarray(pixels // 2, dtype=pixels.dtype)
 
 
-async def reconstruct_remake(remake: Remake, winners: dict[str, Pixels]) -> Reference:
-    """From whole volumes, so that the choice of rows is not left to the product."""
-    scan, asked = remake.source.without(remake.lacks), remake.asked
-    scan = scan if asked.paganin is None else replace(scan, paganin=asked.paganin)
-    options = (["--filter", asked.filter] if asked.filter else []) + ["--remove-rings"] * bool(asked.remove_rings)
-    options += ["--sharp"] * bool(asked.sharp)
-    options += ["--slice-width", str(asked.slice_width)] if asked.slice_width else []
+async def reconstruct_remake(remake: Remake, winners: dict[str, Pixels], lent: dict[str, Pixels]) -> Reference:
+    """From whole volumes, so that the choice of rows is not left to the product. `lent` are the lender's winners."""
+    source, asked, sweep = remake.source, remake.asked, remake.asked.sweep
+    frames, recipe = source.frames | winners, dict(source.recipe)
+    if remake.lender:
+        own = {frame: pixels for frame, pixels in frames.items() if frame.startswith("projections")}
+        frames = {frame: pixels for frame, pixels in (remake.lender.frames | lent).items() if "proj" not in frame} | own
+        recipe.pop("closing_flats", None)
+    scan = replace(source, frames=frames, angles_deg=list(asked.angles_deg or source.angles_deg)).without(remake.lacks)
 
-    async def at(center: float | None) -> Reference:
-        centered = scan if center is None else replace(scan, center=center, searched=False)
-        return await reconstruct(centered, winners, options)
+    async def made_with(changes: dict[str, Any]) -> Reference:
+        return await reconstruct(replace(scan, recipe=recipe | given(asked) | changes), {})
 
-    if asked.sweep:
-        return Reference(scan=remake.name, rows=[(await at(c)).rows[asked.sweep.row] for c in asked.sweep.centers])
-    whole = await at(asked.center)
-    return Reference(scan=remake.name, rows=whole.rows[slice(*asked.row_range or [None])], center=whole.center)
+    if sweep:
+        rows = [(await made_with({sweep.name: number})).rows[remake.chosen.start] for number in sweep.numbers]
+        return Reference(scan=remake.name, rows=rows)
+    whole = await made_with({})
+    return Reference(scan=remake.name, rows=[whole.rows[row] for row in remake.chosen], center=whole.center)
 
 
 async def references(makers: Iterable[Callable[[], Awaitable[Reference]]], at_once: int) -> list[Reference]:
@@ -195,17 +241,16 @@ async def references(makers: Iterable[Callable[[], Awaitable[Reference]]], at_on
     return await asyncio.gather(*map(make, makers))
 
 
-async def reconstruct(scan: Scan, winners: dict[str, Pixels], options: Sequence[str] = ()) -> Reference:
+async def reconstruct(scan: Scan, winners: dict[str, Pixels]) -> Reference:
     with tempfile.TemporaryDirectory() as folder:
         source, out = Path(folder, "scan.h5"), Path(folder, "slices.npy")
         with h5py.File(source, "w") as file:
             for kind, dataset in DATASETS.items():
                 file[f"exchange/{dataset}"] = np.stack(stack(scan.frames | winners, kind))
             file["exchange/theta"] = scan.angles_deg
-        command = [*SLICEFARM, "reconstruct", str(source), "--out", str(out), "--threads", "1", *options]
-        command += [] if scan.searched else ["--center", str(scan.center)]
-        phase = OPTICS | {"paganin": scan.paganin} if scan.paganin else {}
-        command += [f"--{name.replace('_', '-')}={value}" for name, value in phase.items()]
+        command = [*SLICEFARM, "reconstruct", str(source), "--out", str(out), "--threads", "1"]
+        recipe = OPTICS | ({} if scan.searched else {"center": scan.center}) | scan.recipe
+        command += [f"--{name.replace('_', '-')}" + f"={value}" * (value is not True) for name, value in recipe.items()]
         environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}  # Its idle threads cost more than a small scan.
         process = await asyncio.create_subprocess_exec(
             *command, stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.STDOUT, env=environment

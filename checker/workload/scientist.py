@@ -28,18 +28,29 @@ class Scientist:
         self.detector = Detector(client, scan, random.Random(rng.getrandbits(64)))
         self._lost: list[str] = []
         self._remakes: list[Remake] = []
+        self._lenders: dict[str, Detector] = {}
+        """By the name of the re-run that takes its flats."""
 
     async def work(self, ending: Ending, lossy: bool) -> None:
         client, name, rng = self.client, self.scan.name, self._rng
         if lossy:
             self._lost = [f"projections/{i}" for i in rng.sample(range(len(self.scan.angles_deg)), rng.randint(1, 3))]
-        remakes = [some_remake(f"{name}-r{n}", self.scan, self._lost, rng) for n in range(rng.choice([1, 1, 2]))]
+        remakes = [
+            some_remake(f"{name}-r{n}", self.scan, self._lost, rng, may_borrow=True)
+            for n in range(rng.choice([1, 1, 2]))
+        ]
         patient, pause_s = rng.random() < 0.5, rng.choice([0, 0.02, 0.1, 0.5])
         self._catalog.append(self.scan)
+        for remake in remakes:
+            if remake.lender:
+                self._lenders[remake.name] = lender = Detector(client, remake.lender, random.Random(remake.name))
+                self._catalog.append(remake.lender)
+                await lender.send_all_but([])
+                await lender.wait_for("complete")
         await self.detector.send_all_but(self._lost)
         if lossy:
             await (self.detector.wait_for("stalled") if patient else client.insist(client.cancel, name))
-            unwitting = replace(remakes[0], name=f"{name}-unwitting", asked=Rerun())
+            unwitting = replace(remakes[0], name=f"{name}-unwitting", asked=Rerun(), lender=None)
             await self._ask_for(unwitting, insist=False)
         elif patient:
             await self.detector.wait_for("complete")
@@ -90,9 +101,12 @@ class Scientist:
             await asyncio.sleep(0.05)
 
     def reference_makers(self) -> list[Callable[[], Awaitable[Reference]]]:
+        lent = {name: lender.winners for name, lender in self._lenders.items()}
         makers: list[Callable[[], Awaitable[Reference]]] = [
-            functools.partial(reconstruct_remake, remake, self.detector.winners) for remake in self._remakes
+            functools.partial(reconstruct_remake, remake, self.detector.winners, lent.get(remake.name, {}))
+            for remake in self._remakes
         ]
+        makers += [lender.reference for lender in self._lenders.values()]
         return makers + [self.detector.reference] * (self.scan.name in self.client.ingest and not self._lost)
 
     async def _ask_for(self, remake: Remake, insist: bool, optional: bool = True) -> bool:

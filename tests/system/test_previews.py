@@ -9,10 +9,12 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
+from experiments.checks.scans import Made
 from slicefarm import Client, Problem
 from slicefarm.blobs.pictures import reduced
 from tests.system.commands import slicefarm
 from tests.system.farm import problem_code, scan_path
+from tests.system.test_report import Held
 from tests.system.test_reruns import as_if_sent, rerun, sample
 from tests.waiting import eventually
 
@@ -147,7 +149,7 @@ def test_readers_who_never_stop_and_a_dying_node_change_no_slice(start_farm, sca
         assert each.image.tobytes() == np.stack(expected).tobytes()
 
 
-def test_a_sum_that_has_only_just_begun_does_not_replace_the_sketch(start_farm, scan):
+def test_a_sum_that_has_only_just_begun_is_helped_out_with_a_sketch(start_farm, scan):
     farm = start_farm(workers=1, gups=0.001)
     scan.settings |= {"fps": 10, "deadline_s": 3600}
     farm.open(scan)
@@ -156,5 +158,20 @@ def test_a_sum_that_has_only_just_begun_does_not_replace_the_sketch(start_farm, 
     leases = eventually(lambda: [each for each in farm.workers()["worker-0"]["leases"] if 0 < each["projections"] < 60])
     with Client.from_file(farm.file) as client:
         seen = client.preview(scan.name, row := leases[0]["start"])
+        small = [client.overview(scan.name, size) for size in (14, 12)]
     assert (seen.projections, seen.partial) == (120, True)
     assert error_of(seen.image, scan.reference[row]) < 1e-3
+    for size, each in zip((14, 12), small, strict=True):
+        assert error_of(each.image, np.stack([reduced(image, size) for image in scan.reference[each.rows]])) < 0.1
+
+
+@pytest.mark.parametrize("size", [128, 74])
+def test_the_overview_of_a_wide_scan_without_its_last_flat_is_close_to_the_final_one(farm, client, size):
+    scan = Held(Made(rows=4, columns=1024, angles=np.arange(240) * 0.75)).scan
+    farm.open(scan)
+    farm.send(scan, [slot for slot in scan.slots if slot != ("flats", 9)])
+    eventually(lambda: client.overview(scan.name, size).projections == 240)
+    seen = client.overview(scan.name, size)
+    farm.send(scan, [("flats", 9)])
+    client.wait(scan.name)
+    assert error_of(seen.image, client.overview(scan.name, size).image) < 0.06

@@ -1,5 +1,6 @@
 """The cores that sums are computed on."""
 
+import itertools
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Self
@@ -43,8 +44,10 @@ class Threads:
     def share(self, work: Callable[[slice], object], items: int) -> None:
         """Gives each core its share of so many items, for work that is not the team's."""
         count = min(self.count, items)
+        shares = [slice(k * items // count, (k + 1) * items // count) for k in range(count)]
         with ThreadPoolExecutor(self.count) as pool:
-            list(pool.map(work, (slice(k * items // count, (k + 1) * items // count) for k in range(count))))
+            others = pool.map(work, shares[1:])
+            list(itertools.chain(map(work, shares[:1]), others))  # The caller takes the first itself.
 
     def __enter__(self) -> Self:
         return self

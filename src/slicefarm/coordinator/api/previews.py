@@ -17,7 +17,7 @@ from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.term import Term
 from slicefarm.model.api import MAX_OVERVIEW_SIZE, OVERVIEW_SIZE, PREVIEW_WAIT_S, Overview, OverviewRow
 from slicefarm.model.errors import Problem
-from slicefarm.model.messages import Lent, StandIns
+from slicefarm.model.messages import Lent, Preview, StandIns
 from slicefarm.model.records import Record
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, slot
 from slicefarm.net.server import bound_link, json_response, parse
@@ -69,7 +69,7 @@ async def _have_made(term: Term, scan: Scan, rows: Sequence[int], size: int | No
     since_s = farm.fleet.now_s - age_s
 
     def is_ready(row: int) -> object:
-        return scan.published(row) or scan.header.phase != "active" or farm.preview(scan, row, side, since_s)
+        return scan.published(row) or scan.header.phase != "active" or _fitting(term, scan, row, side, since_s)
 
     if (rows := [row for row in rows if not is_ready(row)]) and scan.can_be_sketched and not scan.previews.stand_ins:
         scan.previews.stand_ins = await _stand_ins(term, scan)
@@ -77,11 +77,21 @@ async def _have_made(term: Term, scan: Scan, rows: Sequence[int], size: int | No
         await term.until((scan.id, row), lambda row=row: is_ready(row), deadline - time.monotonic())  # type: ignore[misc]
 
 
+def _fitting(term: Term, scan: Scan, row: int, side: int, since_s: float) -> Preview | None:
+    """One that was made larger will do, unless reducing it twice gives another shape than reducing it once."""
+    preview, whole = term.farm.preview(scan, row, side, since_s), scan.settings.slice_columns
+    return preview if preview and _side(_side(whole, preview.size), side) == _side(whole, side) else None
+
+
+def _side(columns: int, most: int) -> int:
+    return math.ceil(columns / math.ceil(columns / most))
+
+
 def _best(term: Term, scan: Scan, row: int, size: int | None) -> tuple[str, Record, int, list[str]] | None:
     """The picture's slot and record, its number of projections, and what was assumed for it."""
     if record := scan.published(row):
         return slot("slices", row), record, scan.settings.angles, []
-    if preview := term.farm.preview(scan, row, size or scan.settings.slice_columns, term.farm.fleet.now_s - KEPT_S):
+    if preview := _fitting(term, scan, row, size or scan.settings.slice_columns, term.farm.fleet.now_s - KEPT_S):
         return slot("previews", row), Record(preview.digest, (preview.store,)), preview.projections, preview.assumed
     return None
 

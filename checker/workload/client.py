@@ -18,12 +18,13 @@ from checker.workload.scans import Pixels, Remake, Scan, digest
 from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.batches import LABEL_HEADER, BlobBatch
 from slicefarm.blobs.slices import unpack_slice
-from slicefarm.model.api import Accepted, ClusterStatus, Publications, ScanList, ScanStatus
+from slicefarm.model.api import Accepted, ClusterStatus, Overview, Publications, ScanList, ScanStatus
 from slicefarm.model.recipe import Recipe
 from slicefarm.model.records import blob_slot
 
 TIMEOUT_S = 2.0
 RETRY_PAUSE_S = 0.1
+OVERVIEW_ROWS = 3
 REVOCATION_S = 2.0
 """For how long the answer to a revocation is held back."""
 Pool = type[aiohttp.TCPConnector]
@@ -108,6 +109,20 @@ class Client:
 
     async def preview(self, url: str, scan: str, row: int) -> Call:
         return await self._call("preview", "GET", url, scan, f"/previews/{row}", row=row)
+
+    async def overview(self, url: str, scan: str) -> None:
+        """Each picture that it links to is recorded as a preview, read from the first request to the last answer."""
+        start_s = self.history.now_s()
+        with contextlib.suppress(aiohttp.ClientError, TimeoutError):
+            async with asyncio.timeout(2 * TIMEOUT_S):
+                async with self._http.get(f"{url}/v1/scans/{scan}/overview?size=256", headers=self._headers) as reply:
+                    rows = msgspec.json.decode(await reply.read(), type=Overview).rows if reply.status == 200 else []
+                for each in random.sample(rows, min(len(rows), OVERVIEW_ROWS)):
+                    async with self._http.get(each.url, raise_for_status=True) as reply:
+                        facts = _image(await reply.read())
+                    facts |= {"partial": each.partial, "projections": each.projections}
+                    facts |= {"row": each.row, "token": self.token, "start_s": start_s, "end_s": self.history.now_s()}
+                    self.history.add(Call(action="preview", scan=scan, url=url, status=200, **facts))
 
     async def publications(self, url: str, scan: str, after: int) -> Call:
         return await self._call("publications", "GET", url, scan, f"/publications?after={after}", after=after)

@@ -47,6 +47,8 @@ async def _read_something(client: Client, scan: Scan | Remake, rng: random.Rando
                 await client.slice(rng.choice(client.endpoints), scan.name, rng.choice(rows))
         case "preview":
             await client.preview(url, scan.name, row)
+            if row % 4 == 1:
+                await client.overview(url, scan.name)
         case "status":
             await client.status(url, scan.name)
         case "publications":

@@ -156,3 +156,11 @@ def test_a_shift_is_refused_nothing_at_60_percent_and_misses_no_deadline_at_200(
     assert set(refused) == {scarce}
     assert not stage.farm.catalog.active()
     assert max(stage.tails_s.values()) <= 20
+
+
+@pytest.mark.parametrize(("seed", "load"), [(17, 4), (19, 2), (20, 2)])
+def test_scans_whose_few_rows_each_take_seconds_meet_their_deadlines_in_an_overloaded_shift(seed, load):
+    stage, refused = play_shift(seed, load, "compute")
+    assert refused
+    assert not stage.farm.catalog.active()
+    assert max(stage.tails_s.values()) <= 20

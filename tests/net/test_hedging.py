@@ -1,4 +1,5 @@
 import asyncio
+import random
 import types
 from collections import Counter
 
@@ -92,3 +93,27 @@ async def test_peers_that_are_all_slow_get_only_a_few_second_requests():
     answer.set()
     await asking
     assert Counter(asked) == {"a": 100, "b": 4}
+
+
+async def test_a_crowded_peer_gets_few_turns_and_does_not_make_up_for_them_later():
+    crowded = {"a": 2}
+    hedger, peers = Hedger(crowding=lambda peer: crowded.get(peer, 1)), Peers()
+    for _ in range(1000):
+        await hedger.ask(hedger.best_first("abcd"), peers.ask, 1)
+    assert 10 < peers.asked.count("a") < 100  # One turn in eight is 40.
+    firsts = Counter()
+    for _ in range(200):
+        hedger, crowded["a"] = Hedger(crowding=lambda peer: crowded.get(peer, 1)), 100
+        for _ in range(random.randrange(10, 20)):
+            await hedger.ask(hedger.best_first("abcd"), peers.ask, 1)
+        crowded.clear()
+        firsts[hedger.best_first("abcd")[0]] += 1
+    assert firsts["a"] < 100
+
+
+async def test_a_size_that_is_new_is_judged_by_its_neighbours():
+    hedger = Hedger(least_delay_s=0.1, first_guess_bytes_per_s=1)
+    for _ in range(4):
+        await hedger.ask(["a"], Peers().ask, 1500)
+    assert [hedger.delay_s(size_bytes) for size_bytes in (700, 3000)] == [0.1, 0.1]
+    assert hedger.delay_s(1_000_000) > 1000

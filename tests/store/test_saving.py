@@ -106,3 +106,24 @@ async def test_commits_that_share_a_transaction_do_not_suffer_from_each_other(st
     assert found == [[winner], ["aa"], [winner], [], ["ff"]]
     assert sum(len(saved.created) for saved in outcomes) == 2
     assert [saved.scan_is_open for saved in outcomes] == [True, True, True, False, True]
+
+
+async def test_a_frames_turn_ends_when_it_has_two_copies_and_it_is_saved_only_with_its_record(store):
+    seen = []
+
+    def written():
+        seen.append((len(store.peers.batches), store.disk.names("5c"), list(store.outbox.saved)))
+
+    saved = await store.saver.save("5c", [Frame("flats/0", "abc", b"blob")], written)
+    assert [(copies, len(names), records) for copies, names, records in seen] == [(1, 1, [])]
+    assert saved.records == await store.records("5c") != {}
+
+
+def test_only_the_frames_of_a_scan_near_its_end_are_reported_at_once():
+    outbox = Outbox()
+    outbox.unhurried = frozenset(["long"])
+    outbox.frames_saved("long", {"flats/0": Record("aa", ())})
+    assert not outbox.has_news.is_set()
+    outbox.frames_saved("ending", {"flats/0": Record("aa", ())})
+    assert outbox.has_news.is_set()
+    assert len(outbox.saved) == 2

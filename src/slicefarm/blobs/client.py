@@ -49,6 +49,7 @@ class Stores:
         self.nodes = {store.name: store for store in config.stores}
         self.down: set[str] = set()
         """Those that the coordinator has not heard from just now."""
+        self.crowded: dict[str, float] = {}
         self.archive_identity = ""
         """The file without which a store does not take a folder for the archive."""
         self._session = session
@@ -56,6 +57,10 @@ class Stores:
 
     def is_down(self, store: str) -> bool:
         return store in self.down
+
+    def crowding(self, store: str) -> float:
+        """How many times the usual amount it has under way, as the coordinator last said. It is at least 1."""
+        return self.crowded.get(store, 1)
 
     def in_zone(self, zone: Placement) -> list[str]:
         return [name for name, store in self.nodes.items() if store.zone == zone]

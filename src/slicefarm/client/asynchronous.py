@@ -21,6 +21,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from slicefarm.access.tokens import TRUST_S, IssuedToken, TokenList, TokenRecord, TokenRequest
+from slicefarm.blobs.batches import LABEL_HEADER
 from slicefarm.client.access import Access, load_access
 from slicefarm.client.early import EarlyLayers
 from slicefarm.client.endpoints import Endpoints
@@ -256,10 +257,11 @@ class AsyncClient:
 
     async def preview(self, scan: str, row: int) -> Preview:
         """The slice so far. Raises 409 `no_preview` if there is none, as before the first projections."""
-        answer = await self._endpoints.ask("GET", f"{scan_path(scan)}/previews/{row}", PREVIEW_WAIT_S)
+        answer = await self._endpoints.ask("GET", f"{scan_path(scan)}/previews/{row}?packed=true", PREVIEW_WAIT_S)
+        image = await asyncio.to_thread(checked_slice, answer.headers[LABEL_HEADER], answer.body)
         partial, projections = answer.headers["Slicefarm-Partial"], answer.headers["Slicefarm-Projections"]
         assumed = msgspec.json.decode(answer.headers.get("Slicefarm-Assumed", "[]"), type=list[str])
-        return Preview(_image(answer.body), partial != "false", int(projections), assumed, [row])
+        return Preview(image, partial != "false", int(projections), assumed, [row])
 
     async def overview(self, scan: str, size: int = OVERVIEW_SIZE, wait_s: float = 10.0) -> Preview:
         """The whole volume so far as (z, y, x), at most `size` a side: evenly spaced rows, each reduced by block means.

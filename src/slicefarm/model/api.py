@@ -105,16 +105,6 @@ class Publications(msgspec.Struct, frozen=True):
     publications: list[Publication]
 
 
-class Layer(msgspec.Struct, frozen=True):
-    """A worker's word that these stores keep an early layer of a slice."""
-
-    scan_id: str
-    row: int
-    digest: str
-    base: str
-    holders: tuple[str, ...]
-
-
 class LayerLink(msgspec.Struct, frozen=True):
     row: int
     digest: str

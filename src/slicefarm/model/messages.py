@@ -15,8 +15,8 @@ from slicefarm.model.scan import FrameKind, ScanSettings
 from slicefarm.model.speed import Speed
 
 HEARTBEAT_S = 0.25
-WINDOW_S = 0.6
-"""So much of the link's time may be under way. That is longer than a report and the next orders take."""
+WINDOW_S = 0.35
+"""So much of the link's time may be under way. More only lengthens its queues, until they drop packets."""
 
 
 def results_gap_s(hold_s: float) -> float:
@@ -84,6 +84,16 @@ class Rates(msgspec.Struct, frozen=True, array_like=True):
     stated_link_mb_s: float | None
 
 
+class Layer(msgspec.Struct, frozen=True, array_like=True):
+    """These stores keep an early layer of a slice."""
+
+    scan_id: str
+    row: int
+    digest: str
+    base: str
+    holders: tuple[str, ...]
+
+
 class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
     name: str
     boot: str
@@ -101,6 +111,8 @@ class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
     """Repeated until a report with them is answered."""
     waiting_bytes: dict[str, tuple[float, float]] = {}
     """By scan: about how much is ready to be fetched, and to be returned, with what is on its way."""
+    layers: list[Layer] = []
+    """Those sent since its last report, for readers who follow a scan."""
     leaving: bool = False
     """This is its last report."""
     term: str = ""
@@ -171,6 +183,8 @@ class WorkerOrders(msgspec.Struct, frozen=True):
     hold_s: float = HEARTBEAT_S
     """How long its next report will be held if there is no news."""
     probe: LinkProbe | None = None
+    crowding: dict[str, float] = {}
+    """By store: how many times the usual amount it has under way. Those that have no more are left out."""
 
 
 class Result(msgspec.Struct, frozen=True):
@@ -226,6 +240,8 @@ class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     """What it took from detectors, before packing."""
     held_back_s: float = 0
     """For how long frames or slices had to wait for their turn. Meanwhile the stores were the limit."""
+    under_way_bytes: int = 0
+    """Of the frames, copies and slices that it is receiving or saving just now."""
     packed: list[tuple[str, bool, int, int]] = []
     """A sample of what it has just saved: the scan's id, whether they are slices, how many, and their bytes."""
     rates: Rates | None = None
@@ -244,3 +260,7 @@ class StoreOrders(msgspec.Struct, frozen=True):
     order: list[str] = []
     """The ids of the active scans, the most urgent first."""
     rates: Rates | None = None
+    crowding: dict[str, float] = {}
+    """As in `WorkerOrders`."""
+    unhurried: frozenset[str] = frozenset()
+    """The ids of scans that are far from their end. Their frames can wait for the next heartbeat to be reported."""

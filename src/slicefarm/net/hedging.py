@@ -37,8 +37,9 @@ class Hedger:
         least_delay_s: float = 0.15,
         is_down: Callable[[str], bool] = lambda _: False,
         first_guess_bytes_per_s: float = _FIRST_GUESS_BYTES_PER_S,
+        crowding: Callable[[str], float] = lambda _: 1,
     ) -> None:
-        self._least_delay_s, self._is_down = least_delay_s, is_down
+        self._least_delay_s, self._is_down, self._crowding = least_delay_s, is_down, crowding
         self._first_guess_bytes_per_s = first_guess_bytes_per_s
         self._durations_by_size: defaultdict[int, deque[float]] = defaultdict(lambda: deque(maxlen=64))
         self._avoided_until: dict[str, float] = {}
@@ -54,24 +55,29 @@ class Hedger:
     def best_first(self, peers: Collection[str]) -> list[str]:
         """The least busy first and the suspects last. Otherwise they take turns, in an order of this caller's own.
 
-        A peer that takes twice the usual time gets one turn in eight. Being quicker than usual earns nothing, so
-        that disks fill evenly, and even the slowest is tried now and then, so that it can clear its name.
+        A peer that takes twice the usual time, or is twice as crowded, gets one turn in eight. Being quicker than usual
+        earns nothing, so that disks fill evenly. Even the slowest is tried now and then, so that it can clear its name.
         """
         usual = statistics.median(self._s_per_byte.values() or [1.0])
+        passing = {peer for peer in peers if random.random() > self._crowding(peer) ** -3}
 
         def rank(peer: str) -> tuple[bool, int, float, float]:
             rounds = min(_MOST_ROUNDS, max(1, self._s_per_byte.get(peer, usual) / usual) ** 3)
             next_turn = self._last_turn[peer] + rounds * len(peers)
             return self.suspects(peer), self._under_way[peer], next_turn, random.random()
 
-        return sorted(peers, key=rank)
+        ranked = sorted(peers, key=rank)
+        # A turn that is passed is gone. Or all callers would come at once, as soon as that peer had caught up.
+        for peer in itertools.takewhile(passing.__contains__, ranked):
+            self._last_turn[peer] = next(self._turns)
+        return sorted(ranked, key=lambda peer: (self.suspects(peer), peer in passing))
 
     def delay_s(self, size_bytes: int) -> float:
-        """How long to wait before asking another peer: twice what nine in ten requests of this size took."""
-        durations = sorted(self._durations_by_size[size_bytes.bit_length()])
-        if len(durations) < 4:
-            return 2 * self._least_delay_s + size_bytes / self._first_guess_bytes_per_s
-        return max(self._least_delay_s, 2 * durations[len(durations) * 9 // 10])
+        """How long to wait before asking another peer: twice what nine in ten requests of about this size took."""
+        for doublings in (0, 1, -1, 2):
+            if len(durations := sorted(self._durations_by_size[size_bytes.bit_length() + doublings])) >= 4:
+                return max(self._least_delay_s, 2 * durations[len(durations) * 9 // 10] * 2 ** max(0, -doublings))
+        return 2 * self._least_delay_s + size_bytes / self._first_guess_bytes_per_s
 
     async def ask(
         self, peers: Sequence[str], attempt: Callable[[str], Coroutine[Any, Any, T]], size_bytes: int, need: int = 1

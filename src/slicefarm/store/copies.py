@@ -26,7 +26,7 @@ _DISK_SILENCE_S = 60.0
 
 class Writer(abc.ABC):
     def __init__(self, node: StoreNode, stores: Stores) -> None:
-        self._node, self._stores, self._hedger = node, stores, Hedger(is_down=stores.is_down)
+        self._node, self._stores, self._hedger = node, stores, Hedger(is_down=stores.is_down, crowding=stores.crowding)
         self.packed: deque[tuple[str, bool, int, int]] = deque(maxlen=_SAMPLED_BATCHES)
         """As in `StoreReport`."""
 

@@ -2,7 +2,7 @@
 
 A queue in the kernel, at a peer or on the event loop knows no order. So only a window of bytes may be in service, and
 the rest waits here, frames unread. The window follows how long service takes, as in delay-based congestion
-control, and so needs no knowledge of what is scarce: this core, either disk, the network or the ledger.
+control, and so needs no knowledge of what is scarce: this core, either disk or the network.
 """
 
 import asyncio
@@ -176,7 +176,8 @@ class Gate:
             if turn.granted and not turn.granted.done():
                 self._admit(turn)
                 turn.granted.set_result(True)
-        self._tally.held_back.set_running(bool(self._queues))
+        # Early layers take only what is spare, so their wait shows no shortage.
+        self._tally.held_back.set_running(any(priority < Priority.EARLY for priority, _ in self._queues))
 
     def _next(self) -> tuple[Priority, str] | None:
         priority, scan_id = first = next(iter(self._queues))

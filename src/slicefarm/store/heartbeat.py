@@ -12,7 +12,7 @@ from slicefarm.model.messages import HEARTBEAT_S, StoreOrders, StoreReport
 from slicefarm.model.records import Record
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.leader import LeaderClient
-from slicefarm.net.loops import Bell
+from slicefarm.net.loops import wait_until_set
 from slicefarm.store.copies import CopyWriter
 from slicefarm.store.disk import Disk
 from slicefarm.store.tally import Tally
@@ -26,12 +26,13 @@ class Outbox:
         self.saved: deque[tuple[str, str, Record]] = deque(maxlen=10_000)
         self.to_repair: set[str] = set()
         self._written_at: dict[str, float] = {}
-        self.news = Bell()
+        self.has_news, self.unhurried = asyncio.Event(), frozenset[str]()
         self.complaints = Complaints(logging.getLogger(__name__))
 
     def frames_saved(self, scan_id: str, records: Mapping[str, Record]) -> None:
         self.saved.extend((scan_id, slot, record) for slot, record in records.items())
-        self.news.ring()
+        if scan_id not in self.unhurried:
+            self.has_news.set()
 
     def copy_written(self, scan_id: str) -> None:
         """Any thread may call this, and add to `to_repair`."""
@@ -56,6 +57,7 @@ async def keep_reporting(
 ) -> None:
     boot, rates = secrets.token_hex(8), None
     while True:
+        outbox.has_news.clear()
         report = StoreReport(
             name=node.name,
             boot=boot,
@@ -71,6 +73,7 @@ async def keep_reporting(
             frames=tally.frames,
             frame_bytes=tally.frame_bytes,
             held_back_s=tally.held_back.total_s,
+            under_way_bytes=tally.under_way_bytes,
             packed=[writer.packed.popleft() for _ in range(len(writer.packed))],
             rates=rates,
             trouble=disk.complaints.recent or outbox.complaints.recent,
@@ -79,8 +82,7 @@ async def keep_reporting(
             to_tidy=outbox.take_quiet_scans(),
         )
         orders = await leader.call("/stores", report, StoreOrders)
-        rates = orders.rates
+        rates, outbox.unhurried = orders.rates, orders.unhurried
         obey(orders)
         await asyncio.sleep(_LEAST_GAP_S)
-        if not outbox.saved:
-            await outbox.news.wait(HEARTBEAT_S)
+        await wait_until_set(outbox.has_news, HEARTBEAT_S)

@@ -1,6 +1,7 @@
 """Taking frames from a detector. The coordinator plays no part."""
 
 import asyncio
+import contextlib
 import time
 from collections import OrderedDict
 from collections.abc import Mapping, Sequence
@@ -74,22 +75,25 @@ class Ingest:
         priority = pace.priority(kind, index, time.monotonic())
         turn = Turn(priority, header.id, layout.pixel_bytes, request.match_info["group"], request.has_arrived)
         turn.timeout_s = _ARRIVED_TIMEOUT_S if turn.has_arrived else _TIMEOUT_S
-        try:
+        with contextlib.ExitStack() as in_service:
+            in_service.callback(self._gate.leave, turn)
             await self._gate.enter(turn)
+            in_service.enter_context(self._tally.under_way(layout.pixel_bytes))
             frames = await self._receive(request, turn, layout, slots)
+            in_service.callback(frames.clear)
+            digests = [frame.digest for frame in frames]
             if request.transport.is_closing():  # Its sender gave up waiting, and sends it elsewhere.
                 raise ConnectionResetError
             if header.ended:
-                _compare(name, frames, await self._records(name, slots))
+                _compare(name, slots, digests, await self._records(name, slots))
             # A frame that has its record is written all the same, since its copies may be lost. Audits drop a surplus.
             request.must_finish = True
-            saved = await self._saver.save(header.id, frames)
-        finally:
-            self._gate.leave(turn)
+            # Its turn ends before the commit. Admitting less would not make the ledger quicker, which takes batches.
+            saved = await self._saver.save(header.id, frames, in_service.close)
         if not saved.scan_is_open:
             self._scans.pop(name, None)
-        _compare(name, frames, saved.records if saved.scan_is_open else await self._records(name, slots))
-        answer = {"digests": [frame.digest for frame in frames]} if frames[1:] else {"digest": frames[0].digest}
+        _compare(name, slots, digests, saved.records if saved.scan_is_open else await self._records(name, slots))
+        answer = {"digests": digests} if digests[1:] else {"digest": digests[0]}
         return json_response(answer, 201 if saved.claim(slots) else 200)
 
     async def _receive(self, request: Request, turn: Turn, layout: Layout, slots: list[str]) -> list[Frame]:
@@ -160,9 +164,9 @@ class Ingest:
         return await self._read(name, slots)  # It was deleted or archived meanwhile, or has a new manifest.
 
 
-def _compare(name: str, frames: list[Frame], records: Mapping[str, Record]) -> None:
-    for frame in frames:
-        if frame.slot not in records:
+def _compare(name: str, slots: list[str], digests: list[str], records: Mapping[str, Record]) -> None:
+    for slot, digest in zip(slots, digests, strict=True):
+        if slot not in records:
             raise Problem(409, "cancelled", f"Scan {name!r} was cancelled, and takes no more frames.")
-        if records[frame.slot].digest != frame.digest:
-            raise Problem(409, "conflict", f"Other pixels are already saved as {frame.slot} of {name!r}.")
+        if records[slot].digest != digest:
+            raise Problem(409, "conflict", f"Other pixels are already saved as {slot} of {name!r}.")

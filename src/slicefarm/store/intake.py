@@ -59,6 +59,7 @@ class Intake:
 
     def obey(self, orders: StoreOrders) -> None:
         self.orders, self._stores.down = orders, set(orders.stores_down)
+        self._stores.crowded = orders.crowding
         self.urgency.hear(orders.order)
 
     async def run(self) -> None:

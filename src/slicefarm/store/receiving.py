@@ -52,7 +52,8 @@ class Receiver:
         the link would count as busy.
         """
         request.check_size(MAX_BLOB_BYTES)
-        with self._allowance.holding(f"{request[ROLE]}s", request.content_length or MAX_BLOB_BYTES):
+        size_bytes = request.content_length or MAX_BLOB_BYTES
+        with self._allowance.holding(f"{request[ROLE]}s", size_bytes), self._tally.under_way(size_bytes):
             scan_id, batch = request.match_info["scan_id"], await read_batch(request)
             if not (text := request.headers.get(PRIORITY_HEADER)):
                 yield scan_id, batch

@@ -29,6 +29,7 @@ class _PendingBatch:
     since_s: float = field(default_factory=time.monotonic)
     frames: list[Frame] = field(default_factory=list)
     size_bytes: int = 0
+    on_written: list[Callable[[], object]] = field(default_factory=list)
     waiters: list[asyncio.Future[Saved | Problem]] = field(default_factory=list)
 
 
@@ -39,12 +40,13 @@ class Saver:
         self._wanted = asyncio.Event()
         self._tasks, self._loop = asyncio.TaskGroup(), asyncio.get_running_loop()
 
-    async def save(self, scan_id: str, frames: list[Frame]) -> Saved:
-        """The answer may cover other frames too."""
+    async def save(self, scan_id: str, frames: list[Frame], written: Callable[[], object] = lambda: None) -> Saved:
+        """The answer may cover other frames too. Once they have two copies, it calls `written` and drops them."""
         if (batch := self._gathering.get(scan_id)) and len(batch.frames) + len(frames) > MOST_BLOBS:
             self._send_off(scan_id)
         batch = self._gathering.get(scan_id) or self._gathering.setdefault(scan_id, _PendingBatch())
         batch.frames += frames
+        batch.on_written.append(written)
         batch.size_bytes += (size_bytes := sum([len(frame.blob) for frame in frames]))
         if size_bytes >= SMALL_BYTES or len(frames) >= _FEW_FRAMES or batch.size_bytes >= _BATCH_BYTES:
             self._send_off(scan_id)
@@ -74,12 +76,18 @@ class Saver:
 
     async def _save_together(self, scan_id: str, batch: _PendingBatch) -> None:
         try:
-            blobs = {blob_name(frame.slot, frame.digest): frame.blob for frame in batch.frames}
-            holders = await self._writer.write_two(scan_id, BlobBatch.of(blobs))
-            records = {frame.slot: Record(frame.digest, holders) for frame in reversed(batch.frames)}
-            outcome: Saved | Problem = await self._commit(Commit(scan_id, records))
+            outcome: Saved | Problem = await self._commit(Commit(scan_id, await self._write(scan_id, batch)))
         except Problem as problem:
             outcome = Problem(problem.status, problem.code, problem.detail)  # Without the traceback.
         for waiter in batch.waiters:
             if not waiter.done():
                 waiter.set_result(outcome)
+
+    async def _write(self, scan_id: str, batch: _PendingBatch) -> dict[str, Record]:
+        frames, batch.frames = batch.frames, []
+        blobs = {blob_name(frame.slot, frame.digest): frame.blob for frame in frames}
+        holders = await self._writer.write_two(scan_id, BlobBatch.of(blobs))
+        records = {frame.slot: Record(frame.digest, holders) for frame in reversed(frames)}
+        for written in batch.on_written:
+            written()
+        return records

@@ -1,9 +1,11 @@
 """What a store has done since it started, for its reports."""
 
+import contextlib
 import time
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
-_COUNTS = "frames", "frame_bytes", "bands", "band_bytes", "slice_bytes"
+_COUNTS = "frames", "frame_bytes", "bands", "band_bytes", "slice_bytes", "under_way_bytes"
 
 
 class Stopwatch:
@@ -34,8 +36,17 @@ class Tally:
     bands: int = 0
     band_bytes: int = 0
     slice_bytes: int = 0
+    under_way_bytes: int = 0
     held_back: Stopwatch = field(default_factory=Stopwatch)
     helpers_cpu_s: dict[int, float] = field(default_factory=dict)
+
+    @contextlib.contextmanager
+    def under_way(self, size_bytes: int) -> Iterator[None]:
+        self.under_way_bytes += size_bytes
+        try:
+            yield
+        finally:
+            self.under_way_bytes -= size_bytes
 
     def take(self) -> dict[str, int]:
         """The counts, which begin again at zero."""

@@ -87,9 +87,10 @@ class Computer:
             await asyncio.to_thread(warm_heap, size_bytes // 2)
 
     async def calibrate(self) -> None:
-        """Measures the speed on a made-up chunk, when there is no real work to go by."""
+        """Measures the speed on a made-up chunk, when there is no real work to go by. One measurement is noisy."""
         self._threads.memory.lend()
-        self.speed = Speed(await self._run(self._probe_samples_per_s), self._cap)
+        latest, before = await self._run(self._probe_samples_per_s), self.speed.samples_per_s
+        self.speed = Speed(latest if before == math.inf else before + _MOST_WEIGHT * (latest - before), self._cap)
 
     def _new_sum(self, job: Job[Pixels]) -> Sums:
         if sweep := job.scan.sweep:

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from slicefarm.blobs.batches import slices_per_batch
 from slicefarm.blobs.slices import Packed
-from slicefarm.engine.estimates import first_cut
+from slicefarm.engine.estimates import FIRST_LAYER, LAST_LAYER, first_cut
 from slicefarm.model.blanks import blank_digest, skipping_blanks
 from slicefarm.model.config import WorkerSettings
 from slicefarm.model.messages import HEARTBEAT_S, WINDOW_S, ScanNews, StandIns, Task, Windows, WorkerOrders
@@ -34,11 +34,9 @@ _CHUNKS_AHEAD = 3
 _LEAST_CHUNK_ANGLES, _MOST_CHUNK_ANGLES = 16, 512
 _LONGEST_STEP_S = 0.15
 """A more urgent job waits for at most two such steps: the one that runs, and the one queued behind it."""
-_FIRST_LAYER, _LAST_LAYER = 0.7, 0.25
-"""What they usually take of `packed_slice_bytes`."""
-_CUTS_END_S = 0.6
+_CUTS_END_S = 0.9
 """So long before the last frame, the last early layer should set out. Then it is out of that frame's way."""
-_CUTTING_PACE = 0.85
+_CUTTING_PACE = 0.8
 """Of the granted rate. A row that is cut early sends a little more at the end, but one that is not cut sends all."""
 
 
@@ -357,8 +355,8 @@ class Conveyor(Generic[Pixels]):
         """
         if self.returns or any(job.is_behind for job in self._computable()):
             return None
-        for scan in (scan for scan in self.scans.values() if scan.windows.early and scan.left_s > _CUTS_END_S / 2):
-            jobs, layer_bytes = self._computable(scan), _FIRST_LAYER * scan.settings.packed_slice_bytes
+        for scan in (scan for scan in self.scans.values() if scan.windows.early and scan.left_s > _CUTS_END_S / 3):
+            jobs, layer_bytes = self._computable(scan), FIRST_LAYER * scan.settings.packed_slice_bytes
             bytes_per_s = min(_CUTTING_PACE * scan.windows.early / WINDOW_S, cores * CORE_BYTES_PER_S / 2)
             uncut = sum(len(job.task.rows) - len(job.cut_rows) for job in jobs)
             is_time = uncut * layer_bytes / bytes_per_s >= scan.left_s - _CUTS_END_S
@@ -379,7 +377,7 @@ class Conveyor(Generic[Pixels]):
             if not (job.scan.from_archive or job.rests_until_s > max(0, job.fetched_at_s)):
                 unfetched_bytes = min(room_bytes, len(job.unfetched) * job.band_bytes)
                 fetching += (unfetched_bytes + len(job.fetching) * job.band_bytes) * FRAME_PACKING
-            slices = sum(_LAST_LAYER if row in job.cut_rows else 1 for row in job.rows_to_return())
+            slices = sum(LAST_LAYER if row in job.cut_rows else 1 for row in job.rows_to_return())
             returning += slices * job.scan.settings.packed_slice_bytes
             waiting[job.scan.id] = fetching, returning + sum(r.size_bytes for r in self.returns if r.job is job)
         return waiting

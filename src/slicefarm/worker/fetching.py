@@ -76,7 +76,7 @@ class Fetcher:
                 self._complaints.add(f"Frames from {store} are damaged on the way", name)
 
     def _by_store(self, scan: KnownScan, positions: Iterable[int], avoiding: str | None) -> dict[str, list[int]]:
-        """Picks a holder for each frame, preferring those that hold many, to keep the requests few.
+        """Picks a holder for each frame, preferring the uncrowded and, to keep requests few, those that hold many.
 
         Chance settles near ties, or every worker would ask the same store.
         """
@@ -90,7 +90,8 @@ class Fetcher:
             held = Counter[str]()
             for stores, some in left:
                 held.update(dict.fromkeys(stores, len(some)))
-            best = min(held, key=lambda store: (self._hedger.suspects(store), -held[store] * random.uniform(1, 1.5)))
+            worth = {store: n * random.uniform(1, 1.5) / self._stores.crowding(store) for store, n in held.items()}
+            best = min(held, key=lambda store: (self._hedger.suspects(store), -worth[store]))
             groups.setdefault(best, []).extend(position for stores, some in left if best in stores for position in some)
             left = [(stores, some) for stores, some in left if best not in stores]
         return groups

@@ -5,8 +5,7 @@ goes wrong here only makes the slice go whole.
 """
 
 import asyncio
-import random
-from collections import deque
+import functools
 from concurrent.futures import Executor
 from typing import NamedTuple
 from weakref import WeakKeyDictionary
@@ -19,10 +18,9 @@ from slicefarm.blobs.protocol import Priority
 from slicefarm.blobs.slices import Packed, pack_slice, unpack_slice
 from slicefarm.blobs.strips import Estimate
 from slicefarm.engine.rounding import Rounded
-from slicefarm.model.api import Layer
 from slicefarm.model.config import one_a_machine
 from slicefarm.model.errors import Problem
-from slicefarm.model.messages import Usage
+from slicefarm.model.messages import Layer, Usage
 from slicefarm.model.records import Record
 from slicefarm.model.scan import slot
 from slicefarm.net.hedging import Hedger
@@ -32,6 +30,7 @@ from slicefarm.worker.fetching import Pixels
 
 _POOR_SHARE = 0.9
 """A last layer with more than this share of the first one's bytes is not worth its room on the stores."""
+_CROWDED = 1.25
 _FIRST_GUESS_BYTES_PER_S = 1e6
 _WHOLE = ""
 """Stands after a row's two stores, for giving up on them."""
@@ -48,8 +47,7 @@ class Layering:
         self._stores, self._computer, self._packers, self._usage = stores, computer, packers, usage
         self._limit_bytes = limit_bytes
         self._sent: WeakKeyDictionary[Job[Pixels], dict[int, _Sent]] = WeakKeyDictionary()
-        self._turns = deque(random.sample(tier := stores.in_zone("tier"), len(tier)))
-        self._hedger = Hedger(1.0, stores.is_down, _FIRST_GUESS_BYTES_PER_S)
+        self._hedger = Hedger(0.3, stores.is_down, _FIRST_GUESS_BYTES_PER_S, stores.crowding)
 
     async def cut(self, job: Job[Pixels], row: int) -> Layer | None:
         """Sends what the row's sum has gained since its last cut. Returns None if no store keeps it."""
@@ -59,14 +57,15 @@ class Layering:
             return None
         if any(map(self._stores.is_down, rows.get(row, _Sent()).holders)):
             del rows[row]
-        below, holders = rows.get(row) or _Sent((), self._next_pair())
+        below, holders = rows.get(row, _Sent())
         layer = await asyncio.wrap_future(
             self._packers.submit(lambda: _pack(row, self._computer.estimate(job, row), below))
         )
-        if not (layer and holders):
+        if not layer or not (holders := holders or self._next_pair()):
             return None
+        put = functools.partial(self._put, "layers", job, layer, holders, Priority.EARLY)
         try:
-            holders = await self._put("layers", job, layer, holders[0], holders, Priority.EARLY)
+            _, holders = (await self._hedger.ask(holders[:1], put, len(layer.blob))).popitem()
         except Problem:
             return None
         rows[row] = _Sent((*below, layer), holders)
@@ -86,13 +85,14 @@ class Layering:
 
         async def join(store: str) -> Record | None:
             return (
-                Record(layer.digest, await self._put("joins", job, layer, store, holders, priority)) if store else None
+                Record(layer.digest, await self._put("joins", job, layer, holders, priority, store)) if store else None
             )
 
-        return (await self._hedger.ask([*holders, _WHOLE], join, len(layer.blob))).popitem()[1]
+        choices = [*sorted(holders, key=self._stores.crowding), _WHOLE]
+        return (await self._hedger.ask(choices, join, len(layer.blob))).popitem()[1]
 
     async def _put(
-        self, route: str, job: Job[Pixels], layer: Packed, store: str, holders: tuple[str, ...], priority: Priority
+        self, route: str, job: Job[Pixels], layer: Packed, holders: tuple[str, ...], priority: Priority, store: str
     ) -> tuple[str, ...]:
         path = f"/{route}/{job.scan.id}/{layer.name}?peer={next((peer for peer in holders if peer != store), '')}"
         answer = await self._stores.put(store, path, layer.blob, priority)
@@ -100,9 +100,10 @@ class Layering:
         return msgspec.msgpack.decode(answer, type=tuple[str, ...])
 
     def _next_pair(self) -> tuple[str, ...]:
-        self._turns.rotate()
-        running = [store for store in self._turns if not self._stores.is_down(store)]
-        return tuple(one_a_machine(running, self._stores.nodes)[:2])
+        """At a crowded store, an early layer would delay frames."""
+        running = [store for store in self._stores.in_zone("tier") if not self._stores.is_down(store)]
+        ranked = sorted(self._hedger.best_first(running), key=lambda store: self._stores.crowding(store) > _CROWDED)
+        return tuple(one_a_machine(ranked, self._stores.nodes)[:2])
 
 
 def _pack(row: int, top: Rounded, below: tuple[Packed, ...]) -> Packed | None:

@@ -5,6 +5,7 @@ Everything here can be computed again from saved frames, so a worker keeps nothi
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import os
 import secrets
@@ -26,6 +27,7 @@ from slicefarm.model.config import ClusterConfig, WorkerSettings
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages import (
     Failure,
+    Layer,
     LinkProbe,
     Result,
     Searched,
@@ -60,7 +62,7 @@ _COMPUTE_LANES = 2
 """One chunk waits behind the one being added, so the cores never wait for the event loop."""
 _RETRY_S = 0.2
 _LEAVE_TAKING_S = 0.5
-_CALIBRATE_EVERY_S = 30.0
+_FIRST_CALIBRATIONS_S, _CALIBRATE_EVERY_S = (1, 2, 4, 8), 30
 _MOST_ERROR_LENGTH = 300
 
 
@@ -104,6 +106,7 @@ class _Worker:
         self._checker = Checker(stack.enter_context(ThreadPoolExecutor(1)))
         self._previewer = Previewer(self._conveyor, self._fetcher, self._computer, self._returner, leader)
         self._results: list[Result] = []
+        self._layers: list[Layer] = []
         self._complaints = Complaints(log)
         self._failures: list[Failure] = []
         self._probe: LinkProbe | None = None
@@ -149,6 +152,7 @@ class _Worker:
                 self._failures.remove(failure)
                 self._conveyor.given_up.discard(failure.task)
             self._stores.down, self._leader.hold_s = set(orders.stores_down), orders.hold_s
+            self._stores.crowded = orders.crowding
             self._conveyor.orders_received(orders)
             self._probe = orders.probe if orders.probe and self._boot in orders.probe.stores else None
             self._news.ring()
@@ -196,8 +200,7 @@ class _Worker:
         async def cut() -> None:
             layer = await self._layering.cut(job, row)
             job.cutting.remove(row)
-            if layer:  # For readers who follow the scan.
-                await self._leader.call("/layers", layer, type(None))
+            self._layers += [layer] if layer else []
 
         await self._while_held(job, cut())
 
@@ -265,12 +268,10 @@ class _Worker:
 
     async def _reserve_and_keep_calibrating(self) -> None:
         await self._computer.reserve(self._reserve_bytes)
-        await self._keep_stepping(self._calibrate_if_idle)
-
-    async def _calibrate_if_idle(self) -> None:
-        await asyncio.sleep(_CALIBRATE_EVERY_S)
-        if not self._conveyor.jobs:
-            await self._computer.calibrate()
+        for rest_s in itertools.chain(_FIRST_CALIBRATIONS_S, itertools.repeat(_CALIBRATE_EVERY_S)):
+            await asyncio.sleep(rest_s)
+            if not self._conveyor.jobs:
+                await self._computer.calibrate()
 
     async def _while_held(self, job: Job[Pixels], transfer: Coroutine[Any, Any, None]) -> None:
         async def dropped() -> None:
@@ -298,7 +299,7 @@ class _Worker:
         self._failures.append(Failure(task, text[:_MOST_ERROR_LENGTH], secrets.token_hex(8)))
 
     def _report(self) -> WorkerReport:
-        conveyor = self._conveyor
+        conveyor, layers, self._layers = self._conveyor, self._layers, []
         return WorkerReport(
             name=self._name,
             boot=self._boot,
@@ -312,6 +313,7 @@ class _Worker:
             tasks=[(task, job.projections) for task, job in conveyor.jobs.items()],
             failures=self._failures.copy(),
             waiting_bytes=conveyor.waiting_bytes(),
+            layers=layers,
             term=conveyor.term,
             cursors={scan_id: scan.cursor for scan_id, scan in conveyor.scans.items()},
             usage=self._usage,

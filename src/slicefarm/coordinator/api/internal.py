@@ -3,9 +3,7 @@
 from collections.abc import Awaitable, Callable
 from typing import Any
 
-from slicefarm.coordinator.api.layers import hear_layer
 from slicefarm.coordinator.term import Term
-from slicefarm.model.api import Layer
 from slicefarm.model.messages import Preview, Probed, Result, Searched, StoreOrders, StoreReport, WorkerReport
 from slicefarm.model.report import RowCheck
 
@@ -13,8 +11,7 @@ from slicefarm.model.report import RowCheck
 async def hear_store(term: Term, report: StoreReport) -> StoreOrders:
     term.farm.store_reported(report)
     term.act()
-    fleet = term.farm.fleet
-    return StoreOrders(fleet.stores_to_avoid, [scan.id for scan in term.farm.catalog.active()], fleet.meters.rates)
+    return term.farm.store_orders()
 
 
 async def hear_worker(term: Term, report: WorkerReport) -> object:
@@ -72,5 +69,4 @@ CALLS: dict[str, tuple[type, Callable[[Term, Any], Awaitable[object]]]] = {
     "/checks": (list[tuple[str, RowCheck]], hear_checks),
     "/probes": (tuple[str, str, Probed], hear_probe),
     "/previews": (Preview, hear_preview),
-    "/layers": (Layer, hear_layer),
 }

@@ -5,19 +5,13 @@ from aiohttp import web
 from slicefarm.blobs.protocol import Link
 from slicefarm.coordinator.api.requests import count, scan_of
 from slicefarm.coordinator.term import Term
-from slicefarm.model.api import Layer, LayerLink, LayerLinks
+from slicefarm.model.api import LayerLink, LayerLinks
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.records import blob_name
 from slicefarm.model.scan import slot
 from slicefarm.net.server import bound_link, json_response
 
 _LAYERS_A_PAGE = 512
-
-
-async def hear_layer(term: Term, layer: Layer) -> None:
-    scan, stores = term.farm.catalog.open.get(layer.scan_id), term.farm.fleet.stores
-    if scan and layer.holders and all(store in stores for store in layer.holders):
-        scan.previews.layers.append(layer)
 
 
 async def get_layers(term: Term, request: web.Request) -> web.Response:

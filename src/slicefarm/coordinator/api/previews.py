@@ -36,7 +36,8 @@ async def get_preview(term: Term, request: web.Request) -> web.Response:
     place, record, projections, assumed = found
     marks = {"Slicefarm-Partial": str(not record.seq).lower(), "Slicefarm-Projections": str(projections)}
     marks |= {"Slicefarm-Assumed": json.dumps(assumed)} if assumed else {}
-    return redirect(term, scan, place, record, marks, size=size)
+    packed = parse(request.query.get("packed", "false"), bool, "packed") and not size
+    return redirect(term, scan, place, record, marks, size=size, packed_with={} if packed else None)
 
 
 async def get_overview(term: Term, request: web.Request) -> web.Response:

@@ -20,7 +20,7 @@ _BAND_S, _SLICE_S = 10e-6, 300e-6
 _SPARE_ADDING, _SPARE_FETCHING, _SPARE_RETURNING = 2, 1.25, 4
 """A team is planned as if each took this many times as long, since machines and paths differ that much."""
 _WORTH_LAYERS_S, _WORTH_LAYERS_A_SLICE_S, _LATEST_FIRST_CUT = 1.0, 0.0005, 0.9
-LAYERED_TAIL = 0.45
+_LAYERED_TAIL = 0.45
 """Of the time that whole slices take on the link."""
 _WORTH_A_SHARE_S = 0.04
 """Each further share must take so much off the planned tail."""
@@ -91,7 +91,7 @@ def fewest_shares(
     """
     settings, left_s, is_cold = scan.settings, scan.arrival.left_s, scan.is_cold
     alone, total_ahead_s = Costs.of(settings, usual), list(accumulate(ahead_s))
-    returned = LAYERED_TAIL if goes_in_layers(scan, link_bytes_per_s) else 1
+    returned = _LAYERED_TAIL if goes_in_layers(scan, link_bytes_per_s) else 1
 
     def tail_s(shares: int) -> float:
         workers, height = min(shares, len(ahead_s)), math.ceil(rows / shares)

@@ -32,14 +32,14 @@ from slicefarm.coordinator.core.upkeep.restoring import Restoring
 from slicefarm.model.api import ClusterStatus, ScanStatus
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.model.messages import Preview, Result, StoreReport, WorkerOrders, WorkerReport
+from slicefarm.model.messages import Preview, Result, StoreOrders, StoreReport, WorkerOrders, WorkerReport
 from slicefarm.model.recipe import CenterSearch, Rerun
 from slicefarm.model.records import PATIENT_ORDER, Header, Record
 from slicefarm.model.scan import ScanSettings
 
 GRACE_S = 0.8
 """After a takeover, nodes get this long to report what they hold before anything is leased or admitted."""
-_READER_RETURNS_S = 1.0
+_READER_RETURNS_S, _ENDING_S = 1.0, 1.5
 _BUSY_STORES_FACTOR = 4
 """They may be holding a scan's frames back. If it stalled, its work would drop out of the forecast."""
 
@@ -253,7 +253,16 @@ class Farm:
 
     def worker_reported(self, report: WorkerReport) -> Worker:
         self.logbook.worker_reported(report.name)
+        for layer in report.layers:
+            scan = self.catalog.open.get(layer.scan_id)
+            if scan and layer.holders and all(store in self.fleet.stores for store in layer.holders):
+                scan.previews.layers.append(layer)
         return self._leasing.renew(report)
+
+    def store_orders(self) -> StoreOrders:
+        fleet, scans = self.fleet, self.catalog.active()
+        unhurried = frozenset(scan.id for scan in scans if scan.saved_projections and scan.arrival.left_s > _ENDING_S)
+        return StoreOrders(fleet.stores_to_avoid, [s.id for s in scans], fleet.meters.rates, fleet.crowding, unhurried)
 
     def orders_for(self, worker: Worker) -> WorkerOrders:
         return orders_for(worker, self.catalog.leasable, self.fleet, self._term)

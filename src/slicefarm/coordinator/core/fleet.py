@@ -1,6 +1,7 @@
 """Who is alive."""
 
 import math
+import statistics
 import zlib
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Set
@@ -24,6 +25,7 @@ _FORGET_WORKER_S = 120.0
 _BUSY_REPORTS_PER_S, _IDLE_REPORTS_PER_S = 400, 100
 _LONGEST_HOLD_S = 1.0
 """In a crowd, reports are held for longer, but well inside a lease. News ends a hold at once."""
+_CROWDING_S, _FEW_BYTES, _LEAST_CROWDING = 0.8, 4e6, 1.1
 _GATHERING_S = 1.5
 """A live scan's newest frames wait about so long to be heard of, and to fill a chunk."""
 
@@ -73,6 +75,8 @@ class Store:
     heard_s: float = 0
     lost: bool = False
     scans_to_move: list[str] | None = None
+    under_way_bytes: float = 0
+    """Averaged over about `_CROWDING_S`."""
 
 
 class Fleet:
@@ -85,6 +89,8 @@ class Fleet:
         """By boot."""
         self.stores = {node.name: Store(node) for node in config.stores}
         self.stores_down: list[str] = []
+        self.crowding: dict[str, float] = {}
+        """As in `WorkerOrders`."""
         self.hold_s = self._idle_hold_s = HEARTBEAT_S
         self.windows: dict[str, Windows] = {}
         """By the scan's id."""
@@ -120,6 +126,7 @@ class Fleet:
         self.now_s += elapsed_s
         self.workers = {boot: w for boot, w in self.workers.items() if self.now_s - w.heard_s < _FORGET_WORKER_S}
         self.stores_down = [name for name, store in self.stores.items() if self.now_s - store.heard_s > STORE_DOWN_S]
+        self._judge_crowding(elapsed_s)
         busy = sum(bool(worker.leases) for worker in self.workers.values())
         self.hold_s = min(_LONGEST_HOLD_S, max(HEARTBEAT_S, busy / _BUSY_REPORTS_PER_S))
         self._idle_hold_s = min(_LONGEST_HOLD_S, max(self.hold_s, len(self.workers) / _IDLE_REPORTS_PER_S))
@@ -130,6 +137,15 @@ class Fleet:
         for store in newly_lost:
             store.lost = True
         return bool(newly_lost)
+
+    def _judge_crowding(self, elapsed_s: float) -> None:
+        """Writers take turns at the stores, so whatever makes one slow also makes requests pile up at it."""
+        for store in (tier := self.tier_in_use()):
+            latest_bytes = store.report.under_way_bytes if store.report else 0
+            store.under_way_bytes -= (latest_bytes - store.under_way_bytes) * math.expm1(-elapsed_s / _CROWDING_S)
+        usual_bytes = statistics.median([store.under_way_bytes for store in tier] or [0])
+        ratios = ((s.node.name, (s.under_way_bytes + _FEW_BYTES) / (usual_bytes + _FEW_BYTES)) for s in tier)
+        self.crowding = {name: ratio for name, ratio in ratios if ratio > _LEAST_CROWDING}
 
     def hold_of(self, worker: Worker) -> float:
         """Workers of a crowd differ, or those that were woken together would keep reporting together."""

@@ -3,8 +3,7 @@
 from collections.abc import Collection
 from typing import NamedTuple
 
-from slicefarm.model.api import Layer
-from slicefarm.model.messages import Preview, StandIns
+from slicefarm.model.messages import Layer, Preview, StandIns
 
 FRESH_S = 1.0
 KEPT_S = 5.0

@@ -142,9 +142,9 @@ class _Flow:
         """Takes the share of the scan that is ready for a stage by each time, and returns the share that has passed."""
         ready = np.maximum.accumulate(np.maximum(ready, done))
         for supply, cost_s in costs.items() if done < 1 else ():
-            if (unevenness := self._unevenness.get(supply, 1)) > 1.01:
-                ready = self._queue(_RESOURCES[supply], _TIMES_S.copy(), cost_s * unevenness, ready, done)
             ready = self._queue(_RESOURCES[supply], self.supplies_s[_SUPPLIES.index(supply)], cost_s, ready, done)
+            if (unevenness := self._unevenness.get(supply, 1)) > 1.01:  # A long row begins only when its turn comes.
+                ready = self._queue(_RESOURCES[supply], _TIMES_S.copy(), cost_s * unevenness, ready, done)
         return ready
 
     def _queue(self, resource: Resource, supply_s: Curve, cost_s: float, ready: Curve, done: float) -> Curve:

@@ -27,7 +27,8 @@ def orders_for(worker: Worker, open_scans: Mapping[str, Scan], fleet: Fleet, ter
     }
     cursors = worker.report.cursors if worker.report.term == term else {}
     news = [_news(worker, scan, cursors.get(scan.id), fleet.windows_of(scan, worker)) for scan in scans.values()]
-    return WorkerOrders(term, list(worker.leases), news, fleet.stores_to_avoid, fleet.hold_of(worker), fleet.link_probe)
+    tasks, crowding = list(worker.leases), fleet.crowding if scans else {}
+    return WorkerOrders(term, tasks, news, fleet.stores_to_avoid, fleet.hold_of(worker), fleet.link_probe, crowding)
 
 
 def _searches(worker: Worker, scan: Scan) -> bool:

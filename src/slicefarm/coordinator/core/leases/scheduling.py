@@ -18,7 +18,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from slicefarm.coordinator.core.costs import (
-    LAYERED_TAIL,
     LOOKAHEAD_S,
     Costs,
     fewest_shares,
@@ -30,12 +29,16 @@ from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
 from slicefarm.coordinator.core.leases.loads import Load
 from slicefarm.coordinator.core.leases.rows import WaitingRows
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.engine.estimates import LAST_LAYER
 from slicefarm.model.messages import Task
 
 _KEEPING_UP = 0.8
 """A worker keeps up with a scan if it needs at most this share of the time left. Being quicker gains nothing."""
 _TASK_S = 0.5
 """Saved frames are cut into tasks of about this long, so that a worker returns one while the next runs."""
+_LONGEST_TASK = 0.1
+"""Of the deadline. Thin bands cost the stores more, but a task cannot be shared out again if the plan changes."""
+_UNITS_A_SHARE = 8
 _GROUP_ROWS = 8
 """The engine adds this many rows together for less than they would cost apart."""
 _MOST_BAND_BYTES = 1 << 19
@@ -124,7 +127,8 @@ class _Deal:
         for load, units in zip(team, self._quotas(team, ahead_s, rows.units(unit), unit), strict=True):
             unit_s = self._costs(load).summing_s(unit, settings.angles)
             while units and rows and (free_s := self._free_s(load, ahead_s[load])) > 0:
-                worth_fetching = min(_GROUP_ROWS // unit, units // (1 + is_last))
+                affordable = int(_LONGEST_TASK * settings.deadline_s / unit_s)
+                worth_fetching = min(_GROUP_ROWS // unit, units // (1 + is_last), affordable)
                 wanted = unit * min(units, most // unit, max(1 + int(free_s / unit_s), worth_fetching))
                 if (room_bytes := self._room_bytes(load)) < least_bytes:
                     break
@@ -177,7 +181,7 @@ class _Deal:
         if self._settings.margin_rows:
             return height, height
         unit, row_s = _GROUP_ROWS, usual.speed.adding_s(self._settings, 1, self._settings.angles)
-        while unit > 1 and (4 * unit > height or unit * row_s > _TASK_S):
+        while unit > 1 and (_UNITS_A_SHARE * unit > height or unit * row_s > _TASK_S):
             unit //= 2
         at_once = self._settings.angles if self._scan.is_cold else self._ready_angles
         by_time = _TASK_S / usual.summing_s(_GROUP_ROWS, at_once) if at_once else math.inf
@@ -208,7 +212,7 @@ class _Deal:
 
     def _returning_s(self, team: list[Load]) -> NDArray[np.float64]:
         """For each one's slices. While the link is clearly the limit they are alike, so that noise moves no rows."""
-        share = self._share / (LAYERED_TAIL if goes_in_layers(self._scan, self._link) else 1)
+        share = self._share / (LAST_LAYER if goes_in_layers(self._scan, self._link) else 1)
         costs = (Costs.of(self._settings, load.worker.report, share) for load in team)
         return np.array([max(cost.returning_s, 2 * cost.finishing_s) for cost in costs])
 

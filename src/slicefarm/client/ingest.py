@@ -6,11 +6,9 @@ silence, and never because it has to wait.
 
 import asyncio
 import contextlib
-import itertools
 import math
 import random
 import time
-from collections import Counter
 from collections.abc import Coroutine, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any
@@ -20,6 +18,7 @@ from slicefarm.client.retries import Retrier
 from slicefarm.model.errors import Problem
 from slicefarm.net.connections import Bytes
 from slicefarm.net.pool import KEEP_IDLE_S, Pool
+from slicefarm.net.rotation import Rotation
 
 _ATTEMPT_TIMEOUT_S = 30.0
 _SLOWEST_BYTES_PER_S = 1e6
@@ -44,7 +43,7 @@ class Ingest:
     def __init__(self, pool: Pool, retrier: Retrier) -> None:
         self._pool, self._retrier = pool, retrier
         self._gathering: dict[tuple[str, bool], _Batch] = {}
-        self._under_way, self._last_turn, self._turns = Counter[str](), Counter[str](), itertools.count(1)
+        self._rotation = Rotation()
         self._refused_at: dict[str, float] = {}
         self._greetings: dict[str, asyncio.Task[None]] = {}
         self._silent: set[str] = set()
@@ -89,7 +88,7 @@ class Ingest:
     async def _send_together(
         self, urls: Sequence[str], key: tuple[str, bool], batch: _Batch, headers: Mapping[str, str]
     ) -> Problem | None:
-        await asyncio.sleep(_GATHER_S if self._under_way.total() else 0)
+        await asyncio.sleep(_GATHER_S if self._rotation.under_way.total() else 0)
         self._close_batch(key, batch)
         indexes, bodies = zip(*batch.bodies, strict=True)
         if headers:
@@ -113,12 +112,13 @@ class Ingest:
             nonlocal silence_s
             url, began = self._choose(urls), time.monotonic()
             waits = silence_s == _FIRST_SILENCE_S and (is_large or began < self._wary_until)
-            self._under_way[url] += 1
+            self._rotation.begin(url)
             try:
                 await self._pool.request(
                     "PUT", url, path, body, headers, timeout_s=timeout_s, silence_s=silence_s, awaits_turn=waits
                 )
                 self._silent.discard(url)
+                self._rotation.learn(url, len(body), time.monotonic() - began)
             except Problem as problem:
                 if isinstance(problem.__cause__, TimeoutError):
                     silence_s = min(2 * silence_s, _ATTEMPT_TIMEOUT_S)
@@ -129,22 +129,16 @@ class Ingest:
                     self._refused_at[url] = time.monotonic()
                 raise
             finally:
-                self._under_way[url] -= 1
+                self._rotation.end(url)
                 if time.monotonic() - began > _SLOW_S:
                     self._wary_until = time.monotonic() + _WARY_S
 
         await self._retrier.persist(attempt)
 
     def _choose(self, urls: Sequence[str]) -> str:
-        """The least busy, and suspects last. Otherwise they take turns, in an order of this sender's own."""
-        lately = time.monotonic() - _AVOID_S
-
-        def rank(url: str) -> tuple[bool, bool, int, int, float]:
-            has_refused = self._refused_at.get(url, lately) > lately
-            return url in self._silent, has_refused, self._under_way[url], self._last_turn[url], random.random()
-
-        self._last_turn[url := min(urls, key=rank)] = next(self._turns)
-        return url
+        """Whose turn it is, unless it is silent or has just refused."""
+        lately, ranked = time.monotonic() - _AVOID_S, self._rotation.order(urls)
+        return min(ranked, key=lambda url: (url in self._silent, self._refused_at.get(url, lately) > lately))
 
     def _greet(self, url: str) -> None:
         """Until the store answers, so that no frame is spent on finding out whether it is back."""

@@ -5,15 +5,13 @@ down is paid for from a retry budget, which only answers refill.
 """
 
 import asyncio
-import itertools
-import random
-import statistics
 import time
-from collections import Counter, defaultdict, deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Collection, Coroutine, Sequence
 from typing import Any, TypeVar
 
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.net.rotation import Rotation
 
 T = TypeVar("T")
 
@@ -21,9 +19,6 @@ _AVOID_S = 3.0
 _LOOK_AGAIN_S = 0.1
 _SPARE_ATTEMPTS = 2
 _FIRST_GUESS_BYTES_PER_S = 5e6
-_LARGE_BYTES = 1 << 20
-"""Smaller requests say little about a path's rate."""
-_MOST_ROUNDS = 30
 _MOST_HEDGES, _HEDGES_AN_ANSWER = 4.0, 0.01
 _DELAYS_BEYOND_THE_BUDGET = 8
 """After so long a peer counts as stopped, which the leader cannot see if only the path to it is cut."""
@@ -39,38 +34,18 @@ class Hedger:
         first_guess_bytes_per_s: float = _FIRST_GUESS_BYTES_PER_S,
         crowding: Callable[[str], float] = lambda _: 1,
     ) -> None:
-        self._least_delay_s, self._is_down, self._crowding = least_delay_s, is_down, crowding
+        self._least_delay_s, self._is_down, self._rotation = least_delay_s, is_down, Rotation(crowding)
         self._first_guess_bytes_per_s = first_guess_bytes_per_s
         self._durations_by_size: defaultdict[int, deque[float]] = defaultdict(lambda: deque(maxlen=64))
         self._avoided_until: dict[str, float] = {}
-        self._s_per_byte: dict[str, float] = {}
-        self._under_way: Counter[str] = Counter()
-        self._last_turn: Counter[str] = Counter()
-        self._turns = itertools.count(1)
         self._hedges_left = _MOST_HEDGES
 
     def suspects(self, peer: str) -> bool:
         return self._is_down(peer) or self._avoided_until.get(peer, 0) > time.monotonic()
 
     def best_first(self, peers: Collection[str]) -> list[str]:
-        """The least busy first and the suspects last. Otherwise they take turns, in an order of this caller's own.
-
-        A peer that takes twice the usual time, or is twice as crowded, gets one turn in eight. Being quicker than usual
-        earns nothing, so that disks fill evenly. Even the slowest is tried now and then, so that it can clear its name.
-        """
-        usual = statistics.median(self._s_per_byte.values() or [1.0])
-        passing = {peer for peer in peers if random.random() > self._crowding(peer) ** -3}
-
-        def rank(peer: str) -> tuple[bool, int, float, float]:
-            rounds = min(_MOST_ROUNDS, max(1, self._s_per_byte.get(peer, usual) / usual) ** 3)
-            next_turn = self._last_turn[peer] + rounds * len(peers)
-            return self.suspects(peer), self._under_way[peer], next_turn, random.random()
-
-        ranked = sorted(peers, key=rank)
-        # A turn that is passed is gone. Or all callers would come at once, as soon as that peer had caught up.
-        for peer in itertools.takewhile(passing.__contains__, ranked):
-            self._last_turn[peer] = next(self._turns)
-        return sorted(ranked, key=lambda peer: (self.suspects(peer), peer in passing))
+        """In the order of their turns, and the suspects last."""
+        return sorted(self._rotation.order(peers), key=self.suspects)
 
     def delay_s(self, size_bytes: int) -> float:
         """How long to wait before asking another peer: twice what nine in ten requests of about this size took."""
@@ -102,12 +77,11 @@ class Hedger:
                 while untried and self._may_add(running.values(), untried[0], missing, delay_s):
                     peer = untried.popleft()
                     running[asyncio.create_task(attempt(peer))] = peer, time.monotonic()
-                    self._under_way[peer] += 1
-                    self._last_turn[peer] = next(self._turns)
+                    self._rotation.begin(peer)
                 done, _ = await asyncio.wait(running, timeout=_LOOK_AGAIN_S, return_when=asyncio.FIRST_COMPLETED)
                 for task in done:
                     peer, began = running.pop(task)
-                    self._under_way[peer] -= 1
+                    self._rotation.end(peer)
                     try:
                         answers[peer] = task.result()
                     except Problem as problem:
@@ -126,7 +100,7 @@ class Hedger:
         finally:
             for task, (peer, _) in running.items():
                 task.cancel()
-                self._under_way[peer] -= 1
+                self._rotation.end(peer)
             await asyncio.gather(*running, return_exceptions=True)
 
     def _may_add(self, running: Collection[tuple[str, float]], next_peer: str, missing: int, delay_s: float) -> bool:
@@ -146,9 +120,7 @@ class Hedger:
     def _learn(self, peer: str, size_bytes: int, took_s: float) -> None:
         self._hedges_left = min(_MOST_HEDGES, self._hedges_left + _HEDGES_AN_ANSWER)
         self._durations_by_size[size_bytes.bit_length()].append(took_s)
-        if size_bytes >= _LARGE_BYTES:
-            latest = took_s / size_bytes
-            self._s_per_byte[peer] = (self._s_per_byte.get(peer, latest) + latest) / 2
+        self._rotation.learn(peer, size_bytes, took_s)
 
     def _avoid(self, peer: str) -> None:
         self._avoided_until[peer] = time.monotonic() + _AVOID_S

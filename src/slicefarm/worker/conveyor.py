@@ -32,6 +32,8 @@ _CHUNK_BYTES, _LONGEST_CHUNK_WAIT_S = 1 << 23, 1.0
 """About so much is fetched and added at a time, unless the detector takes longer than this over it."""
 _CHUNKS_AHEAD = 3
 _LEAST_CHUNK_ANGLES, _MOST_CHUNK_ANGLES = 16, 512
+_LEAST_BANDS_A_STORE = 4
+"""A chunk takes a request to most stores. So if a small window made it any smaller, it would add to their work."""
 _LONGEST_STEP_S = 0.15
 """A more urgent job waits for at most two such steps: the one that runs, and the one queued behind it."""
 _CUTS_END_S = 0.9
@@ -120,6 +122,7 @@ class Job(Generic[Pixels]):
     chunk_angles: int
     unfetched: list[int]
     """A heap of the positions that are saved and not yet asked for."""
+    least_angles: int = _LEAST_CHUNK_ANGLES
     fetching: set[int] = field(default_factory=set)
     staged: dict[int, Pixels] = field(default_factory=dict)
     position: int = 0
@@ -164,7 +167,7 @@ class Job(Generic[Pixels]):
     def fetch_angles(self) -> int:
         """A chunk that has set out cannot give way to a more urgent one, so a small window gets small chunks."""
         fitting = self.scan.windows.fetching / 2 / FRAME_PACKING / self.band_bytes
-        return int(min(self.chunk_angles, max(_LEAST_CHUNK_ANGLES, fitting)))
+        return int(min(self.chunk_angles, max(self.least_angles, fitting)))
 
     def rows_to_return(self) -> list[int]:
         rows = self.task.rows if self.summed else ()
@@ -235,8 +238,8 @@ class Return(Generic[Pixels]):
 
 
 class Conveyor(Generic[Pixels]):
-    def __init__(self, settings: WorkerSettings) -> None:
-        self._settings = settings
+    def __init__(self, settings: WorkerSettings, stores: int = 1) -> None:
+        self._settings, self._least_angles = settings, max(_LEAST_CHUNK_ANGLES, _LEAST_BANDS_A_STORE * stores)
         self.jobs: dict[Task, Job[Pixels]] = {}
         """The most urgent first."""
         self.scans: dict[str, KnownScan] = {}
@@ -439,4 +442,4 @@ class Conveyor(Generic[Pixels]):
         scan = self.scans[task.scan_id]
         by_size = _CHUNK_BYTES // (max(len(task.rows), len(scan.band(task))) * scan.settings.row_bytes)
         chunk_angles = self._settings.chunk_angles or min(_MOST_CHUNK_ANGLES, max(_LEAST_CHUNK_ANGLES, by_size))
-        return Job(task, scan, chunk_angles, unfetched=sorted(scan.frames))
+        return Job(task, scan, chunk_angles, sorted(scan.frames), self._least_angles)

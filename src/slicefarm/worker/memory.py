@@ -11,8 +11,8 @@ __all__ = ["MemoryBudget", "allowed_bytes"]
 
 _SUMS_SHARE, _STAGING_SHARE, _RETURNING_SHARE = 0.5, 0.1, 0.2
 """The rest is for the reserve, threads, scratch space and what the allocator keeps."""
-_RESERVE_SHARE, _RESERVE_BYTES_A_CORE = 0.1, 500e6
-"""A core that keeps up with the Kestrel scan holds about 16 of its rows, or 370 MB."""
+_RESERVE_SHARE, _RESERVE_BYTES_A_CORE = 0.1, 600e6
+"""A core that keeps up with the Kestrel scan holds up to 25 of its rows, or 580 MB."""
 _COPIES_OF_A_SLICE = 6
 """A slice takes about this many times its size while it is inverted, packed and sent."""
 

@@ -96,7 +96,8 @@ class _Worker:
         self._memory = MemoryBudget.of(settings, allowed_bytes(share=settings.limit_share))
         self._reserve_bytes = self._memory.reserve_bytes(settings, self._cores)
         settings = replace(settings, staging_mb=self._memory.staging_bytes / 1e6)
-        self._usage, self._conveyor, self._news = Usage(), Conveyor[Pixels](settings), Bell()
+        self._conveyor = Conveyor[Pixels](settings, len(stores.in_zone("tier")))
+        self._usage, self._news = Usage(), Bell()
         self._leader, self._stores = leader, stores
         self._fetcher = Fetcher(self._stores, self._usage)
         self._computer = Computer(self._cores, settings.gups, self._usage, stack)

@@ -8,6 +8,7 @@ frames arrive, and a backlog is pulled task by task and shared out afresh on eve
 Leases only steer work. Nothing here can change a result.
 """
 
+import itertools
 import math
 import statistics
 from collections import defaultdict
@@ -31,6 +32,7 @@ from slicefarm.coordinator.core.leases.rows import WaitingRows
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.engine.estimates import LAST_LAYER
 from slicefarm.model.messages import Task
+from slicefarm.model.speed import Speed
 
 _KEEPING_UP = 0.8
 """A worker keeps up with a scan if it needs at most this share of the time left. Being quicker gains nothing."""
@@ -60,11 +62,16 @@ def schedule(scans: list[Scan], fleet: Fleet, task_rows: int | None) -> list[Gra
     by_id = {scan.id: scan for scan in scans}
     loads = {worker: Load(worker, by_id) for worker in fleet.healthy_workers()} if waiting else {}
     grants = list[Grant]()
-    for scan in scans[: max((place + 1 for place, scan in enumerate(scans) if scan in waiting), default=0)]:
+    speeds = [load.worker.report.speed for load in loads.values()] or [Speed(math.inf)]
+    backlog_s = {
+        s: speeds[0].adding_s(s.settings, len(rows), s.ready_angles) / len(speeds) for s, rows in waiting.items()
+    }
+    for scan in itertools.takewhile(lambda _: backlog_s, scans):
+        backlog_s.pop(scan, None)
         deal = _Deal(scan, [(loads[worker], lease) for worker, lease in held[scan.id]], fleet.link_bytes_per_s())
         if scan in waiting and any(load.ready_s < scan.arrival.left_s + LOOKAHEAD_S for load in loads.values()):
             takers = [loads[worker] for worker in _takers(scan, fleet, waiting[scan])]
-            grants += deal.share_out(waiting[scan], takers, task_rows, scan is scans[-1])
+            grants += deal.share_out(waiting[scan], takers, task_rows, sum(backlog_s.values()))
         deal.add_to_loads()
     return grants
 
@@ -112,9 +119,9 @@ class _Deal:
             load.add(self._scan, self._ready_s[load], work_s - self._ready_s[load])
 
     def share_out(
-        self, rows: WaitingRows, takers: list[Load], fixed_rows: int | None, is_last: bool
+        self, rows: WaitingRows, takers: list[Load], fixed_rows: int | None, later_s: float
     ) -> Iterator[Grant]:
-        """The last scan's tasks shrink as it runs out. Any other's uneven end is filled by the next one."""
+        """`later_s` is each worker's part of the later scans' backlog. Tasks shrink as the whole queue runs out."""
         scan, settings, least_bytes = self._scan, self._settings, task_bytes(self._settings, 1)
         takers = [load for load in takers if self._room_bytes(load) >= least_bytes]
         if not takers:
@@ -128,7 +135,7 @@ class _Deal:
             unit_s = self._costs(load).summing_s(unit, settings.angles)
             while units and rows and (free_s := self._free_s(load, ahead_s[load])) > 0:
                 affordable = int(_LONGEST_TASK * settings.deadline_s / unit_s)
-                worth_fetching = min(_GROUP_ROWS // unit, units // (1 + is_last), affordable)
+                worth_fetching = min(_GROUP_ROWS // unit, int(units + later_s / unit_s) // 2, affordable)
                 wanted = unit * min(units, most // unit, max(1 + int(free_s / unit_s), worth_fetching))
                 if (room_bytes := self._room_bytes(load)) < least_bytes:
                     break

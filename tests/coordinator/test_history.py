@@ -187,19 +187,19 @@ async def test_readers_of_a_manifest_that_is_out_of_reach_share_one_attempt(monk
     assert len(attempts) == 1
 
 
-async def test_a_name_that_many_await_is_read_once_and_is_no_longer_free_once_it_is_taken():
+async def test_names_that_many_await_are_read_once_together_and_are_no_longer_free_once_taken():
     stage = with_history()
     async with leading(stage) as term:
-        reads, header = [], term.history.header
+        reads, headers = [], term.history.headers
 
-        async def counted(name):
-            reads.append(name)
+        async def counted(names):
+            reads.append(sorted(names))
             await asyncio.sleep(0)
-            return await header(name)
+            return await headers(names)
 
-        term.history.header = counted
+        term.history.headers = counted
         for _ in range(2):
-            assert await asyncio.gather(*(term.entry("a/soon") for _ in range(80))) == [None] * 80
-        assert reads == ["a/soon"]
+            assert await asyncio.gather(*map(term.entry, 40 * ["a/soon", "b/soon"])) == [None] * 80
+        assert reads == [["a/soon", "b/soon"]]
         term.farm.catalog.accept(Stage().accept("a/soon", TINY))
         assert "a/soon" not in term.farm.catalog.free_names and await term.entry("a/soon")

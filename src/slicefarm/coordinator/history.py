@@ -20,9 +20,6 @@ class History:
         self._catalog, self._ledger = catalog, ledger
         self._searched: dict[tuple[int, str | None], tuple[int, str]] = {}
 
-    async def header(self, name: str) -> Header | None:
-        return (await self.headers([name])).get(name)
-
     async def headers(self, names: list[str]) -> dict[str, Header]:
         """Of those that exist or were deleted, in the same order."""
         held = {name: entry for name in names if (entry := self._catalog.entry(name))}

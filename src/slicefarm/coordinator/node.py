@@ -132,6 +132,8 @@ class _Coordinator:
                 except Problem as problem:
                     if problem.status != 503 or not (term := await self._own_term_for(request)):
                         raise
+            elif len(self._config.coordinators) > 1 and not term.fence.probably_leads:
+                raise unavailable("This coordinator has probably lost the lead.")  # Waiting would cost a connection.
             try:
                 response = await handler(term, request)
             except Problem as problem:

@@ -1,11 +1,12 @@
 """The shell around the state machine, for as long as this coordinator leads: its clock, its writes and its waiters."""
 
 import asyncio
+import contextvars
 import logging
 import random
 import time
 from collections.abc import Callable, Set
-from weakref import WeakKeyDictionary, WeakValueDictionary
+from weakref import WeakKeyDictionary
 
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.manifests import MANIFEST_MISSING, ManifestReader
@@ -64,7 +65,8 @@ class Term:
         self._next_write = asyncio.Event()
         self._being_written: list[Write] = []
         self._waiters = Waiters()
-        self._finding: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+        self._sought: set[str] = set()
+        self._finding: asyncio.Task[list[Entry] | Problem] | None = None
         self._loading: dict[str, asyncio.Task[Scan | Problem]] = {}
         self._loaders = asyncio.Semaphore(_LOADS_AT_ONCE)
         self._looking: dict[Scan, asyncio.Event] = {}
@@ -116,17 +118,26 @@ class Term:
     async def entry(self, name: str) -> Entry | None:
         """None if the name is free. It stays so until the caller next waits."""
         catalog = self.farm.catalog
-        if (entry := catalog.entry(name)) or name in catalog.free_names:
-            return entry
-        async with self._finding.setdefault(name, asyncio.Lock()):  # Or the header could change while it is read.
-            if (entry := catalog.entry(name)) or name in catalog.free_names:
-                return entry
-            if header := await self.history.header(name):
-                return catalog.enter(name, header)
-            catalog.free_names[name] = None
-            if len(catalog.free_names) > _MOST_FREE_NAMES:
-                del catalog.free_names[next(iter(catalog.free_names))]
-            return None
+        while not (entry := catalog.entry(name)) and name not in catalog.free_names:
+            self._sought.add(name)
+            if not self._finding or self._finding.done():  # It is no one group's call, and outlasts those who leave.
+                self._finding = asyncio.create_task(self._find(), context=contextvars.Context())
+            if isinstance(found := await asyncio.shield(self._finding), Problem):
+                raise Problem(found.status, found.code, found.detail, found.extra)
+        return entry
+
+    async def _find(self) -> list[Entry] | Problem:
+        """Looks up all names that are sought. Only one runs at a time, or a header could change while it is read."""
+        catalog = self.farm.catalog
+        names, self._sought = [name for name in self._sought if name not in catalog.free_names], set()
+        try:
+            headers = await self.history.headers(names)
+        except Problem as problem:
+            return problem
+        for oldest in list(catalog.free_names)[:-_MOST_FREE_NAMES]:
+            del catalog.free_names[oldest]
+        catalog.free_names.update(dict.fromkeys(name for name in names if name not in headers))
+        return [catalog.enter(name, header) for name, header in headers.items()]
 
     async def scan(self, name: str) -> Scan:
         """Raises 404 or 410. A scan that is not in memory is read, which raises a 503 if that fails."""

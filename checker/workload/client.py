@@ -40,7 +40,7 @@ class Access(msgspec.Struct, frozen=True):
 
 class Client:
     def __init__(self, http: aiohttp.ClientSession, access: Access, history: History) -> None:
-        self.history, self.endpoints = history, access.endpoints
+        self.history, self.access, self.endpoints = history, access, access.endpoints
         self.ingest: dict[str, list[str]] = {}
         self.links: dict[str, str] = {}
         """The last link to a slice that each token was given."""

@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable
 from checker.history import Reference
 from checker.workload.client import Client
 from checker.workload.detector import Detector, Fate
-from checker.workload.readers import browse, probe_slices, probe_status, read_everything
+from checker.workload.readers import browse, probe_apart, read_everything
 from checker.workload.scans import Scan, noisy_scan, uneven_scan
 
 FINISH_WITHIN_S = 60.0
@@ -37,8 +37,7 @@ class Workload:
                 await self._detector(canary).run_untidily("complete")
                 limit.reschedule(None)
                 readers = [
-                    background.create_task(probe_status(self.client, canary)),
-                    background.create_task(probe_slices(self.client, canary)),
+                    background.create_task(probe_apart(self.client, canary)),
                     background.create_task(browse(self.client, self.scans, self._fork(), READS_PER_S)),
                 ]
                 async with asyncio.TaskGroup() as detectors:

@@ -3,11 +3,12 @@
 import asyncio
 import itertools
 import random
+import threading
 from collections.abc import Callable, Sequence
 from typing import TypeVar
 
 from checker.history import Fetch
-from checker.workload.client import RETRY_PAUSE_S, Client
+from checker.workload.client import RETRY_PAUSE_S, Client, connect
 from checker.workload.scans import Remake, Scan
 from slicefarm.model.api import ScanStatus
 
@@ -53,6 +54,26 @@ async def _read_something(client: Client, scan: Scan | Remake, rng: random.Rando
             await client.status(url, scan.name)
         case "publications":
             await client.publications(url, scan.name, rng.choice([0, row]))
+
+
+async def probe_apart(client: Client, scan: Scan) -> None:
+    """The probes have a thread and connections of their own, so that they time the cluster and not the checker.
+
+    In an outage hundreds of other requests each need a TLS handshake, which holds up the main loop for a second.
+    """
+    over = threading.Event()
+
+    async def probe() -> None:
+        async with connect(client.access, client.history) as own, asyncio.TaskGroup() as group:
+            probes = [group.create_task(each(own, scan)) for each in (probe_status, probe_slices)]
+            await asyncio.to_thread(over.wait)
+            for each in probes:
+                each.cancel()
+
+    try:
+        await asyncio.to_thread(asyncio.run, probe())
+    finally:
+        over.set()
 
 
 async def probe_status(client: Client, scan: Scan) -> None:

@@ -25,6 +25,9 @@ class SettledTerm:
     async def scan(self, name):
         return self.farm.catalog.in_memory(self.farm.catalog.header(name).id)
 
+    def act(self):
+        pass
+
     async def settle(self):
         pass
 

@@ -198,10 +198,10 @@ class Auditor:
     async def _audit(self, scan: Scan, kept: dict[str, set[str]] | None = None) -> Outcome:
         """If the scan is whole, `kept` is filled with what each store holds after the drops."""
         began, kept = scan.header, {} if kept is None else kept
-        await self._term.settle()
+        if began.ended and not scan.compacted:
+            await self._term.settle()  # After that no store can add a frame.
         await self._term.look_for_frames(scan)
         records = scan.blobs
-        await self._term.settle()
         listings, all_listed = await self._list(scan.id)
         fleet, blob_bytes, nodes = self._farm.fleet, scan.blob_bytes, self._stores.nodes
         running = not began.ended or self._farm.catalog.users_of(scan)
@@ -231,7 +231,9 @@ class Auditor:
             kept |= {store: listed.sound.difference(repairs.drops.get(store, ())) for store, listed in listings.items()}
         self._note_layout(scan, began, repairs, kept)
         recomputing = self._farm.restoring.audited(scan, source, lost, unreachable, lender)
-        await self._term.settle()
+        self._term.act()
+        if repairs.copies or any(repairs.drops.values()):
+            await self._term.settle()
         all_dropped = await self._drop(scan.id, repairs.drops, listings) and not repairs.unproven
         copied = await self._copy(scan.id, repairs.copies[:_COPIES_A_ROUND], blob_bytes, streams=len(listings))
 

@@ -13,6 +13,7 @@ describe it as it is.
 - [frame-codec](frame-codec.md): How frames are packed, row by row.
 - [serving-bands](serving-bands.md): A frame's way from a store to the engine.
 - [data-path](data-path.md): Where the CPU went at 839 MB/s.
+- [cpu-of-a-scan](cpu-of-a-scan.md): Where a Kestrel scan's CPU goes with layers and TLS, and what was taken off.
 - [store-overload](store-overload.md): How a busy store puts earlier scans first.
 - [store-gate](store-gate.md): Giving turns before bodies cross, and never resending what only waits.
 - [store-front](store-front.md): A store's own HTTP server, and threads against processes.

@@ -48,7 +48,7 @@ the bytes for a noisy frame and 0.014 for the recorded EIGER2 one. The store pay
 | Our LZ4 blocks, then `imagecodecs` to unshuffle the frame | 4.4 | 58 | Too slow to give to bridges |
 | **Both in C, block by block** | 2.3 | 8 | Bridges use it too, and need that library no more |
 
-A library call for each 8 kB block was not tried: it would give up the GIL a thousand times a frame.
+A call from Python for each 8 kB block was not tried: it would give up the GIL a thousand times a frame. Our C loop [later](cpu-of-a-scan.md#what-lost-or-was-not-built) came to call liblz4.
 
 ## Wrong guesses
 

@@ -66,14 +66,14 @@ class Figures(msgspec.Struct, frozen=True):
         return "\n".join([title, *(f"{case}: {text}" for case, text in steps.items())])
 
 
-class _Watch(dict[str, float]):
+class Watch(dict[str, float]):
     def __call__(self, what: str, step: Callable[..., object], *arguments: object) -> None:
         began = time.monotonic()
         step(*arguments)
         self[what] = time.monotonic() - began
 
 
-def _command(*arguments: object) -> str:
+def command(*arguments: object) -> str:
     argv = [sys.executable, "-m", "slicefarm", *map(str, arguments)]
     done = subprocess.run(argv, capture_output=True, text=True)
     if done.returncode:
@@ -85,32 +85,34 @@ def _shape_flags(angles: int, rows: int, columns: int) -> list[object]:
     return ["--angles", angles, "--rows", rows, "--columns", columns]
 
 
-def _by_cli(trial: Trial, own_name: str) -> _Watch:
-    settings, scan, watch = trial.settings, f"cli/{own_name}", _Watch()
+def _by_cli(trial: Trial, own_name: str) -> Watch:
+    settings, scan, watch = trial.settings, f"cli/{own_name}", Watch()
 
-    def command(*arguments: object) -> str:
-        return _command(*arguments, "--cluster", trial.cluster)
+    def on_cluster(*arguments: object) -> str:
+        return command(*arguments, "--cluster", trial.cluster)
 
     shape, centre = _shape_flags(settings.angles, settings.rows, settings.columns), ["--center", settings.center]
-    live = command("simulate", *shape, "--fps", 300, "--scan", f"{scan}-live")
+    live = on_cluster("simulate", *shape, "--fps", 300, "--scan", f"{scan}-live")
     watch["live tail"] = float(re.findall(r"final ([\d.]+) s", live)[-1])
     with tempfile.TemporaryDirectory(dir=trial.file.parent) as out:
-        watch("reconstruct", _command, "reconstruct", trial.file, *centre, "--out", f"{out}/volume.npy")
-        watch("submit", command, "submit", trial.file, *centre, "--scan", scan)
-        watch("no centre", command, "submit", trial.file, "--scan", f"{scan}-search")
-        watch("export", command, "export", scan, f"{out}/volume.h5")
-        watch("re-run", command, "rerun", scan, f"{own_name}-again", "--filter", "hann")
-        watch("sweep", command, "sweep", scan, "--width", _SWEEP_WIDTH, "--step", _SWEEP_STEP, "--out", f"{out}/sweep")
+        watch("reconstruct", command, "reconstruct", trial.file, *centre, "--out", f"{out}/volume.npy")
+        watch("submit", on_cluster, "submit", trial.file, *centre, "--scan", scan)
+        watch("no centre", on_cluster, "submit", trial.file, "--scan", f"{scan}-search")
+        watch("export", on_cluster, "export", scan, f"{out}/volume.h5")
+        watch("re-run", on_cluster, "rerun", scan, f"{own_name}-again", "--filter", "hann")
+        watch(
+            "sweep", on_cluster, "sweep", scan, "--width", _SWEEP_WIDTH, "--step", _SWEEP_STEP, "--out", f"{out}/sweep"
+        )
     with Client.from_file(trial.cluster) as client:
         client.open(f"{scan}-given-up", settings)
-    watch("cancel", command, "cancel", f"{scan}-given-up")
-    watch("archive", command, "archive", scan)
-    watch("delete", command, "delete", scan)
+    watch("cancel", on_cluster, "cancel", f"{scan}-given-up")
+    watch("archive", on_cluster, "archive", scan)
+    watch("delete", on_cluster, "delete", scan)
     return watch
 
 
-def _by_requests(trial: Trial, api: Client | PlainHttp, scan: str, wrong: list[str]) -> _Watch:
-    settings, watch = trial.settings, _Watch()
+def _by_requests(trial: Trial, api: Client | PlainHttp, scan: str, wrong: list[str]) -> Watch:
+    settings, watch = trial.settings, Watch()
     centers = settings.known_center + np.arange(-_SWEEP_WIDTH, _SWEEP_WIDTH + _SWEEP_STEP, _SWEEP_STEP)
 
     def send(name: str, frames: list[Frame]) -> None:
@@ -169,23 +171,23 @@ def _until(done: Callable[[], bool]) -> None:
     raise Problem(504, "timeout", f"Gave up after {_TIMEOUT_S} s.")
 
 
-def _trial(cluster: Path, file: Path, shape: tuple[int, int, int]) -> Trial:
+def made_up_trial(cluster: Path, file: Path, shape: tuple[int, int, int]) -> Trial:
     center = (shape[2] - 1) / 2
-    _command("simulate", *_shape_flags(*shape), "--out", file)
-    _command("reconstruct", file, "--center", center, "--out", f"{file}.npy")
+    command("simulate", *_shape_flags(*shape), "--out", file)
+    command("reconstruct", file, "--center", center, "--out", f"{file}.npy")
     with open_scan(file, Choices(center=center)) as source:
         frames = [(k, i, read_frame(source, k, i)) for k in FRAME_KINDS for i in range(source.settings.count(k))]
         return Trial(cluster, file, source.settings, frames, np.load(f"{file}.npy"))
 
 
 def _measure(flags: argparse.Namespace) -> Figures:
-    runs, wrong = defaultdict[str, list[_Watch]](list), list[str]()
+    runs, wrong = defaultdict[str, list[Watch]](list), list[str]()
     for shape in flags.shapes:
         with contextlib.ExitStack() as stack:
             folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="slicefarm-", dir=flags.data_in)))
             plan = LocalPlan(worker_cores=2, archive_dir=folder / "archive")
             cluster = stack.enter_context(local_cluster(folder / "cluster", plan))
-            trial = _trial(cluster, folder / "scan.h5", _SHAPES[shape])
+            trial = made_up_trial(cluster, folder / "scan.h5", _SHAPES[shape])
             apis = {"client": stack.enter_context(Client.from_file(cluster)), "HTTP": PlainHttp(cluster)}
             for repeat in range(flags.repeats):
                 runs[f"{shape}, CLI"].append(_by_cli(trial, f"run-{repeat}"))

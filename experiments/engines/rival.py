@@ -15,7 +15,8 @@ _LARGEST = {"float": None, "integer": LARGEST_FILTERED}
 
 
 class RivalSum:
-    def __init__(self, settings: ScanSettings, rows: int, threads: Threads) -> None:
+    def __init__(self, settings: ScanSettings, rows: int, threads: Threads, first: int = 0) -> None:
+        self.band = range(first, first + rows)
         self._settings, self.projections = settings, 0
         self._exposures = no_references(rows, settings.columns)
         self._sum = ImageSum(settings, rows, threads.instruction_set, _LARGEST[os.environ["RIVAL_ENGINE"]])

@@ -3,4 +3,4 @@
 from experiments.engines.rival import RivalSum
 from slicefarm import engine
 
-engine.RunningSum = engine.reference.RunningSum = RivalSum
+engine.RunningSum = engine.reference.RunningSum = engine.sweeps.RunningSum = RivalSum

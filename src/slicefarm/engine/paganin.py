@@ -54,7 +54,7 @@ class Retrieval:
         return lines.reshape(-1, ones.shape[1])
 
     def _filtered(self, frames: np.ndarray, field: FlatField) -> tuple[np.ndarray, np.ndarray]:
-        frames = readable(frames)
+        frames, step = readable(frames), math.ceil(len(frames) / self._threads.count)
 
         def retrieve(rows: range, band: slice, counted: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
             dark, gain, ceiling = field.part(band)
@@ -67,7 +67,7 @@ class Retrieval:
                     name, frames[some, band], *tables, rows.start - band.start, readings[some], lines[some]
                 )
 
-            self._threads.share(run, len(frames))
+            self._threads.map(run, [slice(first, first + step) for first in range(0, len(frames), step)])
             return lines, readings
 
         parts = zip(*itertools.starmap(retrieve, self._stretches), strict=True)

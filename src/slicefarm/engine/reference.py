@@ -9,7 +9,7 @@ import numpy as np
 from slicefarm.engine.chosen import ReadBand
 from slicefarm.engine.full_turn import check_geometry
 from slicefarm.engine.running_sum import RunningSum, sum_bytes
-from slicefarm.engine.sweeps import Sums, sweep_sums
+from slicefarm.engine.sweeps import Sums
 from slicefarm.engine.threads import Threads
 from slicefarm.model.errors import invalid
 from slicefarm.model.recipe import Flaws, Sweep
@@ -36,10 +36,7 @@ def reconstruct(
     if rows.step != 1 or not 0 <= rows.start <= rows.stop <= settings.slices:
         raise invalid(f"Cannot reconstruct {rows}. Choose consecutive rows from 0 to {settings.slices - 1}.")
     check_geometry(settings)
-    for some in _batches(settings, rows):
-        _feed(running := RunningSum(settings, len(some), threads, some.start), settings, read_band)
-        yield from _slices(running, len(some), threads, on_flaws)
-        del running  # Before the next one is allocated.
+    yield from _slices(settings, read_band, threads, rows, None, on_flaws)
 
 
 def reconstruct_sweep(
@@ -48,35 +45,34 @@ def reconstruct_sweep(
     """Yields one row's slice for each of the sweep's numbers, in order. The settings' own is not used."""
     settings = sweep.applied_to(settings)
     read_once = read_band if settings.margin_rows else functools.cache(read_band)
-    for batch in _batches(settings, range(len(sweep.numbers))):
-        _feed(running := sweep_sums(settings, sweep, batch, threads), settings, read_once)
-        yield from _slices(running, len(batch), threads, on_flaws)
-        del running
+    yield from _slices(settings, read_once, threads, range(len(sweep.numbers)), sweep, on_flaws)
 
 
-def _feed(running: Sums, settings: ScanSettings, read_band: ReadBand) -> None:
-    band = running.band
-    for kind in FRAME_KINDS:
-        for indices in _pieces(range(settings.count(kind)), max(1, READ_BYTES // (len(band) * settings.row_bytes))):
-            frames = read_band(kind, indices, band)
-            if len(frames) != len(indices):
-                raise invalid(f"Asked for {len(indices)} {kind} from {indices.start} on, but got {len(frames)}.")
-            running.add(kind, frames)
-
-
-def _slices(running: Sums, count: int, threads: Threads, on_flaws: OnFlaws | None) -> Iterator[np.ndarray]:
-    with ThreadPoolExecutor(threads.count) as inverters:
-        for rows in _pieces(range(count), threads.count):
-            for row, image in zip(rows, inverters.map(running.slice, rows), strict=True):
-                if on_flaws:
-                    on_flaws(running.flaws(row))
-                yield image
-
-
-def _batches(settings: ScanSettings, slices: range) -> Iterator[range]:
+def _slices(
+    settings: ScanSettings, read: ReadBand, threads: Threads, slices: range, sweep: Sweep | None, told: OnFlaws | None
+) -> Iterator[np.ndarray]:
     """Each batch reads its margins anew, which is worth up to four times the memory."""
-    rows = max(4, SUM_BYTES // sum_bytes(settings, 1) // settings.bin**2 // 4 * 4)
-    return _pieces(slices, max(rows, min(4 * rows, 4 * settings.margin_rows)))
+    usual = max(4, SUM_BYTES // sum_bytes(settings, 1) // settings.bin**2 // 4 * 4)
+    for batch in _pieces(slices, max(usual, min(4 * usual, 4 * settings.margin_rows))):
+        sums = _fed(Sums(settings, batch, threads, sweep), settings, read)
+        with ThreadPoolExecutor(threads.count) as inverters:
+            for some in _pieces(range(len(batch)), threads.count):
+                images = [inverters.submit(RunningSum.slice, *sums.at(index)) for index in some]
+                for index, image in zip(some, images, strict=True):
+                    if told:
+                        told(RunningSum.flaws(*sums.at(index)))
+                    yield image.result()
+        del sums  # Before the next are allocated.
+
+
+def _fed(sums: Sums, settings: ScanSettings, read_band: ReadBand) -> Sums:
+    at_once = max(1, READ_BYTES // (len(sums.band) * settings.row_bytes))
+    for kind in FRAME_KINDS:
+        for indices in _pieces(range(settings.count(kind)), at_once):
+            if len(frames := read_band(kind, indices, sums.band)) != len(indices):
+                raise invalid(f"Asked for {len(indices)} {kind} from {indices.start} on, but got {len(frames)}.")
+            sums.add(kind, frames)
+    return sums
 
 
 def _pieces(whole: range, size: int) -> Iterator[range]:

@@ -12,10 +12,9 @@ from msgspec.structs import replace
 
 from slicefarm.engine.angles import cos_sin
 from slicefarm.engine.saturation import declared_ceiling
-from slicefarm.engine.threads import Threads
 from slicefarm.model.scan import ScanSettings
 
-_PASS_PIXELS = 1 << 17
+_PASS_PIXELS = 1 << 18
 _MOST_COUNTS = 2**32 - 256
 """The greatest uint32 that a float32 holds."""
 
@@ -23,9 +22,9 @@ _MOST_COUNTS = 2**32 - 256
 class Resampler:
     """Makes the lines of `rows`, which are numbered as slices are, from frames that hold the detector's rows `band`."""
 
-    def __init__(self, settings: ScanSettings, rows: range, band: range, threads: Threads) -> None:
+    def __init__(self, settings: ScanSettings, rows: range, band: range) -> None:
         size, columns = settings.bin, settings.columns // settings.bin
-        self._raw, self._rows, self._threads = settings, rows, threads
+        self._raw, self._rows = settings, rows
         cos, sin = (float(some[0]) for some in cos_sin(np.array([float(settings.tilt_deg)])))
         self._slope, self._middle = sin / cos, (columns - 1) / 2
         self.scale = cos / size
@@ -64,13 +63,8 @@ class Resampler:
             return frames
         lines = np.empty((len(frames), len(self._rows), self.settings.columns), self.settings.dtype)
         step = max(1, _PASS_PIXELS // (frames.shape[1] * frames.shape[2]))
-
-        def resample(share: slice) -> None:
-            for start in range(share.start, share.stop, step):
-                some = slice(start, min(start + step, share.stop))
-                lines[some] = self._resampled(frames[some])
-
-        self._threads.share(resample, len(frames))
+        for start in range(0, len(frames), step):
+            lines[start : start + step] = self._resampled(frames[start : start + step])
         return lines
 
     @np.errstate(all="ignore")

@@ -15,6 +15,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 from slicefarm.engine.beam_change import BeamChange
 from slicefarm.engine.flat_field import FlatField
 from slicefarm.engine.medians import middle, running_median, scatter
+from slicefarm.engine.threads import Threads
 from slicefarm.model.scan import ScanSettings
 
 PARTS = 7
@@ -59,7 +60,7 @@ class Stripes:
                 self._counts[self._part_of[self._seen], :, 0] += good[self._seen]
                 self._seen += 1
 
-    def factors(self, centers: np.ndarray) -> np.ndarray:
+    def factors(self, centers: np.ndarray, threads: Threads) -> np.ndarray:
         """What to multiply the transmission by, as (part, sum, column), for centres that are (centre, row).
 
         One part stands for all."""
@@ -70,11 +71,8 @@ class Stripes:
         if self._splits == 1:
             return exp(-steady).reshape(1, -1, steady.shape[-1])
         means, reach = _means(*self._sums).swapaxes(0, 1), round(reach * self._strength)
-        each = [
-            own + _unsteady(row - own, reach, center)
-            for some, rows in zip(centers, steady, strict=True)
-            for center, row, own in zip(some, means, rows, strict=True)
-        ]
+        sums = [(center, row) for center in range(len(centers)) for row in range(len(means))]
+        each = threads.map(lambda at: steady[at] + _unsteady(means[at[1]] - steady[at], reach, centers[at]), sums)
         return exp(-np.stack(each, axis=1))
 
     def by_projection(self, factors: np.ndarray) -> Iterator[tuple[int, np.ndarray]]:

@@ -63,7 +63,7 @@ class RunningSum:
         lines = range(max(0, first - margin), min(settings.slices, first + rows + margin))
         self._own = slice(first - lines.start, first - lines.start + rows)
         """Among the lines, which also have the margins that phase retrieval needs."""
-        self._resampler = Resampler(settings, lines, self.band, threads)
+        self._resampler = Resampler(settings, lines, self.band)
         self._centers = self._resampler.centers(np.array(centers if len(centers) else [settings.known_center], float))
         """(centre, line)"""
         settings = self._resampler.settings
@@ -288,7 +288,7 @@ class RunningSum:
     def _cancel(self, stripes: Stripes, field: FlatField) -> FlatField:
         """Multiplies every projection by the stripes' factors: those to come through the gain, and those that are
         already in the sum by adding, at each of their angles, a projection of the factors alone."""
-        factors, good = stripes.factors(self._centers), self._screen.good
+        factors, good = stripes.factors(self._centers, self._threads), self._screen.good
         if self._retrieval:
             factors = self._retrieval.blurred(factors).reshape(len(factors), *field.gain.shape)
         ones = np.where(np.isnan(field.gain), field.gain, np.float32(1))

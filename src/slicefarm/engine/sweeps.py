@@ -1,47 +1,31 @@
-"""The sums of a sweep's slices."""
+"""The sums of some of a result's slices, which are consecutive ones or those of a sweep."""
 
 import numpy as np
 
-from slicefarm.engine.rounding import Rounded
 from slicefarm.engine.running_sum import RunningSum
 from slicefarm.engine.threads import Threads
-from slicefarm.model.recipe import Flaws, Sweep
+from slicefarm.model.recipe import Sweep
 from slicefarm.model.scan import FrameKind, ScanSettings
 
 
-class SettingSums:
-    """One detector row under several settings. They share the frames, and each takes the margins that it needs."""
+class Sums:
+    """`slices` are numbered as in the whole volume, or as in the sweep. `settings` have all the detector's rows."""
 
-    def __init__(self, each: list[ScanSettings], threads: Threads, first: int) -> None:
-        self._sums = [RunningSum(one, 1, threads, first) for one in each]
-        self.band = max((running.band for running in self._sums), key=len)
+    def __init__(self, settings: ScanSettings, slices: range, threads: Threads, sweep: Sweep | None = None) -> None:
+        if not sweep:
+            self._parts = [RunningSum(settings, len(slices), threads, slices.start)]
+        elif not sweep.setting:
+            centers = sweep.centers[slices.start : slices.stop]
+            self._parts = [RunningSum(settings, 1, threads, sweep.row // settings.bin, centers)]
+        else:  # Each value needs a sum of its own, with the margins that suit it.
+            each = (settings.changed({sweep.setting: sweep.values[index]}) for index in slices)
+            self._parts = [RunningSum(one, 1, threads, sweep.row // settings.bin) for one in each]
+        self.band = max((part.band for part in self._parts), key=len)
 
     def add(self, kind: FrameKind, frames: np.ndarray) -> None:
-        for running in self._sums:
-            running.add(kind, frames[:, running.band.start - self.band.start :][:, : len(running.band)])
+        for part in self._parts:
+            part.add(kind, frames[:, part.band.start - self.band.start :][:, : len(part.band)])
 
-    def slice(self, index: int) -> np.ndarray:
-        return self._sums[index].slice(0)
-
-    def final(self, index: int) -> Rounded:
-        return self._sums[index].final(0)
-
-    def estimate(self, index: int) -> Rounded:
-        return self._sums[index].estimate(0)
-
-    def preview(self, index: int) -> tuple[np.ndarray, int]:
-        return self._sums[index].preview(0)
-
-    def flaws(self, index: int) -> Flaws:
-        return self._sums[index].flaws(0)
-
-
-Sums = RunningSum | SettingSums
-
-
-def sweep_sums(settings: ScanSettings, sweep: Sweep, slices: range, threads: Threads) -> Sums:
-    """`settings` are those of `Sweep.applied_to`, with all the detector's rows."""
-    numbers, first = sweep.numbers[slices.start : slices.stop], sweep.row // settings.bin
-    if not sweep.setting:
-        return RunningSum(settings, 1, threads, first, numbers)
-    return SettingSums([settings.changed({sweep.setting: number}) for number in numbers], threads, first)
+    def at(self, index: int) -> tuple[RunningSum, int]:
+        """The sum that has this one of its slices, and the slice's place there."""
+        return (self._parts[index], 0) if self._parts[1:] else (self._parts[0], index)

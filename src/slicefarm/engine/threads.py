@@ -1,15 +1,16 @@
 """The cores that sums are computed on."""
 
-import itertools
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from typing import Self
+from typing import Self, TypeVar
 
 from slicefarm.engine import _native
 from slicefarm.engine.sums_memory import SumsMemory
 from slicefarm.model.errors import invalid
 
 MAX_THREADS = 4096
+_In = TypeVar("_In")
+_Out = TypeVar("_Out")
 
 
 def instruction_sets() -> list[str]:
@@ -41,13 +42,12 @@ class Threads:
             raise RuntimeError("These threads have been closed")
         return team
 
-    def share(self, work: Callable[[slice], object], items: int) -> None:
-        """Gives each core its share of so many items, for work that is not the team's."""
-        count = min(self.count, items)
-        shares = [slice(k * items // count, (k + 1) * items // count) for k in range(count)]
+    def map(self, work: Callable[[_In], _Out], items: Sequence[_In]) -> list[_Out]:
+        """On as many cores, for work in Python that mostly does without the interpreter's lock."""
+        if min(self.count, len(items)) < 2:
+            return list(map(work, items))
         with ThreadPoolExecutor(self.count) as pool:
-            others = pool.map(work, shares[1:])
-            list(itertools.chain(map(work, shares[:1]), others))  # The caller takes the first itself.
+            return list(pool.map(work, items))
 
     def __enter__(self) -> Self:
         return self

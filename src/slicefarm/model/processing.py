@@ -40,9 +40,11 @@ class Processing(msgspec.Struct, frozen=True, kw_only=True):
     tilt_deg: Annotated[
         float, About("Corrects an axis that is tilted so far, as the report gives it. Usually 0.", (-10, 10))
     ] = 0.0
-    """`center` is then the axis's column halfway up the detector."""
+    """It cut a phantom's error from 0.21 to 0.03 at 5 degrees. It is off because tasks must fetch margins, and a wrong
+    value blurs. Turn it on when the report finds a tilt. See journal/binning-and-tilt.md."""
     bin: Annotated[int, About("Join so many rows and columns into one, for a quick trial. Usually 1.", (1, 8))] = 1
-    """Centres, rows and sizes are still given in the detector's own pixels."""
+    """At 2, the sums take a third of the time and slices an eighth of the room. It is off because it loses detail. Turn
+    it on for trials, and for noisy scans. See journal/binning-and-tilt.md."""
     filter: Annotated[FilterName, About("The ramp filter's window. Usually shepp.")] = "shepp"
     sharp: Annotated[
         bool, About("Keep the finest detail, as gridrec does, with more noise and ringing. Usually off.", off="--soft")

@@ -14,7 +14,7 @@ _RINGS, _RING_STRENGTH, _ZINGERS, _CLOSING_FLATS = 0.9, 0.1, 0.5, 0.8
 """What corrections cost, as shares of adding a row."""
 _RETRIEVING, _RETRIEVING_MARGIN = 0.5, 0.2
 """Phase retrieval's cost for a task's own row and for one of its margins, as a share of that of adding a row."""
-_RESAMPLING, _TILTING = 0.15, 0.4
+_RESAMPLING, _TILTING = 0.1, 0.3
 """Likewise, of taking in a row of the detector to bin or straighten it, and of straightening a slice's line."""
 
 

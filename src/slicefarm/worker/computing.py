@@ -17,7 +17,7 @@ from slicefarm.blobs.bands import unpack_bands
 from slicefarm.blobs.heap import warm_heap
 from slicefarm.engine import RunningSum, Threads
 from slicefarm.engine.rounding import Rounded
-from slicefarm.engine.sweeps import Sums, sweep_sums
+from slicefarm.engine.sweeps import Sums
 from slicefarm.model.messages import Usage
 from slicefarm.model.recipe import Flaws
 from slicefarm.model.scan import ScanSettings
@@ -67,18 +67,18 @@ class Computer:
 
     def final_slice(self, job: Job[Pixels], row: int) -> Rounded:
         """Any thread may call this, once the job is summed."""
-        return self._sums[job].final(row - job.task.start)
+        return RunningSum.final(*self._sums[job].at(row - job.task.start))
 
     def estimate(self, job: Job[Pixels], row: int) -> Rounded:
         """Any thread may call this, once the job has projections. It waits for a chunk that is being added."""
-        return self._sums[job].estimate(row - job.task.start)
+        return RunningSum.estimate(*self._sums[job].at(row - job.task.start))
 
     def flaws(self, job: Job[Pixels], row: int) -> Flaws:
-        return self._sums[job].flaws(row - job.task.start)
+        return RunningSum.flaws(*self._sums[job].at(row - job.task.start))
 
     def preview(self, job: Job[Pixels], row: int) -> tuple[NDArray[np.float32], int]:
         """Any thread may call this. It waits for a chunk that is being added to this sum, but for no other."""
-        return self._sums[job].preview(row - job.task.start)
+        return RunningSum.preview(*self._sums[job].at(row - job.task.start))
 
     async def reserve(self, size_bytes: int) -> None:
         """Makes this much memory ready for sums, and half as much for buffers. Adding goes on meanwhile."""
@@ -93,9 +93,8 @@ class Computer:
         self.speed = Speed(latest if before == math.inf else before + _MOST_WEIGHT * (latest - before), self._cap)
 
     def _new_sum(self, job: Job[Pixels]) -> Sums:
-        if sweep := job.scan.sweep:
-            return sweep_sums(job.scan.detector, sweep, job.task.rows, self._threads)
-        return RunningSum(job.scan.detector, len(job.task.rows), self._threads, job.first_slice)
+        slices = job.task.rows if job.scan.sweep else job.scan.whole_slices(job.task)
+        return Sums(job.scan.detector, slices, self._threads, job.scan.sweep)
 
     def _add(self, chunk: ComputeChunk[Pixels], frames: Future[NDArray[np.generic]], updates: float) -> float:
         """Returns how long it took."""

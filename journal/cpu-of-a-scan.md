@@ -88,6 +88,8 @@ Twice the streams gain 4% or less.
 ## Still missed
 
 - **Small frames.** With 24,000 a second offered, three stores saved 19,017 to 19,459, and in 0.6.0 18,906 to 19,867. The aim is 20,000. A frame costs 360 microseconds, and the profile is flat.
+  The process that owns the disk is full, and the other three are half idle. On another machine, three runs gave 16,911, 18,607 and 21,367. Gathering for half or twice as long,
+  waiting for 16 frames and shedding connections sooner each gave 19,100 to 20,800, which is inside that range, so none was kept.
 - **`reconstruct`** of 3000 x 32 x 2048 took 3.7 to 4.1 s of user time on that machine, and 3.7 to 3.9 in 0.6.0. A third of its CPU is spreading samples, whose stores nearly all
   straddle two cache lines. Putting eight rows side by side in the grid would align them, but every user of the grid would change.
 

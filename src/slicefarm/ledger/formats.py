@@ -13,8 +13,9 @@ from slicefarm.model.paths import is_dir
 
 log = logging.getLogger(__name__)
 
-FOLDER_FORMAT = 3
-"""Format 1 lacks the packs in which stores keep their blobs, and format 2 the lines inside them."""
+FOLDER_FORMAT = 4
+"""Format 1 lacks the packs in which stores keep their blobs, format 2 the lines inside them, and format 3 the
+slices whose nibbles are swapped."""
 STAMP_FILE = "format"
 
 

@@ -43,3 +43,11 @@ def test_workers_hear_at_once_when_a_window_opens():
         stage.farm.changed.clear()
         stage.wait(0.1)
     assert held and "w0" in stage.farm.changed
+
+
+def test_the_first_worker_of_a_team_to_have_slices_gets_only_its_own_part_of_the_window():
+    stage = Stage(workers=4, link_mb_s=100)
+    scan = stage.accept("g/a", settings(columns=256, angles=1000))
+    stage.workers = {name: {"waiting_bytes": {scan.id: (0, 1e9 * (name == "w0"))}} for name in stage.workers}
+    stage.wait(0.3)
+    assert stage.farm.fleet.windows_of(scan).returning == pytest.approx(BUDGET_MB * 1e6 / 4)

@@ -47,4 +47,5 @@ def blobs_a_read(unpacked_bytes: int) -> int:
 
 
 def slices_per_batch(slice_bytes: int) -> int:
-    return min(MOST_BLOBS, max(1, SMALL_BYTES // slice_bytes))
+    """They pack to about a quarter."""
+    return min(MOST_BLOBS, max(1, 4 * SMALL_BYTES // slice_bytes))

@@ -36,7 +36,8 @@ def grant_windows(scans: Sequence[Scan], fleet: Fleet) -> dict[str, Windows]:
 
     def window_bytes(scan: Scan, way: int) -> float:
         sizes, budget = waiting[scan.id, way], 0 if fleet.meters.link_is_shared else way
-        workers = sum(map(bool, sizes)) or len(sizes) or 1
+        # A team's sums end together, and the first few to say so must not set the window of all.
+        workers = (not way and sum(map(bool, sizes))) or len(sizes) or 1
         granted = max(left_bytes[budget] / workers, float(flows[way] < _FULL * rates[way]))
         left_bytes[budget] = max(0, left_bytes[budget] - math.fsum(sizes))
         return granted

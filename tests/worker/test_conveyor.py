@@ -157,7 +157,7 @@ def test_an_awaited_slice_passes_packed_ones_and_a_closed_window_and_goes_alone(
     assert conveyor.next_send().job.scan.id == "a"
 
 
-@pytest.mark.parametrize(("columns", "batches"), [(2048, [[15], [14], [8]]), (180, [[15, 14], [8, 7, 9, 6]])])
+@pytest.mark.parametrize(("columns", "batches"), [(2048, [[15], [14], [8]]), (360, [[15, 14], [8, 7, 9, 6]])])
 def test_small_slices_return_in_batches_and_awaited_ones_take_no_others(columns, batches):
     conveyor = conveyor_with({"a": range(41)}, awaited=[14, 15])
     (job,) = conveyor.jobs.values()

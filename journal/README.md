@@ -77,6 +77,7 @@ describe it as it is.
 - [rings](rings.md): Removing rings while the scan runs.
 - [phase-retrieval](phase-retrieval.md): Paganin's filter on tasks that hold only some rows.
 - [consistency-check](consistency-check.md): Checking a scan against its own frames.
+- [binning-and-tilt](binning-and-tilt.md): Binning for quick trials, and correcting a tilted axis.
 - [alignment](alignment.md): Telling which motor to move, and naming a lean along the beam.
 - [beamline-troubles](beamline-troubles.md): Slits, things that do not turn, outliers, moving stripes and wrong optics.
 

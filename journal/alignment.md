@@ -34,7 +34,25 @@ one, two rows at the pin's tip made `changing_sample` of its wrong angles.
 | 3 degrees are named | 4 | 8 | 2 | 4 | 5 | 1 | 0, and 7 `motion` |
 | A creep along the axis is taken for a lean | 0 | 0 | 0 | 0 | 1 | 0 | 0 |
 
-In a wide sample the far parts rise by many times their own size, so no first-order rule holds. That is still `motion`.
+In a wide sample the far parts rise by many times their own size, so no first-order rule holds. Such a scan only fails to mirror, as one does whose sample
+creeps along the axis. Telling them apart would take many rows of two opposite frames on one worker. So both get `unmirrored`, which names the causes, and neither is called `motion`.
+
+## A tilt that hides
+
+Once phantoms were really turned, a tilt of 1 degree was reported as anything from -0.86 to 1.02. A row cuts a tilted sample aslant, and has more of it on the side where it widens.
+Its centre of mass is then that of the axis at the height z + I'(z) / M, with the row's mass M and its second moment I. For a ball that is zero at every z.
+So the line is fitted to those heights, with I' from the checked rows. The table has the least and the greatest of ten reports of 1 degree, for 128 to 640 columns.
+
+| Rows, and the sample's height in views | Before | With the heights | And no figure if they span under half of the rows |
+|---|---|---|---|
+| 512, 3 | 0.97 to 1.01 | 0.99 to 1.02 | The same |
+| 256, 3 | 0.88 to 1.02 | 0.99 to 1.06 | The same |
+| 512, 1 | 0.76 to 1.00 | 0.99 to 1.23 | The same |
+| 256, 1.2 | 0.33 to 0.98 | 1.00 to 2.12, and one unknown | 1.00 to 1.07, and three unknown |
+| 64, 3 | -0.86 to 0.93 | -0.51 to 1.09, and two unknown | 0.98 to 1.09, and four unknown |
+
+Correcting only the centres of mass left half of the short samples as they were, since mirror images follow the outline in the same way. A sample wider than the view has no
+moments. With flat grains its tilt was 0.53 to 1.20, which is not mended.
 
 ## When it is ready
 

@@ -31,7 +31,17 @@ Three wrong guesses about it:
 - That a good match is the true one. A bare half acquisition's smooth difference matched 36 columns off. A far rival now stands if the difference fits it too.
 - That it is unbiased. With steps of 2 degrees it was 2.7 columns off in some rows. A near rival now stands unless the views' sum shows a still part.
 
-A tube around a featureless or very faint sample can still win, since nothing is seen to turn. The report then advises a sweep, not that centre.
+Round and faint samples were still captured, and I took that for too little signal. But the differences of every faint sample that I looked at matched the true centre clearly.
+The stripe stood because the differences "fitted" it: they are empty around a stripe in the air. A far rival must now also leave no more of them without a mirror image.
+Comparing only correlations was simpler, and put a bare half acquisition 29 columns off.
+
+Where nothing turns, no test can tell a still tube from a turning one. If much of the picture has no mirror image about the winner, the best match in narrower windows about the bulk is taken,
+always with a doubt that names both. That assumes that the sample is inside. It made one right answer in 240 wrong, by taking a stripe near the middle.
+
+| 240 new scans, round or faint, behind stripes or a furnace | Off by over a column, with no doubt | With a doubt | Right, with a doubt |
+|---|---|---|---|
+| 0.6.0 | 24 | 2 | 43 |
+| Now | 2 | 5 | 51 |
 
 ## Outliers
 

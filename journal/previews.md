@@ -57,3 +57,24 @@ takes over only when it has nearly caught up. With both changes, at a load of ab
 | Warm | 3.0, 2.7, 2.5 | 5.5, 4.0, 3.9 | 5.1, 4.2, 4.5 |
 | Closing flats | 4.5, 3.5, 4.6 | 6.1, 4.5, 5.6 | 4.0, 3.9, 5.1 |
 | No centre | 3.5, 3.7, 3.7 | 6.0, 5.6, 4.9 | 5.4, 4.2, 5.1 |
+
+## Why it was slow
+
+| Cause | Change | Gain by itself |
+|---|---|---|
+| A preview kept its core's turn while it waited for a store and the leader, behind slices on a full link | Up to 64 are under way, and only their computing takes turns | With a first, slower form of the next: 2.6 to 2.0 s when warm, and 5.6 to 2.7 without a centre |
+| A sketch was made at full width, and then reduced eightfold | Its columns are joined first | 18 to 5.6 ms of a core. Filling a `bin` with copies of the row took 14 |
+| After closing flats, the sum uses up the staged projections, so each row's sketch fetched them again | The sum is kept, and only what it lacks is sketched | 5.4 to about 2 s |
+
+Blending the two by their counts was 7% off, because a sketch gives a narrow gap's weight to its edges. So the sketch is given all the angles, and is fed only the later ones.
+Cropping the sum's spectrum would spare the full inversion, but that is under a core-second for 128 rows of 1,024 columns, and was not built.
+
+These are the seconds to a whole overview, in turn with 0.6.0. The detector, two stores, the link and three workers shared five cores of a machine at a load of 25 to 60.
+
+| Scan | 0.6.0 | Now | Now, in two earlier runs by itself |
+|---|---|---|---|
+| Warm | 2.4, 2.7, 3.2 | 1.8, 3.0, 2.9 | 1.7, 1.0 |
+| Closing flats | 3.6, 4.0, 7.6 | 2.6, 3.8, 3.5 | 2.2, 1.8 |
+| No centre | 3.4, 6.2, 6.5 | 1.7, 6.0, 4.2 | 1.7, 1.4 |
+
+It took 0.3 to 0.65 of the same scan's tail, and so follows the cores that are to be had. The aim of 2 s was met in 7 runs of 15.

@@ -319,6 +319,7 @@ _FAULTS: dict[str, tuple[Callable[[Made], Made], set[str]]] = {
     "blocked views": (lambda s: s.but(spoil=_pillar), {"blocked_views"}),
     "a centre 3 pixels off": (lambda s: s.but(given_px=3), {"wrong_center"}),
     "a tilt of 2 degrees": (lambda s: s.but(tilt_deg=2), {"tilt"}),
+    "a tilt of 1 degree over 512 rows": (lambda s: s.but(rows=512, tilt_deg=1), {"tilt"}),
 }
 FAULTY = {
     **_FAULTS,

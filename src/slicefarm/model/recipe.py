@@ -11,7 +11,7 @@ from slicefarm.model.phase import check_optics
 from slicefarm.model.processing import QUANTITIES, Changes, drop_repeats, given, merged
 from slicefarm.model.report import Report
 from slicefarm.model.scan import FRAME_KINDS, MAX_SIDE, FrameKind, ScanSettings, slot
-from slicefarm.model.selection import Run, runs, runs_of
+from slicefarm.model.selection import Run, numbers_of, runs, runs_of
 from slicefarm.model.wedges import missing_wedges, widens_a_gap
 
 SOFTWARE = f"slicefarm {importlib.metadata.version('beamline-slice-dispatcher')}"
@@ -54,7 +54,7 @@ class LeftOut(msgspec.Struct, frozen=True):
 
     @property
     def frames(self) -> list[int]:
-        return [index for first, last in self.runs for index in range(first, last + 1)]
+        return numbers_of(self.runs)
 
     def join(self, other: "LeftOut") -> "LeftOut":
         both = self.runs if self.runs == other.runs else runs_of(self.frames + other.frames)

@@ -21,6 +21,10 @@ def runs_of(numbers: Iterable[int]) -> tuple[Run, ...]:
     return tuple((run[0][1], run[-1][1]) for run in (list(group) for _, group in groups))
 
 
+def numbers_of(some: Iterable[Run]) -> list[int]:
+    return [number for first, last in some for number in range(first, last + 1)]
+
+
 def runs(numbers: Iterable[int]) -> str:
     """Such as `3, 70 to 74`. A long list is cut short."""
     found = runs_of(numbers)

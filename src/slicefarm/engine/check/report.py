@@ -2,7 +2,7 @@
 
 import math
 import statistics
-from collections import defaultdict
+from collections import Counter
 from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
@@ -14,7 +14,7 @@ from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import Flaws, Origin
 from slicefarm.model.report import Code, Estimate, Finding, Report, RowCheck, Runs, Symptom, partner_rows
 from slicefarm.model.scan import ScanSettings
-from slicefarm.model.selection import runs, runs_of
+from slicefarm.model.selection import numbers_of, runs, runs_of
 
 _KNOWN_WITHIN = 1.0
 """In columns. A centre that is less sure is not reported."""
@@ -122,7 +122,8 @@ def report_of(checks: Collection[RowCheck], settings: ScanSettings, slices: rang
     if lean_deg := lean_deg if sound else None:
         detail = f"The axis leans by about {lean_deg:+.1f} degrees along the beam, so parts of the sample rise and fall"
         of_axis.append(Finding("lean", f"{detail} as it turns, and are blurred. Correct the stage's pitch."))
-    if blocked := _common([check.blocked for check in checks]):
+    votes = Counter(index for check in checks for index in numbers_of(check.blocked))
+    if blocked := runs_of(index for index, count in votes.items() if 3 * count >= len(checks)):
         findings.append(_blocked(blocked))
     return Report(
         center=None if center is None else round(center, 2),
@@ -154,7 +155,7 @@ def listing_frames(report: Report, flaws: Flaws, slices: int, origin: Origin | N
     findings = [finding for finding in report.findings if finding.code != "blocked_views"]
     for finding in (finding for finding in report.findings if finding.code == "blocked_views"):
         gone = {index for some in flaws.left_out if some.kind == "projections" for index in some.frames}
-        if kept := [index for index in _indexes(finding.projections) if index not in gone]:
+        if kept := [index for index in numbers_of(finding.projections) if index not in gone]:
             findings.append(_blocked(numbered(kept)))
     for some in flaws.left_out:
         projections = numbered(some.frames) if some.kind == "projections" else ()
@@ -184,14 +185,10 @@ def _notes(checks: Collection[RowCheck], sound: bool) -> Iterator[str]:
 
 def _blocked(projections: Runs) -> Finding:
     detail = (
-        f"The view is blocked, the beam is weak or the sample is missing in projections {runs(_indexes(projections))}, "
+        f"The view is blocked, the beam is weak or the sample is missing in projections {runs(numbers_of(projections))}, "
         "counting from 0. Expect streaks, unless you leave them out with --skip-projections."
     )
     return Finding("blocked_views", detail, projections)
-
-
-def _indexes(projections: Runs) -> list[int]:
-    return [index for first, last in projections for index in range(first, last + 1)]
 
 
 def _symptoms(checks: Collection[RowCheck]) -> Iterator[Finding]:
@@ -209,20 +206,6 @@ def _symptoms(checks: Collection[RowCheck]) -> Iterator[Finding]:
         if sizes and counts:
             told = True
             yield Finding(code, words.format(statistics.median_low(sizes.values())))
-
-
-def _common(runs_by_row: list[Runs]) -> Runs:
-    """The projections that a third of the rows list."""
-    changes: defaultdict[int, int] = defaultdict(int)
-    for first, last in (run for own in runs_by_row for run in own):
-        changes[first] += 1
-        changes[last + 1] -= 1
-    votes, edges = 0, list[int]()
-    for index in sorted(changes):
-        votes += changes[index]
-        if (3 * votes >= len(runs_by_row)) != len(edges) % 2:
-            edges.append(index)
-    return tuple((first, stop - 1) for first, stop in zip(edges[::2], edges[1::2], strict=True))
 
 
 def _is_known(estimate: Estimate) -> bool:

@@ -36,7 +36,7 @@ The stripe stood because the differences "fitted" it: they are empty around a st
 Comparing only correlations was simpler, and put a bare half acquisition 29 columns off.
 
 Where nothing turns, no test can tell a still tube from a turning one. If much of the picture has no mirror image about the winner, the best match in narrower windows about the bulk is taken,
-always with a doubt that names both. That assumes that the sample is inside. It made one right answer in 240 wrong, by taking a stripe near the middle.
+always with a doubt that names both. That assumes that the sample is inside. It can also spoil a right answer, as it did by 20 columns once in 240, by taking a stripe near the middle.
 
 | 240 new scans, round or faint, behind stripes or a furnace | Off by over a column, with no doubt | With a doubt | Right, with a doubt |
 |---|---|---|---|

@@ -183,12 +183,12 @@ def _notes(checks: Collection[RowCheck], sound: bool) -> Iterator[str]:
         yield "Something in view does not turn and is not in the flats, such as a stripe or a tube. It draws rings."
 
 
-def _blocked(projections: Runs) -> Finding:
+def _blocked(some: Runs) -> Finding:
     detail = (
-        f"The view is blocked, the beam is weak or the sample is missing in projections {runs(numbers_of(projections))}, "
+        f"The view is blocked, the beam is weak or the sample is missing in projections {runs(numbers_of(some))}, "
         "counting from 0. Expect streaks, unless you leave them out with --skip-projections."
     )
-    return Finding("blocked_views", detail, projections)
+    return Finding("blocked_views", detail, some)
 
 
 def _symptoms(checks: Collection[RowCheck]) -> Iterator[Finding]:

@@ -39,9 +39,9 @@ class Archiver:
         except Problem as problem:
             if self._farm.archive_troubles.get(scan.id) != problem.detail:
                 log.warning("Cannot archive %r yet. %s", scan.name, problem, extra={"event": "archive_failing"})
-            self._farm.archive_troubles[scan.id] = problem.detail
+            self._farm.archiving_tried(scan.id, problem.detail)
             return False
-        self._farm.archive_troubles.pop(scan.id, None)
+        self._farm.archiving_tried(scan.id)
         return True
 
     def has_checked(self, header: Header) -> bool:
@@ -53,7 +53,7 @@ class Archiver:
         self._checked.pop(header.id, None)
         self._inherited.pop(header.id, None)
         if header.phase == "deleted":
-            self._farm.archive_troubles.pop(header.id, None)
+            self._farm.archiving_tried(header.id)
 
     async def _copy_some(self, scan: Scan, checked: set[str]) -> None:
         left = {slot: record for slot, record in scan.records.items() if slot not in checked}

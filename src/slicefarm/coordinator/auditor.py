@@ -218,15 +218,15 @@ class Auditor:
             return Outcome(again_in_s=0, at_risk=None)  # Deleted meanwhile.
 
         lost, unreachable = ([s for s in slots if s != MANIFEST_SLOT] for slots in (repairs.lost, repairs.unreachable))
-        if repairs.holders.pop(MANIFEST_SLOT, None) or MANIFEST_SLOT in repairs.lost + repairs.unreachable:
-            scan.compacted = False  # It returns to the ledger, and is written anew once all else is repaired.
-        for slot, holders in repairs.holders.items():
-            scan.remember(slot, replace(records[slot], holders=holders))
+        manifest_too = (
+            bool(repairs.holders.pop(MANIFEST_SLOT, None)) or MANIFEST_SLOT in repairs.lost + repairs.unreachable
+        )
+        moved = {slot: replace(records[slot], holders=holders) for slot, holders in repairs.holders.items()}
+        self._farm.copies_moved(scan, moved, manifest_too, awaits_a_store=bool(repairs.waiting))
         if began.ended:
             self._farm.catalog.compact(scan)
         else:
             self._farm.catalog.save_records(scan, repairs.holders)
-        self._farm.audits.awaits_a_store |= bool(repairs.waiting)
         if repairs.whole:
             kept |= {store: listed.sound.difference(repairs.drops.get(store, ())) for store, listed in listings.items()}
         self._note_layout(scan, began, repairs, kept)

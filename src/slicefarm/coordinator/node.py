@@ -107,7 +107,8 @@ class _Coordinator:
         )
         term = Term(farm, fence, self._ledger, stores, self._loader.began_at)
         auditor = Auditor(term, stores)
-        self._term, farm.roll_call = term, self._roll_caller.latest
+        farm.roll_called(self._roll_caller.latest)
+        self._term = term
         try:
             await run_together(
                 term.keep_writing(),

@@ -64,12 +64,10 @@ class Prober:
         workers = farm.fleet.link_users()[: _WORKERS_A_STORE * len(tier)]
         stores = dict(zip((worker.report.boot for worker in workers), itertools.cycle(tier)))
         order = LinkProbe(secrets.token_hex(8), probe, fetching, returning, stores)
-        farm.probes.answers, farm.fleet.link_probe = (answers := dict[str, Probed]()), order
-        for worker in workers:
-            worker.has_news = True
-        farm.changed.update(stores)
+        farm.link_probe_changed(order)
+        answers = farm.probes.answers
         await self._term.until(order.id, lambda: len(answers) == len(stores), probe.seconds + _GRACE_S)
-        farm.fleet.link_probe = None
+        farm.link_probe_changed(None)
         if 2 * len(answers) <= len(stores):
             raise unavailable(f"Only {len(answers)} of {len(stores)} workers answered.")
         return joint_rate(answers.values())

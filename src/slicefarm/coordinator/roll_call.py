@@ -51,7 +51,7 @@ class RollCaller:
             coordinators = [self._name, *(name for name in could_lead if could_lead[name])]
             self.latest = RollCall(self._name, coordinators, serving, voters or len(config.ledgers))
             if farm := leading():
-                farm.roll_call = self.latest
+                farm.roll_called(self.latest)
             await asyncio.sleep(_EVERY_S)
 
     async def _ask(self, nodes: Sequence[Node], kind: type[T]) -> dict[str, T]:

@@ -140,9 +140,9 @@ class Scrubber:
             return
         if trouble:
             self._complaints.add("Cannot keep two copies in the archive", trouble)
-            farm.archive_troubles[scan.id] = trouble
+            farm.archiving_tried(scan.id, trouble)
         elif not only:
-            farm.archive_troubles.pop(scan.id, None)
+            farm.archiving_tried(scan.id)
             if not scan.header.archived_twice:
                 farm.catalog.change_header(scan, archived_twice=True)
         if not lost and scan.name in farm.losses.lost:

@@ -58,7 +58,7 @@ class Term:
         self._manifests, self.salvage = ManifestReader(stores), Salvage(farm.fleet, stores)
         self._complaints = Complaints(log)
         self._over = False
-        farm.unix_s = time.time()
+        farm.clock_advanced(time.time())
         self._write_due = asyncio.Event()
         self._change_due = asyncio.Event()
         self._settling = 0
@@ -176,7 +176,7 @@ class Term:
             self.farm.audits.add(scan_id, repair=True)
         finally:
             del self._loading[entry.name]
-        scan.last_frame_s = self.farm.fleet.now_s
+        self.farm.scan_loaded(scan)
         self.act()
         return scan
 
@@ -255,7 +255,7 @@ class Term:
         while True:
             await asyncio.sleep(tick_s := _TICK_HOLDS * fleet.hold_s)
             elapsed_s, last = time.monotonic() - last, time.monotonic()
-            self.farm.unix_s += elapsed_s
+            self.farm.clock_advanced(elapsed_s)
             if self.fence.probably_leads:
                 self.farm.time_passed(min(elapsed_s, tick_s + _LONGEST_DELAY_S))
                 self.act()

@@ -54,11 +54,8 @@ async def hear_preview(term: Term, preview: Preview) -> None:
 
 
 async def hear_probe(term: Term, answer: tuple[str, str, Probed]) -> None:
-    (probe_id, boot, probed), farm = answer, term.farm
-    if farm.fleet.link_probe and farm.fleet.link_probe.id == probe_id:
-        farm.probes.answers[boot] = probed
-        farm.changed.add(probe_id)
-        term.act()
+    term.farm.link_probe_answered(*answer)
+    term.act()
 
 
 CALLS: dict[str, tuple[type, Callable[[Term, Any], Awaitable[object]]]] = {

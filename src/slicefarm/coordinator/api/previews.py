@@ -73,7 +73,7 @@ async def _have_made(term: Term, scan: Scan, rows: Sequence[int], size: int | No
         return scan.published(row) or scan.header.phase != "active" or _fitting(term, scan, row, side, since_s)
 
     if (rows := [row for row in rows if not is_ready(row)]) and scan.can_be_sketched and not scan.previews.stand_ins:
-        scan.previews.stand_ins = await _stand_ins(term, scan)
+        farm.stand_ins_found(scan, await _stand_ins(term, scan))
     for row in farm.previews_requested(scan, rows, side):
         await term.until((scan.id, row), lambda row=row: is_ready(row), deadline - time.monotonic())  # type: ignore[misc]
 

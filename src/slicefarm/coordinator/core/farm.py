@@ -32,7 +32,17 @@ from slicefarm.coordinator.core.upkeep.restoring import Restoring
 from slicefarm.model.api import ClusterStatus, ScanStatus
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.model.messages import Preview, Result, StoreOrders, StoreReport, WorkerOrders, WorkerReport
+from slicefarm.model.messages import (
+    LinkProbe,
+    Preview,
+    Probed,
+    Result,
+    StandIns,
+    StoreOrders,
+    StoreReport,
+    WorkerOrders,
+    WorkerReport,
+)
 from slicefarm.model.recipe import CenterSearch, Rerun
 from slicefarm.model.records import PATIENT_ORDER, Header, Record
 from slicefarm.model.scan import ScanSettings
@@ -59,7 +69,7 @@ class Farm:
         self.tails_s = 0.0
         """The sum of those of the completed scans."""
         self.unix_s = 0.0
-        """The shell advances it, through pauses too, so that tails can be timed across takeovers."""
+        """It advances through pauses too, so that tails can be timed across takeovers."""
         self.logbook, self.roll_call = Logbook(catalog, lambda: self.unix_s), RollCall()
         self._errors_logged = 0
         self._leasing = Leasing(catalog, self.fleet, config, self.changed, self.notes, self.counters)
@@ -86,6 +96,10 @@ class Farm:
         """Those that are past their deadlines, and still run."""
         running = ((scan, scan.header.saved_at) for scan in self.catalog.open.values())
         return [s.name for s, at in running if at is not None and self.unix_s - at > s.settings.deadline_s]
+
+    def clock_advanced(self, by_s: float) -> None:
+        """Unlike `time_passed`, this counts the time for which the leader was paused. It starts from the Unix epoch."""
+        self.unix_s += by_s
 
     def time_passed(self, elapsed_s: float) -> None:
         held_up = any(scan.reads_archive or scan.blocked for scan in self.catalog.open.values())
@@ -182,6 +196,12 @@ class Farm:
             self.catalog.change_header(scan, archive="asked")
             self.audits.add(scan.id)
 
+    def archiving_tried(self, scan_id: str, trouble: str | None = None) -> None:
+        if trouble:
+            self.archive_troubles[scan_id] = trouble
+        else:
+            self.archive_troubles.pop(scan_id, None)
+
     def scan_archived(self, scan: Scan) -> None:
         """Every blob was checked in the archive."""
         if scan.header.phase != "deleted":
@@ -201,6 +221,33 @@ class Farm:
         if running := {w.report.name for w in fleet.workers.values() if fleet.is_running(w)}.intersection(workers):
             raise Problem(409, "conflict", f"{min(running)!r} is running. Drain it and stop it first.")
         self.logbook.retire(workers)
+
+    def roll_called(self, roll_call: RollCall) -> None:
+        self.roll_call = roll_call
+
+    def link_probe_changed(self, order: LinkProbe | None) -> None:
+        """One has begun, or with None has ended. Its answers gather in `probes.answers`."""
+        self.fleet.link_probe = order
+        if order:
+            self.probes.answers = {}
+            self._leasing.wake([self.fleet.workers[boot] for boot in order.stores])
+
+    def link_probe_answered(self, probe_id: str, boot: str, probed: Probed) -> None:
+        if self.fleet.link_probe and self.fleet.link_probe.id == probe_id:
+            self.probes.answers[boot] = probed
+            self.changed.add(probe_id)
+
+    def scan_loaded(self, scan: Scan) -> None:
+        """Its silence counts from now."""
+        scan.last_frame_s = self.fleet.now_s
+
+    def copies_moved(self, scan: Scan, records: Mapping[str, Record], manifest_too: bool, awaits_a_store: bool) -> None:
+        """An audit has found these new holders."""
+        if manifest_too:
+            scan.compacted = False  # It returns to the ledger, and is written anew once all else is repaired.
+        for slot, record in records.items():
+            scan.remember(slot, record)
+        self.audits.awaits_a_store |= awaits_a_store
 
     def frames_seen(self, scan: Scan, records: Mapping[str, Record]) -> None:
         """These records are in the ledger."""
@@ -348,6 +395,9 @@ class Farm:
                 self._leasing.wake(makers)
             coming += [row] if makers else []
         return coming
+
+    def stand_ins_found(self, scan: Scan, stand_ins: StandIns | None) -> None:
+        scan.previews.stand_ins = stand_ins
 
     def preview_stored(self, preview: Preview) -> None:
         if scan := self.catalog.open.get(preview.scan_id):

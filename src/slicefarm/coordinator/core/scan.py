@@ -1,29 +1,22 @@
-"""What the coordinator knows of one scan: its records, and what follows from them."""
+"""A scan as the leader schedules it: its records, and what is known only in memory and goes with a takeover."""
 
-from collections.abc import Collection, Mapping
-
-from msgspec.structs import replace
+from collections.abc import Mapping
 
 from slicefarm.coordinator.core.arrival import Arrival
-from slicefarm.coordinator.core.checks import Checks
 from slicefarm.coordinator.core.leases.failures import Failures
 from slicefarm.coordinator.core.measuring.packing import Packing
 from slicefarm.coordinator.core.previews import Previews
-from slicefarm.coordinator.core.unsaved import Unsaved
-from slicefarm.model.api import Publication, ScanState, ScanStatus
-from slicefarm.model.blanks import blank_digest, skipping_blanks
+from slicefarm.coordinator.core.scan_records import ScanRecords
 from slicefarm.model.messages import Task
-from slicefarm.model.processing import DEFAULT_TOLERANCE
-from slicefarm.model.recipe import SOFTWARE, CenterSearch, Flaws, Origin, Recipe, warnings_about
-from slicefarm.model.records import MANIFEST_SLOT, Header, Record, inputs_digest
-from slicefarm.model.report import Report
-from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings, group_of, slot
+from slicefarm.model.recipe import Origin
+from slicefarm.model.records import Header, Record
+from slicefarm.model.scan import ScanSettings
 
 _DISORDER_S = 2.0
 """Frames can be saved this far out of order, above all a scan's first ones, which wait for new connections."""
 
 
-class Scan:
+class Scan(ScanRecords):
     def __init__(
         self,
         name: str,
@@ -32,31 +25,9 @@ class Scan:
         records: Mapping[str, Record],
         origin: Origin | None = None,
     ) -> None:
-        self.name, self.header, self.origin = name, header, origin
-        self.declared = self._settings = settings
-        self.blanks: set[int] = set()
-        """The positions of its own frames of zeros."""
-        self._skipping: tuple[int, str] | None = None
-        """How many blanks its settings were worked out for, and by which engine's rule."""
-        self.search: CenterSearch | None = None
+        super().__init__(name, header, settings, records, origin)
         self.searchers: dict[str, float] = {}
         """When each worker, by its boot, was asked to find the centre."""
-        self.source: Scan | None = None
-        """The scan whose frames a re-run uses, for as long as it needs them."""
-        self.lender: Scan | None = None
-        """Likewise, the scan whose flats and darks it uses in place of the source's."""
-        self.flaws = Flaws()
-        self.checks = Checks()
-        self.records: dict[str, Record] = {}
-        self.compacted = False
-        """These very records are in its manifest."""
-        self.unsaved = Unsaved(settings, has_frames=not origin)
-        self.feed: list[tuple[int, Record]] = []
-        """Frames by position, in the order heard of. Workers follow it with a cursor."""
-        self.publications: list[Publication] = []
-        self.unpublished = set(range(settings.slices))
-        self.inputs: str | None = None
-        """Known once every frame is saved."""
         self.last_frame_s = 0.0
         self.blocked_at: int | None = None
         """How many slices it had when it was last seen to get nowhere."""
@@ -66,76 +37,16 @@ class Scan:
         self.previews = Previews()
         self.failures = Failures()
         self.frame_packing, self.slice_packing = Packing(), Packing()
-        self._borrowed: list[dict[int | None, int]] = []
-        """For each of its `sources`, the positions here by those there."""
-        for place, record in sorted(records.items(), key=lambda item: item[1].seq):
-            self.remember(place, record)
         self.arrival = Arrival(settings.fps, len(self.unsaved))
 
     @property
-    def settings(self) -> ScanSettings:
-        """As declared, but with a centre that was searched for and is in the ledger, and skipping frames of zeros."""
-        if self.blanks and self.header.skips_blanks and self._skipping != (len(self.blanks), self.header.engine):
-            centered = replace(self.declared, center=self._settings.center)
-            self._settings = skipping_blanks(centered, self.blanks, self.header.skips_lone_blanks)
-            self._skipping = len(self.blanks), self.header.engine
-        return self._settings
-
-    @property
-    def id(self) -> str:
-        return self.header.id
-
-    @property
-    def group(self) -> str:
-        return group_of(self.name)
-
-    @property
-    def size_bytes(self) -> float:
-        """About how much one copy takes. Until the scan has ended, that includes what is still to come."""
-        settings, ended = self.settings, self.header.ended
-        if self.header.archive == "done":
-            return 0
-        frames = 0 if self.origin else settings.frames - ended * len(self.unsaved)
-        slices = len(self.publications) if ended else settings.slices
-        return frames * settings.frame_bytes + slices * settings.packed_slice_bytes
-
-    @property
-    def blobs(self) -> dict[str, Record]:
-        """A copy of its records, with that of its manifest if that is a blob."""
-        return self.records | ({MANIFEST_SLOT: self.header.manifest} if self.header.manifest else {})
-
-    @property
-    def blob_bytes(self) -> int:
-        """Of the largest."""
-        return max(self.settings.frame_bytes, self.settings.slice_bytes)
+    def reason(self) -> str | None:
+        """Why it has failed, or will once it has all its frames."""
+        return super().reason or self.failures.verdict
 
     @property
     def blocked(self) -> bool:
         return self.blocked_at == len(self.publications)
-
-    @property
-    def sources(self) -> list["Scan"]:
-        return [scan for scan in (self.source, self.lender) if scan]
-
-    @property
-    def reads_archive(self) -> bool:
-        return any(scan.header.archive == "done" for scan in self.sources)
-
-    @property
-    def waits(self) -> bool:
-        """For frames or for its centre, so that no worker can finish."""
-        return bool(self.unsaved) or self.settings.center is None
-
-    @property
-    def ready_angles(self) -> int:
-        """How many projections can be added in order, with no gap before them."""
-        if self.settings.center is None:
-            return 0
-        return max(0, self.unsaved.first_position - self.settings.position("projections", 0))
-
-    @property
-    def saved_projections(self) -> int:
-        return self.settings.angles - self.unsaved.count_from(self.settings.position("projections", 0))
 
     @property
     def can_be_sketched(self) -> bool:
@@ -159,123 +70,5 @@ class Scan:
     def _lacks_references(self) -> bool:
         return self.unsaved.first_position < self.settings.position("projections", 0)
 
-    def remember(self, place: str, record: Record) -> None:
-        """Takes in a new record, or new holders for a known one."""
-        known = place in self.records
-        self.records[place], self.compacted = record, False
-        if (position := self.unsaved.position(place)) is not None:
-            self.feed.append((position, record))
-            if not known and record.digest == blank_digest(self.declared.rows, self.declared.row_bytes):
-                self.blanks.add(position)
-            self.unsaved.strike(position)
-            if not known and not self.unsaved:
-                self.inputs = inputs_digest(self.records[frame] for frame in self.declared.frame_slots())
-        elif not known:
-            row = int(place.removeprefix("slices/"))
-            self.unpublished.remove(row)
-            self.publications.append(Publication(record.seq, row, record.digest))
-            if record.flaws:
-                self.flaws = Flaws.total([self.flaws, record.flaws])
-
-    def was_declared_as(self, settings: ScanSettings) -> bool:
-        """`flats_last` is only a hint. A sender that began before slices were rounded now has another default."""
-        if self.header.predates_rounding and settings.tolerance == DEFAULT_TOLERANCE:
-            settings = replace(settings, tolerance=0.0)
-        if self.header.predates_rounding and settings.slice_width is None:
-            settings = replace(settings, slice_width=self.declared.slice_width)
-        return replace(self.declared, flats_last=settings.flats_last) == settings
-
-    def borrow_frames(self, source: "Scan", lender: "Scan | None" = None) -> None:
-        assert self.origin
-        self.source, self.lender, first = source, lender, self.settings.position("projections", 0)
-        slots = self.origin.frame_slots(self.settings)
-        frames = [(lender if lender and here < first else source, place) for here, place in enumerate(slots)]
-        self._borrowed = [
-            {scan.unsaved.position(place): here for here, (owner, place) in enumerate(frames) if owner is scan}
-            for scan in self.sources
-        ]
-        self.inputs = inputs_digest(owner.records[place] for owner, place in frames)
-
-    def frames_after(self, cursor: int) -> tuple[list[tuple[int, Record]], int]:
-        """The feed from this cursor on, and the next cursor.
-
-        A re-run follows its sources' feeds, as repair moves copies. Its cursor has 32 bits for each.
-        """
-        if not self.source:
-            return self.feed[cursor:], len(self.feed)
-        frames, next_cursor = list[tuple[int, Record]](), 0
-        for shift, scan, here in zip((0, 32), self.sources, self._borrowed, strict=False):
-            frames += (
-                (here[there], record) for there, record in scan.feed[(cursor >> shift) % 2**32 :] if there in here
-            )
-            next_cursor += len(scan.feed) << shift
-        return frames, next_cursor
-
-    def use_found_center(self) -> None:
-        if self.search and self.settings.center is None:
-            self._settings = replace(self.settings, center=self.search.center)
-
-    def published(self, row: int) -> Record | None:
-        return self.records.get(slot("slices", row))
-
     def needs(self, task: Task) -> bool:
         return not self.unpublished.isdisjoint(task.rows)
-
-    @property
-    def state(self) -> ScanState:
-        phase = self.header.phase
-        assert phase != "deleted"
-        return phase if phase != "active" else "acquiring" if self.unsaved else "reconstructing"
-
-    def missing_frames(self, lost: Collection[str] = ()) -> dict[FrameKind, list[int]]:
-        lacking = {*self.unsaved, *lost}
-        indexes = {kind: range(self.settings.count(kind)) for kind in FRAME_KINDS if lacking}
-        missing = {kind: [i for i in indexes[kind] if slot(kind, i) in lacking] for kind in indexes}
-        return {kind: some for kind, some in missing.items() if some}
-
-    def report(self) -> Report:
-        return self.checks.report(self.settings, self.flaws, len(self.publications), self.origin)
-
-    def warnings(self) -> list[str]:
-        reasons = [reason] if (reason := self.header.reason or self.failures.verdict) else []
-        found = warnings_about(self.settings, self.search, self.flaws, len(self.publications), self.origin)
-        return reasons + self.report().warnings + found
-
-    def status(self, listing_frames: bool = True) -> ScanStatus:
-        settings, origin = self.settings, self.origin
-        return ScanStatus(
-            state=self.state,
-            rows=settings.slices,
-            columns=settings.columns,
-            final_slices=len(self.publications),
-            frames=settings.frames,
-            saved_frames=settings.frames - len(self.unsaved),
-            missing_frames=self.missing_frames() if listing_frames and self.header.phase != "active" else {},
-            name=self.name,
-            accepted_at=self.header.accepted_at,
-            center=settings.center,
-            slice_columns=settings.slice_columns if settings.knows_slice_columns else None,
-            rerun_of=self.header.rerun_of,
-            flats_from=self.header.flats_from,
-            is_sweep=bool(origin and origin.asked.sweep),
-            incomplete=settings.lost_frames > 0,
-            tail_s=(tail_s := self.header.tail_s),
-            missed_deadline=None if tail_s is None else tail_s > settings.deadline_s,
-            warnings=self.warnings(),
-            findings=self.report().findings,
-            archive=self.header.archive,
-        )
-
-    def recipe(self) -> Recipe:
-        return Recipe(
-            id=self.id,
-            settings=self.settings,
-            engine=self.header.engine,
-            software=SOFTWARE,
-            search=self.search,
-            origin=self.origin,
-            flaws=self.flaws.of_pixels,
-            left_out=self.flaws.left_out,
-            report=self.report(),
-            warnings=self.warnings(),
-        )

@@ -83,7 +83,10 @@ the [tunnels](packed-reading.md#receiving) for the second time. They came back f
 | Tunnels under the new connections | 652 to 679 |
 
 **The aim of 1,000 is missed.** A slice costs that machine about 40 ms in the client, so eight cores would just reach it if they did nothing else and never waited.
-Twice the streams gain 4% or less.
+Twice the streams gain about 4%.
+
+A test of layers then hung in 7 of 12 runs on overloaded cores. Early layers that came before their row's memory was touched stayed packed until the
+slice was published. The reader now unpacks them once the memory is ready, and 24 such runs passed.
 
 ## Still missed
 

@@ -74,7 +74,19 @@ class EarlyLayers:
                     after += len(links)
                     for link in links:
                         tasks.create_task(self._fetch(link, awaited, fetcher))
+                for row, estimate in self._estimates.copy().items():
+                    if estimate.packed and row in self.rooms and not estimate.changing.locked():
+                        tasks.create_task(self._catch_up(row, estimate, awaited, fetcher))
                 await asyncio.sleep(_POLL_S)
+
+    async def _catch_up(self, row: int, estimate: _Estimate, awaited: Collection[int], fetcher: Fetcher) -> None:
+        """Unpacks layers that came before their room was ready, which would otherwise wait for the tail."""
+        async with estimate.changing:
+            if row in awaited:
+                digest, estimate.digest = estimate.digest, ""
+                with contextlib.suppress(DamagedError):
+                    await fetcher.in_thread(_unpack, estimate, self.rooms[row])
+                    estimate.digest = digest
 
     async def _fetch(self, link: LayerLink, awaited: Collection[int], fetcher: Fetcher) -> None:
         if link.row not in awaited:

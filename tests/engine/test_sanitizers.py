@@ -13,8 +13,10 @@ import slicefarm
 
 FLAGS = ["-O1", "-g1", "-ffp-contract=off", "-Wno-psabi", "-fno-sanitize-recover=all", "-shared", "-fPIC"]
 SANITIZERS = "-fsanitize=address,undefined,float-cast-overflow"
-MOSTLY_NUMPY = ("test_center.py", "test_check.py", "test_partial_turns.py", "test_rings.py")
+MOSTLY_NUMPY = ("test_center.py", "test_check.py", "test_partial_turns.py", "test_rings.py", "test_resampling.py")
 """Slow under the sanitizers, and they reach no native code that the others do not."""
+LOADS_CPP = "test_against_nabu.py"
+"""nabu imports matplotlib, whose C++ exceptions crash a preloaded address sanitizer."""
 
 
 @pytest.mark.timeout(1200)  # It runs a whole folder of tests, several times slower than usual.
@@ -40,7 +42,7 @@ def test_the_native_code_is_clean_under_the_sanitizers(tmp_path):
 
     assert python("-c", "from slicefarm.engine import _native; print(_native.__file__)").strip() == str(module)
     here = Path(__file__)
-    ignored = (f"--ignore={here.with_name(name)}" for name in (here.name, *MOSTLY_NUMPY))
+    ignored = (f"--ignore={here.with_name(name)}" for name in (here.name, LOADS_CPP, *MOSTLY_NUMPY))
     codec = (here.parents[1] / "blobs" / name for name in ("test_slices.py", "test_layers.py"))
     # In one process, this would outlast all other tests together.
     jobs = ["-n", str(min(6, len(os.sched_getaffinity(0)))), "--dist", "worksteal"]

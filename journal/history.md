@@ -73,7 +73,7 @@ life, and trimming cannot return it. With 60 connections that came and went besi
 The third would also trim a store under a Kestrel scan, whose large buffers are kept on purpose. The fourth bounds that cost whatever the load.
 The ledger's own process was level, so its growth is etcd's.
 
-The 42 periods then ran on six cores of a machine whose load went between 25 and 65, and failed. Stores and workers stayed within their limits.
+The 42 periods then ran on six cores of a machine whose load went between 25 and 65, and failed. It broke only `level_tails` and `level_usage`. The memory of stores and workers stayed within its limits, but the open files of the leader and of one store did not.
 The median tail went between 0.37 and 2.65 s before the restart, against a limit of 2.0. The ledgers reached 208 to 213 MB, against about 200, in periods with slow tails, and fell again in between.
 The leader went from 106 to 114 MB in 31 periods, and then to 128 in ten more, against 126.5. Its heap then spanned 90 MB, of which 37 were resident.
 Those ten periods were slow too, but whether that is the cause is not known.

@@ -38,6 +38,7 @@ describe it as it is.
 - [scheduling](scheduling.md): Scheduling mixed traffic, and judging slow workers.
 - [teams](teams.md): The fewest workers for each scan.
 - [windows](windows.md): Granting the link before bytes move, and the stores' capacity.
+- [long-rows](long-rows.md): Deadlines of scans with few, long rows.
 - [repeats](repeats.md): Repeating work only for those who have stopped.
 - [shift-runs](shift-runs.md): Every run of the shift and the crowd behind the figures of 0.6.0.
 - [failing-tasks](failing-tasks.md): What an error in a task does.
@@ -61,6 +62,7 @@ describe it as it is.
 - [series-and-stragglers](series-and-stragglers.md): Acknowledgements in a series, stragglers and lost leases.
 - [returning-early](returning-early.md): Returning results before the scan ends to finishers, which was not adopted.
 - [layers](layers.md): Sending most of each slice before the scan ends, and workers in the tier.
+- [crowding](crowding.md): Slow stores, windows that did not bind, and a second cut that lost.
 - [sums-memory](sums-memory.md): Making the memory for sums ready when a worker starts.
 
 ## Reconstruction

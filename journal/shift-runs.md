@@ -33,7 +33,7 @@ No published slice was wrong. Leases expired only with the killed worker, which 
 the next, a856fe2 kept a store's helper processes out of the way when CPU is short. It is the likely cure, but was not tried apart from the other changes.
 
 **The missed deadline.** `g03/s19` of seed 21 has 25 rows, and was also the furthest behind at 60% and 200% of compute. Its tail at 400% was twice
-the ideal. An untested guess is that 25 rows on 20 workers of one core take two rounds, where admission counts on one and a quarter.
+the ideal. [Its two causes](long-rows.md) were found later.
 
 **Tracebacks.** The nodes logged 17 and 2 in the runs with the disk scarce, and 116 in the collapse. Those of the last two runs were all the stores'.
 Their text was not kept. The runs of 2787956 left none.

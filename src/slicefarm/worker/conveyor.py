@@ -38,7 +38,7 @@ _LONGEST_STEP_S = 0.15
 """A more urgent job waits for at most two such steps: the one that runs, and the one queued behind it."""
 _CUTS_END_S = 0.9
 """So long before the last frame, the last early layer should set out. Then it is out of that frame's way."""
-_CUTTING_PACE = 0.8
+_CUTTING_PACE = 0.68
 """Of the granted rate. A row that is cut early sends a little more at the end, but one that is not cut sends all."""
 
 

@@ -1,7 +1,7 @@
 """A node whose worker cuts each row a second time, shortly before the last frame. It lost (journal/crowding.md).
 
-It gains about 0.3 s of the Kestrel tail, for a fifth more of the workers' CPU and a tenth more disk.
-Run it with `python -m benchmarks.machines --node-module experiments.early.second_cut`.
+Run it with `python -m benchmarks.machines --node-module experiments.early.second_cut`. Set OPENBLAS_NUM_THREADS=1, since
+this module loads numpy before the command can.
 """
 
 import math
@@ -14,7 +14,7 @@ from slicefarm.model.messages import WINDOW_S
 from slicefarm.model.speed import CORE_BYTES_PER_S
 from slicefarm.worker.conveyor import Conveyor, Job
 
-_SECOND_LAYER, _PACE, _END_S, _LEAST_GAIN = 0.35, 0.85, 0.9, 0.1
+_SECOND_LAYER, _PACE, _END_S, _LEAST_GAIN = 0.35, 0.75, 0.9, 0.1
 _cut_once = WeakKeyDictionary[Job[Any], dict[int, int]]()
 """The rows that have had only their first cut, each with the projections that were in it."""
 

@@ -1,7 +1,7 @@
 """A node whose worker cuts each row a second time, shortly before the last frame. It lost (journal/crowding.md).
 
-Run it with `python -m benchmarks.machines --node-module experiments.early.second_cut`. Set OPENBLAS_NUM_THREADS=1, since
-this module loads numpy before the command can.
+Run it with `python -m benchmarks.machines --node-module experiments.early.second_cut`. Set OPENBLAS_NUM_THREADS=1,
+since this module loads numpy before the command can.
 """
 
 import math

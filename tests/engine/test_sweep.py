@@ -3,6 +3,7 @@ import pytest
 from msgspec.structs import replace
 
 from slicefarm.engine import RunningSum, Threads, instruction_sets, reconstruct_sweep, reference, sum_bytes
+from slicefarm.engine.sweeps import Sums
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import Flaws, Sweep
 from slicefarm.model.scan import FRAME_KINDS
@@ -52,3 +53,16 @@ def test_a_long_sweep_runs_in_batches_and_reads_its_row_once(monkeypatch):
 def test_a_sweep_off_the_detector_is_refused_before_anything_is_read(row, centers):
     with Threads(1) as threads, pytest.raises(Problem, match="from 0 to"):
         next(reconstruct_sweep(noisy_scan(rows=3)[0], None, threads, Sweep(row=row, centers=centers)))
+
+
+def test_a_share_of_a_sweep_takes_the_rows_that_its_widest_value_needs():
+    settings, frames = noisy_scan(64, 45, energy_kev=20.0, distance_mm=50.0, pixel_size_um=5.0, paganin=1.0)
+    sweep = Sweep(row=32, setting="paganin", values=(1, 500))
+    widest = sweep.applied_to(settings)
+    band = widest.with_margins(range(32, 33))
+    assert settings.margin_rows < widest.margin_rows
+    with Threads(1) as threads:
+        narrow = Sums(widest, range(1), threads, sweep)
+        for kind in FRAME_KINDS:
+            narrow.add(kind, frames[kind][:, band.start : band.stop])
+        assert RunningSum.slice(*narrow.at(0)).tobytes() == slices_of(settings, frames)[32].tobytes()

@@ -22,7 +22,7 @@ from slicefarm.coordinator.core.leases.orders import orders_for
 from slicefarm.coordinator.core.measuring.probes import Probes
 from slicefarm.coordinator.core.measuring.usage import limit_among, resource_statuses
 from slicefarm.coordinator.core.notes import Notes, Topic
-from slicefarm.coordinator.core.previews import Previews
+from slicefarm.coordinator.core.previews import Allowance, Previews
 from slicefarm.coordinator.core.reruns import plan_rerun
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.upkeep.audits import Audits
@@ -71,7 +71,7 @@ class Farm:
         self.unix_s = 0.0
         """It advances through pauses too, so that tails can be timed across takeovers."""
         self.logbook, self.roll_call = Logbook(catalog, lambda: self.unix_s), RollCall()
-        self._errors_logged = 0
+        self._errors_logged, self._previews = 0, Allowance()
         self._leasing = Leasing(catalog, self.fleet, config, self.changed, self.notes, self.counters)
         self.losses = Losses(catalog, self.notes)
         self.restoring = Restoring(catalog, self._leasing, self.losses, self.counters, engine)
@@ -105,6 +105,7 @@ class Farm:
         held_up = any(scan.reads_archive or scan.blocked for scan in self.catalog.open.values())
         self.audits.reconciliation_due |= self.fleet.time_passed(elapsed_s, held_up)
         self.probes.time_passed()
+        self._previews.time_passed(elapsed_s, self.fleet.meters.returning.rate, self.fleet.meters.link_flows()[1])
         now_s = self.fleet.now_s
         for scan in self.catalog.active():
             silence_s = max(self.config.stall_after_s, 3 / scan.settings.fps)
@@ -391,6 +392,8 @@ class Farm:
             makers = [worker for worker, lease in leases if row in lease.rows and (lease.projections or helpers)]
             helper = helpers[hash((row,)) % len(helpers)] if helpers and not makers else None
             makers += [helper] if helper else []
+            if makers and not scan.previews.is_wanted(row, size) and not self._previews.take(size):
+                continue
             if scan.previews.want(row, size, self.fleet.now_s, helper.report.boot if helper else None):
                 self._leasing.wake(makers)
             coming += [row] if makers else []

@@ -7,6 +7,7 @@ from slicefarm.model.messages import Layer, Preview, StandIns
 
 FRESH_S = 1.0
 KEPT_S = 5.0
+_LEAST_SHARE, _BURST_S = 0.1, 0.5
 
 
 class _Wanted(NamedTuple):
@@ -14,6 +15,23 @@ class _Wanted(NamedTuple):
     since_s: float
     helper: str | None
     """The boot of the worker that is to make it, if none holds the row."""
+
+
+class Allowance:
+    """A token bucket for the previews of all scans. They get what is spare of the link, and at least a tenth."""
+
+    def __init__(self) -> None:
+        self._owed_bytes, self._burst_bytes = 0.0, 0.0
+
+    def take(self, size: int) -> bool:
+        if allowed := self._owed_bytes <= self._burst_bytes:
+            self._owed_bytes += 4 * size**2
+        return allowed
+
+    def time_passed(self, elapsed_s: float, link_bytes_per_s: float, used_bytes_per_s: float) -> None:
+        spare_bytes_per_s = max(_LEAST_SHARE * link_bytes_per_s, link_bytes_per_s - used_bytes_per_s)
+        self._owed_bytes = max(0, self._owed_bytes - elapsed_s * spare_bytes_per_s)
+        self._burst_bytes = _BURST_S * link_bytes_per_s
 
 
 class Previews:
@@ -29,6 +47,9 @@ class Previews:
     def latest(self, row: int, size: int, since_s: float) -> Preview | None:
         preview, at_s = self._made.get(row, (None, 0.0))
         return preview if preview and at_s > since_s and preview.size >= size else None
+
+    def is_wanted(self, row: int, size: int) -> bool:
+        return row in self._wanted and self._wanted[row].size >= size
 
     def want(self, row: int, size: int, now_s: float, helper: str | None = None) -> bool:
         """Returns whether that is news. However many readers ask, a row is previewed about once a second."""

@@ -45,7 +45,7 @@ The second cut also cost 170 core-seconds and 1.3 GB on the link.
 - **Our own tracing skewed the runs.** The tracing module loaded numpy before the command could limit its threads, and their spinning cost the workers
   270 core-seconds a scan. We found that late. The second cut's figures were taken that way, so its loss is not certain.
 - **Previews were outside every budget.** A separate client with eager readers, behind a link of 15 MB/s, made over half of its scans miss a deadline of 20 s, by up to 29 s.
-  Previews now share a token bucket. We did not try putting them in the return windows, where a preview would wait behind all slices of earlier scans.
+  Previews now share a token bucket, and in one run 1 scan of 29 was late, by 1.4 s. With no readers, 4 of 29 had been, so a cause remains. We did not try putting them in the return windows, where a preview would wait behind all slices of earlier scans.
 
 ## What is left
 

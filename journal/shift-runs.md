@@ -60,3 +60,39 @@ In each of the last two, a client once got no answer from a node for 2.7 s, and 
 | 2787956 | 20,000 for 6 s | 18,210 | 0.60; 0.84 | 329 |
 
 20,000 a second for 8 s did not start, since a scan has at most 30,000 angles.
+
+## The figures of 0.6.0
+
+The seeds are 21 and 22, which were first used for these runs. The machines were virtual, with 32 AMD EPYC cores, and ran nothing else.
+**Each seed ran once**, and a column gives the worse of its seeds. Times are in seconds, and bold figures miss their target.
+The runs are of three commits shortly before the release: 7b18188 (a), f19fcb7 (b) and 2787956 (c). After b, later scans got more use of the link,
+and stores began to spend less when short of CPU.
+
+| At 60% | Target | Compute | Link | 0.5.0: compute; link |
+|---|---|---|---|---|
+| Seeds and commits | | 21 a, 22 c | 21 c, 22 a | 10, 11 and 12 |
+| Scans past their deadline | None | 0 | 0 | 6; 8 |
+| Refused | At most 1 needlessly | 0 | 0 | 14; 9 |
+| Most behind the ideal | 2 | **4.7** | **3.0** | 35.1; 24.4 |
+| Acknowledgements, p99 | 0.25 | **0.52** | **0.34** | 14.7; 15.5 |
+| Reads, p99 | 0.5 | 0.06 (seed 21) | 0.08 | 2.1; 3.4 |
+| Previews, p99 | 0.5 | 0.34 (seed 21) | **0.61** | 2.4; 1.6 |
+
+[The figures of 0.5.0](earlier-figures.md#the-shift-on-050) are from other seeds, and were not taken in turn with these.
+
+| Overloaded | Target | Compute, 200% | Link, 200% | Disk, 200% | Stores' CPU, 200% | Compute, 400% | Link, 400% |
+|---|---|---|---|---|---|---|---|
+| Seeds and commits | | 21 c, 22 a | 21 a | 21 b, 22 a | 22 c | 21 a | 22 a |
+| Scans past their deadline | None | 0 | 0 | 0 | 0 | **1** | 0 |
+| Refused, of about 34 (needlessly) | | 9 (2) | 10 (5) | 11 (6) | 11 (8) | 12 (2) | 15 (2) |
+| A refusal's wait | 0.1 | **0.11** | **0.12** | **0.14** | **0.104** | **0.12** | **0.15** |
+| Most behind the ideal | | 7.8 | 4.0 | 8.2 | 15.6 | 13.1 | 8.7 |
+| Lost share | 3% with compute at 200% | **10.4%** | 5.8% | 10.8% | 1.5% | 17.7% | 16.2% |
+| Work | | 69% | 71% | 61% | 68% | 64% | 79% |
+| Frames' bytes in vain | 5%, up to 400% | 0% | 0% | **32%** | **55%** | 0% | 0% |
+| Acknowledgements, p99 | | 0.15 | 0.10 | 13.5 | 16.0 | 0.21 | 0.11 |
+| Reads, p99 | 0.5 | 0.05 | 0.05 | 0.08 | 0.38 | 0.04 | 0.02 |
+| Previews, p99 | 0.5 | 0.21 | **1.5** | 0.23 | **0.63** | 0.18 | **0.87** |
+
+In these runs no lease expired, and at most 0.9% of updates were repeated, which meets the target of 1%.
+At commit b, the shift with the stores' CPU at 200% collapsed and finished no scan. Only the one run above shows that this is cured.

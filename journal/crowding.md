@@ -49,5 +49,9 @@ The second cut also cost 170 core-seconds and 1.3 GB on the link.
 
 ## What is left
 
+In the last comparison, in turn with 0.6.0, the Kestrel tails were 8.2, 5.2 and 7.2 s against 7.0, 5.9 and 7.5. One machine finished 2 to 3 s after all others in two of ours,
+and also last in one run each of 0.5.0 and 0.6.0. It got no backup. That takes a worker that is three times slower than expected, so the next thing to try is a backup
+by the forecast end of a worker's returns. The 5.1 to 5.3 s of the runs above is what we get when no machine is slow.
+
 With workers capped at 1 GUPS, four beamlines were done in 81.3, 80.8 and 91.0 s, against an ideal of 67.1. We have not found what differed in the last.
 The leader still uses 0.4 of a core on 256 workers, and acknowledgements take over a second at p99. [Performance](../docs/performance.md) has the current figures.

@@ -57,6 +57,12 @@ def test_bytes_do_not_depend_on_tasks_chunks_or_threads_and_a_sweep_has_them_too
             )
 
 
+def test_phase_retrieval_takes_tilted_rows_of_which_only_some_are_one_sided():
+    angles = tuple(np.arange(37) * 7.0)
+    scan, frames = noisy_scan(15, 2, angles_deg=angles, dtype="uint8", center=0.0, tilt_deg=-4, paganin=30, **OPTICS)
+    assert slices_of(scan, frames).tobytes() == slices_of(scan, frames, task_rows=1).tobytes()
+
+
 @pytest.mark.parametrize("size", [2, 3])
 @pytest.mark.parametrize("turn", [180, 360])
 def test_a_binned_scan_is_the_scan_of_a_coarser_detector_in_the_same_grey_values(size, turn):

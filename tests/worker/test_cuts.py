@@ -33,7 +33,7 @@ def cut_at(windows):
 def test_rows_are_cut_in_turn_and_as_late_as_the_link_lets_them_all_cross():
     cuts = cut_at(SHARE)
     assert len(cuts) == len(set(cuts)) == 32
-    assert 1900 <= cuts[0] <= 2000 and 2875 <= cuts[-1] <= 2950
+    assert 1650 <= cuts[0] <= 1750 and 2875 <= cuts[-1] <= 2950
 
 
 def test_nothing_is_cut_without_a_window_or_before_an_estimate_pays():

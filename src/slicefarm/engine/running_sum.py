@@ -322,6 +322,7 @@ class RunningSum:
         """
         step = max(16, PASS_PIXELS // field.gain.size)
         readings = np.empty((len(frames), len(self._sums)), READING)
+        measured = np.broadcast_to(measured, readings.shape) if measured.size else measured
         for start, (sums, plan, tables) in itertools.product(range(0, len(frames), step), self._alike):
             angles = slice(start, start + step)
             part = readable(frames[angles])
@@ -333,7 +334,7 @@ class RunningSum:
                 weights[angles, sums],
                 histories[sums],
                 self._sums[sums],
-                measured[angles],
+                measured[angles, sums],
             )
         return readings
 

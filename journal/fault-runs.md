@@ -203,3 +203,13 @@ an election in etcd and the end of a takeover's loading are now logged.
 
 A starved run of seed 1 left repairs pending for 60 s behind a hundred idle scans. Each audit waited for three ledger writes in a row. It now waits for one before
 it drops or copies anything, and for one after its scan has ended. The gain was not measured.
+
+## Release 0.7.0
+
+On b8a5f14, 198 of 200 seeds passed. Seeds 36 and 59, and `day`, broke `right_bytes`, which was a real bug of a few hours' age. A worker fetches the rows
+that a sweep's widest Paganin value needs, but a task that held only narrower values took that band for its own, and so used the wrong rows. The unit tests
+had always put all values in one task. The band now comes from the settings on both sides, and frames of another height are refused.
+
+On 49c6fdc, 198 passed again. Seed 78 broke `archive_matches` and seed 89 `reruns_admitted`. Their machines were removed before the histories had been
+copied, and two more runs of each passed, so both are open. A property test then found that phase retrieval raised an error in a task whose rows have unlike plans,
+as on a tilted axis near the detector's edge. That is fixed in f716851, after these runs.

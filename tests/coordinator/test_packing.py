@@ -18,7 +18,7 @@ def frames_heard(stage):
     packer = Packer()
 
     def hear(scan, cursor):
-        report = worker_report("w0", term="first", cursors={} if cursor is None else {scan.id: cursor})
+        report = worker_report("w0", cursors={} if cursor is None else {scan.id: (scan.feed_id, cursor)})
         orders = stage.farm.orders_for(stage.farm.worker_reported(report))
         sent = msgspec.msgpack.encode(packer.pack(orders, stage.farm.catalog.open))
         assert msgspec.msgpack.decode(sent, type=WorkerOrders) == orders

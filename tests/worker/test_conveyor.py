@@ -122,7 +122,7 @@ def test_orders_that_answer_a_delayed_report_cost_one_heartbeat_and_not_the_work
     stage, conveyor = Stage(workers=1), Conveyor(WorkerSettings())
     scan = stage.accept("g/a", SETTINGS)
     waiting = stage.farm.worker_reported(worker_report("w0", term="first"))
-    stage.farm.worker_reported(worker_report("w0", term="first", cursors={scan.id: 0}))  # From before a partition.
+    stage.farm.worker_reported(worker_report("w0", cursors={scan.id: (scan.feed_id, 0)}))  # From before a partition.
     conveyor.orders_received(stage.farm.orders_for(waiting))
     assert (conveyor.jobs, conveyor.scans) == ({}, {})
     conveyor.orders_received(stage.report("w0", []))

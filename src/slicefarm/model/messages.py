@@ -24,6 +24,10 @@ def results_gap_s(hold_s: float) -> float:
     return hold_s - HEARTBEAT_S
 
 
+Cursor = tuple[str, int]
+"""The id of a feed of frames, and a place in it."""
+
+
 class Task(msgspec.Struct, frozen=True, array_like=True):
     """A range of one scan's rows."""
 
@@ -116,8 +120,8 @@ class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
     leaving: bool = False
     """This is its last report."""
     term: str = ""
-    cursors: dict[str, int] = {}
-    """How much of each scan's frame feed it has heard in that term."""
+    cursors: dict[str, Cursor] = {}
+    """How much of each scan's frame feed it has heard."""
     usage: Usage = msgspec.field(default_factory=Usage)
 
 
@@ -152,10 +156,10 @@ class StandIns(msgspec.Struct, frozen=True):
 class ScanNews(msgspec.Struct, frozen=True):
     scan_id: str
     settings: ScanSettings | None
-    """Sent until the worker reports a cursor for the scan."""
+    """Sent until the worker reports a cursor into the scan's present feed."""
     frames: list[tuple[int, Record]]
     """By position. A frame comes again when its holders change."""
-    cursor: int
+    cursor: Cursor
     published: list[int]
     awaited: list[int]
     to_preview: list[tuple[int, int]]

@@ -49,7 +49,7 @@ class KnownScan:
         """By position. With `owner_id`, they say where the stores keep each frame."""
         self.frames: dict[int, Record] = {}
         self._declared, self._blanks, self._has_new_blanks = settings, set[int](), False
-        self.cursor = 0
+        self.cursor = ("", 0)
         self.published: set[int] = set()
         self.awaited: set[int] = set()
         self.awaited_earlier: set[int] = set()

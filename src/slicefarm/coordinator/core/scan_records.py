@@ -1,5 +1,6 @@
 """A scan's records, and what follows from them. A new leader works all of this out again from the ledger."""
 
+import secrets
 from collections.abc import Collection, Mapping
 from typing import Self
 
@@ -44,6 +45,8 @@ class ScanRecords:
         self.unsaved = Unsaved(settings, has_frames=not origin)
         self.feed: list[tuple[int, Record]] = []
         """Frames by position, in the order heard of. Workers follow it with a cursor."""
+        self.feed_id = secrets.token_hex(8)
+        """Each loading of a scan puts its frames in another order, so a cursor counts only with this."""
         self.publications: list[Publication] = []
         self.unpublished = set(range(settings.slices))
         self.inputs: str | None = None
@@ -143,6 +146,7 @@ class ScanRecords:
     def borrow_frames(self, source: Self, lender: Self | None = None) -> None:
         assert self.origin
         self.source, self.lender, first = source, lender, self.settings.position("projections", 0)
+        self.feed_id = secrets.token_hex(8)
         slots = self.origin.frame_slots(self.settings)
         frames = [(lender if lender and here < first else source, place) for here, place in enumerate(slots)]
         self._borrowed = [

@@ -25,8 +25,7 @@ def orders_for(worker: Worker, open_scans: Mapping[str, Scan], fleet: Fleet, ter
         for scan in open_scans.values()
         if _searches(worker, scan) or scan.previews.wanted((), worker.report.boot)
     }
-    cursors = worker.report.cursors if worker.report.term == term else {}
-    news = [_news(worker, scan, cursors.get(scan.id), fleet.windows_of(scan, worker)) for scan in scans.values()]
+    news = [_news(worker, scan, fleet.windows_of(scan, worker)) for scan in scans.values()]
     tasks, crowding = list(worker.leases), fleet.crowding if scans else {}
     return WorkerOrders(term, tasks, news, fleet.stores_to_avoid, fleet.hold_of(worker), fleet.link_probe, crowding)
 
@@ -47,7 +46,9 @@ def _stand_ins(scan: Scan) -> StandIns | None:
     return stand_ins
 
 
-def _news(worker: Worker, scan: Scan, cursor: int | None, windows: Windows) -> ScanNews:
+def _news(worker: Worker, scan: Scan, windows: Windows) -> ScanNews:
+    feed_id, place = worker.report.cursors.get(scan.id, ("", 0))
+    cursor = place if feed_id == scan.feed_id else None
     rows = {row for task, lease in worker.leases.items() if task.scan_id == scan.id for row in lease.rows}
     frames, next_cursor = scan.frames_after(cursor or 0)
     to_preview = scan.previews.wanted(rows, worker.report.boot)
@@ -55,7 +56,7 @@ def _news(worker: Worker, scan: Scan, cursor: int | None, windows: Windows) -> S
         scan_id=scan.id,
         settings=scan.declared if cursor is None else None,
         frames=frames,
-        cursor=next_cursor,
+        cursor=(scan.feed_id, next_cursor),
         published=list(rows - scan.unpublished),
         awaited=[row for row in scan.awaited if row in rows],
         to_preview=to_preview,

@@ -9,13 +9,15 @@ from pathlib import Path
 import pytest
 
 from slicefarm.local.cluster import LocalPlan, local_cluster
+from tests import tidying
 
 SHARED = Path(__file__).resolve().parents[2] / "shared"
 
 
-def pytest_configure():
+def pytest_configure(config):
     """Puts this environment's `slicefarm` first on PATH, for the tests that run it as a user would."""
     os.environ["PATH"] = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"
+    config.pluginmanager.register(tidying)
 
 
 @pytest.fixture(scope="session")

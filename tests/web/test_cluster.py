@@ -11,6 +11,7 @@ from playwright.sync_api import expect
 from tests.system.farm import scan_path
 from tests.system.scans import random_scan
 from tests.system.test_loss import copies_of
+from tests.waiting import eventually
 
 BUSY = re.compile(r"compute ([5-9]\d|100)%")
 
@@ -28,7 +29,8 @@ def test_operators_see_work_leases_traffic_and_failures(start_farm, visitor):
     expect(page.get_by_label("Link")).to_contain_text("50 MB/s, the link's capacity")
     expect(worker).to_contain_text(BUSY)
     expect(worker).to_contain_text(re.compile(re.escape(scan.name) + r", rows \d+"))
-    assert worker.locator("path.compute").evaluate("path => path.getBBox().height") >= 0.5
+    # The legend is rounded, so it says 50% while the chart is still 0.495 high.
+    eventually(lambda: worker.locator("path.compute").evaluate("path => path.getBBox().height") >= 0.5, patience_s=30)
 
     assert farm.ask("PUT", "/v1/cluster/draining/worker-1").ok
     expect(page.get_by_role("row", name="worker-1")).to_contain_text("drain")

@@ -48,7 +48,8 @@ def test_a_live_slice_is_marked_partial_until_it_is_final(farm, visitor):
     expect(visitor.part("partialDetail")).to_have_text(re.compile(r"[1-9]\d* of 200 projections"))
     expect(visitor.part("frames")).to_have_text("150 of 204")
     expect(page.get_by_label("Vertical cuts").get_by_text("PARTIAL").first).to_be_visible()
-    assert visitor.pixels(slice_view(visitor))[..., 0].std() > 10
+    # The partial slice on show may still be one of the first few projections.
+    eventually(lambda: visitor.pixels(slice_view(visitor))[..., 0].std() > 10, patience_s=30)
     slice_view(visitor).hover()
     expect(visitor.part("probe")).to_have_text(re.compile(r"x \d+, y \d+: \S+ \(partial\)"))
 

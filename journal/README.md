@@ -4,6 +4,9 @@ Each entry records one decision: the problem, the options with their figures, th
 describes the code as it was then, and points to any later entry that reversed it. [The documents](../README.md#documents)
 describe it as it is.
 
+Each file named `bug-*.md`, which this index does not list, tells of one bug found since 0.7.0: who found it, how it
+showed, its cause, its fix and its test.
+
 ## Storing and moving data
 
 - [packs](packs.md): Why a store appends a scan's blobs to one file.
@@ -108,5 +111,5 @@ describe it as it is.
 - [checker](checker.md): The outside checker, and what it found.
 - [fault-runs](fault-runs.md): Results of fault runs.
 - [earlier-figures](earlier-figures.md): Measurements of earlier releases that the manual no longer gives.
-- [bugs](bugs.md): Each bug that was found, with its test.
+- [bugs](bugs.md): Each bug that was found up to 0.7.0, with its test.
 - [assumptions](assumptions.md): What the code assumes about other systems.

@@ -41,7 +41,8 @@ def test_every_link_has_its_file_and_heading():
 @pytest.mark.parametrize(("index", "folder"), [("README.md", "docs"), ("journal/README.md", "journal")])
 def test_an_index_lists_every_page(index, folder):
     listed = {target for target, _ in links(ROOT / index)}
-    assert set((ROOT / folder).glob("*.md")) - listed - {ROOT / index} == set()
+    bugs = set(ROOT.glob("journal/bug-*.md"))  # The index explains them in one sentence.
+    assert set((ROOT / folder).glob("*.md")) - bugs - listed - {ROOT / index} == set()
 
 
 def test_the_manual_names_only_files_that_exist():

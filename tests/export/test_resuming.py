@@ -1,5 +1,6 @@
 """Interruptions, faults, and things that are in the way."""
 
+import contextlib
 import dataclasses
 import math
 import os
@@ -347,3 +348,41 @@ def test_exports_outlast_the_coordinator_while_another_scan_streams(start_farm, 
     farm.check(live)
     for name in OUTS:
         assert_holds(tmp_path / name, scan.reference)
+
+
+@pytest.mark.parametrize(
+    ("name", "mine"),
+    [
+        ("stack", "notes.txt"),
+        ("stack", "analysis/rois.csv"),
+        ("stack", "draft/recon_00001-edited.tiff"),
+        ("volume.zarr", "draft/labels/0/0/0/0"),
+        ("volume.npy", "draft.txt"),
+    ],
+)
+def test_a_users_file_in_an_unfinished_export_is_in_the_way(finished, farm, client, tmp_path, name, mine):
+    scan, out = finished(**LARGE), tmp_path / name
+    assert killed(farm.file, scan.name, out, ("slices", 40))
+    (mine := tmp_path / f"{name}.unfinished" / mine).parent.mkdir(parents=True, exist_ok=True)
+    mine.write_text("an hour's work")
+    before = snapshot(tmp_path)
+    with pytest.raises(Problem, match=mine.name):
+        export_slices(client, scan.name, out)
+    assert snapshot(tmp_path) == before
+
+
+@pytest.mark.parametrize("fails", [False, True])
+@pytest.mark.parametrize("export", [export_slices, export_frames])
+def test_a_users_file_that_appears_during_an_export_stays(finished, client, tmp_path, export, fails):
+    scan, mine = finished(rows=2), tmp_path / "out.h5.unfinished/analysis/rois.csv"
+
+    def save(*_):
+        mine.parent.mkdir(exist_ok=True)
+        mine.write_text("an hour's work")
+        if fails:
+            raise ZeroDivisionError
+
+    with contextlib.suppress(ZeroDivisionError, ExceptionGroup):
+        export(client, scan.name, tmp_path / "out.h5", on_progress=save)
+    assert (tmp_path / "out.h5").exists() != fails
+    assert [path for path in mine.parents[1].rglob("*") if path.is_file()] == [mine]

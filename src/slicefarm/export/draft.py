@@ -4,11 +4,13 @@
         progress.jsonl  whose export this is, then a line for each slab that was written
         draft           the file or folder so far; named `whole` once it is complete and synced
 
-Nothing here replaces or removes anything outside that folder, and the folder is used only by an equal request.
+The folder is used only by an equal request. Only files in it that an export writes are ever removed.
 """
 
 import contextlib
 import errno
+import os
+import re
 import shutil
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -59,10 +61,12 @@ class Draft:
             self._read_progress()
         elif any(not name.startswith(f".{_PROGRESS}") for name in contents(self._folder)):
             raise in_the_way(self._folder, "is not an export")
+        if stray := next((path for path in self._files() if not self._is_own(path)), None):
+            raise Problem(409, "in_the_way", f"{stray} is not a part of the export. Move it away, and export again.")
         if exists(self._whole):
             self._hand_over()
         if metadata := _finished(self._out, self._request, self._kind):
-            shutil.rmtree(self._folder)
+            self._remove()
             return metadata
         self.restart(self.grey_range, self.claimed)
         return None
@@ -74,8 +78,9 @@ class Draft:
 
     def clear(self) -> None:
         """Removes the files that earlier runs left."""
-        for name in contents(self._folder) - {_PROGRESS}:
-            (self._folder / name).unlink()
+        for path in filter(self._is_own, self._files()):
+            if path != self._progress:
+                path.unlink()
 
     def note(self, slab: Slab) -> None:
         """Any thread may call it: each line is one write to the end of the file."""
@@ -89,7 +94,7 @@ class Draft:
     def drop_if_empty(self) -> None:
         """A draft with nothing to carry on from would only be in the way of the next export."""
         if exists(self._progress) and self._progress.read_bytes().count(b"\n") < 2 and not exists(self._whole):
-            shutil.rmtree(self._folder)
+            self._remove()
 
     def finish(self) -> None:
         sync_tree(self.root)
@@ -98,7 +103,24 @@ class Draft:
             metadata.replace(target)
         self.root.rename(self._whole)
         self._hand_over()
-        shutil.rmtree(self._folder)
+        self._remove()
+
+    def _files(self) -> list[Path]:
+        """Links are not followed."""
+        return [path for path in self._folder.rglob("*") if path.is_symlink() or not is_dir(path)]
+
+    def _is_own(self, path: Path) -> bool:
+        inside = f"/({self._kind.own_files})" if self._kind.is_folder else ""
+        own = rf"(draft|whole){inside}|\.?(progress\.jsonl|draft\.json)(\.[0-9a-f]{{8}}\.partial)?"
+        return path.name in _LITTER or bool(re.fullmatch(own, str(path.relative_to(self._folder))))
+
+    def _remove(self) -> None:
+        """Whatever else has appeared in the folder stays there."""
+        self.clear()
+        self._progress.unlink(missing_ok=True)
+        for folder, _, _ in os.walk(self._folder, topdown=False):
+            if not any(Path(folder).iterdir()):
+                Path(folder).rmdir()
 
     def _read_progress(self) -> None:
         first, _, rest = self._progress.read_bytes().partition(b"\n")

@@ -44,6 +44,7 @@ class _Grid(msgspec.Struct):
 
 class OmeZarr(Volume):
     has_independent_pieces = True
+    own_files = r"\.zattrs|\.zgroup|\d+/\.zarray|\d+/\d+/\d+/\d+"
 
     @functools.cached_property
     def slab_rows(self) -> int:

@@ -4,6 +4,7 @@ import functools
 import io
 import itertools
 import math
+import re
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -22,6 +23,8 @@ _STRAIGHT_LINE = 0  # ImageJ's number for the calibration c0 + c1 * level.
 
 
 class TiffStack(Volume):
+    own_files = rf"({INCOMPLETE}_)?(recon_\d+|sweep_\d+_[a-z_]+_-?[\d.]+(e[-+]\d+)?)\.tiff|{re.escape(_METADATA)}"
+
     def pieces(self, slab: range, bands: Bands) -> Iterator[Piece]:
         parts = bytes_of(bands)
         for index in slab:

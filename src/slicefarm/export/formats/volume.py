@@ -30,6 +30,8 @@ class Volume(abc.ABC):
     is_folder: ClassVar[bool] = True
     has_independent_pieces: ClassVar[bool] = False
     """Otherwise each piece of a slab must be written before the next is taken."""
+    own_files: ClassVar[str] = ""
+    """For a folder, a regular expression for the paths of the files that an export writes in it."""
 
     def __init__(self, request: Request, recipe: Recipe, grey: GreyRange | None) -> None:
         self.request, self.recipe, self.settings, self.grey = request, recipe, recipe.settings, grey

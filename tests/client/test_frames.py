@@ -1,10 +1,13 @@
 import asyncio
 import contextlib
+import multiprocessing
+import signal
+import threading
 
 import numpy as np
 import pytest
 
-from slicefarm import AsyncClient, Problem
+from slicefarm import AsyncClient, Client, Problem
 from tests.client.fakes import SETTINGS, problem
 
 FRAME = np.arange(8, dtype="<u2").reshape(2, 4)
@@ -105,3 +108,54 @@ async def test_senders_do_not_all_begin_with_the_same_store(fakes):
         async with opened(fakes, [store.url for store in stores]) as client:
             await client.put_frame("g/s", "projections", index, FRAME)
     assert sum(bool(store.bodies) for store in stores) > 1
+
+
+async def test_a_cancelled_put_never_reads_its_buffer_again(fakes):
+    store, buffer = await fakes.store(), FRAME.copy()
+    async with opened(fakes, [store.url]) as client:
+        puts = [asyncio.create_task(client.put_frame("g/s", "flats", *put)) for put in enumerate([FRAME, buffer])]
+        await asyncio.sleep(0)  # Both are in one batch, which has not left.
+        puts[1].cancel()
+        buffer[:] = 999
+        await puts[0]
+    assert set(store.bodies.values()) == {FRAME.tobytes()}
+
+
+def test_a_call_is_over_when_ctrl_c_reaches_its_caller():
+    over = []
+
+    async def work(_):
+        try:
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+            await asyncio.sleep(60)
+        finally:
+            await asyncio.sleep(0.2)
+            over.append(True)
+
+    async def later(client):
+        await asyncio.sleep(0.2)
+        await work(client)
+
+    with Client(["http://127.0.0.1:1"], "t") as client:
+        with pytest.raises(KeyboardInterrupt):
+            client.run(later)
+        assert over
+
+
+@pytest.mark.timeout(60)
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_a_client_refuses_calls_that_could_never_be_answered():
+    def in_a_child():
+        with client, pytest.raises(Problem, match="another process"):
+            client.status("g/s")
+
+    async def in_a_callback(_):
+        with pytest.raises(Problem, match="callback"):
+            client.status("g/s")
+
+    with Client(["http://127.0.0.1:1"], "t", patience_s=0) as client:
+        (child := multiprocessing.get_context("fork").Process(target=in_a_child, daemon=True)).start()
+        child.join(30)
+        child.kill()
+        assert child.exitcode == 0
+        client.run(in_a_callback)

@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import os
 import threading
 from collections.abc import Callable, Coroutine, Sequence
 from pathlib import Path
@@ -11,6 +12,7 @@ import uvloop
 
 from slicefarm.client.access import load_access
 from slicefarm.client.asynchronous import PATIENCE_S, AsyncClient
+from slicefarm.model.errors import invalid
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -40,7 +42,7 @@ class Client:
         async def connect() -> AsyncClient:
             return AsyncClient(endpoints, token, patience_s, authority)
 
-        self._loop = uvloop.new_event_loop()
+        self._loop, self._process = uvloop.new_event_loop(), os.getpid()
         self._thread = threading.Thread(target=self._loop.run_forever, name="slicefarm-client", daemon=True)
         self._thread.start()
         try:
@@ -62,7 +64,7 @@ class Client:
 
     def close(self) -> None:
         """Calls that other threads still have under way are cancelled."""
-        if not self._loop.is_closed():
+        if not self._loop.is_closed() and self._process == os.getpid():
             self._run(self._disconnect())
             self._stop_loop()
 
@@ -98,11 +100,28 @@ class Client:
         return self._run(work(self._client))
 
     def _run(self, work: Coroutine[Any, Any, T]) -> T:
-        future = asyncio.run_coroutine_threadsafe(work, self._loop)
+        if self._process != os.getpid():
+            work.close()
+            raise invalid("This Client was opened in another process. Open one in each process.")
+        if threading.current_thread() is self._thread:
+            work.close()
+            raise invalid("A Client cannot be called from its own callback. Open a second one for that.")
+        tasks: list[asyncio.Task[Any] | None] = []
+
+        async def call() -> T:
+            tasks.append(asyncio.current_task())
+            return await work
+
+        async def until_over() -> None:
+            await asyncio.gather(*filter(None, tasks), return_exceptions=True)
+
+        future = asyncio.run_coroutine_threadsafe(call(), self._loop)
         try:
             return future.result()
-        finally:
-            future.cancel()  # After Ctrl-C, the request must not carry on unseen.
+        except BaseException:
+            if not future.done() and future.cancel():  # After Ctrl-C, the request must not go on with its buffers.
+                asyncio.run_coroutine_threadsafe(until_over(), self._loop).result()
+            raise
 
     async def _disconnect(self) -> None:
         calls = asyncio.all_tasks() - {asyncio.current_task()}

@@ -34,7 +34,7 @@ _GATHER_S = 0.005
 
 @dataclass
 class _Batch:
-    bodies: list[tuple[str, memoryview]] = field(default_factory=list)
+    bodies: list[tuple[str, bytes]] = field(default_factory=list)
     waiters: int = 0
     sending: asyncio.Task[Problem | None] = field(init=False)
 
@@ -63,7 +63,7 @@ class Ingest:
             if not (batch := self._gathering.get(key := (stem, bool(headers)))):
                 batch = self._gathering[key] = _Batch()
                 batch.sending = self._start(self._send_together(urls, key, batch, headers))
-            batch.bodies.append((index, body))
+            batch.bodies.append((index, bytes(body)))  # The batch may outlive this call, if that is cancelled.
             batch.waiters += 1
             if batch.waiters >= min(MOST_FRAMES_A_REQUEST, MOST_SHARED_REQUEST_BYTES // frame_bytes):
                 del self._gathering[key]

@@ -9,7 +9,7 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from slicefarm.ledger.files import read_file, write_file
-from slicefarm.ledger.formats import FOLDER_FORMAT, STAMP_FILE, claim_folder
+from slicefarm.ledger.formats import FOLDER_FORMAT, STAMP_FILE, stamp_folder
 from slicefarm.model.config import load_config
 from tests.system.commands import refusal
 from tests.system.scans import random_scan
@@ -84,9 +84,9 @@ def test_up_refuses_a_folder_from_a_later_version(tmp_path):
 
 
 def test_a_damaged_stamp_is_not_taken_for_a_later_one(tmp_path):
-    claim_folder(tmp_path)
+    stamp_folder(tmp_path)
     sound = (tmp_path / STAMP_FILE).read_bytes()
     for place in range(len(sound)):
         (tmp_path / STAMP_FILE).write_bytes(sound[:place] + bytes([sound[place] ^ 2]) + sound[place + 1 :])
-        claim_folder(tmp_path)
+        stamp_folder(tmp_path)
         assert (tmp_path / STAMP_FILE).read_bytes() == sound

@@ -28,7 +28,7 @@ from slicefarm.coordinator.roll_call import RollCaller
 from slicefarm.coordinator.term import IsolatedError, Term
 from slicefarm.ledger.client import Ledger, open_ledger
 from slicefarm.ledger.formats import claim_folder
-from slicefarm.model.config import ClusterConfig, node_named
+from slicefarm.model.config import ClusterConfig, Node, node_named
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.roles import Role, require_call
 from slicefarm.net.bodies import MAX_JSON_BYTES, Bodies
@@ -45,9 +45,13 @@ _LOADING_WAIT_S = 1.0
 
 async def run_coordinator(config: ClusterConfig, name: str) -> None:
     node = node_named(config.coordinators, name)
-    claim_folder(Path(node.data_dir))
+    with claim_folder(Path(node.data_dir)):
+        await _run(config, node)
+
+
+async def _run(config: ClusterConfig, node: Node) -> None:
     async with node_session(config) as session, open_ledger(config, node) as ledger:
-        coordinator = _Coordinator(config, name, session, ledger)
+        coordinator = _Coordinator(config, node.name, session, ledger)
         routes, inner = coordinator.routes(), (coordinator.turns, Bodies())
         async with serving_clients(config, node, ledger, routes, MAX_JSON_BYTES, coordinator.figures, inner):
             await run_together(coordinator.run(), coordinator.forwarder.keep_following(), coordinator.keep_calling())

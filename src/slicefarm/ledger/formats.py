@@ -4,12 +4,13 @@ import contextlib
 import logging
 import os
 import stat
+from collections.abc import Iterator
 from pathlib import Path
 
 from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.files import read_file, write_file
 from slicefarm.model.errors import Problem, invalid
-from slicefarm.model.paths import is_dir
+from slicefarm.model.paths import is_dir, locked
 
 log = logging.getLogger(__name__)
 
@@ -17,10 +18,12 @@ FOLDER_FORMAT = 4
 """Format 1 lacks the packs in which stores keep their blobs, format 2 the lines inside them, and format 3 the
 slices whose nibbles are swapped."""
 STAMP_FILE = "format"
+_LOCK_FILE = "node.lock"
 
 
-def claim_folder(folder: Path) -> None:
-    """Takes a node's data_dir: stamps it, and closes it to other users, whoever created it."""
+@contextlib.contextmanager
+def claim_folder(folder: Path) -> Iterator[None]:
+    """Holds a node's data_dir against other nodes. Stamps it, and closes it to other users, whoever created it."""
     if reason := why_not_private(folder):
         raise invalid(f"Cannot keep a node's data: {reason}")
     stamp_folder(folder)
@@ -29,6 +32,16 @@ def claim_folder(folder: Path) -> None:
             folder.chmod(mode & ~0o077)
     except OSError as error:  # The disk is failing, or its file system has no modes.
         log.warning("Cannot close %s to other users: %s", folder, error.strerror)
+    taken = Problem(409, "in_use", f"Another node is running on {folder.resolve()}. Give each a data_dir of its own.")
+    with contextlib.ExitStack() as locks:
+        # The folder's own lock needs no write, and only the file's reaches other hosts on a shared file system.
+        for path in (folder / _LOCK_FILE, folder):
+            try:
+                if is_dir(folder):
+                    locks.enter_context(locked(path, taken))
+            except OSError as error:
+                log.warning("Cannot lock %s against other nodes: %s", path, error.strerror)
+        yield
 
 
 def why_not_private(folder: Path) -> str | None:

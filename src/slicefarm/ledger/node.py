@@ -43,5 +43,5 @@ async def run_ledger(config: ClusterConfig, name: str) -> None:
     routes = [web.get(RPC_PATH, rpc), web.post("/txn", txn), web.post("/status", status), *back_end.routes()]
     # The port is taken first, so that a second copy of this node stops before it touches the disk.
     async with serving(node, keys_of(config, node), routes, 2 * MAX_BYTES):
-        claim_folder(Path(node.data_dir))
-        await back_end.run()
+        with claim_folder(Path(node.data_dir)):
+            await back_end.run()

@@ -49,8 +49,10 @@ def nodes_here(config: ClusterConfig) -> list[Node]:
 
 def obstacles(config: ClusterConfig, here: list[Node]) -> Iterator[str]:
     """What would stop the nodes of this machine, run as this user."""
-    authority = authorities(config)
+    authority, users = authorities(config), dict[str, str]()
     for node in here:
+        if (first := users.setdefault(real := os.path.realpath(node.data_dir), node.name)) != node.name:
+            yield f"{real} is the data_dir of both {first} and {node.name}. Give each its own."
         if len({each.host for each in config.nodes}) > 1 and _only_here(node.host):
             yield f"host {node.host!r} is loopback on this machine, so others cannot reach it. Mend /etc/hosts."
         folder = Path(node.data_dir).absolute()

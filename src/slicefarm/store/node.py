@@ -55,7 +55,13 @@ def start_store(config: ClusterConfig, name: str) -> Coroutine[Any, Any, None]:
 async def _own(
     config: ClusterConfig, node: StoreNode, recent: RecentFrames, channels: dict[int, socket.socket]
 ) -> None:
-    claim_folder(Path(node.data_dir))
+    with claim_folder(Path(node.data_dir)):
+        await _serve(config, node, recent, channels)
+
+
+async def _serve(
+    config: ClusterConfig, node: StoreNode, recent: RecentFrames, channels: dict[int, socket.socket]
+) -> None:
     outbox, previews = Outbox(), Previews()
     archive = Path(config.archive_dir) if config.archive_dir and node.zone == "tier" else None
     disk = Disk(Path(node.data_dir), outbox.copy_written, outbox.to_repair.add)

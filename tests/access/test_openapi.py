@@ -22,7 +22,7 @@ from tests.system.farm import scan_path
 from tests.system.scans import random_scan
 from tests.waiting import eventually
 
-NEED_A_BAD_DISK = {"newer_format", "ledger_rolled_back", "ledger_damaged", "manifest_missing"}
+NEED_A_BAD_DISK = {"newer_format", "unloadable", "ledger_rolled_back", "ledger_damaged", "manifest_missing"}
 
 
 @pytest.fixture

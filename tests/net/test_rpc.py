@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import functools
 
 import pytest
 from aiohttp import web
@@ -7,7 +8,7 @@ from aiohttp.test_utils import TestServer
 
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.net.calls import open_session
-from slicefarm.net.rpc import RPC_PATH, RpcConnection, serve_rpc
+from slicefarm.net.rpc import RPC_PATH, RpcConnection, serve_rpc, take_call
 from slicefarm.net.server import decode
 
 
@@ -24,6 +25,8 @@ class Echo:
         self.heard.append(word := decode(message, str))
         if path == "/refuse":
             raise invalid("No.")
+        if path == "/bug":
+            raise KeyError(word)
         if path == "/held":
             self.holding.set()
             try:
@@ -112,3 +115,24 @@ async def test_a_wrong_secret_is_not_taken_for_an_outage():
     async with connection_to(refuse) as connection:
         with pytest.raises(Problem, match="another secret"):
             await connection.call("/now", "", str, 30)
+
+
+async def test_an_error_in_one_call_costs_no_other_its_answer():
+    async with connection_to((echo := Echo()).serve) as connection:
+        held = asyncio.create_task(connection.call("/held", "first", str, 60))
+        await echo.holding.wait()
+        with pytest.raises(Problem, match="KeyError") as refusal:
+            await connection.call("/bug", "second", str, 60)
+        echo.release.set()
+        assert (refusal.value.status, await held) == (503, "first")
+
+
+async def test_a_backlog_of_any_size_gets_through_in_order():
+    async def count(_, message):
+        return [len(each) for each in decode(message, list[bytes])]
+
+    waiting, heard = [bytes(size) for size in [2_000_000, *range(100_000, 100_200)]], []
+    async with connection_to(functools.partial(serve_rpc, answer=count)) as connection:
+        while waiting:
+            heard += await connection.call("/count", take_call(waiting), list[int], 60)
+    assert heard == [2_000_000, *range(100_000, 100_200)]

@@ -3,12 +3,14 @@
 Every call may raise a 503. A header that is in memory overrides the stored one, which it may be ahead of.
 """
 
+import asyncio
 import random
 from collections.abc import AsyncIterator, Iterable
 
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.ledger.client import Ledger
-from slicefarm.model.records import HEADERS_PREFIX, NAMES_PREFIX, Header, ListName, headers_in, list_prefix
+from slicefarm.model.records import HEADERS_PREFIX, NAMES_PREFIX, Header, ListName, ScanKeys, headers_in, list_prefix
+from slicefarm.model.scan import FRAME_KINDS
 
 _KEYS_A_READ = 1000
 _SEARCHED_CHARACTERS = 32_000_000
@@ -84,6 +86,14 @@ class History:
                 if sum(len(kept) for _, kept in self._searched.values()) > _SEARCHED_CHARACTERS:
                     del self._searched[page, group]
         return [name for name in lines.splitlines() if text in name.casefold()] if text in lines.casefold() else []
+
+
+async def read_values(ledger: Ledger, keys: ScanKeys, with_settings: bool = True) -> dict[str, bytes]:
+    """All that `build_scan` needs. Each kind of record is paged by itself, since their sizes differ."""
+    described = [keys.origin, keys.search, keys.checks, keys.manifest, *[keys.settings] * with_settings]
+    records = (ledger.read_prefix(f"{keys.records}{kind}/") for kind in (*FRAME_KINDS, "slices"))
+    parts = await asyncio.gather(read_keys(ledger, described), *records)
+    return {key: value for part in parts for key, value in part.items()}
 
 
 async def read_keys(ledger: Ledger, keys: list[str]) -> dict[str, bytes]:

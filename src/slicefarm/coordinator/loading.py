@@ -7,13 +7,14 @@ and the totals, however long the history is.
 
 import asyncio
 import contextlib
+import logging
 import math
 import time
 
 import msgspec
 
-from slicefarm.coordinator.core.catalog import Catalog, Write
-from slicefarm.coordinator.history import read_keys
+from slicefarm.coordinator.core.catalog import Catalog, Write, build_scan, link_rerun
+from slicefarm.coordinator.history import read_keys, read_values
 from slicefarm.coordinator.leadership import Fence
 from slicefarm.coordinator.migration import build_indexes
 from slicefarm.ledger.client import Ledger
@@ -33,6 +34,9 @@ from slicefarm.model.records import (
     check_format,
     headers_in,
 )
+from slicefarm.model.scan import ScanSettings
+
+log = logging.getLogger(__name__)
 
 _READ_AHEAD_S = 1.0
 _LARGE_READS_AT_ONCE = 8
@@ -45,11 +49,11 @@ class Loader:
         self._reading: asyncio.Task[Catalog | None] | None = None
         self.began_at = -math.inf
         self._ended_at = math.inf
-        self._settings: dict[str, bytes] = {}
+        self._settings: dict[str, ScanSettings | None] = {}
         self._large_reads = asyncio.Semaphore(_LARGE_READS_AT_ONCE)
 
     async def keep_reading_settings(self) -> None:
-        """For a standby. Those of the active scans can be 50 MB, and they never change, so they are read ahead."""
+        """For a standby. Those of the active scans can take seconds to decode and never change, so it reads ahead."""
         while True:
             await asyncio.sleep(_READ_AHEAD_S)
             with contextlib.suppress(Problem):  # A takeover reads whatever is lacking.
@@ -57,7 +61,8 @@ class Loader:
                 keys = {ScanKeys(header.id).settings for header in active.values()}
                 self._settings = {key: self._settings[key] for key in keys & self._settings.keys()}
                 for key in keys - self._settings.keys():
-                    self._settings.update(await read_keys(self._ledger, [key]))
+                    if value := (await read_keys(self._ledger, [key])).get(key):
+                        self._settings[key] = _settings_in(value)
 
     def begin(self) -> asyncio.Task[Catalog | None]:
         """Unless a reading is under way, or has succeeded."""
@@ -106,20 +111,30 @@ class Loader:
             HEADERS_PREFIX + name for each in headers.values() for name in (each.rerun_of, each.flats_from) if name
         }
         headers |= headers_in(await read_keys(ledger, list(sources)))
-        values = await asyncio.gather(*map(self._values, headers.values()))
-        loaded = []  # The catalog holds a re-run's source only weakly until the two are linked.
-        for name, each in zip(headers, values, strict=True):
-            loaded.append(catalog.load(catalog.enter(name, headers[name]), each))
-            await asyncio.sleep(0)  # Or a long catalog would cost the lead.
-        catalog.load_open(headers, dict(zip(headers, values, strict=True)))
+        read = await asyncio.gather(*map(self._values, headers.values()))
+        loaded = {}  # The catalog holds a re-run's source only weakly until the two are linked.
+        for (name, header), (values, settings) in zip(headers.items(), read, strict=True):
+            try:
+                built = await asyncio.to_thread(build_scan, name, header, values, settings)  # The beat must go on.
+                loaded[name] = catalog.take_in(catalog.enter(name, header), built)
+            except Problem as problem:  # It stays as it is in the ledger, where stores go on saving its frames.
+                log.exception("ALARM: %s", problem, extra={"event": "scan_unloadable", "scan": name})
+        for scan in loaded.values():
+            link_rerun(scan, loaded)
+            await asyncio.sleep(0)
         self._ended_at = time.monotonic()
         return catalog
 
-    async def _values(self, header: Header) -> dict[str, bytes]:
-        keys, ledger = ScanKeys(header.id), self._ledger
-        if header.ended or not (settings := self._settings.get(keys.settings)):
-            async with self._large_reads:
-                return await ledger.read_prefix(keys.everything)
-        others = read_keys(ledger, [keys.origin, keys.search, keys.checks])
-        found = await asyncio.gather(others, ledger.read_prefix(keys.records))
-        return {keys.settings: settings} | found[0] | found[1]
+    async def _values(self, header: Header) -> tuple[dict[str, bytes], ScanSettings | None]:
+        keys = ScanKeys(header.id)
+        if not header.ended and (settings := self._settings.get(keys.settings)):
+            return await read_values(self._ledger, keys, with_settings=False), settings
+        async with self._large_reads:
+            return await read_values(self._ledger, keys), None
+
+
+def _settings_in(value: bytes) -> ScanSettings | None:
+    """None leaves it to the takeover to say what is wrong with them."""
+    with contextlib.suppress(Exception):
+        return msgspec.msgpack.decode(value, type=ScanSettings)
+    return None

@@ -1,21 +1,22 @@
 """The shell around the state machine, for as long as this coordinator leads: its clock, its writes and its waiters."""
 
 import asyncio
+import contextlib
 import contextvars
 import logging
 import random
 import time
-from collections.abc import Callable, Set
+from collections.abc import Callable, Iterator, Set
 from weakref import WeakKeyDictionary
 
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.manifests import MANIFEST_MISSING, ManifestReader
-from slicefarm.coordinator.core.catalog import Entry, Write, take_batch
+from slicefarm.coordinator.core.catalog import Entry, Write, build_scan, take_batch
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.core.fleet import STORE_LOST_S
 from slicefarm.coordinator.core.notes import Topic
 from slicefarm.coordinator.core.scan import Scan
-from slicefarm.coordinator.history import History, read_keys
+from slicefarm.coordinator.history import History, read_keys, read_values
 from slicefarm.coordinator.leadership import DeposedError, Fence
 from slicefarm.coordinator.packing import Packer
 from slicefarm.coordinator.salvage import Salvage
@@ -39,6 +40,8 @@ _GAP_S_A_POLL, _LONGEST_POLL_GAP_S = 0.01, 0.025
 _SETTLE_S = 2.0
 _MOST_FREE_NAMES = 1000
 _LOADS_AT_ONCE = 8
+_BUILDS_AT_ONCE = 2
+"""Each thread takes its turns at the interpreter from the event loop."""
 _LOOK_FOR_FEW_S = 0.3
 _FEW_FRAMES = 64
 _WAKE_S = 0.05
@@ -69,6 +72,7 @@ class Term:
         self._finding: asyncio.Task[list[Entry] | Problem] | None = None
         self._loading: dict[str, asyncio.Task[Scan | Problem]] = {}
         self._loaders = asyncio.Semaphore(_LOADS_AT_ONCE)
+        self._builders = asyncio.Semaphore(_BUILDS_AT_ONCE)
         self._looking: dict[Scan, asyncio.Event] = {}
         self._looked_at: WeakKeyDictionary[Scan, float] = WeakKeyDictionary()
 
@@ -156,29 +160,38 @@ class Term:
 
     async def _load(self, entry: Entry) -> Scan | Problem:
         """A failure is returned, since nobody may be left to hear of it."""
-        stores, scan_id = self.farm.fleet.stores, entry.header.id
+        catalog = self.farm.catalog
         try:
-            if manifest := entry.header.manifest:
-                running = [store for store in stores if stores[store].node.zone == "tier" and not stores[store].lost]
-                values = await self._manifests.read(scan_id, manifest, running)
-            else:
-                async with self._loaders:
-                    values = await self._ledger.read_prefix(ScanKeys(scan_id).everything)
-                await self.settle()  # Had another leader compacted the scan meanwhile, the pages would not add up.
-            scan = self.farm.catalog.load(entry, values)
+            values, is_salvaged = await self._values(entry)
+            async with self._builders:
+                built = await asyncio.to_thread(build_scan, entry.name, catalog.header(entry.name), values)
+            scan = catalog.take_in(entry, built)
+            if is_salvaged:
+                (catalog.mark_archived if entry.header.in_archive else catalog.recall)(scan)
+                self.farm.audits.add(scan.id, repair=True)
         except Problem as problem:
-            if problem.code != MANIFEST_MISSING or not (other := await self.salvage.other_manifest(entry.header)):
-                return problem
-            if entry.header.phase == "deleted":
-                return problem
-            scan = self.farm.catalog.load(entry, other)
-            (self.farm.catalog.mark_archived if entry.header.in_archive else self.farm.catalog.recall)(scan)
-            self.farm.audits.add(scan_id, repair=True)
+            return problem
         finally:
             del self._loading[entry.name]
         self.farm.scan_loaded(scan)
         self.act()
         return scan
+
+    async def _values(self, entry: Entry) -> tuple[dict[str, bytes], bool]:
+        """With whether they are from another manifest than the one that its header names."""
+        stores, scan_id = self.farm.fleet.stores, entry.header.id
+        if not (manifest := entry.header.manifest):
+            async with self._loaders:
+                values = await read_values(self._ledger, ScanKeys(scan_id))
+            await self.settle()  # Had another leader compacted the scan meanwhile, the pages would not add up.
+            return values, False
+        running = [store for store in stores if stores[store].node.zone == "tier" and not stores[store].lost]
+        try:
+            return await self._manifests.read(scan_id, manifest, running), False
+        except Problem as problem:
+            if problem.code != MANIFEST_MISSING or not (other := await self.salvage.other_manifest(entry.header)):
+                raise
+            return other, True
 
     async def sources_of(self, scan: Scan) -> tuple[Scan | None, Scan | None]:
         """The scan that holds this one's frames, which may be itself, and any that lends it flats.
@@ -268,7 +281,7 @@ class Term:
             await asyncio.sleep(_LOOK_FOR_FEW_S)
             for scan in self.farm.catalog.active():
                 is_ending = len(scan.unsaved) <= min(_FEW_FRAMES, max(1, scan.settings.fps * STATUS_LAG_S))
-                with self._complaints.noting("Cannot look for a scan's frames"):
+                with self._complaints.noting("Cannot look for a scan's frames", Exception):
                     await self.look_for_frames(scan, 0 if is_ending else STATUS_LAG_S)
 
     async def keep_waking_stalled_scans(self) -> None:
@@ -277,13 +290,21 @@ class Term:
         while True:
             await asyncio.sleep(_WAKE_S)
             scan_ids = [to_load.pop() for _ in range(len(to_load))]
-            try:
+            with self._waking(scan_ids):
                 for name, header in (await self.history.named(scan_ids)).items():
-                    if header.phase == "stalled":
-                        await self.look_for_frames(await self.scan(name))
-            except Problem as problem:
-                self._complaints.add("Cannot wake stalled scans yet", problem)
-                to_load.update(scan_ids)
+                    with self._waking([header.id]):
+                        if header.phase == "stalled":
+                            await self.look_for_frames(await self.scan(name))
+
+    @contextlib.contextmanager
+    def _waking(self, scan_ids: list[str]) -> Iterator[None]:
+        """After a passing trouble they are tried again at once, and after any other when they next get a frame."""
+        try:
+            yield
+        except Exception as error:
+            self._complaints.add("Cannot wake stalled scans yet", error)
+            if isinstance(error, Problem) and error.status == 503:
+                self.farm.catalog.to_load.update(scan_ids)
 
     async def keep_looking_at_stalled_scans(self) -> None:
         """For frames that no store told us of. The first round is quick, since the last leader may have been told."""

@@ -39,6 +39,7 @@ import xxhash
 
 from slicefarm.model.api import ArchiveState, ScanStatus
 from slicefarm.model.errors import Problem
+from slicefarm.model.flaws import FlawTally
 from slicefarm.model.recipe import Flaws
 
 FORMAT = 4
@@ -145,6 +146,14 @@ class Record(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defaul
     seq: int = 0
     """For a slice, its place among the scan's publications."""
     flaws: Flaws | None = None
+    """For a slice. Once it is published, frames that other records of the scan name may be missing from `left_out`."""
+
+    def counted_in(self, tally: FlawTally) -> "Record":
+        """Without the frames that the tally knew of."""
+        return msgspec.structs.replace(self, flaws=tally.add(self.flaws)) if self.flaws else self
+
+
+_decode_record = msgspec.msgpack.Decoder(Record).decode
 
 
 class Totals(msgspec.Struct):
@@ -171,15 +180,19 @@ class ScanKeys:
         """Only in format 2."""
 
     def records_in(self, values: Mapping[str, bytes], only: Container[str] | None = None) -> dict[str, Record]:
-        """The records among ledger values, by slot, whether or not they were compacted. `only` saves decoding."""
-        loose = {
-            slot: msgspec.msgpack.decode(value, type=Record)
+        """The records among ledger values, by slot, whether or not they were compacted. `only` saves decoding.
+
+        Up to release 0.7.0 each slice named all its left-out frames. Decoded at once, those could fill the memory.
+        """
+        encoded: dict[str, bytes | msgspec.Raw] = {
+            slot: value
             for key, value in values.items()
             if (slot := key.removeprefix(self.records)) != key and (only is None or slot in only)
         }
-        if self.manifest not in values:
-            return loose
-        return loose | msgspec.msgpack.decode(zlib.decompress(values[self.manifest]), type=dict[str, Record])
+        if self.manifest in values:
+            encoded |= msgspec.msgpack.decode(zlib.decompress(values[self.manifest]), type=dict[str, msgspec.Raw])
+        tally = FlawTally()
+        return {slot: _decode_record(value).counted_in(tally) for slot, value in encoded.items()}
 
 
 def check_format(found: int) -> None:

@@ -8,6 +8,7 @@ again, which cancels it at the peer.
 import asyncio
 import contextlib
 import itertools
+import logging
 import socket
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
@@ -22,13 +23,14 @@ from slicefarm.net.pool import no_answer
 from slicefarm.net.server import decode
 
 T = TypeVar("T")
+log = logging.getLogger(__name__)
 Answerer = Callable[[str, msgspec.Raw], Awaitable[object]]
 """Gets a call's path and its message, still encoded."""
 
 RPC_PATH = "/rpc"
 """Its last part is also the name under which `model.roles` grants these calls."""
 _NUMBER_BYTES = 8
-_MAX_CALL_BYTES = 16_000_000
+_MAX_CALL_BYTES, _USUAL_CALL_BYTES = 16_000_000, 500_000
 _OPEN_WITHIN_S = 2.0
 _UNACKNOWLEDGED_MS = 1500
 """TCP doubles its wait after each loss, so a connection that outlived a partition would stay silent long after it."""
@@ -48,6 +50,14 @@ class _Reply(msgspec.Struct, array_like=True):
     refusal: tuple[int, str, str] | None = None
 
 
+def take_call(waiting: list[T]) -> list[T]:
+    """Takes the oldest of these, but no more than one call should carry and its server decode in one step."""
+    sizes = itertools.accumulate(len(_encode(item)) for item in waiting)
+    count = max(1, sum(1 for _ in itertools.takewhile(lambda size: size <= _USUAL_CALL_BYTES, sizes)))
+    taken, waiting[:count] = waiting[:count], []
+    return taken
+
+
 async def serve_rpc(request: web.Request, answer: Answerer) -> web.StreamResponse:
     """Answers calls until the caller leaves."""
     websocket = web.WebSocketResponse(compress=False, max_msg_size=_MAX_CALL_BYTES)
@@ -59,6 +69,9 @@ async def serve_rpc(request: web.Request, answer: Answerer) -> web.StreamRespons
             answered = _encode((await answer(call.path, call.message), None))
         except Problem as problem:
             answered = _encode((None, (problem.status, problem.code, problem.detail)))
+        except Exception as error:  # It would close the connection, and so fail the caller's other calls too.
+            log.exception("A node's call failed.")
+            answered = _encode((None, (503, "unavailable", f"The call failed there: {error!r:.300}")))
         replying.pop(number, None)
         with contextlib.suppress(ConnectionError):
             await websocket.send_bytes(number + answered)

@@ -43,6 +43,7 @@ from slicefarm.net.calls import node_session
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.leader import LeaderClient
 from slicefarm.net.loops import Bell, run_together
+from slicefarm.net.rpc import take_call
 from slicefarm.worker.checking import Checker
 from slicefarm.worker.computing import Computer
 from slicefarm.worker.conveyor import MOST_SENDS, Conveyor, FetchChunk, Job, Return
@@ -61,6 +62,7 @@ _FETCH_LANES = 3
 _COMPUTE_LANES = 2
 """One chunk waits behind the one being added, so the cores never wait for the event loop."""
 _RETRY_S = 0.2
+_PUT_OFF_S = 1.0
 _LEAVE_TAKING_S = 0.5
 _FIRST_CALIBRATIONS_S, _CALIBRATE_EVERY_S = (1, 2, 4, 8), 30
 _MOST_ERROR_LENGTH = 300
@@ -237,9 +239,15 @@ class _Worker:
         return await self._returner.store_slices(batch.job.scan.id, batch.slices, priority)
 
     async def _report_results(self) -> None:
-        results, self._results = await self._news.until(lambda: self._results or None), []
-        await self._leader.call("/results", results, type(None))
-        await asyncio.sleep(results_gap_s(self._leader.hold_s))
+        results = take_call(await self._news.until(lambda: self._results or None))
+        has_backlog = bool(self._results)
+        if put_off := [results[place] for place in await self._leader.call("/results", results, list[int])]:
+            asyncio.get_running_loop().call_later(_PUT_OFF_S, self._report_again, put_off)
+        await asyncio.sleep(0 if has_backlog else results_gap_s(self._leader.hold_s))
+
+    def _report_again(self, results: list[Result]) -> None:
+        self._results += results
+        self._news.ring()
 
     async def _search_a_center(self) -> None:
         scan = await self._news.until(self._conveyor.next_search)
@@ -255,8 +263,10 @@ class _Worker:
     async def _keep_sending_checks(self) -> None:
         while True:
             await asyncio.sleep(self._checker.rest_s)
-            if checks := await self._checker.early_answers(self._conveyor.jobs.values(), time.monotonic()):
-                await self._leader.call("/checks", checks, type(None))
+            with self._complaints.noting("Cannot send early checks", Exception):  # The last ones go with the slices.
+                checks = await self._checker.early_answers(self._conveyor.jobs.values(), time.monotonic())
+                while checks:
+                    await self._leader.call("/checks", take_call(checks), type(None))
 
     async def _probe_the_link(self) -> None:
         order = await self._news.until(

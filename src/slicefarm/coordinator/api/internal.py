@@ -22,22 +22,32 @@ async def hear_worker(term: Term, report: WorkerReport) -> object:
     return term.packer.pack(term.farm.orders_for(worker), term.farm.catalog.leasable)
 
 
-async def hear_results(term: Term, results: list[Result]) -> None:
-    """Once this is answered, each of the rows is published, by this result or an earlier one, or no longer wanted."""
-    farm = term.farm
-    for result in results:
+async def hear_results(term: Term, results: list[Result]) -> list[int]:
+    """Returns the places of those that must be told again later. A 503 for all would hold up the worker's others.
+
+    Each other row is then published, by this result or an earlier one, or no longer wanted.
+    """
+    farm, put_off = term.farm, []
+    for place, result in enumerate(results):
         if scan := farm.catalog.in_memory(result.scan_id):
             if not scan.header.ended:
                 await term.look_for_frames(scan)  # The worker may have heard of frames from an earlier leader.
-            farm.result_stored(scan, result)
+            if farm.must_put_off(scan, result):
+                put_off.append(place)
+                continue
+            with farm.containing(scan):
+                farm.result_stored(scan, result)
     await term.settle()
+    return put_off
 
 
 async def hear_search(term: Term, searched: Searched) -> None:
     if scan := term.farm.catalog.open.get(searched.scan_id):
-        term.farm.search_ended(scan, searched.outcome)
+        with term.farm.containing(scan):
+            term.farm.search_ended(scan, searched.outcome)
         await term.settle()
-        term.farm.search_settled(scan)
+        with term.farm.containing(scan):
+            term.farm.search_settled(scan)
         term.act()
 
 

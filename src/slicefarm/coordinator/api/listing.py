@@ -1,10 +1,13 @@
 """Listing scans. One that is stalled or ended long ago costs its header, and is not brought into memory."""
 
+import asyncio
+
 from aiohttp import web
 
 from slicefarm.coordinator.api.requests import count
+from slicefarm.coordinator.core.catalog import UNLOADABLE
 from slicefarm.coordinator.term import Term
-from slicefarm.model.api import MAX_LISTED_SCANS, Refusal, ScanList, ScanStatus
+from slicefarm.model.api import MAX_LISTED_SCANS, Refusal, ScanList, ScanState, ScanStatus
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.records import Header
 from slicefarm.model.scan import group_of
@@ -39,6 +42,15 @@ async def _statuses(term: Term, headers: dict[str, Header]) -> list[ScanStatus]:
             try:
                 statuses.append(term.farm.status(await term.scan(name), listing_frames=False))
             except Problem as problem:
-                if problem.code != "deleted":
+                if problem.code == UNLOADABLE:
+                    statuses.append(_bare_status(name, header, problem.detail))
+                elif problem.code != "deleted":
                     raise
+            await asyncio.sleep(0)  # A status with thousands of bad frames takes a tenth of a second.
     return await term.with_sources(*statuses)
+
+
+def _bare_status(name: str, header: Header, why: str) -> ScanStatus:
+    """All that its header says."""
+    state: ScanState = "stalled" if header.phase == "active" or header.phase == "deleted" else header.phase
+    return ScanStatus(state, 0, 0, 0, 0, 0, {}, name, header.accepted_at, warnings=[why])

@@ -20,7 +20,7 @@ from slicefarm.coordinator.core.checks import Checks
 from slicefarm.coordinator.core.indexes import Indexes
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.api import Absent
-from slicefarm.model.errors import deleted_scan, unknown_scan
+from slicefarm.model.errors import Problem, deleted_scan, unknown_scan
 from slicefarm.model.recipe import CenterSearch, Origin
 from slicefarm.model.records import (
     ARCHIVE_KEY,
@@ -45,9 +45,12 @@ from slicefarm.model.scan import ScanSettings, slot
 
 T = TypeVar("T")
 
+UNLOADABLE = "unloadable"
 _IDLE_SCANS_IN_MEMORY = 48
 _IDLE_RECORDS_IN_MEMORY = 250_000
 """As many Kestrel scans, and about 120 MB."""
+_MOST_COMPACTED_BYTES = 6 << 20
+"""The rest of a transaction's 8 MiB is for the header, which is written twice."""
 FORMAT_MARK = {FORMAT_KEY: msgspec.msgpack.encode(FORMAT)}
 
 
@@ -141,23 +144,18 @@ class Catalog:
         """Takes the active scans and the sources of those that are re-runs."""
         scans = {name: self.load(self.enter(name, headers[name]), values_by_name[name]) for name in headers}
         for scan in scans.values():
-            if scan.header.rerun_of:
-                scan.borrow_frames(scans[scan.header.rerun_of], scans.get(scan.header.flats_from or ""))
+            link_rerun(scan, scans)
 
     def load(self, entry: Entry, values: Mapping[str, bytes]) -> Scan:
         """Brings a scan into memory from its values, which were read while it was not."""
-        name, header = entry.name, self.header(entry.name)
+        return self.take_in(entry, build_scan(entry.name, self.header(entry.name), values))
+
+    def take_in(self, entry: Entry, built: Scan) -> Scan:
+        """As `load`, for what `build_scan` has made of the values."""
+        header = self.header(entry.name)
         if not (scan := self.in_memory(header.id)):
-            keys = ScanKeys(header.id)
-            settings = msgspec.msgpack.decode(values[keys.settings], type=ScanSettings)
-            search = _decoded(values.get(keys.search), CenterSearch)
-            settings = _as_released(settings, search, header) if header.predates_rounding else settings
-            scan = Scan(name, header, settings, keys.records_in(values), _decoded(values.get(keys.origin), Origin))
-            scan.compacted = header.ended and header.summary is not None
-            scan.search = search
-            scan.use_found_center()
+            scan, built.header = built, header
             self._entry_of[scan] = entry
-            scan.checks = Checks(_decoded(values.get(keys.checks), list[RowCheck]) or ())
             self._file(scan)
             stalled, told = header.phase == "stalled", header.summary
             if stalled and (not scan.unsaved or (told and len(scan.records) > told.saved_frames)):
@@ -198,7 +196,8 @@ class Catalog:
         if scan.unpublished:
             self.save_records(scan, [place])
         else:
-            self.change_phase(scan, "complete", {ScanKeys(scan.id).records + place: msgspec.msgpack.encode(record)})
+            last = {ScanKeys(scan.id).records + place: msgspec.msgpack.encode(scan.records[place])}
+            self.change_phase(scan, "complete", last)
 
     def save_records(self, scan: Scan, slots: Iterable[str]) -> None:
         """For a scan that is not compacted yet."""
@@ -229,8 +228,11 @@ class Catalog:
     def compact(self, scan: Scan) -> None:
         """For a scan that has ended, and whose records are all known. Its values are in the ledger afterwards."""
         if not scan.compacted and scan.header.phase != "deleted":
+            values = compacted_values(scan)
+            if (size_bytes := sum(map(len, values.values()))) > _MOST_COMPACTED_BYTES:  # It would hold up every write.
+                raise Problem(503, "unavailable", f"{size_bytes:,} bytes of {scan.name!r} do not fit one transaction.")
             scan.header, scan.compacted = replace(scan.header, manifest=None), True
-            self._save_header(scan, compacted_values(scan), [ScanKeys(scan.id).records])
+            self._save_header(scan, values, [ScanKeys(scan.id).records])
 
     def recall(self, scan: Scan) -> None:
         """Brings a compacted scan's values back into the ledger. An audit then writes a new manifest."""
@@ -300,6 +302,36 @@ class Catalog:
         return self._last_order
 
 
+def build_scan(name: str, header: Header, values: Mapping[str, bytes], settings: ScanSettings | None = None) -> Scan:
+    """From its values, and its `settings` if they are decoded already. It shares nothing, so a thread may do this."""
+    keys = ScanKeys(header.id)
+    try:
+        settings = settings or msgspec.msgpack.decode(values[keys.settings], type=ScanSettings)
+        search = _decoded(values.get(keys.search), CenterSearch)
+        settings = _as_released(settings, search, header) if header.predates_rounding else settings
+        scan = Scan(name, header, settings, keys.records_in(values), _decoded(values.get(keys.origin), Origin))
+        scan.compacted = header.ended and header.summary is not None
+        scan.checks = Checks(_decoded(values.get(keys.checks), list[RowCheck]) or ())
+        if search and (objection := scan.objection_to(search)):  # Up to release 0.7.0 any centre was recorded.
+            scan.failures.verdict = None if header.ended else objection
+        else:
+            scan.search = search
+            scan.use_found_center()
+    except Exception as error:
+        detail = f"The records of {name!r} cannot be loaded ({error!r:.300}). Its data is kept. Please report this."
+        raise Problem(500, UNLOADABLE, detail) from error
+    return scan
+
+
+def link_rerun(scan: Scan, by_name: Mapping[str, Scan]) -> None:
+    """Gives an active re-run its frames. It must fail if its sources are not among these."""
+    if scan.header.rerun_of and not scan.header.ended:
+        try:
+            scan.borrow_frames(*(by_name[name] for name in (scan.header.rerun_of, scan.header.flats_from) if name))
+        except KeyError as lacking:
+            scan.failures.verdict = f"Its frames cannot be found, since {lacking} cannot be loaded."
+
+
 def compacted_values(scan: Scan) -> dict[str, bytes]:
     """All that `Catalog.load` needs of a compacted scan."""
     return _description(scan) | {ScanKeys(scan.id).manifest: encode_manifest(scan.records)}
@@ -310,7 +342,8 @@ def _as_released(settings: ScanSettings, search: CenterSearch | None, header: He
 
     The result is stored again later, so applying this twice must change nothing.
     """
-    centered = replace(settings, center=search.center) if search else settings
+    last = settings.columns - 1
+    centered = replace(settings, center=search.center) if search and 0 <= search.center <= last else settings
     never_sliced = header.ended and centered.center is None
     narrowed = centered.slice_columns > settings.columns and not never_sliced
     return replace(settings, tolerance=0.0, slice_width=settings.columns if narrowed else settings.slice_width)
@@ -338,7 +371,10 @@ def _decoded(value: bytes | None, kind: type[T]) -> T | None:
 def take_batch(writes: deque[Write], max_puts: int = 500, max_bytes: int = 1_000_000) -> Write:
     """Merges the oldest writes into one with the same effect."""
     batch, size_bytes = Write({}), 0
-    while writes and len(batch.put) + len(batch.delete_prefixes) < max_puts and size_bytes < max_bytes:
+    while writes and len(batch.put) + len(batch.delete_prefixes) < max_puts:
+        size_bytes += (next_bytes := sum(map(len, writes[0].put.values())))
+        if size_bytes > max(max_bytes, next_bytes):
+            break  # A large write goes alone.
         if any(key.startswith(tuple(batch.delete_prefixes)) for key in writes[0].put):
             break  # One transaction cannot put a key that it deletes.
         write = writes.popleft()
@@ -348,5 +384,4 @@ def take_batch(writes: deque[Write], max_puts: int = 500, max_bytes: int = 1_000
         batch.put.update(write.put)
         batch.delete_prefixes.extend(write.delete_prefixes)
         batch.keeps.extend(write.keeps)
-        size_bytes += sum(map(len, write.put.values()))
     return batch

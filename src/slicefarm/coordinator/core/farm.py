@@ -4,15 +4,17 @@ Each method is an event. It changes the state and leaves instructions for the sh
 ledger, `changed` topics to wake waiters on, `audits` to make and `notes` to log. Time comes only from `time_passed`.
 """
 
+import contextlib
 import logging
+import traceback
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 
 from msgspec.structs import replace
 
 from slicefarm.coordinator.core.admitting.admission import Admission
 from slicefarm.coordinator.core.admitting.queueing import Place, take_place
-from slicefarm.coordinator.core.catalog import Catalog, Entry
+from slicefarm.coordinator.core.catalog import Catalog, Entry, link_rerun
 from slicefarm.coordinator.core.fleet import Fleet, Worker
 from slicefarm.coordinator.core.health.logbook import Logbook
 from slicefarm.coordinator.core.health.verdict import RollCall, judge
@@ -76,6 +78,7 @@ class Farm:
         self.losses = Losses(catalog, self.notes)
         self.restoring = Restoring(catalog, self._leasing, self.losses, self.counters, engine)
         self._blockage = blockage.Blockage()
+        self._strange_holders: set[tuple[str, ...]] = set()
         self.engine, self._term = engine, term
 
     @property
@@ -106,31 +109,37 @@ class Farm:
         self.audits.reconciliation_due |= self.fleet.time_passed(elapsed_s, held_up)
         self.probes.time_passed()
         self._previews.time_passed(elapsed_s, self.fleet.meters.returning.rate, self.fleet.meters.link_flows()[1])
-        now_s = self.fleet.now_s
         for scan in self.catalog.active():
-            silence_s = max(self.config.stall_after_s, 3 / scan.settings.fps)
-            silence_s *= _BUSY_STORES_FACTOR if self.fleet.meters.stores_are_busy else 1
-            self._start_tail(scan)
-            if scan.unsaved and now_s - scan.last_frame_s > silence_s:
-                self.catalog.change_phase(scan, "stalled")
-                self._release(scan)
-            elif scan.failures.verdict and not scan.unsaved:  # Until then it takes frames, for a re-run.
-                self._fail(scan, scan.failures.verdict)
-            scan.awaited = {row: until_s for row, until_s in scan.awaited.items() if now_s < until_s}
-            scan.previews.time_passed(now_s)
-            self._adopt_new_engine(scan)
+            with self.containing(scan):
+                self._look_after(scan)
         self._leasing.time_passed(elapsed_s)
-        if blocked := self._blockage.blocked_scan(active := self.catalog.active(), self.fleet):
-            blocked.blocked_at = len(blocked.publications)
-            if blocked is not active[-1]:
-                self.catalog.change_header(blocked, order=PATIENT_ORDER + self.catalog.next_order())
-                self._let_pass(blocked, active[-1], begun_too=True)
+        with self.notes.surviving("looking for a blocked scan"):
+            if blocked := self._blockage.blocked_scan(active := self.catalog.active(), self.fleet):
+                blocked.blocked_at = len(blocked.publications)
+                if blocked is not active[-1]:
+                    self.catalog.change_header(blocked, order=PATIENT_ORDER + self.catalog.next_order())
+                    self._let_pass(blocked, active[-1], begun_too=True)
         if self.admitting:
-            self._leasing.grant()
+            self._grant()
         if self.notes.errors > self._errors_logged:
             self._errors_logged = self.notes.errors
             self.logbook.add("scheduling_errors", self.roll_call.caller or "the leader")
         self.logbook.time_passed()
+
+    @contextlib.contextmanager
+    def containing(self, scan: Scan) -> Iterator[None]:
+        """An error fails this scan, once it has all its frames. It would end this leader, and then each of the next.
+
+        The catalog works out what may fail before it changes anything, so no change is left without its write.
+        """
+        try:
+            yield
+        except Exception as error:
+            if not scan.failures.verdict:
+                reason = f"The coordinator met an error in this scan ({error!r:.300}). Please report it."
+                scan.failures.verdict = None if scan.header.ended else reason
+                text, trace = f"ALARM in {scan.name!r}. {reason}", traceback.format_exc()
+                self.notes.add("scan_error", text, logging.ERROR, scan=scan.name, traceback=trace)
 
     def scan_requested(self, name: str, settings: ScanSettings, new_id: str, unix_s: float = 0) -> None:
         """For a name that is not taken."""
@@ -166,7 +175,7 @@ class Farm:
         """They were among `catalog.unsettled_reruns` before the writes that have now landed were taken."""
         if scan_ids:
             self.catalog.unsettled_reruns -= scan_ids
-            self._leasing.grant()
+            self._grant()
 
     def scan_cancelled(self, scan: Scan) -> None:
         if not scan.header.ended:
@@ -241,6 +250,8 @@ class Farm:
     def scan_loaded(self, scan: Scan) -> None:
         """Its silence counts from now."""
         scan.last_frame_s = self.fleet.now_s
+        if not scan.source:  # An active re-run is loaded only now if the takeover could not.
+            link_rerun(scan, {})
 
     def copies_moved(self, scan: Scan, records: Mapping[str, Record], manifest_too: bool, awaits_a_store: bool) -> None:
         """An audit has found these new holders."""
@@ -271,6 +282,8 @@ class Farm:
             return
         if isinstance(outcome, str):
             self._fail(scan, outcome)
+        elif objection := scan.objection_to(outcome):
+            self._fail(scan, objection)
         else:
             self.catalog.record_search(scan, outcome)
             self.notes.add("center_found", f"The centre of {scan.name!r} is {outcome.center:g}.", scan=scan.name)
@@ -315,19 +328,36 @@ class Farm:
     def orders_for(self, worker: Worker) -> WorkerOrders:
         return orders_for(worker, self.catalog.leasable, self.fleet, self._term)
 
+    def must_put_off(self, scan: Scan, result: Result) -> bool:
+        """Whether it is on two stores that this leader does not know as two machines. That is no worker's fault."""
+        holders = result.record.holders
+        if scan.header.ended or scan.published(result.row) or len(set(holders)) < 2 or self._is_safe(result.record):
+            return False
+        if holders not in self._strange_holders:
+            self._strange_holders.add(holders)
+            text = (
+                f"Slices on {' and '.join(holders)} wait, since the leader's file does not have those on two machines."
+            )
+            self.notes.add("results_put_off", f"{text} Restart it with the same file as the others.", logging.ERROR)
+        return True
+
     def result_stored(self, scan: Scan, result: Result) -> None:
         """The first result for a row is published, whoever holds the lease. The shell has looked for unseen frames."""
         if worker := self.fleet.workers.get(result.boot):
             self._leasing.lateness.slice_returned(worker, scan)
         if self.restoring.took(scan, result):
             return
+        is_asked_for = (result.inputs, result.engine) == (
+            scan.inputs,
+            scan.header.engine,
+        ) and result.row in scan.unpublished
         if first := scan.published(result.row):
             self.counters["duplicate_results"] += 1
             if first.digest != result.record.digest:
                 self._set_aside(result)
         elif scan.header.ended:
             return
-        elif result.inputs != scan.inputs or result.engine != scan.header.engine or not self._is_safe(result.record):
+        elif not (is_asked_for and self._is_safe(result.record)):
             self._set_aside(result)
         else:
             if result.check:  # First, so that a complete scan never lacks its report.
@@ -336,6 +366,8 @@ class Farm:
                 self._end_tail(scan)
             self.catalog.publish(scan, result.row, result.record)
             self.changed.add((scan.id, result.row))
+            if not all(self._keeps_copies(store) for store in result.record.holders):
+                self.audits.add(scan.id, repair=True)  # The audit that followed its loss did not know of this slice.
             if scan.header.ended:
                 self._release(scan)
 
@@ -429,7 +461,24 @@ class Farm:
         self.logbook.scan_accepted(scan.name)
         self.notes.add("scan_accepted", f"Accepting scan {scan.name!r}, with the id {scan.id}.", scan=scan.name)
         if not scan.origin:  # A re-run gets no rows until it is settled.
+            self._grant()
+
+    def _grant(self) -> None:
+        with self.notes.surviving("granting leases"):
             self._leasing.grant()
+
+    def _look_after(self, scan: Scan) -> None:
+        now_s, silence_s = self.fleet.now_s, max(self.config.stall_after_s, 3 / scan.settings.fps)
+        silence_s *= _BUSY_STORES_FACTOR if self.fleet.meters.stores_are_busy else 1
+        self._start_tail(scan)
+        if scan.unsaved and now_s - scan.last_frame_s > silence_s:
+            self.catalog.change_phase(scan, "stalled")
+            self._release(scan)
+        elif scan.failures.verdict and not scan.unsaved:  # Until then it takes frames, for a re-run.
+            self._fail(scan, scan.failures.verdict)
+        scan.awaited = {row: until_s for row, until_s in scan.awaited.items() if now_s < until_s}
+        scan.previews.time_passed(now_s)
+        self._adopt_new_engine(scan)
 
     def _start_tail(self, scan: Scan) -> None:
         if not scan.unsaved and scan.header.saved_at is None and not scan.header.ended:
@@ -489,6 +538,9 @@ class Farm:
     def _is_safe(self, record: Record) -> bool:
         stores = self.fleet.stores
         return len({stores[name].node.failure_domain for name in record.holders if name in stores}) >= 2
+
+    def _keeps_copies(self, store: str) -> bool:
+        return self.fleet.is_up(store) and store not in self.fleet.draining
 
     def _set_aside(self, result: Result) -> None:
         self.counters["mismatched_results"] += 1

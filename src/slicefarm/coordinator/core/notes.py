@@ -32,9 +32,9 @@ class Notes(list[Note]):
         """For code that only steers work. A bug there would end this leader, and then each of the next."""
         try:
             yield
-        except Problem:
-            raise
-        except Exception:
+        except Exception as error:
+            if isinstance(error, Problem) and error.status in (429, 503):  # Admission has refused a scan.
+                raise
             self.errors += 1
             if self.errors.bit_count() == 1:  # It may recur at every tick.
                 text = f"ALARM: {activity} failed, so scans are served first come, first served. Please report this."

@@ -1,5 +1,6 @@
 """A scan's records, and what follows from them. A new leader works all of this out again from the ledger."""
 
+import logging
 import secrets
 from collections.abc import Collection, Mapping
 from typing import Self
@@ -10,11 +11,17 @@ from slicefarm.coordinator.core.checks import Checks
 from slicefarm.coordinator.core.unsaved import Unsaved
 from slicefarm.model.api import Publication, ScanState, ScanStatus
 from slicefarm.model.blanks import blank_digest, skipping_blanks
+from slicefarm.model.errors import Problem
+from slicefarm.model.flaws import FlawTally
 from slicefarm.model.processing import DEFAULT_TOLERANCE
 from slicefarm.model.recipe import SOFTWARE, CenterSearch, Flaws, Origin, Recipe, warnings_about
 from slicefarm.model.records import MANIFEST_SLOT, Header, Record, inputs_digest
 from slicefarm.model.report import Report
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings, group_of, slot
+
+log = logging.getLogger(__name__)
+
+_UNTOLD = "This scan's report and warnings cannot be worked out, for an error in slicefarm. Please report it."
 
 
 class ScanRecords:
@@ -37,7 +44,8 @@ class ScanRecords:
         """The scan whose frames a re-run uses, for as long as it needs them."""
         self.lender: Self | None = None
         """Likewise, the scan whose flats and darks it uses in place of the source's."""
-        self.flaws = Flaws()
+        self._tally = FlawTally()
+        self._has_failed_to_tell = False
         self.checks = Checks()
         self.records: dict[str, Record] = {}
         self.compacted = False
@@ -64,6 +72,11 @@ class ScanRecords:
             self._settings = skipping_blanks(centered, self.blanks, self.header.skips_lone_blanks)
             self._skipping = len(self.blanks), self.header.engine
         return self._settings
+
+    @property
+    def flaws(self) -> Flaws:
+        """Of all its published slices."""
+        return self._tally.total
 
     @property
     def id(self) -> str:
@@ -119,9 +132,11 @@ class ScanRecords:
 
     def remember(self, place: str, record: Record) -> None:
         """Takes in a new record, or new holders for a known one."""
-        known = place in self.records
+        known, position = place in self.records, self.unsaved.position(place)
+        if position is None and not known:
+            record = record.counted_in(self._tally)
         self.records[place], self.compacted = record, False
-        if (position := self.unsaved.position(place)) is not None:
+        if position is not None:
             self.feed.append((position, record))
             if not known and record.digest == blank_digest(self.declared.rows, self.declared.row_bytes):
                 self.blanks.add(position)
@@ -132,8 +147,6 @@ class ScanRecords:
             row = int(place.removeprefix("slices/"))
             self.unpublished.remove(row)
             self.publications.append(Publication(record.seq, row, record.digest))
-            if record.flaws:
-                self.flaws = Flaws.total([self.flaws, record.flaws])
 
     def was_declared_as(self, settings: ScanSettings) -> bool:
         """`flats_last` is only a hint. A sender that began before slices were rounded now has another default."""
@@ -170,6 +183,14 @@ class ScanRecords:
             next_cursor += len(scan.feed) << shift
         return frames, next_cursor
 
+    def objection_to(self, search: CenterSearch) -> str | None:
+        """Why the scan cannot be reconstructed about this centre."""
+        try:
+            replace(self.settings, center=search.center)
+        except Problem as problem:
+            return f"The centre that was found cannot be used: {problem} Re-run it with a centre, or another tilt."
+        return None
+
     def use_found_center(self) -> None:
         if self.search and self.settings.center is None:
             self._settings = replace(self.settings, center=self.search.center)
@@ -190,7 +211,7 @@ class ScanRecords:
         return {kind: some for kind, some in missing.items() if some}
 
     def report(self) -> Report:
-        return self.checks.report(self.settings, self.flaws, len(self.publications), self.origin)
+        return self._told()[0]
 
     @property
     def reason(self) -> str | None:
@@ -198,12 +219,23 @@ class ScanRecords:
         return self.header.reason
 
     def warnings(self) -> list[str]:
-        reasons = [self.reason] if self.reason else []
-        found = warnings_about(self.settings, self.search, self.flaws, len(self.publications), self.origin)
-        return reasons + self.report().warnings + found
+        return self._told()[1]
+
+    def _told(self) -> tuple[Report, list[str]]:
+        """The report and the warnings. Headers, lists and orders hold them, so an error here stops none of those."""
+        reasons, settings, slices = [self.reason] if self.reason else [], self.settings, len(self.publications)
+        try:
+            report = self.checks.report(settings, self.flaws, slices, self.origin)
+            found = warnings_about(settings, self.search, self.flaws, slices, self.origin)
+        except Exception:
+            if not self._has_failed_to_tell:
+                log.exception("The report of %r cannot be made.", self.name)
+            self._has_failed_to_tell = True
+            return Report(notes=[_UNTOLD]), [*reasons, _UNTOLD, *settings.notes]
+        return report, reasons + report.warnings + found
 
     def status(self, listing_frames: bool = True) -> ScanStatus:
-        settings, origin = self.settings, self.origin
+        settings, origin, (report, warnings) = self.settings, self.origin, self._told()
         return ScanStatus(
             state=self.state,
             rows=settings.slices,
@@ -222,12 +254,13 @@ class ScanRecords:
             incomplete=settings.lost_frames > 0,
             tail_s=(tail_s := self.header.tail_s),
             missed_deadline=None if tail_s is None else tail_s > settings.deadline_s,
-            warnings=self.warnings(),
-            findings=self.report().findings,
+            warnings=warnings,
+            findings=report.findings,
             archive=self.header.archive,
         )
 
     def recipe(self) -> Recipe:
+        report, warnings = self._told()
         return Recipe(
             id=self.id,
             settings=self.settings,
@@ -237,6 +270,6 @@ class ScanRecords:
             origin=self.origin,
             flaws=self.flaws.of_pixels,
             left_out=self.flaws.left_out,
-            report=self.report(),
-            warnings=self.warnings(),
+            report=report,
+            warnings=warnings,
         )

@@ -111,7 +111,7 @@ ERRORS = {
     413: "request_entity_too_large",
     422: "invalid offset_axis",
     429: "overloaded",
-    500: "newer_format",
+    500: "newer_format unloadable",
     503: "unavailable ledger_rolled_back ledger_damaged manifest_missing",
 }
 ANY_REQUEST_CAN_GET = f"unauthorized forbidden not_found invalid request_entity_too_large {ERRORS[500]} {ERRORS[503]}"

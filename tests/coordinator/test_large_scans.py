@@ -1,0 +1,79 @@
+"""Nothing that grows with valid input meets a fixed limit."""
+
+import random
+from collections import deque
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from slicefarm.coordinator.core.catalog import Write, take_batch
+from slicefarm.ledger.protocol import Txn
+from slicefarm.model.messages import Result
+from slicefarm.model.recipe import Flaws, LeftOut
+from slicefarm.model.records import Record, ScanKeys, digest_of
+from slicefarm.model.scan import MAX_ANGLES, MAX_NOTE_LENGTH, MAX_NOTES, MAX_REFERENCE_FRAMES, MAX_SIDE
+from slicefarm.model.selection import runs_of
+from tests.coordinator.stage import ENGINE, HOLDERS, Stage, apply, settings
+
+
+def flaws_without(frames):
+    return Flaws(1, 2, left_out=(LeftOut("projections", "no_beam", runs_of(frames)),))
+
+
+def publish(stage, scan, row, flaws):
+    record = Record(digest_of(b"%d" % row), HOLDERS, flaws=flaws)
+    stage.farm.result_stored(scan, Result("w0", scan.id, row, scan.inputs, ENGINE, record))
+
+
+def settle_within_limits(stage):
+    """Returns the bytes written."""
+    size_bytes = 0
+    while stage.farm.catalog.writes:
+        apply(stage.ledger, write := take_batch(stage.farm.catalog.writes))
+        size_bytes += Txn(put=write.put, delete_prefixes=write.delete_prefixes).checked_size()
+    return size_bytes
+
+
+def test_the_largest_scan_with_every_other_frame_bad_fits_the_ledger_and_keeps_its_whole_recipe():
+    stage, references = Stage(), {"flats": MAX_REFERENCE_FRAMES, "darks": MAX_REFERENCE_FRAMES}
+    notes = tuple(chr(0x1F600 + k) * MAX_NOTE_LENGTH for k in range(MAX_NOTES))
+    scan = stage.accept("g/a", settings(MAX_SIDE, 16, MAX_ANGLES, notes=notes, deadline_s=86_400, **references))
+    stage.farm.frames_seen(scan, {slot: Record(digest_of(slot.encode()), HOLDERS) for slot in scan.unsaved})
+    flicker = flaws_without(range(0, MAX_ANGLES, 2))
+    for row in range(MAX_SIDE):
+        publish(stage, scan, row, flicker)
+    stage.farm.catalog.compact(scan)
+    assert settle_within_limits(stage) < 5e6
+    stage.fail_over()
+    assert stage.farm.catalog.in_memory(scan.id).recipe().left_out == (replace(flicker.left_out[0], rows=MAX_SIDE),)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_left_out_frames_add_up_alike_through_takeovers_repairs_and_records_of_earlier_releases(seed):
+    stage, chance = Stage(), random.Random(seed)
+    stage.save(scan := stage.accept("g/a", settings(rows=30, angles=400)))
+    stage.farm.catalog.save_records(scan, scan.records)
+    gone = set()
+    for count, row in enumerate(chance.sample(range(30), 30), start=1):
+        frames = {first + k for first in chance.sample(range(390), 4) for k in range(chance.randint(1, 10))}
+        publish(stage, scan, row, flaws := flaws_without(frames))
+        stage.settle()
+        if count <= 10:  # As release 0.7.0 wrote it.
+            whole = replace(scan.published(row), flaws=flaws)
+            stage.ledger[ScanKeys(scan.id).records + f"slices/{row}"] = msgspec.msgpack.encode(whole)
+        stage.farm.catalog.save_records(scan, [f"slices/{chance.choice(scan.publications).row}"])
+        if scan.header.ended:
+            stage.farm.catalog.compact(scan)
+        stage.settle()
+        if count > 10 or scan.header.ended:
+            stage.fail_over()
+            scan = stage.farm.catalog.in_memory(scan.id)
+        gone |= frames
+        assert scan.flaws == Flaws(count, 2 * count, 0, (LeftOut("projections", "no_beam", runs_of(gone), count),))
+    assert sum(len(each.flaws.left_out[0].frames) for each in scan.records.values() if each.flaws) == len(gone)
+
+
+def test_a_large_write_is_not_added_to_others():
+    writes = deque([Write({"a": bytes(900_000)}), Write({"b": bytes(7_900_000)}), Write({"c": b"c"})])
+    assert [list(take_batch(writes).put) for _ in range(3)] == [["a"], ["b"], ["c"]]

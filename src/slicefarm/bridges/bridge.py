@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import signal
 import time
 from collections.abc import Callable
@@ -30,6 +31,7 @@ _TIMEOUT_S = 4.0
 """Of one round of attempts. The uploader goes on for ever."""
 _FIRST_CONTACT_S = 2.0
 _SAVE_EVERY_S = 0.5
+_LAST_CALL_S = 1.0
 _LONGEST_PREFIX = 50
 _MAX_BACKLOG_BYTES = 1 << 30
 
@@ -60,7 +62,18 @@ class Intake:
         self.assembly: Assembly = spool.state.assembly
         self.report, self.silence_s = report, silence_s
         self.changed, self.stopping = Bell(), asyncio.Event()
-        self._spool = spool
+        self.out_of_time = asyncio.Event()
+        self._spool, self._last_call_s = spool, math.inf
+
+    def stop(self, drain_s: float) -> None:
+        self.stopping.set()
+        self._last_call_s = time.monotonic() + _LAST_CALL_S
+        asyncio.get_running_loop().call_later(drain_s, self.out_of_time.set)
+
+    @property
+    def is_past_last_call(self) -> bool:
+        """After a stop, the detector has had its time to fall silent."""
+        return time.monotonic() > self._last_call_s
 
     def recall(self, memory: type[T]) -> T | None:
         """What the last bridge in this spool gave as its `Detector.memory`."""
@@ -122,7 +135,6 @@ class _Bridge:
         self._uploader = Uploader(client, choices, spool, self._report, self._changed)
         self._detector = connect(self._intake) if connect else None
         spool.protocol_memory = self._detector.memory if self._detector else None
-        self._out_of_time = asyncio.Event()
 
     async def run(self) -> int:
         for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
@@ -150,15 +162,14 @@ class _Bridge:
         if self._detector:
             await run_together(self._detector.listen(), self._stop_after_scans())
             self._intake.settle()
-        await run_together(self._until_drained(), wait_until_set(self._out_of_time, None))
+        await run_together(self._until_drained(), wait_until_set(self._intake.out_of_time, None))
 
     def _stop(self) -> None:
         if self._intake.stopping.is_set():
-            self._out_of_time.set()
+            self._intake.out_of_time.set()
             return
         log.info("Stopping. What is not delivered in %g s, or at a second signal, is kept.", self._options.drain_s)
-        self._intake.stopping.set()
-        asyncio.get_running_loop().call_later(self._options.drain_s, self._out_of_time.set)
+        self._intake.stop(self._options.drain_s)
 
     async def _stop_after_scans(self) -> None:
         while self._options.scans is None or self._report.scans < self._options.scans:

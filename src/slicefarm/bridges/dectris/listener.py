@@ -3,7 +3,10 @@
 import asyncio
 import contextlib
 import logging
+import os
 import time
+from socket import SHUT_WR
+from socket import socket as Connection
 
 import msgspec
 import zmq
@@ -23,7 +26,8 @@ PORT = 31001
 _QUEUED_MESSAGES = 16
 _LOOK_UP_S = 0.1
 _GIVEN_UP_MS = 2000
-_EVENTS = zmq.EVENT_HANDSHAKE_SUCCEEDED | zmq.EVENT_DISCONNECTED | zmq.EVENT_CONNECT_RETRIED
+_HANG_UP_S = 1.0
+_EVENTS = zmq.EVENT_CONNECTED | zmq.EVENT_HANDSHAKE_SUCCEEDED | zmq.EVENT_DISCONNECTED | zmq.EVENT_CONNECT_RETRIED
 _OPTIONS = {
     zmq.RCVHWM: _QUEUED_MESSAGES,
     zmq.MAXMSGSIZE: 1 << 30,
@@ -41,7 +45,7 @@ class Listener:
     def __init__(self, address: str, channel: str | None, options: SeriesOptions, intake: Intake) -> None:
         self._url, self._channel, self._intake = _url(address), channel, intake
         self._sorter = Sorter(intake.assembly, options, intake.recall(Memory) or Memory())
-        self._connected = False
+        self._connected, self._descriptor = False, -1
 
     def memory(self) -> tuple[bytes, list[Frame]]:
         memory = self._sorter.memory
@@ -62,29 +66,53 @@ class Listener:
                 watcher = asyncio.create_task(self._watch(socket, events))
                 try:
                     await self._read(socket)
+                    last_messages = self._hang_up(socket, events)
                 finally:
                     watcher.cancel()
                     socket.disable_monitor()
+        for encoded in last_messages:
+            await self._take(encoded)
         self._sorter.report_strays()
 
     async def _read(self, socket: zmq.asyncio.Socket) -> None:
+        """After a stop it reads on, to a moment when nothing is queued: the detector drops what it has dealt to us."""
         direct: zmq.Socket[bytes] = zmq.Socket.shadow(socket.underlying)
-        heard_s, last_call_s = time.monotonic(), None
-        while last_call_s is None or time.monotonic() < last_call_s:
-            if last_call_s is None and self._intake.stopping.is_set():
-                last_call_s = time.monotonic() + 1  # Whatever is on its way is gone once the socket closes.
+        heard_s, intake = time.monotonic(), self._intake
+        while not (intake.is_past_last_call and intake.out_of_time.is_set()):
             with contextlib.suppress(zmq.Again):
                 await self._take(direct.recv(zmq.NOBLOCK, copy=False).buffer)
                 heard_s = time.monotonic()
                 await asyncio.sleep(0)
                 continue
+            if intake.is_past_last_call:
+                return
             if await socket.poll(int(_LOOK_UP_S * 1000)):
                 continue
-            if last_call_s:
+            if intake.stopping.is_set():
                 return
-            if time.monotonic() - heard_s > self._intake.silence_s:
+            if time.monotonic() - heard_s > intake.silence_s:
                 self._sorter.fell_silent(self._connected)
-                self._intake.settle()
+                intake.settle()
+
+    def _hang_up(self, socket: zmq.asyncio.Socket, events: zmq.asyncio.Socket) -> list[memoryview]:
+        """Returns what is still on its way. Closing would discard that, so the detector is made to close first.
+
+        It blocks, so that the socket is closed before ZeroMQ connects again.
+        """
+        direct: zmq.Socket[bytes] = zmq.Socket.shadow(socket.underlying)
+        changes: zmq.Socket[bytes] = zmq.Socket.shadow(events.underlying)
+        messages, deadline_s = [], time.monotonic()
+        if self._connected and not changes.poll(0):
+            with contextlib.suppress(OSError), Connection(fileno=os.dup(self._descriptor)) as connection:
+                connection.shutdown(SHUT_WR)
+                deadline_s += _HANG_UP_S
+        while time.monotonic() < deadline_s and not changes.poll(0):
+            if direct.poll(1):
+                messages.append(direct.recv(copy=False).buffer)
+        for _ in range(2 * _QUEUED_MESSAGES):
+            if direct.poll(0):
+                messages.append(direct.recv(copy=False).buffer)
+        return messages
 
     async def _take(self, encoded: memoryview) -> None:
         try:
@@ -103,7 +131,9 @@ class Listener:
 
     async def _watch(self, socket: zmq.asyncio.Socket, events: zmq.asyncio.Socket) -> None:
         while True:
-            event = parse_monitor_message(await events.recv_multipart())["event"]
+            change = parse_monitor_message(await events.recv_multipart())
+            if (event := change["event"]) == zmq.EVENT_CONNECTED:
+                self._descriptor = change["value"]
             was_connected, self._connected = self._connected, event == zmq.EVENT_HANDSHAKE_SUCCEEDED
             if self._connected != was_connected:
                 log.info("Connected to %s." if self._connected else "Lost %s, and trying again.", self._url)

@@ -1,16 +1,19 @@
 """From a real ZeroMQ socket, through the command, to slices on a real cluster."""
 
 import asyncio
+import contextlib
 import hashlib
 import json
 import resource
 import signal
 import socket
+import time
 from types import SimpleNamespace
 
 import h5py
 import numpy as np
 import tifffile
+import zmq
 from aiohttp import web
 
 from benchmarks.live_detectors import stream2_array, stream2_message
@@ -331,3 +334,18 @@ def test_after_a_crash_under_load_the_report_names_exactly_what_the_cluster_lack
     angles_deg = np.delete(scan.settings["angles_deg"], reported).tolist()
     scan.settings |= {"angles_deg": angles_deg, "center": farm.status(scan)["center"]}
     farm.check(scan)
+
+
+def test_a_stop_keeps_every_image_that_the_detector_has_handed_over(farm, bridges, dectris):
+    """It sends without a pause until the bridge is gone, so some image is always on its way."""
+    bridge, scan = bridges.connect(farm, "dectris", dectris.address, "--center", CENTER), new_scan(angles=4000)
+    stream, sent = messages(scan), 0
+    send(dectris, stream[:10])
+    bridge.name(scan)
+    bridge.process.terminate()
+    with contextlib.suppress(zmq.Again):
+        for sent, message in enumerate(stream[10:]):  # noqa: B007
+            time.sleep(0.04)
+            dectris.socket.send(message, zmq.NOBLOCK)
+    bridge.exits(4)
+    eventually(lambda: saved_frames(farm, scan) + len(bridges.held_files()) == 5 + sent)

@@ -121,7 +121,7 @@ def test_a_given_first_angle_needs_a_known_first_projection():
     detector = Detector(start_deg=0, step_deg=90).take("ffpp", marked="images")
     assert detector.angles == (0, 90)
     detector.series("ffppp", "images", lost={2})
-    assert len(detector.scans()) == 1 and "first angle has no known image" in detector.assembly.remarks[-1].text
+    assert len(detector.scans()) == 1 and "angles are not certain" in detector.assembly.remarks[-1].text
 
 
 def test_two_moving_axes_need_a_choice():
@@ -133,3 +133,21 @@ def test_two_moving_axes_need_a_choice():
 def test_flats_of_another_size_are_not_used():
     detector = Detector().take("f", shape=Shape(2, 4, "uint32")).take("pp")
     assert detector.scans() == ["p2.0 p2.1"] and len(detector.assembly.aside) == 1
+
+
+@pytest.mark.parametrize("counts", [{"darks": 1, "flats": 2}, {"darks": 1}, {"flats": 2}])
+def test_unmarked_flats_that_are_taken_again_are_known_by_their_number(counts):
+    detector = Detector("dfp", counts=counts).take("d ff ff", marked=None, goniometer={}).take("ppp", marked=None)
+    assert detector.scans() == ["d1.0 f3.0 f3.1 p4.0 p4.1 p4.2"]
+
+
+def test_an_image_that_is_lost_where_projections_pause_shifts_no_angle():
+    detector = Detector(start_deg=0, step_deg=45)
+    detector.series("fppffpp", "images", lost={3})
+    assert detector.scans() == [] and len(detector.assembly.aside) == 6
+
+
+def test_closing_flats_beyond_the_given_count_are_set_aside():
+    detector = Detector("fpf", counts={"flats": 1}).take("f ppp ff")
+    assert detector.scans() == ["f1.0 f3.0 p2.0 p2.1 p2.2"]
+    assert not detector.assembly.dropped and len(detector.assembly.aside) == 1

@@ -1,14 +1,18 @@
 """Frames are let go only when something else has them, or when nothing makes room."""
 
 import asyncio
+import itertools
 import os
 
 import numpy as np
+import pytest
 import tifffile
 
 from slicefarm.bridges import buffer, spool
-from slicefarm.bridges.assembly import Aside, Frame, Geometry
+from slicefarm.bridges.assembly import Aside, Frame, Geometry, References
+from slicefarm.bridges.bridge import Intake
 from slicefarm.bridges.pixels import Packed, Shape
+from slicefarm.bridges.report import Report
 from slicefarm.model.scan import ScanSettings
 from slicefarm.net.loops import run_together
 
@@ -23,7 +27,7 @@ async def test_a_burst_waits_for_a_slower_cluster_when_the_disk_is_full(tmp_path
 
     async def burst():
         for _ in range(50):
-            serial = await held.add(FRAME, may_wait=True)
+            serial = await held.add(FRAME)
             assert serial
             serials.put_nowait(serial)
 
@@ -36,7 +40,7 @@ async def test_a_burst_waits_for_a_slower_cluster_when_the_disk_is_full(tmp_path
 
 
 async def on_disk(opened):
-    serial = await opened.buffer.add(FRAME, may_wait=True)
+    serial = await opened.buffer.add(FRAME)
     await run_together(opened.buffer.keep_spilling(), opened.buffer.flush())
     return serial
 
@@ -52,13 +56,48 @@ async def test_a_frame_that_is_set_aside_is_synced_before_its_own_file_goes(tmp_
 
 
 async def test_a_frame_that_cannot_be_set_aside_stays_in_the_spool(tmp_path, monkeypatch):
-    monkeypatch.setattr(spool, "_ROOM_FOR_SCANS_BYTES", FULL_DISK)
     with spool.open_spool(tmp_path, 10**6) as opened:
-        serial = await on_disk(opened)
-        assert "It stays in the spool" in await opened.write_aside(Aside("now", 7, serial))
+        serial, in_memory = await on_disk(opened), await opened.buffer.add(FRAME)
+        monkeypatch.setattr(buffer, "KEEP_FREE_BYTES", FULL_DISK)
+        for each in serial, in_memory:
+            with pytest.raises(OSError, match="the disk is full"):
+                await opened.write_aside(Aside("now", 7, each))
+            assert await opened.buffer.get(each) == FRAME
     with spool.open_spool(tmp_path, 10**6) as opened:
         opened.sort_out_strays()
         assert opened.state.assembly.aside == [Aside("crash", serial, serial)]
+
+
+async def test_a_damaged_file_is_kept_for_a_person_to_look_at(tmp_path):
+    with spool.open_spool(tmp_path, 10**6) as opened:
+        file = tmp_path / "frames" / str(serial := await on_disk(opened))
+        file.write_bytes(damaged := file.read_bytes()[:-1])
+        assert await opened.buffer.get(serial) is None
+    assert (tmp_path / "aside/damaged" / file.name).read_bytes() == damaged
+
+
+async def test_leading_darks_that_a_crash_took_are_reported_and_done_without(tmp_path):
+    with spool.open_spool(tmp_path, 10**6) as opened:
+        kept, taken = await on_disk(opened), await opened.buffer.add(FRAME)
+        darks = {index: Frame(serial, index, FRAME.shape) for index, serial in enumerate([taken, kept])}
+        opened.protocol_memory = lambda: (b"waiting", list(darks.values()))
+        await opened.save()
+    with spool.open_spool(tmp_path, 10**6) as opened:
+        opened.sort_out_strays()
+        assembly = opened.state.assembly
+        assert [remark.is_loss for remark in assembly.remarks] == [True]
+        assembly.begin("scan", "", FRAME.shape, Geometry(angles_deg=(0, 90)), {"darks": References(2, darks)})
+        assert assembly.open.counts["darks"] == 1 and assembly.open.unsaved() == [("darks", 0, kept)]
+
+
+async def test_a_crash_is_remembered_through_a_clean_stop(tmp_path):
+    for is_final in False, True:
+        with spool.open_spool(tmp_path, 10**6) as opened:
+            if not is_final:
+                opened.state.assembly.begin("scan", "", FRAME.shape, Geometry(angles_deg=(0, 90)), {})
+            await opened.save(is_final)
+    with spool.open_spool(tmp_path, 10**6) as opened:
+        assert opened.state.assembly.scans[0].is_unsure
 
 
 async def test_frames_that_waited_for_a_warning_in_a_spool_of_0_4_0_are_set_aside(tmp_path):
@@ -81,3 +120,12 @@ async def test_a_held_frame_that_cannot_be_read_is_reported_with_its_cause(tmp_p
         (tmp_path / "frames" / str(serial)).unlink()
         assert await opened.buffer.get(serial) is None
     assert "No such file" in caplog.text
+
+
+async def test_no_wait_for_room_lets_a_backlog_outgrow_the_memory_limit(tmp_path):
+    frame = Packed(Shape(512, 1024, "uint16"), "", memoryview(bytes(1 << 20)))
+    with spool.open_spool(tmp_path, 100 * 10**6) as opened:
+        intake, backlog = Intake(opened, Report(), silence_s=60), itertools.count(step=len(frame.data))
+        held = [await intake.hold(frame, number, lambda: next(backlog)) for number in range(100)]
+    assert held[0].serial and not held[-1].serial
+    assert next(backlog) < 50 * len(frame.data), "it gave up once 32 MiB had queued up"

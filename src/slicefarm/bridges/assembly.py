@@ -5,6 +5,7 @@ aside for a person to look at, or drops it.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
+from typing import Any
 
 import msgspec
 
@@ -60,6 +61,10 @@ class LiveScan(msgspec.Struct, kw_only=True):
     ended: bool = False
     doubt: str | None = None
     """Only in a spool of 0.4.0, which gave this warning if some projections could be live view."""
+    chosen: dict[str, Any] | None = None
+    """The `Choices` that it was taken with. Spools up to 0.7.0 lack them."""
+    is_unsure: bool = False
+    """The cluster may have frames that count as lost here, such as those acknowledged just before a crash."""
 
     settings: ScanSettings | None = None
     """Once the cluster has accepted it."""
@@ -68,6 +73,14 @@ class LiveScan(msgspec.Struct, kw_only=True):
     @property
     def lacks_its_warning(self) -> bool:
         return bool(self.doubt and self.settings and self.doubt not in self.settings.notes)
+
+    @property
+    def group(self) -> str:
+        return self.name.partition("/")[0]
+
+    @property
+    def is_full(self) -> bool:
+        return not self.uncounted and all(len(self.placed[kind]) == count for kind, count in self.counts.items())
 
     def unsaved(self) -> list[tuple[FrameKind, int, int]]:
         frames = ((kind, index, serial) for kind in FRAME_KINDS for index, serial in self.placed[kind].items())
@@ -97,9 +110,13 @@ class Remark(msgspec.Struct, frozen=True):
 class Assembly(msgspec.Struct):
     stem: str = ""
     """`GROUP/PREFIX`. A scan is named when it is taken, so that no later start hands it to another group."""
+    chosen: dict[str, Any] | None = None
+    """Likewise, the `Choices` that new scans get."""
     scans: list[LiveScan] = []
     """Those not yet delivered, oldest first. Only the last can be open."""
     aside: list[Aside] = []
+    gone: set[int] = set()
+    """Frames that a crash took while they waited for their scan."""
 
     # What the shell has yet to act on.
     dropped: list[int] = []
@@ -118,10 +135,11 @@ class Assembly(msgspec.Struct):
         counts: dict[FrameKind, int] = {"darks": 0, "flats": 0, "projections": len(plan.angles_deg)}
         placed: dict[FrameKind, dict[int, int | None]] = {kind: {} for kind in FRAME_KINDS}
         scan = LiveScan(name=name, shape=shape, geometry=plan, notes=[source], counts=counts, placed=placed)
+        scan.chosen = self.chosen
         self.scans.append(scan)
         for kind, references in lead.items():
             frames = sorted(references.frames.items())
-            usable = {index: frame for index, frame in frames if frame.serial is not None and frame.shape == shape}
+            usable = {index: frame for index, frame in frames if self._is_held(frame) and frame.shape == shape}
             if others := [frame for _, frame in frames if frame.shape != shape]:
                 self.set_aside(f"{label}/{kind}", others, f"they are {others[0].shape}, and the projections {shape}")
             if missing := [index for index in range(references.taken) if index not in usable]:
@@ -146,31 +164,40 @@ class Assembly(msgspec.Struct):
     def place(self, kind: FrameKind, index: int, frame: Frame) -> None:
         """The scan ends by itself once every slot is accounted for."""
         if (scan := self.open) is None or index in scan.placed[kind] or index >= scan.counts[kind]:
-            self.drop([frame])
+            self.set_aside(f"surplus/{kind}", [frame], f"their scan has no free slot for {kind} {index}")
             return
         if frame.shape != scan.shape:
             scan.lose(f"had another size or type than {scan.shape}", kind, index)
-            self.drop([frame])
-        elif frame.serial is None:
+            self.set_aside(f"{scan.name}/misshapen", [frame], None)
+        elif not self._is_held(frame):
             scan.lose(NOT_HELD, kind, index)
         else:
             scan.placed[kind][index] = frame.serial
             scan.queue.append((kind, index))
-        scan.ended = not scan.uncounted and all(len(scan.placed[kind]) == n for kind, n in scan.counts.items())
+        scan.ended = scan.is_full
 
-    def end(self) -> None:
-        """No more frames will come for the open scan, if there is one."""
+    def stop_awaiting(self) -> None:
+        """The open scan, if there is one, does without the flats or darks whose number is still unknown."""
         if scan := self.open:
-            for kind, index in scan.absent():
-                scan.lose(NEVER_CAME, kind, index)
             for kind in scan.uncounted:
                 scan.notes.append(f"No {kind} came after the projections.")
                 self.remark(f"{scan.name}: {scan.notes[-1]}", is_loss=True)
-            scan.ended, scan.uncounted = True, []
+            scan.uncounted = []
+            scan.ended = scan.is_full
+
+    def end(self) -> None:
+        """No more frames will come for the open scan, if there is one."""
+        self.stop_awaiting()
+        if scan := self.open:
+            for kind, index in scan.absent():
+                scan.lose(NEVER_CAME, kind, index)
+            scan.ended = True
 
     def set_aside(self, folder: str, frames: Sequence[Frame], why: str | None, is_loss: bool = True) -> None:
         """Frames that cannot be given a place with certainty. Without `why`, the caller reports them itself."""
-        self.aside += [Aside(folder, frame.number, frame.serial) for frame in frames if frame.serial is not None]
+        self.aside += [Aside(folder, f.number, f.serial) for f in frames if f.serial is not None and self._is_held(f)]
+        if unheld := [frame.number for frame in frames if frame.serial is None]:
+            self.remark(f"The detector's frames {ranges(unheld)}, for aside/{folder}, {NOT_HELD}.", is_loss=True)
         if frames and why:
             self.report_aside(folder, [frame.number for frame in frames], why, is_loss)
 
@@ -183,6 +210,9 @@ class Assembly(msgspec.Struct):
 
     def remark(self, text: str, is_loss: bool = False) -> None:
         self.remarks.append(Remark(text, is_loss))
+
+    def _is_held(self, frame: Frame) -> bool:
+        return frame.serial is not None and frame.serial not in self.gone
 
 
 def ranges(numbers: Iterable[int], most: int | None = None) -> str:

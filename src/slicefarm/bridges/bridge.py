@@ -7,14 +7,14 @@ import math
 import signal
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Protocol, TypeVar
 
 import msgspec
 
 from slicefarm.bridges.assembly import NOT_HELD, Assembly, Frame, Remark
-from slicefarm.bridges.choices import Choices
+from slicefarm.bridges.choices import PREVIOUS, Choices, require_whole
 from slicefarm.bridges.pixels import Packed
 from slicefarm.bridges.report import Report
 from slicefarm.bridges.spool import Spool, open_spool
@@ -31,9 +31,8 @@ _TIMEOUT_S = 4.0
 """Of one round of attempts. The uploader goes on for ever."""
 _FIRST_CONTACT_S = 2.0
 _SAVE_EVERY_S = 0.5
-_LAST_CALL_S = 1.0
+_LAST_CALL_S = _ASIDE_AGAIN_S = 1.0
 _LONGEST_PREFIX = 50
-_MAX_BACKLOG_BYTES = 1 << 30
 
 
 @dataclass(frozen=True)
@@ -89,10 +88,10 @@ class Intake:
         """For names. In local time, as in the beamline's logbook."""
         return time.strftime("%Y%m%d-%H%M%S")
 
-    async def hold(self, pixels: Packed, number: int, backlog_frames: int) -> Frame:
-        """While this waits for the disk, up to `backlog_frames` more may queue in the protocol's library."""
-        may_wait = len(pixels.data) * backlog_frames <= _MAX_BACKLOG_BYTES
-        return Frame(await self._spool.buffer.add(pixels, may_wait), number, pixels.shape)
+    async def hold(self, pixels: Packed, number: int, backlog_bytes: Callable[[], int] = int) -> Frame:
+        """It waits for room only while few frames queue up behind this one, since they take memory too."""
+        buffer = self._spool.buffer
+        return Frame(await buffer.add(pixels, lambda: backlog_bytes() <= buffer.backlog_bytes), number, pixels.shape)
 
     def settle(self) -> None:
         """Acts on what the protocol has done to the assembly."""
@@ -131,8 +130,9 @@ class _Bridge:
         self._options, self._spool, self._report = options, spool, Report()
         self._intake = Intake(spool, self._report, options.silence_s)
         self._assembly, self._changed = self._intake.assembly, self._intake.changed
-        self._assembly.stem = f"{options.group}/{options.prefix}"
-        self._uploader = Uploader(client, choices, spool, self._report, self._changed)
+        self._assembly.stem, self._assembly.chosen = f"{options.group}/{options.prefix}", asdict(choices)
+        self._aside_fails = False
+        self._uploader = Uploader(client, choices, options.group, spool, self._report, self._changed)
         self._detector = connect(self._intake) if connect else None
         spool.protocol_memory = self._detector.memory if self._detector else None
 
@@ -143,6 +143,8 @@ class _Bridge:
         self._spool.sort_out_strays()
         if not self._spool.state.protocol:
             self._assembly.end()  # A crash left it open, and nothing can carry it on.
+        elif not self._detector:
+            self._assembly.stop_awaiting()  # Or it could not be declared.
         self._intake.settle()
         if self._assembly.scans:
             log.info("Carrying on with %d scans from %s.", len(self._assembly.scans), self._spool.folder)
@@ -179,19 +181,25 @@ class _Bridge:
         await asyncio.Future()
 
     async def _until_drained(self) -> None:
-        def is_busy() -> bool:
-            scan = self._uploader.next_scan()
-            return bool(self._assembly.aside or (scan and (scan.ended or (scan.unsaved() and not scan.uncounted))))
-
-        while is_busy():
+        while self._uploader.is_busy or (self._assembly.aside and not self._aside_fails):
             await asyncio.sleep(0.02)
 
     async def _keep_writing_aside(self) -> None:
         while True:
-            aside = await self._changed.until(lambda: next(iter(self._assembly.aside), None))
-            if failure := await self._spool.write_aside(aside):
-                self._report.refused(f"A frame for aside/{aside.folder} could not be written: {failure}")
-            del self._assembly.aside[0]
+            waiting, failure = len(await self._changed.until(lambda: self._assembly.aside or None)), None
+            for _ in range(waiting):
+                aside = self._assembly.aside[0]
+                try:
+                    if lost := await self._spool.write_aside(aside):
+                        self._report.refused(f"A frame for aside/{aside.folder} could not be written: {lost}")
+                except OSError as error:
+                    failure = error
+                    self._assembly.aside.append(aside)
+                del self._assembly.aside[0]
+            if failure and not self._aside_fails:
+                log.error("Frames for aside/ stay in the spool for now: %s", failure)
+            self._aside_fails = bool(failure)
+            await asyncio.sleep(_ASIDE_AGAIN_S if failure else 0)
 
     async def _keep_saving(self) -> None:
         while True:
@@ -205,11 +213,14 @@ class _Bridge:
                 if serial not in on_disk:
                     scan.lose(NOT_HELD, kind, index)
             self._report.kept(scan)
-        if undecided := self._spool.state.undecided:
+        aside = (each.serial for each in self._assembly.aside)
+        if undecided := {*self._spool.state.undecided, *aside} - self._assembly.gone:
             is_loss = not on_disk.issuperset(undecided)
             fate = "could not be kept" if is_loss else "are kept in the spool"
             self._report.remark(Remark(f"{len(undecided)} frames that are in no scan yet {fate}.", is_loss))
-        return self._report.conclude(keeps_more=bool(undecided or self._assembly.aside))
+        if self._spool.state.undecided and not self._detector:
+            log.warning("Only the detector can say what scan they belong to, so start its bridge again.")
+        return self._report.conclude(keeps_more=bool(undecided))
 
 
 async def _check_access(client: AsyncClient, group: str | None, choices: Choices) -> None:
@@ -220,6 +231,10 @@ async def _check_access(client: AsyncClient, group: str | None, choices: Choices
                 await client.scans(group, limit=1)
                 for lender in choices.named_lenders:
                     await client.status(lender)
+                if choices.flats_from not in (None, PREVIOUS):
+                    await require_whole(client, choices.flats_from, "flats")
+                if choices.darks_from not in (None, PREVIOUS):
+                    await require_whole(client, choices.darks_from, "darks")
                 return
             except Problem as problem:
                 if problem.status != 503:

@@ -6,13 +6,15 @@ import math
 import shutil
 import time
 from collections import OrderedDict
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
 
 from slicefarm.bridges.pixels import Packed
 from slicefarm.ledger.checksums import DamagedError
-from slicefarm.ledger.files import read_file, write_file
+from slicefarm.ledger.files import read_file, sync_directory, write_file
 from slicefarm.net.loops import Bell
 
 log = logging.getLogger(__name__)
@@ -24,8 +26,9 @@ _WRITERS = 8
 _OVERHEAD_BYTES = 1024
 _DISK_TIMEOUT_S = 5.0
 _DELIVERY_TIMEOUT_S = 2.0
-_LOOK_AGAIN_S = 0.25
+_LOOK_AGAIN_S, _LOOK_AT_BACKLOG_S = 0.25, 0.01
 _MOST_UNDER_WAY_BYTES, _LEAST_UNDER_WAY_BYTES = 400 << 20, 32 << 20
+_MOST_BACKLOG_BYTES = 1 << 30
 _COPIES_UNDER_WAY = 3
 """A frame is copied as it is written, read back and unpacked."""
 
@@ -35,7 +38,10 @@ class FrameBuffer:
         spare_bytes = min(max(memory_bytes // 8 - _LEAST_UNDER_WAY_BYTES, 0), _MOST_UNDER_WAY_BYTES)
         self.under_way_bytes = max(spare_bytes, _LEAST_UNDER_WAY_BYTES)
         """For frames on their way to the cluster. It comes out of `memory_bytes`, unless that is very little."""
-        self._folder, self._limit_bytes = folder, memory_bytes - _COPIES_UNDER_WAY * spare_bytes
+        self.backlog_bytes = min(max(memory_bytes // 8, _LEAST_UNDER_WAY_BYTES), _MOST_BACKLOG_BYTES)
+        """For frames that queue up behind one while `add` waits. It comes out of it likewise."""
+        reserved_bytes = _COPIES_UNDER_WAY * spare_bytes + self.backlog_bytes - _LEAST_UNDER_WAY_BYTES
+        self._folder, self._limit_bytes = folder, memory_bytes - reserved_bytes
         folder.mkdir(exist_ok=True)
         self.on_disk = {int(file.name) for file in folder.iterdir() if file.name.isdecimal()}
         self.next_serial = max(next_serial, max(self.on_disk, default=0) + 1)
@@ -45,16 +51,17 @@ class FrameBuffer:
         """Since when each has been held, oldest first."""
         self._disk_fails = self._flushing = False
         self._crowded, self._freed = Bell(), Bell()
+        self._writers = ThreadPoolExecutor(_WRITERS)  # Its own, so that a stalled disk holds up nothing else.
 
-    async def add(self, pixels: Packed, may_wait: bool) -> int | None:
+    async def add(self, pixels: Packed, may_wait: Callable[[], bool] = lambda: True) -> int | None:
         """The serial number, or None if there is no room. It may wait while the disk or the cluster makes room."""
         deadline_s = time.monotonic() + _DISK_TIMEOUT_S
         while self._in_memory and self._held_bytes + _size(pixels) > self._limit_bytes:
             self._disk_fails |= time.monotonic() > deadline_s
-            if not may_wait or (self._disk_fails and time.monotonic() > self._released_s + _DELIVERY_TIMEOUT_S):
+            if not may_wait() or (self._disk_fails and time.monotonic() > self._released_s + _DELIVERY_TIMEOUT_S):
                 return None
             self._crowded.ring()
-            await self._freed.wait(_LOOK_AGAIN_S)
+            await self._freed.wait(_LOOK_AT_BACKLOG_S)
         serial, self.next_serial = self.next_serial, self.next_serial + 1
         self._in_memory[serial], self._unwritten[serial] = pixels, time.monotonic()
         self._held_bytes += _size(pixels)
@@ -63,14 +70,14 @@ class FrameBuffer:
         return serial
 
     async def get(self, serial: int) -> Packed | None:
-        """None if its file is gone or damaged."""
+        """None if its file is gone or damaged. An `OSError` says nothing about the file, so try again later."""
         if pixels := self._in_memory.get(serial):
             return pixels
-        try:
-            return await asyncio.to_thread(read_file, self._file(serial), Packed)
-        except (OSError, DamagedError, msgspec.DecodeError) as error:
-            log.error("Cannot read the held frame %s: %s", self._file(serial), error)
-            return None
+        return await asyncio.to_thread(self._read, serial)
+
+    def is_in_the_way(self, serial: int) -> bool:
+        """It takes up memory that is running out, and the disk does not take it."""
+        return serial in self._in_memory and self._disk_fails and self._held_bytes > self._limit_bytes / 2
 
     def release(self, serial: int) -> None:
         if serial in self._in_memory:
@@ -102,7 +109,7 @@ class FrameBuffer:
                 continue
             del self._unwritten[serial]
             try:
-                await asyncio.to_thread(self._write, serial, self._in_memory[serial])
+                await asyncio.wrap_future(self._writers.submit(self._write, serial, self._in_memory[serial]))
             except OSError as error:
                 if not self._disk_fails:
                     log.error("Cannot spill frames to %s: %s.", self._folder, error.strerror or error)
@@ -117,6 +124,19 @@ class FrameBuffer:
                 self._forget(serial)
             else:
                 self.release(serial)
+
+    def _read(self, serial: int) -> Packed | None:
+        file = self._file(serial)
+        try:
+            return read_file(file, Packed)
+        except FileNotFoundError as error:
+            log.error("Cannot read the held frame %s: %s", file, error)
+        except (DamagedError, msgspec.DecodeError) as error:
+            (damaged := self._folder.parent / "aside" / "damaged").mkdir(parents=True, exist_ok=True)
+            file.rename(damaged / file.name)  # Most of its pixels may be sound.
+            sync_directory(damaged)
+            log.error("Cannot read the held frame %s, which goes to %s: %s", file, damaged, error)
+        return None
 
     def _write(self, serial: int, pixels: Packed) -> None:
         require_room(self._folder, _size(pixels))

@@ -1,5 +1,6 @@
 """What the user chose for every scan of a bridge, and the settings that follow for one of them."""
 
+import dataclasses
 import logging
 from collections.abc import Mapping
 from dataclasses import dataclass
@@ -12,7 +13,8 @@ from slicefarm.bridges.assembly import LiveScan
 from slicefarm.client import AsyncClient, Problem, Reuse, ScanSettings
 from slicefarm.client.asynchronous import scan_path
 from slicefarm.model.errors import invalid
-from slicefarm.model.scan import MAX_NOTE_LENGTH, MAX_SIDE, FrameKind
+from slicefarm.model.processing import merged
+from slicefarm.model.scan import MAX_NOTE_LENGTH, MAX_NOTES, MAX_SIDE, FrameKind
 
 log = logging.getLogger(__name__)
 
@@ -39,9 +41,9 @@ class Choices:
             raise invalid("Give either --flat-value or --flats-from.")
         for lender in self.named_lenders:
             scan_path(lender)
-        ScanSettings(
-            rows=1,
-            columns=MAX_SIDE,
+        ScanSettings(  # Of the size that allows the most.
+            rows=MAX_SIDE,
+            columns=min(max(self.recipe.get("slice_width") or MAX_SIDE, 2), MAX_SIDE),
             angles_deg=(0,),
             flats=int(self.flat_value is None),
             flat_value=self.flat_value,
@@ -54,11 +56,24 @@ class Choices:
     def named_lenders(self) -> set[str]:
         return {scan for scan in (self.center_from, self.flats_from, self.darks_from) if scan and scan != PREVIOUS}
 
+    def mended(self, scan: LiveScan, later: "Choices") -> "Choices":
+        """For a scan that cannot be sent with these. What a later start gives replaces them, but never its frames."""
+        recipe, changes = dict(self.recipe), dict[str, Any]()
+        if "center" in later.recipe or later.center_from:
+            recipe.pop("center", None)
+            changes["center_from"] = later.center_from
+        if later.flats_from or later.flat_value:
+            is_wanted = not scan.counts["flats"] or self.flats_from not in (None, PREVIOUS)
+            changes |= {"flats_from": later.flats_from, "flat_value": later.flat_value} if is_wanted else {}
+        if later.darks_from and (not scan.counts["darks"] or self.darks_from not in (None, PREVIOUS)):
+            changes["darks_from"] = later.darks_from
+        return dataclasses.replace(self, recipe=merged(recipe, later.recipe), **changes)
+
     def reuse(self, scan: LiveScan, previous: dict[str, str]) -> Reuse:
         """A named scan's flats and darks replace the detector's. The previous scan's stand in for absent ones."""
 
         def lender(kind: FrameKind, chosen: str | None) -> str | None:
-            return chosen if chosen != PREVIOUS else None if scan.counts[kind] else previous.get(kind)
+            return chosen if chosen != PREVIOUS else None if scan.counts[kind] else previous.get(f"{scan.group}/{kind}")
 
         return Reuse(flats_from=lender("flats", self.flats_from), darks_from=lender("darks", self.darks_from))
 
@@ -89,15 +104,36 @@ class Choices:
             notes=tuple(note[:MAX_NOTE_LENGTH] for note in notes),
         )
         own = await reuse.settings(client, own.changed({**self.recipe, "center": None}))
+        for kind, lender in reuse.lenders.items():
+            await require_whole(client, lender, kind)
         try:
-            center_from = previous.get("center") if self.center_from == PREVIOUS else self.center_from
+            center_from = previous.get(f"{scan.group}/center") if self.center_from == PREVIOUS else self.center_from
             return await Reuse(center_from=center_from).settings(client, replace(own, center=self.recipe.get("center")))
         except Problem as problem:
             if problem.status == 503:
                 raise
-            note = f"The centre is searched for instead. {problem}"[:MAX_NOTE_LENGTH]
-            log.warning("%s: %s", scan.name, note)
-            return replace(own, notes=(*own.notes, note))
+            return searching(scan.name, own, problem)
+
+
+def searching(name: str, settings: ScanSettings, why: Problem) -> ScanSettings:
+    """Without the centre that was given."""
+    note = f"The centre is searched for instead. {why}"[:MAX_NOTE_LENGTH]
+    log.warning("%s: %s", name, note)
+    return replace(settings, center=None, notes=(note, *settings.notes)[:MAX_NOTES])
+
+
+async def require_whole(client: AsyncClient, lender: str, kind: FrameKind) -> None:
+    """A scan's settings cannot be changed, so it must not be declared with frames that cannot be copied."""
+    if (status := await client.status(lender)).saved_frames == status.frames and not status.lost:
+        return
+    settings = (await client.recipe(lender)).settings
+    for index in range(settings.count(kind)):
+        try:
+            await client.frame(lender, kind, index, settings)
+        except Problem as problem:
+            if problem.status in (429, 503):
+                raise
+            raise invalid(f"{lender} cannot lend its {kind}. {problem} Give another --{kind}-from.") from problem
 
 
 def dark_level(scan: LiveScan) -> float:

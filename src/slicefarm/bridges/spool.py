@@ -21,8 +21,6 @@ from slicefarm.sources.output import whole_file
 
 log = logging.getLogger(__name__)
 
-_ROOM_FOR_SCANS_BYTES = 1 << 30
-
 
 class State(msgspec.Struct):
     assembly: Assembly = msgspec.field(default_factory=Assembly)
@@ -32,7 +30,7 @@ class State(msgspec.Struct):
     """The serial numbers of the frames that this refers to."""
     next_serial: int = 1
     previous: dict[str, str] = {}
-    """The latest scan that can lend its `center`, `flats` or `darks`."""
+    """By keys such as `GROUP/flats`: the latest scan that can lend its `center`, `flats` or `darks`."""
     is_final: bool = True
     """False if the bridge went on after this was written, so that the cluster may have more than it says."""
 
@@ -40,7 +38,10 @@ class State(msgspec.Struct):
 class Spool:
     def __init__(self, folder: Path, state: State, memory_bytes: int) -> None:
         self.folder, self.state = folder, state
-        self.after_crash = not state.is_final
+        for scan in state.assembly.scans:
+            scan.is_unsure |= not state.is_final
+        # Up to 0.7.0, the keys had no group.
+        state.previous = {f"{name.split('/')[0]}/{key.split('/')[-1]}": name for key, name in state.previous.items()}
         self.buffer = FrameBuffer(folder / "frames", memory_bytes, state.next_serial)
         self._writer = ThreadPoolExecutor(1)  # One, so that a write that was cancelled cannot overtake the next.
         self.protocol_memory: Callable[[], tuple[bytes, list[Frame]]] | None = None
@@ -53,6 +54,12 @@ class Spool:
             if scan.lacks_its_warning:  # Its remaining frames must not complete it.
                 for kind, index, _ in scan.unsaved():
                     scan.lose("may be live view", kind, index)
+        undecided = set(self.state.undecided)
+        if gone := undecided - self.buffer.on_disk - assembly.gone:
+            text = f"{len(gone)} frames were in memory only, and had no place in a scan yet, when the bridge ended."
+            assembly.remark(f"{text} They are lost.", is_loss=True)
+        assembly.gone = undecided - self.buffer.on_disk
+        self.state.undecided = sorted(undecided) if self.state.protocol else []
         unsaved = (serial for scan in assembly.scans for *_, serial in scan.unsaved())
         known = {*self.state.undecided, *unsaved, *(aside.serial for aside in assembly.aside)}
         if strays := sorted(self.buffer.on_disk - known):
@@ -80,7 +87,10 @@ class Spool:
             return not self._save_fails
 
     async def write_aside(self, aside: Aside) -> str | None:
-        """Turns a held frame into a TIFF file and releases it. Returns what went wrong, if anything did."""
+        """Turns a held frame into a TIFF file and releases it. Returns why it is lost instead, if it is.
+
+        After an `OSError` the frame is still held.
+        """
         failure = None
         try:
             if pixels := await self.buffer.get(aside.serial):
@@ -90,14 +100,14 @@ class Spool:
         except UnusableError as error:
             failure = str(error)
         except (OSError, Problem) as error:
-            if aside.serial in self.buffer.on_disk:
-                return f"{error}. It stays in the spool, and the next start puts it in aside/crash."
-            failure = str(error)
+            if not self.buffer.is_in_the_way(aside.serial):
+                raise OSError(str(error)) from error
+            failure = f"{error}, and memory is needed for scans"
         self.buffer.release(aside.serial)
         return failure
 
     def _write_tiff(self, aside: Aside, pixels: Packed) -> None:
-        require_room(self.folder, pixels.shape.size + _ROOM_FOR_SCANS_BYTES)
+        require_room(self.folder, pixels.shape.size)
         file = self.folder / "aside" / aside.folder / f"{aside.number:06}.tiff"
         file.parent.mkdir(parents=True, exist_ok=True)
         # Ids can repeat, where they restart.

@@ -1,9 +1,12 @@
 """Getting scans to the cluster, however long it is away or full. It reads the assembly, and never holds it up."""
 
 import asyncio
+import contextlib
+import dataclasses
 import functools
 import itertools
 import logging
+import math
 import time
 from collections.abc import Awaitable, Callable
 from typing import Any, TypeVar
@@ -12,8 +15,8 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from slicefarm.bridges.assembly import DAMAGED, NOT_HELD, LiveScan
-from slicefarm.bridges.choices import Choices, dark_level
+from slicefarm.bridges.assembly import DAMAGED, NOT_HELD, Aside, LiveScan
+from slicefarm.bridges.choices import PREVIOUS, Choices, dark_level, searching
 from slicefarm.bridges.pixels import Packed, UnusableError
 from slicefarm.bridges.report import Report
 from slicefarm.bridges.spool import Spool
@@ -27,63 +30,144 @@ log = logging.getLogger(__name__)
 
 _WARN_EVERY_S = 15.0
 _LONGEST_WAIT_S = 5.0
+_SAVE_WAIT_S = 0.5
+_DIFFERS = "differ from what another sender saved"
+_NOT_LENT = "could not be copied from their lender"
+_READ_AGAIN_S, _READ_PATIENCE_S = 1.0, 10.0
 _UNPACKED_IN_PLACE_BYTES = 1 << 17
 """Smaller frames cost less to unpack than to hand to a thread."""
 
 
+class _NotNowError(Exception):
+    """The scan must wait, and the later ones go ahead."""
+
+    def __init__(self, why: object, wait_s: float, is_worth_waiting: bool) -> None:
+        super().__init__(why)
+        self.wait_s, self.is_worth_waiting = min(wait_s, _LONGEST_WAIT_S), is_worth_waiting
+
+
 class Uploader:
-    def __init__(self, client: AsyncClient, choices: Choices, spool: Spool, report: Report, changed: Bell) -> None:
+    def __init__(
+        self, client: AsyncClient, choices: Choices, group: str | None, spool: Spool, report: Report, changed: Bell
+    ) -> None:
+        """`choices` are those of this start, which is for `group`, or only delivers."""
         self._client, self._choices, self._spool, self._report, self._changed = client, choices, spool, report, changed
-        self._scans = spool.state.assembly.scans
-        self._restored = list(self._scans)
-        self._refused: list[LiveScan] = []
+        self._group, self._scans = group, spool.state.assembly.scans
+        # Scans are known here by their identity, since their names can change.
+        self._refused: set[int] = set()
         """They stay in the spool, for a start with other choices."""
+        self._put_off: set[int] = set()
+        """Until the next round."""
+        self._hopeless: set[int] = set()
+        """They are tried in every round, but nobody waits for them."""
+        self._unreadable_since_s: dict[int, float] = {}
+        self._asked_again: set[str] = set()
         self._next_warning_s = 0.0
 
-    def next_scan(self) -> LiveScan | None:
-        return next((scan for scan in self._scans if not any(scan is other for other in self._refused)), None)
+    @property
+    def is_busy(self) -> bool:
+        """Whether waiting can deliver more."""
+        scans = (scan for scan in self._scans if id(scan) not in self._refused | self._hopeless)
+        return any(scan.ended or (scan.unsaved() and not scan.uncounted) for scan in scans)
 
     async def run(self) -> None:
-        """One scan at a time, oldest first, as the cluster itself serves them."""
-        for scan in self._restored:
-            scan.queue = [(kind, index) for kind, index, _ in scan.unsaved()]
+        """One scan at a time, oldest first, as the cluster itself serves them. One that must wait blocks no other."""
+        next_round_s = math.inf
         while True:
-            await self._deliver(await self._changed.until(self.next_scan))
+            if time.monotonic() >= next_round_s:
+                self._put_off, next_round_s = set(), math.inf
+            if (scan := self._next_scan()) is None:
+                await self._changed.wait(max(next_round_s - time.monotonic(), 0) if self._put_off else None)
+                continue
+            try:
+                await self._deliver(scan)
+            except _NotNowError as reason:
+                self._put_off.add(id(scan))
+                if not reason.is_worth_waiting and id(scan) not in self._hopeless:
+                    log.error("%s: %s Its frames are kept in the spool.", scan.name, reason)
+                    self._hopeless.add(id(scan))
+                self._warn(reason)
+                next_round_s = min(next_round_s, time.monotonic() + reason.wait_s)
             self._changed.ring()
+
+    def _next_scan(self) -> LiveScan | None:
+        passed = self._refused | self._put_off
+        return next((scan for scan in self._scans if id(scan) not in passed and not scan.uncounted), None)
 
     async def _deliver(self, scan: LiveScan) -> None:
         try:
-            await self._changed.until(lambda: not scan.uncounted or None)
             settings = await self._open(scan)
             await self._send(scan, settings)
-            if self._spool.after_crash and any(scan is other for other in self._restored):
+            if scan.is_unsure:
                 await self._strike_saved_from_lost(scan, settings)
         except Problem as problem:
             is_unwanted = scan.settings and problem.code in ("cancelled", "deleted") and await self._is_over(scan)
             log.error("%s: %s%s", scan.name, problem, "" if is_unwanted else " Its frames are kept in the spool.")
             if not is_unwanted:
+                self._refused.add(id(scan))
                 await self._changed.until(lambda: scan.ended or None)
-                self._refused.append(scan)
                 self._report.scans += 1
                 return
             await self._changed.until(lambda: self._drop_frames(scan) or None)
             self._report.abandoned(scan, problem.detail)
         else:
             self._report.delivered(scan)
-            self._spool.state.previous |= dict.fromkeys(_lends(scan, settings), scan.name)
+            self._spool.state.previous |= {f"{scan.group}/{what}": scan.name for what in _lends(scan, settings)}
+        self._hopeless.discard(id(scan))
+        self._unreadable_since_s.pop(id(scan), None)
         self._scans[:] = [other for other in self._scans if other is not scan]
 
     async def _open(self, scan: LiveScan) -> ScanSettings:
-        if accepted := scan.settings:
-            await self._retrying(lambda: self._client.open(scan.name, accepted))
-            return accepted
-        choices, previous = self._choices, self._spool.state.previous
+        if scan.settings:
+            await self._reopen(scan, scan.settings)
+            return scan.settings
+        later = self._choices if self._group in (None, scan.group) else Choices(recipe={})
+        if scan.chosen:
+            own = Choices(**scan.chosen)
+        else:
+            own = dataclasses.replace(later, flats_from=None, darks_from=None).mended(scan, later)
+        try:
+            return await self._open_with(scan, own)
+        except Problem as problem:
+            if (mended := own.mended(scan, later)) == own:
+                raise
+            log.warning("%s: %s Trying the options of this start.", scan.name, problem)
+            return await self._open_with(scan, mended)
+
+    async def _reopen(self, scan: LiveScan, settings: ScanSettings) -> None:
+        try:
+            await self._retrying(lambda: self._client.status(scan.name))
+        except Problem as problem:
+            if problem.code != "unknown_scan":
+                raise
+            known = {slot for slots in scan.lost.values() for slot in slots}
+            for kind, placed in scan.placed.items():
+                for index in [index for index, serial in placed.items() if serial is None]:
+                    if (kind, index) not in known:
+                        scan.lose("went to another cluster, or to one that has forgotten them", kind, index)
+        await self._ask_for_room(scan.name, settings)
+
+    async def _open_with(self, scan: LiveScan, choices: Choices) -> ScanSettings:
+        self._wait_for_lenders(scan, choices)
+        previous = self._spool.state.previous
         settings = await self._retrying(lambda: choices.settings(self._client, scan, previous))
         scan.name, settings = await self._declare(scan.name, settings)
         scan.settings, scan.lenders = settings, choices.reuse(scan, previous).lenders
-        await self._spool.save()  # Before any frame, so that a restart finds the scan that they went to.
+        # Before any frame, so that a restart finds the scan that they went to. But a stalled disk must not stop them.
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_SAVE_WAIT_S):
+                await self._spool.save()
         log.info("%s: Began, with %d projections of %s.", scan.name, settings.angles, scan.shape)
         return settings
+
+    def _wait_for_lenders(self, scan: LiveScan, choices: Choices) -> None:
+        """Going ahead of the previous scan would give this one the flats or darks of an older one."""
+        chosen: dict[FrameKind, str | None] = {"flats": choices.flats_from, "darks": choices.darks_from}
+        kinds = [kind for kind, lender in chosen.items() if lender == PREVIOUS and not scan.counts[kind]]
+        for earlier in itertools.takewhile(lambda other: other is not scan, self._scans):
+            is_due = id(earlier) in self._put_off - self._hopeless and earlier.group == scan.group
+            if is_due and any(earlier.counts[kind] for kind in kinds):
+                raise _NotNowError(f"{scan.name} borrows from {earlier.name}.", _LONGEST_WAIT_S, is_worth_waiting=True)
 
     async def _declare(self, wanted_name: str, settings: ScanSettings) -> tuple[str, ScanSettings]:
         """A scan's notes name its source, so its settings never equal another's, and it never joins one."""
@@ -91,45 +175,86 @@ class Uploader:
         name = next(names)
         while True:
             try:
-                await self._retrying(functools.partial(self._client.open, name, settings), wait_for_room=False)
+                await self._ask_for_room(name, settings)
                 return name, settings
+            except _NotNowError as reason:
+                if settings.deadline_s >= MAX_DEADLINE_S:
+                    raise
+                # Late slices on the cluster beat frames in one folder.
+                if name not in self._asked_again:
+                    log.warning("%s: %s Asking again without a deadline.", name, reason)
+                self._asked_again.add(name)
+                settings = replace(settings, deadline_s=MAX_DEADLINE_S)
             except Problem as problem:
                 if problem.code in ("conflict", "deleted"):
                     name = next(names)
-                elif problem.status != 429:
-                    raise
-                elif settings.deadline_s < MAX_DEADLINE_S:  # Late slices on the cluster beat frames in one folder.
-                    log.warning("%s: %s Asking again without a deadline.", name, problem)
-                    settings = replace(settings, deadline_s=MAX_DEADLINE_S)
+                elif problem.code == "offset_axis" and settings.center is not None:
+                    settings = searching(name, settings, problem)
                 else:
-                    await self._wait_out(problem)
+                    raise
+
+    async def _ask_for_room(self, name: str, settings: ScanSettings) -> None:
+        try:
+            await self._retrying(functools.partial(self._client.open, name, settings), wait_for_room=False)
+        except Problem as problem:
+            if problem.status != 429:
+                raise
+            wait_s, may_help = problem.extra.get("retry_after_s", 1), problem.extra.get("waiting_may_help", True)
+            raise _NotNowError(problem, wait_s, may_help) from problem
 
     async def _send(self, scan: LiveScan, settings: ScanSettings) -> None:
-        reuse = Reuse(flats_from=scan.lenders.get("flats"), darks_from=scan.lenders.get("darks"))
         room = asyncio.Semaphore(min(max(self._spool.buffer.under_way_bytes // settings.frame_bytes, 4), 64))
+        scan.queue, errors = [(kind, index) for kind, index, _ in scan.unsaved()], list[OSError]()
         async with together() as senders:
-            senders.create_task(self._retrying(lambda: reuse.send_frames(self._client, scan.name, settings)))
+            for kind in scan.lenders:
+                senders.create_task(self._copy(scan, kind, settings))
             senders.create_task(self._send_dark_value(scan, settings))
             while await self._changed.until(lambda: scan.queue or scan.ended or None) and scan.queue:
                 batch, scan.queue = scan.queue, []
                 for kind, index in batch:
                     await room.acquire()
-                    senders.create_task(self._send_frame(scan, kind, index)).add_done_callback(lambda _: room.release())
-        for slots in scan.lost.values():
-            slots[:] = [(kind, index) for kind, index in slots if kind not in scan.lenders]
+                    sender = senders.create_task(self._send_frame(scan, kind, index, errors))
+                    sender.add_done_callback(lambda _: room.release())
+        if errors:
+            waited_s = time.monotonic() - self._unreadable_since_s.setdefault(id(scan), time.monotonic())
+            why = f"{len(errors)} frames in the spool cannot be read: {errors[0]}."
+            raise _NotNowError(why, _READ_AGAIN_S, is_worth_waiting=waited_s < _READ_PATIENCE_S)
+        for cause, slots in scan.lost.items():
+            slots[:] = [(kind, index) for kind, index in slots if kind not in scan.lenders or cause == _NOT_LENT]
+
+    async def _copy(self, scan: LiveScan, kind: FrameKind, settings: ScanSettings) -> None:
+        """The lender may be gone by now. That must not keep the scan's own frames from the cluster."""
+        reuse = Reuse(**{f"{kind}_from": scan.lenders[kind]})
+        try:
+            await self._retrying(lambda: reuse.send_frames(self._client, scan.name, settings))
+        except Problem as problem:
+            log.warning("%s: Cannot copy the %s of %s. %s", scan.name, kind, scan.lenders[kind], problem)
+            slots = scan.lost.setdefault(_NOT_LENT, [])
+            slots += [(kind, index) for index in range(settings.count(kind)) if (kind, index) not in slots]
+            scan.is_unsure = True
 
     async def _send_dark_value(self, scan: LiveScan, settings: ScanSettings) -> None:
         if settings.darks and not scan.counts["darks"] and "darks" not in scan.lenders:
             dark = np.full((settings.rows, settings.columns), dark_level(scan), settings.dtype)
             await self._retrying(lambda: self._client.put_frame(scan.name, "darks", 0, dark))
 
-    async def _send_frame(self, scan: LiveScan, kind: FrameKind, index: int) -> None:
+    async def _send_frame(self, scan: LiveScan, kind: FrameKind, index: int, errors: list[OSError]) -> None:
         serial, buffer = scan.placed[kind][index], self._spool.buffer
         assert serial is not None
+        if kind in scan.lenders:
+            scan.placed[kind][index] = None
+            self._spool.state.assembly.aside.append(Aside(f"{scan.name}/unused-{kind}", index, serial))
+            self._changed.ring()
+            return
         try:
-            if (packed := await buffer.get(serial)) is None:
+            packed = await buffer.get(serial)
+        except OSError as error:
+            errors.append(error)
+            return
+        try:
+            if packed is None:
                 scan.lose(NOT_HELD, kind, index)
-            elif kind not in scan.lenders:
+            else:
                 await self._put(scan.name, kind, index, packed)
         except UnusableError as error:
             self._report.refused(str(error))
@@ -137,7 +262,10 @@ class Uploader:
         except Problem as problem:
             if problem.code != "conflict":
                 raise
-            scan.lose("differ from what another sender saved", kind, index)
+            scan.lose(_DIFFERS, kind, index)
+            self._spool.state.assembly.aside.append(Aside(f"{scan.name}/differing-{kind}", index, serial))
+            self._changed.ring()
+            return
         scan.placed[kind][index] = None
         buffer.release(serial)
 
@@ -155,8 +283,8 @@ class Uploader:
 
     async def _strike_saved_from_lost(self, scan: LiveScan, settings: ScanSettings) -> None:
         """The cluster may have acknowledged frames after the state was last written."""
-        for slots in scan.lost.values():
-            for kind, index in list(slots):
+        for cause, slots in scan.lost.items():
+            for kind, index in list(slots) if cause != _DIFFERS else ():
                 if await self._is_saved(scan, kind, index, settings):
                     slots.remove((kind, index))
 
@@ -190,14 +318,14 @@ class Uploader:
             except Problem as problem:
                 if problem.status != 503 and not (problem.status == 429 and wait_for_room):
                     raise
-                await self._wait_out(problem)
+                self._warn(problem.__cause__ or problem)
+                await asyncio.sleep(min(problem.extra.get("retry_after_s", 0), _LONGEST_WAIT_S))
 
-    async def _wait_out(self, problem: Problem) -> None:
+    def _warn(self, why: BaseException) -> None:
         if time.monotonic() > self._next_warning_s:
             self._next_warning_s = time.monotonic() + _WARN_EVERY_S
             held = sum(len(scan.unsaved()) for scan in self._scans)
-            log.warning("Holding %d frames, and still trying. %s", held, problem.__cause__ or problem)
-        await asyncio.sleep(min(problem.extra.get("retry_after_s", 0), _LONGEST_WAIT_S))
+            log.warning("Holding %d frames, and still trying. %s", held, why)
 
 
 def _lends(scan: LiveScan, settings: ScanSettings) -> list[str]:

@@ -123,7 +123,7 @@ class Listener:
         if isinstance(message, Start):
             self._sorter.started(message, self._intake.now())
         elif isinstance(message, Image) and pixels:
-            frame = await self._intake.hold(pixels, message.image_id, backlog_frames=0)  # The detector keeps the rest.
+            frame = await self._intake.hold(pixels, message.image_id)  # The detector keeps the rest.
             self._sorter.image(message, frame, self._intake.now())
         else:
             self._sorter.ended(message)

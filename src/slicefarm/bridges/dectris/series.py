@@ -147,7 +147,7 @@ class Sorter:
         given, total = self._given, start.number_of_images
         if first.marker in (None, start.marker):
             kind = start.marker or (None if self._looks_like_references(start) else "projections")
-            return [part(kind, range(total))]
+            return [part(kind or self._kind_by_count(total), range(total))]
         if first.marker == "projections":
             has_flats = any(waiting.kind != "darks" for waiting in self.memory.waiting)
             if has_flats and first.image_id == 0:
@@ -162,6 +162,13 @@ class Sorter:
             return [part(k, range(end - n, end)) for k, n, end in zip(given.order, counts, ends, strict=True)]
         return None
 
+    def _kind_by_count(self, images: int) -> FrameKind | None:
+        """Of an unmarked series, if --darks and --flats tell them apart."""
+        kinds = [kind for kind in FRAME_KINDS[:2] if kind in self._given.order]
+        fitting = [kind for kind in kinds if self._given.counts.get(kind) == images]
+        fitting = fitting or [kind for kind in kinds if kind not in self._given.counts and len(kinds) > 1]
+        return fitting[0] if len(fitting) == 1 else None
+
     def _looks_like_references(self, start: Start) -> bool:
         """The goniometer's settings often stay as they were while flats are taken, so a length that was given wins."""
         if self._given.order and start.number_of_images in self._given.counts.values():
@@ -171,13 +178,15 @@ class Sorter:
     def _sort_by_markers(self, series: Series, start: Start) -> None:
         """A lost image counts as a projection unless it lies among flats and darks, so that no angle is left out."""
         seen, ids = sorted(series.unsorted), {kind: list[int]() for kind in FRAME_KINDS}
+        last_projection = max((each for each in seen if series.unsorted[each][0] == "projections"), default=-1)
         for image_id in range(start.number_of_images):
             after = bisect.bisect_left(seen, image_id)
             around = [image_id] if image_id in series.unsorted else seen[max(after - 1, 0) : after + 1]
             kinds = [series.unsorted[neighbour][0] for neighbour in around]
             ids["projections" if "projections" in kinds else kinds[0]].append(image_id)
-            if self._given.start_deg is not None and len(set(kinds)) > 1 and kinds[-1] == "projections":
-                series.fault = "an image was lost where the projections begin, so the first angle has no known image"
+            is_on_edge = "projections" in kinds and len(set(kinds)) > 1
+            if self._given.start_deg is not None and is_on_edge and image_id < last_projection:
+                series.fault = "an image was lost where projections begin or pause, so the later angles are not certain"
         series.parts = [Part(kind, start.series_id, series.label, ids[kind]) for kind in FRAME_KINDS if ids[kind]]
         for part in series.parts:
             for image_id in filter(series.unsorted.__contains__, part.ids):
@@ -213,6 +222,8 @@ class Sorter:
         for place, (kind, series_id, first_slot) in enumerate(to_follow if scan and follows else ()):
             # Where a kind comes both before and after, only the series id tells one from the other.
             in_turn = series_id == part.series_id
+            if first_slot is None and scan and kind not in scan.uncounted:  # `deliver` has sent the scan without.
+                continue
             if (part.kind is None and in_turn) or (part.kind == kind and (in_turn or kind not in self._given.before)):
                 del to_follow[: place + 1]
                 part.kind, part.first_slot = kind, first_slot
@@ -252,9 +263,11 @@ class Sorter:
             series.fault = geometry
             return
         lead, before = dict[FrameKind, References](), self._given.before
+        known = {waiting.kind for waiting in self.memory.waiting}
         for waiting in self.memory.waiting:
             distance = start.series_id - waiting.series_id
-            if kind := waiting.kind or (before[-distance] if 0 < distance <= len(before) else None):
+            by_order = before[-distance] if 0 < distance <= len(before) else None
+            if kind := waiting.kind or (None if by_order in known else by_order):
                 references = lead.setdefault(kind, References(0))
                 references.frames |= {references.taken + index: frame for index, frame in waiting.frames.items()}
                 references.taken += len(waiting.ids)

@@ -5,6 +5,7 @@ import contextlib
 import functools
 import logging
 import time
+from collections import deque
 from typing import Any
 
 from p4p import Value
@@ -43,6 +44,7 @@ class Monitor:
         self._sequencer = Sequencer(intake.assembly, repr(channel), pause_s)
         self._is_first, self._has_reconnected = True, False
         self._run = 0
+        self._backlog: deque[Any] = deque()
         self._arrived = asyncio.Event()
         intake.recall(type(None))
 
@@ -74,9 +76,9 @@ class Monitor:
         while last_call_s is None or time.monotonic() < last_call_s:
             if last_call_s is None and self._intake.stopping.is_set():
                 last_call_s = time.monotonic() + 1
-            if (update := images.pop()) is not None:
+            if (update := self._backlog.popleft() if self._backlog else images.pop()) is not None:
                 self._read_variables(variables)
-                await self._take(update)
+                await self._take(update, images)
                 if isinstance(update, Exception) and not isinstance(update, Disconnected):
                     await asyncio.sleep(1)
                     return  # The server ended or refused this subscription, which is not renewed by itself.
@@ -103,7 +105,7 @@ class Monitor:
         self._sequencer.heard_nothing_for(silent_s, state == "Done")
         self._intake.settle()
 
-    async def _take(self, value: Any) -> None:
+    async def _take(self, value: Any, images: Any) -> None:
         if isinstance(value, Exception):
             log.warning("Lost %s, and trying again. %s", self._channel, value)
             self._has_reconnected = not self._is_first
@@ -120,7 +122,8 @@ class Monitor:
                 counter.tick(Frame(None, update.unique_id, update.pixels.shape), update.kind, time_s)
             elif not counter.repeats(update.unique_id, update.time_s):
                 plan = self._current_plan()
-                frame = await self._intake.hold(update.pixels, update.unique_id, _QUEUED_UPDATES)
+                size = len(update.pixels.data)
+                frame = await self._intake.hold(update.pixels, update.unique_id, lambda: size * self._queued(images))
                 self._sequencer.take(frame, update.kind, time_s, plan, self._intake.now(), has_reconnected)
                 self._intake.settle()
         except UnusableError as error:
@@ -128,6 +131,10 @@ class Monitor:
                 log.warning("The channel's last frame would be refused: %s", error)
             else:
                 self._intake.report.refused(str(error))
+
+    def _queued(self, images: Any) -> int:
+        self._backlog.extend(iter(images.pop, None))
+        return len(self._backlog)
 
     def _current_plan(self) -> Plan:
         if self._plan is None:

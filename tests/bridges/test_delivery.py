@@ -1,0 +1,217 @@
+"""Whatever is in a spool is delivered as it was taken, or stays there. No scan blocks another."""
+
+import asyncio
+import itertools
+import threading
+import uuid
+import zipfile
+from pathlib import Path
+
+import numpy as np
+import pytest
+import tifffile
+
+from slicefarm.bridges import bridge as running
+from slicefarm.bridges import buffer, spool
+from slicefarm.bridges.assembly import Geometry, References
+from slicefarm.bridges.choices import Choices
+from slicefarm.bridges.pixels import Packed, Shape
+from slicefarm.client import AsyncClient, Problem
+from tests.bridges.rig import CENTER, new_scan
+from tests.bridges.test_dectris_bridge import messages, projections, send, series
+from tests.system.farm import scan_path
+from tests.waiting import eventually
+
+
+class Taker:
+    """A detector that has taken these scans already."""
+
+    def __init__(self, scans, intake):
+        self._scans, self._intake = scans, intake
+
+    def memory(self):
+        return b"", []
+
+    async def listen(self):
+        assembly, numbers = self._intake.assembly, itertools.count()
+        for scan in self._scans:
+            shape = Shape(*scan.frames["projections"].shape[1:], "uint16")
+            held = {
+                kind: [await self._intake.hold(Packed(shape, "", memoryview(f.tobytes())), next(numbers)) for f in some]
+                for kind, some in scan.frames.items()
+            }
+            lead = {kind: References(len(held[kind]), dict(enumerate(held[kind]))) for kind in ("darks", "flats")}
+            geometry = Geometry(angles_deg=tuple(scan.settings["angles_deg"]))
+            assembly.begin(uuid.uuid4().hex, "a test", shape, geometry, lead)
+            scan.name = assembly.open.name
+            for index, frame in enumerate(held["projections"]):
+                assembly.place("projections", index, frame)
+        self._intake.settle()
+
+
+async def run(farm, bridges, scans=(), group=None, center=CENTER, **choices):
+    """Without scans or a group, this is `bridge deliver`."""
+    group = group or (bridges.group if scans else None)
+    connect = (lambda intake: Taker(scans, intake)) if group else None
+    recipe = {} if center is None else {"center": center}
+    options = running.RunOptions(farm.file, bridges.spool, 10**8, group)
+    return await running.run_bridge(connect, Choices(recipe=recipe, **choices), options)
+
+
+def refuse(patch, is_refused=lambda name: True):
+    """As a cluster does that can never store the scan."""
+    real = AsyncClient.open
+
+    async def open_scan(client, name, *arguments, **options):
+        if is_refused(name):
+            raise Problem(429, "overloaded", "Too large.", {"retry_after_s": 60, "waiting_may_help": False})
+        return await real(client, name, *arguments, **options)
+
+    patch.setattr(AsyncClient, "open", open_scan)
+
+
+async def keep(farm, bridges, scans, **choices):
+    with pytest.MonkeyPatch.context() as patch:
+        refuse(patch)
+        assert await run(farm, bridges, scans, **choices) == 4
+
+
+async def test_a_frame_that_cannot_be_read_for_now_is_sent_later(farm, bridges, monkeypatch):
+    await keep(farm, bridges, [scan := new_scan()])
+    real, calls = buffer.read_file, itertools.count()
+
+    def read_file(*arguments):
+        if next(calls) < 20:
+            raise OSError(24, "Too many open files")
+        return real(*arguments)
+
+    monkeypatch.setattr(buffer, "read_file", read_file)
+    assert await run(farm, bridges) == 0
+    farm.check(scan)
+
+
+@pytest.mark.parametrize("next_group", [None, "other"])
+async def test_a_kept_scan_has_its_own_options_and_flats(farm, bridges, next_group):
+    assert await run(farm, bridges, [lender := new_scan()]) == 0
+    await keep(farm, bridges, [scan := new_scan()])
+    assert await run(farm, bridges, group=next_group, center=5.0, flats_from=lender.name) == 0
+    farm.check(scan)
+
+
+async def test_previous_never_lends_across_groups(farm, bridges):
+    assert await run(farm, bridges, [new_scan()]) == 0
+    assert await run(farm, bridges, [new_scan(flats=0, flat_value=1.0)], "other", flats_from="previous") == 4
+
+
+async def test_flats_that_a_lenders_replace_are_set_aside(farm, bridges):
+    assert await run(farm, bridges, [lender := new_scan()]) == 0
+    assert await run(farm, bridges, [scan := new_scan()], flats_from=lender.name) == 0
+    files = sorted(bridges.spool.glob("aside/**/*.tiff"))
+    assert np.array_equal([tifffile.imread(file) for file in files], scan.frames["flats"])
+
+
+async def test_a_scan_that_has_no_room_blocks_no_later_one(farm, bridges, monkeypatch):
+    large, small = new_scan(), new_scan()
+    refuse(monkeypatch, lambda name: name == large.name)
+    assert await run(farm, bridges, [large, small]) == 4
+    farm.check(small)
+
+
+async def test_a_stalled_disk_keeps_no_frame_from_the_cluster(farm, bridges, monkeypatch):
+    with spool.open_spool(bridges.spool, 1):
+        real, recovered, scan = spool.write_file, threading.Event(), new_scan()
+    monkeypatch.setattr(spool, "write_file", lambda *arguments: recovered.wait() and real(*arguments))
+    bridge, scan.name = asyncio.create_task(run(farm, bridges, [scan])), ""
+    try:
+        await asyncio.to_thread(
+            eventually, lambda: scan.name and farm.ask("GET", scan_path(scan.name)).status_code < 300
+        )
+        await asyncio.to_thread(farm.check, scan)
+    finally:
+        recovered.set()
+    assert await bridge == 0
+
+
+async def test_a_centre_that_the_cluster_refuses_is_searched_for(farm, bridges):
+    scan = new_scan(columns=64)
+    scan.settings["angles_deg"] = [30.0 * index for index in range(12)]
+    assert await run(farm, bridges, [scan], center=1.0) == 0
+    assert any("searched for instead" in warning for warning in farm.status(scan)["warnings"])
+
+
+@pytest.mark.parametrize("recipe", [{"bin": 2}, {"slice_width": 96}])
+def test_options_that_depend_on_the_frames_size_are_accepted(recipe):
+    assert Choices(recipe=recipe).recipe == recipe
+
+
+def test_a_lender_that_lacks_a_flat_is_refused(farm, bridges, dectris):
+    flags = "--order", "flats,projections,flats", "--flats", 2, "--center", CENTER, "--scans", 1
+    bridge, scan = bridges.connect(farm, "dectris", dectris.address, *flags), new_scan()
+    flats = [series(series_id, scan.frames["flats"], "flat") for series_id in (1, 3)]
+    send(dectris, flats[0] + projections(scan, 2) + flats[1][:2] + flats[1][3:])
+    bridge.exits(3)
+    bridge.name(scan)
+    bridge = bridges.start(farm, "dectris", dectris.address, "--flats-from", scan.name)
+    bridge.says("cannot lend its flats")
+    bridge.exits(1)
+
+
+def test_a_series_carries_on_after_its_lender_is_deleted(farm, bridges, dectris):
+    flags = farm, "dectris", dectris.address, "--center", CENTER, "--flats-from", "previous"
+    bridge, lender, scan = bridges.connect(*flags), new_scan(), new_scan(darks=0)
+    scan.frames["flats"], stream = lender.frames["flats"], projections(scan, 4)
+    send(dectris, messages(lender) + stream[:6])
+    bridge.name(lender, scan)
+    eventually(lambda: farm.status(scan)["saved_frames"] == 7)
+    bridge.stops(4)
+    farm.wait(lender)
+    assert farm.ask("DELETE", scan_path(lender.name)).status_code < 300
+    bridge = bridges.connect(*flags, "--scans", 1)
+    send(dectris, stream[6:])
+    bridge.exits(0)
+    farm.check(scan)
+
+
+def test_deliver_sends_a_scan_that_awaited_its_closing_flats(farm, bridges, dectris):
+    flags = "--order", "darks,flats,projections,flats", "--center", CENTER
+    bridge, scan = bridges.connect(farm, "dectris", dectris.address, *flags), new_scan()
+    send(dectris, messages(scan))
+    eventually(lambda: len(bridges.held_files()) == 16)
+    bridge.stops(4)
+    bridge = bridges.start(farm, "deliver")
+    bridge.exits(3)
+    bridge.name(scan)
+    farm.check(scan)
+
+
+def test_deliver_ends_although_a_refused_scan_is_open(farm, bridges, dectris):
+    bridge = bridges.connect(farm, "dectris", dectris.address)
+    send(dectris, projections(new_scan(), 1)[:6])
+    bridge.says("It has no flats")
+    bridge.stops(4)
+    bridges.start(farm, "deliver").exits(4)
+
+
+def test_half_a_scan_on_another_cluster_is_not_called_saved(farm, start_farm, bridges, dectris):
+    flags, scan = ("dectris", dectris.address, "--center", CENTER), new_scan()
+    bridge = bridges.connect(farm, *flags)
+    send(dectris, messages(scan)[:12])
+    bridge.name(scan)
+    eventually(lambda: farm.status(scan)["saved_frames"] == 7)
+    bridge.stops(4)
+    bridge = bridges.connect(start_farm(workers=1), *flags, "--scans", 1)
+    send(dectris, messages(scan)[12:])
+    bridge.exits(3)
+    assert "7 of 16 frames are lost. These went to another cluster" in bridge.log
+
+
+def test_a_spool_of_0_7_0_is_delivered_whole(farm, bridges):
+    """That release wrote it, with no cluster to reach. Every pixel of frame n of its 16 is 1000 + n."""
+    zipfile.ZipFile(Path(__file__).with_name("spool-0.7.0.zip")).extractall(bridges.spool)
+    bridge = bridges.start(farm, "deliver", "--center", CENTER)
+    bridge.exits(0)
+    bridge.name(scan := new_scan())
+    slots = [(kind, index) for kind, frames in scan.frames.items() for index in range(len(frames))]
+    saved = [farm.get(f"{scan_path(scan.name)}/{kind}/{index}").content for kind, index in slots]
+    assert [set(np.frombuffer(frame, "<u2")) for frame in saved] == [{1000 + n} for n in range(16)]
+    assert farm.status(scan)["center"] == CENTER and not bridges.held_files()

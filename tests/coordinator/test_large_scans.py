@@ -8,12 +8,16 @@ import pytest
 from msgspec.structs import replace
 
 from slicefarm.coordinator.core.catalog import Write, take_batch
+from slicefarm.coordinator.history import read_keys
 from slicefarm.ledger.protocol import Txn
+from slicefarm.model import selection
+from slicefarm.model.errors import unavailable
 from slicefarm.model.messages import Result
-from slicefarm.model.recipe import Flaws, LeftOut
+from slicefarm.model.recipe import Flaws, LeftOut, Sweep
 from slicefarm.model.records import Record, ScanKeys, digest_of
-from slicefarm.model.scan import MAX_ANGLES, MAX_NOTE_LENGTH, MAX_NOTES, MAX_REFERENCE_FRAMES, MAX_SIDE
+from slicefarm.model.scan import MAX_ANGLES, MAX_NOTE_LENGTH, MAX_NOTES, MAX_REFERENCE_FRAMES, MAX_SIDE, ScanSettings
 from slicefarm.model.selection import runs_of
+from tests.coordinator.memory_ledger import MemoryLedger
 from tests.coordinator.stage import ENGINE, HOLDERS, Stage, apply, settings
 
 
@@ -77,3 +81,29 @@ def test_left_out_frames_add_up_alike_through_takeovers_repairs_and_records_of_e
 def test_a_large_write_is_not_added_to_others():
     writes = deque([Write({"a": bytes(900_000)}), Write({"b": bytes(7_900_000)}), Write({"c": b"c"})])
     assert [list(take_batch(writes).put) for _ in range(3)] == [["a"], ["b"], ["c"]]
+
+
+class SlowLedger(MemoryLedger):
+    async def transact(self, *, read=(), **others):
+        if sum(len(self.values.get(key, b"")) for key in read) > 4e6:
+            raise unavailable("No answer came in time.")
+        return await super().transact(read=read, **others)
+
+
+@pytest.mark.parametrize("small", [0, 20, 700])
+async def test_headers_with_long_notes_are_read_in_pages_that_come_in_time(small):
+    long = bytes(200_000)
+    values = {f"scans/{index}": b"short" if index < small else long for index in range(900)}
+    assert await read_keys(SlowLedger(values), [*values, "scans/none"]) == values
+
+
+def test_a_sweep_of_a_time_series_goes_through_its_angles_no_more_often_for_more_values(monkeypatch):
+    walks, long_builds, check = [], [], ScanSettings._check_selection
+    monkeypatch.setattr(selection.statistics, "median", lambda steps: walks.append(1) or 0.12)
+    monkeypatch.setattr(ScanSettings, "_check_selection", lambda it: long_builds.append(it.angles > 1) or check(it))
+    selection._turns.cache_clear()
+    series = settings(angles_deg=tuple(0.12 * k for k in range(MAX_ANGLES)), turn=1)
+    long_builds.clear()
+    Sweep(row=1, setting="ring_strength", values=tuple(1 + k / 10 for k in range(50))).applied_to(series)
+    assert len(walks) == 1
+    assert sum(long_builds) < 5

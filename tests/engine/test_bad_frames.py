@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from benchmarks.good_scans import GOOD_SCANS, good_scan
 from benchmarks.scenes import Scene, turn
 from slicefarm.engine import RunningSum, Threads, find_center, instruction_sets
+from slicefarm.model.flaws import total_flaws
 from slicefarm.model.recipe import Flaws, LeftOut, Origin, Rerun, warnings_about
 from slicefarm.model.scan import FRAME_KINDS
 from tests.engine.scans import frames_of, reader, slices_of
@@ -40,7 +41,7 @@ def spoil(frames, kind, numbers, how):
 
 
 def listed(flaws):
-    return [(some.kind, some.reason, some.frames) for some in Flaws.total(flaws).left_out]
+    return [(some.kind, some.reason, some.frames) for some in total_flaws(flaws).left_out]
 
 
 @pytest.mark.parametrize(
@@ -209,7 +210,7 @@ def test_warnings_call_frames_by_the_numbers_that_the_user_knows():
     spoil(frames, "projections", range(70, 75), "dark")
     frames["darks"][3, 0] = frames["flats"][0, 0]
     settings = replace(settings, skip_projections=(0, 1, 72), skip_darks=(0,))
-    flaws = Flaws.total(result(settings, frames)[1])
+    flaws = total_flaws(result(settings, frames)[1])
     assert warnings_about(settings, None, flaws, 2) == [
         "Counting from 0, dark 3 was left out of 1 of 2 slices for being lit, unlike the other darks.",
         "Counting from 0, projections 70 to 71, 73 to 74 were left out for having no or almost no beam.",
@@ -220,7 +221,7 @@ def test_warnings_call_frames_by_the_numbers_that_the_user_knows():
 
 @pytest.mark.parametrize("name", GOOD_SCANS)
 def test_a_good_scan_loses_no_frame(name):
-    flaws = Flaws.total(result(*good_scan(name, seed=0, rows=4))[1])
+    flaws = total_flaws(result(*good_scan(name, seed=0, rows=4))[1])
     assert (flaws.left_out, flaws.saturated_pixels) == ((), 0)
 
 

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from experiments.checks.scans import FAULTY, GOOD, TROUBLED, Made, random_scan
 from slicefarm import engine
 from slicefarm.engine.check import Sinogram, check_scan, examine, listing_frames, report_of, supported_angles
+from slicefarm.model.flaws import total_flaws
 from slicefarm.model.recipe import Flaws, Origin, Rerun
 from slicefarm.model.scan import ScanSettings
 from slicefarm.sources.files import Choices, open_scan
@@ -181,7 +182,7 @@ def test_frames_that_the_engine_leaves_out_are_listed_once_and_spoil_no_fit(valu
         list(
             engine.reconstruct(replace(scan.settings, center=scan.center), scan.read_band, threads, None, flaws.append)
         )
-    found = listing_frames(report(scan), Flaws.total(flaws), scan.rows)
+    found = listing_frames(report(scan), total_flaws(flaws), scan.rows)
     assert [(finding.code, finding.projections) for finding in found.findings] == [("left_out", ((100, 109),))]
     assert found.center == pytest.approx(scan.center, abs=0.1)
 

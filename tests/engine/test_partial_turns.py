@@ -7,7 +7,8 @@ from scipy.ndimage import gaussian_filter
 
 from benchmarks.scenes import Scene, turn
 from slicefarm.engine import instruction_sets
-from slicefarm.model.recipe import Flaws, warnings_about
+from slicefarm.model.flaws import total_flaws
+from slicefarm.model.recipe import warnings_about
 from tests.engine.scans import frames_of, grid, slices_of, true_slice
 from tests.engine.test_bad_pixels import result
 
@@ -32,7 +33,7 @@ def outcome(angles_deg, fall=0, **changes):
     [image], [flaws] = result(settings, dimming(frames_of(scene), fall))
     truth, inside = true_slice(scene, len(image)), np.hypot(*grid(len(image))) < 0.44 * COLUMNS
     error = np.linalg.norm(gaussian_filter(image - truth, 1)[inside]) / np.linalg.norm(truth[inside])
-    return error, warnings_about(settings, None, Flaws.total([flaws]), 1)
+    return error, warnings_about(settings, None, total_flaws([flaws]), 1)
 
 
 @pytest.mark.parametrize("name", TURNS)
@@ -87,7 +88,7 @@ def test_a_long_run_of_bad_projections_in_a_turn_gets_advice_that_works(degrees,
     scene = Scene(rows=1, columns=COLUMNS, angles_deg=turn(degrees, 400), beam=40_000)
     settings, frames = replace(scene.settings, center=scene.center), frames_of(scene)
     frames["projections"][bad] = frames["darks"][0]
-    warnings = warnings_about(settings, None, Flaws.total(result(settings, frames)[1]), 1)
+    warnings = warnings_about(settings, None, total_flaws(result(settings, frames)[1]), 1)
     assert any("--skip-projections" in warning for warning in warnings) == advised
     [image], _ = result(replace(settings, skip_projections=tuple(range(400)[bad])), frames)
     truth = true_slice(scene)

@@ -11,7 +11,8 @@ from experiments.checks.scans import Made
 from slicefarm.engine import Threads, find_center, reconstruct, reconstruct_sweep
 from slicefarm.engine.check import check_scan, report_of
 from slicefarm.model.errors import Problem
-from slicefarm.model.recipe import Flaws, Sweep
+from slicefarm.model.flaws import total_flaws
+from slicefarm.model.recipe import Sweep
 from slicefarm.model.scan import PIXEL_BYTES
 from tests.engine.scans import frames_of, noisy_scan, reader, slices_of
 
@@ -118,7 +119,7 @@ def test_masked_pixels_are_still_mended(changes):
     with Threads(1) as threads:
         found = np.stack(list(reconstruct(own, reader(frames), threads, None, flaws.append)))
     assert error(found, true) < 0.02
-    assert Flaws.total(flaws).bad_pixels == 2 // own.bin
+    assert total_flaws(flaws).bad_pixels == 2 // own.bin
 
 
 @pytest.mark.parametrize("changes", [{"bin": 0}, {"bin": 6}, {"bin": 9}, {"tilt_deg": 11}, {"tilt_deg": np.nan}])

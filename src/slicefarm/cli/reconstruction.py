@@ -17,6 +17,7 @@ from slicefarm.cli.progress import progress_bars
 from slicefarm.cli.reports import printable, tell, warn
 from slicefarm.engine.check import check_scan, listing_frames, refuse_wrong_angles, report_of
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.flaws import total_flaws
 from slicefarm.model.paths import exists, is_dir, is_file
 from slicefarm.model.recipe import (
     SOFTWARE,
@@ -55,7 +56,7 @@ class Reconstruction:
             settings, search = self._with_center(source if len(band) == scan.settings.rows else None)
             slices = engine.reconstruct(settings, source.read_band, self.threads, rows, flaws.append)
             _write(slices, len(rows), settings, npy)
-            total, report = Flaws.total(flaws), report_of(checks, settings, rows)
+            total, report = total_flaws(flaws), report_of(checks, settings, rows)
             made = self._write_recipe(npy, settings, rows, search, total, listing_frames(report, total, len(rows)))
         self._tell(made)
 

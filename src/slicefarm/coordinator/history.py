@@ -9,10 +9,12 @@ from collections.abc import AsyncIterator, Iterable
 
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.ledger.client import Ledger
+from slicefarm.ledger.pager import Pager
 from slicefarm.model.records import HEADERS_PREFIX, NAMES_PREFIX, Header, ListName, ScanKeys, headers_in, list_prefix
 from slicefarm.model.scan import FRAME_KINDS
 
-_KEYS_A_READ = 1000
+_KEYS_A_READ = 128
+"""One header's size says little about the next."""
 _SEARCHED_CHARACTERS = 32_000_000
 """The names of ten years, twice."""
 
@@ -97,8 +99,14 @@ async def read_values(ledger: Ledger, keys: ScanKeys, with_settings: bool = True
 
 
 async def read_keys(ledger: Ledger, keys: list[str]) -> dict[str, bytes]:
-    """Any number of small values."""
-    found: dict[str, bytes] = {}
-    for first in range(0, len(keys), _KEYS_A_READ):
-        found |= (await ledger.transact(read=keys[first : first + _KEYS_A_READ])).values
+    """Any number of values, of any size."""
+    found, pager, first = dict[str, bytes](), Pager(_KEYS_A_READ), 0
+
+    async def page(count: int) -> dict[str, bytes]:
+        return (await ledger.transact(read=keys[first : first + count])).values
+
+    while first < len(keys):
+        values, count = await pager.read(page)
+        found |= values
+        first += count
     return found

@@ -6,7 +6,7 @@ once for each reason, however many slices there are.
 """
 
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from msgspec.structs import replace
 
@@ -70,3 +70,10 @@ class FlawTally:
             unions = ((key, self._unions[key]) for key in sorted(self._unions))
             self._total = replace(self._counts, left_out=tuple(LeftOut(*key, u.runs, u.rows) for key, u in unions))
         return self._total
+
+
+def total_flaws(rows: Iterable[Flaws]) -> Flaws:
+    tally = FlawTally()
+    for flaws in rows:
+        tally.add(flaws)
+    return tally.total

@@ -11,7 +11,7 @@ from slicefarm.model.phase import check_optics
 from slicefarm.model.processing import QUANTITIES, Changes, drop_repeats, given, merged
 from slicefarm.model.report import Report
 from slicefarm.model.scan import FRAME_KINDS, MAX_SIDE, FrameKind, ScanSettings, slot
-from slicefarm.model.selection import Run, numbers_of, runs, runs_of
+from slicefarm.model.selection import Run, numbers_of, runs
 from slicefarm.model.wedges import missing_wedges, widens_a_gap
 
 SOFTWARE = f"slicefarm {importlib.metadata.version('beamline-slice-dispatcher')}"
@@ -56,10 +56,6 @@ class LeftOut(msgspec.Struct, frozen=True):
     def frames(self) -> list[int]:
         return numbers_of(self.runs)
 
-    def join(self, other: "LeftOut") -> "LeftOut":
-        both = self.runs if self.runs == other.runs else runs_of(self.frames + other.frames)
-        return LeftOut(self.kind, self.reason, both, self.rows + other.rows)
-
     def sentence(self, rows: int, origin: "Origin | None" = None) -> str:
         """`rows` is the number of all rows so far. A re-run's frames are called by their numbers in the original."""
         frames = origin.numbers(self.kind, self.frames) if origin else self.frames
@@ -89,20 +85,6 @@ class Flaws(PixelFlaws, frozen=True):
     @property
     def of_pixels(self) -> PixelFlaws:
         return PixelFlaws(self.bad_pixels, self.mended_samples)
-
-    @classmethod
-    def total(cls, rows: Iterable["Flaws"]) -> "Flaws":
-        rows, left_out = list(rows), dict[tuple[str, str], LeftOut]()
-        for some in (some for row in rows for some in row.left_out):
-            key = some.kind, some.reason
-            left_out[key] = left_out[key].join(some) if key in left_out else some
-        return cls(
-            sum(row.bad_pixels for row in rows),
-            sum(row.mended_samples for row in rows),
-            sum(row.saturated_pixels for row in rows),
-            tuple(left_out[key] for key in sorted(left_out)),
-            sum(row.continued_lines for row in rows),
-        )
 
 
 class Sweep(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -136,12 +118,14 @@ class Sweep(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbi
             raise invalid(f"A sweep has 1 to {most:,} {what}, not {len(self.numbers):,}.")
         if not self.setting:
             return settings.changed({"center": self.centers[len(self.centers) // 2]})
-        each = [settings.changed({self.setting: value}) for value in self.values]
-        for one in each:
+        # No value's checks or margins depend on the angles, and going through 30,000 for each would take seconds.
+        one_view = settings.changed({"angles_deg": (0.0,), "turn": None, "skip_projections": ()})
+        each = {value: one_view.changed({self.setting: value}) for value in self.values}
+        for one in each.values():
             check_optics(one, one.columns)
         if self.setting in ("energy_kev", "distance_mm", "pixel_size_um") and not settings.paganin:
             raise invalid(f"{self.setting} changes no slice without phase retrieval. Give paganin too.")
-        return max(each, key=lambda one: one.margin_rows)
+        return settings.changed({self.setting: max(each, key=lambda value: each[value].margin_rows)})
 
 
 class Rerun(Changes, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):

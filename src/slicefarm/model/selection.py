@@ -1,5 +1,6 @@
 """Frames by their numbers: runs of them, as people write them, and the turns of a time series."""
 
+import functools
 import itertools
 import re
 import statistics
@@ -48,6 +49,12 @@ def turns(angles_deg: Sequence[float]) -> list[range]:
 
     So a series of half turns that each start from 0, or that go to and fro, is split too.
     """
+    return list(_turns(tuple(angles_deg)))
+
+
+@functools.lru_cache(maxsize=16)
+def _turns(angles_deg: tuple[float, ...]) -> list[range]:
+    """Building a scan's settings asks several times."""
     steps = [after - before for before, after in itertools.pairwise(angles_deg)]
     steps = [step if abs(step) <= 180 else (step + 180) % 360 - 180 for step in steps]
     path = list(itertools.accumulate(steps, initial=0.0))

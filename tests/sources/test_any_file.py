@@ -76,7 +76,7 @@ def test_any_angles_and_ids_give_an_angle_for_each_projection_or_a_refusal(value
 )
 def test_any_numbered_names_are_one_series_in_order(prefix, numbers, width, joint):
     names = tiff_names.in_natural_order([PurePath(f"{prefix}{joint}{number:0{width}}.tif") for number in numbers])
-    assert tiff_names.counter(names) == sorted(numbers)
+    assert tiff_names.counters(names) == [sorted(numbers)]
     assert list(tiff_names.by_series(names).values()) == [tiff_names.by_kind(names)["projections"]] == [names]
 
 
@@ -84,7 +84,7 @@ def test_any_numbered_names_are_one_series_in_order(prefix, numbers, width, join
 def test_a_point_or_a_dash_before_a_counter_is_no_part_of_it(prefix):
     names = [PurePath(f"{prefix}{number}.tif") for number in range(1, 12)]
     assert tiff_names.in_natural_order(names[::-1]) == names
-    assert tiff_names.counter(names) == list(range(1, 12))
+    assert tiff_names.counters(names) == [list(range(1, 12))]
 
 
 @settings(deadline=None)

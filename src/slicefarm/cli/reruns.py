@@ -13,6 +13,7 @@ from slicefarm.cli.flags import Rows, recipe_flags, row_range, take_list, takes
 from slicefarm.cli.reports import warn
 from slicefarm.model.api import ScanStatus
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.places import even_angles
 from slicefarm.model.recipe import Rerun
 from slicefarm.model.scan import MAX_DEADLINE_S
 
@@ -51,9 +52,9 @@ async def rerun(
     angles_deg = _listed_angles(angles, angle_units) if angles else None
     chosen = None if rows is None else row_range(rows, (await client.recipe(scan)).detector.rows)
     if angle_range:
-        made, (first, last) = await client.recipe(scan), angle_range
-        count = made.settings.angles + len(made.origin.missing_frames.get("projections", ()) if made.origin else ())
-        angles_deg = tuple(first + (last - first) * index / max(1, count - 1) for index in range(count))
+        made = await client.recipe(scan)
+        original = (await client.recipe(made.origin.scan) if made.origin else made).settings
+        angles_deg = even_angles(original.angles_deg, original.lost_frames, *angle_range)
     asked = Rerun(**recipe, row_range=chosen, incomplete=incomplete, angles_deg=angles_deg, flats_from=flats_from)
     done = await _run_again(client, scan, name, asked)
     lost = " It is INCOMPLETE: it does without frames that never came." * done.incomplete

@@ -110,6 +110,8 @@ SETTINGS: dict[str, tuple[Any, About]] = {name: get_args(kind) for name, kind in
 """The type of each, and what else is known of it."""
 QUANTITIES = [name for name, (kind, _) in SETTINGS.items() if kind in (float, float | None)]
 """Those that can be swept."""
+COUNTING = {"flats": ("skip_flats", "closing_flats"), "darks": ("skip_darks",)}
+"""The settings that count one kind of frame, and so mean nothing once other frames take its place."""
 
 if TYPE_CHECKING:
     Changes = Processing

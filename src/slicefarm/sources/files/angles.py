@@ -6,7 +6,6 @@ every frame, flats and darks included. Whenever the numbers allow several `readi
 """
 
 import functools
-import math
 from collections.abc import Callable
 from dataclasses import replace
 
@@ -14,11 +13,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from slicefarm.model.errors import invalid
+from slicefarm.model.places import even_angles
 from slicefarm.model.selection import runs
 from slicefarm.sources.files.angle_steps import LARGEST_DEG, Degrees, Indexes, are_usable, is_even, while_moving
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import AngleList, Contents, FrameIds, Rotation
 from slicefarm.sources.files.names import may_restart_at
+from slicefarm.sources.files.places import lost_at_the_start, places_of
 from slicefarm.sources.files.readings import BY_NAME, Reading, by_names, in_orders, in_units, those_that_fit
 
 _ADVICE = "Give a list with --angles, or the first and last angle in degrees with --angle-range."
@@ -41,7 +42,8 @@ class Angles:
     ) -> None:
         self._contents, self._given, self._choices, self._written = contents, given, choices, written
         self._is_projection, self._stored = is_projection, int(is_projection.sum())
-        ids = None if choices.sinograms else contents.frame_ids()  # The names of sinograms count rows.
+        read_ids = contents.ids_for_a_range if choices.angle_range else contents.frame_ids
+        ids = None if choices.sinograms else read_ids()  # The names of sinograms count rows.
         self._ids = ids and ids.keeping(is_projection)
         self._fields = contents.name_fields() if is_projection.all() and not choices.sinograms else []
 
@@ -58,6 +60,9 @@ class Angles:
         """The range is from the first projection in the file to the last, unless their names say the reverse."""
         if not are_usable(np.array(ends)):
             raise invalid(f"--angle-range is {ends[0]:g} {ends[1]:g}, but must be two angles in degrees.")
+        if (recorded := self._contents.recorded()) and (own := self._contents.angles()) is not None:
+            plan = np.array(even_angles(own.values[self._is_projection].tolist(), recorded.lost_frames, *ends))
+            return self._from_plan(plan, np.arange(self._stored))  # An export has only its angles to show its gaps.
         places = self._certain_places(ids, None)
         plan = ends[0] + (ends[1] - ends[0]) * np.arange(places[-1] + 1) / max(1, places[-1])
         if any(f.is_marked and np.allclose((f.values[-1], f.values[0]), ends, 0, 0.501) for f in self._fields):
@@ -68,7 +73,7 @@ class Angles:
         places, start, step = self._certain_places(self._ids, rotation.count), rotation.start_deg, rotation.step_deg
         plan = start + step * np.arange(max(places[-1] + 1, rotation.count or 0))
         note = f"Angles run from {start:g} in steps of {step:g} degrees, as the stage was set."
-        return self._from_plan(plan, places).noting(note, _MISSING_LAST if len(plan) > places[-1] + 1 else "")
+        return self._to_the_end(plan, places, self._ids).noting(note)
 
     def _of_column(self, column: AngleList) -> list[Reading]:
         angles = self._contents.for_projections(column)
@@ -123,7 +128,7 @@ class Angles:
 
     def _ignores_gaps(self, angles: AngleList, ids: FrameIds | None) -> bool:
         """Whether the list was made from the number of frames, although their ids have gaps."""
-        places = _places(ids, self._stored, len(angles.values))
+        places = places_of(ids, self._stored, len(angles.values))
         has_gaps = places is None or places[-1] >= self._stored
         return bool(has_gaps and self._written[-1] < len(angles.values) <= self._stored and is_even(angles.values))
 
@@ -131,17 +136,18 @@ class Angles:
         values, name, stored, note = angles.values, angles.name, self._stored, ""
         if self._written[-1] < len(values) <= stored:
             if (ignores_gaps := self._ignores_gaps(angles, ids)) and not self._given:
-                raise invalid(
+                doubt = (ids and ids.doubt) or (
                     f"The frame numbers have gaps, but the angles in {name} have none. If frames were lost, give the "
-                    f"first and last angle with --angle-range. If not, confirm the list with --angles {name}."
+                    "first and last angle with --angle-range."
                 )
-            if (places := _places(ids, stored, len(values))) is None or ignores_gaps:
+                raise invalid(f"{doubt} If none was lost, confirm the list with --angles {name}.")
+            if (places := places_of(ids, stored, len(values))) is None or ignores_gaps:
                 places, note = np.arange(stored), f"The frame numbers have gaps, but {name} is used as it is."
             return Reading(values[self._written], places[self._written], int(places[-1]) + 1).noting(note)
         moving = while_moving(values)
         if (
             len(values) > len(moving)
-            and (own := _places(ids, stored, len(moving))) is not None
+            and (own := places_of(ids, stored, len(moving))) is not None
             and own[-1] + 1 == len(moving)
         ):
             return self._from_plan(values[moving], own).noting(
@@ -159,39 +165,38 @@ class Angles:
                 if count > len(values)
                 else "the last are missing, give --stopped-early"
             )
+            if count < len(values) and ids and (first := ids.projections[0]) > 1:
+                cause = (
+                    f"the first are missing, as their numbers begin at {first}, take their angles off the list. "
+                    f"Only if {cause}"
+                )
             raise invalid(
                 f"{name} has {len(values)} angles for {stored} projections{lost}. If {cause}. If the images are "
                 f"sinograms, give --sinograms. {_ADVICE}"
             )
-        return self._from_plan(values, places).noting(_MISSING_LAST if count < len(values) and ends_early else "")
+        return self._to_the_end(values, places, ids) if ends_early else self._from_plan(values, places)
+
+    def _to_the_end(self, plan: Degrees, places: Indexes, ids: FrameIds | None) -> Reading:
+        """The plan may be longer than the file, at either end."""
+        missing, early = len(plan) - int(places[-1]) - 1, None
+        if not missing or not ids or self._choices.stopped_early or (early := lost_at_the_start(ids, missing)) == 0:
+            return self._from_plan(plan, places).noting(_MISSING_LAST * bool(missing))
+        if early is None:
+            raise invalid(
+                f"The file has {missing} projections fewer than planned, and its ids jump before the first one. So it "
+                "is not known whether the first or the last are missing. If the last are, give --stopped-early. If "
+                "not, give one angle for each projection in the file with --angles."
+            )
+        return self._from_plan(plan, places + early)
 
     def _from_plan(self, plan: Degrees, places: Indexes) -> Reading:
         return Reading(plan[places[self._written]], places[self._written], len(plan))
 
     def _certain_places(self, ids: FrameIds | None, planned: int | None) -> Indexes:
-        if (places := _places(ids, self._stored, planned)) is None:
-            raise invalid(
+        if (places := places_of(ids, self._stored, planned)) is None:
+            doubt = (ids and ids.doubt) or (
                 "Frames were lost next to flats or darks in the middle of the scan, and the file does not say how "
-                "many were projections. Give one angle for each projection in the file with --angles."
+                "many were projections."
             )
+            raise invalid(f"{doubt} Give one angle for each projection in the file with --angles.")
         return places
-
-
-def _places(ids: FrameIds | None, stored: int, planned: int | None) -> Indexes | None:
-    """None if ids are missing beside flats or darks, and the plan does not settle whether those were projections."""
-    if ids is None or stored < 2 or len(ids.projections) != stored or (steps := np.diff(ids.projections)).min() < 1:
-        return np.arange(stored)
-    others = np.unique(ids.others)
-    if np.isin(others, ids.projections).any():  # Then each kind has a counter of its own.
-        others = others[:0]
-    between = np.diff(np.searchsorted(others, ids.projections))
-    stride = max(1, math.gcd(*steps[between == 0].tolist()))
-    lost = np.maximum(steps // stride - 1 - between, 0)
-    if lost.sum() > 10 * stored:  # Not a counter.
-        return np.arange(stored)
-    certain = np.where(between == 0, lost, 0)
-    if planned is not None and planned == stored + lost.sum():
-        certain = lost
-    elif certain.sum() < lost.sum() and planned != stored + certain.sum():
-        return None
-    return np.concatenate([[0], np.cumsum(certain + 1)])

@@ -5,7 +5,7 @@ import itertools
 import re
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
-from pathlib import Path
+from pathlib import Path, PurePath
 from typing import Any
 
 import numpy as np
@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from slicefarm.engine.check import check_scan, report_of, supported_angles
 from slicefarm.model.blanks import skipping_blanks
 from slicefarm.model.errors import Problem, invalid
-from slicefarm.model.processing import given, merged
+from slicefarm.model.processing import COUNTING, given, merged, require_within
 from slicefarm.model.recipe import without_center_doubts
 from slicefarm.model.report import MOVING
 from slicefarm.model.scan import (
@@ -31,8 +31,9 @@ from slicefarm.sources.dxchange import Recorded
 from slicefarm.sources.files.angle_steps import TURN_RAD, Degrees
 from slicefarm.sources.files.angles import Angles
 from slicefarm.sources.files.choices import Choices
-from slicefarm.sources.files.contents import READERS, AngleList, Contents, Flips, Frame, Frames, Stack
+from slicefarm.sources.files.contents import READERS, AngleList, Contents, Flips, Frame, Frames, Stack, listed
 from slicefarm.sources.files.hdf5_frames import read_together
+from slicefarm.sources.files.names import by_series, lateness
 from slicefarm.sources.files.pixels import are_unsigned, convert, pixel_type
 from slicefarm.sources.files.readings import choose
 from slicefarm.sources.files.views import viewed
@@ -40,6 +41,7 @@ from slicefarm.sources.source import Pixels
 
 FRAME_RANGES = re.compile(r"[0-9]{0,9}:[0-9]{0,9}(?:, *[0-9]{0,9}:[0-9]{0,9})*")
 """As in `--flats 0:4,184:188`, which names some of the file's own projections."""
+_REFERENCES: tuple[FrameKind, ...] = ("flats", "darks")
 _JUDGED = 600
 """This many projections are enough to choose among readings of the angles."""
 
@@ -98,8 +100,12 @@ def assemble(
     if not choices.as_stored:
         contents.refuse_motion(pixel_size_um)
 
-    flats, darks = (_own_or_given(kind, contents, choices, borrowed) for kind in ("flats", "darks"))
-    frames: dict[FrameKind, list[Frame]] = {"darks": darks, "flats": flats}
+    found = {kind: _own_or_given(kind, contents, choices, borrowed) for kind in _REFERENCES}
+    kept = {kind: _references(kind, found[kind], contents, kind in borrowed) for kind in _REFERENCES}
+    frames: dict[FrameKind, list[Frame]] = {kind: list(kept[kind].values()) for kind in reversed(_REFERENCES)}
+    recipe = given(choices)
+    if choices.closing_flats:
+        recipe["closing_flats"] = _closing(choices.closing_flats, len(found["flats"]), kept["flats"])
     frames["projections"] = [frame for index in written if (frame := stored[index])]
     _require_alike(first := next(filter(None, stored)).stack, frames)
     flips, unsigned = _flips(contents, choices), are_unsigned(frames, contents.notes)
@@ -145,8 +151,9 @@ def assemble(
         lost_frames=own.lost_frames + len(lost),
         notes=tuple(dict.fromkeys(map(_printable, notes)))[:MAX_NOTES],
     )
-    replaced = {f"skip_{kind}": () for kind in ("flats", "darks") if getattr(choices, kind) or not frames[kind]}
-    settings = settings.changed(contents.optics() | merged(given(own) | replaced, given(choices)))
+    of_others = {name for kind in _REFERENCES if getattr(choices, kind) or not frames[kind] for name in COUNTING[kind]}
+    inherited = {name: value for name, value in given(own).items() if name not in of_others}
+    settings = settings.changed(contents.optics() | merged(inherited, recipe))
     return FileScan(skipping_blanks(settings, blanks), frames)
 
 
@@ -171,16 +178,10 @@ def _pixel_size_um(contents: Contents, recorded: float | None, chosen: float | N
     return size_um
 
 
-def _own_or_given(
-    kind: FrameKind, contents: Contents, choices: Choices, given: Mapping[FrameKind, Frames]
-) -> list[Frame]:
+def _own_or_given(kind: FrameKind, contents: Contents, choices: Choices, given: Mapping[FrameKind, Frames]) -> Frames:
     if kind in choices.reused or (kind == "flats" and choices.flat_value is not None):
         return []
-    found = given[kind] if kind in given else contents.frames(kind)
-    frames = list(filter(None, found)) if contents.recorded() else _references(kind, found, contents.notes)
-    if kind in given and not frames:
-        raise invalid(f"The {kind} that were given are empty.")
-    return frames
+    return given[kind] if kind in given else contents.frames(kind)
 
 
 def _require_alike(first: Stack, frames: Mapping[FrameKind, list[Frame]]) -> None:
@@ -251,18 +252,38 @@ def _without_blanks(stored: Frames) -> list[int]:
     return kept or list(present)
 
 
-def _references(kind: FrameKind, found: Frames, notes: list[str]) -> list[Frame]:
-    frames = list(filter(None, found))
-    if len(frames) == 1 and frames[0].is_blank():  # A placeholder.
-        return []
-    if kind == "flats" and len(frames) > MAX_REFERENCE_FRAMES:
-        frames = [frame for frame in frames if not frame.is_blank()] or frames
-    if 0 < len(frames) < len(found):
-        notes.append(f"{len(found) - len(frames)} of {len(found)} {kind} were never written, and are left out.")
-    if len(frames) > MAX_REFERENCE_FRAMES:
-        notes.append(f"Of {len(frames)} {kind}, {MAX_REFERENCE_FRAMES} are used, evenly spread.")
-        return [frames[index * len(frames) // MAX_REFERENCE_FRAMES] for index in range(MAX_REFERENCE_FRAMES)]
+def _references(kind: FrameKind, found: Frames, contents: Contents, were_given: bool) -> dict[int, Frame]:
+    """Those that the scan gets, by their places among those that were found."""
+    frames = {index: frame for index, frame in enumerate(found) if frame}
+    frames = frames if contents.recorded() else _usable(kind, frames, len(found), contents.notes)
+    if were_given and not frames:
+        raise invalid(f"The {kind} that were given are empty.")
     return frames
+
+
+def _usable(kind: FrameKind, frames: dict[int, Frame], found: int, notes: list[str]) -> dict[int, Frame]:
+    if len(frames) == 1 and next(iter(frames.values())).is_blank():  # A placeholder.
+        return {}
+    if kind == "flats" and len(frames) > MAX_REFERENCE_FRAMES:
+        frames = {index: frame for index, frame in frames.items() if not frame.is_blank()} or frames
+    if 0 < len(frames) < found:
+        notes.append(f"{found - len(frames)} of {found} {kind} were never written, and are left out.")
+    if len(pairs := list(frames.items())) > MAX_REFERENCE_FRAMES:
+        notes.append(f"Of {len(frames)} {kind}, {MAX_REFERENCE_FRAMES} are used, evenly spread.")
+        return dict(pairs[index * len(pairs) // MAX_REFERENCE_FRAMES] for index in range(MAX_REFERENCE_FRAMES))
+    return frames
+
+
+def _closing(count: int, found: int, flats: Mapping[int, Frame]) -> int:
+    """How many of the scan's flats are among the last `count` that were found."""
+    require_within("closing_flats", count, 0, found)
+    series = by_series([PurePath(frame.stack.name) for frame in flats.values()])
+    if len({lateness(some[0]) for some in series.values()}) < len(series):
+        raise invalid(
+            f"The flats are in several series, whose names do not say which came last: {listed(series)}. For "
+            "--closing-flats, number the series, or put `before` and `after` in their names."
+        )
+    return sum(index >= found - count for index in flats)
 
 
 def _flat_value(contents: Contents, choices: Choices) -> float:

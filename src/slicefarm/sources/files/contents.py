@@ -97,6 +97,8 @@ class FrameIds:
     others: Sequence[int]
     from_camera: bool = False
     """Then a list of angles in the same file is surely this scan's, however long it is."""
+    doubt: str = ""
+    """Why frames may be missing at places that are not known."""
 
     def keeping(self, is_projection: NDArray[np.bool_]) -> "FrameIds":
         if len(numbers := np.array(self.projections)) != len(is_projection):
@@ -141,6 +143,10 @@ class Contents:
 
     def frame_ids(self) -> FrameIds | None:
         return None
+
+    def ids_for_a_range(self) -> FrameIds | None:
+        """Even angles need every place, whereas a list with an angle for each frame needs none."""
+        return self.frame_ids()
 
     def name_fields(self) -> list[NameField]:
         return []

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import itertools
 import re
 from collections.abc import Callable, Collection, Sequence
 from pathlib import PurePath
@@ -10,6 +11,7 @@ from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.scan import MAX_ANGLES, FrameKind
 from slicefarm.sources.files import names
 from slicefarm.sources.files.contents import Contents, Frame, FrameIds, Frames, NameField, listed
+from slicefarm.sources.files.places import ids_of_files
 
 _SINOGRAM = re.compile(r"(?<![a-z])sino(gram)?s?(?![a-z])", re.I)
 
@@ -37,7 +39,7 @@ class NamedFrames(Contents):
             raise invalid(f"{name} has {len(projections)} projections, but a scan can have at most {MAX_ANGLES}.")
         if projections and not chosen and not sinograms and _SINOGRAM.search(str(projections[0])):
             raise invalid(f"{name} seems to hold sinograms. Give --sinograms, or else --projections 'PATTERN'.")
-        self._numbers = names.counter([PurePath(name.name) for name in projections])
+        self._numbers = next(iter(_counters(projections)), None)
         self._first, self._period = 0, 0
         if self._numbers and (wrap := names.wrap_of(self._numbers)):
             start, self._period = wrap
@@ -64,7 +66,10 @@ class NamedFrames(Contents):
         ends = map(names.last_number, (*self.names["flats"], *self.names["darks"], *self._taken))
         both = self._numbers, [number for number in ends if number is not None]
         numbers, others = ([number + self._period * (number < self._first) for number in some] for some in both)
-        return FrameIds(numbers, others)
+        files = self.names["projections"]
+        rising = [some for some in _counters(files)[1:] if all(a < b for a, b in itertools.pairwise(some))]
+        sizes = [len(self._frames_in(name)) for name in files]
+        return ids_of_files([numbers, *rising], others, [name.name for name in files], sizes)
 
     def name_fields(self) -> list[NameField]:
         projections = self.names["projections"]
@@ -94,3 +99,7 @@ class NamedFrames(Contents):
         with contextlib.suppress(Problem):  # A stray may be anything.
             return len(self._frames_in(name)) > 1
         return False
+
+
+def _counters(series: Sequence[PurePath]) -> list[list[int]]:
+    return names.counters([PurePath(name.name) for name in series])

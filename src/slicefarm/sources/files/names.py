@@ -21,15 +21,24 @@ _KINDS: dict[FrameKind | None, str] = {
 }
 _LARGEST_COUNTER = 10**6
 """A larger number is a date or a time."""
-_PERIODS = sorted([*(10**digits for digits in range(2, 7)), *(2**bits for bits in range(8, 20)), 235_960])
-"""Where counters go back to zero, and a clock that is written as HHMMSS."""
+MIDNIGHT = 235_960
+"""Where a clock that is written as HHMMSS goes back to zero."""
+_PERIODS = sorted([*(10**digits for digits in range(2, 7)), *(2**bits for bits in range(8, 20)), MIDNIGHT])
+_EARLY = re.compile(r"pre(?:flat|white|bright|ref|dark|ff|ob).*|pre|first|.*(?:before|start|begin|initial|opening)")
+_LATE = re.compile(r"post(?:flat|white|bright|ref|dark|ff|ob).*|post|last|.*(?:after|end|final|closing)")
 _SAYS_DEGREES = re.compile(r"[ _]?(deg(ree)?s?(?![a-z])|°)", re.I)
 
 
 def in_natural_order(names: Sequence[PurePath]) -> list[PurePath]:
-    """Series by series, and `p_2` before `p_10`."""
-    series = by_series(sorted(names)).values()
+    """Series by series, `flat_before` before `flat_after`, and `p_2` before `p_10`."""
+    series = sorted(by_series(sorted(names)).values(), key=lambda some: lateness(some[0]))
     return [name for some in series for _, name in sorted(zip(_numbers(some), some, strict=True))]
+
+
+def lateness(name: PurePath) -> int:
+    """Orders series by words such as `pre` and `post`. Words that all have change nothing."""
+    words = [word.lower() for word in _WORD.findall(_stem(name))]
+    return sum(bool(_LATE.fullmatch(word)) - bool(_EARLY.fullmatch(word)) for word in words)
 
 
 def by_kind(names: Sequence[PurePath]) -> dict[FrameKind | None, list[PurePath]]:
@@ -61,12 +70,13 @@ def changing_numbers(names: Sequence[PurePath]) -> list[tuple[float, ...]]:
     return [field for field in zip(*_numbers(names), strict=False) if len(set(field)) > 1]
 
 
-def counter(names: Sequence[PurePath]) -> list[int] | None:
-    """The frame numbers of a series, if its names have them."""
-    for field in changing_numbers(names):
-        if len(set(field)) == len(field) and all(value.is_integer() and value < _LARGEST_COUNTER for value in field):
-            return [int(value) for value in field]
-    return None
+def counters(names: Sequence[PurePath]) -> list[list[int]]:
+    """Each of the numbers in a series' names that may count its frames."""
+    return [
+        [int(value) for value in field]
+        for field in changing_numbers(names)
+        if len(set(field)) == len(field) and all(value.is_integer() and value < _LARGEST_COUNTER for value in field)
+    ]
 
 
 def last_number(name: PurePath) -> int | None:

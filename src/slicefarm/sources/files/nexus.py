@@ -13,7 +13,7 @@ from slicefarm.model.scan import FrameKind
 from slicefarm.model.selection import runs, runs_of
 from slicefarm.sources.files import hdf5, nexus_geometry
 from slicefarm.sources.files.choices import Choices
-from slicefarm.sources.files.contents import AngleList, Contents, Flips, Frames
+from slicefarm.sources.files.contents import AngleList, Contents, Flips, FrameIds, Frames
 from slicefarm.sources.files.hdf5_frames import DatasetStack, frames_of
 
 _KEYS: dict[FrameKind, int] = {"projections": 0, "flats": 1, "darks": 2}
@@ -68,6 +68,18 @@ class KeyedFrames(Contents):
                 "projections. Give a list with --angles, or the first and last angle with --angle-range."
             )
         return angles
+
+    def ids_for_a_range(self) -> FrameIds | None:
+        """A frame that is marked invalid may have used up its angle, or have been taken again."""
+        own = np.flatnonzero(self._keys == _KEYS["projections"])
+        if own.size and (among := own[0] + np.flatnonzero(self._keys[own[0] : own[-1]] == _INVALID)).size:
+            doubt = f"Frames {runs(among)} are marked invalid, and it is not known whether they were taken again."
+            return FrameIds((), (), doubt=doubt)
+        counter = hdf5.get(self._entry, f"{_DETECTOR}/sequence_number")
+        if not hdf5.is_numbers(counter) or counter.dtype.kind == "f" or counter.size != len(self._keys):
+            return None
+        numbers = hdf5.values(counter).astype(np.int64)
+        return FrameIds(numbers[own].tolist(), np.delete(numbers, own).tolist())
 
     def pixel_size_um(self) -> float | None:
         across, down = (

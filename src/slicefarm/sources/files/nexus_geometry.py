@@ -12,11 +12,13 @@ from slicefarm.sources.files.contents import AS_STORED, Flips, in_micrometres
 
 _TILT_DEG = 10
 """A smaller rotation is a misalignment, and not a way of mounting the detector."""
+_SYSTEM = "NeXus_Coordinate_System"
+_ACROSS_AND_UP = {"mcstas": [0, 1], "esrf": [1, 2]}
 
 
 def flips(entry: h5py.Group, notes: list[str]) -> Flips:
-    """Half a turn about one axis reverses the two others. The axes are x across, y up and z along the beam."""
-    signs = np.ones(3)
+    """Half a turn about one axis reverses the two others."""
+    signs = np.ones(2)
     for rotation in _transformations(entry, "instrument/detector", "rotation"):
         degrees = hdf5.number(entry, rotation.name) or 0.0
         degrees = float(np.degrees(degrees)) if hdf5.units(rotation).lower().startswith("rad") else degrees
@@ -27,14 +29,36 @@ def flips(entry: h5py.Group, notes: list[str]) -> Flips:
         if abs(tilt) > 1e-3:
             notes.append(f"{rotation.name} tilts the detector by {tilt:.3g} degrees, which is not corrected.")
         if halves % 2:
-            signs *= np.where(axis, 1, -1)
+            signs *= np.where(axis[_across_and_up(entry, rotation.parent)], 1, -1)
     across, down = (_is_set(entry, f"instrument/detector/{axis}_flipped") for axis in "xy")
     return Flips(rows=down or bool(signs[1] < 0), columns=across or bool(signs[0] < 0))
 
 
+def _across_and_up(entry: h5py.Group, transformations: h5py.Group) -> list[int]:
+    """NeXus has z along the beam and y up. ESRF's library had x along the beam and z up, until its version 3.
+
+    Its older files do not say so. They have gravity along z, and no `rx`, which only the newer ones flip about.
+    """
+    system = _system(entry)
+    if not system:
+        gravity = getattr(hdf5.get(transformations, "gravity"), "attrs", {}).get("vector", ())
+        z_is_up = np.flatnonzero(np.ravel(gravity)).tolist() == [2]
+        system = "mcstas" if not z_is_up else "esrf" if "rx" not in transformations else ""
+    if system not in _ACROSS_AND_UP:
+        raise invalid(
+            f"{transformations.name} flips the detector, but it is not known which of its axes is up. Set the entry's "
+            f"attribute {_SYSTEM} to McStas (y is up) or ESRF (z is up). {AS_STORED}"
+        )
+    return _ACROSS_AND_UP[system]
+
+
+def _system(entry: h5py.Group) -> str:
+    return hdf5.text(entry.attrs.get(_SYSTEM)).lower()
+
+
 def refuse_motion(entry: h5py.Group, projections: NDArray[np.bool_], pixel_um: float | None, notes: list[str]) -> None:
     """The sample may move for the flats. Shifts are not undone, since files do not agree on their axes and signs."""
-    is_mcstas = hdf5.text(entry.attrs.get("NeXus_Coordinate_System")).lower() == "mcstas"  # Then z is the beam.
+    is_mcstas = _system(entry) == "mcstas"  # Then z is the beam.
     fields = (hdf5.get(entry, f"sample/{axis}_translation") for axis in ("xy" if is_mcstas else "xyz"))
     for field in (*fields, *_transformations(entry, "sample", "translation")):
         if not hdf5.is_numbers(field) or field.size not in (len(projections), projections.sum()):

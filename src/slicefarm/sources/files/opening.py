@@ -58,7 +58,7 @@ class _Opening:
         contents = self._contents(self._path, choices, list(elsewhere.values()))
         stored = contents.frames("projections")
         if choices.sinograms:
-            if (ids := contents.frame_ids()) and len(set(np.diff(ids.projections))) > 1:
+            if (ids := contents.frame_ids()) and (ids.doubt or len(set(np.diff(ids.projections))) > 1):
                 raise invalid(f"The sinograms in {self._path} are numbered with gaps. Choose a run with --projections.")
             stored = across_sinograms(stored, self._files)
         elif isinstance(contents, tiff.TiffFile) and len(stored) == 1:

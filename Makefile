@@ -10,6 +10,8 @@ JOBS ?= $(shell n=$$(nproc); echo $$((n >= 24 ? 12 : n > 8 ? 8 : n)))
 # These hold a cluster of 15 processes to promises in seconds, so on a small machine nothing else runs beside them.
 TIMED := tests/checker/test_fault_runs.py
 TIMED_JOBS ?= $(shell n=$$(nproc); echo $$((n >= 16 ? 3 : 1)))
+# The scripts of open bugs that depend on timing mostly wait. They get about four cores each.
+BUG_JOBS ?= $(shell n=$$(nproc); echo $$((n >= 32 ? 8 : n >= 8 ? n / 4 : 1)))
 
 .PHONY: demo tools test lint
 
@@ -19,9 +21,12 @@ demo: $(RUNNABLE)
 tools:
 	sh .ci/install-tools
 
+# pytest exits with 5 if it finds no test, as when no timed bug is open.
 test: tools $(INSTALLED)
-	$(BIN)/pytest -n $(TIMED_JOBS) $(TIMED); timed=$$?; \
-	$(BIN)/pytest -n $(JOBS) --dist worksteal --ignore $(TIMED) && exit $$timed
+	status=0; \
+	$(BIN)/pytest -n $(TIMED_JOBS) $(TIMED) || status=1; \
+	$(BIN)/pytest -n $(BUG_JOBS) --dist worksteal -m timed tests/known_issues || [ $$? = 5 ] || status=1; \
+	$(BIN)/pytest -n $(JOBS) --dist worksteal -m 'not timed' --ignore $(TIMED) && exit $$status
 
 lint: $(INSTALLED)
 	$(BIN)/ruff check .

@@ -16,6 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any
 
+import msgspec
 from msgspec.structs import replace
 
 from slicefarm import engine
@@ -108,7 +109,8 @@ class _Worker:
         self._layering = Layering(stores, self._computer, self._packers, self._usage, self._memory.returning_bytes / 2)
         self._checker = Checker(stack.enter_context(ThreadPoolExecutor(1)))
         self._previewer = Previewer(self._conveyor, self._fetcher, self._computer, self._returner, leader)
-        self._results: list[Result] = []
+        self._results: list[msgspec.Raw] = []
+        """Encoded, which takes a twentieth of the memory if they name thousands of left-out frames."""
         self._layers: list[Layer] = []
         self._complaints = Complaints(log)
         self._failures: list[Failure] = []
@@ -229,7 +231,8 @@ class _Worker:
         for row, record in zip(batch.rows, records, strict=True):
             noted = replace(record, flaws=self._computer.flaws(job, row))
             check = await self._checker.last_answer(job, row)
-            self._results.append(Result(self._boot, scan.id, row, scan.inputs, self._engine, noted, check))
+            result = Result(self._boot, scan.id, row, scan.inputs, self._engine, noted, check)
+            self._results.append(msgspec.Raw(msgspec.msgpack.encode(result)))
 
     async def _store(self, batch: Return[Pixels], priority: Priority) -> list[Record]:
         if batch.holders:
@@ -245,7 +248,7 @@ class _Worker:
             asyncio.get_running_loop().call_later(_PUT_OFF_S, self._report_again, put_off)
         await asyncio.sleep(0 if has_backlog else results_gap_s(self._leader.hold_s))
 
-    def _report_again(self, results: list[Result]) -> None:
+    def _report_again(self, results: list[msgspec.Raw]) -> None:
         self._results += results
         self._news.ring()
 

@@ -109,6 +109,20 @@ class Rig:
         for member in members:
             (self.folder / f"copy-{member}").rename(self.data_dir(member))
 
+    def shelve(self, label, *members):
+        """Takes stopped members' disks out, which leaves them empty ones."""
+        for member in members:
+            self.data_dir(member).rename(self.folder / f"shelved-{label}-{member}")
+
+    def unshelve(self, label, *members):
+        """Gives stopped members a copy of those disks, in place of their own."""
+        for member in members:
+            shutil.rmtree(self.data_dir(member), ignore_errors=True)
+            subprocess.run(["cp", "-a", self.folder / f"shelved-{label}-{member}", self.data_dir(member)], check=True)
+
+    def set_aside(self, member):
+        return sorted(self.data_dir(member).glob("set-aside/*"))
+
     def flip_bits(self, member, inside):
         """Changes one bit wherever a file holds the bytes `inside`, and returns how many it changed."""
         flipped = 0
@@ -165,11 +179,11 @@ class Rig:
 
 
 @contextlib.contextmanager
-def running_rig(folder, members, host="127.0.0.1", **settings):
+def running_rig(folder, members, host="127.0.0.1", start=True, **settings):
     with Ports() as ports:
         rig = Rig(folder, members, ports, host, **settings)
         try:
-            rig.start(*rig.members)
+            rig.start(*rig.members * start)
             yield rig
         finally:
             rig.kill(*rig.processes)
@@ -177,6 +191,8 @@ def running_rig(folder, members, host="127.0.0.1", **settings):
                 print(f"--- ledger-{member}\n{rig.log(member)[-20000:]}")
                 shutil.rmtree(rig.data_dir(member), ignore_errors=True)
                 shutil.rmtree(folder / f"copy-{member}", ignore_errors=True)
+            for disk in folder.glob("shelved-*"):
+                shutil.rmtree(disk)
 
 
 def is_alive(process):

@@ -1,6 +1,7 @@
 """Random faults at random moments under load: `python -m tests.ledger.soak SEED SECONDS [MEMBERS DEAD_AFTER_S]`.
 
 At most one disk is harmed between two moments at which all members serve, so nothing may be lost.
+With `--histories` a harmed disk is one from another history: a trial's, a fork's, or that of a member written off.
 """
 
 import asyncio
@@ -13,10 +14,45 @@ from pathlib import Path
 
 import uvloop
 
-from tests.ledger.rig import eventually, nothing_lost_under_load, running_rig
+from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, MARK_FILE
+from tests.ledger.rig import eventually, nothing_lost_under_load, running_rig, write_records
+
+
+async def live_other_histories(rig, rng):
+    """Shelves a trial's disks and two forks', and goes on from a backup without one member, which then returns."""
+
+    async def live(restarts, prefix):
+        for _ in range(restarts):
+            rig.start(*rig.members)
+            await rig.serving()
+            async with rig.caller("past") as ledger:
+                await write_records(ledger, prefix, rng.randint(0, 30))
+                await eventually(lambda: ledger.transact(put={prefix: b""}))
+            rig.kill(*rig.members)
+            (rig.folder / "past" / MARK_FILE).unlink()
+
+    rig.kill(*rig.members)
+    for label, origin in [("trial", None), ("backup", None), ("fork", "backup"), ("written-off", "backup")]:
+        if origin:
+            rig.unshelve(origin, *rig.members)
+        await live(rng.randint(1, 3), label)
+        rig.shelve(label, *rig.members)
+    dead, *others = rng.sample(rig.members, len(rig.members))
+    rig.unshelve("backup", *others)
+    (rig.data_dir(others[0]) / ACCEPT_LOSS_FILE).write_text(f"ledger-{dead}")
+    rig.start(*others)
+    await rig.says(others[0], "accepted")
+    async with rig.caller("past") as ledger:
+        await eventually(lambda: ledger.transact(delete_prefixes=["backup"]))
+    rig.kill(*others)
+    rig.unshelve("written-off", dead)
+    rig.start(*rig.members)
 
 
 def harm_disk(rig, member, rng):
+    if any(rig.folder.glob("shelved-*")):
+        rig.unshelve(rng.choice(["trial", "backup", "fork", "written-off"]), member)
+        return
     match rng.choice(["empty", "old", "flipped", "intact"]):
         case "empty":
             rig.wipe(member)
@@ -73,7 +109,9 @@ async def long_absence(rig, rng):
     await asyncio.sleep(3)
 
 
-async def soak(rig, rng, seconds):
+async def soak(rig, rng, seconds, histories=False):
+    if histories:
+        await live_other_histories(rig, rng)
     recoveries_s, end = [], time.monotonic() + seconds
     async with nothing_lost_under_load(rig):
         await rig.serving()
@@ -87,10 +125,11 @@ async def soak(rig, rng, seconds):
 
 
 if __name__ == "__main__":
-    seed, seconds, members, dead_after_s = map(int, [*sys.argv[1:], 3, 60][:4])
+    numbers = [word for word in sys.argv[1:] if word != "--histories"]
+    seed, seconds, members, dead_after_s = map(int, [*numbers, 3, 60][:4])
     with (
         tempfile.TemporaryDirectory() as folder,
         running_rig(Path(folder), members, ledger_dead_after_s=dead_after_s) as rig,
     ):
-        verdict = uvloop.run(soak(rig, random.Random(seed), seconds))
+        verdict = uvloop.run(soak(rig, random.Random(seed), seconds, "--histories" in sys.argv))
     print(verdict)

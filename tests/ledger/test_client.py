@@ -49,7 +49,7 @@ async def test_no_retry_is_spent_on_a_silent_member_while_the_others_elect_a_lea
             await asyncio.Event().wait()
         if is_attempt and len(attempts) < 8:
             raise unavailable("No leader.")
-        return Applied(1, True, {"key": b"value"})
+        return Applied(1, "token", True, {"key": b"value"})
 
     async with caller_of(member, "abc") as ledger:
         assert (await ledger.transact(read=["key"])).values == {"key": b"value"}
@@ -76,7 +76,7 @@ async def test_a_slow_ledger_gets_a_long_attempt_even_if_the_time_went_on_pings(
 
     async def member(*_):
         await asyncio.sleep(0.6)
-        return Applied(1, True, {})
+        return Applied(1, "token", True, {})
 
     async with caller_of(member, "abc") as ledger:
         assert (await ledger.transact()).succeeded
@@ -90,7 +90,7 @@ async def test_a_crowd_that_retries_through_an_election_opens_one_connection_a_m
         attempts.extend([name] * is_attempt)
         if is_attempt and len(attempts) <= 120:
             await asyncio.Event().wait()
-        return Applied(1, True, {})
+        return Applied(1, "token", True, {})
 
     async with caller_of(member, "abc", connections) as ledger:
         assert all(outcome.succeeded for outcome in await asyncio.gather(*(ledger.transact() for _ in range(40))))
@@ -104,7 +104,7 @@ async def test_calls_for_a_group_s_requests_hold_up_neither_the_node_s_own_nor_a
         attempts.append(None)
         if len(attempts) <= 4:
             await release.wait()
-        return Applied(1, True, {})
+        return Applied(1, "token", True, {})
 
     async with caller_of(member, "a") as ledger:
         read = functools.partial(ledger.transact, read=["key"])

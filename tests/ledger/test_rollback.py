@@ -1,5 +1,7 @@
 """A ledger that has gone backwards is noticed and serves nobody. One that has not raises no alarm."""
 
+import asyncio
+
 import pytest
 
 from slicefarm.access.register import Register
@@ -67,12 +69,70 @@ async def test_a_token_whose_revocation_was_lost_is_never_in_force_again(rig):
         assert [bool(record.revoked_at) for record in await Register(ledger).records("g01")] == [True, False]
 
 
-async def test_a_restarted_caller_knows_a_wiped_ledger_from_a_new_one(rig):
-    async with rig.caller() as ledger:
-        await write_records(ledger, "lost", 1)
+async def assert_stranger(ledger):
+    with pytest.raises(Problem, match="is from another history") as refusal:
+        await ledger.transact(put={"late": b""})
+    assert refusal.value.code == "unavailable"
+
+
+async def assert_two_strangers_raise_the_alarm(rig):
+    async with rig.caller("one") as one, rig.caller("two") as two, rig.caller("newcomer") as newcomer:
+        await assert_stranger(one)
+        await asyncio.gather(assert_refused(one), assert_refused(two))
+        await assert_refused(newcomer)
+
+
+async def write_as(rig, count, *callers):
+    for caller in callers:
+        async with rig.caller(caller) as ledger:
+            await write_records(ledger, caller, count)
+
+
+def forget_marks(rig):
+    for mark in rig.folder.glob(f"*/{MARK_FILE}"):
+        mark.unlink()
+
+
+async def test_restarted_callers_know_a_wiped_ledger_from_a_new_one(rig):
+    await write_as(rig, 1, "one", "two")
     await restart(rig, rig.wipe)
-    async with rig.caller() as ledger:
-        await assert_refused(ledger)
+    await assert_two_strangers_raise_the_alarm(rig)
+
+
+@pytest.mark.parametrize("origin", ["trial", "same past"])
+async def test_a_ledger_of_another_history_is_not_served_however_far_it_has_counted(rig, origin):
+    await write_as(rig, 1, "one", "two")
+    rig.copy_disks(*rig.members)
+    await write_as(rig, 1, "one", "two")
+    marks = {mark: mark.read_bytes() for mark in rig.folder.glob(f"*/{MARK_FILE}")}
+    forget_marks(rig)
+    await restart(rig, rig.wipe if origin == "trial" else rig.put_copies_back)
+    await restart(rig)
+    await write_as(rig, 20, "one", "two")
+    for mark, content in marks.items():
+        mark.write_bytes(content)
+    await assert_two_strangers_raise_the_alarm(rig)
+
+
+@pytest.mark.parametrize("origin", ["trial", "accepted loss"])
+async def test_one_caller_on_a_disk_from_another_history_is_refused_alone(rig, origin):
+    rig.copy_disks(*rig.members)
+    await write_as(rig, 20, "one")
+    stale = (mark := rig.folder / "one" / MARK_FILE).read_bytes()
+    mark.unlink()
+    if origin == "trial":
+        await restart(rig, rig.wipe)
+    else:
+        (rig.folder / "copy-0" / ACCEPT_LOSS_FILE).touch()
+        await restart(rig, rig.put_copies_back)
+        await rig.says(0, "accepted")
+    mark.write_bytes(stale)
+    async with rig.caller("one") as one, rig.caller("two") as two:
+        await assert_stranger(one)
+        records = await write_records(two, "two", 1)
+    mark.unlink()
+    async with rig.caller("one") as one:
+        assert await everything(one) == records
 
 
 async def test_missing_old_damaged_and_foreign_marks_raise_no_alarm(rig):

@@ -7,12 +7,12 @@ import pytest
 from slicefarm.ledger.etcd import rules
 from slicefarm.ledger.etcd.bundles import pack
 from slicefarm.ledger.etcd.rules import Found, Wait
+from slicefarm.ledger.lineage import Lineage, Rank
 from slicefarm.ledger.protocol import (
     ACCEPT_LOSS_FILE,
     MAX_BYTES,
     DiskReport,
     Invitation,
-    Rank,
     Request,
     Seat,
     Status,
@@ -27,7 +27,8 @@ FULL = DiskReport(obstacle="No space left on device")
 
 
 def holding(generation, writes):
-    return DiskReport(Rank(generation, writes), keys=1)
+    lineage = Lineage() if generation == 1 else Lineage().continued("second", 0, Rank(1, 999))
+    return DiskReport(Rank(generation, writes), keys=1, lineage=lineage)
 
 
 def found(founder, invited="abc"):

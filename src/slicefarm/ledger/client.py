@@ -4,19 +4,32 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Coroutine, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any, NoReturn
 from weakref import WeakValueDictionary
 
 import aiohttp
 
-from slicefarm.ledger.protocol import MARK_FILE, PAGE_KEYS, ROLLED_BACK, Applied, Page, Reply, Request, Txn
+from slicefarm.ledger.protocol import (
+    FOREIGN_MARK,
+    MARK_FILE,
+    PAGE_KEYS,
+    ROLLED_BACK,
+    Applied,
+    Page,
+    Reply,
+    Request,
+    Txn,
+)
 from slicefarm.ledger.watermark import Watermark, kept_watermark
 from slicefarm.model.config import ClusterConfig, Node, Placement
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.calls import node_session
+from slicefarm.net.complaints import Complaints
 from slicefarm.net.hedging import Hedger
+from slicefarm.net.loops import Bell, run_together
 from slicefarm.net.rpc import RpcConnection
 from slicefarm.net.turns import ON_BEHALF_OF
 
@@ -28,6 +41,7 @@ _ELECTION_OVER_S = 1.5
 _LONG_ATTEMPT_S = 1.5
 _CHOOSING_S = 0.35
 _PAUSE_S = 0.02
+_CHECK_MARK_EVERY_S = 2.0
 _MOST_IN_FLIGHT = 128
 """A burst waits here, where waiting is not mistaken for a dead member and answered with retries."""
 _MOST_FOR_A_GROUP, _MOST_FOR_CLIENTS = 4, 16
@@ -57,7 +71,8 @@ class Ledger:
         self._pings = Hedger(least_delay_s=_PAUSE_S)
         self._round = 0
         self._latency_s = 0.0
-        self._alarm_logged = False
+        self._alarm_logged = self._is_stranger = False
+        self._standing_changed, self._complaints = Bell(), Complaints(log)
 
     async def transact(
         self,
@@ -87,6 +102,24 @@ class Ledger:
                 return found
             start = max(page) + "\0"
 
+    async def keep_checking_mark(self) -> NoReturn:
+        """For a node that may have no other cause to call, and so could not show that the ledger has gone backwards."""
+        while True:
+            with contextlib.suppress(Problem):
+                await self.transact()
+            await asyncio.sleep(_CHECK_MARK_EVERY_S)
+
+    async def run_unless_refused(self, loop: Callable[[], Coroutine[Any, Any, None]]) -> NoReturn:
+        """Stops the loop for as long as this caller's mark is from another history."""
+
+        async def until(is_stranger: bool) -> None:
+            while self._is_stranger != is_stranger:
+                await self._standing_changed.wait()
+
+        while True:
+            await run_together(loop(), until(is_stranger=True))
+            await until(is_stranger=False)
+
     async def aclose(self) -> None:
         for connection in self._connections.values():
             await connection.aclose()
@@ -112,7 +145,8 @@ class Ledger:
                     raise unavailable(f"The ledger cannot be reached. {failure}")
                 # A slow ledger always gets a long attempt, however the time before it was spent.
                 was_hasty = (timeout_s := self._timeout_s(waited_s)) < _LONG_ATTEMPT_S
-                request = Request(caller=self._caller, floor=self._watermark.stamp, round=self._round, txn=txn)
+                mark = self._watermark
+                request = Request(caller=self._caller, floor=mark.stamp, token=mark.token, round=self._round, txn=txn)
                 try:
                     reply = await self._attempt(member, request, timeout_s + work_s)
                 except Problem as problem:
@@ -122,7 +156,9 @@ class Ledger:
                     await asyncio.sleep(_PAUSE_S)
                     continue
             if isinstance(reply, Applied):
-                self._watermark.stamp = max(self._watermark.stamp, reply.stamp)
+                if reply.stamp > mark.stamp:
+                    mark.stamp, mark.token = reply.stamp, reply.token
+                self._note_standing(is_stranger=False)
                 return reply
             self._round = max(self._round, reply.round)
 
@@ -163,8 +199,16 @@ class Ledger:
         if problem.code == ROLLED_BACK and not self._alarm_logged:
             self._alarm_logged = True
             log.critical("%s", problem.detail, extra={"event": ROLLED_BACK})
-        if problem.code != "unavailable":
+        if problem.code == FOREIGN_MARK:  # It goes on to the other members, so that each knows of it.
+            self._complaints.add("The ledger refuses this node", problem)
+            self._note_standing(is_stranger=True)
+        elif problem.code != "unavailable":
             raise problem
+
+    def _note_standing(self, is_stranger: bool) -> None:
+        if is_stranger != self._is_stranger:
+            self._is_stranger = is_stranger
+            self._standing_changed.ring()
 
 
 @contextlib.asynccontextmanager

@@ -14,9 +14,9 @@ from slicefarm.model.paths import is_dir, locked
 
 log = logging.getLogger(__name__)
 
-FOLDER_FORMAT = 4
-"""Format 1 lacks the packs in which stores keep their blobs, format 2 the lines inside them, and format 3 the
-slices whose nibbles are swapped."""
+FOLDER_FORMAT = 5
+"""Format 1 lacks the packs in which stores keep their blobs, format 2 the lines inside them, format 3 the
+slices whose nibbles are swapped, and format 4 the lineage in the ledger and in its callers' marks."""
 STAMP_FILE = "format"
 _LOCK_FILE = "node.lock"
 

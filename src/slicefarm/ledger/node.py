@@ -8,6 +8,7 @@ from aiohttp import web
 
 from slicefarm.ledger.etcd.launcher import Launcher
 from slicefarm.ledger.formats import claim_folder
+from slicefarm.ledger.marks import MarkJudge
 from slicefarm.ledger.permissions import require_permitted
 from slicefarm.ledger.protocol import MAX_BYTES, Reply, Request
 from slicefarm.ledger.sqlite import SqliteLedger
@@ -22,11 +23,12 @@ async def run_ledger(config: ClusterConfig, name: str) -> None:
     """Runs until cancelled."""
     node = node_named(config.ledgers, name)
     back_end = Launcher(config, node) if config.uses_etcd else SqliteLedger(Path(node.data_dir))
+    marks = MarkJudge(config, back_end)
 
     async def apply(caller: Role, request: Request) -> Reply:
         require_permitted(caller, request.txn)
         request.txn.checked_size()
-        return await back_end.apply(request)
+        return await back_end.apply(await marks.vetted(request))
 
     async def answer(caller: Role, path: str, message: msgspec.Raw) -> Reply | None:
         return None if path == "/ping" else await apply(caller, decode(message, Request))

@@ -1,10 +1,10 @@
 """What callers and ledger nodes say to each other, whichever back end holds the data."""
 
 import time
-from typing import NamedTuple
 
 import msgspec
 
+from slicefarm.ledger.lineage import LEGACY, Lineage, Rank
 from slicefarm.model.errors import Problem, invalid
 
 MAX_KEYS = 5000
@@ -12,13 +12,17 @@ MAX_BYTES = 8 << 20
 PAGE_KEYS = 1000
 
 MARK_FILE = "ledger-mark"
-"""In a caller's data_dir: the stamp of its last acknowledged transaction."""
+"""In a caller's data_dir: the stamp of its last acknowledged transaction, and the token that came with it."""
 ACCEPT_LOSS_FILE = "accept-loss"
 """An operator creates it in a ledger node's data_dir to carry on with whatever data is left."""
 LOSS_KEY = "loss"
 """The ledger itself writes this key, with the Unix time at which a loss was last accepted."""
 
+ACCEPTER = ACCEPT_LOSS_FILE + "\0"
+"""The ledger stamps the acceptance of a loss as a call by this caller."""
+
 ROLLED_BACK = "ledger_rolled_back"
+FOREIGN_MARK = "foreign_mark"
 
 
 class Page(msgspec.Struct, frozen=True):
@@ -59,6 +63,8 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
     caller: str
     floor: int
     """The highest stamp that this caller was given. A ledger that has no such write of the caller's went backwards."""
+    token: str = LEGACY
+    """Of the generation that gave out `floor`."""
     round: int
     """Rises when the caller gives up on an attempt. Lower rounds are then refused, so that no attempt lands late."""
     txn: Txn
@@ -66,6 +72,7 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
 
 class Applied(msgspec.Struct, frozen=True, tag=True):
     stamp: int
+    token: str
     succeeded: bool
     values: dict[str, bytes]
 
@@ -79,14 +86,6 @@ class Superseded(msgspec.Struct, frozen=True, tag=True):
 Reply = Applied | Superseded
 
 
-class Rank(NamedTuple):
-    """Orders copies of an etcd ledger by age."""
-
-    generation: int
-    """Counts the etcd clusters that have held this ledger."""
-    writes: int
-
-
 class DiskReport(msgspec.Struct, frozen=True):
     """What a stopped etcd member found on its disk."""
 
@@ -95,6 +94,9 @@ class DiskReport(msgspec.Struct, frozen=True):
     keys: int = 0
     voters: list[str] = []
     """All who may have voted for the write after this copy's last. Empty if the copy does not say."""
+    lineage: Lineage = Lineage()
+    has_followed: bool = False
+    """Since it last served, it has agreed to found or join a cluster."""
     watched: bool = False
     """Its node has run ever since it served from this disk, so this is no old copy that was put back."""
     damaged: bool = False
@@ -120,6 +122,7 @@ class Invitation(msgspec.Struct, frozen=True):
 
     names: list[str]
     rank: Rank | None
+    lineage: Lineage = Lineage()
 
 
 Version = tuple[int, int, int]
@@ -161,4 +164,13 @@ def rolled_back(finder: str) -> Problem:
         f"The ledger has lost writes that it acknowledged to {finder}, and serves nobody. Stop the cluster and put the "
         f"newest ledger disks back. Only if they are gone for good, delete {MARK_FILE!r} in the data_dir of every "
         f"store and coordinator, and create {ACCEPT_LOSS_FILE!r} in that of a ledger node.",
+    )
+
+
+def foreign_mark(caller: str) -> Problem:
+    return Problem(
+        503,
+        FOREIGN_MARK,
+        f"The {MARK_FILE!r} of {caller} is from another history than this ledger, so one of them is on a wrong disk. "
+        f"If the other nodes are served, it is {caller}: give it its own disk back, or an empty data_dir.",
     )

@@ -7,6 +7,7 @@ as it is read into SQLite's cache, which is never emptied, and no answer rests o
 import asyncio
 import contextlib
 import logging
+import secrets
 import sqlite3
 import struct
 from collections.abc import Iterable
@@ -14,13 +15,16 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NoReturn
 
+import msgspec
 from aiohttp import web
 
 from slicefarm.ledger.batching import Batcher
 from slicefarm.ledger.checksums import DamagedError, seal, unseal
 from slicefarm.ledger.files import sync_directory
+from slicefarm.ledger.lineage import Lineage
 from slicefarm.ledger.protocol import (
     ACCEPT_LOSS_FILE,
+    ACCEPTER,
     LOSS_KEY,
     MAX_BYTES,
     PAGE_KEYS,
@@ -55,16 +59,23 @@ CREATE TABLE IF NOT EXISTS alarm (finder TEXT NOT NULL);
 _BETWEEN = "SELECT key, sealed FROM records WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
 _CALLERS, _CALLER = b"\xff", struct.Struct("<QQ")
 """Each caller's stamp and round are a record beyond all keys. Up to 0.5.0 they were in `callers`, with no checksum."""
+_LINEAGE = 2 * _CALLERS
 
 
 class _Database(sqlite3.Connection):
     loss_accepted = is_checked = False
+    lineage = Lineage()
+    """Of this run. It is saved with the run's first commit, so that a start needs no room."""
+    is_lineage_saved = False
+    last_stamp = 0
 
 
 class SqliteLedger:
     def __init__(self, data_dir: Path) -> None:
         self._data_dir = data_dir
         self._commits: Batcher[Request, Reply] | None = None
+        self._database: _Database | None = None
+        self._thread = ThreadPoolExecutor(1)
 
     def routes(self) -> list[web.RouteDef]:
         return []
@@ -76,6 +87,17 @@ class SqliteLedger:
         if self._commits is None:
             raise unavailable("The ledger is starting.")
         return await self._commits.submit(request)
+
+    def lineage(self) -> Lineage:
+        return self._opened().lineage
+
+    async def last_stamp(self, callers: list[str]) -> int:
+        return await asyncio.get_running_loop().run_in_executor(self._thread, _last_stamp, self._opened(), callers)
+
+    def _opened(self) -> _Database:
+        if self._database is None:
+            raise unavailable("The ledger is starting.")
+        return self._database
 
     async def run(self) -> None:
         loop, reserve = asyncio.get_running_loop(), Reserve(self._data_dir)
@@ -93,9 +115,13 @@ class SqliteLedger:
 
         reserve.make_room(MAX_BYTES)
         # The thread is joined before the database is closed.
-        with contextlib.closing(_open(self._data_dir)) as database, ThreadPoolExecutor(1) as thread:
+        with contextlib.closing(_open(self._data_dir)) as database, self._thread as thread:
             self._commits = Batcher(lambda requests: loop.run_in_executor(thread, commit, requests))
-            await run_together(self._commits.run(), keep_room())
+            self._database = database
+            try:
+                await run_together(self._commits.run(), keep_room())
+            finally:
+                self._database = None
 
 
 def _open(data_dir: Path) -> _Database:
@@ -114,6 +140,9 @@ def _open(data_dir: Path) -> _Database:
             database.loss_accepted = exists(data_dir / ACCEPT_LOSS_FILE)
             _check(database)
             _seal_callers(database)
+            if database.loss_accepted:
+                _drop_damaged_bookkeeping(database)
+            _begin_generation(database)
             if database.loss_accepted:
                 _accept_loss(database)
                 (data_dir / ACCEPT_LOSS_FILE).unlink()
@@ -135,14 +164,33 @@ def _seal_callers(database: _Database) -> None:
         database.execute("DELETE FROM callers WHERE name IS NOT NULL")
 
 
-def _accept_loss(database: _Database) -> None:
-    for key, sealed in database.execute(_BETWEEN, [_CALLERS, 2 * _CALLERS, -1]).fetchall():
+def _begin_generation(database: _Database) -> None:
+    callers = database.execute(_BETWEEN, [_CALLERS, _LINEAGE, -1]).fetchall()
+    database.last_stamp = max((_CALLER.unpack(unseal(key, sealed))[0] for key, sealed in callers), default=0)
+    saved, token = _find(database, [_LINEAGE]).get(_LINEAGE), secrets.token_hex(8)
+    previous = msgspec.msgpack.decode(saved, type=Lineage) if saved else Lineage()
+    database.lineage = previous.continued(token, database.last_stamp) if saved or callers else Lineage(token)
+
+
+def _drop_damaged_bookkeeping(database: _Database) -> None:
+    for key, sealed in database.execute(_BETWEEN, [_CALLERS, _LINEAGE + _CALLERS, -1]).fetchall():
         try:
             unseal(key, sealed)
         except DamagedError:
             database.execute("DELETE FROM records WHERE key = ?", [key])
-    _put(database, {LOSS_KEY.encode(): loss_mark()})
-    database.execute("DELETE FROM alarm")
+
+
+def _accept_loss(database: _Database) -> None:
+    with database:
+        database.execute("BEGIN IMMEDIATE")
+        _save_lineage(database)
+        accepted = _CALLER.pack(database.last_stamp + 1, 0)
+        _put(database, {LOSS_KEY.encode(): loss_mark(), _CALLERS + ACCEPTER.encode(): accepted})
+        database.execute("DELETE FROM alarm")
+
+
+def _save_lineage(database: _Database) -> None:
+    _put(database, {_LINEAGE: msgspec.msgpack.encode(database.lineage)})
 
 
 def _check(database: _Database) -> None:
@@ -161,7 +209,11 @@ def _commit(database: _Database, requests: list[Request]) -> list[Reply | Proble
             _check(database)
         with database:
             database.execute("BEGIN IMMEDIATE")
-            return [_answer(database, request) for request in requests]
+            if not database.is_lineage_saved:
+                _save_lineage(database)
+            replies = [_answer(database, request) for request in requests]
+        database.is_lineage_saved = True
+        return replies
     except DamagedError as error:
         return [_damaged(error)] * len(requests)
     except sqlite3.Error as error:
@@ -170,9 +222,24 @@ def _commit(database: _Database, requests: list[Request]) -> list[Reply | Proble
         return [unavailable(f"The ledger cannot commit: {error}.")] * len(requests)
 
 
+def _alarm(database: _Database) -> Problem | None:
+    found = database.execute("SELECT finder FROM alarm").fetchone()
+    return rolled_back(found[0]) if found else None
+
+
+def _last_stamp(database: _Database, callers: list[str]) -> int:
+    try:
+        if alarm := _alarm(database):
+            raise alarm
+        known = _find(database, [_CALLERS + caller.encode() for caller in callers])
+    except (DamagedError, sqlite3.Error) as error:
+        raise unavailable(f"The ledger cannot be read: {error}") from error
+    return max((_CALLER.unpack(each)[0] for each in known.values()), default=0)
+
+
 def _answer(database: _Database, request: Request) -> Reply | Problem:
-    if alarm := database.execute("SELECT finder FROM alarm").fetchone():
-        return rolled_back(alarm[0])
+    if alarm := _alarm(database):
+        return alarm
     try:
         known = _find(database, [caller := _CALLERS + request.caller.encode()]).get(caller)
         stamp, latest_round = _CALLER.unpack(known) if known else (0, 0)
@@ -181,8 +248,9 @@ def _answer(database: _Database, request: Request) -> Reply | Problem:
             return rolled_back(request.caller)
         if request.round < latest_round:
             return Superseded(latest_round)
-        _put(database, {caller: _CALLER.pack(stamp + 1, request.round)})
-        return Applied(stamp + 1, *_apply(database, request.txn))
+        database.last_stamp += 1
+        _put(database, {caller: _CALLER.pack(database.last_stamp, request.round)})
+        return Applied(database.last_stamp, database.lineage.token, *_apply(database, request.txn))
     except DamagedError as error:
         return _damaged(error)
 

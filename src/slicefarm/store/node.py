@@ -97,7 +97,12 @@ async def _serve(
                 helpers = Helpers(channels, intake, front, ledger, bands)
                 with accepting(node, helpers.distribute):
                     await run_together(
-                        keep_reporting(node, cores_of(node), leader, outbox, disk, writer, intake.tally, intake.obey),
+                        ledger.keep_checking_mark(),
+                        ledger.run_unless_refused(  # A store on a wrong disk counts as down.
+                            lambda: keep_reporting(
+                                node, cores_of(node), leader, outbox, disk, writer, intake.tally, intake.obey
+                            )
+                        ),
                         intake.run(),
                         committer.run(),
                         helpers.run(),

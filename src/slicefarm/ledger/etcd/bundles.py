@@ -9,7 +9,7 @@ import msgspec
 
 from slicefarm.ledger.checksums import seal
 from slicefarm.ledger.etcd import gateway as etcd
-from slicefarm.ledger.etcd.layout import ALARM, DATA, DELETED, WITNESS, Founding, sealed_put, unsealed
+from slicefarm.ledger.etcd.layout import ALARM, DATA, DELETED, Founding, sealed_put, unsealed, witnesses_of
 from slicefarm.ledger.protocol import (
     MAX_BYTES,
     MAX_KEYS,
@@ -59,11 +59,11 @@ class Bundle:
         return [_witnessed(list(requests.values()), founding) for requests in self.by_caller.values()]
 
     def replies(self, committed: etcd.Committed, founding: Founding) -> dict[int, Reply | Problem]:
-        stamp = founding.stamp(committed.header.revision)
+        stamp, token = founding.stamp(committed.header.revision), founding.lineage.token
         replies: dict[int, Reply | Problem] = {}
         for requests, answer in zip(self.by_caller.values(), committed.nested, strict=True):
             if answer.succeeded:
-                replies |= {at: _applied(each, stamp) for at, each in zip(requests, answer.nested, strict=True)}
+                replies |= {at: _applied(each, stamp, token) for at, each in zip(requests, answer.nested, strict=True)}
             else:
                 replies |= dict.fromkeys(requests, _refusal(answer))
         return replies
@@ -80,7 +80,7 @@ def pack(requests: list[Request]) -> list[Bundle]:
 
 def _witnessed(requests: list[Request], founding: Founding) -> etcd.Json:
     caller, round_ = requests[0].caller, requests[0].round
-    witnesses = key_range(WITNESS + caller.encode().hex().encode() + b"/")
+    witnesses = witnesses_of(caller)
     witness, next_witness = (b"%s%016x" % (witnesses[0], number) for number in (round_, round_ + 1))
     least_revision = founding.least_revision(caller, max(request.floor for request in requests))
     no_alarm = etcd.absent(key_range(ALARM))
@@ -122,11 +122,11 @@ def _transaction(txn: Txn) -> etcd.Json:
     return etcd.nest(conditions, then=[*writes, *reads], otherwise=[etcd.nest([], checks), *reads])
 
 
-def _applied(answer: etcd.Committed, stamp: int) -> Applied:
+def _applied(answer: etcd.Committed, stamp: int, token: str) -> Applied:
     for checks in answer.nested:
         unsealed(checks.records)
     values = {key.removeprefix(DATA).decode(): value for key, value in unsealed(answer.records).items()}
-    return Applied(stamp, answer.succeeded, values)
+    return Applied(stamp, token, answer.succeeded, values)
 
 
 def _data(key: str) -> bytes:

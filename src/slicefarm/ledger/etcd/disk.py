@@ -1,15 +1,21 @@
 """A member's data_dir.
 
 etcd/        etcd's own files, for one run of one process
-etcd/votes   written before the member may vote. Without it, nothing acknowledged depends on these files
+etcd/votes   names the cluster, before the member may vote. Without it, nothing acknowledged depends on these files
 salvaged     what the run before left, kept until the next one serves
+following    the member has agreed to be in a new run, which has not served yet
+set-aside/   copies that may hold what the ledger lacks, each in a folder that is a data_dir itself. Never removed
 reserve/     room for the day when the disk is full
 """
 
 import asyncio
+import contextlib
 import shutil
+import tempfile
+import time
 from pathlib import Path
 
+from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.etcd.layout import Contents
 from slicefarm.ledger.files import read_file, sync_directory, write_file
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE
@@ -31,6 +37,7 @@ class Disk:
         self.accept_loss = self._data_dir / ACCEPT_LOSS_FILE
         self._votes = self.etcd_dir / "votes"
         self._salvaged = self._data_dir / "salvaged"
+        self._following = self._data_dir / "following"
         self._reserve = Reserve(self._data_dir)
 
     async def keep_room(self, serving: bool) -> None:
@@ -71,8 +78,16 @@ class Disk:
     def has_voted(self) -> bool:
         return exists(self._votes)
 
-    async def note_voting(self) -> None:
-        await asyncio.to_thread(write_file, self._votes, None)
+    def voted_in(self, cluster: str | None) -> bool:
+        with contextlib.suppress(OSError, DamagedError):
+            return bool(cluster) and read_file(self._votes, object) == cluster
+        return False
+
+    async def note_voting(self, cluster: str) -> None:
+        await asyncio.to_thread(write_file, self._votes, cluster)
+
+    def is_full(self) -> bool:
+        return shutil.disk_usage(self._data_dir).free < _NEW_ETCD_BYTES
 
     def has_salvaged(self) -> bool:
         return exists(self._salvaged)
@@ -83,8 +98,40 @@ class Disk:
     async def keep_salvaged(self, contents: Contents) -> None:
         await asyncio.to_thread(write_file, self._salvaged, contents)
 
-    async def drop_salvaged(self) -> None:
-        await asyncio.to_thread(_unlink, self._salvaged)
+    def has_followed(self) -> bool:
+        return exists(self._following)
+
+    async def note_following(self) -> None:
+        """A disk that cannot take the note is a bad one anyway, and must hold nobody up."""
+
+        def note() -> None:
+            with contextlib.suppress(OSError):
+                self._following.touch()
+                sync_directory(self._data_dir)
+
+        await asyncio.to_thread(note)
+
+    async def note_serving(self) -> None:
+        for path in (self._salvaged, self._following):
+            await asyncio.to_thread(_unlink, path)
+
+    async def set_aside(self) -> Path | None:
+        """Leaves the disk blank. Returns where its copy went, if it had one."""
+
+        def move() -> Path | None:
+            if not (parts := [self.etcd_dir] * self.has_voted() + [self._salvaged] * self.has_salvaged()):
+                return None
+            (folder := self._data_dir / "set-aside").mkdir(exist_ok=True)
+            place = Path(tempfile.mkdtemp(prefix=time.strftime("%Y%m%dT%H%M%SZ-", time.gmtime()), dir=folder))
+            for directory in (folder, self._data_dir):
+                sync_directory(directory)
+            for part in parts:
+                part.rename(place / part.name)
+            for directory in (place, self._data_dir):
+                sync_directory(directory)
+            return place
+
+        return await asyncio.to_thread(move)
 
     async def clear_etcd_dir(self) -> None:
         def clear() -> None:

@@ -26,6 +26,7 @@ _TIMEOUT_S = 10.0
 
 
 class Header(msgspec.Struct):
+    cluster_id: int = 0
     revision: int = 0
     raft_term: int = 0
 

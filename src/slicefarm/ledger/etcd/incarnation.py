@@ -41,6 +41,7 @@ _LONGEST_ROLL_CALL_S = 2.0
 """Any more is a pause of this node, in which it cannot tell who was away."""
 _AUDIT_EVERY_S = 5.0
 _AUDIT_DUTY = 0.02
+_CATCHING_UP = "This ledger member is catching up."
 
 
 class UnannouncedError(Exception):
@@ -52,9 +53,16 @@ class UnannouncedError(Exception):
 
 class Incarnation:
     def __init__(
-        self, child: Child, disk: Disk, peers: Peers, owners: Mapping[str, str], seats: list[Seat], dead_after_s: float
+        self,
+        cluster: str,
+        child: Child,
+        disk: Disk,
+        peers: Peers,
+        owners: Mapping[str, str],
+        seats: list[Seat],
+        dead_after_s: float,
     ) -> None:
-        self.gateway = child.gateway
+        self._cluster, self.gateway = cluster, child.gateway
         self.membership = Membership(child.gateway, owners)
         self.invitation: Invitation | None = None
         self._dead_after_s = dead_after_s
@@ -77,7 +85,12 @@ class Incarnation:
                 return await self.keyspace.apply(requests, self.founding)
             except DamagedError as error:
                 self._damage = error
-        return [unavailable("This ledger member is catching up.")] * len(requests)
+        return [unavailable(_CATCHING_UP)] * len(requests)
+
+    def served_founding(self) -> Founding:
+        if self.founding is None:
+            raise unavailable(_CATCHING_UP)
+        return self.founding
 
     async def current_seats(self) -> list[Seat]:
         """Empty unless etcd votes and answers."""
@@ -92,21 +105,21 @@ class Incarnation:
         async with asyncio.timeout(_CATCH_UP_TIMEOUT_S):
             await self._child.answers()
         await self.keyspace.load(contents)
-        await self._disk.note_voting()
+        await self._disk.note_voting(self._cluster)
         self._seats = await self.gateway.seats()
         await self.membership.enrol(self._seats[0].id)
         return self._seats[0]
 
-    async def run_as_founder(self, cluster: str, contents: Contents, followers: set[str]) -> None:
-        self.invitation = invitation = Invitation(sorted(followers), contents.rank)
+    async def run_as_founder(self, contents: Contents, followers: set[str]) -> None:
+        self.invitation = invitation = Invitation(sorted(followers), contents.rank, contents.lineage)
 
         async def opened() -> bool:
             seats, peers = await self.gateway.seats(), await self.peers.statuses()
-            if rules.has_rival(cluster, invitation, peers):
-                raise DamagedError("Another member has a cluster of its own, or a newer copy.")
-            if not rules.may_open(cluster, seats, followers, peers):
+            if rules.has_rival(self._cluster, invitation, peers):
+                raise DamagedError("Another member has a cluster of its own, or writes that this copy lacks.")
+            if not rules.may_open(self._cluster, seats, followers, peers):
                 return False
-            await self.keyspace.open(contents)
+            await self.keyspace.open(contents.next_founding(self._cluster))
             return True
 
         self.votes, waiting_for = True, f"{' and '.join(invitation.names)} to join"
@@ -131,7 +144,7 @@ class Incarnation:
                     await _until(lambda: self._compare_with([next(sponsors)]), "a voter to compare this copy with")
                     await self.keyspace.check_deletions()
                 await self.keyspace.audit(hurry=True)
-                await self._disk.note_voting()
+                await self._disk.note_voting(self._cluster)
                 await _until(enrolled, "a place on the roster")
                 await _until(promoted, "a vote")
             self.votes = True
@@ -152,7 +165,8 @@ class Incarnation:
 
         await prepare()
         await _until(is_open, "the new cluster to open")
-        await self._disk.drop_salvaged()
+        self.invitation = None
+        await self._disk.note_serving()
         log.info("Serving the ledger.", extra={"event": "ledger_serving"})
         await run_together(self._audit(), self._shun_the_lead_while_slow(), self._call_the_roll(), self._keep_room())
 

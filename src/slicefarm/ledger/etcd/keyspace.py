@@ -26,9 +26,11 @@ from slicefarm.ledger.etcd.layout import (
     roster_in,
     sealed_put,
     unsealed,
+    witnesses_of,
 )
 from slicefarm.ledger.etcd.paging import Unread
-from slicefarm.ledger.protocol import MAX_BYTES, MAX_KEYS, Rank, Reply, Request, key_range, loss_mark
+from slicefarm.ledger.lineage import LEGACY, Lineage, Rank
+from slicefarm.ledger.protocol import ACCEPTER, MAX_BYTES, MAX_KEYS, Reply, Request, key_range, loss_mark, rolled_back
 from slicefarm.model.errors import Problem
 from slicefarm.net.loops import Bell
 
@@ -63,9 +65,8 @@ class Keyspace:
 
         await _in_lanes(lane, _WRITING_LANES)
 
-    async def open(self, contents: Contents) -> None:
-        """Declares that a cluster loaded with `contents` is the ledger from now on."""
-        founding = Founding(contents.rank.generation + 1 if contents.rank else 1, contents.stamps)
+    async def open(self, founding: Founding) -> None:
+        """Declares that a cluster that has been loaded is the ledger from now on."""
         record = sealed_put(FOUNDING, msgspec.msgpack.encode(founding))
         await self.commit([etcd.nest([etcd.absent(only(FOUNDING))], [record])])
 
@@ -74,7 +75,16 @@ class Keyspace:
         return msgspec.msgpack.decode(found[FOUNDING], type=Founding) if found else None
 
     async def accept_loss(self) -> None:
-        await self.commit_durably([etcd.delete(key_range(ALARM)), sealed_put(LOSS, loss_mark())])
+        witness = sealed_put(witnesses_of(ACCEPTER)[0], ACCEPTER.encode())
+        await self.commit_durably([etcd.delete(key_range(ALARM)), sealed_put(LOSS, loss_mark()), witness])
+
+    async def last_stamp(self, callers: list[str], founding: Founding) -> int:
+        reads = [etcd.get(key_range(ALARM), limit=1), *(etcd.get(witnesses_of(caller)) for caller in callers)]
+        found = (await self.commit(reads)).records
+        if found and found[0].key.startswith(ALARM):
+            raise rolled_back(found[0].key.removeprefix(ALARM).decode())
+        earlier = [founding.stamps.get(caller, 0) for caller in callers]
+        return max(earlier + [founding.stamp(record.mod_revision) for record in found])
 
     async def audit(self, hurry: bool = False) -> None:
         """Raises `DamagedError` if any record in this member's copy fails its checksum."""
@@ -120,11 +130,13 @@ class Keyspace:
             for key, caller in values.items()
             if key.startswith(WITNESS)
         }
+        is_legacy = founding.lineage.token == LEGACY
         return Contents(
             Rank(founding.generation, revision - records[FOUNDING].mod_revision),
             {key: value for key, value in values.items() if key.startswith((DATA, ALARM))},
             founding.stamps | stamps,
             sorted(set(roster_in(list(records.values())).names.values())),
+            Lineage(f"{LEGACY}{pages[-1].header.cluster_id:x}") if is_legacy else founding.lineage,
         )
 
     async def _read_all(self, take: Callable[[etcd.Range], object], lanes: int) -> None:

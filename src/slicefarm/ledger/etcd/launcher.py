@@ -6,6 +6,8 @@ etcd restarted on an empty or old disk votes, and acknowledged writes vanish. So
   vote once it has caught up.
 - If not, every member stops and salvages its disk. The newest copy is loaded into a new cluster, the next
   *generation*, which the others join as above. A first start is the same, with blank disks.
+
+A copy is cleared only if the one that replaces it is proven to contain it. Any other is set aside.
 """
 
 import asyncio
@@ -29,6 +31,7 @@ from slicefarm.ledger.etcd.layout import LOSS, Contents
 from slicefarm.ledger.etcd.peers import Peers, peer_routes
 from slicefarm.ledger.etcd.process import Child, Spawner, peer_url
 from slicefarm.ledger.etcd.salvage import salvage
+from slicefarm.ledger.lineage import VOUCHING, Copy, Lineage
 from slicefarm.ledger.protocol import DiskReport, Reply, Request, Seat, Status, Version, loss_mark
 from slicefarm.model.config import ClusterConfig, LedgerNode
 from slicefarm.model.errors import Problem, unavailable
@@ -62,7 +65,10 @@ class Launcher:
         self._log_at = math.inf
 
     def routes(self) -> list[web.RouteDef]:
-        return peer_routes(lambda: self._running().membership, lambda: self._running().keyspace, self._disk)
+        running = self._running
+        return peer_routes(
+            lambda: running().membership, lambda: running().keyspace, lambda: running().served_founding(), self._disk
+        )
 
     async def status(self) -> Status:
         incarnation = self._incarnation
@@ -81,6 +87,13 @@ class Launcher:
 
     async def apply(self, request: Request) -> Reply:
         return await self._running().apply(request)
+
+    def lineage(self) -> Lineage:
+        return self._running().served_founding().lineage
+
+    async def last_stamp(self, callers: list[str]) -> int:
+        incarnation = self._running()
+        return await incarnation.keyspace.last_stamp(callers, incarnation.served_founding())
 
     def _running(self) -> Incarnation:
         if self._incarnation is None:
@@ -104,18 +117,22 @@ class Launcher:
                 await asyncio.sleep(_LOOK_AGAIN_S)
 
     async def _step(self, peers: Peers) -> None:
-        statuses = await peers.statuses()
-        if sponsors := rules.sponsors(self._node.name, self._report, statuses):
-            voters = {name: status for name, status in statuses.items() if status.seats}
-            if clash := rules.clash_of_versions(self._versions(voters)):
-                await self._wait(clash)
-                return
-            sponsor = random.choice(sponsors)
-            await self._join(peers, sponsor, statuses[sponsor])
-        elif self._report is None or (self._report.obstacle and time.monotonic() > self._survey_again_at):
+        statuses, report = await peers.statuses(), self._report
+        sponsors = rules.sponsors(self._node.name, report, statuses)
+        sponsor = random.choice(sponsors) if sponsors else None
+        voters = {name: status for name, status in statuses.items() if status.seats}
+        if sponsor and (clash := rules.clash_of_versions(self._versions(voters))):
+            await self._wait(clash)
+        elif sponsor and self._disk.voted_in(statuses[sponsor].cluster):
+            await self._join(peers, sponsor, statuses[sponsor], None)  # Its files are of that very cluster.
+        elif report is None or (report.obstacle and time.monotonic() > self._survey_again_at):
             await self._survey_disk()
+        elif sponsor is None:
+            await self._found_or_wait(peers, report, statuses)
+        elif report.obstacle and self._disk.is_full():  # Setting it aside would take yet more room.
+            await self._wait(f"Waiting for room to read this member's copy before it joins. {report.obstacle}")
         else:
-            await self._found_or_wait(peers, self._report, statuses)
+            await self._join(peers, sponsor, statuses[sponsor], report)
 
     async def _found_or_wait(self, peers: Peers, report: DiskReport, statuses: dict[str, Status]) -> None:
         name = self._node.name
@@ -129,10 +146,14 @@ class Launcher:
         match rules.plan_founding([member.name for member in self._members], disks, releases):
             case rules.Wait(reason):
                 await self._wait(reason)
+            case rules.Outvoted(outvoted) if name in outvoted:
+                await self._set_aside(report)
+            case rules.Outvoted(outvoted):
+                await self._wait(f"Waiting for {' and '.join(outvoted)} to set aside a copy from another history.")
             case rules.Found(founder) if founder != name:
                 await self._wait(f"Waiting for {founder} to start etcd from the newest copy.")
-            case rules.Found(_, source) if disks[source].rank != report.rank:
-                await self._adopt(await peers.salvaged(source), disks[source])
+            case rules.Found(_, source) if not _are_alike(disks[source], report):
+                await self._adopt(await peers.salvaged(source), disks[source], report)
             case rules.Found(invited=invited):
                 is_loss = any(disk.written_off is not None for disk in disks.values())
                 await self._found(peers, report, set(invited) - {name}, is_loss)
@@ -152,15 +173,30 @@ class Launcher:
         self._survey_again_at = time.monotonic() + _SALVAGE_AGAIN_S
         self._keep_room_at = time.monotonic() + _BRIEF_WAIT_S
 
-    async def _adopt(self, contents: Contents, expected: DiskReport) -> None:
+    async def _adopt(self, contents: Contents, expected: DiskReport, own: DiskReport) -> None:
         """Takes a newer copy in place of this disk's own."""
-        if contents.rank == expected.rank:
+        if _are_alike(contents, expected):
+            if not rules.may_clear(own, contents):
+                await self._set_aside(own)
             self._report = None
             await self._disk.make_room(self._disk.copy_bytes())
             await self._disk.keep_salvaged(contents)
             await self._disk.clear_etcd_dir()
 
+    async def _set_aside(self, report: DiskReport) -> None:
+        self._report = None
+        if place := await self._disk.set_aside():
+            log.error(
+                "This disk had %s. The ledger goes on without that, so it is set aside in %s. Is it the right disk?",
+                rules.describe(report),
+                place,
+                extra={"event": "ledger_set_aside"},
+            )
+
     async def _found(self, peers: Peers, report: DiskReport, followers: set[str], is_loss: bool) -> None:
+        if not rules.may_clear(report, report):
+            await self._set_aside(report)
+        await self._disk.note_following()
         self._cluster, self._report = secrets.token_hex(8), None
         contents = await self._disk.salvaged() if report.rank else Contents()
         if is_loss:
@@ -169,30 +205,40 @@ class Launcher:
         log.info("Founding an etcd cluster from this disk: %d keys, %s.", len(contents.records), contents.rank)
         await self._start_afresh(contents)
         async with self._spawner.member(self._cluster, {self._node.name: peer_url(self._node)}) as child:
-            incarnation = self._new_incarnation(child, peers, [])
+            incarnation = self._new_incarnation(self._cluster, child, peers, [])
             self._seat, self._incarnation = await incarnation.load(contents), incarnation
-            await incarnation.run_as_founder(self._cluster, contents, followers)
+            await incarnation.run_as_founder(contents, followers)
 
-    async def _join(self, peers: Peers, sponsor: str, status: Status) -> None:
+    async def _join(self, peers: Peers, sponsor: str, status: Status, own: DiskReport | None) -> None:
         assert status.cluster
+        successor: Copy | None = status.invitation
+        if own and status.serving:
+            successor = await peers.founding(sponsor)
+            if successor.lineage.token != status.cluster:
+                return
+        await self._disk.note_following()
+        if self._report:
+            self._report = msgspec.structs.replace(self._report, has_followed=True)
         self._cluster = status.cluster
         self._seat, seats = await self._take_new_seat(peers, sponsor, status.seats)
+        if own and not (successor and rules.may_clear(own, successor)):
+            await self._set_aside(own)
         self._report, self._gave_up_joining = None, False
         self._explain("Catching up.")
         log.info("Joining etcd through %s.", sponsor)
         if self._spawner.version[:2] < status.etcd_version[:2]:
             log.warning("This node's etcd is older than %s's. If it is not let in, upgrade it.", sponsor)
-        await self._start_afresh(Contents(rules.VOUCHING if status.serving else None))
+        await self._start_afresh(Contents(VOUCHING, lineage=Lineage(status.cluster)) if status.serving else Contents())
         urls = {self._owners[seat.peer_url]: seat.peer_url for seat in seats}
         for may_restart in (True, False):
             with contextlib.suppress(UnannouncedError):
                 async with self._spawner.member(status.cluster, urls) as child:
-                    self._incarnation = self._new_incarnation(child, peers, seats)
+                    self._incarnation = self._new_incarnation(status.cluster, child, peers, seats)
                     await self._incarnation.run_as_joiner(self._seat, may_restart)
                     return
 
-    def _new_incarnation(self, child: Child, peers: Peers, seats: list[Seat]) -> Incarnation:
-        return Incarnation(child, self._disk, peers, self._owners, seats, self._config.ledger_dead_after_s)
+    def _new_incarnation(self, cluster: str, child: Child, peers: Peers, seats: list[Seat]) -> Incarnation:
+        return Incarnation(cluster, child, self._disk, peers, self._owners, seats, self._config.ledger_dead_after_s)
 
     async def _take_new_seat(self, peers: Peers, sponsor: str, old_seats: list[Seat]) -> tuple[Seat, list[Seat]]:
         """Gives up the old seat for a learner's. That takes every other voter, so they hold all that this disk does.
@@ -225,7 +271,7 @@ class Launcher:
 
     async def _start_afresh(self, fallback: Contents) -> None:
         """Clears etcd's files. If the coming run is cut short, the disk counts as what was salvaged, or `fallback`."""
-        is_kept = self._disk.has_salvaged() and fallback.rank != rules.VOUCHING
+        is_kept = self._disk.has_salvaged() and fallback.rank != VOUCHING
         copy_bytes = self._disk.copy_bytes()
         await self._disk.clear_etcd_dir()
         await self._disk.make_room(copy_bytes)
@@ -239,3 +285,7 @@ class Launcher:
         if time.monotonic() >= self._log_at:
             log.warning("%s", reason, extra={"event": "ledger_waiting"})
             self._log_at = math.inf
+
+
+def _are_alike(copy: Copy, other: Copy) -> bool:
+    return (copy.rank, copy.lineage.token) == (other.rank, other.lineage.token)

@@ -3,7 +3,7 @@
 data/KEY               a caller's record
 witness/CALLER/ROUND   one a caller, rewritten by each of its transactions, so its revision gives the caller's stamp
 alarm/CALLER           this caller found that the ledger had gone backwards
-founding               the generation, and the stamps given out by earlier ones. Nothing is served without it
+founding               the generation, its lineage, and the stamps given out before it. Nothing is served without it
 roster                 who may vote in this generation
 deleted                the prefixes of the last deletion. A deleted key has no value that could carry a checksum
 tick                   put first by every transaction, which forces reads through the log. Random, to be found there
@@ -13,7 +13,8 @@ import msgspec
 
 from slicefarm.ledger.checksums import seal, unseal
 from slicefarm.ledger.etcd import gateway as etcd
-from slicefarm.ledger.protocol import LOSS_KEY, Rank
+from slicefarm.ledger.lineage import Lineage, Rank
+from slicefarm.ledger.protocol import LOSS_KEY, key_range
 
 DATA, WITNESS, ALARM, FOUNDING, TICK = b"data/", b"witness/", b"alarm/", b"founding", b"tick"
 ROSTER, DELETED, LOSS = b"roster", b"deleted", DATA + LOSS_KEY.encode()
@@ -24,9 +25,15 @@ _REVISIONS = 1 << 44
 class Founding(msgspec.Struct, frozen=True):
     generation: int
     stamps: dict[str, int]
+    lineage: Lineage = Lineage()
 
     def stamp(self, revision: int) -> int:
         return self.generation * _REVISIONS + revision
+
+    @property
+    def rank(self) -> Rank:
+        """As a copy, a generation that still serves holds all that any member has of it."""
+        return Rank(self.generation, _REVISIONS)
 
     def least_revision(self, caller: str, floor: int) -> int:
         """How recent the caller's witness must be, for the ledger to hold the write that was stamped `floor`."""
@@ -50,6 +57,17 @@ class Contents(msgspec.Struct, frozen=True):
     records: dict[bytes, bytes] = {}
     stamps: dict[str, int] = {}
     voters: list[str] = []
+    lineage: Lineage = Lineage()
+
+    def next_founding(self, token: str) -> Founding:
+        if self.rank is None:
+            return Founding(1, self.stamps, Lineage(token))
+        lineage = self.lineage.continued(token, max(self.stamps.values(), default=0), self.rank, self.voters)
+        return Founding(self.rank.generation + 1, self.stamps, lineage)
+
+
+def witnesses_of(caller: str) -> etcd.Span:
+    return key_range(WITNESS + caller.encode().hex().encode() + b"/")
 
 
 def sealed_put(key: bytes, value: bytes) -> etcd.Json:

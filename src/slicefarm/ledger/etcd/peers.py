@@ -11,7 +11,7 @@ from aiohttp import web
 
 from slicefarm.ledger.etcd.disk import Disk
 from slicefarm.ledger.etcd.keyspace import Keyspace
-from slicefarm.ledger.etcd.layout import Contents
+from slicefarm.ledger.etcd.layout import Contents, Founding
 from slicefarm.ledger.etcd.membership import Membership
 from slicefarm.ledger.protocol import Status
 from slicefarm.model.config import LedgerNode
@@ -31,7 +31,7 @@ _LEAST_TIMEOUT_S, _MOST_TIMEOUT_S = 0.3, 5.0
 
 
 def peer_routes(
-    membership: Callable[[], Membership], keyspace: Callable[[], Keyspace], disk: Disk
+    membership: Callable[[], Membership], keyspace: Callable[[], Keyspace], founding: Callable[[], Founding], disk: Disk
 ) -> list[web.RouteDef]:
     def change(verb: str, method: Callable[[Membership, T], Awaitable[None]], subject: type[T]) -> web.RouteDef:
         async def handle(request: web.Request) -> web.Response:
@@ -46,6 +46,9 @@ def peer_routes(
     async def count(request: web.Request) -> web.Response:
         return message_response((await keyspace().count(await read_message(request, int))).count)
 
+    async def served(_: web.Request) -> web.Response:
+        return message_response(founding())
+
     return [
         change("add", Membership.add_learner, str),
         change("enrol", Membership.enrol, int),
@@ -53,6 +56,7 @@ def peer_routes(
         change("remove", Membership.remove, int),
         web.post("/copy", copy),
         web.post("/copy/count", count),
+        web.post("/copy/founding", served),
     ]
 
 
@@ -81,6 +85,9 @@ class Peers:
 
     async def salvaged(self, name: str) -> Contents:
         return await call(self._session, f"{self._urls[name]}/copy", None, Contents, _COPY_TIMEOUT_S)
+
+    async def founding(self, name: str) -> Founding:
+        return await call(self._session, f"{self._urls[name]}/copy/founding", None, Founding, _MOST_TIMEOUT_S)
 
     async def count(self, name: str, revision: int) -> int:
         return await call(self._session, f"{self._urls[name]}/copy/count", revision, int, _MOST_TIMEOUT_S)

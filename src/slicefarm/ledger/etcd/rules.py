@@ -8,10 +8,8 @@ left the seat, that seat never votes again.
 from collections.abc import Mapping, Set
 from dataclasses import dataclass
 
-from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, DiskReport, Invitation, Rank, Seat, Status, Version
-
-VOUCHING = Rank(0, 0)
-"""The rank of a disk that was cleared while all other voters held everything. It is empty, but no loss."""
+from slicefarm.ledger.lineage import VOUCHING, Copy, contains, may_descend
+from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, DiskReport, Invitation, Seat, Status, Version
 
 SLOW_SYNC_S = 0.03
 
@@ -29,9 +27,16 @@ class Wait:
     reason: str
 
 
+@dataclass(frozen=True)
+class Outvoted:
+    """These members must set their copies aside. Their disks then count as blank."""
+
+    names: list[str]
+
+
 def plan_founding(
     names: list[str], disks: Mapping[str, DiskReport], releases: Mapping[str, tuple[int, int]]
-) -> Found | Wait:
+) -> Found | Outvoted | Wait:
     """Who starts the next generation, given the disks of the members that have stopped, and the releases of their etcd.
 
     An old disk looks intact, so all voters of the newest copy must be heard. A later write would be on two of their
@@ -42,17 +47,23 @@ def plan_founding(
     def newest_first(name: str) -> tuple[int, ...]:
         return *(-number for number in disks[name].rank or (-1, 0)), names.index(name)
 
-    source = min(disks, key=newest_first)
+    if not (whole := [name for name in disks if all(_holds(disks[name], disk) for disk in disks.values())]):
+        return _settle_fork(names, disks)
+    source = min(whole, key=newest_first)
+    accepted = [disk.written_off for disk in disks.values() if disk.written_off is not None]
+    if not accepted and _began_elsewhere(disks[source], names, disks):
+        return Outvoted([source])
     voters = disks[source].voters if {*names} >= {*disks[source].voters} > set() else names
     needed = voters if _speak_for_all(voters, disks) and 2 * len(disks) > len(names) else names
-    accepted = [disk.written_off for disk in disks.values() if disk.written_off is not None]
     silent = [name for name in needed if name not in disks]
     if 2 * len(disks) <= len(names) or any(all(name not in each for each in accepted) for name in silent):
         return Wait(
             f"Waiting for {' and '.join(silent)}, whose disk may be the newest. Start it, if need be on a new disk."
         )
     lost = [name for name in needed if name in disks and disks[name].rank is None]
-    lost = [name for name in lost if name in voters or not disks[name].unopenable]  # Losing a vote is no disk fault.
+    # Losing a vote is no disk fault. Nor is never having had one, which two voters' copies show.
+    never_voted = len(_copies(voters, disks)) >= 2
+    lost = [name for name in lost if name in voters or not (never_voted or disks[name].unopenable)]
     is_loss = len(lost) + len(silent) > 1 and not all(map(_is_unused, disks.values()))
     if is_loss and (obstacles := [f"{name}: {disks[name].obstacle}" for name in lost if disks[name].obstacle]):
         return Wait(f"Waiting to read a disk that may be the newest. Make room, or mend it. {' '.join(obstacles)}")
@@ -67,12 +78,66 @@ def plan_founding(
     return Found(founder, source, invited)
 
 
+def _began_elsewhere(newest: DiskReport, names: list[str], disks: Mapping[str, DiskReport]) -> bool:
+    """Whether most members would have had to follow one of its generations, and never did, as with a trial's."""
+    ends = {name: disk.lineage.token for name, disk in disks.items() if disk.rank and not disk.has_followed}
+    return any(
+        2 * sum(ends.get(voter) == ancestor.token for voter in ancestor.voters) > len(names)
+        for ancestor in newest.lineage.ancestors
+    )
+
+
+def _settle_fork(names: list[str], disks: Mapping[str, DiskReport]) -> Outvoted | Wait:
+    """No copy holds all the others. One that lacks writes which most members hold is the bad disk, or they all are."""
+    outvoted = set[str]()
+    for winner in disks.values():
+        rivals = [name for name, disk in disks.items() if not _holds(winner, disk)]
+        side = [disk for name, disk in disks.items() if name not in rivals]
+        for name in rivals:
+            rival = disks[name]
+            against = sum(not (_holds(rival, disk) or may_descend(rival, disk)) for disk in side)
+            # Of two voters, one that has run ever since it served holds every write, unless a later cluster has opened.
+            is_later = rival.watched or rival.lineage.ancestor(winner.lineage.token)
+            is_known = winner.watched and len(winner.voters) == 2 and len(rivals) == 1 and not is_later
+            if 2 * against > len(names) or is_known:
+                outvoted.add(name)
+    if outvoted:
+        return Outvoted(sorted(outvoted))
+    copies = "; ".join(f"{name} has {describe(disks[name])}" for name in names if name in disks)
+    silent = [name for name in names if name not in disks]
+    return Wait(
+        f"The disks hold different histories, and nothing proves which is right: {copies}. "
+        + f"Start {' and '.join(silent)}, which may settle it. " * bool(silent)
+        + "Stop each node whose disk is wrong, and start it on its right disk, or on an empty data_dir."
+    )
+
+
+def describe(disk: DiskReport) -> str:
+    if disk.rank is None or disk.rank == VOUCHING:
+        return "no copy that can be read"
+    return f"{disk.keys} keys, from generation {disk.rank.generation} ({disk.lineage.token})"
+
+
+def _holds(copy: Copy, disk: DiskReport) -> bool:
+    """Whether the disk has shown nothing that the copy lacks."""
+    return _is_unused(disk) or contains(copy, disk)
+
+
+def may_clear(disk: DiskReport, successor: Copy) -> bool:
+    """Only a copy that was read, and is proven to be in the one that replaces it."""
+    return not (disk.damaged or disk.obstacle) and _holds(successor, disk)
+
+
+def _copies(names: list[str], disks: Mapping[str, DiskReport]) -> list[DiskReport]:
+    return [disk for name in names if (disk := disks.get(name)) and disk.rank and disk.rank != VOUCHING]
+
+
 def _speak_for_all(voters: list[str], disks: Mapping[str, DiskReport]) -> bool:
     """Whether the voters' disks are proof enough, so that no other member need be heard.
 
     They are if each has its copy. Of two voters, both hold every write, so one that is known not to be old will do.
     """
-    copies = [disk for name in voters if (disk := disks.get(name)) and disk.rank and disk.rank != VOUCHING]
+    copies = _copies(voters, disks)
     return len(copies) == len(voters) or (len(voters) == 2 and any(disk.watched for disk in copies))
 
 
@@ -107,7 +172,7 @@ def sponsors(name: str, own: DiskReport | None, peers: Mapping[str, Status]) -> 
     """Through whom a member may join, which clears its disk. It must first read that, to join a cluster that is new."""
 
     def is_invited(invitation: Invitation | None) -> bool:
-        return bool(invitation and own and name in invitation.names and not _is_newer(own, invitation))
+        return bool(invitation and own and name in invitation.names and _holds(invitation, own))
 
     return [each for each, peer in peers.items() if peer.seats and (peer.serving or is_invited(peer.invitation))]
 
@@ -124,10 +189,6 @@ def clash_of_versions(versions: Mapping[str, Version]) -> str | None:
             "Go by way of 3.5.24 or later, or upgrade all members and restart them together."
         )
     return None
-
-
-def _is_newer(disk: DiskReport | None, invitation: Invitation) -> bool:
-    return bool(disk and disk.rank and (invitation.rank is None or disk.rank > invitation.rank))
 
 
 def away_s(
@@ -160,8 +221,11 @@ def may_open(cluster: str, seats: list[Seat], followers: set[str], peers: Mappin
 
 
 def has_rival(cluster: str, invitation: Invitation, peers: Mapping[str, Status]) -> bool:
-    """Whether another member runs a cluster of its own, or has a newer copy."""
-    return any((peer.seats and peer.cluster != cluster) or _is_newer(peer.disk, invitation) for peer in peers.values())
+    """Whether another member runs a cluster of its own, or has writes that the founder's copy lacks."""
+    return any(
+        (peer.seats and peer.cluster != cluster) or (peer.disk and not _holds(invitation, peer.disk))
+        for peer in peers.values()
+    )
 
 
 def quicker_seat(own_sync_s: float, peers: Mapping[str, Status]) -> int | None:

@@ -1,0 +1,150 @@
+"""Who may found from which disks when they are of several histories, and whose marks count. No processes."""
+
+import itertools
+
+import msgspec
+import pytest
+
+from slicefarm.ledger.etcd import rules
+from slicefarm.ledger.etcd.rules import Found, Outvoted, Wait
+from slicefarm.ledger.lineage import VOUCHING, Lineage, Rank, contains
+from slicefarm.ledger.marks import MarkJudge
+from slicefarm.ledger.protocol import DiskReport, Invitation, Request, Status, Txn
+from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
+from slicefarm.model.errors import Problem
+
+BLANK = DiskReport()
+
+
+def copy(token, writes, after=None, generation=1, voters="abc", **more):
+    lineage = after.lineage.continued(token, 0, after.rank, after.voters) if after else Lineage(token)
+    rank = Rank(after.rank.generation + 1 if after else generation, writes)
+    return DiskReport(rank, keys=1, voters=list(voters), lineage=lineage, **more)
+
+
+def vouching(token):
+    return DiskReport(VOUCHING, lineage=Lineage(token))
+
+
+def plan(*disks, names="abc"):
+    return rules.plan_founding(list(names), dict(zip(names, disks, strict=False)), {})
+
+
+BACKUP = copy("first", 5)
+RIGHT, LAGGING = copy("right", 9, BACKUP), copy("right", 8, BACKUP)
+OTHERS = {
+    "trial": copy("trial-2", 99, copy("trial", 99, copy("trial-0", 99))),
+    "fork": copy("fork-2", 99, copy("fork", 99, BACKUP)),
+    "tail": copy("first", 6),
+    "released": copy("~1f", 99, generation=7),
+    "vouching": vouching("trial"),
+}
+
+
+@pytest.mark.parametrize("other", OTHERS.values(), ids=OTHERS)
+@pytest.mark.parametrize("second", [LAGGING, vouching("right")], ids=["lagging", "rejoining"])
+def test_two_right_disks_outvote_one_from_another_history_wherever_it_is(other, second):
+    for disks in itertools.permutations([RIGHT, second, other]):
+        assert plan(*disks) == Outvoted(["abc"[disks.index(other)]])
+
+
+@pytest.mark.parametrize("other", OTHERS.values(), ids=OTHERS)
+@pytest.mark.parametrize("third", [[], [BLANK], [DiskReport(damaged=True)], [copy("third", 1)]])
+def test_one_disk_against_another_settles_nothing_even_if_a_loss_is_accepted(other, third):
+    assert "different histories" in plan(msgspec.structs.replace(RIGHT, written_off=["c"]), other, *third).reason
+
+
+def test_a_disk_from_before_the_fork_takes_no_side():
+    assert isinstance(plan(RIGHT, OTHERS["fork"], BACKUP), Wait)
+
+
+def test_of_five_it_takes_three_to_outvote():
+    assert isinstance(plan(RIGHT, RIGHT, OTHERS["fork"], BACKUP, BACKUP, names="abcde"), Wait)
+    assert plan(RIGHT, RIGHT, OTHERS["fork"], LAGGING, names="abcde") == Outvoted(["c"])
+
+
+def test_of_two_voters_one_that_never_stopped_is_right_unless_the_other_has_gone_on_from_it():
+    running = copy("right", 9, BACKUP, voters="ab", watched=True)
+    assert plan(running, OTHERS["trial"]) == Outvoted(["b"])
+    assert isinstance(plan(running, copy("later", 1, LAGGING)), Wait)
+    assert plan(running, OTHERS["trial"], OTHERS["trial"]) == Outvoted(["a"])
+
+
+def test_a_later_generation_counts_only_if_the_voters_before_it_followed_it():
+    assert plan(BACKUP, BACKUP, RIGHT) == Outvoted(["c"])
+    for change in ({"has_followed": True}, {"written_off": []}):
+        assert plan(BACKUP, msgspec.structs.replace(BACKUP, **change), RIGHT).source == "c"
+    assert plan(BACKUP, BACKUP, copy("right", 9, copy("first", 7, voters="ac"))).source == "c"
+
+
+def test_a_trial_that_was_never_used_is_passed_over():
+    unused = DiskReport(Rank(1, 99), lineage=Lineage("trial"))
+    assert plan(unused, BACKUP, BACKUP).source == "b"
+
+
+def test_copies_of_a_release_without_tokens_are_compared_only_within_one_cluster():
+    old, same, foreign, unnamed = copy("~1", 5), copy("~1", 6), copy("~2", 6), copy("~", 6)
+    assert [contains(each, old) for each in (same, foreign, unnamed)] == [True, False, True]
+    assert plan(old, old, foreign) == Outvoted(["c"])
+    later = copy("~3", 1, generation=2)
+    assert plan(later, later, old) == Outvoted(["c"])
+    assert isinstance(plan(later, old, old), Wait)
+    assert isinstance(plan(copy("upgraded", 1, later), old, old), Wait)
+
+
+@pytest.mark.parametrize("other", OTHERS.values(), ids=OTHERS)
+def test_a_new_cluster_neither_takes_in_nor_ignores_a_copy_that_it_lacks(other):
+    invitation = Invitation(["b"], RIGHT.rank, RIGHT.lineage)
+    assert not rules.sponsors("b", other, {"a": Status(seats=[object()], invitation=invitation)})
+    assert rules.has_rival("new", invitation, {"b": Status(disk=other)})
+    assert not rules.may_clear(other, invitation)
+
+
+def test_members_that_are_added_blank_are_no_lost_disks_if_two_voters_have_copies():
+    assert plan(RIGHT, LAGGING, BLANK, BLANK, BLANK, names="abcde") == Found("a", "a", list("abc"))
+    assert isinstance(plan(RIGHT, BLANK, BLANK, BLANK, BLANK, names="abcde"), Wait)
+
+
+class Foreign:
+    def lineage(self):
+        return Lineage("ours")
+
+    async def last_stamp(self, callers):
+        return 0
+
+
+def judge(ledgers, stores):
+    """Nodes are given by their hosts. The coordinator is with the first store."""
+
+    def node(kind, name, host, port, **more):
+        return kind(name=name, host=host, port=port, data_dir=f"/{name}", **more)
+
+    config = ClusterConfig(
+        secret="s" * 32,
+        ledgers=[node(LedgerNode, f"ledger-{host}", host, 1, peer_port=2) for host in ledgers],
+        coordinators=[node(Node, "coordinator", stores[0], 3)],
+        stores=[node(StoreNode, f"store-{host}", host, 4) for host in stores],
+    )
+    return MarkJudge(config, Foreign())
+
+
+async def outcomes(marks, *callers, token="theirs"):
+    found = []
+    for caller in callers:
+        try:
+            vetted = await marks.vetted(Request(caller=caller, floor=1, token=token, round=0, txn=Txn()))
+            found.append("served" if vetted.floor == 1 else "alarm")
+        except Problem:
+            found.append("refused")
+    return found
+
+
+async def test_the_nodes_of_one_machine_on_a_wrong_disk_are_one_witness():
+    assert await outcomes(judge("abc", "abc"), "coordinator", "store-a", "store-b") == ["refused", "refused", "alarm"]
+
+
+async def test_a_stranger_that_got_its_disk_back_is_no_witness():
+    marks = judge("abc", "abc")
+    await outcomes(marks, "store-a")
+    assert await outcomes(marks, "store-a", token="ours") == ["served"]
+    assert await outcomes(marks, "store-b") == ["refused"]

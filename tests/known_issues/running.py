@@ -60,4 +60,4 @@ def run(script, *flags, limit_s=LIMIT_S):
     if status == 1 and (shown := [line for line in lines if line.startswith("BUG")]):
         raise BugShows(shown[-1])
     if status != 0:
-        raise ScriptBroke(f"exit status {status}: {lines[-1][:200] if lines else 'no output'}")
+        raise ScriptBroke(f"exit status {status}: {' / '.join(line[:150] for line in lines[-2:])}")

@@ -23,7 +23,8 @@ with rig(stores=3, workers=1, on_disks={0: 300}) as cluster:
     cluster.settle()
     scan_id = cluster.id_of(scan.name)
     if "--control" not in sys.argv:
-        sh("mount", "-o", "remount,ro", cluster.disks["store-0"].path)
+        # As after an error. A plain remount is refused while the store has a file open for writing.
+        sh("mount", "-o", "remount,abort", cluster.disks["store-0"].path)
     cluster.ask("PUT", "cluster/draining/store-0").raise_for_status()
 
     def store():

@@ -1,10 +1,12 @@
 """Taking the raw data home."""
 
+import msgspec
 import numpy as np
 import pyfive
 import pytest
 
-from slicefarm import Problem
+from slicefarm import Problem, ScanSettings
+from slicefarm.client import Reuse
 from slicefarm.export import export_frames, export_slices
 from slicefarm.model.recipe import Rerun
 from slicefarm.sources.files import Choices, open_scan
@@ -82,3 +84,37 @@ def test_frames_and_slices_never_replace_each_other(finished, client, tmp_path):
     with pytest.raises(Problem, match=r"must end in \.h5"):
         export_frames(client, scan.name, tmp_path / "stack")
     assert snapshot(tmp_path) == before
+
+
+@pytest.mark.parametrize("choice", [{"pick_projections": list(range(12))}, {"turn": 1}])
+def test_exported_frames_keep_a_pick_as_a_pick(finished, client, tmp_path, choice):
+    scan = finished(angles=48, angles_deg=list(range(0, 720, 15)), center=7, **choice)
+    export_frames(client, scan.name, out := tmp_path / "raw.h5")
+    assert_reconstructs_as(out, client, scan.name)
+    with open_scan(out, Choices(pick_projections=())) as saved:
+        assert saved.settings.chosen.angles == 48
+
+
+def test_exported_frames_keep_the_width_of_a_turn_whose_end_is_blank(farm, client, tmp_path):
+    scan = random_scan(angles=24, angles_deg=list(range(0, 360, 15)), center=7)
+    scan.frames["projections"][14:] = 0
+    farm.open(scan)
+    farm.send(scan, scan.slots)
+    export_frames(client, scan.name, out := tmp_path / "raw.h5")
+    assert_reconstructs_as(out, client, scan.name)
+    assert client.status(scan.name).slice_columns > 24
+
+
+def test_a_rerun_with_fewer_lent_flats_than_its_closing_ones_gives_its_frames(finished, client, tmp_path):
+    scan, lender = finished(flats=6, closing_flats=3), finished(flats=2, skip_flats=[0])
+    again = client.rerun(scan.name, f"{scan.name}-lent", Rerun(flats_from=lender.name)).name
+    export_frames(client, again, tmp_path / "raw.h5")
+    assert_reconstructs_as(tmp_path / "raw.h5", client, again)
+
+
+def test_reused_flats_and_darks_are_those_that_their_lender_uses(finished, client):
+    lender = finished(flats=4, darks=3, skip_flats=[0, 3], skip_darks=[1], closing_flats=2)
+    own = msgspec.convert(random_scan(flats=9, skip_flats=[8], closing_flats=5).settings, ScanSettings)
+    reuse = Reuse(flats_from=lender.name, darks_from=lender.name)
+    got = client.run(lambda inner: reuse.settings(inner, own))
+    assert (list(got.used("flats")), list(got.used("darks")), got.closing_flats) == ([1, 2], [0, 2], None)

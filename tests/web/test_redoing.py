@@ -150,5 +150,51 @@ def test_the_form_has_every_setting_and_the_page_all_of_the_report(site, visitor
     expect(page.get_by_role("heading", name="Row 2, final")).to_be_visible()
     changes = {"filter": "hann", "remove_rings": True, "tolerance": 0, "skip_projections": [3, 7, 8, 9]}
     asked = site.get(f"{scan_path(scan.name)}-rerun/recipe").json()["origin"]["asked"]
-    assert asked == changes | {"center": scan.settings["center"]}
+    assert asked == changes
     site.check(Scan(f"{scan.name}-rerun", scan.settings | changes, scan.frames))
+
+
+def opened_form(site, visitor, name):
+    form = visitor.open(site, name).get_by_role("form", name="Re-run")
+    expect(form.get_by_label("New name")).not_to_have_value("")
+    for panel in form.locator("summary").all():
+        panel.click()
+    return form
+
+
+def sent(site, visitor, form):
+    """The recipe of the re-run that the form starts."""
+    name = form.get_by_label("New name").input_value()
+    form.get_by_role("button", name="Re-run").click()
+    expect(visitor.page.get_by_role("heading", level=1)).to_have_text(f"tests/{name}")
+    return site.get(f"{scan_path(f'tests/{name}')}/recipe").json()
+
+
+def test_the_form_counts_frames_as_the_original_does(site, visitor):
+    site.open(scan := random_scan(angles=40, skip_projections=[20, 21], pick_projections=list(range(36))))
+    site.send(scan, [slot for slot in scan.slots if slot[0] != "projections" or slot[1] not in range(5, 10)])
+    site.ask("POST", f"{scan_path(scan.name)}/cancel")
+    form = opened_form(site, visitor, rerun(site, scan, f"{scan.name[6:]}-part", incomplete=True))
+    expect(form.get_by_label("Skip projections")).to_have_value("20\N{EN DASH}21")
+    expect(visitor.page.get_by_label("Recipe")).to_contain_text("Skip projections20\N{EN DASH}21")
+    form.get_by_label("Skip projections").fill("20-21, 30")
+    made = sent(site, visitor, form)["settings"]
+    used = {made["angles_deg"][k] for k in made["pick_projections"] if k not in made["skip_projections"]}
+    assert used == {scan.settings["angles_deg"][k] for k in range(36) if k not in (*range(5, 10), 20, 21, 30)}
+
+
+def test_the_form_leaves_a_centre_that_was_not_touched_as_it_is(site, visitor):
+    doubt = "It is a guess. Check it with a sweep."
+    site.run(scan := random_scan(center=11.12345, notes=[doubt]))
+    form = opened_form(site, visitor, scan.name)
+    form.get_by_label("Filter").select_option("hann")
+    made = sent(site, visitor, form)
+    assert made["settings"]["center"] == 11.12345
+    assert doubt in made["warnings"]
+
+
+def test_the_form_shows_that_rings_are_removed(site, visitor):
+    site.run(scan := random_scan())
+    off = rerun(site, scan, f"{scan.name[6:]}-off", remove_rings=False)
+    assert site.ask("PUT", f"{scan_path(off)}/reruns/{scan.name[6:]}-on", json={"ring_strength": 3}).status_code == 201
+    expect(opened_form(site, visitor, f"{scan.name}-on").get_by_label("Remove rings")).to_be_checked()

@@ -27,6 +27,7 @@ from slicefarm.model.recipe import (
     Recipe,
     Rerun,
     Sweep,
+    incomplete_first,
     pretty_json,
     warnings_about,
 )
@@ -127,6 +128,7 @@ class Reconstruction:
         """Beside the slices, and in the form that a cluster gives for a re-run of that part."""
         size, count = settings.bin, len(part.numbers if isinstance(part, Sweep) else part)
         asked = Rerun(sweep=part) if isinstance(part, Sweep) else Rerun(row_range=(part.start * size, part.stop * size))
+        found = warnings_about(settings, search, flaws, 1 if asked.sweep else count)
         recipe = Recipe(
             id=uuid.uuid4().hex,
             settings=msgspec.structs.replace(settings, rows=count * size),
@@ -137,7 +139,7 @@ class Reconstruction:
             flaws=flaws.of_pixels,
             left_out=flaws.left_out,
             report=report,
-            warnings=report.warnings + warnings_about(settings, search, flaws, 1 if asked.sweep else count),
+            warnings=incomplete_first(settings, report.warnings + found),
         )
         with whole_file(_recipe_path(npy)) as stream:
             stream.write(pretty_json(recipe))

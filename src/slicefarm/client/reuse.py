@@ -43,10 +43,8 @@ class Reuse:
             notes += earlier.center_doubts
             own = replace(own, notes=without_center_doubts(own.notes))
         for kind, lender in self.lenders.items():
-            changes[kind] = _lender_settings(lender, await client.recipe(lender), own, kind).count(kind)
+            changes |= _lender_settings(lender, await client.recipe(lender), own, kind).lending(kind)
             notes.append(f"The {kind} are those of {lender}.")
-        if self.flats_from:
-            changes["flat_value"] = None
         return replace(own, notes=(*notes, *own.notes)[:MAX_NOTES], **changes)
 
     async def send_frames(

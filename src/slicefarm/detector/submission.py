@@ -61,8 +61,9 @@ async def declared_settings(client: AsyncClient, source: Source, reuse: Reuse) -
 async def vet_angles(client: AsyncClient, source: Source, packed: bool = False, reuse: Reuse = _NOTHING) -> None:
     """Refuses a file whose frames contradict its angles, before it takes a name. One lent flat or dark is enough."""
     settings = await reuse.settings(client, source.settings)
-    lent = {kind: await client.frame(lender, kind, 0, settings) for kind, lender in reuse.lenders.items()}
-    settings = settings.without({kind: range(1, settings.count(kind)) for kind in lent})
+    firsts = {kind: settings.used(kind)[:1] for kind in reuse.lenders}
+    lent = {kind: await client.frame(reuse.lenders[kind], kind, k, settings) for kind in firsts for k in firsts[kind]}
+    settings = settings.without({kind: set(range(settings.count(kind))).difference(firsts[kind]) for kind in firsts})
 
     def read_band(kind: FrameKind, frames: range, rows: range) -> Pixels:
         return lent[kind][None, rows.start : rows.stop] if kind in lent else source.read_band(kind, frames, rows)

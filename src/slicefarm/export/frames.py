@@ -47,14 +47,7 @@ async def export_frames_async(
     whole = (await client.recipe(owner)).settings
     if lender:
         await client.status(lender)  # It may be deleted.
-        whole = replace(
-            whole,
-            flats=recipe.settings.flats,
-            darks=recipe.settings.darks,
-            flat_value=None,
-            skip_flats=(),
-            skip_darks=(),
-        )
+        whole = whole.changed(recipe.settings.lending("flats") | recipe.settings.lending("darks"))
     missing = origin.missing_frames if origin else status.missing_frames
     saved = {kind: sorted(set(range(whole.count(kind))) - set(missing.get(kind, []))) for kind in FRAME_KINDS}
     if not saved["projections"] or (whole.flats and not saved["flats"]):

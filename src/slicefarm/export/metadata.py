@@ -6,15 +6,14 @@ from typing import Literal
 import msgspec
 
 from slicefarm.export.region import Region
-from slicefarm.model.recipe import Recipe
+from slicefarm.model.recipe import INCOMPLETE as INCOMPLETE
+from slicefarm.model.recipe import Recipe, incomplete_first
 
 GreyRange = tuple[float, float]
 """The attenuations that 8-bit or 16-bit output shows as its lowest and its highest level."""
 
 OnProgress = Callable[[int, int], object]
 """Is told how many slices or frames are written, and of how many."""
-
-INCOMPLETE = "INCOMPLETE"
 
 
 def unwatched(done: int, total: int) -> None:
@@ -74,7 +73,7 @@ def metadata_of(
     return Metadata(
         scan=request.scan,
         incomplete=request.missing_frames > 0,
-        warnings=[*warnings, *recipe.warnings],
+        warnings=incomplete_first(recipe.settings, [*warnings, *recipe.warnings]),
         first_row=(recipe.first_slice + (request.region.start[0] if request.region else 0)) * recipe.settings.bin,
         grey_range=grey_range,
         value_range=value_range,

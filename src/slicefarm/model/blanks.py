@@ -20,6 +20,7 @@ from slicefarm.model.selection import runs
 SKIPPED_KINDS: tuple[FrameKind, ...] = ("flats", "projections")
 JUDGED_COLUMNS, _MANY_ANGLES = 16, 64
 """The engine judges no narrower frames. With fewer angles, beginning again costs next to nothing."""
+_NOTE = "Counting from 0, these {} hold nothing but zeros, and are skipped: "
 
 
 @functools.lru_cache(maxsize=256)
@@ -39,8 +40,19 @@ def skipping_blanks(settings: ScanSettings, positions: Collection[int], lone_too
         if kind == "projections" and is_judged and not lone_too:
             blank = {index for index in blank if index - 1 in blank or index + 1 in blank}
         if not blank <= set(skipped := getattr(settings, field)):
-            note = f"Counting from 0, these {kind} hold nothing but zeros, and are skipped: {runs(blank)}."
-            notes = tuple(dict.fromkeys([*settings.notes, note]))[:MAX_NOTES]
+            notes = tuple(dict.fromkeys([*settings.notes, f"{_NOTE.format(kind)}{runs(blank)}."]))[:MAX_NOTES]
+            changes = {field: tuple(sorted({*skipped, *blank}))}
+            if kind == "projections":
+                changes["blank_projections"] = (*(settings.blank_projections or ()), *blank.difference(skipped))
             with contextlib.suppress(Problem):
-                settings = replace(settings, notes=notes, **{field: tuple(sorted({*skipped, *blank}))})
+                settings = replace(settings, notes=notes, **changes)
     return settings
+
+
+def as_chosen(settings: ScanSettings, positions: Collection[int]) -> ScanSettings:
+    """Undoes that for the projections, since a file's reader declares them with their blanks skipped already."""
+    first = settings.position("projections", 0)
+    added = {index for index in settings.blank_projections or () if first + index in positions}
+    notes = [note for note in settings.notes if not (added and note.startswith(_NOTE.format("projections")))]
+    chosen = tuple(index for index in settings.skip_projections if index not in added)
+    return settings.changed({"skip_projections": chosen, "notes": tuple(notes)})

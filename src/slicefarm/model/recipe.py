@@ -1,6 +1,8 @@
 """What a reconstruction was made from and how: everything that is recorded with its result."""
 
 import importlib.metadata
+import math
+import numbers
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Literal
 
@@ -8,7 +10,7 @@ import msgspec
 
 from slicefarm.model.errors import invalid
 from slicefarm.model.phase import check_optics
-from slicefarm.model.processing import QUANTITIES, Changes, drop_repeats, given, merged
+from slicefarm.model.processing import COUNTING, QUANTITIES, Changes, drop_repeats, given, merged
 from slicefarm.model.report import Report
 from slicefarm.model.scan import FRAME_KINDS, MAX_SIDE, FrameKind, ScanSettings, slot
 from slicefarm.model.selection import Run, numbers_of, runs
@@ -18,7 +20,8 @@ SOFTWARE = f"slicefarm {importlib.metadata.version('beamline-slice-dispatcher')}
 MAX_SWEEP_CENTERS, MAX_SWEEP_VALUES = 1000, 50
 CHECK_THE_CENTER = "Check it with a sweep."
 """Every doubt about a centre ends so, and is known by it among the notes that carry it on."""
-_UNSTITCHED = tuple(f"slicefarm 0.{minor}." for minor in range(5))
+INCOMPLETE = "INCOMPLETE"
+_UNSTITCHED, _WIDE_DESPITE_SKIPS = (tuple(f"slicefarm 0.{minor}." for minor in range(stop)) for stop in (5, 8))
 _MANY_MENDED = 0.05
 _NO_BEAM_SHARE = 0.5
 
@@ -144,22 +147,32 @@ class Rerun(Changes, frozen=True, kw_only=True, omit_defaults=True, forbid_unkno
 
     def __post_init__(self) -> None:
         drop_repeats(self)
+        for name in (*QUANTITIES, "deadline_s"):  # JSON would carry these as null, which leaves a setting as it was.
+            if isinstance(value := getattr(self, name), numbers.Real) and not math.isfinite(value):
+                raise invalid(f"{name} is {value}, but must be a finite number.")
+
+    def require_one_sweep(self) -> None:
+        """Of a single request. After `then`, a sweep may stand in front of an earlier value."""
+        if (sweep := self.sweep) and (sweep.name in given(self) or self.row_range):
+            raise invalid(f"This sweep has its own row and {sweep.name}. Leave out {sweep.name} and row_range.")
 
     def then(self, later: "Rerun") -> "Rerun":
         """What a re-run of this re-run asks of the original. Rows and frames keep the original's numbers."""
         recipe, sweep, row_range = given(self), later.sweep, later.row_range
-        if later.sweep:
-            recipe.pop(later.sweep.name, None)
-        elif self.sweep and self.sweep.name not in given(later) and not later.row_range:
+        if not sweep and self.sweep and self.sweep.name not in given(later) and not later.row_range:
             sweep = self.sweep
-        if later.flats_from not in (None, self.flats_from):  # They were numbers of other frames.
-            recipe = {name: value for name, value in recipe.items() if name not in ("skip_flats", "skip_darks")}
+        if later.flats_from not in (None, self.flats_from):
+            recipe = {
+                name: value for name, value in recipe.items() if name not in COUNTING["flats"] + COUNTING["darks"]
+            }
+        if self.remove_rings is False and not self.ring_strength and later.remove_rings:
+            recipe["ring_strength"] = 1.0  # The original's was dropped, but leaving it out would bring it back.
         return Rerun(
             **merged(recipe, given(later)),
             row_range=row_range if sweep else row_range or self.row_range,
             sweep=sweep,
             incomplete=self.incomplete or later.incomplete,
-            deadline_s=later.deadline_s,
+            deadline_s=self.deadline_s if later.deadline_s is None else later.deadline_s,
             angles_deg=self.angles_deg if later.angles_deg is None else later.angles_deg,
             flats_from=self.flats_from if later.flats_from is None else later.flats_from,
         )
@@ -220,7 +233,9 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True):
     warnings: list[str] = []
 
     def __post_init__(self) -> None:
-        """Results of earlier releases keep their recipes, and none of them is stitched."""
+        """Results of earlier releases keep their recipes, and their widths."""
+        if self.software.startswith(_WIDE_DESPITE_SKIPS):
+            msgspec.structs.force_setattr(self, "settings", self.settings.as_wide_as_in_0_7())
         settings = self.settings
         if self.software.startswith(_UNSTITCHED) and settings.center and settings.slice_columns > settings.columns:
             msgspec.structs.force_setattr(self, "settings", settings.changed({"slice_width": settings.columns}))
@@ -253,6 +268,16 @@ def pretty_json(value: object) -> bytes:
 def without_center_doubts(notes: Iterable[str]) -> tuple[str, ...]:
     """For when another centre is given."""
     return tuple(note for note in notes if not note.endswith(CHECK_THE_CENTER))
+
+
+def incomplete_first(settings: ScanSettings, warnings: Iterable[str]) -> list[str]:
+    """What a result lacks is told before all else, and also if no note tells it."""
+    marks, others = list[str](), list[str]()
+    for warning in warnings:
+        (marks if warning.upper().startswith(f"{INCOMPLETE}:") else others).append(warning)
+    if settings.lost_frames and not marks:
+        marks.append(f"{INCOMPLETE}: {settings.lost_frames:,} of the scan's frames were lost.")
+    return marks + others
 
 
 def warnings_about(

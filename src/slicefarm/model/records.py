@@ -102,6 +102,8 @@ class Header(msgspec.Struct, frozen=True):
     """Its `contents_of`, once it is compacted. They tell its own blobs from any others, should its manifest be lost."""
     predates_rounding: bool = True
     """It was accepted by 0.4.0 or earlier. Its slices are neither rounded nor stitched, whatever its settings imply."""
+    skips_keep_width: bool = True
+    """It was accepted by 0.7.0 or earlier. Its slices are as wide as if no projection were skipped."""
 
     def __post_init__(self) -> None:
         check_format(self.format)

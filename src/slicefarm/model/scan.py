@@ -7,16 +7,17 @@ detector row, (y, x). A *slot* is the place of one frame or slice in its scan, s
 import functools
 import itertools
 import math
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from typing import Any, Literal, get_args
 
+from msgspec import UNSET, UnsetType
 from msgspec.structs import force_setattr, replace
 
 from slicefarm.model.errors import invalid
 from slicefarm.model.output import MAX_SIDE as MAX_SIDE
 from slicefarm.model.output import OutputGeometry
 from slicefarm.model.phase import decay_pixels, phase_margin
-from slicefarm.model.processing import Processing, drop_repeats, merged, require_within
+from slicefarm.model.processing import Numbers, Processing, drop_repeats, merged, require_within
 from slicefarm.model.selection import turns
 from slicefarm.model.wedges import arc_deg, missing_wedges
 
@@ -65,6 +66,8 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
     """Frames that were lost and are left out of the above. Any marks the result as incomplete."""
     notes: tuple[str, ...] = ()
     """What the sender assumed or reused. These two are only recorded with the result."""
+    blank_projections: Numbers | UnsetType = UNSET
+    """Those of `skip_projections` that nobody chose, and that were added for holding only zeros."""
 
     def __post_init__(self) -> None:
         self._take_python_values()
@@ -119,6 +122,10 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
             for index in getattr(self, field):
                 if not 0 <= index < self.count(kind):
                     raise invalid(f"{field} has {index}, but the scan has {self.count(kind)} {kind}, counted from 0.")
+        if blanks := self.blank_projections or ():
+            if not set(blanks) <= set(self.skip_projections):
+                raise invalid("blank_projections may only name some of skip_projections.")
+            force_setattr(self, "blank_projections", tuple(sorted(set(blanks))))
         if self.turn is not None:
             if self.pick_projections:
                 raise invalid("Give only one of turn and pick_projections.")
@@ -152,25 +159,48 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
         return fewer if fewer.unbinned_slice_columns == width else replace(fewer, slice_width=width)
 
     def without(self, frames: Mapping[FrameKind, Collection[int]]) -> "ScanSettings":
-        """As if these frames had never been taken. The others move up, and those that were unused stay so."""
+        """As if these frames had never been taken. The others move up, and stay picked or skipped."""
+        if not any(frames.values()):
+            return self
         left = {kind: sorted(set(range(self.count(kind))).difference(frames.get(kind, ()))) for kind in FRAME_KINDS}
-        used = {kind: set(self.used(kind)) for kind in FRAME_KINDS}
-        skips = {
-            f"skip_{kind}": tuple(new for new, old in enumerate(left[kind]) if old not in used[kind]) for kind in left
-        }
+
+        def moved_up(numbers: Iterable[int], kind: FrameKind = "projections") -> Numbers:
+            wanted = set(numbers)
+            return tuple(new for new, old in enumerate(left[kind]) if old in wanted)
+
+        angles = tuple(self.angles_deg[index] for index in left["projections"])
+        if not (picked := moved_up(self._picked("projections"))):
+            raise invalid("None of the projections that are picked is there, so nothing can be made of the scan.")
+        skips = {f"skip_{kind}": moved_up(getattr(self, f"skip_{kind}"), kind) for kind in FRAME_KINDS}
+        is_all = len(picked) == len(angles)
+        is_turn = not is_all and self.turn is not None and tuple(*turns(angles)[self.turn :][:1]) == picked
         return replace(
             self,
-            angles_deg=tuple(self.angles_deg[index] for index in left["projections"]),
+            angles_deg=angles,
             flats=len(left["flats"]),
             darks=len(left["darks"]),
             closing_flats=self.closing_flats and sum(k >= self.flats - self.closing_flats for k in left["flats"]),
-            pick_projections=(),
-            turn=None,
+            pick_projections=() if is_all or is_turn else picked,
+            turn=self.turn if is_turn else None,
+            blank_projections=moved_up(self.blank_projections or ()) or UNSET,
             **skips,
         )
 
     def changed(self, recipe: Mapping[str, Any]) -> "ScanSettings":
-        return replace(self, **merged({}, recipe))
+        earlier = {"blank_projections": UNSET} if "skip_projections" in recipe else {}
+        return replace(self, **merged(earlier, recipe))
+
+    def lending(self, kind: FrameKind) -> dict[str, Any]:
+        """The changes to a scan that takes these flats or darks. It skips what this one skips, and follows no beam."""
+        lent = {kind: self.count(kind), f"skip_{kind}": getattr(self, f"skip_{kind}")}
+        return lent | ({"flat_value": None, "closing_flats": None} if kind == "flats" else {})
+
+    def as_wide_as_in_0_7(self) -> "ScanSettings":
+        """Up to that release no skip changed a slice's width. Applying this twice changes nothing."""
+        if not self.skip_projections or self.is_full_turn:
+            return self
+        wide = replace(self, blank_projections=self.skip_projections)
+        return wide if wide.is_full_turn else self
 
     @property
     def known_center(self) -> float:
@@ -210,8 +240,11 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
 
     @functools.cached_property
     def is_full_turn(self) -> bool:
-        """Skipped projections count, since blank ones are skipped as they come and must not change a slice's width."""
-        picked = self._picked("projections")
+        """Blank projections count, since they are skipped as they come and must not change a slice's width."""
+        picked = [
+            *self.used("projections"),
+            *set(self._picked("projections")).intersection(self.blank_projections or ()),
+        ]
         angles = self.angles_deg if len(picked) == self.angles else [self.angles_deg[index] for index in picked]
         return max(angles) - min(angles) > 180 and arc_deg(angles) > FULL_TURN_FROM_DEG
 

@@ -5,8 +5,9 @@ from pathlib import Path
 
 import h5py
 import msgspec
+from msgspec import UNSET, UnsetType
 
-from slicefarm.model.processing import Processing
+from slicefarm.model.processing import Numbers, Processing
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
 from slicefarm.sources.output import whole_file
 from slicefarm.sources.source import Source, read_frame
@@ -28,6 +29,7 @@ class Recorded(Processing, frozen=True, kw_only=True):
     saturation_value: float | None = None
     notes: tuple[str, ...] = ()
     lost_frames: int = 0
+    blank_projections: Numbers | UnsetType = UNSET
 
 
 def is_simulated(path: Path) -> bool:
@@ -49,7 +51,9 @@ def lay_out_dxchange(file: h5py.File, settings: ScanSettings) -> dict[FrameKind,
     """Writes all but the pixels. Each dataset is contiguous, and has its place in the file already."""
     file[THETA] = settings.angles_deg
     file[THETA].attrs["units"] = "degrees"
-    file[RECORDED] = msgspec.json.encode({name: getattr(settings, name) for name in Recorded.__struct_fields__})
+    file[RECORDED] = msgspec.json.encode(
+        Recorded(**{name: getattr(settings, name) for name in Recorded.__struct_fields__})
+    )
     if settings.flat_value is not None:
         file[FLAT_VALUE] = [float(settings.flat_value)]
     creation, datasets = h5py.h5p.create(h5py.h5p.DATASET_CREATE), {}

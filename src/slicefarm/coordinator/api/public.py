@@ -65,6 +65,7 @@ async def put_rerun(term: Term, request: web.Request) -> web.Response:
     if _is_dry_run(request):
         raise invalid("A re-run has no dry run.")
     asked = await read_json(request, Rerun)
+    asked.require_one_sweep()
     source = await scan_of(term, request)
     if origin := source.origin:
         source, asked = await term.scan(origin.scan), origin.asked.then(asked)

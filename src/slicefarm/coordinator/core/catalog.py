@@ -168,7 +168,8 @@ class Catalog:
         """For a name that is not taken."""
         self.free_names.pop(scan.name, None)
         order = self.next_order()
-        scan.header = replace(scan.header, order=order + patient * PATIENT_ORDER, number=order, predates_rounding=False)
+        scan.header = replace(scan.header, order=order + patient * PATIENT_ORDER, number=order)
+        scan.header = replace(scan.header, predates_rounding=False, skips_keep_width=False)
         if scan.source:
             self.unsettled_reruns.add(scan.id)
         for source in scan.sources:
@@ -308,6 +309,7 @@ def build_scan(name: str, header: Header, values: Mapping[str, bytes], settings:
     try:
         settings = settings or msgspec.msgpack.decode(values[keys.settings], type=ScanSettings)
         search = _decoded(values.get(keys.search), CenterSearch)
+        settings = settings.as_wide_as_in_0_7() if header.skips_keep_width else settings
         settings = _as_released(settings, search, header) if header.predates_rounding else settings
         scan = Scan(name, header, settings, keys.records_in(values), _decoded(values.get(keys.origin), Origin))
         scan.compacted = header.ended and header.summary is not None

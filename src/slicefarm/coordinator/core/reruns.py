@@ -5,10 +5,10 @@ from collections.abc import Collection
 from msgspec.structs import replace
 
 from slicefarm.coordinator.core.scan import Scan
-from slicefarm.model.blanks import skipping_blanks
+from slicefarm.model.blanks import as_chosen, skipping_blanks
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.processing import QUANTITIES, given
-from slicefarm.model.recipe import Origin, Rerun, without_center_doubts
+from slicefarm.model.recipe import INCOMPLETE, Origin, Rerun, without_center_doubts
 from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings
 
 
@@ -18,8 +18,10 @@ def plan_rerun(
     """`source` has the frames, but for any flats and darks of `lender`. `lost` are those that have no copy left."""
     if source.origin:
         raise invalid(f"{source.name!r} is a re-run, and its frames are those of {source.origin.scan!r}.")
+    settings = as_chosen(source.declared, source.blanks)
     # A centre that was found with other angles or flats, or another tilt, is searched for again.
-    settings = source.declared if lender or asked.angles_deg or "tilt_deg" in given(asked) else source.settings
+    if not (lender or asked.angles_deg or "tilt_deg" in given(asked)):
+        settings = replace(settings, center=source.settings.center)
     changes = ({"slice_width": None} if source.header.predates_rounding else {}) | given(asked)
     missing, blanks, sweep = source.missing_frames(lost), source.blanks, asked.sweep
     if asked.angles_deg is not None:
@@ -27,10 +29,8 @@ def plan_rerun(
             raise invalid(f"There are {len(asked.angles_deg):,} angles for the {settings.angles:,} projections.")
         changes["angles_deg"] = asked.angles_deg
     if lender:
-        settings, blanks = _with_references_of(lender, source)
+        settings, blanks = _with_references_of(lender, source, settings)
         missing = {kind: some for kind, some in missing.items() if kind == "projections"}
-    if sweep and (sweep.name in given(asked) or asked.row_range):
-        raise invalid(f"This sweep has its own row and {sweep.name}. Leave out {sweep.name} and row_range.")
     if sweep and sweep.setting in QUANTITIES and sweep.values:  # The other settings may need it.
         changes[sweep.name] = sweep.values[0]
     settings = skipping_blanks(settings.changed(changes), blanks)
@@ -58,9 +58,9 @@ def plan_rerun(
     return settings, origin
 
 
-def _with_references_of(lender: Scan, source: Scan) -> tuple[ScanSettings, set[int]]:
+def _with_references_of(lender: Scan, source: Scan, own: ScanSettings) -> tuple[ScanSettings, set[int]]:
     """The source's settings with the lender's flats and darks, and the positions of the blank frames then."""
-    own, theirs = source.declared, lender.declared
+    theirs = lender.declared
     if lender.origin:
         raise invalid(f"{lender.name!r} is a re-run. Take the flats of {lender.origin.lender or lender.origin.scan!r}.")
     if not theirs.flats:
@@ -72,8 +72,7 @@ def _with_references_of(lender: Scan, source: Scan) -> tuple[ScanSettings, set[i
         )
     if lender.missing_frames().keys() - {"projections"}:
         raise Problem(409, "frames_missing", f"{lender.name!r} lacks some of its flats or darks.")
-    fields = {name: getattr(theirs, name) for name in ("flats", "darks", "flat_value", "skip_flats", "skip_darks")}
-    fields["closing_flats"] = None
+    fields = theirs.lending("flats") | theirs.lending("darks")
     settings = _noting(replace(own, **fields), f"This re-run takes its flats and darks from {lender.name}.")
     before, now = own.position("projections", 0), theirs.position("projections", 0)
     blanks = {position - before + now for position in source.blanks if position >= before}
@@ -94,7 +93,7 @@ def _without(settings: ScanSettings, missing: dict[FrameKind, list[int]]) -> Sca
             raise Problem(409, "frames_missing", f"None of the scan's {kind} is there, so nothing can be made of it.")
     lack = ", ".join(f"{len(indexes)} of {settings.count(kind)} {kind}" for kind, indexes in missing.items())
     fewer = replace(settings.without(missing), lost_frames=settings.lost_frames + sum(map(len, missing.values())))
-    return _noting(fewer, f"INCOMPLETE: this was made without {lack}.")
+    return _noting(fewer, f"{INCOMPLETE}: this was made without {lack}.")
 
 
 def _noting(settings: ScanSettings, note: str) -> ScanSettings:

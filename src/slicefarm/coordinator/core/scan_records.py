@@ -14,7 +14,7 @@ from slicefarm.model.blanks import blank_digest, skipping_blanks
 from slicefarm.model.errors import Problem
 from slicefarm.model.flaws import FlawTally
 from slicefarm.model.processing import DEFAULT_TOLERANCE
-from slicefarm.model.recipe import SOFTWARE, CenterSearch, Flaws, Origin, Recipe, warnings_about
+from slicefarm.model.recipe import SOFTWARE, CenterSearch, Flaws, Origin, Recipe, incomplete_first, warnings_about
 from slicefarm.model.records import MANIFEST_SLOT, Header, Record, inputs_digest
 from slicefarm.model.report import Report
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings, group_of, slot
@@ -149,12 +149,15 @@ class ScanRecords:
             self.publications.append(Publication(record.seq, row, record.digest))
 
     def was_declared_as(self, settings: ScanSettings) -> bool:
-        """`flats_last` is only a hint. A sender that began before slices were rounded now has another default."""
+        """Two fields are only hints. A sender that began before slices were rounded now has another default."""
         if self.header.predates_rounding and settings.tolerance == DEFAULT_TOLERANCE:
             settings = replace(settings, tolerance=0.0)
         if self.header.predates_rounding and settings.slice_width is None:
             settings = replace(settings, slice_width=self.declared.slice_width)
-        return replace(self.declared, flats_last=settings.flats_last) == settings
+        hints = {"flats_last": settings.flats_last, "blank_projections": settings.blank_projections}
+        return (
+            self.declared.skip_projections == settings.skip_projections and replace(self.declared, **hints) == settings
+        )
 
     def borrow_frames(self, source: Self, lender: Self | None = None) -> None:
         assert self.origin
@@ -232,7 +235,7 @@ class ScanRecords:
                 log.exception("The report of %r cannot be made.", self.name)
             self._has_failed_to_tell = True
             return Report(notes=[_UNTOLD]), [*reasons, _UNTOLD, *settings.notes]
-        return report, reasons + report.warnings + found
+        return report, reasons + incomplete_first(settings, report.warnings + found)
 
     def status(self, listing_frames: bool = True) -> ScanStatus:
         settings, origin, (report, warnings) = self.settings, self.origin, self._told()

@@ -153,6 +153,8 @@ def assemble(
     )
     of_others = {name for kind in _REFERENCES if getattr(choices, kind) or not frames[kind] for name in COUNTING[kind]}
     inherited = {name: value for name, value in given(own).items() if name not in of_others}
+    if "skip_projections" not in recipe:
+        inherited["blank_projections"] = own.blank_projections
     settings = settings.changed(contents.optics() | merged(inherited, recipe))
     return FileScan(skipping_blanks(settings, blanks), frames)
 

@@ -4,7 +4,7 @@ import { Problem, scanLink, scanPath } from "./api.js";
 import { setMessage, setText, syncList } from "./dom.js";
 import { Loop } from "./loop.js";
 import { column, counted, duration } from "./numbers.js";
-import { addFields } from "./settings.js";
+import { addFields, asChosen } from "./settings.js";
 
 const MOST_CENTERS = 1000;
 const MOST_LISTED = 8;
@@ -30,7 +30,7 @@ export class Reruns {
     this.#context = context;
     const { settings, origin } = watch.recipe;
     ui.sweepMiddle.max = ui.rerunCenter.max = settings.columns - 1;
-    this.#changedSettings = addFields(ui.rerunSettings, { ...settings, ...origin?.asked }, origin?.asked.sweep?.setting); // `asked` has the original's numbers.
+    this.#changedSettings = addFields(ui.rerunSettings, asChosen(watch.recipe), origin?.asked.sweep?.setting);
     ui.rowButton.addEventListener("click", () => this.#send(() => this.#oneRow(), ui.rowError));
     if (watch.status.is_sweep) {
       ui.sweepForm.before(ui.rerunForm);
@@ -135,7 +135,8 @@ export class Reruns {
     const { rerunName, rerunCenter } = this.#ui;
     const name = rerunName.value.trim();
     if (!/^[^./\\][^/\\]*$/.test(name)) throw new RangeError("A name has no slash or backslash, and no dot at the start.");
-    const center = rerunCenter.value ? rerunCenter.valueAsNumber : undefined;
+    // Sent back, the centre on show would be rounded, and would lose any doubt about it.
+    const center = this.#edited.has(rerunCenter) && rerunCenter.value ? rerunCenter.valueAsNumber : this.#slice.swept.center;
     const changes = { ...this.#slice.swept, center, row_range: this.#watch.recipe.origin?.asked.row_range };
     const bin = this.#changedSettings().bin ?? this.#watch.recipe.settings.bin;
     const address = `?row=${Math.floor(this.#detectorRow / bin) - Math.floor((changes.row_range?.[0] ?? 0) / bin)}`;

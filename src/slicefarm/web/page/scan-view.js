@@ -8,7 +8,7 @@ import { column, count, counted, moment, runs, significant } from "./numbers.js"
 import { showProgress } from "./progress.js";
 import { showReport } from "./report.js";
 import { Reruns } from "./reruns.js";
-import { unusual } from "./settings.js";
+import { asChosen, unusual } from "./settings.js";
 import { SlicePanel } from "./slice-panel.js";
 import { Watch } from "./watch.js";
 
@@ -105,7 +105,7 @@ function facts(status, { settings, search, origin, software }) {
     ["Slices", status.slice_columns && `${count(status.slice_columns)} × ${count(status.slice_columns)}`],
     ["Detector rows", range && `${range[0]} to ${range[1] - 1}`],
     ["Filter", settings.filter],
-    ...unusual(settings, sweep?.setting).filter(([term]) => term !== "Filter"),
+    ...unusual(asChosen({ settings, origin }), sweep?.setting).filter(([term]) => term !== "Filter"),
     ["Tail", status.tail_s != null && `${significant(status.tail_s)} s${status.missed_deadline ? ", over the deadline" : ""}`],
     ["Accepted", status.accepted_at && moment(status.accepted_at)],
     ["Software", software],

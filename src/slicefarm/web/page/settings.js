@@ -8,6 +8,24 @@ const SETTINGS = (await (await fetch("page/settings.json")).json()).filter(({ na
 
 const shown = (value) => (Array.isArray(value) ? runs(value, Infinity) : String(value ?? ""));
 
+/** A recipe's settings as a re-run takes them: with frames by their numbers in the original, and no skip that nobody chose. */
+export function asChosen({ settings, origin }) {
+  const inOriginal = (kind, numbers) => {
+    const missing = new Set(origin?.missing_frames[kind]);
+    const count = (kind === "projections" ? settings.angles_deg.length : settings[kind]) + missing.size;
+    const present = Array.from({ length: count }, (_, index) => index).filter((index) => !missing.has(index));
+    return numbers.map((number) => present[number]);
+  };
+  const blank = new Set(settings.blank_projections);
+  const lists = {
+    skip_darks: inOriginal("darks", settings.skip_darks),
+    skip_flats: inOriginal("flats", settings.skip_flats),
+    skip_projections: inOriginal("projections", settings.skip_projections.filter((number) => !blank.has(number))),
+    pick_projections: inOriginal("projections", settings.pick_projections),
+  };
+  return { ...settings, ...Object.fromEntries(Object.entries(lists).map(([name, list]) => [name, origin?.asked[name] ?? list])) };
+}
+
 /** The terms and values of the settings that are not as usual. */
 export function unusual(values, swept) {
   return SETTINGS.filter(({ name, usual }) => name !== swept && shown(values[name] ?? usual) !== shown(usual)).map(({ name }) => {

@@ -1,0 +1,122 @@
+"""A scan's settings come of what was declared, then of each request in turn, and only then of its frames."""
+
+import math
+
+import pytest
+from hypothesis import given
+from hypothesis import settings as hypothesis
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from slicefarm.coordinator.core.reruns import plan_rerun
+from slicefarm.coordinator.core.scan import Scan
+from slicefarm.model.blanks import blank_digest, skipping_blanks
+from slicefarm.model.errors import Problem
+from slicefarm.model.recipe import Recipe, Rerun, Sweep
+from slicefarm.model.records import Header, Record
+from slicefarm.model.scan import ScanSettings
+from tests.coordinator.stage import HOLDERS, Stage
+
+TURN = ScanSettings(rows=4, columns=128, angles_deg=range(0, 360, 4), flats=4, darks=2, center=40)
+SECOND_HALF = tuple(range(45, 90))
+
+
+def saved(name, settings, blank=(), missing=()):
+    zeros = blank_digest(settings.rows, settings.row_bytes)
+    slots = [slot for slot in settings.frame_slots() if slot not in missing]
+    records = {slot: Record(zeros if slot in blank else slot.encode().hex(), HOLDERS) for slot in slots}
+    return Scan(name, Header(name, "cancelled", 0, "engine", predates_rounding=False), settings, records)
+
+
+def projections(numbers):
+    return [f"projections/{number}" for number in numbers]
+
+
+LENDERS = {f"g/{n}": saved(f"g/{n}", replace(TURN, flats=5, skip_flats=(n,), closing_flats=2)) for n in (3, 4)}
+REQUESTS = st.fixed_dictionaries(
+    {},
+    optional={
+        "remove_rings": st.booleans(),
+        "ring_strength": st.just(3),
+        "closing_flats": st.just(1),
+        "skip_flats": st.sampled_from([(), (1,)]),
+        "skip_projections": st.sampled_from([(), (7,)]),
+        "pick_projections": st.sampled_from([(), (1, 2, 3, 7)]),
+        "flats_from": st.sampled_from(list(LENDERS)),
+        "center": st.sampled_from([41, 42]),
+        "deadline_s": st.just(500),
+    },
+)
+
+
+@hypothesis(deadline=None, max_examples=300, derandomize=True)
+@given(st.lists(REQUESTS, min_size=2, max_size=4))
+def test_a_chain_of_reruns_is_each_request_in_turn(requests):
+    source = saved("g/a", wanted := replace(TURN, ring_strength=8, closing_flats=2, skip_flats=(0,), turn=0))
+    asked, lender = Rerun(), None
+    for request in requests:
+        asked, changes = asked.then(Rerun(**request)), dict(request)
+        if (named := LENDERS.get(changes.pop("flats_from", None))) not in (None, lender):
+            lender, wanted = named, replace(wanted, flats=5, skip_flats=named.declared.skip_flats, closing_flats=None)
+        wanted = wanted.changed(changes)
+    got = plan_rerun(source, asked, lender=lender)[0]
+    strengths = [one.remove_rings and (one.ring_strength or 1) for one in (got, wanted)]
+    assert strengths[0] == strengths[1]
+    assert replace(got, notes=(), ring_strength=None) == replace(wanted, ring_strength=None)
+
+
+def test_a_given_centre_outlasts_a_sweep_of_centres():
+    asked = Rerun(center=45).then(Rerun(sweep=Sweep(row=1, centers=(30, 31)))).then(Rerun(row_range=(0, 2)))
+    assert plan_rerun(saved("g/a", TURN), asked)[0].center == 45
+
+
+@pytest.mark.parametrize("from_a_file", [False, True])
+def test_a_blank_is_skipped_by_the_reruns_own_rule(from_a_file):
+    declared = replace(TURN, keep_bad_frames=True, skip_projections=(3,))
+    declared = skipping_blanks(declared, [declared.position("projections", 20)] * from_a_file)
+    source = saved("g/a", declared, blank=projections([20]))
+    assert source.settings.skip_projections == (3, 20)
+    assert plan_rerun(source, Rerun(keep_bad_frames=False))[0] == replace(TURN, skip_projections=(3,))
+
+
+def test_skipped_projections_narrow_a_slice_as_if_they_were_never_taken_but_blank_ones_do_not():
+    assert (TURN.slice_columns, replace(TURN, skip_projections=SECOND_HALF).slice_columns) == (176, 128)
+    source = saved("g/a", TURN, blank=projections(SECOND_HALF))
+    assert (source.settings.skip_projections, source.settings.slice_columns) == (SECOND_HALF, 176)
+    assert plan_rerun(source, Rerun(filter="hann"))[0].slice_columns == 176
+    assert plan_rerun(source, Rerun(skip_projections=SECOND_HALF))[0].slice_columns == 128
+
+
+@pytest.mark.parametrize("choice", [{"pick_projections": tuple(range(45))}, {"turn": 1}])
+def test_a_pick_stays_a_pick_without_the_frames_that_never_came(choice):
+    series = replace(TURN, angles_deg=[*range(0, 180, 4)] * 2) if "turn" in choice else TURN
+    got = plan_rerun(saved("g/a", series, missing=projections([80])), Rerun(incomplete=True, **choice))[0]
+    assert (got.skip_projections, got.slice_columns) == ((), 128)
+    assert {name: getattr(got, name) for name in choice} == choice
+    assert got.changed({"pick_projections": ()}).chosen.angles == 89
+
+
+def test_what_earlier_releases_made_keeps_its_width():
+    skipping = replace(TURN, skip_projections=SECOND_HALF)
+    stage = Stage()
+    old, _ = stage.accept("g/old", skipping), stage.accept("g/new", skipping)
+    stage.farm.catalog.change_header(old, skips_keep_width=True)
+    stage.settle()
+    stage.fail_over()
+    assert [scan.settings.slice_columns for scan in stage.farm.catalog.active()] == [176, 128]
+    assert stage.farm.catalog.active()[0].was_declared_as(skipping)
+    recipes = [Recipe(id="", settings=skipping, engine="", software=f"slicefarm 0.{minor}.0") for minor in (4, 7, 8)]
+    assert [recipe.settings.slice_columns for recipe in recipes] == [128, 176, 128]
+
+
+@pytest.mark.parametrize("name", ["center", "tilt_deg", "ring_strength", "deadline_s"])
+@pytest.mark.parametrize("value", [math.nan, math.inf])
+def test_a_rerun_refuses_numbers_that_json_would_drop(name, value):
+    with pytest.raises(Problem, match=name):
+        Rerun(**{name: value})
+
+
+@pytest.mark.parametrize("notes", [(), ("A note.", "Incomplete: 3 of 93 projections were lost.")])
+def test_the_first_warning_says_that_frames_were_lost(notes):
+    warnings = saved("g/a", replace(TURN, lost_frames=3, notes=notes)).status().warnings
+    assert [warning.upper().startswith("INCOMPLETE: 3 OF") for warning in warnings] == [True, False][: len(notes) or 1]

@@ -1,27 +1,17 @@
 """One scan's trouble stays with that scan."""
 
-import asyncio
-import contextlib
-import json
 import math
 
 import msgspec
 import pytest
-from aiohttp.test_utils import make_mocked_request
 
 from slicefarm.coordinator.api.internal import hear_results
-from slicefarm.coordinator.api.listing import list_scans
-from slicefarm.coordinator.core.farm import Farm
-from slicefarm.coordinator.leadership import Standby
-from slicefarm.coordinator.loading import Loader
-from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.messages import Result
 from slicefarm.model.recipe import CenterSearch
 from slicefarm.model.records import Record, ScanKeys
-from slicefarm.net.server import GROUP
-from tests.coordinator.memory_ledger import MemoryLedger
 from tests.coordinator.stage import ENGINE, HOLDERS, Stage, settings
+from tests.coordinator.terms import listed, next_term
 
 
 @pytest.fixture
@@ -38,19 +28,6 @@ def with_frames_in_the_ledger(stage, name, **fields):
     stage.farm.catalog.save_records(scan, scan.records)
     stage.settle()
     return scan
-
-
-@contextlib.asynccontextmanager
-async def next_term(stage):
-    loader = Loader(ledger := MemoryLedger(stage.ledger))
-    fence = await Standby(ledger, "new", loader).win()
-    stage.farm = Farm(stage.config, await loader.finish(fence), ENGINE, fence.term)
-    term = Term(stage.farm, fence, ledger, None, loader.began_at)
-    writing = asyncio.create_task(term.keep_writing())
-    try:
-        yield term
-    finally:
-        writing.cancel()
 
 
 @pytest.mark.parametrize("center", [-3.02, 2047.5, math.nan])
@@ -90,11 +67,9 @@ async def test_a_scan_that_cannot_be_loaded_costs_only_itself_and_its_reruns(sta
         assert ScanKeys(bad.id).open in stage.ledger
         with pytest.raises(Problem, match="cannot be loaded"):
             await term.scan("g/bad")
-        request = make_mocked_request("GET", "/")
-        request[GROUP] = None
-        listed = {status["name"]: status for status in json.loads((await list_scans(term, request)).body)["scans"]}
-        assert [listed[name]["state"] for name in ("g/good", "g/again")] == ["reconstructing", "failed"]
-        assert "cannot be loaded" in listed["g/bad"]["warnings"][0]
+        found = await listed(term)
+        assert [found[name]["state"] for name in ("g/good", "g/again")] == ["reconstructing", "failed"]
+        assert "cannot be loaded" in found["g/bad"]["warnings"][0]
         stage.farm.scan_deleted(await term.entry("g/bad"))
         await term.settle()
         assert ScanKeys(bad.id).settings not in stage.ledger

@@ -1,12 +1,15 @@
 """Nothing that grows with valid input meets a fixed limit."""
 
+import json
 import random
 from collections import deque
 
 import msgspec
 import pytest
+from aiohttp.test_utils import make_mocked_request
 from msgspec.structs import replace
 
+from slicefarm.coordinator.api.public import get_scan
 from slicefarm.coordinator.core.catalog import Write, take_batch
 from slicefarm.coordinator.history import read_keys
 from slicefarm.ledger.protocol import Txn
@@ -14,11 +17,12 @@ from slicefarm.model import selection
 from slicefarm.model.errors import unavailable
 from slicefarm.model.messages import Result
 from slicefarm.model.recipe import Flaws, LeftOut, Sweep
-from slicefarm.model.records import Record, ScanKeys, digest_of
+from slicefarm.model.records import HEADERS_PREFIX, Record, ScanKeys, digest_of
 from slicefarm.model.scan import MAX_ANGLES, MAX_NOTE_LENGTH, MAX_NOTES, MAX_REFERENCE_FRAMES, MAX_SIDE, ScanSettings
 from slicefarm.model.selection import runs_of
 from tests.coordinator.memory_ledger import MemoryLedger
 from tests.coordinator.stage import ENGINE, HOLDERS, Stage, apply, settings
+from tests.coordinator.terms import listed, next_term
 
 
 def flaws_without(frames):
@@ -107,3 +111,25 @@ def test_a_sweep_of_a_time_series_goes_through_its_angles_no_more_often_for_more
     Sweep(row=1, setting="ring_strength", values=tuple(1 + k / 10 for k in range(50))).applied_to(series)
     assert len(walks) == 1
     assert sum(long_builds) < 5
+
+
+@pytest.mark.parametrize("from_earlier_release", [False, True])
+async def test_a_header_stays_small_and_the_scans_own_status_whole(from_earlier_release):
+    stage, notes = Stage(), tuple(chr(0x1F600 + k) * MAX_NOTE_LENGTH for k in range(MAX_NOTES - 1))
+    stage.save(scan := stage.accept("g/a", settings(rows=1, angles=3000, notes=(*notes, "A short note."))))
+    publish(stage, scan, 0, flaws_without(range(0, 3000, 2)))
+    stage.farm.catalog.compact(scan)
+    stage.settle()
+    whole, key = json.loads(msgspec.json.encode(scan.status())), HEADERS_PREFIX + "g/a"
+    if from_earlier_release:
+        stage.ledger[key] = msgspec.msgpack.encode(replace(scan.header, summary=scan.status()))
+    async with next_term(stage) as term:
+        short = (await listed(term))["g/a"]
+        assert (len(short["warnings"]), len(short["findings"])) == (len(whole["warnings"]), 1)
+        assert "A short note." in short["warnings"]
+        assert short["warnings"][0].endswith("(shortened)")
+        assert short["findings"][0]["detail"].endswith("(shortened)")
+        request = make_mocked_request("GET", "/", match_info={"group": "g", "name": "a"})
+        assert json.loads((await get_scan(term, request)).body) == whole
+        await term.settle()
+    assert len(stage.ledger[key]) < 10_000

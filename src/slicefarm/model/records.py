@@ -41,6 +41,7 @@ from slicefarm.model.api import ArchiveState, ScanStatus
 from slicefarm.model.errors import Problem
 from slicefarm.model.flaws import FlawTally
 from slicefarm.model.recipe import Flaws
+from slicefarm.model.summaries import is_long
 
 FORMAT = 4
 """Format 1 lacks only fields that have defaults. Format 2 lacks the indexes, and keeps all values in the ledger.
@@ -93,7 +94,7 @@ class Header(msgspec.Struct, frozen=True):
     manifest: "Record | None" = None
     """The blob that its values have moved to."""
     summary: ScanStatus | None = None
-    """Its status for lists, while it is stalled and once it is compacted."""
+    """Its status, `shortened` for lists, while it is stalled and once it is compacted."""
     archived_twice: bool = False
     """The archive was seen to hold two copies of it. Release 0.4.0 wrote one."""
     layout: str | None = None
@@ -125,8 +126,11 @@ class Header(msgspec.Struct, frozen=True):
 
     @property
     def has_stale_summary(self) -> bool:
-        """Release 0.5.0 could store a wrong width and wrong warnings for a scan of 0.4.0. Loading it mends that."""
-        return self.predates_rounding and self.format < 4 and self.summary is not None
+        """Loading the scan mends that.
+
+        Release 0.5.0 could store a wrong width and wrong warnings for a scan of 0.4.0. Up to 0.7.0 none was shortened.
+        """
+        return self.summary is not None and ((self.predates_rounding and self.format < 4) or is_long(self.summary))
 
     @property
     def ended(self) -> bool:

@@ -11,6 +11,7 @@ from slicefarm.model.api import MAX_LISTED_SCANS, Refusal, ScanList, ScanState, 
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.records import Header
 from slicefarm.model.scan import group_of
+from slicefarm.model.summaries import shortened
 from slicefarm.net.server import GROUP, json_response
 
 _REFUSALS = 20
@@ -37,10 +38,10 @@ async def _statuses(term: Term, headers: dict[str, Header]) -> list[ScanStatus]:
     statuses = []
     for name, header in headers.items():
         if status := term.farm.stored_status(header):
-            statuses.append(status)
+            statuses.append(shortened(status))
         else:
             try:
-                statuses.append(term.farm.status(await term.scan(name), listing_frames=False))
+                statuses.append(shortened(term.farm.status(await term.scan(name), listing_frames=False)))
             except Problem as problem:
                 if problem.code == UNLOADABLE:
                     statuses.append(_bare_status(name, header, problem.detail))

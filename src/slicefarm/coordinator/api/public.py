@@ -17,11 +17,12 @@ from slicefarm.coordinator.api.requests import TermHandler, count, scan_of, wait
 from slicefarm.coordinator.core.health.verdict import judge
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.term import STATUS_LAG_S, Term
-from slicefarm.model.api import Accepted, Publications
+from slicefarm.model.api import Accepted, Publications, ScanStatus
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.health import Retirement
 from slicefarm.model.recipe import Rerun
 from slicefarm.model.scan import ScanSettings, scan_name
+from slicefarm.model.summaries import is_shortened
 from slicefarm.net.server import GROUP, SCAN_PATH, json_response, parse, read_json, requested_scan
 
 _PUBLICATIONS_A_PAGE = 2048
@@ -98,10 +99,20 @@ async def get_scan(term: Term, request: web.Request) -> web.Response:
     status = term.farm.stored_status(entry.header) if entry and entry.header.ended else None
     whole = entry and status and status.saved_frames == status.frames and not entry.header.has_stale_summary
     if status and (whole or status.lost or status.unreachable):
-        return json_response((await term.with_sources(status))[0])  # That is the whole of it, so no store is needed.
+        return json_response((await term.with_sources(await _unshortened(term, status)))[0])  # It needs no store.
     scan = await scan_of(term, request)
     await term.until(scan.id, lambda: scan.header.ended, wait_s(request))
     return await _status(term, request)
+
+
+async def _unshortened(term: Term, stored: ScanStatus) -> ScanStatus:
+    """If the scan's manifest is in reach."""
+    try:
+        return term.farm.status(await term.scan(stored.name)) if is_shortened(stored) else stored
+    except Problem as problem:
+        if problem.status < 500:
+            raise
+        return stored
 
 
 async def get_recipe(term: Term, request: web.Request) -> web.Response:

@@ -42,6 +42,7 @@ from slicefarm.model.records import (
 )
 from slicefarm.model.report import RowCheck
 from slicefarm.model.scan import ScanSettings, slot
+from slicefarm.model.summaries import shortened
 
 T = TypeVar("T")
 
@@ -277,7 +278,8 @@ class Catalog:
     def _save_header(self, scan: Scan, put: Mapping[str, bytes], delete_prefixes: Sequence[str] = ()) -> None:
         if scan.header.phase == "deleted":
             return
-        summary = scan.status(listing_frames=False) if scan.compacted or scan.header.phase == "stalled" else None
+        is_at_rest = scan.compacted or scan.header.phase == "stalled"
+        summary = shortened(scan.status(listing_frames=False)) if is_at_rest else None
         if scan.compacted and not scan.header.contents:
             blobs = (blob_name(place, record.digest) for place, record in scan.records.items())
             scan.header = replace(scan.header, contents=contents_of(blobs))

@@ -45,6 +45,16 @@ async def test_a_standby_leaves_a_beating_leader_alone():
     await challenge
 
 
+async def test_a_coordinator_waits_for_its_namesake_at_another_address_but_not_for_its_own_earlier_life():
+    ledger = MemoryLedger()
+    await Standby(ledger, "a", Mock(), "http://old").win()
+    calls = len(ledger.history)
+    await Standby(ledger, "a", Mock(), "http://old").win()
+    assert len(ledger.history) == 2 * calls
+    await Standby(ledger, "a", Mock(), "http://new").win()
+    assert len(ledger.history) > 3 * calls
+
+
 async def takeover_s(monkeypatch, stalls_s, beats):
     """Both are by the number of the standby's poll. Other polls take 0.1 s."""
     ledger, now_s, polls = MemoryLedger(), 0, 0

@@ -47,10 +47,10 @@ class Rig:
         (folder / "config.toml").write_bytes(msgspec.toml.encode(self.config))
         self.members = tuple(range(members))
         self.processes = {}
-        self.environments = {}
+        self.environments, self.files = {}, {}
 
     def command(self, member):
-        config = self.folder / "config.toml"
+        config = self.folder / self.files.get(member, "config.toml")
         return [sys.executable, "-m", "slicefarm", "ledger", "--config", str(config), "--name", f"ledger-{member}"]
 
     def start(self, *members):
@@ -63,6 +63,12 @@ class Rig:
                     start_new_session=True,
                     env=self.environments.get(member),
                 )
+
+    def misconfigure(self, member, ledgers):
+        """From its next start, the member's file lists these."""
+        self.files[member] = f"config-{member}.toml"
+        config = msgspec.structs.replace(self.config, ledgers=ledgers)
+        (self.folder / self.files[member]).write_bytes(msgspec.toml.encode(config))
 
     def wrap_etcd(self, member, script):
         """From its next start, the member's `etcd` is this shell script, in which `$ETCD` is the real one."""

@@ -10,9 +10,10 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer
 
 from slicefarm.ledger.client import Ledger
-from slicefarm.ledger.protocol import Applied
+from slicefarm.ledger.protocol import Applied, foreign_mark
 from slicefarm.ledger.watermark import Watermark
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.net.loops import run_together
 from slicefarm.net.rpc import RPC_PATH, serve_rpc
 from slicefarm.net.turns import Turns
 
@@ -115,3 +116,44 @@ async def test_calls_for_a_group_s_requests_hold_up_neither_the_node_s_own_nor_a
         assert len(attempts) == 6
         release.set()
         await crowd
+
+
+@pytest.mark.parametrize("refusing", ["a", "ab", "abc"])
+async def test_a_member_on_another_secret_counts_as_down(refusing):
+    async def member(name, _):
+        if name in refusing:
+            raise Problem(401, "unauthorized", f"{name} goes by another secret.")
+        return Applied(1, "token", True, {})
+
+    async with caller_of(member, "abc") as ledger:
+        if refusing != "abc":
+            assert (await ledger.transact()).succeeded
+        else:
+            with pytest.raises(Problem, match="another secret") as refusal:
+                await ledger.transact()
+            assert refusal.value.status == 503
+
+
+async def test_a_loop_is_stopped_for_as_long_as_the_caller_s_mark_is_refused():
+    refusals, running = [], asyncio.Queue()
+
+    async def member(*_):
+        if refusals:
+            raise refusals[0]
+        return Applied(1, "token", True, {})
+
+    async def loop():
+        try:
+            running.put_nowait(True)
+            await asyncio.Event().wait()
+        finally:
+            running.put_nowait(False)
+
+    async with caller_of(member, "a") as ledger, asyncio.TaskGroup() as tasks:
+        both = tasks.create_task(run_together(ledger.run_unless_refused(loop), ledger.keep_checking_mark()))
+        assert await running.get()
+        refusals.append(foreign_mark("caller"))
+        assert not await running.get()
+        refusals.clear()
+        assert await running.get()
+        both.cancel()

@@ -1,10 +1,12 @@
 """A standby's answers are the leader's."""
 
 import contextlib
+import signal
 
 import psutil
 import requests
 
+from tests.system.commands import slicefarm, succeeds
 from tests.system.farm import problem_code, scan_path
 from tests.system.scans import random_scan
 
@@ -34,3 +36,14 @@ def test_a_standby_answers_as_the_leader_does_over_one_connection_that_outlives_
     refusal = farm.ask("PUT", scan_path("a/huge"), json=huge)
     assert problem_code(refusal, 429) == "overloaded" and refusal.json()["resource"] and refusal.headers["Retry-After"]
     assert to_the_leader() == before and len(before) == 1
+
+
+def test_ready_waits_for_a_standby_that_hangs(start_farm):
+    farm = start_farm(coordinators=2, workers=1, worker_cores=1, stores=2)
+    ready = "ready", "--config", farm.file.with_name("config.toml")
+    succeeds(*ready)
+    farm.signal(standby := f"coordinator-{1 - int(farm.cluster()['leader'][-1])}", signal.SIGSTOP)
+    result = slicefarm(*ready, "--patience-s", 0)
+    farm.signal(standby, signal.SIGCONT)
+    assert result.returncode == 1 and "still waits" in result.stderr
+    succeeds(*ready)

@@ -50,6 +50,8 @@ class Beat(msgspec.Struct, frozen=True):
     coordinator: str
     term: str
     count: int
+    url: str = ""
+    """A coordinator that was moved shares its name with its old self."""
 
 
 class Preparation(Protocol):
@@ -125,8 +127,8 @@ def _lease_clock() -> float:
 
 
 class Standby:
-    def __init__(self, ledger: Ledger, name: str, preparation: Preparation) -> None:
-        self._ledger, self._name, self._preparation = ledger, name, preparation
+    def __init__(self, ledger: Ledger, name: str, preparation: Preparation, url: str = "") -> None:
+        self._ledger, self._name, self._preparation, self._url = ledger, name, preparation, url
         self.leader: str | None = None
         """The other coordinator that was last seen leading."""
         self.heard_at = -math.inf
@@ -135,7 +137,7 @@ class Standby:
 
     async def win(self, hold_back_s: float = 0) -> Fence:
         """Watches the beat, and returns once this coordinator has taken over."""
-        mine = Beat(self._name, secrets.token_hex(8), 0)
+        mine = Beat(self._name, secrets.token_hex(8), 0, self._url)
         claim, seen, beats_owed = msgspec.msgpack.encode(mine), None, 0
         answered_at = due = time.monotonic()
         earliest = answered_at + hold_back_s
@@ -153,12 +155,13 @@ class Standby:
                     seen, beats_owed = value, max(0, beats_owed - 1)
                     alive_at = answered_at if not beats_owed else previous_at if stalled else -math.inf
                     due = max(due, alive_at + SILENCE_S, answered_at + _AFTER_STALL_S)
-                holder = msgspec.msgpack.decode(value, type=Beat).coordinator if value else self._name
-                # Our own name means an earlier life of ours: we hold its port.
-                self._follow(None if holder == self._name else holder)
+                holder = msgspec.msgpack.decode(value, type=Beat) if value else mine
+                # Our own name and address mean an earlier life of ours: we hold its port.
+                has_ended = (holder.coordinator, holder.url) == (self._name, self._url)
+                self._follow(None if holder.coordinator == self._name else holder.coordinator)
                 if answered_at > max(due, earliest) - _HEAD_START_S:
                     self._preparation.begin()
-                if asked_at >= earliest and (holder == self._name or asked_at > due):
+                if asked_at >= earliest and (has_ended or asked_at > due):
                     put, claimed_at = {LEADER_KEY: claim}, time.monotonic()
                     if (await self._ledger.transact(expect={LEADER_KEY: value}, put=put)).succeeded:
                         self._follow(None)

@@ -62,7 +62,7 @@ class _Coordinator:
         self._config, self._name, self._session, self._ledger = config, name, session, ledger
         self._engine = engine.fingerprint()
         self._loader = Loader(ledger)
-        self._standby = Standby(ledger, name, self._loader)
+        self._standby = Standby(ledger, name, self._loader, node_named(config.coordinators, name).url)
         self.turns, self.forwarder = Turns(), Forwarder(config, session, self._standby)
         self._roll_caller = RollCaller(config, name, session, lambda: self._standby.heard_at)
         self._term: Term | None = None

@@ -15,6 +15,7 @@ from aiohttp import web
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.core.health.verdict import RollCall
 from slicefarm.ledger.protocol import Status
+from slicefarm.ledger.spares import fit_members
 from slicefarm.model.config import ClusterConfig, Node
 from slicefarm.model.errors import Problem
 from slicefarm.net.calls import call
@@ -46,7 +47,7 @@ class RollCaller:
         while True:
             others = [node for node in config.coordinators if node.name != self._name and leading()]
             could_lead, members = await asyncio.gather(self._ask(others, bool), self._ask(config.ledgers, Status))
-            serving = [name for name, it in members.items() if it.serving and (it.seats or not config.uses_etcd)]
+            serving = fit_members(members, config.uses_etcd)
             voters = max((sum(seat.votes for seat in it.seats) for it in members.values()), default=0)
             coordinators = [self._name, *(name for name in could_lead if could_lead[name])]
             self.latest = RollCall(self._name, coordinators, serving, voters or len(config.ledgers))

@@ -146,7 +146,14 @@ class Ledger:
                 # A slow ledger always gets a long attempt, however the time before it was spent.
                 was_hasty = (timeout_s := self._timeout_s(waited_s)) < _LONG_ATTEMPT_S
                 mark = self._watermark
-                request = Request(caller=self._caller, floor=mark.stamp, token=mark.token, round=self._round, txn=txn)
+                request = Request(
+                    caller=self._caller,
+                    floor=mark.stamp,
+                    token=mark.token,
+                    round=self._round,
+                    replicated=len(self._urls) > 1,
+                    txn=txn,
+                )
                 try:
                     reply = await self._attempt(member, request, timeout_s + work_s)
                 except Problem as problem:
@@ -178,7 +185,10 @@ class Ledger:
                         (self._member,) = await self._pings.ask(candidates, self._ping, 0)
 
     async def _ping(self, member: str) -> None:
-        await self._connections[member].call("/ping", None, type(None), 2 * _CHOOSING_S)
+        try:
+            await self._connections[member].call("/ping", None, type(None), 2 * _CHOOSING_S)
+        except Problem as problem:
+            raise unavailable(problem.detail) from problem
 
     def _timeout_s(self, waited_s: float) -> float:
         """Short while another member, or a new leader, may do better. After that the ledger may just be slow."""
@@ -202,6 +212,8 @@ class Ledger:
         if problem.code == FOREIGN_MARK:  # It goes on to the other members, so that each knows of it.
             self._complaints.add("The ledger refuses this node", problem)
             self._note_standing(is_stranger=True)
+        elif problem.status == 401:  # That member is as good as down. Passed on, this would blame a client's token.
+            self._complaints.add("A ledger member refuses this node", problem)
         elif problem.code != "unavailable":
             raise problem
 

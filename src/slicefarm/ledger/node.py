@@ -13,6 +13,7 @@ from slicefarm.ledger.permissions import require_permitted
 from slicefarm.ledger.protocol import MAX_BYTES, Reply, Request
 from slicefarm.ledger.sqlite import SqliteLedger
 from slicefarm.model.config import ClusterConfig, node_named
+from slicefarm.model.errors import unavailable
 from slicefarm.model.roles import Role
 from slicefarm.net.keys import keys_of
 from slicefarm.net.rpc import RPC_PATH, serve_rpc
@@ -28,6 +29,8 @@ async def run_ledger(config: ClusterConfig, name: str) -> None:
     async def apply(caller: Role, request: Request) -> Reply:
         require_permitted(caller, request.txn)
         request.txn.checked_size()
+        if request.replicated and not config.uses_etcd:
+            raise unavailable(f"The configuration of {name} lists one ledger, and that of {request.caller} several.")
         return await back_end.apply(await marks.vetted(request))
 
     async def answer(caller: Role, path: str, message: msgspec.Raw) -> Reply | None:

@@ -67,6 +67,8 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
     """Of the generation that gave out `floor`."""
     round: int
     """Rises when the caller gives up on an attempt. Lower rounds are then refused, so that no attempt lands late."""
+    replicated: bool = False
+    """The caller knows several members. One that runs alone, on another configuration, is not their ledger."""
     txn: Txn
 
 
@@ -130,6 +132,12 @@ Version = tuple[int, int, int]
 
 class Status(msgspec.Struct, frozen=True, kw_only=True):
     serving: bool = False
+    commits: bool = False
+    """It has just applied a write of its own, so its disk and its way to a majority work."""
+    reaches: list[int] = []
+    """The other seats that it has just heard on both ports."""
+    members: dict[str, str] = {}
+    """The peer URLs in its configuration, by name."""
     cluster: str | None = None
     """Names the etcd cluster that this node runs in, or is trying to join."""
     seat_id: int | None = None

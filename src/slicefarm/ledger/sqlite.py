@@ -81,7 +81,7 @@ class SqliteLedger:
         return []
 
     async def status(self) -> Status:
-        return Status(serving=self._commits is not None)
+        return Status(serving=self._commits is not None, commits=self._commits is not None)
 
     async def apply(self, request: Request) -> Reply:
         if self._commits is None:

@@ -12,6 +12,7 @@ import msgspec
 
 from slicefarm.client.access import Access, operator_access
 from slicefarm.ledger.protocol import Status
+from slicefarm.ledger.spares import fit_members
 from slicefarm.local.processes import Supervised
 from slicefarm.model.api import ClusterStatus
 from slicefarm.model.config import ClusterConfig, Node
@@ -27,6 +28,8 @@ _TIMEOUT_S_PER_PROCESS = 1
 _NAMED = 10
 _STEADY_S = 1.5
 """Longer than it takes the leader to miss a store, or a standby to miss the leader."""
+_NOTHING_TO_SPARE = {"taking_over", "ledger_down", "standby_down", "cannot_save", "store_trouble"}
+"""Codes of alarms about nodes that run, but could not stand in for another."""
 
 
 def wait_until_ready(config: ClusterConfig, workers: list[str], processes: Supervised) -> None:
@@ -63,8 +66,10 @@ def _lacking(config: ClusterConfig, access: Access, workers: list[str], repaired
     """What is not ready yet, or nothing."""
     if silent := [node.name for node in [*config.ledgers, *config.coordinators] if not _listens(node)]:
         return ", ".join(silent)
-    body = next(filter(None, (_ask(node, access, "GET", "/v1/cluster") for node in config.coordinators)), None)
-    if body is None or not (status := msgspec.json.decode(body, type=ClusterStatus)).admitting:
+    bodies = {node.name: _ask(node, access, "GET", "/v1/cluster") for node in config.coordinators}
+    if (body := next(filter(None, bodies.values()), None)) is None or not (
+        status := msgspec.json.decode(body, type=ClusterStatus)
+    ).admitting:
         return "a coordinator that admits scans"
     healthy = {node.name for node in status.workers if node.healthy}
     healthy |= {node.name for node in status.stores if node.healthy}
@@ -76,6 +81,8 @@ def _lacking(config: ClusterConfig, access: Access, workers: list[str], repaired
         raise Problem(500, "data_lost", f"Data is LOST in {_named(status.lost_scans, status.some_lost)}. {detail}")
     lacks = [
         absent,
+        ", ".join(name for name in bodies if not bodies[name]),
+        *(f"the end of this: {it.detail.rstrip('.')}" for it in status.health.alarms if it.code in _NOTHING_TO_SPARE),
         status.unreachable_scans and f"unreachable data in {_named(status.unreachable_scans, status.some_unreachable)}",
         status.lost_scans and f"LOST data in {_named(status.lost_scans, status.some_lost)}",
         status.repairs_pending and not absent and f"the repair of {status.repairs_pending} scans",
@@ -90,13 +97,13 @@ def _named(count: int, some: list[str]) -> str:
 def _ledgers_lacking(config: ClusterConfig, access: Access) -> str:
     key = Credentials(config.secret).of("coordinator")
 
-    def serves(member: Node) -> bool:
+    def status(member: Node) -> Status:
         as_node = msgspec.structs.replace(access, token=key.token_for(member.role, member.host))
         body = _ask(member, as_node, "POST", "/status")
-        status = msgspec.msgpack.decode(body, type=Status) if body else Status()
-        return status.serving and (bool(status.seats) or not config.uses_etcd)  # Only a voter lists the seats.
+        return msgspec.msgpack.decode(body, type=Status) if body else Status()
 
-    return ", ".join(member.name for member in config.ledgers if not serves(member))
+    fit = fit_members({member.name: status(member) for member in config.ledgers}, config.uses_etcd)
+    return ", ".join(member.name for member in config.ledgers if member.name not in fit)
 
 
 def _listens(node: Node) -> bool:

@@ -161,6 +161,12 @@ class Gateway:
         totals = dict(re.findall(rb"\netcd_disk_wal_fsync_duration_seconds_(sum|count) (\S+)", metrics))
         return float(totals[b"sum"]), float(totals[b"count"])
 
+    async def connected_seats(self) -> set[int]:
+        """Those whose etcd this one has a working connection with."""
+        metrics = await self._request("GET", "metrics")
+        found = re.findall(rb'\netcd_network_active_peers\{[^}]*Remote="(\w+)"\} (\S+)', metrics)
+        return {int(seat, 16) for seat, active in found if float(active) > 0}
+
     async def _membership(self, verb: str, request: Json) -> list[Seat]:
         answer = await self._post(f"cluster/member/{verb}", request, _Members)
         return [Seat(member.id, member.peer_urls[0], not member.is_learner) for member in answer.members]

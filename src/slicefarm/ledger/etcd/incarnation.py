@@ -12,6 +12,7 @@ from slicefarm.ledger.batching import Batcher
 from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.etcd import rules
 from slicefarm.ledger.etcd.disk import Disk
+from slicefarm.ledger.etcd.fitness import Fitness
 from slicefarm.ledger.etcd.keyspace import Keyspace
 from slicefarm.ledger.etcd.layout import Contents, Founding
 from slicefarm.ledger.etcd.membership import Membership
@@ -73,6 +74,7 @@ class Incarnation:
         self.sync_s: float | None = None
         self._child, self._disk, self.peers, self._owners = child, disk, peers, owners
         self.keyspace = Keyspace(child.gateway)
+        self.fitness = Fitness(child.gateway, peers, owners, lambda: self._seats)
         self._damage: DamagedError | None = None
         self._commits = Batcher(self._apply_together, _OVERTAKE_AFTER_S)
 
@@ -168,7 +170,13 @@ class Incarnation:
         self.invitation = None
         await self._disk.note_serving()
         log.info("Serving the ledger.", extra={"event": "ledger_serving"})
-        await run_together(self._audit(), self._shun_the_lead_while_slow(), self._call_the_roll(), self._keep_room())
+        await run_together(
+            self.fitness.keep_showing(),
+            self._audit(),
+            self._shun_the_lead_while_slow(),
+            self._call_the_roll(),
+            self._keep_room(),
+        )
 
     async def _keep_room(self) -> NoReturn:
         while True:
@@ -198,7 +206,8 @@ class Incarnation:
                     for seat in self._seats:
                         if away_s.get(seat.id, 0) >= self._dead_after_s:
                             await self.membership.remove(seat.id)
-                            log.warning("%s has stayed away, and lost its vote.", self._owners[seat.peer_url])
+                            owner = self._owners.get(seat.peer_url, seat.peer_url)
+                            log.warning("%s has stayed away, and lost its vote.", owner)
                     if health.leader:
                         await self.membership.finish_removals()
             except (Problem, TimeoutError) as error:  # Often another member has just done the same.

@@ -74,6 +74,9 @@ class Launcher:
         incarnation = self._incarnation
         return Status(
             serving=bool(incarnation and incarnation.founding),
+            commits=bool(incarnation and incarnation.fitness.commits),
+            reaches=incarnation.fitness.reaches if incarnation else [],
+            members={name: url for url, name in self._owners.items()},
             cluster=self._cluster,
             seat_id=self._seat.id if self._seat else None,
             seats=await incarnation.current_seats() if incarnation else [],
@@ -108,6 +111,10 @@ class Launcher:
                     await self._step(peers)
                 except (Problem, DamagedError, OSError) as error:
                     self._explain(str(error) or "etcd did not catch up in time.", log_after_s=0)
+                except Exception as error:  # Stopping etcd is always safe, and the others may depend on this node.
+                    log.exception("Stopped etcd after an unexpected error.")
+                    self._explain(repr(error), log_after_s=math.inf)
+                    await asyncio.sleep(_BACK_OFF_S)
                 finally:
                     if self._seat and not (self._incarnation and self._incarnation.votes):
                         # etcd takes one learner at a time, so one that cannot start must leave room for another.
@@ -142,8 +149,8 @@ class Launcher:
             await self._wait(f"Waiting for {' and '.join(sorted(busy))} to read a disk or start etcd.")
             return
         disks = {each: status.disk for each, status in statuses.items() if status.disk} | {name: report}
-        releases = {each: version[:2] for each, version in self._versions(statuses).items()}
-        match rules.plan_founding([member.name for member in self._members], disks, releases):
+        handicaps = rules.handicaps(statuses | {name: await self.status()})
+        match rules.plan_founding([member.name for member in self._members], disks, handicaps):
             case rules.Wait(reason):
                 await self._wait(reason)
             case rules.Outvoted(outvoted) if name in outvoted:
@@ -229,7 +236,7 @@ class Launcher:
         if self._spawner.version[:2] < status.etcd_version[:2]:
             log.warning("This node's etcd is older than %s's. If it is not let in, upgrade it.", sponsor)
         await self._start_afresh(Contents(VOUCHING, lineage=Lineage(status.cluster)) if status.serving else Contents())
-        urls = {self._owners[seat.peer_url]: seat.peer_url for seat in seats}
+        urls = {self._owners.get(seat.peer_url, f"{seat.id:x}"): seat.peer_url for seat in seats}
         for may_restart in (True, False):
             with contextlib.suppress(UnannouncedError):
                 async with self._spawner.member(status.cluster, urls) as child:
@@ -252,6 +259,10 @@ class Launcher:
             status = statuses.get(sponsor, Status())
             if not status.seats or status.cluster != self._cluster:
                 raise unavailable(f"{sponsor} stopped while this member was joining.")
+            if unknown := [seat.peer_url for seat in status.seats if seat.votes and seat.peer_url not in self._owners]:
+                failure = f"This node's configuration lists no ledger at {unknown[0]}. Give all the same one."
+                await asyncio.sleep(_BACK_OFF_S)
+                continue
             own = next((seat for seat in status.seats if seat.peer_url == own_url), None)
             try:
                 if own is None:

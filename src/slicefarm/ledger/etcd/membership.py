@@ -25,12 +25,13 @@ class Membership:
         self._gateway, self._keyspace, self._owners = gateway, Keyspace(gateway), owners
 
     async def add_learner(self, peer_url: str) -> None:
+        self._owner_of(peer_url)
         await self._gateway.add_learner(peer_url)
 
     async def enrol(self, seat_id: int) -> None:
         """A seat may be promoted only after this has returned."""
         roster, seats, unchanged = await self._read()
-        names = {seat.id: self._owners[seat.peer_url] for seat in seats if seat.id == seat_id}
+        names = {seat.id: self._owner_of(seat.peer_url) for seat in seats if seat.id == seat_id}
         if not names:
             raise unavailable("The seat has been removed.")
         await self._write(Roster(roster.names | names, roster.leaving), unchanged)
@@ -57,6 +58,11 @@ class Membership:
         names = {seat_id: name for seat_id, name in roster.names.items() if seat_id not in roster.leaving}
         await self._write(Roster(names), unchanged)
         log.info("The voters are now %s.", ", ".join(sorted(names.values())))
+
+    def _owner_of(self, peer_url: str) -> str:
+        if peer_url not in self._owners:
+            raise unavailable(f"Another member's configuration lists no ledger at {peer_url}. Give all the same one.")
+        return self._owners[peer_url]
 
     async def _read(self) -> tuple[Roster, list[Seat], etcd.Json]:
         """The roster, seats that are no older than it, and the condition that it is still the same."""

@@ -35,9 +35,9 @@ class Outvoted:
 
 
 def plan_founding(
-    names: list[str], disks: Mapping[str, DiskReport], releases: Mapping[str, tuple[int, int]]
+    names: list[str], disks: Mapping[str, DiskReport], handicaps: Mapping[str, tuple[int, ...]]
 ) -> Found | Outvoted | Wait:
-    """Who starts the next generation, given the disks of the members that have stopped, and the releases of their etcd.
+    """Who starts the next generation, given the disks of the members that have stopped, and their `handicaps`.
 
     An old disk looks intact, so all voters of the newest copy must be heard. A later write would be on two of their
     disks, of which at most one is old, blank or damaged. The same holds for a later generation, because only they are
@@ -73,9 +73,25 @@ def plan_founding(
             f"good, create {ACCEPT_LOSS_FILE!r} in the data_dir of a running ledger node."
         )
     invited = sorted(disks) if is_loss or silent else voters
-    # A cluster takes on its founder's release, and then lets no older etcd in.
-    founder = min(invited, key=lambda name: (bool(disks[name].obstacle), releases.get(name, ()), newest_first(name)))
+    founder = min(invited, key=lambda name: (bool(disks[name].obstacle), handicaps.get(name, ()), newest_first(name)))
     return Found(founder, source, invited)
+
+
+def handicaps(statuses: Mapping[str, Status]) -> dict[str, tuple[int, ...]]:
+    """Why others might be unable to join a member's cluster. The one with the least founds it.
+
+    They join only one that is where their configuration says. And a cluster takes on its founder's release, and then
+    lets no older etcd in.
+    """
+    lists = [status.members for status in statuses.values()]
+    return {
+        name: (
+            sum(each != status.members for each in lists),
+            sum(each.get(name) != status.members.get(name) for each in lists),
+            *status.etcd_version[:2],
+        )
+        for name, status in statuses.items()
+    }
 
 
 def _began_elsewhere(newest: DiskReport, names: list[str], disks: Mapping[str, DiskReport]) -> bool:
@@ -203,12 +219,12 @@ def away_s(
 
     A member that another still hears is sound, and only a link is broken. One that hears no majority judges nobody.
     """
-    others = {seat.id: owner for seat in seats if (owner := owners[seat.peer_url]) != name}
-    voters = {owners[seat.peer_url] for seat in seats if seat.votes}
-    if 2 * len(voters & {name, *peers}) <= len(voters):
+    voters = [owners.get(seat.peer_url) for seat in seats if seat.votes]
+    if 2 * sum(voter == name or voter in peers for voter in voters) <= len(voters):
         return {}
-    heard = {pair for each, peer in peers.items() for pair in [(each, peer.seat_id), *peer.hears.items()]}
-    return {s: before_s.get(s, -passed_s) + passed_s for s, owner in others.items() if (owner, s) not in heard}
+    heard = {seat_id for peer in peers.values() for seat_id in [peer.seat_id, *peer.hears.values()]}
+    away = [seat.id for seat in seats if owners.get(seat.peer_url) != name and seat.id not in heard]
+    return {seat_id: before_s.get(seat_id, -passed_s) + passed_s for seat_id in away}
 
 
 def may_open(cluster: str, seats: list[Seat], followers: set[str], peers: Mapping[str, Status]) -> bool:

@@ -38,7 +38,7 @@ _ALARMS = {
 _WARNINGS = {
     "ledger_down": (
         "The ledger lacks {member}.",
-        "Start {them} again. A member that runs says in its log why it does not serve.",
+        "Start {them} again. A member that runs says in its log why it does not serve, or whom it cannot reach.",
     ),
     "store_down": ("Nothing is heard from {store}.", "Start {them} again, or drain {them} if gone for good."),
     "store_trouble": ("A store runs, but fails at its work. {names}", "Check its disk, and its way to the ledger."),

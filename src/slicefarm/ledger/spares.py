@@ -1,0 +1,20 @@
+"""Which of the ledger's members count, for `health` and `ready` alike. No I/O."""
+
+from collections.abc import Mapping
+
+from slicefarm.ledger.protocol import Status
+
+
+def fit_members(statuses: Mapping[str, Status], uses_etcd: bool) -> list[str]:
+    """Members that serve and vote, have just committed, and all reach each other. Any majority of them could go on."""
+    serving = {name: each for name, each in statuses.items() if each.serving and (each.seats or not uses_etcd)}
+    if not (fit := {name: each for name, each in serving.items() if each.commits}):
+        return sorted(serving)  # Without a majority nobody commits, and the ones to name are those that are down.
+
+    def cuts(name: str) -> int:
+        pairs = [(fit[name], fit[other]) for other in fit if other != name]
+        return sum(one.seat_id not in other.reaches or other.seat_id not in one.reaches for one, other in pairs)
+
+    while cuts(worst := max(sorted(fit, reverse=True), key=cuts)):
+        del fit[worst]
+    return sorted(fit)

@@ -1,0 +1,79 @@
+"""A member with another configuration counts as one member down, and one that cannot do its job is no spare."""
+
+import asyncio
+
+import msgspec
+import pytest
+
+from slicefarm.ledger.protocol import Seat, Status
+from slicefarm.ledger.spares import fit_members
+from slicefarm.local.ports import Ports
+from tests.ledger.rig import ALL, TIMEOUT_S, everything, running_rig, write_records
+
+
+@pytest.mark.parametrize("restarted", [(0,), ALL], ids=["while the others serve", "at a start of all"])
+async def test_a_member_on_another_peer_port_says_so_and_the_others_serve(etcd, restarted):
+    async with etcd.caller() as ledger:
+        records = await write_records(ledger, "before", 3)
+        etcd.kill(*restarted)
+        with Ports() as ports:
+            first, *others = etcd.config.ledgers
+            etcd.misconfigure(0, [msgspec.structs.replace(first, peer_port=ports.claim_any()), *others])
+            etcd.start(*restarted)
+            await etcd.says(0, "configuration lists no ledger at")
+            assert records | await write_records(ledger, "after", 3) == await everything(ledger)
+    assert not any("Traceback" in etcd.log(member) for member in ALL)
+
+
+async def test_one_of_five_that_still_lists_three_founds_nothing(tmp_path):
+    with running_rig(tmp_path, 5, start=False) as rig:
+        rig.misconfigure(0, rig.config.ledgers[:3])
+        rig.start(*rig.members[1:])
+        await rig.until(1, lambda status: status.disk)
+        await rig.until(2, lambda status: status.disk)
+        rig.start(0)
+        await rig.serving(1, 2, 3, 4)
+        async with rig.caller() as ledger:
+            assert await write_records(ledger, "k", 3) == await everything(ledger)
+        assert "Founding" not in rig.log(0)
+
+
+async def test_a_member_that_takes_itself_for_the_only_ledger_is_passed_over(etcd):
+    async with etcd.caller() as ledger:
+        records = await write_records(ledger, "k", 3)
+    etcd.kill(0)
+    etcd.misconfigure(0, etcd.config.ledgers[:1])
+    etcd.start(0)
+    await etcd.serving(0)
+    async with etcd.caller("without a mark") as ledger:
+        assert await everything(ledger) == records
+
+
+async def test_a_member_whose_etcd_is_stopped_no_longer_counts_and_then_counts_again(etcd):
+    async def fit_become(*members):
+        async with asyncio.timeout(TIMEOUT_S):
+            while fit_members({each: await etcd.status(each) for each in ALL}, True) != list(members):
+                await asyncio.sleep(0.05)
+
+    await fit_become(*ALL)
+    etcd.children(2)[0].suspend()
+    await etcd.until(2, lambda status: not status.commits)
+    await fit_become(0, 1)
+    await fit_become(*ALL)
+
+
+def fit(names, cut=(), stuck=""):
+    def status(name):
+        reaches = [ord(other) for other in names if name + other not in cut]
+        seats = [Seat(ord(name), "", votes=True)]
+        return Status(serving=True, commits=name not in stuck, reaches=reaches, seat_id=ord(name), seats=seats)
+
+    return "".join(fit_members({name: status(name) for name in names}, True))
+
+
+def test_only_members_that_commit_and_all_reach_each_other_count():
+    assert fit("abc") == "abc"
+    assert fit("abc", stuck="b") == "ac"
+    assert fit("abc", cut=["bc"]) == fit("abc", cut=["cb"]) == "ab"
+    assert fit("abcde", cut=["ab", "ac", "ad"]) == "bcde"
+    assert fit("a", stuck="a") == "a"

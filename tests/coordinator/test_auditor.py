@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 
 import pytest
 
@@ -8,7 +9,7 @@ from slicefarm.coordinator.auditor import Auditor
 from slicefarm.coordinator.core.upkeep.audits import Outcome
 from slicefarm.coordinator.history import History
 from slicefarm.coordinator.reconciler import Reconciler
-from slicefarm.model.errors import unavailable
+from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.records import blob_name
 from slicefarm.store.disk import Disk
 from tests.coordinator.memory_ledger import MemoryLedger
@@ -24,6 +25,9 @@ class SettledTerm:
 
     async def scan(self, name):
         return self.farm.catalog.in_memory(self.farm.catalog.header(name).id)
+
+    def running_tier(self):
+        return list(self.farm.fleet.stores)
 
     def act(self):
         pass
@@ -52,7 +56,10 @@ class StoresThatCannotDrop(Stores):
     async def drop(self, store, request):
         raise unavailable("Read-only file system")
 
-    async def copy(self, store, request, size_bytes):
+    async def put_copy(self, store, scan_id, batch):
+        self.blobs[store].update(batch.blobs)
+
+    async def copy(self, store, request):
         self.blobs[request.to].add(request.blob)
         self.copied.set()
 
@@ -147,17 +154,18 @@ async def test_a_deleted_scan_is_found_in_an_archive_that_was_unmounted_at_the_t
     stage = Stage(archive_dir="/archive")
     stage.farm.scan_deleted(scan := stage.accept("g/a", settings()))
     term, stores, audits = SettledTerm(stage.farm), StoresThatCannotDrop(stage.config, {}), stage.farm.audits
-    answers = [unavailable("The archive is not mounted."), [scan.id]]
+    answers = [unavailable("The archive is not mounted."), [scan.id], []]
 
     async def list_archive(_):
         if isinstance(answer := answers.pop(0), Exception):
             raise answer
         return answer
 
-    async def is_audited_after(thorough):
+    async def is_audited_after_a_search():
         while scan_id := audits.begin_next(0):
             audits.finished(scan_id, Outcome(), 0)
-        await reconciler._reconcile(thorough)
+        with contextlib.suppress(Problem):
+            await reconciler._search_archive()
         return audits.is_pending(scan.id)
 
     async def named(scan_ids):
@@ -165,4 +173,4 @@ async def test_a_deleted_scan_is_found_in_an_archive_that_was_unmounted_at_the_t
 
     stores.list_archive, term.running_tier, term.history.named = list_archive, lambda: ["s0"], named
     reconciler = Reconciler(term, stores)
-    assert [await is_audited_after(thorough) for thorough in (True, False, False)] == [False, True, False]
+    assert [await is_audited_after_a_search() for _ in range(3)] == [False, True, False]

@@ -8,6 +8,7 @@ from slicefarm.blobs.format import pack_blocks
 from slicefarm.blobs.protocol import ArchiveCheck, ArchiveRequest
 from slicefarm.model.config import LedgerNode
 from slicefarm.net.calls import call, open_session
+from slicefarm.store import archive
 from slicefarm.store.archive import ArchiveService
 from slicefarm.store.disk import Disk
 
@@ -27,3 +28,19 @@ async def test_on_a_slow_file_system_a_batch_is_cut_short_and_what_was_done_coun
         check = await call(session, str(server.make_url("/archive/identity-0/checks")), request, ArchiveCheck, 5)
         assert check.copies == dict.fromkeys(names[:2], 2)
     assert sorted(file.name for file in tmp_path.glob("archive/0a/*")) == names[:2]
+
+
+def test_a_check_of_the_manifest_removes_abandoned_drafts_and_a_live_writer_begins_again(tmp_path, monkeypatch):
+    name, service = "manifest.0.ab", ArchiveService(tmp_path, Disk(tmp_path / "store", print, print), [])
+    (folder := tmp_path / "0a").mkdir()
+    for stray in ("draft-0123456789abcdef", "draft-of-my-paper"):
+        (folder / stray).touch()
+
+    def write_during_a_check(draft, content):
+        monkeypatch.undo()
+        draft.write_bytes(content)
+        service._check(tmp_path, ArchiveRequest("0a", [name]))
+
+    monkeypatch.setattr(archive, "write_synced", write_during_a_check)
+    archive._write_whole(folder / name, pack_blocks(name, b"manifest"))
+    assert sorted(file.name for file in folder.iterdir()) == ["draft-of-my-paper", name]

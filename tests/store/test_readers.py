@@ -1,13 +1,18 @@
 """A store's reader service, on a real disk."""
 
+import asyncio
+import errno
 import io
 import shutil
+import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
 from aiohttp import web
-from aiohttp.test_utils import TestClient, TestServer
+from aiohttp.test_utils import TestClient, TestServer, make_mocked_request
 
 from checker.lab.copies import StoredCopy
 from slicefarm.blobs.format import pack_blocks
@@ -17,6 +22,7 @@ from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
 from slicefarm.model.credentials import Credentials
 from slicefarm.store.archive_source import ArchiveSource
 from slicefarm.store.disk import Disk
+from slicefarm.store.pack import Extent
 from slicefarm.store.readers import Previews, ReaderService
 
 SCAN, BLOB = "ab", "slices.0.cd"
@@ -99,3 +105,36 @@ def test_pictures_go_once_their_scan_has_ended_and_nobody_looks():
     now_s = 40.0
     pictures.expire(lambda scan: scan == "active")
     assert [scan for scan in scans if pictures.get(scan, "a")] == ["active", "watched"]
+
+
+@pytest.mark.parametrize("cancellations", [1, 3])
+async def test_a_reader_who_leaves_closes_no_descriptor_under_a_thread(disk, monkeypatch, cancellations):
+    reading, left, outcomes, read_at = threading.Event(), threading.Event(), [], Extent.read_at
+
+    def slowly(extent, *where, **how):
+        reading.set()
+        left.wait(10)
+        outcomes.append(Path(f"/proc/self/fd/{extent.descriptor}").resolve().name)
+        return read_at(extent, *where, **how)
+
+    monkeypatch.setattr(Extent, "read_at", slowly)
+    link = Link(SCAN, BLOB, ["here"], {}, packed_with=[]).path(Credentials(CONFIG.secret).links).split("/")[2]
+    with ThreadPoolExecutor(1) as pool:
+        request = make_mocked_request("GET", "/", match_info={"link": link})
+        handler = asyncio.create_task(ReaderService(CONFIG, disk, Previews(), pool)._get(request))
+        await asyncio.to_thread(reading.wait, 10)
+        for _ in range(cancellations):
+            handler.cancel()
+            await asyncio.sleep(0.01)
+        left.set()
+        await asyncio.wait([handler])
+    assert handler.cancelled() and set(outcomes) == {"pack"}
+
+
+async def test_a_failure_of_the_readers_connection_is_no_damage(disk, monkeypatch):
+    monkeypatch.setattr(web.StreamResponse, "prepare", AsyncMock(side_effect=OSError(errno.EIO, "On the wire")))
+    link = Link(SCAN, BLOB, ["here"], {}).path(Credentials(CONFIG.secret).links).split("/")[2]
+    with ThreadPoolExecutor(1) as pool, pytest.raises(OSError, match="On the wire"):
+        request = make_mocked_request("GET", "/", match_info={"link": link})
+        await ReaderService(CONFIG, disk, Previews(), pool)._get(request)
+    assert disk.listing(SCAN).sound == {BLOB}

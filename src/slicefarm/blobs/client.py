@@ -27,6 +27,7 @@ from slicefarm.blobs.protocol import (
     split_bands,
 )
 from slicefarm.model.config import ClusterConfig, Placement
+from slicefarm.model.errors import unavailable
 from slicefarm.model.messages import Probe, Probed
 from slicefarm.net.calls import pool_of
 from slicefarm.net.complaints import Complaints
@@ -37,7 +38,7 @@ log = logging.getLogger(__name__)
 
 _TIMEOUT_S = 5.0
 _PROBE_GRACE_S = 2.0
-_ARCHIVE_TIMEOUT_S = 30.0
+_ARCHIVE_TIMEOUT_S = _LONG_LIST_TIMEOUT_S = 30.0
 _SLOWEST_BYTES_PER_S = 20e3
 """Hedging deals with slow peers. Timeouts only end requests that nobody is left to hedge."""
 _GREET_EVERY_S = KEEP_IDLE_S * 2 / 3
@@ -77,15 +78,17 @@ class Stores:
                     greet_at[name] = time.monotonic() + _GREET_EVERY_S
             await asyncio.sleep(_GREET_AGAIN_S)
 
-    async def put_copy(self, store: str, scan_id: str, batch: BlobBatch) -> None:
-        await self.put(store, f"/copies/{scan_id}/{batch.label}", batch.body)
+    async def put_copy(self, store: str, scan_id: str, batch: BlobBatch, patient: bool = False) -> None:
+        """One that is `patient` gives up only on silence."""
+        answer = await self.put(store, f"/copies/{scan_id}/{batch.label}", batch.body, patient=patient)
+        _decoded(store, answer, type(None))  # Whatever else has taken the store's address has synced nothing.
 
     async def put_two_copies(
         self, store: str, scan_id: str, batch: BlobBatch, priority: Priority = Priority.BULK
     ) -> tuple[str, ...]:
         """Sends the batch once. Returns the two stores that synced all of it."""
         answer = await self.put(store, f"/pairs/{scan_id}/{batch.label}", batch.body, priority)
-        return msgspec.msgpack.decode(answer, type=tuple[str, ...])
+        return _decoded(store, answer, tuple[str, ...])
 
     async def put_preview(self, store: str, scan_id: str, name: str, blob: Bytes) -> None:
         await self.put(store, f"/previews/{scan_id}/{name}", blob)
@@ -108,7 +111,7 @@ class Stores:
         return await self._call(store, "/probes", probe, Probed, probe.seconds + _PROBE_GRACE_S)
 
     async def list_scans(self, store: str) -> list[str]:
-        return await self._call(store, "/scans", None, list[str])
+        return await self._call(store, "/scans", None, list[str], _LONG_LIST_TIMEOUT_S)
 
     async def summarise(self, store: str, scan_ids: list[str]) -> dict[str, str]:
         """For as many of the first scans as it has time for."""
@@ -121,8 +124,9 @@ class Stores:
         """Those that it reads and finds sound, among as many of the first as it has time for."""
         return await self._call(store, "/verifications", ArchiveRequest(scan_id, blobs), list[str])
 
-    async def copy(self, store: str, request: CopyRequest, size_bytes: int) -> None:
-        await self._call(store, "/transfers", request, type(None), _TIMEOUT_S + size_bytes / 2e6)
+    async def copy(self, store: str, request: CopyRequest) -> None:
+        """It gives up only on silence."""
+        await self._call(store, "/transfers", request, type(None), None)
 
     async def drop(self, store: str, request: DropRequest) -> None:
         await self._call(store, "/drops", request, type(None))
@@ -155,19 +159,30 @@ class Stores:
             store, f"/archive/{self.archive_identity}/{action}", message, answer, _ARCHIVE_TIMEOUT_S
         )
 
-    async def put(self, store: str, path: str, blob: Bytes, priority: Priority | None = None) -> Bytes:
+    async def put(
+        self, store: str, path: str, blob: Bytes, priority: Priority | None = None, patient: bool = False
+    ) -> Bytes:
         """With a `priority`, it waits for its turn at the store's gate."""
         headers = {} if priority is None else {PRIORITY_HEADER: str(priority)}
         return await pool_of(self._session).request(
-            "PUT", self._urls[store], path, blob, headers, timeout_s=_timeout_s(len(blob))
+            "PUT", self._urls[store], path, blob, headers, timeout_s=None if patient else _timeout_s(len(blob))
         )
 
-    async def _call(self, store: str, path: str, message: object, answer: type[T], timeout_s: float = _TIMEOUT_S) -> T:
-        return msgspec.msgpack.decode(await self._post(store, path, message, timeout_s), type=answer)
+    async def _call(
+        self, store: str, path: str, message: object, answer: type[T], timeout_s: float | None = _TIMEOUT_S
+    ) -> T:
+        return _decoded(store, await self._post(store, path, message, timeout_s), answer)
 
-    async def _post(self, store: str, path: str, message: object, timeout_s: float) -> Bytes:
+    async def _post(self, store: str, path: str, message: object, timeout_s: float | None) -> Bytes:
         body = msgspec.msgpack.encode(message)
         return await pool_of(self._session).request("POST", self._urls[store], path, body, timeout_s=timeout_s)
+
+
+def _decoded(store: str, answer: Bytes, kind: type[T]) -> T:
+    try:
+        return msgspec.msgpack.decode(answer, type=kind)
+    except msgspec.DecodeError as error:
+        raise unavailable(f"What answers at the address of {store} is no store of this version: {error}.") from error
 
 
 def _timeout_s(size_bytes: int) -> float:

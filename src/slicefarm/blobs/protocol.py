@@ -82,6 +82,10 @@ class SummaryRequest(msgspec.Struct, frozen=True):
     scan_ids: list[ScanId]
 
 
+UNREADABLE = "unreadable"
+"""The summary of a scan whose folder a store cannot read, and the code with which it refuses to list it."""
+
+
 class Listing(msgspec.Struct, frozen=True):
     sound: set[str]
     damaged: set[str]
@@ -101,7 +105,12 @@ class DropRequest(msgspec.Struct, frozen=True):
     ticket: str
 
 
+NO_COPY, TARGET_FAILED = "no_copy", "target_failed"
+
+
 class CopyRequest(msgspec.Struct, frozen=True):
+    """If the source lacks the blob, or the target does not take it, the 503 has one of those two codes."""
+
     scan_id: ScanId
     blob: BlobName
     to: str

@@ -7,24 +7,29 @@ A later leader's listings come after that proof, and they void this round's tick
 import asyncio
 import logging
 import math
+import random
 import time
-from collections.abc import Container, Mapping
+import traceback
+from collections.abc import Mapping
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.manifests import MANIFEST_MISSING
-from slicefarm.blobs.protocol import CopyRequest, DropRequest, Listing, summary_of
+from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, DropRequest, Listing, summary_of
 from slicefarm.coordinator.archiver import Archiver
 from slicefarm.coordinator.broadcast import Broadcast
+from slicefarm.coordinator.copier import Copier
 from slicefarm.coordinator.core.fleet import STORE_LOST_S
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.upkeep.audits import Outcome
-from slicefarm.coordinator.core.upkeep.repair import Copy, Repairs, layout_of, plan_repairs
+from slicefarm.coordinator.core.upkeep.repair import Repairs, layout_of, plan_repairs, spare_manifest
 from slicefarm.coordinator.manifests import ManifestWriter
 from slicefarm.coordinator.reconciler import Reconciler
 from slicefarm.coordinator.scrubber import Scrubber
 from slicefarm.coordinator.term import Term
+from slicefarm.coordinator.watcher import Watcher
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import MANIFEST_SLOT, Header, blob_name
 from slicefarm.net.complaints import Complaints
@@ -32,13 +37,21 @@ from slicefarm.net.loops import run_together
 
 log = logging.getLogger(__name__)
 
-_RETRY_S = 1.0
+_RETRY_S, _RETRY_AN_ERROR_S = 1.0, 10.0
 _IDLE_S = 0.1
 _SCANS_AT_ONCE = 4
-_AVOID_TARGET_S = 5.0
+_REREAD_S, _REREAD_FACTOR = 3.0, 20
+"""Damaged copies of lost data are read again with rests, since a bad sector can keep a drive busy for long."""
 _FORGIVE_S = 15.0
-_COPIES_A_ROUND = 512
 _USUAL_BLOB_BYTES = 20_000_000
+
+
+@dataclass
+class _Found:
+    kept: dict[str, set[str]] = field(default_factory=dict)
+    """If the scan is whole, what each store holds after the drops."""
+    has_manifest: bool = True
+    """On the stores, whether or not its header names that one."""
 
 
 class Auditor:
@@ -49,14 +62,15 @@ class Auditor:
         self._complaints, self._broadcast = Complaints(log), Broadcast(term.farm.fleet)
         self._archiving = asyncio.Semaphore(_SCANS_AT_ONCE // 2)
         """An archive that hangs must leave turns for repairs."""
-        self._failed_targets: dict[str, float] = {}
+        self._copier, self._watcher = Copier(stores, term.farm.counters), Watcher(term.farm, stores)
+        self._reread_at: dict[str, float] = {}
         self._failing_since: dict[str, float] = {}
 
     async def keep_auditing(self) -> None:
         while not self._farm.admitting:  # Stores are still reporting in.
             await asyncio.sleep(_IDLE_S)
         turns = (self._keep_taking_turns() for _ in range(_SCANS_AT_ONCE))
-        await run_together(self._reconciler.run(), self._scrubber.run(), *turns)
+        await run_together(self._reconciler.run(), self._watcher.run(), self._scrubber.run(), *turns)
 
     async def _keep_taking_turns(self) -> None:
         audits, fleet = self._farm.audits, self._farm.fleet
@@ -85,7 +99,10 @@ class Auditor:
         except Problem as problem:
             if problem.code != "deleted":
                 self._complaints.add("An audit failed, and will be tried again", f"{scan_id}: {problem}")
-            return Outcome(again_in_s=_RETRY_S, at_risk=None)
+            return Outcome(again_in_s=_RETRY_S if problem.status != 500 else _RETRY_AN_ERROR_S, at_risk=None)
+        except Exception:  # It would end this leader, and then each of the next.
+            self._complaints.add("An audit met an error. Please report it", f"{scan_id}: {traceback.format_exc()}")
+            return Outcome(again_in_s=_RETRY_AN_ERROR_S, at_risk=None)
         return Outcome()
 
     async def _load(self, name: str) -> Scan | None:
@@ -99,26 +116,36 @@ class Auditor:
                 raise
         header, salvage, draining = entry.header, self._term.salvage, self._farm.fleet.draining
         records, listings = await salvage.records(header, ""), await salvage.listings(header)
-        self._farm.losses.manifest_missing(name, unasked.isdisjoint(manifest.holders), records)
+        all_were_read = not unasked.intersection(manifest.holders) and await self._archived(header) is not None
+        self._farm.losses.manifest_missing(name, all_were_read, records)
         self._term.act()
         targets = [store for store in listings if self._has_room(store, _USUAL_BLOB_BYTES)]
-        copies = plan_repairs(records, listings, self._stores.nodes, targets, True, draining).copies
-        await self._copy(header.id, copies[:_COPIES_A_ROUND], _USUAL_BLOB_BYTES, streams=len(listings))
+        plan = plan_repairs(records, listings, self._stores.nodes, targets, True, draining, (), self._copier.shunned)
+        await self._copier.take_a_round(header.id, plan.copies, _USUAL_BLOB_BYTES, streams=len(listings))
         return None
 
+    async def _archived(self, header: Header) -> set[str] | None:
+        return await self._term.salvage.archived(header) if self._farm.config.archive_dir else set()
+
     async def _audit_and_move_out(self, scan: Scan) -> Outcome:
-        had_blob, kept = scan.header.manifest, dict[str, set[str]]()
-        outcome = await self._audit(scan, kept)
-        if outcome.again_in_s is None and self._farm.catalog.may_move_out(scan):
-            if had_blob:
-                return Outcome(0)  # That round drops the old one.
-            if not await self._move_out(scan.name):
-                return Outcome(_RETRY_S)
-            if kept and (manifest := scan.header.manifest):
-                for store in manifest.holders:
-                    kept.setdefault(store, set()).add(blob_name(MANIFEST_SLOT, manifest.digest))
-                self._farm.catalog.change_header(scan, layout=self._layout(kept, ended=True))
+        outcome = await self._audit(scan, found := _Found())
+        if outcome.again_in_s is not None or not self._farm.catalog.may_move_out(scan) or not scan.header.on_stores:
+            await self._keep_a_spare(scan, found)
+            return outcome
+        if not await self._move_out(scan.name):
+            return Outcome(_RETRY_S)
+        if found.has_manifest:
+            return Outcome(0)  # That round drops the earlier one.
+        if found.kept and (manifest := scan.header.manifest):
+            for store in manifest.holders:
+                found.kept.setdefault(store, set()).add(blob_name(MANIFEST_SLOT, manifest.digest))
+            self._farm.catalog.change_header(scan, layout=self._layout(found.kept, ended=True))
         return outcome
+
+    async def _keep_a_spare(self, scan: Scan, found: _Found) -> None:
+        if not found.has_manifest:
+            with self._complaints.noting("A scan has its manifest only in the ledger for now"):
+                await self._manifests.write_spare(scan)
 
     async def _move_out(self, name: str) -> bool:
         with self._complaints.noting("A manifest stays in the ledger for now"):
@@ -132,8 +159,12 @@ class Auditor:
     async def _delete(self, header: Header) -> Outcome:
         self._archiver.forget(header)
         all_erased = await self._erase(header)
-        if header.archive and self._farm.config.archive_dir:
-            await self._stores.erase_from_archive(self._term.running_tier()[0], header.id)
+        if self._farm.config.archive_dir and (header.archive or header.id in self._reconciler.left_in_archive):
+            if self._archiving.locked():
+                return Outcome(_RETRY_S)
+            async with self._archiving:
+                await self._stores.erase_from_archive(self._term.running_tier()[0], header.id)
+            self._reconciler.left_in_archive.discard(header.id)
         return Outcome(None if all_erased else _RETRY_S)
 
     async def _free_stores(self, name: str, header: Header) -> Outcome:
@@ -149,28 +180,50 @@ class Auditor:
             if not header.manifest and not await self._move_out(name):
                 return Outcome(_RETRY_S)
             if just_checked:
+                if not header.manifest:  # A re-run may be keeping its values in the ledger.
+                    await self._keep_a_spare(await self._term.scan(name), _Found(has_manifest=False))
                 return Outcome(None if await self._erase(header) else _RETRY_S)
-            listings, all_listed = await self._list(header.id)
+            listings, silent = await self._broadcast.list_scan(self._stores, header.id)
             held = {store: sorted(listing.sound | listing.damaged) for store, listing in listings.items()}
             if any(held.values()) and not await self._scrubber.vouches_for(name, list(set().union(*held.values()))):
                 return Outcome(_RETRY_S)
         await self._term.settle()
-        return Outcome(None if await self._drop(header.id, held, listings) and all_listed else _RETRY_S)
-
-    async def _list(self, scan_id: str) -> tuple[dict[str, Listing], bool]:
-        return await self._broadcast.ask("list a scan", lambda store: self._stores.list_blobs(store, scan_id))
+        return Outcome(None if await self._drop(header.id, held, listings) and not silent else _RETRY_S)
 
     async def _unproven(
         self, scan_id: str, blobs: set[str], listings: Mapping[str, Listing], repairs: Repairs
     ) -> set[str]:
         """A listing knows only of damage that was noticed. So the copies that stay are read first."""
         staying = {s: (listed.sound & blobs).difference(repairs.drops.get(s, ())) for s, listed in listings.items()}
+        sound = await self._read(scan_id, {store: sorted(held) for store, held in staying.items()})
+        return set[str]().union(*(held.difference(sound.get(store, ())) for store, held in staying.items()))
+
+    async def _read(self, scan_id: str, blobs: Mapping[str, list[str]]) -> dict[str, list[str]]:
+        """By store, those that its medium has sound, among as many of the first as it had time for."""
 
         async def read(store: str) -> list[str]:
-            return await self._stores.verify(store, scan_id, sorted(staying[store])) if staying.get(store) else []
+            return await self._stores.verify(store, scan_id, blobs[store]) if blobs.get(store) else []
 
-        sound, _ = await self._broadcast.ask("read the copies that stay", read)
-        return set[str]().union(*(held.difference(sound.get(store, ())) for store, held in staying.items()))
+        return (await self._broadcast.ask("read its copies", read))[0]
+
+    async def _were_sound_after_all(self, scan: Scan, blobs: set[str], listings: Mapping[str, Listing]) -> bool:
+        """Of those that are listed as damaged. The error may have passed, or the folder been restored since."""
+        began, doubted = time.monotonic(), {store: list(listed.damaged & blobs) for store, listed in listings.items()}
+        self._reread_at = {scan_id: at for scan_id, at in self._reread_at.items() if began < at}
+        if not any(doubted.values()) or scan.id in self._reread_at:
+            return False
+        sound = await self._read(scan.id, {store: random.sample(each, len(each)) for store, each in doubted.items()})
+        if not (has_found_some := any(sound.values())):
+            self._reread_at[scan.id] = began + max(_REREAD_S, _REREAD_FACTOR * (time.monotonic() - began))
+        return has_found_some
+
+    def _adopt_from_archive(self, scan: Scan) -> None:
+        """It was archived after the ledger's backup was taken. No store's copy goes before the archive is read."""
+        self._archiver.forget(scan.header)
+        self._farm.restoring.stop(scan.id)
+        self._farm.scan_archived(scan)
+        self._scrubber.suspect(scan.name)
+        self._term.act()
 
     async def _drop(self, scan_id: str, drops: Mapping[str, list[str]], listings: Mapping[str, Listing]) -> bool:
         async def drop(store: str) -> None:
@@ -185,68 +238,85 @@ class Auditor:
         await self._term.settle()  # Or a deletion under the next leader would not know to clear the archive.
         audited = None
         if self._farm.audits.is_repair(scan.id) or not scan.compacted:
-            audited = await self._audit(scan)
+            audited = await self._audit(scan, found := _Found())
+            await self._keep_a_spare(scan, found)
+            if not scan.header.on_stores:
+                return audited
         at_risk = audited.at_risk if audited else False
         if self._archiving.locked():
             return Outcome(_RETRY_S, at_risk)
         async with self._archiving:
             if scan.compacted and await self._archiver.take_a_round(scan):
                 return Outcome(0, at_risk)
-        audited = audited or await self._audit(scan)  # Its slices may still have to move to the tier.
+        if not audited:
+            audited = await self._audit(scan, found := _Found())  # Its slices may still have to move to the tier.
+            await self._keep_a_spare(scan, found)
         return Outcome(0 if audited.again_in_s == 0 else _RETRY_S, audited.at_risk)
 
-    async def _audit(self, scan: Scan, kept: dict[str, set[str]] | None = None) -> Outcome:
-        """If the scan is whole, `kept` is filled with what each store holds after the drops."""
-        began, kept = scan.header, {} if kept is None else kept
+    async def _audit(self, scan: Scan, found: _Found) -> Outcome:
+        began = scan.header
         if began.ended and not scan.compacted:
             await self._term.settle()  # After that no store can add a frame.
         await self._term.look_for_frames(scan)
         records = scan.blobs
-        listings, all_listed = await self._list(scan.id)
+        listings, silent = await self._broadcast.list_scan(self._stores, scan.id)
+        is_named = MANIFEST_SLOT in records
+        if began.ended and not is_named and (spare := spare_manifest(listings)):
+            records[MANIFEST_SLOT] = spare
         fleet, blob_bytes, nodes = self._farm.fleet, scan.blob_bytes, self._stores.nodes
         running = not began.ended or self._farm.catalog.users_of(scan)
         # Old scans leave the room that running ones were promised.
         needed_bytes = blob_bytes + (0 if running else self._promised_bytes() / max(1, len(listings)))
         targets = [store for store in listings if self._has_room(store, needed_bytes)]
-        awaited = set() if running else self._awaited(listings)
+        awaited = set() if running else self._awaited(silent)
+        draining, shunned = set(fleet.draining), self._copier.shunned
         repairs = await asyncio.to_thread(
-            plan_repairs, records, listings, nodes, targets, began.ended, set(fleet.draining), awaited
+            plan_repairs, records, listings, nodes, targets, began.ended, draining, awaited, shunned
         )
+        absent = {blob_name(slot, records[slot].digest) for slot in (*repairs.lost, *repairs.unreachable)}
+        if await self._were_sound_after_all(scan, absent, listings):
+            return Outcome(again_in_s=0, at_risk=None)
         repairs.put_off(await self._unproven(scan.id, repairs.relied_on(records), listings, repairs))
-        source, lender = await self._term.sources_of(scan) if repairs.lost else (scan, None)
+        lost, unreachable = ([s for s in slots if s != MANIFEST_SLOT] for slots in (repairs.lost, repairs.unreachable))
+        archived = await self._archived(began) if lost and began.ended else set()
+        source, lender = await self._term.sources_of(scan) if lost else (scan, None)
         if self._farm.catalog.in_memory(scan.id) is not scan:
             return Outcome(again_in_s=0, at_risk=None)  # Deleted meanwhile.
+        if archived and ARCHIVE_DESCRIPTION in archived and archived & absent:
+            self._adopt_from_archive(scan)
+            return Outcome(again_in_s=0)
+        if archived is None and scan.name not in self._farm.losses.lost and any(map(_is_a_frame, lost)):
+            lost, unreachable = [], unreachable + lost  # The archive may have them.
 
-        lost, unreachable = ([s for s in slots if s != MANIFEST_SLOT] for slots in (repairs.lost, repairs.unreachable))
-        manifest_too = (
-            bool(repairs.holders.pop(MANIFEST_SLOT, None)) or MANIFEST_SLOT in repairs.lost + repairs.unreachable
-        )
+        is_absent = MANIFEST_SLOT in repairs.lost + repairs.unreachable
+        found.has_manifest = MANIFEST_SLOT in records and not is_absent
+        manifest_too = (bool(repairs.holders.pop(MANIFEST_SLOT, None)) or is_absent) and is_named
         moved = {slot: replace(records[slot], holders=holders) for slot, holders in repairs.holders.items()}
-        self._farm.copies_moved(scan, moved, manifest_too, awaits_a_store=bool(repairs.waiting))
+        self._farm.copies_moved(scan, moved, manifest_too, awaits_a_store=bool(repairs.waiting and awaited - silent))
         if began.ended:
             self._farm.catalog.compact(scan)
         else:
             self._farm.catalog.save_records(scan, repairs.holders)
         if repairs.whole:
-            kept |= {store: listed.sound.difference(repairs.drops.get(store, ())) for store, listed in listings.items()}
-        self._note_layout(scan, began, repairs, kept)
+            found.kept = {s: listed.sound.difference(repairs.drops.get(s, ())) for s, listed in listings.items()}
+        self._note_layout(scan, began, repairs, found.kept)
         recomputing = self._farm.restoring.audited(scan, source, lost, unreachable, lender)
         self._term.act()
         if repairs.copies or any(repairs.drops.values()):
             await self._term.settle()
         all_dropped = await self._drop(scan.id, repairs.drops, listings) and not repairs.unproven
-        copied = await self._copy(scan.id, repairs.copies[:_COPIES_A_ROUND], blob_bytes, streams=len(listings))
+        copied = await self._copier.take_a_round(scan.id, repairs.copies, blob_bytes, streams=len(listings))
 
         if repairs.short:
             self._complaints.add("No running store has room for a second copy", f"{repairs.short} in {scan.name!r}")
-        unfinished = repairs.copies or repairs.short or recomputing or not (all_listed and all_dropped)
-        at_risk = repairs.at_risk or recomputing or not all_listed
+        unfinished = repairs.copies or repairs.short or recomputing or silent or not all_dropped
+        at_risk = repairs.at_risk or recomputing or bool(silent)
         return Outcome(0 if copied else _RETRY_S if unfinished else None, at_risk)
 
-    def _awaited(self, listed: Container[str]) -> set[str]:
+    def _awaited(self, silent: set[str]) -> set[str]:
         """A store that has just stopped still counts as up. One that keeps reporting but cannot list gets no grace."""
         fleet, since = self._farm.fleet, self._failing_since
-        failing = [name for name in fleet.stores if name not in listed and fleet.is_up(name)]
+        failing = list(filter(fleet.is_up, silent))
         for name in failing:
             if fleet.now_s - since.get(name, -math.inf) > _FORGIVE_S:
                 since[name] = fleet.now_s
@@ -265,25 +335,6 @@ class Auditor:
     def _layout(self, kept: dict[str, set[str]], ended: bool) -> str:
         return layout_of({store: summary_of(blobs) for store, blobs in kept.items()}, self._stores.nodes, ended)
 
-    async def _copy(self, scan_id: str, copies: list[Copy], blob_bytes: int, streams: int) -> int:
-        waiting, copied, failed = iter(copies), 0, set[str]()
-
-        async def stream() -> None:
-            nonlocal copied
-            for copy in waiting:
-                if failed.isdisjoint([copy.source, copy.target]):
-                    try:
-                        await self._stores.copy(copy.source, CopyRequest(scan_id, copy.blob, copy.target), blob_bytes)
-                        copied += 1
-                    except Problem as problem:
-                        self._complaints.add(f"Cannot copy from {copy.source} to {copy.target}", problem)
-                        failed.add(copy.target)
-
-        await asyncio.gather(*(stream() for _ in range(streams)))
-        self._failed_targets |= dict.fromkeys(failed, time.monotonic() + _AVOID_TARGET_S)
-        self._farm.counters["repair_copies"] += copied
-        return copied
-
     def _promised_bytes(self) -> float:
         """For both copies of all that running scans have still to save."""
         return 2 * sum(
@@ -293,4 +344,8 @@ class Auditor:
 
     def _has_room(self, store: str, size_bytes: float) -> bool:
         report = self._farm.fleet.stores[store].report
-        return bool(report and report.free_bytes > size_bytes) and self._failed_targets.get(store, 0) < time.monotonic()
+        return bool(report and report.free_bytes > size_bytes)
+
+
+def _is_a_frame(slot: str) -> bool:
+    return not slot.startswith("slices/")

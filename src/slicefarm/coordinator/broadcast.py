@@ -2,10 +2,13 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Container, Coroutine
 from typing import Any, TypeVar
 
+from slicefarm.blobs.client import Stores
+from slicefarm.blobs.protocol import UNREADABLE, Listing
 from slicefarm.coordinator.core.fleet import Fleet
+from slicefarm.model.errors import Problem
 from slicefarm.net.complaints import Complaints
 
 T = TypeVar("T")
@@ -26,3 +29,20 @@ class Broadcast:
 
         await asyncio.gather(*map(ask_one, asked))
         return answers, len(answers) == len(asked)
+
+    async def list_scan(
+        self, stores: Stores, scan_id: str, but: Container[str] = ()
+    ) -> tuple[dict[str, Listing], set[str]]:
+        """The listings, and the stores that did not answer. One that cannot read the scan's folder is in neither."""
+        silent = set[str]()
+
+        async def listing(store: str) -> Listing | None:
+            try:
+                return None if store in but else await stores.list_blobs(store, scan_id)
+            except Problem as problem:
+                if problem.code != UNREADABLE:
+                    silent.add(store)
+                raise
+
+        answers, _ = await self.ask("list a scan", listing)
+        return {store: answer for store, answer in answers.items() if answer}, silent

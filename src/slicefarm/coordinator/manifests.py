@@ -36,6 +36,11 @@ class ManifestWriter:
         catalog.moved_out(scan, manifest)
         await self._term.settle()
 
+    async def write_spare(self, scan: Scan) -> None:
+        """For backups, while its values stay in the ledger. No header names it."""
+        if scan.compacted and not scan.header.manifest and scan.header.phase != "deleted":
+            await (self._write_to_stores(scan) if scan.header.on_stores else self._write_to_archive(scan))
+
     async def _write_to_stores(self, scan: Scan) -> Record:
         # An earlier leader may still be dropping the blob that it wrote for these values. So no name is used twice.
         digest, batch = pack_manifest(compacted_values(scan) | {"salt": secrets.token_bytes(8)})

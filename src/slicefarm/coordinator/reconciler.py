@@ -3,7 +3,7 @@
 A scan's header has a digest of what each store held when an audit last found it whole. A reconciliation asks the
 stores for a summary of each scan, and queues only those that no longer match. That is cheap enough to do every few
 seconds, so copies that vanish are missed even if nobody reads them. It also finds the scans that are due for the
-archive.
+archive, and what deleted and archived ones have left behind. The watcher does the same for running scans.
 """
 
 import asyncio
@@ -12,6 +12,7 @@ import math
 import time
 
 from slicefarm.blobs.client import Stores
+from slicefarm.blobs.protocol import UNREADABLE
 from slicefarm.coordinator.broadcast import Broadcast
 from slicefarm.coordinator.core.fleet import STORE_LOST_S
 from slicefarm.coordinator.core.upkeep.repair import layout_of
@@ -23,8 +24,8 @@ from slicefarm.net.loops import run_together
 
 log = logging.getLogger(__name__)
 
-_THOROUGH_EVERY_S = 6 * 3600.0
-_LEAST_REST_S, _REST_FACTOR = 1.0, 50
+_LEAST_REST_S, _LONGEST_REST_S, _REST_FACTOR = 1.0, 6 * 3600.0, 50
+_LEFTOVERS_EVERY_S = 15.0
 _SCANS_A_PAGE = 250
 _IDLE_S = 0.1
 _LOOK_AT_DRAINS_S = 1.0
@@ -34,29 +35,32 @@ class Reconciler:
     def __init__(self, term: Term, stores: Stores) -> None:
         self._term, self._farm, self._stores = term, term.farm, stores
         self._complaints, self._broadcast = Complaints(log), Broadcast(term.farm.fleet)
-        self._failed_last_time = self._archive_is_due = False
+        self._failed_last_time, self._all_told, self._leftovers_due_at = False, True, 0.0
+        self.left_in_archive: set[str] = set()
+        """The ids of deleted scans that were seen there, whatever their headers say."""
         self._excused = term.farm.fleet.excused_stores()
 
     async def run(self) -> None:
-        await run_together(self._keep_reconciling(), self._keep_draining())
+        await run_together(self._keep_reconciling(), self._keep_draining(), self._keep_searching_archive())
 
     async def _keep_reconciling(self) -> None:
         """A reconciliation is thorough after a takeover, or when a store has come, gone or used up its grace."""
-        audits, next_thorough = self._farm.audits, 0.0
+        audits = self._farm.audits
         while True:
-            began = time.monotonic()
-            if thorough := audits.reconciliation_due or began > next_thorough:
-                next_thorough = began + _THOROUGH_EVERY_S
-            audits.awaits_a_store &= not audits.reconciliation_due
-            audits.reconciling, audits.reconciliation_due = audits.reconciliation_due, False
+            began, thorough, self._all_told = time.monotonic(), audits.reconciliation_due, True
+            audits.awaits_a_store &= not thorough
+            audits.reconciling, audits.reconciliation_due = thorough, False
             try:
                 await run_together(self._reconcile(thorough), self._until_due(math.inf))
             except Problem as problem:
                 self._complaints.add("A reconciliation failed, and will be tried again", problem)
                 await asyncio.sleep(_LEAST_REST_S)
                 audits.reconciliation_due |= thorough
+                self._all_told = False
             audits.reconciling = False
-            await self._until_due(min(_THOROUGH_EVERY_S, max(_LEAST_REST_S, _REST_FACTOR * (time.monotonic() - began))))
+            # Waiting for a store that does not answer is no work to rest from.
+            longest_s = _LONGEST_REST_S if self._all_told else _LEFTOVERS_EVERY_S
+            await self._until_due(min(longest_s, max(_LEAST_REST_S, _REST_FACTOR * (time.monotonic() - began))))
 
     async def _until_due(self, at_most_s: float) -> None:
         audits, fleet, deadline = self._farm.audits, self._farm.fleet, time.monotonic() + at_most_s
@@ -64,6 +68,7 @@ class Reconciler:
             await asyncio.sleep(_IDLE_S)
             before, self._excused = self._excused, fleet.excused_stores()
             audits.reconciliation_due |= not all(map(fleet.is_up, before - self._excused))
+            audits.reconciliation_due |= audits.awaits_a_store and not self._excused
 
     async def _reconcile(self, thorough: bool) -> None:
         """Running scans go first, and then the newest."""
@@ -71,7 +76,7 @@ class Reconciler:
         if thorough:
             for scan in self._farm.catalog.active():
                 for each in (*scan.sources, scan):
-                    audits.add(each.id, repair=audits.reconciling)
+                    audits.add(each.id, repair=True)
             await self._term.settle()
         async for name, header in self._term.history.newest_first():
             if header.phase != "active":
@@ -83,14 +88,13 @@ class Reconciler:
                     await asyncio.sleep(_IDLE_S)
         if page:
             await self._compare(page)
-        if thorough:
+        if thorough or time.monotonic() > self._leftovers_due_at:
             await self._find_leftovers()
-        if self._archive_is_due:
-            await self._find_leftovers_in_archive()
 
     async def _compare(self, headers: dict[str, Header]) -> None:
         audits, scan_ids = self._farm.audits, [header.id for header in headers.values()]
         answers, all_told = await self._broadcast.ask("summarise scans", lambda s: self._stores.summarise(s, scan_ids))
+        self._all_told &= all_told
         if not all_told and not self._failed_last_time:
             # If that store has just stopped, a thorough reconciliation is about to be due.
             self._failed_last_time = True
@@ -106,13 +110,16 @@ class Reconciler:
             # The wall clock decides only when.
             is_old = time.time() - (header.accepted_at or 0) > (self._farm.config.archive_after_s or math.inf)
             if is_old and header.ended and not header.archive and not audits.reconciling:
-                with self._complaints.noting("Cannot begin to archive an old scan"):
+                with self._complaints.noting("Cannot begin to archive an old scan", Exception):
                     self._farm.archiving_requested(await self._term.scan(name))
         return None
 
     async def is_in_order(self, name: str, header: Header) -> bool:
         """Whether an audit of this ended scan would find nothing to do. Asking costs far less than the audit."""
-        if not header.layout or self._has_work(name, header) or self._farm.fleet.draining:
+        return not self._farm.fleet.draining and await self._is_whole(name, header)
+
+    async def _is_whole(self, name: str, header: Header) -> bool:
+        if not header.layout or self._has_work(name, header):
             return False
         answers, all_told = await self._broadcast.ask(
             "summarise scans", lambda s: self._stores.summarise(s, [header.id])
@@ -122,7 +129,8 @@ class Reconciler:
     def _matches(self, header: Header, answers: dict[str, dict[str, str]]) -> bool:
         """A store that ran out of time has left out the last scans, and those do not match."""
         summaries = {store: answer.get(header.id, "unknown") for store, answer in answers.items()}
-        return header.layout == layout_of(summaries, self._stores.nodes, header.ended)
+        readable = {store: summary for store, summary in summaries.items() if summary != UNREADABLE}
+        return header.layout == layout_of(readable, self._stores.nodes, header.ended)
 
     def _has_work(self, name: str, header: Header) -> bool:
         unfinished = bool(header.archive) or (header.ended and not header.manifest)
@@ -137,17 +145,24 @@ class Reconciler:
         async for _, header in history.indexed(ENDED_PREFIX):
             if not header.on_stores:
                 audits.add(header.id, routine=True)
-        audits.reconciling = False  # No copy depends on the rest, and the archive may hang.
-        self._archive_is_due = bool(self._farm.config.archive_dir)
+        self._leftovers_due_at = time.monotonic() + _LEFTOVERS_EVERY_S
 
-    async def _find_leftovers_in_archive(self) -> None:
-        """If it is not mounted just now, each later reconciliation tries again."""
-        with self._complaints.noting("Cannot look for deleted scans in the archive"):
+    async def _keep_searching_archive(self) -> None:
+        """For deleted scans. A deposed leader may write there at any time, and the archive may hang."""
+        while True:
+            began, rest_s = time.monotonic(), _LEAST_REST_S
+            with self._complaints.noting("Cannot look for deleted scans in the archive"):
+                await self._search_archive()
+                rest_s = min(_LONGEST_REST_S, max(_LEFTOVERS_EVERY_S, _REST_FACTOR * (time.monotonic() - began)))
+            await asyncio.sleep(rest_s)
+
+    async def _search_archive(self) -> None:
+        if self._farm.config.archive_dir:
             scan_ids = await self._stores.list_archive(self._term.running_tier()[0])
             for header in (await self._term.history.named(scan_ids)).values():
                 if header.phase == "deleted":
+                    self.left_in_archive.add(header.id)
                     self._farm.audits.add(header.id)
-            self._archive_is_due = False
 
     async def _keep_draining(self) -> None:
         """Queues whatever a draining store still holds, until that is nothing.
@@ -161,29 +176,37 @@ class Reconciler:
                 held = None
                 if name in self._farm.fleet.draining and self._farm.fleet.is_up(name):
                     with self._complaints.noting(f"Cannot see what {name} still holds"):
-                        held = await self._term.history.named(await self._scans_to_move(name))
+                        held = await self._scans_to_move(name)
                 unsettled = {scan: h for scan, h in moving.get(name, {}).items() if audits.is_pending(h.id)}
                 remaining = unsettled | (held or {})
                 store.scans_to_move = None if held is None else sorted(remaining)
-                moving[name] = {scan: header for scan, header in remaining.items() if not header.archive}
+                moving[name] = {
+                    scan: header for scan, header in remaining.items() if header.on_stores and not header.archive
+                }
                 for header in (held or {}).values():
                     audits.add(header.id, routine=True)
             await asyncio.sleep(_LOOK_AT_DRAINS_S)
 
-    async def _scans_to_move(self, store: str) -> set[str]:
+    async def _scans_to_move(self, store: str) -> dict[str, Header]:
         """A pack with nothing but bytes that no line describes has no copy to move. It stays until its scan is erased.
 
         Telling them apart costs the store a read of each index, so that stops at the first page with a copy.
+        A folder that cannot be read counts until its scan is whole without it.
         """
-        scan_ids, empty = await self._stores.list_scans(store), set[str]()
+        scan_ids, summaries = await self._stores.list_scans(store), dict[str, str]()
         for start in range(0, len(scan_ids), _SCANS_A_PAGE):
-            summaries = await self._stores.summarise(store, scan_ids[start : start + _SCANS_A_PAGE])
-            empty.update(scan_id for scan_id, summary in summaries.items() if not summary)
-            if any(summaries.values()):
+            summaries |= await self._stores.summarise(store, scan_ids[start : start + _SCANS_A_PAGE])
+            if set(summaries.values()) - {"", UNREADABLE}:
                 break
-        return set(scan_ids) - empty
+        held = await self._term.history.named(each for each in scan_ids if summaries.get(each) != "")
+        return {
+            name: header
+            for name, header in held.items()
+            if summaries.get(header.id) != UNREADABLE or (header.on_stores and not await self._is_whole(name, header))
+        }
 
     async def _held(self) -> dict[str, Header]:
         """The scans that any store has files of, by name."""
-        answers, _ = await self._broadcast.ask("list its scans", self._stores.list_scans)
+        answers, all_told = await self._broadcast.ask("list its scans", self._stores.list_scans)
+        self._all_told &= all_told
         return await self._term.history.named(set[str]().union(*answers.values()))

@@ -4,7 +4,9 @@ An ended scan's digests never change, so any earlier manifest of it will do, suc
 its recipe is lost, but each blob's name still tells its slot and its digest, and the header can prove those names.
 """
 
+import asyncio
 import contextlib
+import random
 import time
 from collections import defaultdict
 
@@ -17,11 +19,13 @@ from slicefarm.model.errors import Problem
 from slicefarm.model.records import MANIFEST_SLOT, Header, Record, blob_slot, contents_of
 
 _FRESH_S = 1.0
+_ARCHIVE_TIMEOUT_S, _ARCHIVE_REST_S = 4.0, 5.0
 
 
 class Salvage:
     def __init__(self, fleet: Fleet, stores: Stores) -> None:
-        self._stores, self._broadcast = stores, Broadcast(fleet)
+        self._fleet, self._stores, self._broadcast = fleet, stores, Broadcast(fleet)
+        self._ask_archive_at = 0.0
         self._latest: dict[str, tuple[float, dict[str, Listing]]] = {}
 
     async def listings(self, header: Header) -> dict[str, Listing]:
@@ -29,16 +33,43 @@ class Salvage:
         self._latest = {each: kept for each, kept in self._latest.items() if time.monotonic() < kept[0]}
         if kept := self._latest.get(header.id):
             return kept[1]
-        listings, _ = await self._broadcast.ask("list a scan", lambda store: self._stores.list_blobs(store, header.id))
+        listings, _ = await self._broadcast.list_scan(self._stores, header.id)
         self._latest[header.id] = time.monotonic() + _FRESH_S, listings
         return listings
 
+    async def archived(self, header: Header) -> set[str] | None:
+        """Its files there, whatever its header says, which may be from a backup. None if the archive cannot be read."""
+        if time.monotonic() < self._ask_archive_at:
+            return None
+        try:
+            async with asyncio.timeout(_ARCHIVE_TIMEOUT_S):
+                for store in self._tier():
+                    try:
+                        return await self._stores.list_archived_blobs(store, header.id)
+                    except Problem as problem:
+                        if problem.status == 404:  # The cluster has no archive.
+                            return set()
+        except TimeoutError:
+            self._ask_archive_at = time.monotonic() + _ARCHIVE_REST_S
+        return None
+
     async def other_manifest(self, header: Header) -> dict[str, bytes] | None:
         for store, listing in (await self.listings(header)).items():
-            for blob in (blob for blob in listing.sound if blob_slot(blob) == MANIFEST_SLOT):
-                with contextlib.suppress(Problem):
-                    return await ManifestReader(self._stores).read(header.id, _record(blob, [store]), [store])
+            if values := await self._any_manifest(header, listing.sound, [store], [store]):
+                return values
+        return await self._any_manifest(header, await self.archived(header) or set(), [], self._tier())
+
+    async def _any_manifest(
+        self, header: Header, blobs: set[str], holders: list[str], readers: list[str]
+    ) -> dict[str, bytes] | None:
+        for blob in (blob for blob in blobs if blob_slot(blob) == MANIFEST_SLOT):
+            with contextlib.suppress(Problem):
+                return await ManifestReader(self._stores).read(header.id, _record(blob, holders), readers)
         return None
+
+    def _tier(self) -> list[str]:
+        names = [name for name in self._stores.in_zone("tier") if self._fleet.is_up(name)]
+        return random.sample(names, len(names))
 
     async def records(self, header: Header, reader: str) -> dict[str, Record]:
         """Of each kind whose blobs are exactly those that the header vouches for. A store may also have contested ones.

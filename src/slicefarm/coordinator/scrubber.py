@@ -42,6 +42,7 @@ class Scrubber:
 
     async def run(self) -> None:
         if not self._farm.config.archive_dir:
+            await self._report_archive_missing()
             await asyncio.Event().wait()
         await self._claim()
         await run_together(self._keep_scrubbing(), self._keep_checking_troubled())
@@ -51,6 +52,18 @@ class Scrubber:
         entry = await self._term.entry(name)
         checked = await self._try(name, blobs) and name not in self._troubled
         return bool(checked and entry and entry.header.id not in self._farm.archive_troubles)
+
+    async def _report_archive_missing(self) -> None:
+        """The ledger may know of an archive that the configuration does not name."""
+        note = "The leader's configuration has no archive_dir."
+        while self._farm.catalog.archive_identity:
+            with self._complaints.noting("Cannot list the archived scans"):
+                async for name, header in self._term.history.shuffled("list"):
+                    if header.in_archive and (entry := await self._term.entry(name)):
+                        self._farm.losses.unreadable(entry.name, False, MANIFEST_SLOT, note)
+                        self._term.act()
+                return
+            await asyncio.sleep(_RETRY_S)
 
     async def _claim(self) -> None:
         """Gives the archive its identity file, once in a cluster's life. It must hold what was archived before."""
@@ -93,9 +106,9 @@ class Scrubber:
             entry = await self._term.entry(name)
             if entry and entry.header.in_archive and await self._has_manifest(entry):
                 await self._check(entry, await self._term.scan(name), only, paced)
-        except Problem as problem:
-            if problem.code != "deleted":
-                self._complaints.add("Cannot scrub an archived scan", problem)
+        except Exception as error:  # One scan's error must not end this leader.
+            if not isinstance(error, Problem) or error.code != "deleted":
+                self._complaints.add("Cannot scrub an archived scan", error)
             return False
         finally:
             self._term.act()
@@ -126,6 +139,8 @@ class Scrubber:
         left, description = sorted(needed.intersection(only or needed)), None if only else described(scan)
         if only:
             await self._collect_from_stores(scan, left)
+        else:
+            await self._term.settle()  # A deposed leader would write the description of a scan that is deleted.
         while (left or description) and scan.header.phase != "deleted":
             check = await self._ask(entry, left[: batch_size(scan.blob_bytes)], description)
             left, description = left[len(check.copies) :], None

@@ -13,6 +13,7 @@ import contextlib
 import errno
 import logging
 import os
+import re
 import secrets
 import time
 from collections.abc import Callable, Iterator
@@ -37,14 +38,18 @@ from slicefarm.ledger.files import sync_directory, write_synced
 from slicefarm.model.config import LedgerNode
 from slicefarm.model.errors import unavailable
 from slicefarm.model.paths import exists
+from slicefarm.model.records import MANIFEST_SLOT, blob_slot
 from slicefarm.net.server import message_response, read_message
-from slicefarm.store.blob_source import BAD_MEDIA, NoCopyError
+from slicefarm.store.blob_source import NoCopyError
 from slicefarm.store.disk import Disk, remove_folder
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 _BATCH_S = 3.0
+_DRAFT = re.compile("draft-[0-9a-f]{16}")
+_BAD_MEDIA = {errno.EIO, errno.EBADMSG, errno.EUCLEAN, errno.ENODATA, errno.EILSEQ}
+"""A network file system gives other errors in passing, and a file is not replaced for those."""
 
 
 class ArchiveService:
@@ -124,10 +129,12 @@ class ArchiveService:
                     log.warning("Mending %s from its other copy.", shown, extra={"event": "archive_damaged"})
                 if rewrite(file, sound[0]):
                     copies[name], mended = 2, mended + 1
+        is_all_written = asked.description or MANIFEST_SLOT in map(blob_slot, asked.blobs)
         for folder in folders:
+            for name in filter(_DRAFT.fullmatch, _names_in(folder) if is_all_written else ()):
+                with contextlib.suppress(OSError):  # It is of a store that died while writing.
+                    (folder / name).unlink()
             if asked.description and not _read_sound(folder / ARCHIVE_DESCRIPTION, asked.description):
-                for draft in folder.glob("draft-*"):  # Of stores that died while writing.
-                    draft.unlink(missing_ok=True)
                 rewrite(folder / ARCHIVE_DESCRIPTION, asked.description)
         _sync(root, asked.scan_id)  # Also for what was there already: its writer may have died before its own sync.
         return ArchiveCheck(copies, mended, trouble)
@@ -138,11 +145,19 @@ def _holds_most(root: Path, scan_ids: list[str]) -> bool:
 
 
 def _list_scans(root: Path, _: None) -> set[str]:
-    return {folder.name for folder in (*root.iterdir(), *root.glob(f"{ARCHIVE_SECOND_COPIES}/*"))}
+    return {*_names_in(root), *_names_in(root / ARCHIVE_SECOND_COPIES)}
 
 
 def _list_blobs(root: Path, asked: ScanRequest) -> list[str]:
-    return [file.name for file in (root / asked.scan_id).glob("*")]
+    return _names_in(root / asked.scan_id)
+
+
+def _names_in(folder: Path) -> list[str]:
+    """Unlike `glob`, it does not take a folder that cannot be read for an empty one."""
+    try:
+        return [file.name for file in folder.iterdir()]
+    except (FileNotFoundError, NotADirectoryError):
+        return []
 
 
 def _erase(root: Path, asked: ScanRequest) -> None:
@@ -180,8 +195,11 @@ def for_a_while(names: list[str]) -> Iterator[str]:
 def _write_whole(path: Path, content: Bytes) -> None:
     draft = path.with_name(f"draft-{secrets.token_hex(8)}")
     try:
-        write_synced(draft, content)
-        draft.replace(path)
+        while True:
+            write_synced(draft, content)
+            with contextlib.suppress(FileNotFoundError):  # Another store's check has taken it for abandoned.
+                draft.replace(path)
+                return
     finally:
         draft.unlink(missing_ok=True)
 
@@ -198,7 +216,7 @@ def _read_sound(path: Path, description: bytes | None = None) -> bytes | None:
     except (FileNotFoundError, DamagedError):
         return None
     except OSError as error:
-        if error.errno not in BAD_MEDIA:
+        if error.errno not in _BAD_MEDIA:
             raise
         return None
     return content

@@ -19,7 +19,7 @@ _TIMEOUT_S = 10.0
 
 
 class ArchiveSource(BlobSource):
-    """Entering `reading` touches nothing. All else must go through `run`."""
+    """Entering `opened` touches nothing. All else must go through `run`."""
 
     def __init__(self, folder: Path, on_bad_copy: Callable[[str], None]) -> None:
         super().__init__(folder, on_bad_copy)
@@ -40,12 +40,13 @@ class ArchiveSource(BlobSource):
     def _note_damaged(self, scan_id: str, name: str) -> None:
         """The next read begins with the other copy."""
         self._damaged ^= {(scan_id, name)}
+        self._on_bad_copy(scan_id)
 
     def _note_sound(self, scan_id: str, name: str) -> None:
         """The copy that worked stays the first choice."""
 
     @contextlib.contextmanager
-    def _opened(self, scan_id: str, name: str) -> Iterator[ReadAt]:
+    def opened(self, scan_id: str, name: str) -> Iterator[ReadAt]:
         files = [root / scan_id / name for root in (self._blobs, self._second_copies)]
         first, other = reversed(files) if (scan_id, name) in self._damaged else files
 

@@ -8,6 +8,7 @@ import contextlib
 import errno
 import functools
 import os
+import re
 import secrets
 import shutil
 import threading
@@ -17,12 +18,12 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
 
 from slicefarm.blobs.bands import Place
-from slicefarm.blobs.format import Bytes, ReadAt
-from slicefarm.blobs.protocol import Listing, summary_of
+from slicefarm.blobs.format import Bytes, ReadAt, in_memory, read_index
+from slicefarm.blobs.protocol import SCAN_ID_PATTERN, UNREADABLE, Listing, summary_of
 from slicefarm.ledger.files import sync_directory
-from slicefarm.model.errors import unavailable
+from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.paths import exists
-from slicefarm.store.blob_source import BlobSource
+from slicefarm.store.blob_source import BlobSource, is_a_shortage
 from slicefarm.store.lines import DIRECT_BYTES
 from slicefarm.store.pack import Extent, Pack, is_ours
 
@@ -53,6 +54,8 @@ class Disk(BlobSource):
         self.proven: set[str] = set()
         """The scans whose slices scrubbing has checked against their digests, since their last write."""
         self._tickets: dict[str, str] = {}
+        self._given_up: dict[str, set[str]] = {}
+        """Copies that a read-only disk could not drop, by scan. They are not listed until it takes writes again."""
         self._listing_lock, self._space_lock, self._promised_bytes = threading.Lock(), threading.Lock(), 0
         self._marks = folder / "damaged"
         """An empty file for each damaged copy, or a restart would call it sound again."""
@@ -64,12 +67,19 @@ class Disk(BlobSource):
         self.last_free_bytes = self.total_bytes = self._unwatched_bytes = 0
         """As of the latest look."""
         self.free_bytes()
-        sync_directory(folder)
-        sync_directory(folder.parent)
+        try:
+            sync_directory(folder)
+            sync_directory(folder.parent)
+        except OSError as error:
+            if error.errno != errno.EROFS:  # Its copies can still be read, and drained.
+                raise
 
     def free_bytes(self) -> int:
         """What may still be written."""
-        return max(0, self._above_reserve_bytes())
+        with self.complaints.noting("Cannot see the disk", OSError):
+            return max(0, self._above_reserve_bytes())
+        self.last_free_bytes = self._unwatched_bytes = 0
+        return 0
 
     def write(self, scan_id: str, blobs: Mapping[str, Bytes]) -> None:
         """Returns once all the blobs would survive a power loss. A reader sees each whole or not at all."""
@@ -96,9 +106,9 @@ class Disk(BlobSource):
     def note_written(self, scan_id: str, names: Iterable[str]) -> None:
         self._folders.add(scan_id)
         self.proven.discard(scan_id)
-        with self.refusing():
-            for name in names if self._damaged else ():
-                self._note_sound(scan_id, name)
+        self._given_up.pop(scan_id, None)
+        for name in names if self._damaged else ():
+            self._note_sound(scan_id, name)
         self._on_write(scan_id)
 
     def has(self, scan_id: str, name: str) -> bool:
@@ -121,20 +131,39 @@ class Disk(BlobSource):
                 self._in_use.pop(scan_id, None)
                 pack.names()  # That gives back the space of copies that were dropped while someone read them.
 
+    def recall_given_up(self) -> None:
+        """Once the disk takes writes again, audits get to see the copies that it could not drop."""
+        if self._given_up:
+            with self.complaints.noting("The disk refused a write", OSError):
+                os.utime(self._blobs)
+                self._given_up.clear()
+
     def scans(self) -> list[str]:
-        """Those that it has files of, even if no copy is in them."""
-        found = [folder.name for folder in self._blobs.iterdir() if _has_files(folder)]
-        self._folders.update(found)
+        """Those that it has files of, or may have, even if no copy is in them."""
+        try:
+            folders = [folder for folder in self._blobs.iterdir() if re.fullmatch(SCAN_ID_PATTERN, folder.name)]
+        except OSError as error:
+            raise unavailable(f"Cannot read {self._blobs}: {error.strerror}.") from error
+        self._folders.update(found := [folder.name for folder in folders if _may_have_files(folder)])
         return found
 
     def names(self, scan_id: str, reread: bool = False) -> set[str]:
-        return self._pack(scan_id).names(reread)
+        try:
+            return self._pack(scan_id).names(reread) - self._given_up.get(scan_id, set())
+        except OSError as error:
+            self.complaints.add("Cannot read a scan's folder", error)
+            code = "unavailable" if is_a_shortage(error) else UNREADABLE
+            raise Problem(503, code, f"Cannot read {self._blobs / scan_id}: {error.strerror}.") from error
+
+    def in_order(self, scan_id: str) -> list[str]:
+        """Its `names`, read afresh, as they lie on the disk."""
+        return self.used_pack(scan_id).in_order(self.names(scan_id, reread=True))
 
     def listing(self, scan_id: str) -> Listing:
-        pack = self.used_pack(scan_id)
+        self.used_pack(scan_id)
         with self._listing_lock:
             ticket = self._tickets[scan_id] = secrets.token_hex(8)
-            names = pack.names()
+            names = self.names(scan_id)
         damaged = {name for name in names if (scan_id, name) in self._damaged}
         return Listing(names - damaged, damaged, ticket)
 
@@ -142,14 +171,26 @@ class Disk(BlobSource):
         """Stands for a listing, but gives no right to drop anything. It is empty if no copy is here or on its way."""
         pack = self._pack(scan_id)
         is_being_written = pack.is_being_written()  # This comes first, since the write may end meanwhile.
-        names = pack.names() or ({"being written"} if is_being_written else set())
+        try:
+            names = self.names(scan_id) or ({"being written"} if is_being_written else set())
+        except Problem as problem:
+            if problem.code != UNREADABLE:
+                raise
+            return UNREADABLE
         return summary_of({f"{name} damaged" if (scan_id, name) in self._damaged else name for name in names})
 
     def drop(self, scan_id: str, names: list[str], ticket: str) -> None:
         with self._listing_lock:
             if self._tickets.get(scan_id) != ticket:
                 raise unavailable("The scan was listed again since, so its copies may be counted on.")
-            self.used_pack(scan_id).drop(names)
+            with self.refusing():
+                try:
+                    self.used_pack(scan_id).drop(names)
+                except OSError as error:
+                    if error.errno != errno.EROFS:
+                        raise
+                    self._give_up(scan_id, names)
+                    return
             for name in names:
                 self._note_sound(scan_id, name)
 
@@ -162,7 +203,12 @@ class Disk(BlobSource):
             self._pack(scan_id).erase(remove_folder)
             remove_folder(self._marks / scan_id)
         except OSError as error:
+            if error.errno == errno.EROFS:
+                self._give_up(scan_id, self.names(scan_id))
             raise unavailable(f"Cannot erase {self._blobs / scan_id}: {error.strerror}.") from error
+
+    def _give_up(self, scan_id: str, names: Iterable[str]) -> None:
+        self._given_up[scan_id] = self._given_up.get(scan_id, set()).union(names)
 
     def _places(self, scan_id: str, names: list[str]) -> list[tuple[str, list[Place]]]:
         return [self.used_pack(scan_id).places(names)]
@@ -178,7 +224,7 @@ class Disk(BlobSource):
         return pack
 
     @contextlib.contextmanager
-    def _opened(self, scan_id: str, name: str) -> Iterator[ReadAt]:
+    def opened(self, scan_id: str, name: str) -> Iterator[ReadAt]:
         """The disk is not touched until the first read."""
         extent: Extent | None = None
 
@@ -190,23 +236,34 @@ class Disk(BlobSource):
         with contextlib.ExitStack() as stack:
             yield read_at
 
+    def _whole(self, scan_id: str, name: str, uncached: bool) -> Bytes:
+        if not uncached:
+            return super()._whole(scan_id, name, uncached)
+        with contextlib.ExitStack() as stack:
+            blob = self.used_pack(scan_id).open(name, stack).read_uncached()
+        return blob[: read_index(name, in_memory(blob)).offsets[-1]]
+
     def _note_fault(self, scan_id: str, damaged: list[str]) -> None:
-        news = [name for name in damaged if (scan_id, name) not in self._damaged]
-        for name in news:
+        for name in damaged:
             self._note_damaged(scan_id, name)
-        if news or not damaged:
+        if not damaged:
             self._on_bad_copy(scan_id)
 
     def _note_damaged(self, scan_id: str, name: str) -> None:
-        super()._note_damaged(scan_id, name)
-        with self.complaints.noting("Cannot mark a copy as damaged", OSError):
-            (self._marks / scan_id).mkdir(parents=True, exist_ok=True)
-            (self._marks / scan_id / name).touch()
+        """Only news is reported, since audits read damaged copies again."""
+        if (scan_id, name) not in self._damaged:
+            self._damaged.add((scan_id, name))
+            self._on_bad_copy(scan_id)
+            with self.complaints.noting("Cannot mark a copy as damaged", OSError):
+                self._marks.mkdir(exist_ok=True)
+                (self._marks / scan_id).mkdir(exist_ok=True)
+                (self._marks / scan_id / name).touch()
 
     def _note_sound(self, scan_id: str, name: str) -> None:
         if (scan_id, name) in self._damaged:
-            (self._marks / scan_id / name).unlink(missing_ok=True)
-            super()._note_sound(scan_id, name)
+            with self.complaints.noting("Cannot remove a copy's mark of damage", OSError):
+                (self._marks / scan_id / name).unlink(missing_ok=True)
+            self._damaged.discard((scan_id, name))
 
     def _above_reserve_bytes(self) -> int:
         space = os.statvfs(self._blobs)
@@ -249,7 +306,9 @@ def remove_folder(folder: Path) -> None:
             raise
 
 
-def _has_files(folder: Path) -> bool:
-    with contextlib.suppress(FileNotFoundError, NotADirectoryError), os.scandir(folder) as entries:
-        return any(map(is_ours, entries))
-    return False
+def _may_have_files(folder: Path) -> bool:
+    try:
+        with os.scandir(folder) as entries:
+            return any(map(is_ours, entries))
+    except OSError as error:
+        return not isinstance(error, FileNotFoundError | NotADirectoryError)

@@ -29,6 +29,7 @@ async def keep_measuring(disk: Disk) -> None:
 
     def look() -> None:
         disk.free_bytes()
+        disk.recall_given_up()
         with complaints.noting("Cannot give back the space of dropped copies", OSError):
             disk.forget_idle_indexes()
 
@@ -38,8 +39,8 @@ async def keep_measuring(disk: Disk) -> None:
 
 
 async def keep_scrubbing(disk: Disk) -> None:
-    """Slowly reads every blob, so that damage is found while the other copy is still sound."""
-    complaints, looks = Complaints(log), deque([(time.monotonic(), time.thread_time(), disk.written_bytes)], _LOOKS)
+    """Slowly reads every blob from the medium, so that damage is found while the other copy is still sound."""
+    looks = deque([(time.monotonic(), time.thread_time(), disk.written_bytes)], _LOOKS)
 
     def is_busy() -> bool:
         """The event loop or the disk, over the last few steps. Large frames leave long gaps between their writes."""
@@ -49,12 +50,12 @@ async def keep_scrubbing(disk: Disk) -> None:
 
     while True:
         began = time.monotonic()
-        with complaints.noting("Cannot list the scans to scrub", OSError):
+        with disk.complaints.noting("Cannot list the scans to scrub"):
             for scan_id in await asyncio.to_thread(disk.scans):
-                with complaints.noting("Cannot scrub a scan", OSError):
+                with disk.complaints.noting("Cannot scrub a scan"):
                     prove = scan_id not in disk.proven
                     disk.proven.add(scan_id)
-                    names = iter(await asyncio.to_thread(disk.names, scan_id, reread=True))
+                    names = iter(await asyncio.to_thread(disk.in_order, scan_id))
                     while size_bytes := await asyncio.to_thread(_scrub_some, disk, scan_id, names, prove):
                         await asyncio.sleep(size_bytes / _SCRUB_BYTES_PER_S * (_BUSY_FACTOR if is_busy() else 1))
         await asyncio.sleep(max(_SCRUB_REST_S, time.monotonic() - began))
@@ -65,5 +66,5 @@ def _scrub_some(disk: Disk, scan_id: str, names: Iterator[str], prove: bool) -> 
     while size_bytes < _SCRUB_STEP_BYTES and (name := next(names, None)):
         with contextlib.suppress(NoCopyError):  # The disk has reported it.
             cost = _PROVING_COST if prove and name.startswith("slices.") else 1
-            size_bytes += max(cost * len(disk.read_whole(scan_id, name, prove)), _SCRUB_LEAST_BYTES)
+            size_bytes += max(cost * len(disk.read_whole(scan_id, name, prove, uncached=True)), _SCRUB_LEAST_BYTES)
     return size_bytes

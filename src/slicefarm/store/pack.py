@@ -13,6 +13,7 @@ import fcntl
 import logging
 import os
 import re
+import secrets
 import threading
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
@@ -21,11 +22,12 @@ from typing import NamedTuple
 import numpy as np
 
 from slicefarm.blobs.bands import Place
-from slicefarm.blobs.format import Bytes
+from slicefarm.blobs.format import MAX_BLOB_BYTES, Bytes
 from slicefarm.blobs.protocol import BLOB_PATTERN
 from slicefarm.ledger.files import sync_directory
 from slicefarm.model.paths import is_file
 from slicefarm.store import _native, lines
+from slicefarm.store.blob_source import is_a_shortage
 from slicefarm.store.lines import DIRECT_BYTES, FREE, PAGE_BYTES, TORN, UNKNOWN, Line
 
 log = logging.getLogger(__name__)
@@ -33,6 +35,8 @@ log = logging.getLogger(__name__)
 PACK_FILE, INDEX_FILE = "pack", "index"
 _OUR_FILES = re.compile(f"{PACK_FILE}|{INDEX_FILE}|{BLOB_PATTERN}")
 _PUNCH_HOLE = 3
+_LARGEST_PAGE_BYTES = 2 << 20
+"""The page cache lets go only of whole pages."""
 
 _fallocate = ctypes.CDLL(None).fallocate
 _fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64]
@@ -57,18 +61,28 @@ class Extent(NamedTuple):
 
     def read_at(self, size: int, offset: int, direct: bool) -> Bytes:
         """A large blob that is read whole may pass the page cache. Whoever reads parts is likely to come back."""
-        size, offset = max(0, min(size, self.size - offset)), self.offset + offset
-        if not direct or size < max(DIRECT_BYTES, self.size):
-            return os.pread(self.descriptor, size, offset)
-        skipped = offset % PAGE_BYTES
+        size = max(0, min(size, self.size - offset))
+        if direct and size >= max(DIRECT_BYTES, self.size):
+            return self.read_uncached()
+        return os.pread(self.descriptor, size, self.offset + offset)
+
+    def read_uncached(self) -> Bytes:
+        """All of it, from the medium."""
+        size, skipped = min(self.size, MAX_BLOB_BYTES), self.offset % PAGE_BYTES
         memory = np.empty(lines.page_after(skipped + size) + PAGE_BYTES, np.uint8)
         pages = memory[-memory.ctypes.data % PAGE_BYTES :][: len(memory) - PAGE_BYTES].data
-        with contextlib.suppress(OSError):  # A file system that refuses this uses the page cache.
-            fcntl.fcntl(self.descriptor, fcntl.F_SETFL, os.O_DIRECT)
         try:
-            return pages[: os.preadv(self.descriptor, [pages], offset - skipped)][skipped : skipped + size]
+            fcntl.fcntl(self.descriptor, fcntl.F_SETFL, os.O_DIRECT)
+            return pages[: os.preadv(self.descriptor, [pages], self.offset - skipped)][skipped : skipped + size]
+        except OSError as error:
+            if error.errno != errno.EINVAL:  # The file system has no direct reads, or none with this alignment.
+                raise
         finally:
             fcntl.fcntl(self.descriptor, fcntl.F_SETFL, 0)
+        start = self.offset - self.offset % _LARGEST_PAGE_BYTES
+        length = (self.offset + size - start) // _LARGEST_PAGE_BYTES * _LARGEST_PAGE_BYTES + _LARGEST_PAGE_BYTES
+        os.posix_fadvise(self.descriptor, start, length, os.POSIX_FADV_DONTNEED)
+        return os.pread(self.descriptor, size, self.offset)
 
 
 class Pack:
@@ -105,6 +119,10 @@ class Pack:
             self._refresh(reread or _version_of(self._index) != self._index_version)
             self._reclaim()
             return self._entries.keys() | self._loose
+
+    def in_order(self, names: Iterable[str]) -> list[str]:
+        """As they lie in the pack."""
+        return sorted(names, key=lambda name: entry.offset if (entry := self._entries.get(name)) else 0)
 
     def append(self, blobs: Mapping[str, Bytes], taking_room: _TakingRoom, direct: bool = False) -> None:
         """Returns once all would survive a power loss. Several appends may write and sync their bytes at once."""
@@ -266,7 +284,7 @@ class Pack:
             else:
                 runs.append([entry.start, entry.stop])
         self._unused = [entry for entry in self._unused if entry in busy]
-        with contextlib.suppress(FileNotFoundError), _opened(self._pack, os.O_WRONLY) as pack:
+        with contextlib.suppress(OSError), _opened(self._pack, os.O_WRONLY) as pack:  # It may be read-only.
             for start, stop in runs:
                 _fallocate(pack, _PUNCH_HOLE, start, stop - start)
 
@@ -290,7 +308,7 @@ class Pack:
         files, self._version, self._index_version = set[str](), None, _version_of(self._index)
         with contextlib.suppress(FileNotFoundError):
             files = {file.name for file in os.scandir(self._folder) if is_ours(file)}
-        index = Path(self._index).read_bytes() if INDEX_FILE in files else b""
+        index = self._read_index() if INDEX_FILE in files else b""
         found, self._index_end, self._has_unknown_bytes = list(lines.parse(index)), len(index), False
         if gaps := list(lines.gaps([*found, *self._rooms], size)):
             found += self._examine(gaps, size)
@@ -315,6 +333,26 @@ class Pack:
             self._reclaim()
             if files != self._loose:
                 self._remove_if_empty()
+
+    def _read_index(self) -> bytes:
+        """Zeros stand for pages that cannot be read. Then a new file takes its place, and the old one is kept aside."""
+        try:
+            return Path(self._index).read_bytes()
+        except OSError as error:
+            if is_a_shortage(error):
+                raise
+        index = bytearray(_size(self._index))
+        for at in range(0, len(index), PAGE_BYTES):
+            with contextlib.suppress(OSError), _opened(self._index, os.O_RDONLY) as file:
+                os.preadv(file, [memoryview(index)[at : at + PAGE_BYTES]], at)
+        try:
+            Path(self._index).rename(aside := f"{self._index}.unreadable-{secrets.token_hex(4)}")
+            log.warning("An index cannot be read. It is rebuilt from its pack, and kept as %s.", aside)
+            Path(self._index).write_bytes(index)
+        except OSError as error:
+            if error.errno not in (errno.EROFS, errno.ENOSPC):  # Otherwise more than this file has failed.
+                raise
+        return bytes(index)
 
     def _examine(self, gaps: list[range], size: int) -> list[Line]:
         """Adds lines for the gaps to the index. A disk that is full or read-only still serves the blobs found."""

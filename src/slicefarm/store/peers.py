@@ -8,13 +8,15 @@ from aiohttp import web
 from slicefarm.blobs.batches import BlobBatch
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.protocol import (
+    NO_COPY,
+    TARGET_FAILED,
     ArchiveRequest,
     CopyRequest,
     DropRequest,
     ScanRequest,
     SummaryRequest,
 )
-from slicefarm.model.errors import unavailable
+from slicefarm.model.errors import Problem
 from slicefarm.net.front import Request, route
 from slicefarm.net.server import message_response, read_message
 from slicefarm.store.archive import for_a_while
@@ -75,8 +77,11 @@ class PeerService:
         try:
             blob = await asyncio.to_thread(self._disk.read_whole, asked.scan_id, asked.blob, prove=True)
         except NoCopyError as error:
-            raise unavailable(f"This store has no sound copy of {asked.blob}.") from error
-        await self._stores.put_copy(asked.to, asked.scan_id, BlobBatch.of({asked.blob: blob}))
+            raise Problem(503, NO_COPY, f"This store has no sound copy of {asked.blob}.") from error
+        try:
+            await self._stores.put_copy(asked.to, asked.scan_id, BlobBatch.of({asked.blob: blob}), patient=True)
+        except Problem as problem:
+            raise Problem(503, TARGET_FAILED, problem.detail) from problem
         return message_response(None)
 
     async def _drop(self, request: web.Request) -> web.Response:

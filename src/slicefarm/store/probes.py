@@ -1,9 +1,13 @@
 """A store's part in measuring its disk and the link."""
 
 import asyncio
+import contextlib
+import functools
 import os
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import IO
 
 from aiohttp import web
 
@@ -34,18 +38,25 @@ class ProbeService:
         most_bytes = min(probe.most_bytes, int(_MOST_OF_FREE_SPACE * self._disk.free_bytes()))
         if most_bytes < MOST_PIECE_BYTES:
             raise unavailable("The disk is too full to be probed.")
+        thread, closing = ThreadPoolExecutor(1), contextlib.ExitStack()
+
+        @functools.cache
+        def file() -> IO[bytes]:
+            """It has no name, so even a crash leaves nothing behind."""
+            return closing.enter_context(tempfile.TemporaryFile("wb", 0, dir=self._folder))
+
+        def write(size_bytes: int) -> None:
+            file().write(noise()[:size_bytes])
+            os.fdatasync(file())
+
         try:
-            # The file has no name, so even a crash leaves nothing behind.
-            with await asyncio.to_thread(lambda: tempfile.TemporaryFile("wb", 0, dir=self._folder)) as file:
-
-                def write(size_bytes: int) -> None:
-                    file.write(noise()[:size_bytes])
-                    os.fdatasync(file)
-
-                probed = await timed(Probe(probe.seconds, most_bytes), lambda size: asyncio.to_thread(write, size))
-                await asyncio.to_thread(file.close)
+            asked = Probe(probe.seconds, most_bytes)
+            probed = await timed(asked, lambda size: asyncio.wrap_future(thread.submit(write, size)))
         except OSError as error:
             raise unavailable(f"The disk refused a write: {error.strerror}.") from error
+        finally:
+            thread.submit(closing.close)  # After the write that may still be under way.
+            thread.shutdown(wait=False)
         return message_response(probed)
 
 

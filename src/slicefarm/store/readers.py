@@ -36,6 +36,7 @@ from slicefarm.store.archive_source import ArchiveSource
 from slicefarm.store.blob_source import BlobSource, NoCopyError
 from slicefarm.store.disk import Disk
 from slicefarm.store.layers import LayerService
+from slicefarm.store.threads import to_its_end
 
 T = TypeVar("T")
 
@@ -141,9 +142,14 @@ class ReaderService:
         if blob := self._previews.get(link.scan_id, link.blob):
             return self._disk, contextlib.nullcontext(blob_format.in_memory(blob)), self._in_thread
         looks_in_archive = link.archived or len(link.holders) == 1
-        if self._archive and looks_in_archive and not self._disk.has(link.scan_id, link.blob):
-            return self._archive, self._archive.reading(link.scan_id, link.blob), self._archive.run
-        return self._disk, self._disk.reading(link.scan_id, link.blob), self._in_thread
+        archive = self._archive if looks_in_archive and not self._disk.has(link.scan_id, link.blob) else None
+        source = archive or self._disk
+
+        async def run(work: Callable[[], T]) -> T:
+            """Only what fails in the thread counts against the copy, and not what fails on the reader's connection."""
+            return await (archive.run if archive else self._in_thread)(source.judging(link.scan_id, link.blob)(work))
+
+        return source, source.opened(link.scan_id, link.blob), run
 
     async def _stream(self, request: web.Request, response: web.StreamResponse, reading: _Reading) -> None:
         if reading.link.packed_with is None:
@@ -196,7 +202,7 @@ class ReaderService:
             return file
 
     async def _in_thread(self, work: Callable[[], T]) -> T:
-        return await asyncio.get_running_loop().run_in_executor(self._pool, work)
+        return await to_its_end(self._pool, work)
 
     def _archive_fault(self, link: Link, error: NoCopyError) -> str:
         """The scan may have been archived since the link was made."""

@@ -1,6 +1,7 @@
 """Threads for work that holds large bodies and may hang."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TypeVar
@@ -8,6 +9,19 @@ from typing import TypeVar
 from slicefarm.store.tally import Stopwatch
 
 T = TypeVar("T")
+
+
+async def to_its_end(pool: ThreadPoolExecutor, work: Callable[[], T]) -> T:
+    """For work that borrows its caller's descriptor. A caller who is cancelled leaves only once no thread has it."""
+    ran = asyncio.wrap_future(submitted := pool.submit(work))
+    try:
+        return await asyncio.shield(ran)
+    except asyncio.CancelledError:
+        submitted.cancel()
+        while not ran.done():
+            with contextlib.suppress(asyncio.CancelledError, Exception):
+                await asyncio.shield(ran)
+        raise
 
 
 class Threads(ThreadPoolExecutor):

@@ -52,6 +52,8 @@ from slicefarm.model.scan import ScanSettings
 GRACE_S = 0.8
 """After a takeover, nodes get this long to report what they hold before anything is leased or admitted."""
 _READER_RETURNS_S, _ENDING_S = 1.0, 1.5
+_GATHER_REPAIRS_S = 0.5
+"""A store that is cut off from the leader alone goes on taking frames."""
 _BUSY_STORES_FACTOR = 4
 """They may be holding a scan's frames back. If it stalled, its work would drop out of the forecast."""
 
@@ -92,8 +94,7 @@ class Farm:
 
     @property
     def repairs_pending(self) -> int:
-        in_grace = self.audits.awaits_a_store and bool(self.fleet.excused_stores())
-        return max(self.audits.repairs_pending, self.losses.recomputing) + in_grace
+        return max(self.audits.repairs_pending, self.losses.recomputing) + self.audits.awaits_a_store
 
     def overdue_scans(self) -> list[str]:
         """Those that are past their deadlines, and still run."""
@@ -267,7 +268,11 @@ class Farm:
         for slot, record in new.items():
             scan.remember(slot, record)
             scan.last_frame_s = self.fleet.now_s
-            if not self.fleet.draining.isdisjoint(record.holders):  # Its copies may have moved before it was committed.
+            if any(store not in self.fleet.stores or self.fleet.stores[store].lost for store in record.holders):
+                self.audits.add(scan.id, repair=True, not_before_s=self.fleet.now_s + _GATHER_REPAIRS_S)
+            elif not self.fleet.draining.isdisjoint(
+                record.holders
+            ):  # Its copies may have moved before it was committed.
                 self.audits.add(scan.id)
         if new and scan.header.phase == "stalled":
             self.catalog.change_phase(scan, "active")

@@ -38,7 +38,10 @@ class Audits:
         self.reconciling = False
         """That is under way."""
         self.awaits_a_store = False
-        """Since that reconciliation began, an audit has put off a repair because a silent store has its grace."""
+        """Since that reconciliation began, an audit has put off a repair because a silent store has its grace.
+
+        Only the next reconciliation ends that, so no repair goes uncounted between the grace's end and its turn.
+        """
         self._turns_taken = 0
         self._waiting: dict[str, _Turn] = {}
         self._queues: dict[tuple[bool, bool], OrderedDict[str, _Turn]] = {kind: OrderedDict() for kind in _KINDS}

@@ -1,12 +1,12 @@
 """What to copy and what to drop, so that every record of a scan has two sound copies and nothing else remains."""
 
 from collections import Counter, defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Container, Mapping
 from dataclasses import dataclass, field
 
 from slicefarm.blobs.protocol import Listing, summary_of
 from slicefarm.model.config import StoreNode, one_a_machine
-from slicefarm.model.records import Record, blob_name, blob_slot
+from slicefarm.model.records import MANIFEST_SLOT, Record, blob_name, blob_slot
 
 
 @dataclass(frozen=True)
@@ -60,6 +60,26 @@ def layout_of(summaries: Mapping[str, str], stores: Mapping[str, StoreNode], end
     return summary_of([str(ended), *held])[:16]
 
 
+def lacks_copies(records: Mapping[str, Record], listings: Mapping[str, Listing], excused: Container[str]) -> bool:
+    """Whether a record names a holder that does not list a sound copy."""
+    return not all(
+        store in excused or (store in listings and blob_name(slot, record.digest) in listings[store].sound)
+        for slot, record in records.items()
+        for store in record.holders
+    )
+
+
+def spare_manifest(listings: Mapping[str, Listing]) -> Record | None:
+    """The one to look after while the header names none, so that a backup of the stores always has one."""
+    holders = defaultdict[str, list[str]](list)
+    for store, listing in listings.items():
+        for blob in listing.sound:
+            if blob_slot(blob) == MANIFEST_SLOT:
+                holders[blob.rpartition(".")[2]].append(store)
+    best = max(holders, key=lambda digest: (len(holders[digest]), digest), default=None)
+    return Record(best, tuple(holders[best])) if best else None
+
+
 def plan_repairs(
     records: Mapping[str, Record],
     listings: Mapping[str, Listing],
@@ -68,11 +88,13 @@ def plan_repairs(
     ended: bool,
     draining: Collection[str] = (),
     awaited: Collection[str] = (),
+    shunned: Mapping[str, float] = {},
 ) -> Repairs:
     """`records` must have been read before the listings were made, and after the scan had `ended`, if it has.
 
     `targets` are the listed stores with room for copies. Slices move to the tier once their scan has ended, and
     everything moves off stores that are `draining`. Copies on the silent stores that are `awaited` are not made again.
+    Targets that are `shunned` come last, and among them the one that failed last.
     """
 
     def must_leave(store: str) -> bool:
@@ -85,7 +107,7 @@ def plan_repairs(
         taken = {stores[store].failure_domain for store in staying}
         if not (free := [store for store in homes if stores[store].failure_domain not in taken]):
             return None
-        target = min(free, key=lambda store: planned[store] + len(listings[store].sound))
+        target = min(free, key=lambda store: (shunned.get(store, 0), planned[store] + len(listings[store].sound)))
         planned[target] += 1
         return Copy(blob, source, target)
 

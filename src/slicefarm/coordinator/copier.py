@@ -1,0 +1,66 @@
+"""Has stores copy blobs to each other. A failure holds up only the copies that must fail in the same way."""
+
+import asyncio
+import logging
+import time
+from collections import Counter
+
+from slicefarm.blobs.client import Stores
+from slicefarm.blobs.protocol import NO_COPY, TARGET_FAILED, CopyRequest
+from slicefarm.coordinator.core.upkeep.repair import Copy
+from slicefarm.model.errors import Problem
+from slicefarm.net.complaints import Complaints
+
+log = logging.getLogger(__name__)
+
+_COPIES_A_ROUND = 512
+_SHUN_TARGET_S = 60.0
+_USUAL_S, _USUAL_BYTES_PER_S = 5.0, 2e6
+_PATIENCE_FACTOR, _MOST_PATIENCE, _PATIENCE_KEPT = 4, 256, 0.9
+
+
+class Copier:
+    def __init__(self, stores: Stores, counters: Counter[str]) -> None:
+        self._stores, self._counters, self._complaints = stores, counters, Complaints(log)
+        self._failed_at: dict[str, float] = {}
+        self._patience = 1.0
+        """How many times its usual time a copy gets. Those that share a slow link would all be cut off together."""
+
+    @property
+    def shunned(self) -> dict[str, float]:
+        """The targets that have failed lately, and when."""
+        return {store: at for store, at in self._failed_at.items() if time.monotonic() - at < _SHUN_TARGET_S}
+
+    async def take_a_round(self, scan_id: str, copies: list[Copy], blob_bytes: int, streams: int) -> int:
+        """Returns how many were made."""
+        waiting, copied, bad_sources, bad_targets = iter(copies[:_COPIES_A_ROUND]), 0, set[str](), set[str]()
+
+        async def stream() -> None:
+            nonlocal copied
+            for copy in waiting:
+                if copy.source not in bad_sources and copy.target not in bad_targets:
+                    try:
+                        await self._copy(scan_id, copy, blob_bytes)
+                        copied += 1
+                    except Problem as problem:
+                        self._complaints.add(f"Cannot copy from {copy.source} to {copy.target}", problem)
+                        if problem.code == TARGET_FAILED:
+                            bad_targets.add(copy.target)
+                        elif problem.code != NO_COPY:
+                            bad_sources.add(copy.source)
+
+        await asyncio.gather(*(stream() for _ in range(streams)))
+        self._failed_at |= dict.fromkeys(bad_targets, time.monotonic())
+        self._counters["repair_copies"] += copied
+        return copied
+
+    async def _copy(self, scan_id: str, copy: Copy, blob_bytes: int) -> None:
+        usual_s, patience, began = _USUAL_S + blob_bytes / _USUAL_BYTES_PER_S, self._patience, time.monotonic()
+        try:
+            async with asyncio.timeout(patience * usual_s):
+                await self._stores.copy(copy.source, CopyRequest(scan_id, copy.blob, copy.target))
+        except TimeoutError:
+            self._patience = max(self._patience, min(_MOST_PATIENCE, _PATIENCE_FACTOR * patience))
+            raise Problem(503, TARGET_FAILED, f"It took over {patience * usual_s:.0f} s.") from None
+        needed = _PATIENCE_FACTOR * (time.monotonic() - began) / usual_s
+        self._patience = min(_MOST_PATIENCE, max(1, _PATIENCE_KEPT * self._patience, needed))

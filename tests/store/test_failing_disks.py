@@ -1,0 +1,173 @@
+"""Disks that fail to read, turn read-only or vanish."""
+
+import asyncio
+import errno
+import fcntl
+import os
+import shutil
+import threading
+from pathlib import Path
+from unittest.mock import AsyncMock, Mock
+
+import msgspec
+import pytest
+
+from slicefarm.blobs.protocol import UNREADABLE
+from slicefarm.model.errors import Problem
+from slicefarm.model.messages import Probe
+from slicefarm.store import housekeeping
+from slicefarm.store.blob_source import NoCopyError
+from slicefarm.store.disk import Disk
+from slicefarm.store.probes import ProbeService
+from tests.store.test_disk import BLOB, NAME, blobs_of, held, restarted
+
+
+@pytest.fixture
+def reports():
+    return []
+
+
+@pytest.fixture
+def disk(tmp_path, reports):
+    disk = Disk(tmp_path, on_write=lambda _: None, on_bad_copy=reports.append)
+    disk.write("5c", {NAME: BLOB})
+    return disk
+
+
+def failing(code):
+    return Mock(side_effect=OSError(code, os.strerror(code)))
+
+
+def fail_for(monkeypatch, owner, function, code, is_hit):
+    real = getattr(owner, function)
+    monkeypatch.setattr(owner, function, lambda *how, **more: (failing(code) if is_hit(*how) else real)(*how, **more))
+
+
+def spoil_the_medium(monkeypatch, code=errno.EIO):
+    """The page cache still has sound bytes."""
+    fail_for(monkeypatch, os, "preadv", code, lambda file, *_: fcntl.fcntl(file, fcntl.F_GETFL) & os.O_DIRECT)
+    monkeypatch.setattr(os, "posix_fadvise", failing(code))  # Where there are no direct reads.
+
+
+async def scrub_once(disk, monkeypatch):
+    async def sleep(seconds):
+        if seconds >= housekeeping._SCRUB_REST_S:
+            raise StopAsyncIteration
+
+    monkeypatch.setattr(housekeeping, "asyncio", Mock(sleep=sleep, to_thread=asyncio.to_thread))
+    with pytest.raises(StopAsyncIteration):
+        await housekeeping.keep_scrubbing(disk)
+
+
+@pytest.mark.parametrize("code", [errno.ENODATA, errno.EILSEQ, errno.EREMOTEIO, errno.ETIMEDOUT, errno.EMFILE])
+def test_any_read_error_but_a_shortage_counts_against_the_copy_and_is_reported_once(disk, monkeypatch, reports, code):
+    monkeypatch.setattr(os, "pread", failing(code))
+    spoil_the_medium(monkeypatch, code)
+    for _ in range(2):
+        with pytest.raises(NoCopyError):
+            disk.read_whole("5c", NAME)
+    assert (disk.listing("5c").damaged, reports) == ((set(), []) if code == errno.EMFILE else ({NAME}, ["5c"]))
+
+
+async def test_every_pass_of_scrubbing_reads_the_medium_and_the_cache_clears_no_mark(disk, monkeypatch):
+    await scrub_once(disk, monkeypatch)
+    spoil_the_medium(monkeypatch)
+    assert disk.read_whole("5c", NAME) == BLOB
+    await scrub_once(disk, monkeypatch)
+    with pytest.raises(NoCopyError):
+        disk.read_whole("5c", NAME)
+    assert disk.listing("5c").damaged == {NAME}
+
+
+def test_a_proof_reads_the_medium(disk, monkeypatch):
+    spoil_the_medium(monkeypatch)
+    with pytest.raises(NoCopyError):
+        disk.read_whole("5c", NAME, prove=True)
+
+
+def test_a_file_system_that_refuses_direct_reads_has_its_cache_dropped_instead(disk, monkeypatch):
+    monkeypatch.setattr(os, "preadv", failing(errno.EINVAL))
+    monkeypatch.setattr(os, "posix_fadvise", advise := Mock())
+    assert disk.read_whole("5c", NAME, prove=True) == BLOB
+    assert advise.call_args.args[1:] == (0, 2 << 20, os.POSIX_FADV_DONTNEED)
+
+
+async def test_a_folder_that_cannot_be_read_says_so_and_holds_up_no_other(disk, tmp_path, monkeypatch):
+    disk.write("6d", {NAME: BLOB})
+    disk.write("7e", {NAME: BLOB[:-1]})
+    fail_for(monkeypatch, os, "scandir", errno.EIO, lambda folder: Path(folder).name == "6d")
+    await scrub_once(disk := restarted(tmp_path), monkeypatch)
+    assert sorted(disk.scans()) == ["5c", "6d", "7e"] and "Input/output" in disk.complaints.recent
+    assert (disk.summary("6d"), disk.listing("7e").damaged) == (UNREADABLE, {NAME})
+    with pytest.raises(Problem) as refusal:
+        disk.listing("6d")
+    assert refusal.value.code == UNREADABLE
+
+
+def test_a_lack_of_descriptors_does_not_make_a_folder_unreadable(disk, tmp_path, monkeypatch):
+    disk = restarted(tmp_path)
+    monkeypatch.setattr(os, "scandir", failing(errno.EMFILE))
+    with pytest.raises(Problem, match="open files"):
+        disk.summary("5c")
+
+
+@pytest.mark.parametrize("bad_page", [0, 1, 2])
+def test_an_index_with_a_bad_sector_is_rebuilt_and_kept_aside(disk, tmp_path, monkeypatch, bad_page):
+    disk.write("5c", blobs := blobs_of(range(160)))
+    index = tmp_path / "blobs/5c/index"
+    content, inode = index.read_bytes(), index.stat().st_ino
+    assert 2 * 4096 < len(content) < 3 * 4096
+    with monkeypatch.context() as patch:
+        fail_for(patch, Path, "read_bytes", errno.EIO, lambda path: path.stat().st_ino == inode)
+        fail_for(patch, os, "preadv", errno.EIO, lambda f, _, at: (os.fstat(f).st_ino, at) == (inode, bad_page * 4096))
+        (disk := restarted(tmp_path)).write("5c", late := blobs_of([999]))
+        disk.drop("5c", [NAME], disk.listing("5c").ticket)
+        assert held(disk) == held(restarted(tmp_path)) == blobs | late
+    assert [file.read_bytes() for file in index.parent.glob("index.unreadable-*")] == [content]
+
+
+def test_a_backup_beside_a_scans_folder_is_no_scan(disk, tmp_path):
+    shutil.copytree(tmp_path / "blobs/5c", tmp_path / "blobs/5c.bak")
+    assert disk.scans() == ["5c"]
+
+
+def test_a_read_only_disk_stops_listing_what_it_cannot_drop_until_it_takes_writes_again(disk, monkeypatch):
+    disk.write("6d", {NAME: BLOB})
+    with monkeypatch.context() as patch:
+        fail_for(patch, os, "open", errno.EROFS, lambda _, flags, *mode: flags & (os.O_WRONLY | os.O_RDWR))
+        for function in ("unlink", "utime"):
+            patch.setattr(os, function, failing(errno.EROFS))
+        disk.drop("5c", [NAME], disk.listing("5c").ticket)
+        with pytest.raises(Problem, match="Read-only"):
+            disk.erase("6d")
+        disk.recall_given_up()
+        assert (disk.summary("5c"), disk.summary("6d")) == ("", "") and "Read-only" in disk.complaints.recent
+    disk.recall_given_up()
+    assert disk.names("5c") == disk.names("6d") == {NAME}
+
+
+def test_a_disk_that_is_detached_has_no_room_and_nothing_is_written_in_its_place(disk, tmp_path):
+    shutil.rmtree(tmp_path)
+    assert (disk.free_bytes(), disk.last_free_bytes) == (0, 0) and disk.complaints.recent
+    with pytest.raises(Problem):
+        disk.write("6d", {NAME: BLOB})
+    assert not tmp_path.exists()
+
+
+async def test_a_probe_that_is_cancelled_closes_its_file_after_its_write(disk, tmp_path, monkeypatch):
+    writing, left, was_open = threading.Event(), threading.Event(), asyncio.Queue()
+    loop, disk.free_bytes = asyncio.get_running_loop(), lambda: 1 << 40
+
+    def sync(file):
+        writing.set()
+        left.wait(10)
+        loop.call_soon_threadsafe(was_open.put_nowait, not file.closed)
+
+    monkeypatch.setattr(os, "fdatasync", sync)
+    request = Mock(read=AsyncMock(return_value=msgspec.msgpack.encode(Probe(1, 1 << 30))))
+    handler = asyncio.create_task(ProbeService(tmp_path, disk)._probe_disk(request))
+    await asyncio.to_thread(writing.wait, 10)
+    handler.cancel()
+    await asyncio.wait([handler])
+    left.set()
+    assert await was_open.get()

@@ -47,7 +47,7 @@ T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 _BATCH_S = 3.0
-_DRAFT = re.compile("draft-[0-9a-f]{16}")
+_DRAFT = re.compile("draft-[0-9a-f]+")
 _BAD_MEDIA = {errno.EIO, errno.EBADMSG, errno.EUCLEAN, errno.ENODATA, errno.EILSEQ}
 """A network file system gives other errors in passing, and a file is not replaced for those."""
 

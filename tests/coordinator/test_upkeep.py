@@ -1,0 +1,324 @@
+"""Audits and the checks that ask for them, on stores that are sets of names."""
+
+import asyncio
+from collections import Counter
+
+import pytest
+
+from slicefarm.blobs.client import Stores
+from slicefarm.blobs.manifests import pack_manifest
+from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, NO_COPY, TARGET_FAILED, UNREADABLE, Listing, summary_of
+from slicefarm.coordinator.auditor import Auditor
+from slicefarm.coordinator.copier import Copier
+from slicefarm.coordinator.core.upkeep.repair import Copy
+from slicefarm.coordinator.salvage import Salvage
+from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.records import blob_name
+from tests.coordinator.stage import Stage, config, settings
+from tests.coordinator.test_auditor import SettledTerm
+
+
+class SetsOfNames(Stores):
+    """They hold one scan."""
+
+    def __init__(self, cluster):
+        super().__init__(None, cluster, "tier")
+        self.blobs, self.marked = ({store: set() for store in self.nodes} for _ in range(2))
+        self.unreadable, self.silent, self.archive, self.manifests, self.scan_id = set(), set(), set(), {}, ""
+
+    def reach(self, store):
+        if store in self.silent:
+            raise unavailable("No answer.")
+
+    async def list_scans(self, store):
+        self.reach(store)
+        return [self.scan_id] * bool(self.blobs[store])
+
+    async def summarise(self, store, scan_ids):
+        self.reach(store)
+        return dict.fromkeys(scan_ids, UNREADABLE if store in self.unreadable else summary_of(self.blobs[store]))
+
+    async def list_blobs(self, store, scan_id):
+        self.reach(store)
+        if store in self.unreadable:
+            raise Problem(503, UNREADABLE, "Input/output error.")
+        return Listing(self.blobs[store] - self.marked[store], set(self.marked[store]), "ticket")
+
+    async def verify(self, store, scan_id, blobs):
+        self.marked[store].difference_update(blobs)
+        return blobs
+
+    async def drop(self, store, request):
+        self.blobs[store].difference_update(request.blobs)
+
+    async def erase(self, store, scan_id):
+        self.blobs[store].clear()
+
+    async def copy(self, store, request):
+        self.blobs[request.to].add(request.blob)
+
+    async def put_copy(self, store, scan_id, batch):
+        self.blobs[store].update(batch.blobs)
+
+    async def read_manifest(self, store, request, size_bytes):
+        return self.manifests.get(request.blob)
+
+    async def list_archived_blobs(self, store, scan_id):
+        if self.archive is None:
+            raise unavailable("It is not mounted.")
+        return self.archive
+
+
+class Term(SettledTerm):
+    async def sources_of(self, scan):
+        return scan, None
+
+
+class Upkeep(Stage):
+    def __init__(self, **fields):
+        super().__init__(**fields)
+        self.disks, self.term = SetsOfNames(self.config), Term(self.farm)
+        self.term.salvage = Salvage(self.farm.fleet, self.disks)
+        self.auditor, self.farm.audits.reconciliation_due = Auditor(self.term, self.disks), False
+        self.scan = self.accept("g/a", settings(rows=4, columns=64, angles=4))
+        self.disks.scan_id = self.scan.id
+
+    def write(self):
+        for slot, record in self.scan.records.items():
+            for store in record.holders:
+                self.disks.blobs[store].add(blob_name(slot, record.digest))
+
+    def holders(self, prefix):
+        return sorted(store for store, blobs in self.disks.blobs.items() for blob in blobs if blob.startswith(prefix))
+
+    async def turn(self):
+        if scan_id := self.farm.audits.begin_next(1e9):
+            self.farm.audits.finished(scan_id, await self.auditor._take_turn(scan_id), 0)
+
+    async def audit(self, asked=True):
+        if asked:
+            self.farm.audits.add(self.scan.id)
+        for _ in range(10):
+            await self.turn()
+        assert not self.farm.audits.pending
+
+    def give_up_on(self, store):
+        self.farm.fleet.stores[store].heard_s -= 10
+        self.tick(0.1)
+        self.farm.audits.reconciliation_due = False
+
+
+async def ended(**fields):
+    stage = Upkeep(**fields)
+    stage.finish(stage.scan)
+    stage.write()
+    await stage.audit()
+    assert stage.scan.header.manifest and len(stage.holders("manifest")) == 2
+    return stage
+
+
+async def test_a_frame_that_is_committed_on_a_store_that_was_given_up_on_is_a_repair_at_once():
+    (stage := Upkeep()).give_up_on("s0")
+    stage.save(stage.scan, ["flats/0"])
+    stage.write()
+    assert stage.farm.repairs_pending == 1
+    await stage.audit(asked=False)
+    assert set(stage.scan.records["flats/0"].holders) == {"s1", "s2"}
+
+
+async def test_a_running_scan_that_lacks_a_copy_is_repaired_with_no_event():
+    stage = Upkeep()
+    stage.save(stage.scan, ["flats/0"])
+    stage.write()
+    await stage.auditor._watcher.look()
+    assert not stage.farm.audits.pending
+    stage.disks.blobs["s1"].clear()
+    await stage.auditor._watcher.look()
+    assert stage.farm.repairs_pending == 1
+    await stage.audit(asked=False)
+    assert len(stage.holders("flats")) == 2
+
+
+async def test_a_store_that_reports_but_cannot_be_asked_is_excused_only_for_a_moment():
+    stage = Upkeep()
+    stage.save(stage.scan, ["flats/0"])
+    stage.write()
+    stage.disks.silent.add("s0")
+    for pending in (0, 1):
+        await stage.auditor._watcher.look()
+        assert stage.farm.repairs_pending == pending
+        stage.wait(4)
+
+
+async def test_a_resend_mends_a_running_scan_whose_holders_are_gone():
+    stage = Upkeep(stores=4)
+    stage.save(stage.scan, ["flats/0"])
+    for store in ("s0", "s1"):
+        stage.give_up_on(store)
+    await stage.audit()
+    assert "g/a" in stage.farm.losses.unreachable
+    for store in ("s2", "s3"):
+        stage.disks.blobs[store].add(blob_name("flats/0", stage.scan.records["flats/0"].digest))
+    await stage.auditor._watcher.look()
+    await stage.audit(asked=False)
+    assert "g/a" not in stage.farm.losses and stage.scan.records["flats/0"].holders == ("s2", "s3")
+
+
+async def test_a_repair_that_waits_for_a_store_is_still_pending_when_that_is_drained():
+    (stage := await ended()).give_up_on("s0")
+    await stage.audit()
+    stage.farm.draining_requested("s0", True)
+    assert stage.farm.repairs_pending
+
+
+async def test_copies_that_are_marked_as_damaged_are_read_before_they_are_called_lost():
+    stage = await ended()
+    for store in ("s0", "s1"):
+        stage.disks.marked[store] = {blob for blob in stage.disks.blobs[store] if blob.startswith("flats")}
+    await stage.auditor._audit_and_move_out(stage.scan)
+    assert "g/a" not in stage.farm.losses and not any(stage.disks.marked.values())
+
+
+async def test_a_folder_that_cannot_be_read_is_repaired_and_then_holds_up_no_drain():
+    stage = await ended()
+    stage.disks.unreadable.add("s0")
+    stage.farm.draining_requested("s0", True)
+    assert list(await stage.auditor._reconciler._scans_to_move("s0")) == ["g/a"]
+    await stage.audit()
+    assert set(stage.scan.records["flats/0"].holders) == {"s1", "s2"}
+    assert not await stage.auditor._reconciler._scans_to_move("s0") and not stage.farm.repairs_pending
+
+
+async def test_folders_that_cannot_be_read_make_data_unreachable_and_not_lost():
+    stage = await ended()
+    stage.disks.unreadable |= {"s0", "s1"}
+    stage.farm.audits.add(stage.scan.id)
+    await stage.turn()
+    assert list(stage.farm.losses.unreachable) == ["g/a"] and not stage.farm.losses.lost
+
+
+@pytest.mark.parametrize("had_a_manifest", [True, False])
+async def test_the_stores_keep_a_manifest_during_a_rerun_and_its_drain(had_a_manifest):
+    stage = await ended() if had_a_manifest else Upkeep()
+    stage.finish(stage.scan)
+    stage.write()
+    rerun = stage.rerun("g/again", stage.scan)
+    await stage.audit()
+    assert not stage.scan.header.manifest and len(holders := stage.holders("manifest")) == 2
+    stage.farm.draining_requested(holders[0], True)
+    await stage.audit()
+    assert stage.holders("manifest") == sorted({"s0", "s1", "s2"} - {holders[0]})
+    stage.farm.catalog.change_phase(rerun, "cancelled")
+    await stage.audit()
+    assert stage.holders("manifest") == stage.holders(f"manifest.0.{stage.scan.header.manifest.digest}") != []
+
+
+async def test_a_scan_that_was_archived_after_the_ledgers_backup_is_found_there_and_never_called_lost():
+    stage = await ended(archive_dir="/archive")
+    archived, stage.disks.archive = {ARCHIVE_DESCRIPTION, *stage.disks.blobs["s0"]}, None
+    for blobs in stage.disks.blobs.values():
+        blobs.clear()
+    await stage.audit()
+    assert list(stage.farm.losses.unreachable) == ["g/a"] and not stage.farm.losses.lost
+    stage.disks.archive = archived
+    await stage.auditor._audit_and_move_out(stage.scan)
+    assert stage.scan.header.in_archive and not stage.farm.losses.lost
+    assert {record.holders for record in stage.scan.records.values()} == {()}
+
+
+async def test_an_earlier_manifest_is_found_in_the_archive():
+    stage = Upkeep(archive_dir="/archive")
+    _, batch = pack_manifest(values := {"settings": b"of an earlier release"})
+    stage.disks.archive, stage.disks.manifests = set(batch.blobs), batch.blobs
+    assert await stage.term.salvage.other_manifest(stage.scan.header) == values
+
+
+async def test_leftovers_are_looked_for_again_with_no_event(monkeypatch):
+    monkeypatch.setattr("slicefarm.coordinator.reconciler._LEFTOVERS_EVERY_S", 0)
+    stage = await ended()
+    stage.farm.catalog.change_phase(stage.scan, "deleted")
+
+    async def named(scan_ids):
+        return {"g/a": stage.scan.header} if stage.scan.id in scan_ids else {}
+
+    stage.term.history.named, stage.disks.silent = named, {"s0", "s1", "s2"}
+    await stage.auditor._reconciler._reconcile(thorough=True)
+    stage.disks.silent.clear()
+    await stage.auditor._reconciler._reconcile(thorough=False)
+    await stage.audit(asked=False)
+    assert not stage.holders("")
+
+
+async def test_deletions_in_an_archive_that_hangs_leave_turns_for_repairs():
+    stage, hanging = Upkeep(archive_dir="/archive"), asyncio.Queue()
+
+    async def erase_from_archive(*_):
+        hanging.put_nowait(None)
+        await asyncio.Event().wait()
+
+    stage.disks.erase_from_archive = erase_from_archive
+    stage.farm.catalog.change_header(stage.scan, archive="done")
+    deletions = [asyncio.create_task(stage.auditor._delete(stage.scan.header)) for _ in range(4)]
+    for _ in range(100):
+        await asyncio.sleep(0)
+    assert hanging.qsize() == sum(deletion.done() for deletion in deletions) == 2
+    for deletion in deletions:
+        deletion.cancel()
+
+
+async def test_an_error_in_one_audit_ends_no_term_and_the_repair_stays_pending(caplog):
+    stage = Upkeep()
+    stage.scan.records["flats/0"] = "no record"
+    stage.farm.audits.add(stage.scan.id, repair=True)
+    await stage.turn()
+    assert stage.farm.repairs_pending == 1 and "Traceback" in caplog.text
+
+
+async def test_archived_scans_are_unreachable_while_the_configuration_names_no_archive():
+    stage = await ended()
+    stage.farm.catalog.archive_claimed("identity-0")
+    stage.farm.scan_archived(stage.scan)
+
+    async def shuffled(_):
+        yield "g/a", stage.scan.header
+
+    stage.term.history.shuffled = shuffled
+    scrubbing = asyncio.create_task(stage.auditor._scrubber.run())
+    await asyncio.sleep(0)
+    scrubbing.cancel()
+    assert "archive_dir" in stage.farm.losses.unreachable["g/a"].note
+
+
+@pytest.mark.parametrize(("code", "made", "shunned"), [(NO_COPY, 3, []), (TARGET_FAILED, 2, ["s1"]), ("other", 1, [])])
+async def test_a_copy_that_fails_holds_up_only_those_that_must_fail_too(code, made, shunned):
+    async def copy(store, request):
+        if request.blob == "bad":
+            raise Problem(503, code, "It failed.")
+
+    (stores := SetsOfNames(config())).copy = copy
+    copies = [Copy("bad", "s0", "s1"), Copy("a", "s0", "s1"), Copy("b", "s0", "s2"), Copy("c", "s1", "s2")]
+    copier = Copier(stores, Counter())
+    assert (await copier.take_a_round("5c", copies, 1, streams=1), list(copier.shunned)) == (made, shunned)
+
+
+async def test_copies_that_share_a_slow_link_get_the_time_that_they_need(monkeypatch):
+    monkeypatch.setattr("slicefarm.coordinator.copier._USUAL_S", 0.01)
+    (stores := SetsOfNames(config())).copy = lambda *_: asyncio.sleep(0.05)
+    copier = Copier(stores, Counter())
+    assert any([await copier.take_a_round("5c", [Copy("a", "s0", "s1")], 1, streams=1) for _ in range(6)])
+
+
+async def test_a_target_that_has_failed_is_chosen_last():
+    stage = await ended(stores=4)
+    tried = []
+
+    async def copy(store, request):
+        tried.append(request.to)
+        if request.to == "s1":
+            raise Problem(503, TARGET_FAILED, "Read-only file system.")
+        stage.disks.blobs[request.to].add(request.blob)
+
+    stage.disks.copy = copy
+    stage.disks.blobs["s1"].clear()
+    await stage.audit()
+    assert tried.count("s1") <= 4 and len(stage.holders("flats")) == 2

@@ -204,7 +204,8 @@ async def test_the_stores_keep_a_manifest_during_a_rerun_and_its_drain(had_a_man
     stage.write()
     rerun = stage.rerun("g/again", stage.scan)
     await stage.audit()
-    assert not stage.scan.header.manifest and len(holders := stage.holders("manifest")) == 2
+    holders = stage.holders("manifest")
+    assert not stage.scan.header.manifest and len(holders) == 2
     stage.farm.draining_requested(holders[0], True)
     await stage.audit()
     assert stage.holders("manifest") == sorted({"s0", "s1", "s2"} - {holders[0]})

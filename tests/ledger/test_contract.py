@@ -67,6 +67,19 @@ async def test_a_prefix_is_read_whole_across_pages(ledger, count):
     assert await ledger.read_prefix("p/") == records
 
 
+async def test_large_values_come_in_small_pages(ledger, monkeypatch):
+    records, sizes, apply = {f"p/{index}": os.urandom(100_000) for index in range(60)}, [], ledger._apply
+    await ledger.transact(put=records)
+
+    async def measured(txn):
+        sizes.append(sum(map(len, (applied := await apply(txn)).values.values())))
+        return applied
+
+    monkeypatch.setattr(ledger, "_apply", measured)
+    assert await ledger.read_prefix("p/") == records
+    assert max(sizes) < 2e6
+
+
 async def test_a_transaction_holds_a_thousand_puts_and_four_mebibytes(ledger):
     records = {f"big/{index}": os.urandom(4200) for index in range(1000)}
     outcome = await eventually(lambda: ledger.transact(expect=dict.fromkeys(records), put=records, read=list(records)))

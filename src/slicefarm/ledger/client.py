@@ -12,6 +12,7 @@ from weakref import WeakValueDictionary
 
 import aiohttp
 
+from slicefarm.ledger.pager import Pager
 from slicefarm.ledger.protocol import (
     FOREIGN_MARK,
     MARK_FILE,
@@ -93,12 +94,15 @@ class Ledger:
 
     async def read_prefix(self, prefix: str) -> dict[str, bytes]:
         """Sees every write that ended before the call. Each page is one transaction; the whole is not a snapshot."""
-        found: dict[str, bytes] = {}
-        start = prefix
+        found, pager, start = dict[str, bytes](), Pager(PAGE_KEYS), prefix
+
+        async def read(limit: int) -> dict[str, bytes]:
+            return (await self._apply(Txn(page=Page(prefix, start, limit)))).values
+
         while True:
-            page = (await self._apply(Txn(page=Page(prefix, start)))).values
+            page, limit = await pager.read(read)
             found |= page
-            if len(page) < PAGE_KEYS:
+            if len(page) < limit:
                 return found
             start = max(page) + "\0"
 

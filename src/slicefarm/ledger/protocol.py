@@ -26,10 +26,11 @@ FOREIGN_MARK = "foreign_mark"
 
 
 class Page(msgspec.Struct, frozen=True):
-    """Asks for the first `PAGE_KEYS` keys under `prefix` that are not less than `start`."""
+    """Asks for the first `limit` keys under `prefix` that are not less than `start`."""
 
     prefix: str
     start: str
+    limit: int = PAGE_KEYS
 
 
 class Txn(msgspec.Struct, frozen=True, kw_only=True):
@@ -41,7 +42,7 @@ class Txn(msgspec.Struct, frozen=True, kw_only=True):
 
     def key_count(self) -> int:
         listed = len(self.expect) + len(self.put) + len(self.delete_prefixes) + len(self.read)
-        return listed + (PAGE_KEYS if self.page else 0)
+        return listed + (self.page.limit if self.page else 0)
 
     def checked_size(self) -> int:
         """The bytes in all keys and values. Raises if a back end could not take this transaction."""

@@ -27,7 +27,6 @@ from slicefarm.ledger.protocol import (
     ACCEPTER,
     LOSS_KEY,
     MAX_BYTES,
-    PAGE_KEYS,
     Applied,
     Reply,
     Request,
@@ -269,7 +268,7 @@ def _apply(database: _Database, txn: Txn) -> tuple[bool, dict[str, bytes]]:
     values = _find(database, map(str.encode, txn.read))
     if txn.page:
         bounds = txn.page.start.encode(), key_range(txn.page.prefix.encode())[1]
-        values |= {key: unseal(key, sealed) for key, sealed in database.execute(_BETWEEN, [*bounds, PAGE_KEYS])}
+        values |= {key: unseal(key, sealed) for key, sealed in database.execute(_BETWEEN, [*bounds, txn.page.limit])}
     return succeeded, {key.decode(): value for key, value in values.items()}
 
 

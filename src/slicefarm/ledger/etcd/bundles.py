@@ -13,7 +13,6 @@ from slicefarm.ledger.etcd.layout import ALARM, DATA, DELETED, Founding, sealed_
 from slicefarm.ledger.protocol import (
     MAX_BYTES,
     MAX_KEYS,
-    PAGE_KEYS,
     Applied,
     Reply,
     Request,
@@ -116,7 +115,7 @@ def _transaction(txn: Txn) -> etcd.Json:
     writes += [sealed_put(_data(key), value) for key, value in txn.put.items()]
     reads = [etcd.get(etcd.only(_data(key))) for key in txn.read]
     if txn.page:
-        reads.append(etcd.get((_data(txn.page.start), key_range(_data(txn.page.prefix))[1]), PAGE_KEYS))
+        reads.append(etcd.get((_data(txn.page.start), key_range(_data(txn.page.prefix))[1]), txn.page.limit))
     # A condition that failed on a damaged value proves nothing, so those values are fetched to be checked.
     checks = [etcd.get(etcd.only(_data(key))) for key in txn.expect]
     return etcd.nest(conditions, then=[*writes, *reads], otherwise=[etcd.nest([], checks), *reads])

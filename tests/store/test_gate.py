@@ -1,6 +1,7 @@
 """The order of urgency, on a made-up clock and a made-up bottleneck."""
 
 import asyncio
+import contextlib
 import math
 from collections import deque
 
@@ -143,12 +144,58 @@ async def test_a_frame_is_refused_after_a_second_and_a_slice_only_once_the_store
 async def test_slow_bodies_hold_the_window_only_once_and_queue_again_when_they_have_come():
     queue = Queue()
     slow = [await queue.add() for _ in range(5)]
-    others = [await queue.add(LIVE, "late", "other", has_arrived=True) for _ in range(2)]
+    others = [await queue.add(LIVE, "late", has_arrived=True) for _ in range(2)]
     assert [await queue.after(seconds) for seconds in (0.4, 0.2)] == ["++.....", "+++++++"]
     queue.tasks[slow[0]] = asyncio.create_task(queue.gate.arrived(slow[0]))
     assert (await queue.after(0))[0] == (await queue.after(2))[0] == "."
     queue.gate.leave(others[0])
     assert (await queue.after(0))[0] == "+"
+
+
+@pytest.mark.parametrize("priority", [LIVE, BULK])
+@pytest.mark.parametrize("gives_up", [False, True])
+@pytest.mark.parametrize("body_s", [0.03, 0.15, 0.3, 0.45, 0.7])
+async def test_one_groups_bodies_never_keep_another_out_of_an_idle_store(body_s, gives_up, priority):
+    store, waits_s = Bottleneck(1), []
+
+    async def sleep(seconds):
+        until_s = store.now_s + seconds
+        while store.now_s < until_s:
+            await asyncio.sleep(0)
+
+    async def send(scan_id, body_s, gives_up=False):
+        turn = Turn(priority, scan_id, 1 << 20, scan_id, timeout_s=1)
+        with contextlib.suppress(Problem), contextlib.ExitStack() as leaving:
+            leaving.callback(store.gate.leave, turn)
+            await store.gate.enter(turn)
+            await sleep(body_s)
+            if not gives_up:
+                await store.gate.arrived(turn)
+                await sleep(STEP_S)
+
+    async def keep_sending(delay_s):
+        await sleep(delay_s)
+        while True:
+            await send("early", body_s, gives_up)
+
+    async def send_later():
+        sent_s = store.now_s
+        await send("late", 0)
+        waits_s.append(store.now_s - sent_s)
+
+    count = math.ceil(100 * body_s) + 4 * gives_up  # Under a half of what the store can take.
+    tasks = [asyncio.create_task(keep_sending(body_s * k / count)) for k in range(count)]
+    for step in range(1200):
+        store.now_s += STEP_S
+        if step % 20 == 0:
+            store.gate.review()
+            tasks.append(asyncio.create_task(send_later()))
+        for _ in range(3):
+            await asyncio.sleep(0)
+    for task in tasks:
+        task.cancel()
+    await asyncio.wait(tasks)
+    assert len(waits_s) > 55 and max(waits_s) < 0.6
 
 
 async def test_a_sender_that_leaves_as_its_turn_comes_gives_it_to_the_next():

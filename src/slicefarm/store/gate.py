@@ -29,7 +29,10 @@ _LIVE_SHARE = 0.75
 """Of the window, while an earlier scan waits. Or later scans' frames could starve its slices."""
 _STUCK_S = 3.0
 """Whoever waits is refused, once the store has got nothing done for this long."""
-_SLOW_S = 0.5
+_SLOW_S, _IN_THE_WAY_S = 0.5, 0.1
+"""A body is slow after so long, or sooner if it keeps another group out of a store that has little to do."""
+_QUITTER_S = 2.0
+"""For so long a group's bodies are taken for slow, after it gave one up while another group waited."""
 _LOOK_EVERY_S = 0.1
 
 
@@ -103,6 +106,7 @@ class Gate:
         self._arriving: set[Turn] = set()
         self._slow: set[Turn] = set()
         self._slow_groups = Counter[str | None]()
+        self._quit_s: dict[str | None, float] = {}
         self._moved_s, self._needs_review = clock(), asyncio.Event()
 
     async def enter(self, turn: Turn) -> None:
@@ -123,6 +127,8 @@ class Gate:
 
     def leave(self, turn: Turn) -> None:
         if not turn.has_arrived:
+            if turn in self._arriving and self._kept_out() - {turn.group}:
+                self._quit_s[turn.group] = self._clock()
             self._stop_arriving(turn)
         if turn.is_counted:
             self._uncount(turn)
@@ -134,16 +140,19 @@ class Gate:
         while await self._needs_review.wait():
             await asyncio.sleep(_LOOK_EVERY_S)
             self.review()
-            if not (self._queues or self._arriving or self._slow):
+            if not (self._queues or self._arriving or self._slow or self._quit_s):
                 self._needs_review.clear()
 
     def review(self) -> None:
         """Passes over slow senders, refuses those that have waited too long, and takes up the leader's latest order."""
         now_s = self._clock()
-        for turn in [turn for turn in self._arriving if now_s - turn.since_s > _SLOW_S]:
-            self._arriving.remove(turn)
-            self._uncount(turn)
-            self._call_slow(turn)
+        kept_out = self._kept_out()
+        for turn in list(self._arriving):
+            if now_s - turn.since_s > (_IN_THE_WAY_S if turn.group and kept_out - {turn.group} else _SLOW_S):
+                self._arriving.remove(turn)
+                self._uncount(turn)
+                self._call_slow(turn)
+        self._quit_s = {group: at_s for group, at_s in self._quit_s.items() if now_s - at_s < _QUITTER_S}
         is_stuck = not self._arriving and now_s - self._moved_s > _STUCK_S
         for key, queue in self._queues.items():
             for turn in queue:
@@ -163,6 +172,16 @@ class Gate:
             self._admit_waiters()
         if not await turn.granted:  # An exception in the future would form a cycle.
             raise unavailable("This store is busy with more urgent work. Send this again.")
+
+    def _kept_out(self) -> set[str | None]:
+        """The groups that wait although few of the bytes ahead of them have come."""
+        come = self._bytes.copy()
+        for turn in self._arriving:
+            come[turn.priority] -= turn.size_bytes
+        queues = (
+            q for (priority, _), q in self._queues.items() if sum(come[: priority + 1]) < self._window.limit_bytes / 2
+        )
+        return {next((turn.group for turn in queue if turn.group), None) for queue in queues} - {None}
 
     def _sort(self) -> None:
         keys = sorted(self._queues, key=lambda key: (key[0], self._urgency.rank(key[1])))
@@ -197,7 +216,7 @@ class Gate:
     def _admit(self, turn: Turn) -> None:
         turn.since_s = self._moved_s = self._clock()
         if not turn.has_arrived:
-            if turn.group and turn.group in self._slow_groups:
+            if turn.group and (turn.group in self._slow_groups or turn.group in self._quit_s):
                 self._call_slow(turn)
                 return
             self._arriving.add(turn)

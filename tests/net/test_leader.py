@@ -2,12 +2,13 @@ import asyncio
 import contextlib
 
 import msgspec
+import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
 from slicefarm.model.config import Node
-from slicefarm.model.errors import unavailable
-from slicefarm.net.calls import open_session
+from slicefarm.model.errors import Problem, unavailable
+from slicefarm.net.calls import node_session, open_session, pool_of
 from slicefarm.net.leader import LeaderClient
 from slicefarm.net.rpc import RPC_PATH, serve_rpc
 from tests.coordinator.stage import config
@@ -68,3 +69,37 @@ async def test_a_connection_that_swallows_calls_is_replaced(monkeypatch):
     stuck = Coordinator(only_on_a_later_connection)
     async with line_to(stuck, Coordinator(asyncio.Future)) as leader, asyncio.timeout(30):
         assert await leader.call("/workers", None, str) == "heard"
+
+
+class Stranger(Coordinator):
+    """It goes by another secret, once it is told to."""
+
+    refuses = True
+
+    async def _serve(self, request):
+        return web.Response(status=401) if self.refuses else await super()._serve(request)
+
+
+async def test_a_coordinator_with_another_secret_counts_as_down():
+    async with line_to(Stranger(None), Coordinator(lambda: asyncio.sleep(0, "heard"))) as leader:
+        assert await leader.call("/workers", None, str) == "heard"
+
+
+async def test_a_node_gives_up_only_if_every_coordinator_has_always_refused_it():
+    first = Stranger(lambda: asyncio.sleep(0, "heard"))
+    async with line_to(first, Stranger(None)) as leader:
+        with pytest.raises(Problem, match="another secret"):
+            await leader.call("/workers", None, str)
+        first.refuses = False
+        assert await leader.call("/workers", None, str) == "heard"
+        await leader.aclose()
+        first.refuses = True
+        asyncio.get_running_loop().call_later(2, setattr, first, "refuses", False)
+        assert await leader.call("/workers", None, str) == "heard"
+
+
+async def test_a_peer_that_refuses_a_node_is_unavailable_to_it():
+    async with (peer := Stranger(None)).server, node_session(config()) as session:
+        with pytest.raises(Problem, match="another secret") as raised:
+            await pool_of(session).request("GET", f"http://127.0.0.1:{peer.server.port}", RPC_PATH)
+    assert raised.value.status == 503

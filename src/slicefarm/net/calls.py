@@ -1,7 +1,7 @@
 """A node's session. aiohttp opens its WebSockets, and its pool makes every other request."""
 
 from collections.abc import Callable
-from typing import TypeVar, cast
+from typing import Any, TypeVar, cast
 
 import aiohttp
 import msgspec
@@ -9,7 +9,8 @@ from yarl import URL
 
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.credentials import Credentials, RoleKey
-from slicefarm.net.pool import Pool, server_and_path
+from slicefarm.model.errors import unavailable
+from slicefarm.net.pool import Answer, Pool, server_and_path
 from slicefarm.net.tls import authorities, trusting
 
 T = TypeVar("T")
@@ -26,6 +27,14 @@ class _WithPool(aiohttp.TCPConnector):
     async def close(self, *, abort_ssl: bool = False) -> None:
         await self.pool.aclose()
         await super().close(abort_ssl=abort_ssl)
+
+
+class _NodePool(Pool):
+    async def exchange(self, method: str, server: str, *arguments: Any, **waits: Any) -> Answer:
+        """A peer that refuses this node counts as down. Passed on, its 401 would blame a client's token."""
+        if (answer := await super().exchange(method, server, *arguments, **waits)).status == 401:
+            raise unavailable(f"{server} goes by another secret. Write every node's file from the same one.")
+        return answer
 
 
 def pool_of(session: aiohttp.ClientSession) -> Pool:
@@ -45,14 +54,16 @@ def node_session(config: ClusterConfig, behind_link: bool = False) -> aiohttp.Cl
     def token_for(server: str) -> str:
         return tokens.get(((url := URL(server)).host, url.port), "")
 
-    return _session(token_for, authorities(config), _SEND_BUFFER_BYTES if behind_link else None)
+    return _session(token_for, authorities(config), _SEND_BUFFER_BYTES if behind_link else None, _NodePool)
 
 
 def open_session(token: str, authority: str | None = None) -> aiohttp.ClientSession:
-    return _session(lambda _: token, authority, None)
+    return _session(lambda _: token, authority, None, Pool)
 
 
-def _session(token_for: Callable[[str], str], authority: str | None, send_bytes: int | None) -> aiohttp.ClientSession:
+def _session(
+    token_for: Callable[[str], str], authority: str | None, send_bytes: int | None, pool: type[Pool]
+) -> aiohttp.ClientSession:
     async def identify(request: aiohttp.ClientRequest, send: aiohttp.ClientHandlerType) -> aiohttp.ClientResponse:
         if token := token_for(str(request.url)):
             request.headers["Authorization"] = f"Bearer {token}"
@@ -60,7 +71,7 @@ def _session(token_for: Callable[[str], str], authority: str | None, send_bytes:
 
     context = trusting(authority, NODE_MARK) if authority else None
     connector = _WithPool(limit=0, ssl=context or True)
-    connector.pool, headers = Pool(token_for, context, send_bytes), {"User-Agent": NODE_MARK}
+    connector.pool, headers = pool(token_for, context, send_bytes), {"User-Agent": NODE_MARK}
     return aiohttp.ClientSession(connector=connector, read_bufsize=1 << 20, middlewares=[identify], headers=headers)
 
 

@@ -29,13 +29,17 @@ class LeaderClient:
             RpcConnection(session, config.url(node, seen_from), _SILENCE_S) for node in config.coordinators
         ]
         self._leader = self._connections[0]
+        self._refusing: set[RpcConnection] = set()
+        """Those that go by another secret."""
+        self._was_let_in = False
         self.hold_s = HEARTBEAT_S
         """How long the leader may hold an answer. Retries slow down with it, or a crowd's would swamp a coordinator."""
 
     async def call(self, path: str, message: object, answer: type[T]) -> T:
         """Keeps asking until a coordinator answers. The last leader gets a head start, and then the others are asked.
 
-        A leader that is only slow is not asked again, so waiting for it makes no more work for it.
+        A leader that is only slow is not asked again, so waiting for it makes no more work for it. A coordinator with
+        another secret counts as down. Only if all have one, and none ever let this node in, is that raised.
         """
         others = [connection for connection in self._connections if connection is not self._leader]
         attempts = [asyncio.create_task(self._keep_asking(self._leader, path, message, answer))]
@@ -60,12 +64,14 @@ class LeaderClient:
             try:
                 reply = await connection.call(path, message, answer, _TIMEOUT_S)
             except Problem as problem:
-                if problem.status != 503:
+                (self._refusing.add if problem.status == 401 else self._refusing.discard)(connection)
+                is_stranger = not self._was_let_in and len(self._refusing) == len(self._connections)
+                if problem.status not in (401, 503) or is_stranger:
                     raise
                 failures += 1
                 if failures % _COMPLAIN_EVERY == 0:
                     log.warning("Still looking for the leading coordinator. %s", problem)
                 await asyncio.sleep(self.hold_s * _RETRY_AFTER_HOLDS * random.uniform(0.5, 1.5))
             else:
-                self._leader = connection
+                self._leader, self._was_let_in = connection, True
                 return reply

@@ -1,0 +1,12 @@
+# A standby with an old secret made the stores and workers exit
+
+Found by a model testing the operator's tools from outside. Script: `operator/old_secret_standby_stops_stores`.
+
+**How it showed.** With one coordinator on an old secret, a restart of the leader ended every store and worker.
+
+**Cause.** A 401 from any one coordinator was final. One store's 401 likewise failed a write that two others would have taken, and reached the detector as if its token were wrong.
+
+**Fix.** A coordinator that refuses a node counts as down. A node exits only if all refuse it and none ever let it in, since then its own file is the odd one.
+A node's requests turn any peer's 401 into a 503, in one place.
+
+**Tests.** The three last tests of `tests/net/test_leader.py`.

@@ -18,8 +18,10 @@ from slicefarm.access.register import Register
 from slicefarm.access.tokens import Holder, seal, unseal
 from slicefarm.model.credentials import Keys, LinkKey
 from slicefarm.model.errors import Problem
-from slicefarm.net.server import BIND, GROUP, admit_node, bearer_token, matches, unauthorized
+from slicefarm.net.server import BIND, GROUP, RECHECK, admit_node, bearer_token, matches, unauthorized
 
+GUARD = web.RequestKey["Guard"]("guard")
+HOLDER = web.RequestKey[Holder | None]("holder")
 _FOR_EVERY_GROUP = ("/v1/scans", "/v1/whoami", "/v1/openapi.json")
 _SIGNED_LINK = re.compile(r"(?P<start>/links/(?P<link>[^/]+)/)[^/?]+")
 
@@ -32,8 +34,11 @@ class Guard:
         """By the header that showed them, the tokens that the cluster made. That saves hashing one for each frame."""
 
     async def __call__(self, request: web.Request, handler: Handler) -> web.StreamResponse:
-        holder = await self._identify(request)
-        request[GROUP] = holder.group if holder else None
+        return await self.admit(await self._identify(request), request, handler)
+
+    async def admit(self, holder: Holder | None, request: web.Request, handler: Handler) -> web.StreamResponse:
+        """Handles a request in the name of a token that has been shown, here or to a standby."""
+        request[GUARD], request[HOLDER], request[GROUP] = self, holder, holder.group if holder else None
         if not holder:
             return await handler(request)
         if not request.match_info.http_exception:  # A sender's liveness probe has no route, and must not wait.
@@ -42,8 +47,14 @@ class Guard:
             detail = f"This token reaches only the scans of group {holder.group!r}. Only the operator's reaches more."
             raise Problem(403, "forbidden", detail)
         request[BIND] = lambda url: self._bound(url, holder)
-        response = await handler(request)
-        if request.method == "GET" and not response.prepared:  # It may have been held for minutes.
+        request[RECHECK] = lambda: self._require_in_force(holder)
+        try:
+            response = await handler(request)
+        except Problem as problem:
+            if problem.code != "unavailable":  # A refusal tells of the scan too.
+                await self._require_in_force(holder)
+            raise
+        if not response.prepared and not request.match_info.http_exception:  # It may have been held for minutes.
             await self._require_in_force(holder)
         if location := response.headers.get("Location"):
             response.headers["Location"] = self._bound(location, holder)

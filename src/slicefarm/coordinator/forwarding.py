@@ -1,6 +1,7 @@
 """A standby passes its clients' requests on to the leader, since a redirect would lose the token.
 
-It has checked the token itself. All requests share one connection, which outlives those that are given up.
+It says whose token it was shown, and the leader's guard does the rest, as for a request of its own.
+All requests share one connection, which outlives those that are given up.
 """
 
 import logging
@@ -11,23 +12,29 @@ import msgspec
 from aiohttp import web
 from yarl import URL
 
+from slicefarm.access.guard import GUARD, HOLDER
+from slicefarm.access.tokens import Holder
 from slicefarm.coordinator.api.requests import wait_s
 from slicefarm.coordinator.leadership import Standby
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.rpc import RpcConnection, serve_rpc
-from slicefarm.net.server import BODY, GROUP, ROLE, decode, problem_response
+from slicefarm.net.server import BODY, ROLE, decode, problem_response
 from slicefarm.net.turns import Turns
 
 log = logging.getLogger(__name__)
 
 STANDBY_PATH = "/standby"
 _ANSWER_S = 5.0
+_RAW = "surrogateescape"
 
 
 class _Asked(msgspec.Struct, array_like=True):
     method: str
-    group: str | None
+    path: bytes
+    query: bytes
+    """Apart, and as they came. Parsed again as one URL, they could name another scan."""
+    holder: Holder | None
     body: bytearray
 
 
@@ -47,8 +54,11 @@ class Forwarder:
             raise unavailable("No coordinator leads just now.")
         if leader not in self._connections:
             raise unavailable(f"{leader} leads, but is not yet in this coordinator's configuration.")
-        asked, limit_s = _Asked(request.method, request[GROUP], request.get(BODY, bytearray())), wait_s(request)
-        answer = await self._connections[leader].call(request.rel_url.raw_path_qs, asked, _Answer, limit_s + _ANSWER_S)
+        path, query = (
+            part.encode(errors=_RAW) for part in (request.rel_url.raw_path, request.rel_url.raw_query_string)
+        )
+        asked = _Asked(request.method, path, query, request[HOLDER], request.get(BODY, bytearray()))
+        answer = await self._connections[leader].call("", asked, _Answer, wait_s(request) + _ANSWER_S)
         return web.Response(status=answer.status, headers=answer.headers, body=answer.body)
 
     async def keep_following(self) -> NoReturn:
@@ -67,12 +77,13 @@ class Forwarder:
 async def serve_standby(turns: Turns, connection: web.Request) -> web.StreamResponse:
     """Gives each request to the handler that would have had it from the client."""
 
-    async def handle(path: str, asked: _Asked) -> _Answer:
-        request = connection.clone(method=asked.method, rel_url=URL(path, encoded=True))
-        request[GROUP], request[BODY] = asked.group, asked.body
+    async def handle(asked: _Asked) -> _Answer:
+        url = URL.build(path=asked.path.decode(errors=_RAW), query_string=asked.query.decode(errors=_RAW), encoded=True)
+        request = connection.clone(method=asked.method, rel_url=url)
+        request[BODY] = asked.body
         request._match_info = await connection.app.router.resolve(request)
         try:
-            response = await request.match_info.handler(request)
+            response = await connection[GUARD].admit(asked.holder, request, request.match_info.handler)
         except Problem as problem:
             if problem.status == 503:  # A standby that is taking over may answer it itself.
                 raise
@@ -84,8 +95,8 @@ async def serve_standby(turns: Turns, connection: web.Request) -> web.StreamResp
         headers = {str(name): value for name, value in response.headers.items()}
         return _Answer(response.status, headers, response.body or b"")
 
-    async def answer(path: str, message: msgspec.Raw) -> _Answer:
+    async def answer(_: str, message: msgspec.Raw) -> _Answer:
         asked = decode(message, _Asked)
-        return await turns.run(asked.group, lambda: handle(path, asked))
+        return await turns.run(asked.holder.group if asked.holder else None, lambda: handle(asked))
 
     return await serve_rpc(connection, answer)

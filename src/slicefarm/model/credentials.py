@@ -22,8 +22,11 @@ class Key:
 
 class LinkKey(Key):
     def sign(self, link: str) -> str:
-        """A signature that opens this one link without a token. It never expires, so clocks do not matter."""
-        return self.derive(f"link {link}").hex()
+        """A signature that opens this one link without a token. It never expires, so clocks do not matter.
+
+        Standbys up to 0.7.0 gave groups such signatures, for the purpose `link`. Those must never work again.
+        """
+        return self.derive(f"unbound link {link}").hex()
 
 
 class RoleKey(Key):

@@ -7,7 +7,7 @@ from aiohttp.typedefs import Handler
 
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.net.allowance import Allowance
-from slicefarm.net.server import BODY, GROUP
+from slicefarm.net.server import BODY, GROUP, require_still_in_force
 
 MAX_JSON_BYTES = 4_000_000
 _MOST_VALUES = 150_000
@@ -28,6 +28,7 @@ class Bodies:
         with self._allowance.holding(owner, _checked(request.content_length or MAX_JSON_BYTES)):
             try:
                 request[BODY] = await _read(request)
+                await require_still_in_force(request)
                 return await handler(request)
             finally:
                 request.pop(BODY, None)  # An idle connection keeps its last request.

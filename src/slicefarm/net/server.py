@@ -29,6 +29,8 @@ GROUP = web.RequestKey[str | None]("group")
 """The one group that the request's token reaches. None for the operator, who reaches all."""
 BIND = web.RequestKey[Callable[[str], str]]("bind")
 """Signs a link anew, so that it ends with the request's token. The operator has none."""
+RECHECK = web.RequestKey[Callable[[], Awaitable[None]]]("recheck")
+"""Raises a 401 if the request's token has been revoked meanwhile. The operator has none."""
 ROLE = web.RequestKey[Role]("role")
 """That of the node which is calling."""
 BODY = web.RequestKey[bytearray]("body")
@@ -134,6 +136,12 @@ def decode(message: bytes | msgspec.Raw, kind: type[T]) -> T:
 
 def bound_link(request: web.Request, url: str) -> str:
     return request[BIND](url) if BIND in request else url
+
+
+async def require_still_in_force(request: web.Request) -> None:
+    """For a request that has waited, before it changes anything."""
+    if RECHECK in request:
+        await request[RECHECK]()
 
 
 def json_response(value: object, status: int = 200) -> web.Response:

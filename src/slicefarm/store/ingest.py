@@ -18,7 +18,7 @@ from slicefarm.model.records import HEADERS_PREFIX, Header, Record, ScanKeys
 from slicefarm.model.scan import ScanSettings
 from slicefarm.net.allowance import Allowance
 from slicefarm.net.front import Request, route
-from slicefarm.net.server import SCAN_PATH, json_response, parse, requested_scan
+from slicefarm.net.server import SCAN_PATH, json_response, parse, requested_scan, require_still_in_force
 from slicefarm.store.frames import Frame, Layout
 from slicefarm.store.gate import Gate, Turn
 from slicefarm.store.saving import Saver
@@ -103,6 +103,7 @@ class Ingest:
             with self._allowance.holding(f"group {turn.group!r}", layout.pixel_bytes):
                 body = await request.read_body(layout.most_bytes, layout.is_exact)
                 await self._gate.arrived(turn)
+            await require_still_in_force(request)
         self._tally.frames += len(slots)
         self._tally.frame_bytes += layout.pixel_bytes
         if layout.pixel_bytes <= _TINY_BYTES:

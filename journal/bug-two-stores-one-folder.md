@@ -10,7 +10,8 @@ at its own idea of the end, and each was counted as a copy.
 
 **Fix.** `claim_folder` holds two `flock`s for as long as a store, coordinator or ledger node runs. The one on the folder
 needs no write, so it works on a full or read-only disk. The one on `node.lock` also reaches other hosts on a network file
-system, which was not tried. `check` compares resolved paths.
+system, which was not tried. `check` compares resolved paths. The first version held that file open for writing, which kept a
+disk from being remounted read-only. It now does so only where the lock needs it.
 
 **Cost.** One empty file in each `data_dir`. A folder that cannot be locked at all is logged and used, because a node must
 start on a failing disk to report it.

@@ -3,6 +3,7 @@
 import os
 import stat
 
+import psutil
 import pytest
 
 from slicefarm.ledger.formats import claim_folder
@@ -36,3 +37,8 @@ def test_a_folder_is_one_node_s_by_any_path_until_that_node_ends(tmp_path, empti
             pass
     with claim_folder(link):
         pass
+
+
+def test_holding_a_folder_keeps_no_file_open_for_writing(tmp_path):
+    with claim_folder(tmp_path):
+        assert {file.mode for file in psutil.Process().open_files() if file.path.startswith(str(tmp_path))} == {"r"}

@@ -30,15 +30,19 @@ def is_dir(path: Path) -> bool:
 @contextlib.contextmanager
 def locked(path: Path, refusal: Exception) -> Iterator[None]:
     """Locks a folder, or a file that it creates if need be. It raises `refusal` if another has the lock."""
-    descriptor = os.open(path, os.O_RDONLY if is_dir(path) else os.O_WRONLY | os.O_CREAT, 0o600)
-    try:
-        try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise refusal from None
+    with contextlib.ExitStack() as opened:
+        # A file that is open for writing keeps its disk from being remounted read-only. Only NFS insists on one.
+        for flags in [os.O_RDONLY] if is_dir(path) else [os.O_RDONLY | os.O_CREAT, os.O_WRONLY]:
+            opened.callback(os.close, descriptor := os.open(path, flags, 0o600))
+            try:
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            except BlockingIOError:
+                raise refusal from None
+            except OSError as error:
+                if error.errno != errno.EBADF or flags != os.O_RDONLY | os.O_CREAT:
+                    raise
         yield
-    finally:
-        os.close(descriptor)
 
 
 def _mode(path: Path, follow_symlinks: bool = True) -> int:

@@ -6,17 +6,18 @@ Standbys ask the members too, and so can say why nobody leads.
 import asyncio
 import contextlib
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import NoReturn, TypeVar
 
 import aiohttp
+import msgspec
 from aiohttp import web
 
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.core.health.verdict import RollCall
 from slicefarm.ledger.protocol import Status
 from slicefarm.ledger.spares import fit_members
-from slicefarm.model.config import ClusterConfig, Node
+from slicefarm.model.config import ClusterConfig, Node, StoreNode
 from slicefarm.model.errors import Problem
 from slicefarm.net.calls import call
 from slicefarm.net.server import message_response
@@ -29,6 +30,14 @@ _CUT_OFF_S = 3.0
 """A coordinator that the ledger has not answered for so long could not take over."""
 
 
+class _Candidacy(msgspec.Struct):
+    """A standby's answer."""
+
+    hears_ledger: bool
+    nodes: set[str]
+    """The stores and ledger members in its configuration."""
+
+
 class RollCaller:
     def __init__(
         self, config: ClusterConfig, name: str, session: aiohttp.ClientSession, ledger_heard_at: Callable[[], float]
@@ -38,7 +47,8 @@ class RollCaller:
 
     def route(self) -> web.RouteDef:
         async def could_lead(_: web.Request) -> web.Response:
-            return message_response(time.monotonic() - self._ledger_heard_at() < _CUT_OFF_S)
+            hears_ledger = time.monotonic() - self._ledger_heard_at() < _CUT_OFF_S
+            return message_response(_Candidacy(hears_ledger, _described([*self._config.stores, *self._config.ledgers])))
 
         return web.post(_PATH, could_lead)
 
@@ -46,12 +56,15 @@ class RollCaller:
         config = self._config
         while True:
             others = [node for node in config.coordinators if node.name != self._name and leading()]
-            could_lead, members = await asyncio.gather(self._ask(others, bool), self._ask(config.ledgers, Status))
+            standbys, members = await asyncio.gather(self._ask(others, _Candidacy), self._ask(config.ledgers, Status))
             serving = fit_members(members, config.uses_etcd)
             voters = max((sum(seat.votes for seat in it.seats) for it in members.values()), default=0)
-            coordinators = [self._name, *(name for name in could_lead if could_lead[name])]
+            # A store that is being added or removed is listed, but does not run.
+            farm = leading()
+            needed = _described([*(it for it in config.stores if farm and farm.fleet.is_up(it.name)), *config.ledgers])
+            coordinators = [self._name, *(n for n, it in standbys.items() if it.hears_ledger and it.nodes >= needed)]
             self.latest = RollCall(self._name, coordinators, serving, voters or len(config.ledgers))
-            if farm := leading():
+            if farm:
                 farm.roll_called(self.latest)
             await asyncio.sleep(_EVERY_S)
 
@@ -64,3 +77,11 @@ class RollCaller:
 
         await asyncio.gather(*map(ask, nodes))
         return answers
+
+
+def _described(nodes: Iterable[Node]) -> set[str]:
+    """By all that a leader acts on. Folders may differ, since they move without a restart of the coordinators."""
+    return {
+        f"{node.name} {node.url}" + (f" {node.zone} {node.failure_domain}" if isinstance(node, StoreNode) else "")
+        for node in nodes
+    }

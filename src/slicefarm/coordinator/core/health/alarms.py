@@ -42,7 +42,10 @@ _WARNINGS = {
     ),
     "store_down": ("Nothing is heard from {store}.", "Start {them} again, or drain {them} if gone for good."),
     "store_trouble": ("A store runs, but fails at its work. {names}", "Check its disk, and its way to the ledger."),
-    "standby_down": ("The leader lacks {standby}.", "Start {them} again, or mend the way to the ledger."),
+    "standby_down": (
+        "The leader lacks {standby}.",
+        "Start {them} again with the leader's configuration, or mend the way to the ledger.",
+    ),
     "worker_down": ("Nothing is heard from {worker}.", "Start {them} again, or retire {them} if gone for good."),
     "taking_over": ("{names} has just taken over, and nodes are still reporting in.", "Wait a few seconds."),
     "repairing": (

@@ -1,0 +1,40 @@
+"""A standby is a spare only if it knows the nodes that the leader works with."""
+
+import asyncio
+import time
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+from slicefarm.coordinator.roll_call import RollCaller
+from slicefarm.model.config import Node
+from slicefarm.model.errors import unavailable
+from tests.coordinator.stage import config
+
+
+@pytest.mark.parametrize(
+    ("change", "runs", "counts"),
+    [({}, True, True), ({"port": 9}, False, True)]
+    + [(change, True, False) for change in ({"name": "other"}, {"port": 9}, {"machine": "other"})],
+)
+async def test_a_standby_counts_only_if_its_configuration_has_each_running_store(monkeypatch, change, runs, counts):
+    coordinators = [Node(name=name, port=port, data_dir=name) for port, name in enumerate(("leader", "standby"), 7001)]
+    own = msgspec.structs.replace(config(), coordinators=coordinators)
+    first, *others = own.stores
+    old = msgspec.structs.replace(own, stores=[msgspec.structs.replace(first, **change), *others])
+    standby = RollCaller(old, "standby", None, time.monotonic)
+
+    async def call(_, url, message, kind, timeout_s):
+        if not url.startswith(coordinators[1].url):
+            raise unavailable("No answer.")
+        return msgspec.msgpack.decode((await standby.route().handler(None)).body, type=kind)
+
+    monkeypatch.setattr("slicefarm.coordinator.roll_call.call", call)
+    called = asyncio.Queue()
+    fleet = SimpleNamespace(is_up=lambda name: runs or name != first.name)
+    farm = SimpleNamespace(fleet=fleet, roll_called=called.put_nowait)
+    async with asyncio.TaskGroup() as tasks:
+        calling = tasks.create_task(RollCaller(own, "leader", None, time.monotonic).keep_calling(lambda: farm))
+        assert ("standby" in (await called.get()).coordinators) == counts
+        calling.cancel()

@@ -136,8 +136,6 @@ class Launcher:
             await self._survey_disk()
         elif sponsor is None:
             await self._found_or_wait(peers, report, statuses)
-        elif report.obstacle and self._disk.is_full():  # Setting it aside would take yet more room.
-            await self._wait(f"Waiting for room to read this member's copy before it joins. {report.obstacle}")
         else:
             await self._join(peers, sponsor, statuses[sponsor], report)
 
@@ -223,10 +221,14 @@ class Launcher:
             successor = await peers.founding(sponsor)
             if successor.lineage.token != status.cluster:
                 return
-        await self._disk.note_following()
+        if status.cluster != self._cluster:
+            await self._disk.note_following()
         if self._report:
             self._report = msgspec.structs.replace(self._report, has_followed=True)
-        self._cluster = status.cluster
+        self._cluster = status.cluster  # From here on, a founder does not wait for this member.
+        if own and own.obstacle and self._disk.is_full():  # Setting its copy aside would take yet more room.
+            await self._wait(f"Waiting for room to read this member's copy before it joins. {own.obstacle}")
+            return
         self._seat, seats = await self._take_new_seat(peers, sponsor, status.seats)
         if own and not (successor and rules.may_clear(own, successor)):
             await self._set_aside(own)

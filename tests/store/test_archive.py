@@ -6,6 +6,7 @@ from aiohttp.test_utils import TestServer
 
 from slicefarm.blobs.format import pack_blocks
 from slicefarm.blobs.protocol import ArchiveCheck, ArchiveRequest
+from slicefarm.ledger.places import LedgerPlaces
 from slicefarm.model.config import LedgerNode
 from slicefarm.net.calls import call, open_session
 from slicefarm.store import archive
@@ -21,7 +22,9 @@ async def test_on_a_slow_file_system_a_batch_is_cut_short_and_what_was_done_coun
     (tmp_path / "archive").mkdir()
     (tmp_path / "archive/identity-0").touch()
     app = web.Application()
-    app.add_routes(ArchiveService(tmp_path / "archive", disk, [LedgerNode(name="l", port=1, data_dir="l")]).routes())
+    app.add_routes(
+        ArchiveService(tmp_path / "archive", disk, LedgerPlaces([LedgerNode(name="l", port=1, data_dir="l")])).routes()
+    )
     async with TestServer(app) as server, open_session("token") as session:
         request = ArchiveRequest("0a", names)
         await call(session, str(server.make_url("/archive/identity-0/writes")), request, type(None), 5)

@@ -1,63 +1,112 @@
 """Which ledger an archive belongs to, as its identity file says.
 
 A copy of a cluster's data names the same folders in the archive as its original, so deleting a scan in one would erase
-it for both. The copy's ledger is in another place, though. The first cluster to use the file notes its places there.
+it for both. The copy's ledger is in other places, though. The first cluster to use the file notes its places there.
+Another may take the file over only in what is shown to be a copy of the archive.
 """
 
 import contextlib
-import os
-import socket
-from collections.abc import Iterable
+import errno
+import secrets
+import tempfile
+from collections.abc import Set
 from pathlib import Path
 
 import msgspec
 
-from slicefarm.model.config import LedgerNode, is_loopback
+from slicefarm.ledger.files import sync_directory, write_synced
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.paths import exists
+
+_IDENTITIES = "identity-*"
 
 
 class Owner(msgspec.Struct):
     archive: set[str]
+    """The path by which it knows the archive. 0.7.0 also noted an inode."""
     ledgers: set[str]
-    """Each is known by its path and by its inode, since moving keeps one and replacing keeps the other."""
 
 
-def owner_of(identity: Path, archive: Path) -> Owner | None:
-    """None if the file names nobody, or was copied here with the rest of an archive."""
-    with contextlib.suppress(msgspec.DecodeError):
-        owner = msgspec.msgpack.decode(identity.read_bytes(), type=Owner)
-        return owner if owner.archive & _places_of_archive(identity, archive) else None
-    return None
+def owner_of(identity: Path) -> Owner | None:
+    """None if the file names nobody."""
+    if not (content := identity.read_bytes()).strip():
+        return None
+    try:
+        return msgspec.msgpack.decode(content, type=Owner)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return Owner(set(), {"a cluster that its damaged identity file no longer names"})
 
 
-def claim_archive(identity: Path, archive: Path, ledgers: Iterable[LedgerNode]) -> None:
-    """Raises a 503 if it is another ledger's. One place in common is enough, so members can be moved one at a time."""
-    own = Owner(_places_of_archive(identity, archive), {place for node in ledgers for place in _places(node)})
-    if (owner := owner_of(identity, archive)) and owner.ledgers.isdisjoint(own.ledgers):
-        raise belongs_to(min(owner.ledgers), archive / identity.name)
-    if not (owner and owner.ledgers >= own.ledgers and str(archive) in owner.archive):
-        # Nothing can be erased from a read-only archive. Writing in place keeps the inode, and the old owner till then.
-        with contextlib.suppress(OSError), identity.open("r+b", buffering=0) as file:
-            file.truncate(file.write(msgspec.msgpack.encode(own)))
-            os.fsync(file.fileno())
+def claim_archive(identity: Path, archive: Path, places: Set[str], is_in_own_folder: bool = False) -> None:
+    """Raises a 503 if it is another ledger's. One place in common is enough, so members can be moved one at a time.
+
+    An archive inside a cluster's own folder came with it, even if the original is out of sight.
+    """
+    if rival := _rival(identity, places, is_in_own_folder):
+        raise belongs_to(rival, archive / identity.name)
+    _note(identity, archive, places)
+
+
+def refuse_second_identity(identity: Path, archive: Path, places: Set[str], is_in_own_folder: bool = False) -> None:
+    """The file is named after the secret, so a copy with another one would get a file beside the original's."""
+    for other in identity.parent.glob(_IDENTITIES):
+        if rival := _rival(other, places, is_in_own_folder):
+            raise unavailable(
+                f"The archive {archive} belongs to {rival}. If this cluster's data is a copy of that one's, deleting a "
+                f"scan would erase it for both, so copy the archive too. If it is not, create the empty file "
+                f"{archive / identity.name}."
+            )
+
+
+def follow_move(archive: Path, places: Set[str]) -> None:
+    """Notes the ledger's present places, if the archive is already its own."""
+    for identity in archive.glob(_IDENTITIES):
+        if (owner := owner_of(identity)) and not owner.ledgers.isdisjoint(places):
+            _note(identity, archive, places)
 
 
 def belongs_to(original: str, identity: Path) -> Problem:
     return unavailable(
         f"This cluster's data is a copy of {original}, and deleting a scan in one would erase it from the archive of "
-        f"both. Copy {identity.parent} too, and use that. If this cluster replaces the other, remove that one, and "
-        f"empty the file {identity}."
+        f"both. Copy {identity.parent} too, and use that. If this is such a copy already, or this cluster replaces the "
+        f"other and that one is removed, empty the file {identity}."
     )
 
 
-def _places_of_archive(identity: Path, archive: Path) -> set[str]:
-    return {str(archive), f"inode {identity.stat().st_ino}"}
+def _rival(identity: Path, places: Set[str], is_in_own_folder: bool) -> str | None:
+    owner = owner_of(identity)
+    if not owner or not owner.ledgers.isdisjoint(places):
+        return None
+    originals = [Path(path) for path in owner.archive if exists(Path(path) / identity.name)]
+    is_copy = all(_are_apart(identity.parent, each) for each in originals) if originals else is_in_own_folder
+    return None if is_copy else min(owner.ledgers, default="another cluster")
 
 
-def _places(node: LedgerNode) -> list[str]:
-    if not is_loopback(node.host):
-        return [f"{node.data_dir} on {node.host}"]
-    places = [f"{Path(node.data_dir).absolute()} on {socket.gethostname()}"]
-    with contextlib.suppress(OSError):  # It may not exist yet.
-        places.append(f"inode {Path(node.data_dir).stat().st_ino}")
-    return places
+def _are_apart(folder: Path, other: Path) -> bool:
+    """Two mounts of one network file system need not agree on devices or inodes, but a new file shows in both."""
+    if folder.samefile(other):
+        return False
+    try:
+        with tempfile.NamedTemporaryFile(prefix=".probe-", dir=folder) as probe:
+            return not exists(other / Path(probe.name).name)
+    except OSError as error:
+        if error.errno != errno.EROFS:
+            raise
+        return True  # Nothing can be erased from it.
+
+
+def _note(identity: Path, archive: Path, places: Set[str]) -> None:
+    owner, path = owner_of(identity), str(archive.absolute())
+    if owner and owner.ledgers >= places and owner.archive == {path}:
+        return
+    draft = identity.with_name(f".draft-{secrets.token_hex(8)}")
+    try:
+        write_synced(draft, msgspec.msgpack.encode(Owner({path}, set(places))))
+        draft.replace(identity)
+        sync_directory(identity.parent)
+    except OSError as error:
+        with contextlib.suppress(OSError):
+            draft.unlink()
+        # Its owner must be able to make room in a full archive. Nothing can be erased from a read-only one.
+        if error.errno != errno.EROFS and owner and owner.ledgers.isdisjoint(places):
+            raise

@@ -10,6 +10,7 @@ from slicefarm.ledger.etcd.launcher import Launcher
 from slicefarm.ledger.formats import claim_folder
 from slicefarm.ledger.marks import MarkJudge
 from slicefarm.ledger.permissions import require_permitted
+from slicefarm.ledger.places import PLACES_CALL, places_of
 from slicefarm.ledger.protocol import MAX_BYTES, Reply, Request
 from slicefarm.ledger.sqlite import SqliteLedger
 from slicefarm.model.config import ClusterConfig, node_named
@@ -24,7 +25,7 @@ async def run_ledger(config: ClusterConfig, name: str) -> None:
     """Runs until cancelled."""
     node = node_named(config.ledgers, name)
     back_end = Launcher(config, node) if config.uses_etcd else SqliteLedger(Path(node.data_dir))
-    marks = MarkJudge(config, back_end)
+    marks, places = MarkJudge(config, back_end), set[str]()
 
     async def apply(caller: Role, request: Request) -> Reply:
         require_permitted(caller, request.txn)
@@ -33,7 +34,10 @@ async def run_ledger(config: ClusterConfig, name: str) -> None:
             raise unavailable(f"The configuration of {name} lists one ledger, and that of {request.caller} several.")
         return await back_end.apply(await marks.vetted(request))
 
-    async def answer(caller: Role, path: str, message: msgspec.Raw) -> Reply | None:
+    async def answer(caller: Role, path: str, message: msgspec.Raw) -> Reply | set[str] | None:
+        if path == PLACES_CALL:
+            back_end.lineage()  # Only a member that serves has a place.
+            return places
         return None if path == "/ping" else await apply(caller, decode(message, Request))
 
     async def rpc(request: web.Request) -> web.StreamResponse:
@@ -49,4 +53,5 @@ async def run_ledger(config: ClusterConfig, name: str) -> None:
     # The port is taken first, so that a second copy of this node stops before it touches the disk.
     async with serving(node, keys_of(config, node), routes, 2 * MAX_BYTES):
         with claim_folder(Path(node.data_dir)):
+            places |= places_of(node)
             await back_end.run()

@@ -8,8 +8,9 @@ from pathlib import Path
 import msgspec
 
 from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, archive_identity
-from slicefarm.ledger.archive_owner import belongs_to, claim_archive, owner_of
+from slicefarm.ledger.archive_owner import belongs_to, claim_archive, owner_of, refuse_second_identity
 from slicefarm.ledger.files import sync_directory, write_synced
+from slicefarm.ledger.places import LedgerPlaces
 from slicefarm.local.folder import Folder
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import invalid
@@ -78,12 +79,15 @@ def refuse_to_share(config: ClusterConfig, previous: ClusterConfig) -> None:
     """The stores would refuse another ledger's archive too, but only once the cluster runs."""
     archive, home = Path(config.archive_dir or ""), _home(previous)
     identity = archive / archive_identity(config.secret)
-    is_unowned = not (exists(identity) and owner_of(identity, archive))  # As earlier releases left it.
+    is_unowned = not (exists(identity) and owner_of(identity))  # As earlier releases left it.
     is_copy = exists(Folder(home).config_file) and not _same_folder(home, _home(config))
     if is_unowned and is_copy and _same_folder(archive, Path(previous.archive_dir or "")):
         raise belongs_to(str(home), identity)
-    if exists(identity):
-        claim_archive(identity, archive, config.ledgers)
+    check = claim_archive if exists(identity) else refuse_second_identity
+    try:
+        check(identity, archive, LedgerPlaces(config.ledgers).current(), archive.is_relative_to(_home(config)))
+    except OSError as error:
+        raise invalid(f"Cannot tell whose archive {archive} is: {error.strerror}.") from error
 
 
 def _home(config: ClusterConfig) -> Path:

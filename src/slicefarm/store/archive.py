@@ -33,9 +33,9 @@ from slicefarm.blobs.protocol import (
     ScanRequest,
     SummaryRequest,
 )
-from slicefarm.ledger.archive_owner import claim_archive
+from slicefarm.ledger.archive_owner import claim_archive, refuse_second_identity
 from slicefarm.ledger.files import sync_directory, write_synced
-from slicefarm.model.config import LedgerNode
+from slicefarm.ledger.places import LedgerPlaces
 from slicefarm.model.errors import unavailable
 from slicefarm.model.paths import exists
 from slicefarm.model.records import MANIFEST_SLOT, blob_slot
@@ -55,7 +55,7 @@ _BAD_MEDIA = {errno.EIO, errno.EBADMSG, errno.EUCLEAN, errno.ENODATA, errno.EILS
 class ArchiveService:
     """It has one thread, so that neither a large scan nor a hanging file system holds up the store."""
 
-    def __init__(self, folder: Path, disk: Disk, ledgers: list[LedgerNode]) -> None:
+    def __init__(self, folder: Path, disk: Disk, ledgers: LedgerPlaces) -> None:
         self._folder, self._disk, self._ledgers, self._thread = folder, disk, ledgers, ThreadPoolExecutor(1)
 
     def routes(self) -> list[web.RouteDef]:
@@ -75,13 +75,14 @@ class ArchiveService:
             try:
                 root = Path(f"/proc/self/fd/{descriptor}")
                 if action == "claims" and not exists(root / identity) and _holds_most(root, asked.scan_ids):
+                    refuse_second_identity(root / identity, self._folder, self._ledgers.current())
                     write_synced(root / identity, b"")
                 if not exists(root / identity):
                     raise unavailable(
                         f"The archive {self._folder} lacks this cluster's file {identity}. Is it mounted? "
                         "If this folder really is to be the archive, create that file, which may be empty."
                     )
-                claim_archive(root / identity, self._folder, self._ledgers)
+                claim_archive(root / identity, self._folder, self._ledgers.current())
                 return work(root, asked)
             finally:
                 os.close(descriptor)

@@ -14,6 +14,7 @@ from slicefarm.blobs.client import Stores
 from slicefarm.blobs.heap import keep_freed_memory
 from slicefarm.ledger.client import Ledger, open_ledger
 from slicefarm.ledger.formats import claim_folder
+from slicefarm.ledger.places import LedgerPlaces
 from slicefarm.model.config import ClusterConfig, StoreNode, node_named
 from slicefarm.net.accepting import accepting
 from slicefarm.net.calls import node_session
@@ -62,7 +63,7 @@ async def _own(
 async def _serve(
     config: ClusterConfig, node: StoreNode, recent: RecentFrames, channels: dict[int, socket.socket]
 ) -> None:
-    outbox, previews = Outbox(), Previews()
+    outbox, previews, places = Outbox(), Previews(), LedgerPlaces(config.ledgers)
     archive = Path(config.archive_dir) if config.archive_dir and node.zone == "tier" else None
     disk = Disk(Path(node.data_dir), outbox.copy_written, outbox.to_repair.add)
     free = Gauge("slicefarm_disk_free_bytes", "Free for this store, above the reserve", registry=None)
@@ -90,7 +91,7 @@ async def _serve(
                 *bands,
                 *readers.routes(),
                 *ProbeService(Path(node.data_dir), disk).routes(),
-                *(ArchiveService(archive, disk, config.ledgers).routes() if archive else ()),
+                *(ArchiveService(archive, disk, places).routes() if archive else ()),
                 web.get("/metrics", intake.meter.report),
             ]
             async with contextlib.aclosing(intake.front(routes)) as front:
@@ -103,6 +104,7 @@ async def _serve(
                                 node, cores_of(node), leader, outbox, disk, writer, intake.tally, intake.obey
                             )
                         ),
+                        *([places.keep_following(session, archive)] if archive else []),
                         intake.run(),
                         committer.run(),
                         helpers.run(),

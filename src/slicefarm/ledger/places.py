@@ -1,0 +1,62 @@
+"""Where a ledger's members keep their data. That is what tells a cluster from a copy of it."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import socket
+from collections.abc import Iterable
+from pathlib import Path
+from typing import NoReturn
+
+import aiohttp
+
+from slicefarm.ledger.archive_owner import follow_move
+from slicefarm.model.config import LedgerNode, is_loopback
+from slicefarm.model.errors import Problem
+from slicefarm.net.complaints import Complaints
+from slicefarm.net.rpc import RpcConnection
+
+PLACES_CALL = "/places"
+_ASK_EVERY_S = _ANSWER_S = 1.0
+
+
+def places_of(node: LedgerNode) -> set[str]:
+    """On one machine, a folder that moves keeps its inode. So does a snapshot, but that is mounted elsewhere."""
+    if not is_loopback(node.host):
+        return {f"{node.data_dir} on {node.host}"}
+    folder, host = Path(node.data_dir).absolute(), socket.gethostname()
+    places = {f"{folder} on {host}"}
+    with contextlib.suppress(OSError):  # It may not exist yet.
+        real = folder.resolve()
+        mount = next(path for path in (real, *real.parents) if os.path.ismount(path))
+        places.add(f"inode {real.stat().st_ino} of {mount} on {host}")
+    return places
+
+
+class LedgerPlaces:
+    """As the members themselves last said, since they can be moved while a store runs on its old configuration."""
+
+    def __init__(self, members: Iterable[LedgerNode]) -> None:
+        self._told: dict[LedgerNode, set[str] | None] = dict.fromkeys(members)
+
+    def current(self) -> set[str]:
+        return {place for member, told in self._told.items() for place in told or places_of(member)}
+
+    async def keep_following(self, session: aiohttp.ClientSession, archive: Path) -> NoReturn:
+        """Notes each move in the archive, so that it always shares a place with the ledger."""
+        complaints, noted = Complaints(logging.getLogger(__name__)), None
+        connections = {member: RpcConnection(session, member.url) for member in self._told}
+        try:
+            while True:
+                for member, connection in connections.items():
+                    with contextlib.suppress(Problem):
+                        self._told[member] = await connection.call(PLACES_CALL, None, set[str], _ANSWER_S)
+                with complaints.noting(f"Cannot note the ledger's places in {archive}", OSError):
+                    if (told := list(self._told.values())) != noted:
+                        await asyncio.to_thread(lambda: follow_move(archive, self.current()))
+                        noted = told
+                await asyncio.sleep(_ASK_EVERY_S)
+        finally:
+            for connection in connections.values():
+                await connection.aclose()

@@ -158,3 +158,11 @@ async def test_only_real_refusals_are_listed_and_those_of_a_burst_are_answered_t
             )
     assert [refusal.name for refusal in term.farm.logbook.recent("refused")] == ["g/c", "g/b", "g/a"]
     assert [call.args[0] for call in sleep.await_args_list] == pytest.approx([0.07, 0.02])
+
+
+def test_no_store_can_be_lost_just_after_a_draining_one_has_fallen_silent():
+    stage = Watched(stores=4)
+    stage.farm.draining_requested("s0", True)
+    assert (stage.codes(), stage.margins()["store"]) == ([], 1)
+    stage.farm.fleet.stores["s0"].heard_s -= 2
+    assert stage.margins()["store"] == 0

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -206,9 +207,10 @@ async def test_the_stores_keep_a_manifest_during_a_rerun_and_its_drain(had_a_man
     await stage.audit()
     holders = stage.holders("manifest")
     assert not stage.scan.header.manifest and len(holders) == 2
+    (spare,) = (blob for blob in stage.disks.blobs[holders[0]] if blob.startswith("manifest"))
     stage.farm.draining_requested(holders[0], True)
     await stage.audit()
-    assert stage.holders("manifest") == sorted({"s0", "s1", "s2"} - {holders[0]})
+    assert stage.holders(spare) == sorted({"s0", "s1", "s2"} - {holders[0]})
     stage.farm.catalog.change_phase(rerun, "cancelled")
     await stage.audit()
     assert stage.holders("manifest") == stage.holders(f"manifest.0.{stage.scan.header.manifest.digest}") != []
@@ -250,6 +252,20 @@ async def test_leftovers_are_looked_for_again_with_no_event(monkeypatch):
     assert not stage.holders("")
 
 
+async def test_a_deleted_scan_that_turns_up_in_the_archive_later_is_erased_whatever_its_header_says(monkeypatch):
+    for name in ("_LEFTOVERS_EVERY_S", "_REST_FACTOR"):
+        monkeypatch.setattr(f"slicefarm.coordinator.reconciler.{name}", 0)
+    stage = Upkeep(archive_dir="/archive")
+    stage.farm.catalog.change_phase(stage.scan, "deleted")
+    stage.term.history.named = AsyncMock(side_effect=lambda ids: {"g/a": stage.scan.header} if ids else {})
+    stage.disks.list_archive = AsyncMock(side_effect=[[], [stage.scan.id]])
+    stage.disks.erase_from_archive = AsyncMock()
+    with pytest.raises(StopAsyncIteration):
+        await stage.auditor._reconciler._keep_searching_archive()
+    await stage.audit(asked=False)
+    stage.disks.erase_from_archive.assert_awaited_once_with("s0", stage.scan.id)
+
+
 async def test_deletions_in_an_archive_that_hangs_leave_turns_for_repairs():
     stage, hanging = Upkeep(archive_dir="/archive"), asyncio.Queue()
 
@@ -277,7 +293,6 @@ async def test_an_error_in_one_audit_ends_no_term_and_the_repair_stays_pending(c
 
 async def test_archived_scans_are_unreachable_while_the_configuration_names_no_archive():
     stage = await ended()
-    stage.farm.catalog.archive_claimed("identity-0")
     stage.farm.scan_archived(stage.scan)
 
     async def shuffled(_):

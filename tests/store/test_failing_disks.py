@@ -12,12 +12,13 @@ from unittest.mock import AsyncMock, Mock
 import msgspec
 import pytest
 
-from slicefarm.blobs.protocol import UNREADABLE
+from slicefarm.blobs.protocol import UNREADABLE, CopyRequest
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages import Probe
 from slicefarm.store import housekeeping
 from slicefarm.store.blob_source import NoCopyError
 from slicefarm.store.disk import Disk
+from slicefarm.store.peers import PeerService
 from slicefarm.store.probes import ProbeService
 from tests.store.test_disk import BLOB, NAME, blobs_of, held, restarted
 
@@ -152,6 +153,17 @@ def test_a_disk_that_is_detached_has_no_room_and_nothing_is_written_in_its_place
     with pytest.raises(Problem):
         disk.write("6d", {NAME: BLOB})
     assert not tmp_path.exists()
+
+
+async def test_a_transfer_from_a_disk_that_hangs_ends_and_blames_no_target(disk, monkeypatch):
+    monkeypatch.setattr("slicefarm.store.peers._READ_TIMEOUT_S", 0.01)
+    answered = threading.Event()
+    disk.read_whole = lambda *_, **__: answered.wait(10)
+    request = Mock(read=AsyncMock(return_value=msgspec.msgpack.encode(CopyRequest("5c", NAME, "other"))))
+    with pytest.raises(Problem, match="does not answer") as refusal:
+        await PeerService(disk, None, None, None)._copy(request)
+    answered.set()
+    assert refusal.value.code == "unavailable"
 
 
 async def test_a_probe_that_is_cancelled_closes_its_file_after_its_write(disk, tmp_path, monkeypatch):

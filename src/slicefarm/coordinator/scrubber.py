@@ -54,9 +54,10 @@ class Scrubber:
         return bool(checked and entry and entry.header.id not in self._farm.archive_troubles)
 
     async def _report_archive_missing(self) -> None:
-        """The ledger may know of an archive that the configuration does not name."""
+        """The ledger may have archived scans, although the configuration names no archive."""
         note = "The leader's configuration has no archive_dir."
-        while self._farm.catalog.archive_identity:
+        indexes = self._farm.catalog.indexes
+        while indexes.pages("list", None) != indexes.pages("stored", None):
             with self._complaints.noting("Cannot list the archived scans"):
                 async for name, header in self._term.history.shuffled("list"):
                     if header.in_archive and (entry := await self._term.entry(name)):

@@ -16,7 +16,7 @@ from slicefarm.blobs.protocol import (
     ScanRequest,
     SummaryRequest,
 )
-from slicefarm.model.errors import Problem
+from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.front import Request, route
 from slicefarm.net.server import message_response, read_message
 from slicefarm.store.archive import for_a_while
@@ -24,6 +24,9 @@ from slicefarm.store.blob_source import NoCopyError
 from slicefarm.store.disk import Disk
 from slicefarm.store.readers import Previews
 from slicefarm.store.receiving import BATCH_PATH, Receiver, require_kind
+
+_READ_TIMEOUT_S = 15.0
+"""The leader waits ever longer for copies that are slow, and cannot tell those from a disk that hangs."""
 
 
 class PeerService:
@@ -75,7 +78,10 @@ class PeerService:
     async def _copy(self, request: web.Request) -> web.Response:
         asked = await read_message(request, CopyRequest)
         try:
-            blob = await asyncio.to_thread(self._disk.read_whole, asked.scan_id, asked.blob, prove=True)
+            async with asyncio.timeout(_READ_TIMEOUT_S):
+                blob = await asyncio.to_thread(self._disk.read_whole, asked.scan_id, asked.blob, prove=True)
+        except TimeoutError as error:
+            raise unavailable("The disk does not answer.") from error
         except NoCopyError as error:
             raise Problem(503, NO_COPY, f"This store has no sound copy of {asked.blob}.") from error
         try:

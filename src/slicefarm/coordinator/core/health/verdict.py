@@ -67,7 +67,7 @@ def judge(farm: "Farm", leader: str) -> Health:
     machines, silent = len({node.failure_domain for node in tier}), [name for name in in_use if name not in up]
     # Two copies survive one failure at a time, however many machines there are.
     troubles = [f"{name}: {up[name].trouble.rstrip('.')}." for name in up if up[name].trouble]
-    has_two_copies = not farm.repairs_pending and all(in_use[name].lost for name in silent)
+    has_two_copies = not farm.repairs_pending and all(s.lost or fleet.is_up(n) for n, s in fleet.stores.items())
     stores = _role("store", len(up), silent, min(machines - len(troubles) - 2, has_two_copies))
     coordinators, ledgers = called.roles(farm.config)
 

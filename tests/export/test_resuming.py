@@ -386,3 +386,19 @@ def test_a_users_file_that_appears_during_an_export_stays(finished, client, tmp_
         export(client, scan.name, tmp_path / "out.h5", on_progress=save)
     assert (tmp_path / "out.h5").exists() != fails
     assert [path for path in mine.parents[1].rglob("*") if path.is_file()] == [mine]
+
+
+@pytest.mark.parametrize("spare_bytes", [0, 3000, 6000, 9000])
+def test_an_hdf5_export_whose_metadata_does_not_fit_fails_in_one_line(finished, farm, tmp_path, spare_bytes):
+    scan, out = finished(angles=600), tmp_path / "volume.h5"
+    limit = (1 << 14) + scan.reference.nbytes + spare_bytes
+
+    def limited():
+        signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+        resource.setrlimit(resource.RLIMIT_FSIZE, (limit, limit))
+
+    command = ["slicefarm", "export", scan.name, out, "--cluster", farm.file]
+    failed = subprocess.run(command, preexec_fn=limited, capture_output=True, text=True)
+    assert (failed.returncode, len(failed.stderr.splitlines()), out.exists()) == (1, 1, False)
+    subprocess.run(command, check=True)
+    assert_holds(out, scan.reference)

@@ -7,7 +7,6 @@ import itertools
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import h5py
 from msgspec.structs import replace
 
 from slicefarm.blobs import format as blob_format
@@ -22,6 +21,7 @@ from slicefarm.export.pieces import Piece, write_piece
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.scan import FRAME_KINDS, MAX_NOTES, FrameKind, ScanSettings
 from slicefarm.sources.dxchange import lay_out_dxchange
+from slicefarm.sources.hdf5_output import hdf5_in
 
 
 async def export_frames_async(
@@ -83,7 +83,7 @@ def _lay_out(draft: Draft, settings: ScanSettings, metadata: Metadata) -> dict[F
     """Writes all but the pixels, and gives where each kind's start. Whatever an earlier run left is removed."""
     draft.clear()
     draft.require_room(settings.frames * settings.frame_bytes)
-    with draft.root.open("w+b") as stream, h5py.File(stream, "w") as file:
+    with draft.root.open("w+b") as stream, hdf5_in(stream, "w") as file:
         write_metadata(file, metadata)
         return {kind: frames.id.get_offset() for kind, frames in lay_out_dxchange(file, settings).items()}
 

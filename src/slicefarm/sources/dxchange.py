@@ -9,6 +9,7 @@ from msgspec import UNSET, UnsetType
 
 from slicefarm.model.processing import Numbers, Processing
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
+from slicefarm.sources.hdf5_output import hdf5_in
 from slicefarm.sources.output import whole_file
 from slicefarm.sources.source import Source, read_frame
 
@@ -41,7 +42,7 @@ def is_simulated(path: Path) -> bool:
 
 def write_dxchange(source: Source, path: Path) -> None:
     """Writes frame by frame."""
-    with whole_file(path) as stream, h5py.File(stream, "w") as file:
+    with whole_file(path) as stream, hdf5_in(stream, "w") as file:
         for kind, frames in lay_out_dxchange(file, source.settings).items():
             for index in range(len(frames)):
                 frames[index] = read_frame(source, kind, index)

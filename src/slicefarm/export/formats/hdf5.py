@@ -18,6 +18,7 @@ from slicefarm.export.metadata import Metadata
 from slicefarm.model.processing import given
 from slicefarm.model.recipe import pretty_json
 from slicefarm.sources.dxchange import EXPORTED, FRAMES, RECORDED, THETA
+from slicefarm.sources.hdf5_output import hdf5_in
 
 _DATA = "/exchange/data"
 _HEADER_BYTES = 1 << 14
@@ -32,7 +33,7 @@ class Hdf5(OneFile):
         return lines - lines % step if step <= lines < side else lines
 
     def describe(self, root: Path, metadata: Metadata) -> None:
-        with h5py.File(root, "r+", locking=False) as file:
+        with root.open("r+b") as stream, hdf5_in(stream, "r+") as file:
             file["implements"] = "exchange:process"
             attributes = file[_DATA].attrs
             attributes.update(

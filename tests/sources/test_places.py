@@ -212,3 +212,73 @@ def test_exported_frames_keep_their_gaps_under_another_range(h5):
     read = Read(h5, **RANGE)
     assert read.is_the_scan(kept)
     assert read.settings.lost_frames == 2
+
+
+@pytest.mark.parametrize(("title", "cell"), [("frame", "{}"), ("file", "rock_{}.tif"), ("", "data/rock_{}.tif")])
+@pytest.mark.parametrize("lines", [range(11, -1, -1), sorted(range(12), key=str)])
+def test_a_table_that_names_its_frames_may_be_in_any_order(tmp_path, title, cell, lines):
+    tiffs(tmp_path, "rock_{}.tif", PROJECTIONS)
+    text = "".join(f"{cell.format(k)},{ANGLES[::-1][k]}\n" for k in lines)
+    (tmp_path / "angles.csv").write_text(f"{title},angle (deg)\n" * bool(title) + text)
+    assert angles_by_frame(Read(tmp_path, **LEVEL)) == ANGLES[::-1].tolist()
+
+
+def angles_by_frame(read):
+    angles = {frame.tobytes(): angle for frame, angle in zip(read.projections, read.settings.angles_deg, strict=True)}
+    return [round(angles[frame.tobytes()], 6) for frame in PROJECTIONS if frame.tobytes() in angles]
+
+
+@pytest.mark.parametrize("pattern", ["rock_{:06.2f}deg.tif", "rock_{:.1f}.tif"])
+@pytest.mark.parametrize("ends", [(0, 165), (165, 0)])
+def test_files_that_are_named_by_their_angles_keep_their_gaps_in_a_range(tmp_path, pattern, ends):
+    kept = np.delete(range(12), [3, 4])
+    tiffs(tmp_path, pattern, PROJECTIONS[kept], ANGLES[kept])
+    read = Read(tmp_path, **LEVEL, angle_range=ends)
+    assert (angles_by_frame(read), read.settings.lost_frames) == (ANGLES[kept].tolist(), 2)
+
+
+def test_angles_in_names_that_lie_on_no_grid_refuse_a_range(tmp_path):
+    tiffs(tmp_path, "rock_{:.2f}deg.tif", PROJECTIONS, 165 * np.linspace(0, 1, 12) ** 1.7)
+    with pytest.raises(Problem, match="not evenly spaced"):
+        Read(tmp_path, **LEVEL, **RANGE)
+
+
+@pytest.mark.parametrize("first", [1_234_000, 20240305135955])
+def test_a_gap_in_large_numbers_is_not_passed_over(tmp_path, first):
+    numbers = [first + k + 4040 * (first > 1e9 and k > 4) for k in range(12)]
+    tiffs(tmp_path, "rock_{}.tif", PROJECTIONS, numbers)
+    assert angles_by_frame(Read(tmp_path, **LEVEL, **RANGE)) == ANGLES.tolist()
+    (tmp_path / f"rock_{numbers[8]}.tif").unlink()
+    with pytest.raises(Problem, match="unevenly"):
+        Read(tmp_path, **LEVEL, **RANGE)
+
+
+@pytest.mark.parametrize("field", [lambda k: f"{400 - k / 2:.1f}K", lambda k: f"{(235957 + k // 2) % 235960:06}"])
+def test_the_counter_orders_the_files_and_not_a_number_before_it(tmp_path, field):
+    tiffs(tmp_path, "rock_{}.tif", PROJECTIONS, [f"{field(k)}_{k:04}" for k in range(12)])
+    assert angles_by_frame(Read(tmp_path, **LEVEL, **RANGE)) == ANGLES.tolist()
+
+
+def test_two_counters_that_run_against_each_other_are_refused(tmp_path):
+    tiffs(tmp_path, "rock_{}.tif", PROJECTIONS, [f"{400 - k}K_{k:04}" for k in range(12)])
+    with pytest.raises(Problem, match="disagree"):
+        Read(tmp_path, **LEVEL, **RANGE)
+
+
+def test_frames_are_numbered_as_they_were_taken_so_that_a_rerun_can_take_the_same_list(tmp_path):
+    tiffs(tmp_path, "rock_{:06.2f}deg.tif", PROJECTIONS, ANGLES[::-1])
+    np.savetxt(tmp_path / "angles.txt", ANGLES[::-1], header="degrees")
+    read = Read(tmp_path, **LEVEL)
+    assert read.settings.angles_deg == tuple(ANGLES[::-1])
+    np.testing.assert_array_equal(read.projections, PROJECTIONS)
+
+
+def test_flats_of_another_file_are_turned_and_skipped_as_that_file_says(h5, tmp_path):
+    raw = nxtomo(h5, data=STACK[:, :, ::-1], x_flipped=True)
+    export = dxchange(tmp_path / "export.h5", {RECORDED: '{"skip_flats": [0]}'})
+    for scan, flats, kept in [
+        (export, raw, FLATS),
+        (raw, f"{export}::/exchange/data_white", FLATS),
+        (raw, export, FLATS[1:]),
+    ]:
+        np.testing.assert_array_equal(Read(scan, flats=str(flats)).flats, kept)

@@ -102,7 +102,8 @@ def test_the_frames_tell_whether_bare_numbers_count_or_are_the_angles(tmp_path, 
     tiffs(tmp_path, "s_{:03}.tif", views(taken), range(0, 180, 2))
     np.savetxt(tmp_path / "angles.txt", listed)
     scan = Read(tmp_path, flat_value=9000)
-    assert (scan.settings.angles_deg, SHOWN in scan.notes) == (tuple(taken), True)
+    assert (scan.settings.angles_deg, SHOWN in scan.notes) == (tuple(listed), True)
+    np.testing.assert_array_equal(scan.projections, views(taken)[[list(taken).index(angle) for angle in listed]])
 
 
 @pytest.mark.parametrize("choices", [{"angles": "list.txt"}, {"angle_range": (0, 178.5)}])
@@ -110,7 +111,8 @@ def test_the_frames_tell_that_a_counter_began_again(tmp_path, choices):
     tiffs(tmp_path, "s_{:04}.tif", views(HALF_TURN), np.r_[4950:5000, 0:70])
     np.savetxt(tmp_path / "list.txt", HALF_TURN)
     scan = Read(tmp_path, flat_value=9000, **choices)
-    np.testing.assert_allclose(scan.settings.angles_deg, np.roll(HALF_TURN, 70))
+    np.testing.assert_allclose(scan.settings.angles_deg, HALF_TURN)
+    np.testing.assert_array_equal(scan.projections, views(HALF_TURN))
     assert (scan.settings.lost_frames, "from the file after the jump" in scan.notes) == (0, True)
 
 

@@ -7,11 +7,12 @@ import unicodedata
 from collections import Counter
 from collections.abc import Iterable
 from dataclasses import replace
-from pathlib import Path
+from pathlib import Path, PurePath
 
 import numpy as np
 
 from slicefarm.model.errors import invalid
+from slicefarm.sources.files import names
 from slicefarm.sources.files.contents import AngleList, reading
 
 MAX_BYTES = 8 << 20
@@ -24,6 +25,7 @@ _LABELLED = re.compile(r'\b(\w+(?:[(\[][\w°]+[)\]])?)"?\s*[:=] *"?((?:[^\s,;|"}
 _COUNTER = re.compile(r"(?:(?:index|idx|frame|image|img|proj\w*|counter|number|num|no|nr|id|[ink])[ _.]?){1,3}", re.I)
 _COUNTING = re.compile(r"(?:index|idx|count|counter|number|_num|_no|_nr|_id)$", re.I)
 _SLIP = re.compile(r"\W*\d+(?:[.,]\d+)?\W*|n/?a|#\S+", re.I)
+_TIFF = (".tif", ".tiff")
 
 _Lines = dict[int, str]
 _Column = tuple[str, str, list[tuple[int, str]]]
@@ -120,10 +122,23 @@ def _table(lines: _Lines, comments: _Lines, name: str) -> list[_Column]:
     leading = [row[0] for row in body.values() if row and row[0].isdecimal()]
     if not chosen or (chosen == [0] and not named and len(leading) == len(body) and _counts(leading)):
         raise invalid(f"{name} seems to have a counter and no angles. Add a header line that calls them 'angle'.")
+    body = _by_frame(body, header, usual)
     return [
         (header[c] or f"column {c + 1}", header[c] or about, [(k, "".join(row[c : c + 1])) for k, row in body.items()])
         for c in chosen
     ]
+
+
+def _by_frame(body: dict[int, list[str]], header: list[str], usual: tuple[bool, ...]) -> dict[int, list[str]]:
+    """In the order of the frames, if a column numbers them or names their files. Such a table may have been sorted."""
+    for c, is_number in enumerate(usual):
+        cells = {PurePath("".join(row[c : c + 1]).replace("\\", "/")): k for k, row in body.items()}
+        is_key = _COUNTER.fullmatch(header[c]) if is_number else all(cell.suffix.lower() in _TIFF for cell in cells)
+        if is_key and len(cells) == len(body) and len(names.by_series(list(cells))) == 1:
+            ordered = names.in_natural_order(list(cells))
+            if not any(map(names.wrap_of, names.counters(ordered))):
+                return {cells[cell]: body[cells[cell]] for cell in ordered}
+    return body
 
 
 def _separator(lines: _Lines, later: list[int], name: str) -> str:

@@ -19,7 +19,7 @@ from slicefarm.sources.files.angle_steps import LARGEST_DEG, Degrees, Indexes, a
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import AngleList, Contents, FrameIds, Rotation
 from slicefarm.sources.files.names import may_restart_at
-from slicefarm.sources.files.places import lost_at_the_start, places_of
+from slicefarm.sources.files.places import lost_at_the_start, places_by_angle, places_of
 from slicefarm.sources.files.readings import BY_NAME, Reading, by_names, in_orders, in_units, those_that_fit
 
 _ADVICE = "Give a list with --angles, or the first and last angle in degrees with --angle-range."
@@ -63,11 +63,20 @@ class Angles:
         if (recorded := self._contents.recorded()) and (own := self._contents.angles()) is not None:
             plan = np.array(even_angles(own.values[self._is_projection].tolist(), recorded.lost_frames, *ends))
             return self._from_plan(plan, np.arange(self._stored))  # An export has only its angles to show its gaps.
-        places = self._certain_places(ids, None)
-        plan = ends[0] + (ends[1] - ends[0]) * np.arange(places[-1] + 1) / max(1, places[-1])
-        if any(f.is_marked and np.allclose((f.values[-1], f.values[0]), ends, 0, 0.501) for f in self._fields):
-            return self._from_plan(plan, places[-1] - places).noting(BY_NAME)
-        return self._from_plan(plan, places)
+        named = self._places_by_name(ends)
+        places = self._certain_places(ids, None) if named is None else named
+        plan = ends[0] + (ends[1] - ends[0]) * np.arange(places.max() + 1) / max(1, places.max())
+        return self._from_plan(plan, places).noting(BY_NAME * bool((np.diff(places) < 0).any()))
+
+    def _places_by_name(self, ends: tuple[float, float]) -> Indexes | None:
+        """If the names have the angles: they span the range, or say `deg`."""
+        for field in (field for field in self._fields if field.is_marked):
+            spans = np.allclose((min(field.values), max(field.values)), sorted(ends), 0, 0.501)
+            if spans or (field.before_degrees and field is self._fields[-1]):
+                if (places := places_by_angle(field, ends[0] if spans else field.values[0])) is None:
+                    raise invalid("The angles in the files' names are not evenly spaced. List them with --angles.")
+                return places
+        return None
 
     def _from_rotation(self, rotation: Rotation) -> Reading:
         places, start, step = self._certain_places(self._ids, rotation.count), rotation.start_deg, rotation.step_deg
@@ -120,7 +129,7 @@ class Angles:
             return [one.taken("with frames lost", "" if keeps_pace and not self._choices.angle_range else doubt)]
 
         def none_lost() -> list[Reading]:
-            wrapped = replace(one := read(None), degrees=np.roll(one.degrees, jump))
+            wrapped = replace(one := read(None), degrees=np.roll(one.degrees, jump), places=np.roll(one.places, jump))
             return [one.taken("in the order of the numbers"), wrapped.taken("from the file after the jump")]
 
         is_whole = len(set(np.diff(numbers))) == 2 and len(numbers) == len(self._written)

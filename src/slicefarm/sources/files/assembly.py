@@ -135,19 +135,21 @@ def assemble(
             f"Incomplete: {len(lost)} of {reading.planned} projections were lost or never taken "
             f"(counting from 0: {runs(lost)}). The others keep their own angles."
         )
-    degrees, blank = reading.degrees, np.isin(present, filled, invert=True)
+    blank = np.isin(present, filled, invert=True)
     if len(written) < len(present) and len({frame.stack.frame_shape for frame in stored if frame}) == 1:
         # Frames of zeros keep their numbers, as in a stream, unless the file has no angles for them.
         with contextlib.suppress(Problem):
             others = Angles(contents, angles, np.array(present), is_projection, choices).readings()
-            degrees = next((one.degrees for one in others if np.array_equal(one.degrees[~blank], degrees)), degrees)
+            reading = next((one for one in others if np.array_equal(one.degrees[~blank], reading.degrees)), reading)
+    as_taken = np.argsort(reading.places, kind="stable")  # Re-runs and closing flats go by that order.
     blanks = [settings.position("flats", k) for k, flat in enumerate(frames["flats"]) if flat.is_blank()]
-    if len(degrees) == len(present):
+    if len(as_taken) == len(present):
         frames["projections"] = viewed(list(filter(None, stored)), flips, unsigned)
-        blanks += (settings.position("projections", 0) + np.flatnonzero(blank)).tolist()
+        blanks += (settings.position("projections", 0) + np.flatnonzero(blank[as_taken])).tolist()
+    frames["projections"] = [frames["projections"][index] for index in as_taken]
     settings = replace(
         settings,
-        angles_deg=tuple(degrees.tolist()),
+        angles_deg=tuple(reading.degrees[as_taken].tolist()),
         lost_frames=own.lost_frames + len(lost),
         notes=tuple(dict.fromkeys(map(_printable, notes)))[:MAX_NOTES],
     )

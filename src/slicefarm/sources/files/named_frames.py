@@ -11,7 +11,7 @@ from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.scan import MAX_ANGLES, FrameKind
 from slicefarm.sources.files import names
 from slicefarm.sources.files.contents import Contents, Frame, FrameIds, Frames, NameField, listed
-from slicefarm.sources.files.places import ids_of_files
+from slicefarm.sources.files.places import ids_if_even, ids_of_files
 
 _SINOGRAM = re.compile(r"(?<![a-z])sino(gram)?s?(?![a-z])", re.I)
 
@@ -61,13 +61,18 @@ class NamedFrames(Contents):
         return [frame for name in self.names[kind] for frame in self._frames_in(name)]
 
     def frame_ids(self) -> FrameIds | None:
-        if self._numbers is None:
-            return None
+        files = self.names["projections"]
+        if self._numbers is None:  # A larger number may be a time, so it shows only whether anything is amiss.
+            large = names.counters([PurePath(name.name) for name in files], below=2**53)
+            rising = [some for some in large if _rises(some)]
+            return ids_if_even(rising[0], [name.name for name in files]) if rising else None
         ends = map(names.last_number, (*self.names["flats"], *self.names["darks"], *self._taken))
         both = self._numbers, [number for number in ends if number is not None]
         numbers, others = ([number + self._period * (number < self._first) for number in some] for some in both)
-        files = self.names["projections"]
-        rising = [some for some in _counters(files)[1:] if all(a < b for a, b in itertools.pairwise(some))]
+        later = _counters(files)[1:]
+        if any(names.counts_through(some) and not _rises(some) for some in later):
+            return FrameIds((), (), doubt=f"The numbers in names such as {files[0].name} disagree on their order.")
+        rising = list(filter(_rises, later))
         sizes = [len(self._frames_in(name)) for name in files]
         return ids_of_files([numbers, *rising], others, [name.name for name in files], sizes)
 
@@ -103,3 +108,7 @@ class NamedFrames(Contents):
 
 def _counters(series: Sequence[PurePath]) -> list[list[int]]:
     return names.counters([PurePath(name.name) for name in series])
+
+
+def _rises(numbers: Sequence[int]) -> bool:
+    return all(before < after for before, after in itertools.pairwise(numbers))

@@ -32,7 +32,25 @@ _SAYS_DEGREES = re.compile(r"[ _]?(deg(ree)?s?(?![a-z])|°)", re.I)
 def in_natural_order(names: Sequence[PurePath]) -> list[PurePath]:
     """Series by series, `flat_before` before `flat_after`, and `p_2` before `p_10`."""
     series = sorted(by_series(sorted(names)).values(), key=lambda some: lateness(some[0]))
-    return [name for some in series for _, name in sorted(zip(_numbers(some), some, strict=True))]
+    return [name for some in series for _, name in sorted(zip(_keys(some), some, strict=True))]
+
+
+def _keys(series: Sequence[PurePath]) -> list[list[float]]:
+    """A counter goes before a number in front of it that cannot be one, such as a temperature or a coarse clock."""
+    numbers, changing = _numbers(series), changing_numbers(series)
+    counter = next(filter(counts_through, changing), None)
+    if counter is None or _may_count(changing[0]):
+        return numbers
+    return [[number] for number in counter]
+
+
+def counts_through(numbers: Sequence[float]) -> bool:
+    """Whether they are whole, all differ, and leave few gaps."""
+    return _may_count(numbers) and max(numbers) - min(numbers) < 2 * len(numbers)
+
+
+def _may_count(numbers: Sequence[float]) -> bool:
+    return len(set(numbers)) == len(numbers) and all(number % 1 == 0 for number in numbers)
 
 
 def lateness(name: PurePath) -> int:
@@ -70,12 +88,10 @@ def changing_numbers(names: Sequence[PurePath]) -> list[tuple[float, ...]]:
     return [field for field in zip(*_numbers(names), strict=False) if len(set(field)) > 1]
 
 
-def counters(names: Sequence[PurePath]) -> list[list[int]]:
+def counters(names: Sequence[PurePath], below: float = _LARGEST_COUNTER) -> list[list[int]]:
     """Each of the numbers in a series' names that may count its frames."""
     return [
-        [int(value) for value in field]
-        for field in changing_numbers(names)
-        if len(set(field)) == len(field) and all(value.is_integer() and value < _LARGEST_COUNTER for value in field)
+        [int(value) for value in field] for field in changing_numbers(names) if _may_count(field) and max(field) < below
     ]
 
 

@@ -66,7 +66,7 @@ class _Opening:
                 f"{self._path} is a single image. For a scan with a file for each frame, give their folder. If it is "
                 "a sinogram, with a row for each angle, give --sinograms."
             )
-        flips = Flips() if choices.as_stored else contents.flips()
+        flips = None if choices.as_stored else _known_flips(contents)
         borrowed = {kind: self._references(kind, text, flips, contents.notes) for kind, text in elsewhere.items()}
         angles = None if choices.angles is None else self._angles(choices.angles)
         scan = assemble(contents, stored, choices, angles, borrowed)
@@ -133,26 +133,27 @@ class _Opening:
     def _frames(self, file: h5py.File, names: Sequence[PurePath | str]) -> Frames:
         return [frame for name in names for frame in frames_of(hdf5.require(file, str(name)), self._files)]
 
-    def _references(self, kind: FrameKind, locator: str, flips: Flips, notes: list[str]) -> Frames:
-        """As the detector stored them."""
+    def _references(self, kind: FrameKind, locator: str, flips: Flips | None, notes: list[str]) -> Frames:
+        """Flipped as the scan's own frames are stored, if both files say how that is."""
         path, inside = self._split(locator)
         if is_file(path) and h5py.is_hdf5(path) and (names := _plain(file := self._files.open(path), inside, kind)):
             notes.append(
                 f"The {kind} are {inside or listed(names)}" + ("." if path == self._path else f" of {path.name}.")
             )
-            return self._frames(file, names)
+            return _flipped_like(flips, Dxchange(file, self._files), self._frames(file, names))
         notes.append(f"The {kind} are from {path.name}.")
         if not exists(path) and (paths := self._tiffs(locator)):
             return [frame for one in paths for frame in frames_in(one)]
         other = self._contents(path, Choices(entry=inside))
         if any(frames := other.frames(kind)) and not (len(frames) == 1 and frames[0] and frames[0].is_blank()):
-            return viewed(list(filter(None, frames)), flips) if other.recorded() else frames  # An export is upright.
+            skipped = getattr(other.recorded(), f"skip_{kind}", ())
+            return _flipped_like(flips, other, [frame for index, frame in enumerate(frames) if index not in skipped])
         # Flats and darks are often recorded as a scan of their own, in which the stage stands still.
         unlabelled = other.frames("projections")
         angles = other.angles() if unlabelled else None
         if not unlabelled or (angles is not None and angles.values.size and np.ptp(angles.values) > 1):
             raise invalid(f"{path} has no {kind}. Name a dataset of them as {path}::/DATASET, or TIFFs by a pattern.")
-        return unlabelled
+        return _flipped_like(flips, other, unlabelled)
 
     def _angles(self, locator: str) -> AngleList:
         path, inside = self._split(locator)
@@ -189,6 +190,17 @@ class _Opening:
             tiff.matching(glob, root) for root in (Path(), self._folder) if root for glob in (locator, f"{locator}/*")
         )
         return next(filter(None, found), [])
+
+
+def _known_flips(contents: Contents) -> Flips | None:
+    """An export is upright. Another file that records no flip may just be silent about it."""
+    return flips if any(flips := contents.flips()) or contents.recorded() else None
+
+
+def _flipped_like(own: Flips | None, other: Contents, frames: Frames) -> Frames:
+    if own is None or (theirs := _known_flips(other)) is None or own == theirs:
+        return frames
+    return viewed(list(filter(None, frames)), Flips(own.rows != theirs.rows, own.columns != theirs.columns))
 
 
 def _is_plain(file: h5py.File) -> bool:

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from slicefarm.sources.files.angle_steps import Indexes
-from slicefarm.sources.files.contents import FrameIds
+from slicefarm.sources.files.contents import FrameIds, NameField
 from slicefarm.sources.files.names import MIDNIGHT
 
 _DAY_S = 86_400
@@ -46,6 +46,21 @@ def lost_at_the_start(ids: FrameIds, missing: int) -> int | None:
     return int(before) if before + (after or 0) == missing else None
 
 
+def places_by_angle(field: NameField, first: float) -> Indexes | None:
+    """From the name nearest to `first`, on the even steps that the names lie on. None if there are none."""
+    values, rounding = np.array(field.values), 10.0**-field.decimals
+    start = min(values.min(), values.max(), key=lambda end: abs(end - first))
+    gaps, span = np.diff(np.sort(values)), np.ptp(values)
+    usual = gaps[gaps < _JITTER * np.median(gaps) + rounding].mean()
+    for step in (span / (len(values) - 1), span / round(span / usual)):
+        places: Indexes = np.rint(np.abs(values - start) / step).astype(np.intp)
+        if np.abs(np.abs(values - start) - step * places).max() <= max(rounding, step / 10) and len(set(places)) == len(
+            places
+        ):
+            return places
+    return None
+
+
 def ids_of_files(
     counters: Sequence[Sequence[int]], others: Sequence[int], names: Sequence[str], sizes: Sequence[int]
 ) -> FrameIds:
@@ -72,9 +87,12 @@ def _of_one_frame_each(counters: Sequence[Sequence[int]], others: Sequence[int],
     known = [places for ids in counting if (places := places_of(ids, len(names), None)) is not None]
     if any(not np.array_equal(places, known[0]) for places in known):
         return _doubting(f"The numbers in names such as {names[0]} disagree on whether frames were lost.")
-    if counting:
-        return counting[0]
-    steps = _steps(counters[0])
+    return counting[0] if counting else ids_if_even(counters[0], names)
+
+
+def ids_if_even(numbers: Sequence[int], names: Sequence[str]) -> FrameIds:
+    """For numbers that measure. They cannot tell a loss from a pause."""
+    steps = _steps(numbers)
     if steps.max() <= _JITTER * steps.min():
         return FrameIds(range(len(names)), ())
     gap = int(steps.argmax())
@@ -104,8 +122,8 @@ def _may_be_a_clock(numbers: Sequence[int]) -> bool:
 
 
 def _of_one_day(number: int) -> int:
-    """Numbers that wrapped were made to go on rising."""
-    return number % MIDNIGHT
+    """A date may stand before it. Numbers that wrapped were made to go on rising."""
+    return number % 10**6 % MIDNIGHT
 
 
 def _sharing_the_counter(ids: FrameIds) -> Indexes:

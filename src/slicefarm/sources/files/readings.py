@@ -118,5 +118,8 @@ def in_orders(reading: Reading, angles: AngleList, fields: Sequence[NameField], 
     if (steps <= 0).all() and doubt:  # The other order gives a mirror image, which suits the frames just as well.
         raise invalid(doubt)
     note = f"The numbers in the names are taken as a counter, so the lowest has the first angle in {name}." * are_listed
-    ascending = replace(reading, degrees=np.sort(reading.degrees)).taken("sorted, as the names are")
+    order = np.argsort(reading.degrees, kind="stable")
+    ascending = replace(reading, degrees=reading.degrees[order], places=reading.places[order]).taken(
+        "sorted, as the names are"
+    )
     return [reading.taken("in the list's order", doubt).noting(note), ascending][: 1 if (steps <= 0).all() else 2]

@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import os
 import re
+import shutil
 
 import pytest
 
@@ -98,3 +99,47 @@ def test_a_caller_s_stamp_from_an_earlier_release_is_kept_and_gets_a_checksum(tm
         apply(tmp_path)
     (tmp_path / ACCEPT_LOSS_FILE).touch()
     assert apply(tmp_path).stamp == 1
+
+
+MANY = {f"key-{number // 100}/{number:03}": b"%100d" % number for number in range(600)}
+
+
+def test_a_backup_under_a_later_log_is_refused(tmp_path):
+    apply(live := tmp_path / "live", put=MANY)
+    backup = (live / "ledger.sqlite").read_bytes()
+    apply(live, put={"key-0/000": b"%100d" % -1})
+    with contextlib.closing(sqlite._open(live)) as database:
+        sqlite._commit(database, [Request(caller="caller", floor=0, round=0, txn=Txn())])
+        restored = shutil.copytree(live, tmp_path / "restored")
+    (restored / "ledger.sqlite").write_bytes(backup)
+    with pytest.raises(Problem, match="from different times"):
+        apply(restored)
+
+
+def test_no_page_that_missed_a_write_passes(tmp_path):
+    apply(tmp_path, put=MANY)
+    old = (file := tmp_path / "ledger.sqlite").read_bytes()
+    apply(tmp_path, put={"key-0/000": b"%100d" % -1}, delete_prefixes=["key-3/333"])
+    new = file.read_bytes()
+    changed = [at for at in range(4096, len(old), 4096) if old[at : at + 4096] != new[at : at + 4096]]
+    assert len(changed) >= 3
+    for at in changed:
+        file.write_bytes(new[:at] + old[at : at + 4096] + new[at + 4096 :])
+        with pytest.raises(Problem, match="restore it"):
+            apply(tmp_path)
+
+
+@pytest.mark.parametrize("blanked", [[0], [5], [-1], [3, 4], [2, 12]], ids=str)
+def test_accepting_the_loss_of_pages_keeps_every_other_record_and_the_damaged_file(tmp_path, blanked):
+    apply(tmp_path, put=MANY)
+    content = bytearray((file := tmp_path / "ledger.sqlite").read_bytes())
+    leaves = [at for at in range(4096, len(content), 4096) if content[at] == 10 and b"key-" in content[at : at + 4096]]
+    for at in (leaves[index] for index in blanked):
+        content[at : at + 4096] = bytes(4096)
+    file.write_bytes(content)
+    (tmp_path / ACCEPT_LOSS_FILE).touch()
+    kept = apply(tmp_path, page=Page("key-", "key-")).values
+    assert kept.items() <= MANY.items()
+    assert len(MANY) > len(kept) >= len(MANY) - len(blanked) * (4096 // 117 + 2)
+    assert apply(tmp_path, page=Page("key-", "key-")).values == kept
+    assert [path.read_bytes()[4096:] for path in tmp_path.glob("set-aside/*/*")] == [content[4096:]]

@@ -13,6 +13,10 @@ def seal(key: bytes, value: bytes) -> bytes:
     return xxhash.xxh3_64_digest(value, seed=xxhash.xxh3_64_intdigest(key)) + value
 
 
+def checksum_in(sealed: bytes) -> int:
+    return int.from_bytes(sealed[:_DIGEST_BYTES])
+
+
 def unseal(key: bytes, sealed: bytes) -> bytes:
     value = sealed[_DIGEST_BYTES:]
     if seal(key, value) != sealed:

@@ -1,6 +1,8 @@
 """Small files that are replaced whole, survive a power loss and carry a checksum."""
 
 import os
+import tempfile
+import time
 from pathlib import Path
 from typing import TypeVar
 
@@ -29,6 +31,15 @@ def write_synced(path: Path, content: bytes | bytearray | memoryview) -> None:
         file.write(content)
         file.flush()
         os.fsync(file.fileno())
+
+
+def place_aside(data_dir: Path) -> Path:
+    """A new folder for a copy that the ledger goes on without."""
+    (folder := data_dir / "set-aside").mkdir(exist_ok=True)
+    place = Path(tempfile.mkdtemp(prefix=time.strftime("%Y%m%dT%H%M%SZ-", time.gmtime()), dir=folder))
+    for directory in (folder, data_dir):
+        sync_directory(directory)
+    return place
 
 
 def sync_directory(path: Path) -> None:

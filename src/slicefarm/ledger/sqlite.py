@@ -1,7 +1,8 @@
 """The ledger of a cluster on one machine: a SQLite file, synced before every answer.
 
 SQLite's pages have no checksums, and a search through a damaged one just misses its key. So the whole file is checked
-as it is read into SQLite's cache, which is never emptied, and no answer rests on a later read.
+as it is read into SQLite's cache, which is never emptied, and no answer rests on a later read. A total of all records'
+checksums, which each commit saves, shows pages that are sound but from different times.
 """
 
 import asyncio
@@ -10,7 +11,7 @@ import logging
 import secrets
 import sqlite3
 import struct
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NoReturn
@@ -19,8 +20,8 @@ import msgspec
 from aiohttp import web
 
 from slicefarm.ledger.batching import Batcher
-from slicefarm.ledger.checksums import DamagedError, seal, unseal
-from slicefarm.ledger.files import sync_directory
+from slicefarm.ledger.checksums import DamagedError, checksum_in, seal, unseal
+from slicefarm.ledger.files import place_aside, sync_directory, write_synced
 from slicefarm.ledger.lineage import Lineage
 from slicefarm.ledger.protocol import (
     ACCEPT_LOSS_FILE,
@@ -38,6 +39,7 @@ from slicefarm.ledger.protocol import (
     rolled_back,
 )
 from slicefarm.ledger.reserve import PIECE_BYTES, Reserve
+from slicefarm.ledger.sqlite_rescue import sound_records
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.paths import exists
 from slicefarm.net.loops import run_together
@@ -46,23 +48,30 @@ log = logging.getLogger(__name__)
 
 _RESERVE_BYTES = 2 * PIECE_BYTES
 _KEEP_ROOM_EVERY_S = 1.0
-_SETUP = """
-PRAGMA locking_mode = EXCLUSIVE;
-PRAGMA journal_mode = WAL;
-PRAGMA synchronous = FULL;
-PRAGMA cache_size = 1000000000;
+_TABLES = """
 CREATE TABLE IF NOT EXISTS records (key BLOB PRIMARY KEY, sealed BLOB NOT NULL) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS callers (name TEXT PRIMARY KEY, stamp INTEGER NOT NULL, round INTEGER NOT NULL);
 CREATE TABLE IF NOT EXISTS alarm (finder TEXT NOT NULL);
 """
+_SETUP = f"""
+PRAGMA locking_mode = EXCLUSIVE;
+PRAGMA journal_mode = WAL;
+PRAGMA synchronous = FULL;
+PRAGMA cache_size = 1000000000;
+{_TABLES}
+"""
+_REPLACE = "REPLACE INTO records VALUES (?, ?)"
 _BETWEEN = "SELECT key, sealed FROM records WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
 _CALLERS, _CALLER = b"\xff", struct.Struct("<QQ")
 """Each caller's stamp and round are a record beyond all keys. Up to 0.5.0 they were in `callers`, with no checksum."""
-_LINEAGE = 2 * _CALLERS
+_LINEAGE, _TOTAL = 2 * _CALLERS, 3 * _CALLERS
+_DAMAGE = sqlite3.Error, DamagedError, UnicodeDecodeError
 
 
 class _Database(sqlite3.Connection):
-    loss_accepted = is_checked = False
+    is_checked = False
+    checksums = 0
+    """The sum over all records but `_TOTAL`, as of the present transaction."""
     lineage = Lineage()
     """Of this run. It is saved with the run's first commit, so that a start needs no room."""
     is_lineage_saved = False
@@ -129,38 +138,80 @@ def _open(data_dir: Path) -> _Database:
         with contextlib.ExitStack() as on_failure:
             data_dir.mkdir(parents=True, exist_ok=True)
             sync_directory(data_dir.parent)
-            database = sqlite3.connect(path, isolation_level=None, check_same_thread=False, factory=_Database)
-            on_failure.callback(database.close)
-            database.executescript(_SETUP)
-            # Only a request meets a damaged name of a column, or a header that forbids writing.
-            database.execute("BEGIN IMMEDIATE")
-            _answer(database, Request(caller="", floor=0, round=0, txn=Txn(read=["any"])))
-            database.execute("ROLLBACK")
-            database.loss_accepted = exists(data_dir / ACCEPT_LOSS_FILE)
-            _check(database)
+            if loss_accepted := exists(data_dir / ACCEPT_LOSS_FILE):
+                _rescue_if_damaged(path)
+            database = on_failure.enter_context(_connected(path))
+            _prove_usable(database)
             _seal_callers(database)
-            if database.loss_accepted:
-                _drop_damaged_bookkeeping(database)
             _begin_generation(database)
-            if database.loss_accepted:
+            if loss_accepted:
                 _accept_loss(database)
                 (data_dir / ACCEPT_LOSS_FILE).unlink()
                 log.warning("The operator has accepted any loss of data.")
             on_failure.pop_all()
-    except (OSError, sqlite3.Error, DamagedError, UnicodeDecodeError) as error:
+    except (OSError, *_DAMAGE) as error:
         # SQLite's message quotes a damaged schema, which need not be text any more.
         message = error.object.decode(errors="replace") if isinstance(error, UnicodeDecodeError) else str(error)
-        cause = message.rstrip(".")
-        raise invalid(f"Cannot use the ledger {path}: {cause}. Make room on its disk, or restore it.") from error
+        advice = "Make room on its disk, or restore it into an empty data_dir."
+        raise invalid(f"Cannot use the ledger {path}: {message.rstrip('.')}. {advice}") from error
     return database
 
 
-def _seal_callers(database: _Database) -> None:
+def _connected(path: Path) -> contextlib.closing[_Database]:
+    return contextlib.closing(sqlite3.connect(path, isolation_level=None, check_same_thread=False, factory=_Database))
+
+
+def _prove_usable(database: _Database) -> None:
+    database.executescript(_SETUP)
+    # Only a request meets a damaged name of a column, or a header that forbids writing.
+    database.execute("BEGIN IMMEDIATE")
+    _answer(database, Request(caller="", floor=0, round=0, txn=Txn(read=["any"])))
+    database.execute("ROLLBACK")
+    _check(database)
+
+
+def _rescue_if_damaged(path: Path) -> None:
+    """Puts a file with the sound records in its place, and sets the damaged one aside."""
+    with _connected(path) as damaged:
+        with contextlib.suppress(*_DAMAGE):
+            _prove_usable(damaged)
+            return
+        damaged.rollback()
+        if not (records := sound_records(damaged)):
+            raise DamagedError("None of its records can be read")
+    records.pop(_TOTAL, None)
+    (draft := path.with_suffix(".draft")).unlink(missing_ok=True)
+    with _connected(draft) as database:
+        database.executescript(_TABLES)
+        with _writing(database):
+            _put(database, records)
+    write_synced((place := place_aside(path.parent)) / path.name, path.read_bytes())
+    if exists(wal := path.with_name(f"{path.name}-wal")):
+        wal.rename(place / wal.name)
+    sync_directory(place)
+    sync_directory(path.parent)
+    draft.replace(path)
+    sync_directory(path.parent)
+    log.warning("Kept %d sound records of a damaged ledger, which is set aside in %s.", len(records), place)
+
+
+@contextlib.contextmanager
+def _writing(database: _Database) -> Iterator[None]:
     with database:
         database.execute("BEGIN IMMEDIATE")
-        callers = database.execute("SELECT name, stamp, round FROM callers").fetchall()
-        _put(database, {_CALLERS + name.encode(): _CALLER.pack(*numbers) for name, *numbers in callers})
-        database.execute("DELETE FROM callers WHERE name IS NOT NULL")
+        yield
+        database.execute(_REPLACE, [_TOTAL, seal(_TOTAL, _total(database.checksums))])
+
+
+def _total(checksums: int) -> bytes:
+    return (checksums % 2**64).to_bytes(8)
+
+
+def _seal_callers(database: _Database) -> None:
+    if callers := database.execute("SELECT name, stamp, round FROM callers").fetchall():
+        with _writing(database):
+            _put(database, {_CALLERS + name.encode(): _CALLER.pack(*numbers) for name, *numbers in callers})
+            database.execute("DELETE FROM callers WHERE name IS NOT NULL")
 
 
 def _begin_generation(database: _Database) -> None:
@@ -171,17 +222,8 @@ def _begin_generation(database: _Database) -> None:
     database.lineage = previous.continued(token, database.last_stamp) if saved or callers else Lineage(token)
 
 
-def _drop_damaged_bookkeeping(database: _Database) -> None:
-    for key, sealed in database.execute(_BETWEEN, [_CALLERS, _LINEAGE + _CALLERS, -1]).fetchall():
-        try:
-            unseal(key, sealed)
-        except DamagedError:
-            database.execute("DELETE FROM records WHERE key = ?", [key])
-
-
 def _accept_loss(database: _Database) -> None:
-    with database:
-        database.execute("BEGIN IMMEDIATE")
+    with _writing(database):
         _save_lineage(database)
         accepted = _CALLER.pack(database.last_stamp + 1, 0)
         _put(database, {LOSS_KEY.encode(): loss_mark(), _CALLERS + ACCEPTER.encode(): accepted})
@@ -195,10 +237,15 @@ def _save_lineage(database: _Database) -> None:
 def _check(database: _Database) -> None:
     if (verdict := database.execute("PRAGMA quick_check(1)").fetchone()[0]) != "ok":
         raise DamagedError(verdict)
-    for key, sealed in () if database.loss_accepted else database.execute("SELECT * FROM records"):
+    database.checksums = 0
+    for key, sealed in database.execute("SELECT * FROM records"):
         if not (isinstance(key, bytes) and isinstance(sealed, bytes)):
             raise DamagedError("A record is of the wrong type.")
         unseal(key, sealed)
+        database.checksums += checksum_in(sealed) * (key != _TOTAL)
+    saved = _find(database, [_LINEAGE, _TOTAL])  # Up to 0.7.0, there were neither.
+    if saved and saved.get(_TOTAL) != _total(database.checksums):
+        raise DamagedError("Its pages are from different times, as when a backup is copied over a later `-wal` file.")
     database.is_checked = True
 
 
@@ -206,8 +253,7 @@ def _commit(database: _Database, requests: list[Request]) -> list[Reply | Proble
     try:
         if not database.is_checked:
             _check(database)
-        with database:
-            database.execute("BEGIN IMMEDIATE")
+        with _writing(database):
             if not database.is_lineage_saved:
                 _save_lineage(database)
             replies = [_answer(database, request) for request in requests]
@@ -262,8 +308,9 @@ def _damaged(error: DamagedError) -> Problem:
 def _apply(database: _Database, txn: Txn) -> tuple[bool, dict[str, bytes]]:
     found = _find(database, map(str.encode, txn.expect))
     if succeeded := all(found.get(key.encode()) == value for key, value in txn.expect.items()):
-        ranges = [key_range(prefix.encode()) for prefix in txn.delete_prefixes]
-        database.executemany("DELETE FROM records WHERE key >= ? AND key < ?", ranges)
+        for bounds in (key_range(prefix.encode()) for prefix in txn.delete_prefixes):
+            database.checksums -= sum(checksum_in(sealed) for _, sealed in database.execute(_BETWEEN, [*bounds, -1]))
+            database.execute("DELETE FROM records WHERE key >= ? AND key < ?", bounds)
         _put(database, {key.encode(): value for key, value in txn.put.items()})
     values = _find(database, map(str.encode, txn.read))
     if txn.page:
@@ -273,9 +320,15 @@ def _apply(database: _Database, txn: Txn) -> tuple[bool, dict[str, bytes]]:
 
 
 def _put(database: _Database, records: dict[bytes, bytes]) -> None:
-    database.executemany("REPLACE INTO records VALUES (?, ?)", [(k, seal(k, value)) for k, value in records.items()])
+    rows = [(key, seal(key, value)) for key, value in records.items()]
+    database.checksums += sum(checksum_in(new) for _, new in rows)
+    database.checksums -= sum(checksum_in(old) for _, old in _rows(database, records))
+    database.executemany(_REPLACE, rows)
 
 
 def _find(database: _Database, keys: Iterable[bytes]) -> dict[bytes, bytes]:
-    rows = (row for key in keys for row in database.execute("SELECT key, sealed FROM records WHERE key = ?", [key]))
-    return {key: unseal(key, sealed) for key, sealed in rows}
+    return {key: unseal(key, sealed) for key, sealed in _rows(database, keys)}
+
+
+def _rows(database: _Database, keys: Iterable[bytes]) -> Iterator[tuple[bytes, bytes]]:
+    return (row for key in keys for row in database.execute("SELECT key, sealed FROM records WHERE key = ?", [key]))

@@ -11,13 +11,11 @@ reserve/     room for the day when the disk is full
 import asyncio
 import contextlib
 import shutil
-import tempfile
-import time
 from pathlib import Path
 
 from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.etcd.layout import Contents
-from slicefarm.ledger.files import read_file, sync_directory, write_file
+from slicefarm.ledger.files import place_aside, read_file, sync_directory, write_file
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE
 from slicefarm.ledger.reserve import PIECE_BYTES, Reserve
 from slicefarm.model.paths import exists
@@ -121,10 +119,7 @@ class Disk:
         def move() -> Path | None:
             if not (parts := [self.etcd_dir] * self.has_voted() + [self._salvaged] * self.has_salvaged()):
                 return None
-            (folder := self._data_dir / "set-aside").mkdir(exist_ok=True)
-            place = Path(tempfile.mkdtemp(prefix=time.strftime("%Y%m%dT%H%M%SZ-", time.gmtime()), dir=folder))
-            for directory in (folder, self._data_dir):
-                sync_directory(directory)
+            place = place_aside(self._data_dir)
             for part in parts:
                 part.rename(place / part.name)
             for directory in (place, self._data_dir):

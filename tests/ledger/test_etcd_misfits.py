@@ -77,3 +77,16 @@ def test_only_members_that_commit_and_all_reach_each_other_count():
     assert fit("abc", cut=["bc"]) == fit("abc", cut=["cb"]) == "ab"
     assert fit("abcde", cut=["ab", "ac", "ad"]) == "bcde"
     assert fit("a", stuck="a") == "a"
+
+
+async def test_a_member_that_cannot_start_etcd_leaves_the_founding_to_another(etcd):
+    async with etcd.caller() as ledger:
+        records = await write_records(ledger, "k", 3)
+        etcd.kill(*ALL)
+        # Its etcd poses as the oldest, so it is the first choice. It can read its disk, but not be a member.
+        etcd.wrap_etcd(
+            0, 'case "$*" in --version) echo 3.4.17;; *--initial-cluster=*) exit 1;; *) exec $ETCD "$@";; esac'
+        )
+        etcd.start(*ALL)
+        assert await everything(ledger) == records
+    assert "Founding" in etcd.log(0)

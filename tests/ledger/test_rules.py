@@ -116,6 +116,10 @@ def test_files_that_etcd_cannot_open_since_their_member_was_removed_are_no_secon
     assert isinstance(plan(of("ab", 9), BLANK, FULL), Wait)
 
 
+def test_a_member_without_a_vote_stands_in_for_a_voter_whose_disk_is_full():
+    assert plan(of("ab", 9, watched=True), FULL, of("abc", 2)) == found("a", "abc")
+
+
 def test_an_old_copy_cannot_hide_a_member_that_got_its_vote_back():
     assert isinstance(plan(of("ab", 5), of("abc", 6)), Wait)
 

@@ -148,6 +148,8 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     """The members that answered it last time, with their seats."""
     invitation: Invitation | None = None
     """Set while this node founds a cluster."""
+    failed_foundings: int = 0
+    """Since it last served."""
     gave_up_joining: bool = False
     """It cannot join, and the operator has written a member off. Members without a quorum should stop."""
     etcd_version: Version = (0, 0, 0)

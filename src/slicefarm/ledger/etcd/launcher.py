@@ -17,6 +17,7 @@ import math
 import random
 import secrets
 import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import NoReturn
 
@@ -60,7 +61,7 @@ class Launcher:
         self._report: DiskReport | None = None
         self._has_served = self._gave_up_joining = False
         self._survey_again_at = self._keep_room_at = 0.0
-        self._back_off_until = 0.0
+        self._back_off_until, self._failed_foundings = 0.0, 0
         self._reason = "Starting."
         self._log_at = math.inf
 
@@ -82,6 +83,7 @@ class Launcher:
             seats=await incarnation.current_seats() if incarnation else [],
             hears=incarnation.peers.heard if incarnation else {},
             invitation=incarnation.invitation if incarnation else None,
+            failed_foundings=self._failed_foundings,
             gave_up_joining=self._gave_up_joining,
             etcd_version=self._spawner.version,
             sync_s=incarnation.sync_s if incarnation else None,
@@ -119,7 +121,8 @@ class Launcher:
                     if self._seat and not (self._incarnation and self._incarnation.votes):
                         # etcd takes one learner at a time, so one that cannot start must leave room for another.
                         self._back_off_until = time.monotonic() + _BACK_OFF_S
-                    self._has_served |= bool(self._incarnation and self._incarnation.founding)
+                    if self._incarnation and self._incarnation.founding:
+                        self._has_served, self._failed_foundings = True, 0
                     self._incarnation = self._seat = None  # Only now that etcd is dead may the others count on it.
                 await asyncio.sleep(_LOOK_AGAIN_S)
 
@@ -158,10 +161,20 @@ class Launcher:
             case rules.Found(founder) if founder != name:
                 await self._wait(f"Waiting for {founder} to start etcd from the newest copy.")
             case rules.Found(_, source) if not _are_alike(disks[source], report):
-                await self._adopt(await peers.salvaged(source), disks[source], report)
+                with self._counting_failure():
+                    await self._adopt(await peers.salvaged(source), disks[source], report)
             case rules.Found(invited=invited):
                 is_loss = any(disk.written_off is not None for disk in disks.values())
-                await self._found(peers, report, set(invited) - {name}, is_loss)
+                with self._counting_failure():
+                    await self._found(peers, report, set(invited) - {name}, is_loss)
+
+    @contextlib.contextmanager
+    def _counting_failure(self) -> Iterator[None]:
+        try:
+            yield
+        except Exception:
+            self._failed_foundings += 1
+            raise
 
     def _versions(self, statuses: dict[str, Status]) -> dict[str, Version]:
         return {name: each.etcd_version for name, each in statuses.items()} | {self._node.name: self._spawner.version}

@@ -12,6 +12,8 @@ from slicefarm.ledger.lineage import VOUCHING, Copy, contains, may_descend
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, DiskReport, Invitation, Seat, Status, Version
 
 SLOW_SYNC_S = 0.03
+_TRIES_AT_FOUNDING = 3
+"""Others' restarts end a founding too, and a founder with a newer etcd shuts the older ones out."""
 
 
 @dataclass(frozen=True)
@@ -41,7 +43,8 @@ def plan_founding(
 
     An old disk looks intact, so all voters of the newest copy must be heard. A later write would be on two of their
     disks, of which at most one is old, blank or damaged. The same holds for a later generation, because only they are
-    invited to open it. An operator can accept a loss only once no disk is left to be read.
+    invited to open it, unless one of them is the bad disk already. An operator can accept a loss only once no disk is
+    left to be read.
     """
 
     def newest_first(name: str) -> tuple[int, ...]:
@@ -72,7 +75,9 @@ def plan_founding(
             f"The disks of {' and '.join(lost)} are blank or damaged. Put one back. Only if they are gone for "
             f"good, create {ACCEPT_LOSS_FILE!r} in the data_dir of a running ledger node."
         )
-    invited = sorted(disks) if is_loss or silent else voters
+    # A voter whose disk cannot be read may be unable to join. It is the bad disk until it has, so others may stand in.
+    is_short = is_loss or silent or any(disks[name].obstacle for name in voters)
+    invited = sorted(disks) if is_short else voters
     founder = min(invited, key=lambda name: (bool(disks[name].obstacle), handicaps.get(name, ()), newest_first(name)))
     return Found(founder, source, invited)
 
@@ -80,12 +85,13 @@ def plan_founding(
 def handicaps(statuses: Mapping[str, Status]) -> dict[str, tuple[int, ...]]:
     """Why others might be unable to join a member's cluster. The one with the least founds it.
 
-    They join only one that is where their configuration says. And a cluster takes on its founder's release, and then
-    lets no older etcd in.
+    Its disk or its port may not let it start one. They join only one that is where their configuration says. And a
+    cluster takes on its founder's release, and then lets no older etcd in.
     """
     lists = [status.members for status in statuses.values()]
     return {
         name: (
+            status.failed_foundings // _TRIES_AT_FOUNDING,
             sum(each != status.members for each in lists),
             sum(each.get(name) != status.members.get(name) for each in lists),
             *status.etcd_version[:2],

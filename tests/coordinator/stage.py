@@ -4,7 +4,7 @@ from slicefarm.blobs.manifests import pack_manifest
 from slicefarm.coordinator.core.catalog import Catalog, compacted_values, take_batch
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
-from slicefarm.model.messages import Rates, Result, StoreReport, WorkerReport
+from slicefarm.model.messages import Progress, Rates, Result, StoreReport, WorkerReport
 from slicefarm.model.recipe import Rerun
 from slicefarm.model.records import ACTIVE_PREFIX, HEADERS_PREFIX, Record, ScanKeys, headers_in
 from slicefarm.model.scan import ScanSettings
@@ -35,7 +35,9 @@ def kestrel(**fields):
     return settings(2048, 2048, 3000, **fields)
 
 
-def worker_report(name, gups=50, memory_gb=8, **fields):
+def worker_report(name, gups=50, memory_gb=8, tasks=(), **fields):
+    """A task may also be given with just its number of projections."""
+    fields["tasks"] = [each if isinstance(each, Progress) else Progress(*each, fetched=each[1]) for each in tasks]
     report = {"engine": ENGINE, "cores": 2, "memory_bytes": memory_gb * 1e9, "speed": Speed(1e12, gups * 1e9)}
     return WorkerReport(name=name, boot=name, **report | fields)
 

@@ -44,9 +44,7 @@ def play(seed):
                 stage.workers[f"new{step}"] = draw_worker() | {"memory_gb": 4}
         (stage.run if stage.farm.catalog.active() else stage.wait)(rng.choice([0.1, 0.5, 3]))
         for worker in stage.farm.fleet.workers.values():
-            held = [
-                task_bytes(stage.farm.catalog.open[task.scan_id].settings, len(task.rows)) for task in worker.leases
-            ]
+            held = [task_bytes(stage.farm.catalog.open[task.scan_id], len(task.rows)) for task in worker.leases]
             assert sum(held) <= worker.report.memory_bytes
     stage.computing, stage.returning = {}, {}
     stage.run(600)

@@ -92,3 +92,28 @@ def test_a_scan_that_nobody_can_work_on_says_so(workers, warning):
     stage.workers = workers
     stage.wait(3)
     assert stage.farm.status(scan).warnings[0].startswith(warning)
+
+
+def small_and_large():
+    stage = Stage()
+    stage.workers["w1"] = {"memory_gb": 0.01}
+    stage.wait(0.1)
+    stage.save(scan := stage.accept("g/a", settings(rows=1, deadline_s=600)))
+    return stage, scan
+
+
+def test_a_scan_that_fits_none_of_the_workers_that_are_left_says_so_and_goes_on_when_one_comes():
+    stage, scan = small_and_large()
+    del stage.workers["w0"]
+    stage.wait(3)
+    status = stage.farm.status(scan)
+    assert (status.waiting_for_workers, status.time_left_s) == (True, None) and "MB" in status.warnings[0]
+    stage.workers["w2"] = {}
+    stage.wait(0.2)
+    assert stage.rows("w2") and not stage.farm.status(scan).waiting_for_workers
+
+
+def test_a_worker_that_is_too_small_for_a_scan_does_not_hold_up_its_tries():
+    stage, scan = small_and_large()
+    assert fail_row(stage, scan, 0, seconds=15) == ["w0"] * 6
+    assert scan.state == "failed"

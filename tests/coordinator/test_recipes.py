@@ -111,22 +111,6 @@ def test_an_unfinished_scan_of_format_1_opens_and_takes_the_new_engine_unless_it
     assert any("re-run" in warning for warning in status.warnings) == published
 
 
-def test_a_scan_whose_frames_cannot_be_read_says_so_and_lets_later_ones_pass():
-    stage = Stage()
-    stage.save(blocked := stage.accept("g/a", settings(angles=3000, deadline_s=600)))
-    stage.save(later := stage.accept("g/b", settings(deadline_s=600)))
-    for projections in (1, 2):  # Slow is not blocked.
-        stage.progress = dict.fromkeys(stage.workers, projections)
-        stage.wait(4)
-    assert (stage.farm.catalog.active(), stage.farm.status(blocked).warnings) == ([blocked, later], [])
-    stage.wait(5.2)
-    assert stage.tasks("w0")[0].scan_id == later.id
-    assert "nowhere" in stage.farm.status(blocked).warnings[0]
-    assert stage.accept("g/c", settings(deadline_s=3))
-    stage.result("w0", blocked, 0)
-    assert stage.farm.status(blocked).warnings == []
-
-
 def test_a_rerun_from_the_archive_only_keeps_its_like_waiting():
     stage = Stage()
     stage.finish(source := stage.accept("g/a", settings(angles=3000, deadline_s=600)))

@@ -32,14 +32,14 @@ class SimulatedWorker:
 
     def report(self):
         conveyor = self.conveyor
-        tasks = [(task, job.projections) for task, job in conveyor.jobs.items()]
+        tasks = [job.progress for job in conveyor.jobs.values()]
         cursors = {scan_id: scan.cursor for scan_id, scan in conveyor.scans.items()}
         return worker_report(self.boot, memory_gb=0.6, tasks=tasks, term=conveyor.term, cursors=cursors)
 
     def fetch(self, now_s, lose_every=None):
         if chunk := self.conveyor.next_fetch(now_s) or self.conveyor.next_fetch(now_s, from_archive=True):
             came = [p for p in chunk.positions if not lose_every or p % lose_every]
-            self.conveyor.chunk_fetched(chunk, {p: chunk.job.scan.frames[p].digest for p in came})
+            self.conveyor.chunk_fetched(chunk, {p: chunk.job.scan.frames[p].digest for p in came}, now_s)
         return chunk
 
     def compute(self):

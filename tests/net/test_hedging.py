@@ -117,3 +117,19 @@ async def test_a_size_that_is_new_is_judged_by_its_neighbours():
         await hedger.ask(["a"], Peers().ask, 1500)
     assert [hedger.delay_s(size_bytes) for size_bytes in (700, 3000)] == [0.1, 0.1]
     assert hedger.delay_s(1_000_000) > 1000
+
+
+async def test_peers_that_each_fail_slowly_do_not_take_turns_for_ever():
+    asked = []
+
+    async def fails_once_the_other_is_asked(peer):
+        asked.append(peer)
+        count = len(asked)
+        for _ in range(100):
+            if len(asked) == count:
+                await asyncio.sleep(0.01)
+        raise unavailable("Silence.")
+
+    with pytest.raises(Problem, match="Silence"):
+        async with asyncio.timeout(30):
+            await Hedger(0.001).ask(["a", "b"], fails_once_the_other_is_asked, 1, patience_s=0.3)

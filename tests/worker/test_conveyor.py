@@ -169,7 +169,7 @@ def test_small_slices_return_in_batches_and_awaited_ones_take_no_others(columns,
 
 def test_a_job_whose_frames_do_not_come_leaves_its_lanes_to_later_ones():
     conveyor = conveyor_with({"a": range(41), "b": range(41)})
-    conveyor.chunk_fetched(conveyor.next_fetch(0), {}, retry_at_s=1)
+    conveyor.chunk_fetched(conveyor.next_fetch(0), {}, now_s=0.8)
     assert [conveyor.next_fetch(now_s).job.task.scan_id for now_s in (0.5, 1)] == ["b", "a"]
 
 
@@ -189,3 +189,24 @@ def test_searches_take_turns():
     for scan in conveyor.scans.values():
         scan.to_search = True
     assert [conveyor.next_search().id for _ in range(3)] == ["a", "b", "a"]
+
+
+def test_progress_counts_flats_and_staged_frames_and_only_time_that_was_spent_in_vain():
+    conveyor = conveyor_with({"a": range(41)})
+    (job,) = conveyor.jobs.values()
+    conveyor.chunk_fetched(chunk := conveyor.next_fetch(0), dict.fromkeys(chunk.positions), now_s=1)
+    assert (job.progress.projections, job.progress.fetched) == (0, 4)
+    first, second = conveyor.next_fetch(100), conveyor.next_fetch(101)
+    conveyor.chunk_fetched(first, {}, now_s=105)
+    conveyor.chunk_fetched(second, {}, now_s=106)
+    assert job.progress.failing_s == 6
+    conveyor.chunk_fetched(chunk := conveyor.next_fetch(107), dict.fromkeys(chunk.positions), now_s=108)
+    assert (job.progress.fetched, job.progress.failing_s) == (8, 0)
+
+
+def test_chunks_of_a_tall_band_are_short_enough_for_a_small_worker():
+    conveyor, tall = Conveyor(WorkerSettings(staging_mb=90)), settings(rows=1024, tilt_deg=10, center=1024)
+    news = ScanNews("a", tall, [(position, Record("d", ())) for position in range(101)], 0, [], [], [])
+    conveyor.orders_received(WorkerOrders("term", [Task("a", 500, 501)], [news], []))
+    (job,) = conveyor.jobs.values()
+    assert 0 < len(fetch_all(conveyor)) * job.band_bytes < 100e6 and job.chunk_angles * job.band_bytes < 12e6

@@ -19,17 +19,10 @@ from slicefarm.engine.fourier import fft_size, twiddles
 from slicefarm.engine.threads import Threads
 from slicefarm.engine.verdicts import READING
 from slicefarm.model.phase import LEAST_REACH, phase_margin
-from slicefarm.model.scan import ScanSettings
 
 _WHOLE_DECAYS = 9
 """Where no rows have to be fetched for it, the kernel is followed this far."""
 _LEAST_PADDING = 32
-
-
-def margins_bytes(settings: ScanSettings) -> int:
-    """The most that a sum holds for its margins: their darks and flats twice over, their field and their stripes."""
-    row_bytes = 2 * (settings.darks + settings.flats) * settings.row_bytes + 128 * settings.columns
-    return 2 * settings.margin_rows * row_bytes
 
 
 class Retrieval:

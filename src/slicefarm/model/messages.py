@@ -40,6 +40,18 @@ class Task(msgspec.Struct, frozen=True, array_like=True):
         return range(self.start, self.stop)
 
 
+class Progress(msgspec.Struct, frozen=True, array_like=True):
+    """How far a worker is with a task."""
+
+    task: Task
+    projections: int = 0
+    """Those that are added."""
+    fetched: int = 0
+    """Frames of any kind that have come, whether they are staged or added."""
+    failing_s: float = 0
+    """For how long it has tried in vain to fetch frames or to return slices. Waiting for a turn does not count."""
+
+
 class Failure(msgspec.Struct, frozen=True):
     """A task raised an error on a worker that is otherwise well. A search for the centre counts as all the rows."""
 
@@ -109,8 +121,7 @@ class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
     staging_bytes: float = math.inf
     speed: Speed
     cpu_s: float = 0
-    tasks: list[tuple[Task, int]] = []
-    """Each with the number of projections added so far."""
+    tasks: list[Progress] = []
     failures: list[Failure] = []
     """Repeated until a report with them is answered."""
     waiting_bytes: dict[str, tuple[float, float]] = {}

@@ -5,6 +5,7 @@ down is paid for from a retry budget, which only answers refill.
 """
 
 import asyncio
+import math
 import time
 from collections import defaultdict, deque
 from collections.abc import Callable, Collection, Coroutine, Sequence
@@ -55,24 +56,29 @@ class Hedger:
         return 2 * self._least_delay_s + size_bytes / self._first_guess_bytes_per_s
 
     async def ask(
-        self, peers: Sequence[str], attempt: Callable[[str], Coroutine[Any, Any, T]], size_bytes: int, need: int = 1
+        self,
+        peers: Sequence[str],
+        attempt: Callable[[str], Coroutine[Any, Any, T]],
+        size_bytes: int,
+        need: int = 1,
+        patience_s: float = math.inf,
     ) -> dict[str, T]:
         """Returns the first `need` answers by peer, going through `peers` in order.
 
         A 503 moves on to the next peer at once, and any other `Problem` is raised. Silence adds an attempt beside the
         running ones. Raises a 503 once too few peers are left; but while a silent one is still being waited for, those
-        that refused are asked again now and then.
+        that refused are asked again now and then. After `patience_s` they are not, since silent ones may take turns.
         """
         untried, answers = deque(peers), dict[str, T]()
         running: dict[asyncio.Task[T], tuple[str, float]] = {}
-        refused, refused_at = list[str](), 0.0
+        refused, refused_at, patient_until = list[str](), 0.0, time.monotonic() + patience_s
         failure = unavailable("Too few nodes are left to ask.")
         delay_s, answered_attempt_began = self.delay_s(size_bytes), 0.0
         try:
             while (missing := need - len(answers)) > 0:
                 if len(running) + len(untried) < missing:
                     raise failure
-                if not untried and time.monotonic() - refused_at > delay_s:
+                if not untried and refused_at + delay_s < time.monotonic() < patient_until:
                     untried, refused = deque(refused), []
                 while untried and self._may_add(running.values(), untried[0], missing, delay_s):
                     peer = untried.popleft()

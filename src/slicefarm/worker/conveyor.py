@@ -19,7 +19,7 @@ from slicefarm.blobs.slices import Packed
 from slicefarm.engine.estimates import FIRST_LAYER, LAST_LAYER, first_cut
 from slicefarm.model.blanks import blank_digest, skipping_blanks
 from slicefarm.model.config import WorkerSettings
-from slicefarm.model.messages import HEARTBEAT_S, WINDOW_S, ScanNews, StandIns, Task, Windows, WorkerOrders
+from slicefarm.model.messages import HEARTBEAT_S, WINDOW_S, Progress, ScanNews, StandIns, Task, Windows, WorkerOrders
 from slicefarm.model.recipe import Origin, Sweep, detector_of
 from slicefarm.model.records import Record, inputs_digest
 from slicefarm.model.scan import FRAME_KINDS, FRAME_PACKING, FrameKind, ScanSettings
@@ -28,9 +28,12 @@ from slicefarm.model.speed import CORE_BYTES_PER_S, Speed
 Pixels = TypeVar("Pixels")
 
 MOST_SENDS = 8
+RETRY_S = 0.2
 _CHUNK_BYTES, _LONGEST_CHUNK_WAIT_S = 1 << 23, 1.0
 """About so much is fetched and added at a time, unless the detector takes longer than this over it."""
 _CHUNKS_AHEAD = 3
+_CHUNKS_IN_STAGING = 8
+"""About so many are held whether there is room or not, so those of a tall band have fewer frames."""
 _LEAST_CHUNK_ANGLES, _MOST_CHUNK_ANGLES = 16, 512
 _LEAST_BANDS_A_STORE = 4
 """A chunk takes a request to most stores. So if a small window made it any smaller, it would add to their work."""
@@ -131,6 +134,9 @@ class Job(Generic[Pixels]):
     """How many frames from there on have been handed out to be added."""
     fetched_at_s: float = float("-inf")
     rests_until_s: float = 0
+    failing_s: float = 0
+    """The time that its transfers have spent in vain since one last succeeded."""
+    transferred_at_s: float = float("-inf")
     started_rows: set[int] = field(default_factory=set)
     """Rows whose return has begun."""
     cut_rows: set[int] = field(default_factory=set)
@@ -156,6 +162,10 @@ class Job(Generic[Pixels]):
         return max(0, self.position - self.scan.settings.position("projections", 0))
 
     @property
+    def progress(self) -> Progress:
+        return Progress(self.task, self.projections, self.position + len(self.staged), self.failing_s)
+
+    @property
     def summed(self) -> bool:
         return self.position == self.scan.settings.frames
 
@@ -168,6 +178,11 @@ class Job(Generic[Pixels]):
         """A chunk that has set out cannot give way to a more urgent one, so a small window gets small chunks."""
         fitting = self.scan.windows.fetching / 2 / FRAME_PACKING / self.band_bytes
         return int(min(self.chunk_angles, max(self.least_angles, fitting)))
+
+    def transfer_ended(self, began_s: float, now_s: float, in_vain: bool) -> None:
+        """Transfers overlap. A short rest between two failures counts too, but no long wait for a turn."""
+        since_s = max(began_s - _LONGEST_CHUNK_WAIT_S * bool(self.failing_s), self.transferred_at_s)
+        self.failing_s, self.transferred_at_s = self.failing_s + max(0, now_s - since_s) if in_vain else 0, now_s
 
     def rows_to_return(self) -> list[int]:
         rows = self.task.rows if self.summed else ()
@@ -208,6 +223,7 @@ class Job(Generic[Pixels]):
 class FetchChunk(Generic[Pixels]):
     job: Job[Pixels]
     positions: list[int]
+    began_s: float
 
 
 @dataclass(frozen=True)
@@ -266,32 +282,36 @@ class Conveyor(Generic[Pixels]):
     def next_fetch(self, now_s: float, from_archive: bool = False) -> FetchChunk[Pixels] | None:
         """The next few chunks to be computed are always fetched. The rest are staged while there is room.
 
-        The archive may be slow, so its frames have lanes and a window of their own.
+        The archive may be slow, so its frames have lanes and a window of their own. Failing jobs share one lane.
         """
         depth = self._settings.prefetch_chunks
         ahead = _CHUNKS_AHEAD if depth is None else depth
         room = depth is None and self._room_bytes() > 0
         chunks_lined_up = 0.0
-        for job in (job for job in self.jobs.values() if job.scan.from_archive == from_archive):
+        for job in (lane_mates := [job for job in self.jobs.values() if job.scan.from_archive == from_archive]):
             chunk, window = job.chunk_angles, job.chunk_angles * (1 + ahead)
             chunks_lined_up += job.lined_up(window) / chunk if job.computable and not room else 0
             if not job.unfetched or now_s < job.rests_until_s or not self._may_fetch(job.scan):
+                continue
+            if job.failing_s and any(other.failing_s and other.fetching for other in lane_mates):
                 continue
             needed_soon = job.computable and chunks_lined_up <= ahead and job.unfetched[0] < job.position + window
             if (needed_soon or room) and job.has_a_chunk(now_s):
                 positions = [heapq.heappop(job.unfetched) for _ in range(min(job.fetch_angles, len(job.unfetched)))]
                 job.fetching.update(positions)
                 job.fetched_at_s = now_s
-                return FetchChunk(job, positions)
+                return FetchChunk(job, positions, now_s)
         return None
 
-    def chunk_fetched(self, fetch: FetchChunk[Pixels], frames: Mapping[int, Pixels], retry_at_s: float = 0) -> None:
+    def chunk_fetched(self, fetch: FetchChunk[Pixels], frames: Mapping[int, Pixels], now_s: float = -math.inf) -> None:
         """Frames that did not come are asked for again. Until then the job rests, and later ones get its lanes."""
-        fetch.job.staged.update(frames)
-        fetch.job.fetching.difference_update(fetch.positions)
+        job = fetch.job
+        job.staged.update(frames)
+        job.fetching.difference_update(fetch.positions)
         for position in set(fetch.positions) - frames.keys():
-            heapq.heappush(fetch.job.unfetched, position)
-            fetch.job.rests_until_s = retry_at_s
+            heapq.heappush(job.unfetched, position)
+            job.rests_until_s = now_s + RETRY_S
+        job.transfer_ended(fetch.began_s, now_s, in_vain=not frames)
 
     def next_compute(self, speed: Speed) -> ComputeChunk[Pixels] | None:
         """Chunks must be added in the order in which they are handed out."""
@@ -440,6 +460,8 @@ class Conveyor(Generic[Pixels]):
 
     def _new_job(self, task: Task) -> Job[Pixels]:
         scan = self.scans[task.scan_id]
-        by_size = _CHUNK_BYTES // (max(len(task.rows), len(scan.band(task))) * scan.settings.row_bytes)
-        chunk_angles = self._settings.chunk_angles or min(_MOST_CHUNK_ANGLES, max(_LEAST_CHUNK_ANGLES, by_size))
+        band_bytes = max(len(task.rows), len(scan.band(task))) * scan.settings.row_bytes
+        fitting = max(1, int(self._settings.staging_mb * 1e6 / _CHUNKS_IN_STAGING / band_bytes))
+        by_size = max(min(_LEAST_CHUNK_ANGLES, fitting), _CHUNK_BYTES // band_bytes)
+        chunk_angles = self._settings.chunk_angles or min(_MOST_CHUNK_ANGLES, by_size)
         return Job(task, scan, chunk_angles, sorted(scan.frames), self._least_angles)

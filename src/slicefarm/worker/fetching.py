@@ -16,6 +16,7 @@ from slicefarm.model.messages import Usage
 from slicefarm.model.records import blob_name
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.hedging import Hedger
+from slicefarm.net.pool import SILENCE_S
 from slicefarm.worker.conveyor import KnownScan
 
 log = logging.getLogger(__name__)
@@ -54,7 +55,9 @@ class Fetcher:
                 raise unavailable(f"No store gave {lacking[0]} of scan {scan.owner_id(positions[0])}.")
 
         with self._complaints.noting("Some frames did not come, and will be asked for again"):
-            await self._hedger.ask([store, _OTHER_HOLDERS], attempt, _size_bytes(scan, rows, positions))
+            await self._hedger.ask(
+                [store, _OTHER_HOLDERS], attempt, _size_bytes(scan, rows, positions), patience_s=SILENCE_S
+            )
 
     async def _read(
         self, scan: KnownScan, rows: range, store: str, positions: list[int], bands: dict[int, Band]

@@ -47,7 +47,7 @@ from slicefarm.net.loops import Bell, run_together
 from slicefarm.net.rpc import take_call
 from slicefarm.worker.checking import Checker
 from slicefarm.worker.computing import Computer
-from slicefarm.worker.conveyor import MOST_SENDS, Conveyor, FetchChunk, Job, Return
+from slicefarm.worker.conveyor import MOST_SENDS, RETRY_S, Conveyor, FetchChunk, Job, Return
 from slicefarm.worker.fetching import Fetcher, Pixels
 from slicefarm.worker.layering import Layering
 from slicefarm.worker.memory import MemoryBudget, allowed_bytes
@@ -62,7 +62,6 @@ _FETCH_LANES = 3
 """For frames on the stores, and as many again for those in the archive."""
 _COMPUTE_LANES = 2
 """One chunk waits behind the one being added, so the cores never wait for the event loop."""
-_RETRY_S = 0.2
 _PUT_OFF_S = 1.0
 _LEAVE_TAKING_S = 0.5
 _FIRST_CALIBRATIONS_S, _CALIBRATE_EVERY_S = (1, 2, 4, 8), 30
@@ -170,9 +169,9 @@ class _Worker:
     async def _fetch(self, chunk: FetchChunk[Pixels]) -> None:
         frames = await self._fetcher.fetch(chunk.job.scan, chunk.job.band, chunk.positions)
         self._checker.staged(chunk.job, frames, time.monotonic())
-        self._conveyor.chunk_fetched(chunk, frames, retry_at_s=time.monotonic() + _RETRY_S)
+        self._conveyor.chunk_fetched(chunk, frames, time.monotonic())
         if len(frames) < len(chunk.positions):
-            asyncio.get_running_loop().call_later(_RETRY_S + 0.01, self._news.ring)
+            asyncio.get_running_loop().call_later(RETRY_S + 0.01, self._news.ring)
 
     async def _compute_a_chunk(self) -> None:
         chunk = await self._news.until(lambda: self._conveyor.next_compute(self._computer.speed))
@@ -221,11 +220,13 @@ class _Worker:
     async def _send(self, batch: Return[Pixels]) -> None:
         job, scan, records = batch.job, batch.job.scan, list[Record]()
         while not records:
+            began_s = time.monotonic()
             try:
                 records = await self._store(batch, Priority.AWAITED if batch.is_awaited else Priority.BULK)
             except Problem as problem:
                 self._complaints.add("Cannot return slices yet", problem)
-                await asyncio.sleep(_RETRY_S)
+                await asyncio.sleep(RETRY_S)
+            job.transfer_ended(began_s, time.monotonic(), in_vain=not records)
         self._conveyor.returned(batch)
         self._news.ring()
         for row, record in zip(batch.rows, records, strict=True):
@@ -324,7 +325,7 @@ class _Worker:
             staging_bytes=self._memory.staging_bytes,
             speed=self._computer.speed,
             cpu_s=time.process_time(),
-            tasks=[(task, job.projections) for task, job in conveyor.jobs.items()],
+            tasks=[job.progress for job in conveyor.jobs.values()],
             failures=self._failures.copy(),
             waiting_bytes=conveyor.waiting_bytes(),
             layers=layers,

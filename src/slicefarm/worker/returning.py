@@ -10,6 +10,7 @@ from slicefarm.model.config import Placement
 from slicefarm.model.messages import Usage
 from slicefarm.model.records import Record
 from slicefarm.net.hedging import Hedger
+from slicefarm.net.pool import SILENCE_S
 
 _FIRST_GUESS_BYTES_PER_S = {"tier": 1e6, "nodes": 5e6}
 """A slice's share of the link may be thin, and a hedge would only make it thinner."""
@@ -31,6 +32,7 @@ class Returner:
             self._candidates("tier" if priority is Priority.AWAITED else self._placement),
             lambda store: self._stores.put_two_copies(store, scan_id, batch, priority),
             len(batch.body),
+            patience_s=SILENCE_S,
         )
         self._usage.returned_bytes += len(batch.body)
         _, holders = answers.popitem()

@@ -1,14 +1,14 @@
 """The one model of what a scan costs a worker. Scheduling, lateness and admission all go by it."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from itertools import accumulate
 
+from slicefarm.coordinator.core.fleet import Worker
 from slicefarm.coordinator.core.scan import Scan
-from slicefarm.engine import sum_bytes
 from slicefarm.engine.estimates import first_cut
-from slicefarm.engine.paganin import margins_bytes
+from slicefarm.engine.footprint import Footprint
 from slicefarm.model.messages import WorkerReport
 from slicefarm.model.scan import FRAME_PACKING, ScanSettings
 from slicefarm.model.speed import CORE_BYTES_PER_S, Speed
@@ -58,14 +58,22 @@ class Costs:
         return _SLICE_S + max(self.finishing_s, self.settings.packed_slice_bytes / self.bytes_per_s)
 
 
-def task_bytes(settings: ScanSettings, rows: int) -> int:
+def task_bytes(scan: Scan, rows: int) -> int:
     """The memory that a task holds on its worker."""
-    return rows * sum_bytes(settings, 1) + margins_bytes(settings)
+    footprint = Footprint.of(scan.settings, scan.origin)
+    return footprint.margins_bytes + rows * footprint.row_bytes
 
 
-def fitting_rows(settings: ScanSettings, memory_bytes: float) -> int:
+def able_to_take(scan: Scan, workers: Iterable[Worker]) -> list[Worker]:
+    """They run its engine, and have the memory for one row."""
+    engine, row_bytes = scan.header.engine, task_bytes(scan, 1)
+    return [worker for worker in workers if worker.report.engine == engine and worker.report.memory_bytes >= row_bytes]
+
+
+def fitting_rows(scan: Scan, memory_bytes: float) -> int:
     """In one task."""
-    return max(1, int((memory_bytes - margins_bytes(settings)) / sum_bytes(settings, 1)))
+    footprint = Footprint.of(scan.settings, scan.origin)
+    return max(1, int((memory_bytes - footprint.margins_bytes) / footprint.row_bytes))
 
 
 def goes_in_layers(scan: Scan, returning_bytes_per_s: float) -> bool:

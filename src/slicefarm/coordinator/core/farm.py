@@ -6,6 +6,7 @@ ledger, `changed` topics to wake waiters on, `audits` to make and `notes` to log
 
 import contextlib
 import logging
+import math
 import traceback
 from collections import Counter
 from collections.abc import Iterator, Mapping
@@ -15,6 +16,7 @@ from msgspec.structs import replace
 from slicefarm.coordinator.core.admitting.admission import Admission
 from slicefarm.coordinator.core.admitting.queueing import Place, take_place
 from slicefarm.coordinator.core.catalog import Catalog, Entry, link_rerun
+from slicefarm.coordinator.core.costs import task_bytes
 from slicefarm.coordinator.core.fleet import Fleet, Worker
 from slicefarm.coordinator.core.health.logbook import Logbook
 from slicefarm.coordinator.core.health.verdict import RollCall, judge
@@ -46,7 +48,7 @@ from slicefarm.model.messages import (
     WorkerReport,
 )
 from slicefarm.model.recipe import CenterSearch, Rerun
-from slicefarm.model.records import PATIENT_ORDER, Header, Record
+from slicefarm.model.records import Header, Record
 from slicefarm.model.scan import ScanSettings
 
 GRACE_S = 0.8
@@ -79,7 +81,6 @@ class Farm:
         self._leasing = Leasing(catalog, self.fleet, config, self.changed, self.notes, self.counters)
         self.losses = Losses(catalog, self.notes)
         self.restoring = Restoring(catalog, self._leasing, self.losses, self.counters, engine)
-        self._blockage = blockage.Blockage()
         self._strange_holders: set[tuple[str, ...]] = set()
         self.engine, self._term = engine, term
 
@@ -114,12 +115,6 @@ class Farm:
             with self.containing(scan):
                 self._look_after(scan)
         self._leasing.time_passed(elapsed_s)
-        with self.notes.surviving("looking for a blocked scan"):
-            if blocked := self._blockage.blocked_scan(active := self.catalog.active(), self.fleet):
-                blocked.blocked_at = len(blocked.publications)
-                if blocked is not active[-1]:
-                    self.catalog.change_header(blocked, order=PATIENT_ORDER + self.catalog.next_order())
-                    self._let_pass(blocked, active[-1], begun_too=True)
         if self.admitting:
             self._grant()
         if self.notes.errors > self._errors_logged:
@@ -507,14 +502,16 @@ class Farm:
         self.logbook.add("scan_failed", scan.name)
         self._release(scan)
 
-    def _let_pass(self, scan: Scan, quicker: Scan, begun_too: bool = False) -> None:
-        """It has been moved back, and gives up its tasks' memory."""
-        self._leasing.revoke(scan, begun_too)
+    def _let_pass(self, scan: Scan, quicker: Scan) -> None:
+        """It has been moved back, and gives up the memory of the tasks that it has not begun."""
+        self._leasing.revoke(scan, sparing=lambda lease: lease.fetched)
         self.notes.add("scan_overtaken", f"Scan {scan.name!r} lets {quicker.name!r} pass.", scan=scan.name)
 
     def _moving_scans(self) -> list[Scan]:
         """Those that get nowhere hold up nobody, so forecasts leave them out."""
-        return [s for s in self.catalog.active() if not (s.blocked or s.failures.verdict or self._lacks_workers(s))]
+        sound = [scan for scan in self.catalog.active() if not (scan.blocked or scan.failures.verdict)]
+        too_large = self.too_large(sound)
+        return [scan for scan in sound if not (self._lacks_workers(scan) or scan in too_large)]
 
     def _lacks_workers(self, scan: Scan) -> bool:
         """It is from before an upgrade, and every worker is from after it."""
@@ -530,7 +527,15 @@ class Farm:
             return other if workers else "Waiting for workers: none is running."
         if all(w.report.name in draining and all(task.scan_id != scan.id for task in w.leases) for w in able):
             return "Waiting for workers: all are drained."
+        if self.too_large([scan]):
+            return f"Waiting for workers: none has the {task_bytes(scan, 1) / 1e6:.0f} MB that one row needs."
         return None
+
+    def too_large(self, scans: list[Scan]) -> list[Scan]:
+        """The workers that had the memory for one of their rows have gone, and only smaller ones are left."""
+        most_bytes = max((worker.report.memory_bytes for worker in self.fleet.workers_in_use()), default=math.inf)
+        unfit = [scan for scan in scans if self.admitting and task_bytes(scan, 1) > most_bytes]
+        return [scan for scan in unfit if not self.fleet.leases_by_scan()[scan.id]]
 
     def _engines(self) -> set[str]:
         return {worker.report.engine for worker in self.fleet.healthy_workers()}

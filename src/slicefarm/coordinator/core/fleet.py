@@ -13,7 +13,7 @@ from slicefarm.coordinator.core.measuring.meters import Meters
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.api import LeaseStatus, StoreStatus, WorkerStatus
 from slicefarm.model.config import ClusterConfig, StoreNode
-from slicefarm.model.messages import HEARTBEAT_S, LinkProbe, StoreReport, Task, Windows, WorkerReport
+from slicefarm.model.messages import HEARTBEAT_S, LinkProbe, Progress, StoreReport, Task, Windows, WorkerReport
 
 LEASE_S = 2.5
 """A worker that is silent for this long loses its leases."""
@@ -32,15 +32,33 @@ _GATHERING_S = 1.5
 
 @dataclass(slots=True)
 class Lease:
-    task: Task
+    progress: Progress
     report: WorkerReport
     """The worker's, when it got the lease."""
-    projections: int = 0
+    stuck: bool = False
+    """Its transfers fail, although the stores seem well. `Lateness` keeps this."""
     rows: range = field(init=False)
     """The task's, kept because every tick needs them."""
 
     def __post_init__(self) -> None:
         self.rows = self.task.rows
+
+    @property
+    def task(self) -> Task:
+        return self.progress.task
+
+    @property
+    def projections(self) -> int:
+        return self.progress.projections
+
+    @property
+    def fetched(self) -> int:
+        return self.progress.fetched
+
+    @property
+    def done(self) -> tuple[int, int]:
+        """For comparing leases by the work that would be lost with them."""
+        return self.projections, self.fetched
 
     def is_summed(self, scan: Scan) -> bool:
         return self.projections >= scan.settings.angles

@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 
 from slicefarm.coordinator.core.arrival import Arrival
+from slicefarm.coordinator.core.leases.blockage import Blockage
 from slicefarm.coordinator.core.leases.failures import Failures
 from slicefarm.coordinator.core.measuring.packing import Packing
 from slicefarm.coordinator.core.previews import Previews
@@ -29,8 +30,7 @@ class Scan(ScanRecords):
         self.searchers: dict[str, float] = {}
         """When each worker, by its boot, was asked to find the centre."""
         self.last_frame_s = 0.0
-        self.blocked_at: int | None = None
-        """How many slices it had when it was last seen to get nowhere."""
+        self.blockage = Blockage()
         self.leased_as_cold = False
         self.awaited: dict[int, float] = {}
         """Rows that readers wait for, and until when."""
@@ -46,7 +46,7 @@ class Scan(ScanRecords):
 
     @property
     def blocked(self) -> bool:
-        return self.blocked_at == len(self.publications)
+        return self.blockage.holds(len(self.publications))
 
     @property
     def can_be_sketched(self) -> bool:

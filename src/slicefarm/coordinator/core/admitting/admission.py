@@ -98,7 +98,7 @@ class Admission:
             raise _refusal("compute", "No worker is running, or all are being drained.", (1, 0, "workers"))
         if (running := len(_rivals(scan, queue))) >= MAX_ACTIVE_SCANS:
             raise _refusal("scans", f"{running} scans are running already.", (running + 1, MAX_ACTIVE_SCANS, "scans"))
-        if (row_mb := task_bytes(scan.settings, 1) / 1e6) > (most_mb := max(w.memory_bytes for w in workers) / 1e6):
+        if (row_mb := task_bytes(scan, 1) / 1e6) > (most_mb := max(w.memory_bytes for w in workers) / 1e6):
             detail = f"No worker has the {row_mb:.0f} MB that one row needs."
             raise _refusal("memory", detail, (row_mb, most_mb, "MB"), idle=False)
         spare_bytes = self._check_space([*queue, scan])

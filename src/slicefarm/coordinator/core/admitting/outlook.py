@@ -130,7 +130,7 @@ class Outlook:
     def _tasks(self, scan: Scan, computing_s: float) -> tuple[int, float, float]:
         """How many it is cut into, how many times over they read the frames, and their crowding."""
         settings, usual, workers = scan.settings, self._workers[len(self._workers) // 2], len(self._workers)
-        most, link = fitting_rows(settings, usual.memory_bytes), self._meters.fetching.rate
+        most, link = fitting_rows(scan, usual.memory_bytes), self._meters.fetching.rate
         tasks = fewest_shares(scan, settings.slices, most, usual, [0] * workers, link)
         if not settings.margin_rows:  # A busier cluster would give it more workers, at no cost to the link.
             return tasks, 1, 1

@@ -4,6 +4,8 @@ A worker falls behind by every second for which it has work and a window for it.
 with a wide margin. It is late once it is further behind than its peers on that scan by more than a few transfers take.
 So whatever slows them all, such as the link or a store, is blamed on nobody. A late worker gets no new rows, and others
 back up those that it has. Only a few are late at a time, so that a wrong judgement repeats little.
+
+A lease whose transfers keep failing is stuck, whatever its peers do: they may all be cut off from the stores with it.
 """
 
 import statistics
@@ -12,7 +14,7 @@ from collections.abc import Callable
 from slicefarm.coordinator.core.costs import Costs
 from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
 from slicefarm.coordinator.core.scan import Scan
-from slicefarm.model.messages import HEARTBEAT_S, WINDOW_S
+from slicefarm.model.messages import HEARTBEAT_S, WINDOW_S, Progress
 
 _MARGIN = 3
 """A worker keeps up if it takes no more than this many times as long as was expected when it got the lease."""
@@ -23,6 +25,7 @@ _FORGIVING = 0.5
 _WHILE_STORES_ARE_BUSY = 0.25
 """Of a second. Their gates make some workers wait longer than others, and so does a store that has just stopped."""
 _WORKERS_A_LATE_ONE = 16
+_STUCK_S = 4.0
 
 
 class Lateness:
@@ -31,9 +34,13 @@ class Lateness:
         self._peers: dict[str, set[Worker]] = {}
         """By the scan's id: all who have worked on it."""
 
-    def projections_added(self, worker: Worker, lease: Lease, count: int) -> None:
-        costs = self._costs(worker, lease, self._scan_of(lease.task.scan_id), returning=False)
-        worker.behind_s = max(0, worker.behind_s - _MARGIN * costs.summing_s(len(lease.rows), count))
+    def progress_made(self, worker: Worker, lease: Lease, progress: Progress) -> None:
+        """A dark or flat that has come counts like a projection that is added."""
+        references = (scan := self._scan_of(lease.task.scan_id)).settings.position("projections", 0)
+        before, now = (each.projections + min(references, each.fetched) for each in (lease.progress, progress))
+        if now > before:
+            costs = self._costs(worker, lease, scan, returning=False)
+            worker.behind_s = max(0, worker.behind_s - _MARGIN * costs.summing_s(len(lease.rows), now - before))
 
     def slice_returned(self, worker: Worker, scan: Scan) -> None:
         worker.behind_s = max(0, worker.behind_s - _MARGIN * self._costs(worker, None, scan, True).returning_s)
@@ -46,6 +53,8 @@ class Lateness:
         held_up = self._fleet.meters.stores_are_busy or max(silences_s, default=0) > 2 * HEARTBEAT_S
         falling = _WHILE_STORES_ARE_BUSY if held_up else 1
         for worker in workers:
+            for lease in worker.leases.values():
+                lease.stuck = lease.progress.failing_s > _STUCK_S and not held_up
             worker.behind_s = max(0, worker.behind_s + elapsed_s * (falling if worker in due else -_FORGIVING))
         peers = {scan: [w.behind_s for w in all_ if self._fleet.is_healthy(w)] for scan, all_ in self._peers.items()}
         usual = {scan: statistics.median_low(behind_s) for scan, behind_s in peers.items() if len(behind_s) > 1}
@@ -65,6 +74,8 @@ class Lateness:
         """The id of the first scan that it should be getting on with, and for how long it may show no progress."""
         for lease in worker.leases.values():
             windows = self._fleet.windows_of(scan := self._scan_of(lease.task.scan_id), worker)
+            if scan.blocked:
+                continue
             if lease.is_summed(scan) and windows.returning > 1:
                 step_s = self._costs(worker, lease, scan, returning=True).returning_s
             elif lease.is_behind(scan) and windows.fetching > 1:

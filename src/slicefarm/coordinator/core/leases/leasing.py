@@ -3,9 +3,10 @@
 import itertools
 import logging
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from slicefarm.coordinator.core.catalog import Catalog
+from slicefarm.coordinator.core.costs import able_to_take
 from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
 from slicefarm.coordinator.core.leases.lateness import Lateness
 from slicefarm.coordinator.core.leases.scheduling import first_come, schedule
@@ -14,7 +15,7 @@ from slicefarm.coordinator.core.leases.windows import grant_windows
 from slicefarm.coordinator.core.notes import Notes, Topic
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.config import ClusterConfig
-from slicefarm.model.messages import Failure, Task, WorkerReport
+from slicefarm.model.messages import Failure, Progress, Task, WorkerReport
 
 
 class Leasing:
@@ -35,6 +36,17 @@ class Leasing:
         self._expire()
         with self._notes.surviving("judging workers"):
             self.lateness.time_passed(elapsed_s)
+        with self._notes.surviving("looking for blocked scans"):
+            self._look_for_blockages()
+
+    def _look_for_blockages(self) -> None:
+        held = self._fleet.leases_by_scan()
+        for scan in (scan for scan in self._catalog.leasable.values() if not scan.unsaved):
+            was_blocked, tasks = scan.blocked, [lease.progress for _, lease in held[scan.id]]
+            scan.blockage.observe(self._fleet.now_s, len(scan.publications), tasks, scan.settings.angles)
+            if scan.blocked and not was_blocked:
+                text = f"The frames of {scan.name!r} cannot be read, so it lets later scans pass."
+                self._notes.add("scan_overtaken", text, scan=scan.name)
 
     def _expire(self) -> None:
         """Ends the leases of silent workers, and those with nothing left to do."""
@@ -54,19 +66,18 @@ class Leasing:
         worker = self._fleet.worker_reported(report)
         for failure in report.failures:
             self._take_back(worker, failure)
-        worker.revoked.intersection_update(task for task, _ in report.tasks)
-        for task, projections in report.tasks:
-            if lease := worker.leases.get(task):
-                if projections > lease.projections:
-                    self.lateness.projections_added(worker, lease, projections - lease.projections)
-                lease.projections = projections
+        worker.revoked.intersection_update(progress.task for progress in report.tasks)
+        for progress in report.tasks:
+            if lease := worker.leases.get(task := progress.task):
+                self.lateness.progress_made(worker, lease, progress)
+                lease.progress = progress
             elif (
                 task not in worker.revoked
                 and (scan := self._catalog.leasable.get(task.scan_id))
                 and self._may_work_on(worker, scan)
                 and scan.needs(task)
             ):
-                self._adopt(worker, scan, Lease(task, report, projections))
+                self._adopt(worker, scan, Lease(progress, report))
         return worker
 
     def grant(self) -> None:
@@ -77,8 +88,8 @@ class Leasing:
             scan.arrival.observe(self._fleet.now_s, len(scan.unsaved))
             if scan.is_cold and not scan.leased_as_cold:  # It needs smaller tasks, so that returning can start early.
                 scan.leased_as_cold = True
-                self.revoke(scan, begun_too=False)
-        grants = first_come(queue := scans + stand_ins, self._fleet)
+                self.revoke(scan, sparing=lambda lease: lease.projections)
+        grants = first_come(queue := sorted(scans + stand_ins, key=lambda scan: scan.blocked), self._fleet)
         before, self._fleet.windows = self._fleet.windows, {}
         with self._notes.surviving("scheduling"):
             self._fleet.windows = grant_windows(queue, self._fleet)
@@ -89,7 +100,7 @@ class Leasing:
         for grant in list(grants):
             for task in grant.evicted:
                 self._end(grant.worker, task)
-            grant.worker.leases[grant.task] = Lease(grant.task, grant.worker.report)
+            grant.worker.leases[grant.task] = Lease(Progress(grant.task), grant.worker.report)
             if grant.is_backup:
                 self._counters["backup_leases"] += 1
                 name = grant.worker.report.name
@@ -103,9 +114,9 @@ class Leasing:
             scan.searchers[worker.report.boot] = self._fleet.now_s
             self.wake([worker])
 
-    def revoke(self, scan: Scan, begun_too: bool = True) -> None:
+    def revoke(self, scan: Scan, sparing: Callable[[Lease], object] = lambda _: False) -> None:
         for worker, lease in self._leases(scan):
-            if begun_too or not lease.projections:
+            if not sparing(lease):
                 self._end(worker, lease.task)
 
     def _end(self, worker: Worker, task: Task) -> None:
@@ -122,8 +133,8 @@ class Leasing:
         if not (scan := self._catalog.leasable.get(failure.task.scan_id)):
             return
         scan.searchers.pop(worker.report.boot, None)
-        reports = [other.report for other in self._fleet.workers.values() if not other.gone and not other.set_aside]
-        able = {report.name for report in reports if report.engine == scan.header.engine} - self._fleet.draining
+        present = (other for other in self._fleet.workers.values() if not other.gone and not other.set_aside)
+        able = {other.report.name for other in able_to_take(scan, present)} - self._fleet.draining
         if scan.failures.add(name := worker.report.name, failure, scan.unpublished, able, self._fleet.now_s):
             self._counters["failed_tasks"] += 1
             text = f"{failure.task} of {scan.name!r} failed on {name!r}: {failure.error}"
@@ -135,13 +146,14 @@ class Leasing:
         """The task is from before a takeover or a pause. If it was leased again, the one further along keeps it."""
         rows = set(lease.rows)
         rivals = [(w, rival) for w, rival in self._leases(scan) if not rows.isdisjoint(rival.rows)]
-        ahead = [rival.rows for _, rival in rivals if rival.projections > lease.projections]
+        ahead = [rival.rows for _, rival in rivals if rival.done > lease.done and not rival.stuck]
         if rows <= set(itertools.chain(*ahead)):
             return
         for other, rival in rivals:
-            if rival.projections == 0 < lease.projections and rows >= set(rival.rows):
+            if not rival.projections and rival.done < lease.done and rows >= set(rival.rows):
                 self._end(other, rival.task)
         worker.leases[lease.task] = lease
+        scan.leased_as_cold |= scan.is_cold  # An earlier leader has seen to that.
         self._counters["adopted_leases"] += 1
 
     def _may_work_on(self, worker: Worker, scan: Scan) -> bool:

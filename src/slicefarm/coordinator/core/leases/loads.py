@@ -24,8 +24,12 @@ class Load:
     def free_bytes(self) -> float:
         return self.worker.report.memory_bytes - self.held_bytes
 
+    @property
+    def blocked(self) -> list[Lease]:
+        return [lease for lease in self._leases if self._scans[lease.task.scan_id].blocked]
+
     def bytes_of(self, lease: Lease) -> int:
-        return task_bytes(self._scans[lease.task.scan_id].settings, len(lease.rows))
+        return task_bytes(self._scans[lease.task.scan_id], len(lease.rows))
 
     def add(self, scan: Scan, ready_s: float, coming_s: float) -> None:
         if scan.reads_archive:
@@ -59,7 +63,7 @@ class Load:
         """Takes the memory, and returns the tasks that must go for it. Those that have done least go first."""
         self.held_bytes += needed_bytes
         evicted = []
-        for lease in sorted(lenders, key=lambda lease: lease.projections):
+        for lease in sorted(lenders, key=lambda lease: lease.done):
             if self.free_bytes < 0:
                 self._leases.remove(lease)
                 self.held_bytes -= self.bytes_of(lease)

@@ -12,10 +12,11 @@ from slicefarm.model.messages import ScanNews, StandIns, Task, Windows, WorkerOr
 def orders_for(worker: Worker, open_scans: Mapping[str, Scan], fleet: Fleet, term: str) -> WorkerOrders:
     """Also sorts the worker's leases into the order in which it will work on them."""
 
-    def urgency(task: Task) -> tuple[int, bool, int]:
+    def urgency(task: Task) -> tuple[bool, int, bool, int]:
         """Of a scan's tasks, the one that is furthest along goes first, so that its slices can set out."""
         scan = open_scans[task.scan_id]
-        return scan.header.order, scan.awaited.keys().isdisjoint(task.rows), -worker.leases[task].projections
+        unawaited = scan.awaited.keys().isdisjoint(task.rows)
+        return scan.blocked, scan.header.order, unawaited, -worker.leases[task].projections
 
     worker.leases = {task: worker.leases[task] for task in sorted(worker.leases, key=urgency)}
     worker.has_news = False

@@ -1,25 +1,28 @@
 """The rows of one scan that need a worker, and which of them go first."""
 
 import math
+from bisect import bisect_left
 from collections import Counter
 
 from slicefarm.coordinator.core.fleet import Lease, Worker
 from slicefarm.coordinator.core.scan import Scan
 
 _MOST_LEASES_A_ROW = 3
+"""A stuck lease that never got a frame has repeated no work, and does not count."""
 
 
 class WaitingRows:
-    """Those that no worker holds, or only late ones."""
+    """Those that no worker holds, or only late or stuck ones. Every run and every task begins and ends with one."""
 
     def __init__(self, scan: Scan, leases: list[tuple[Worker, Lease]]) -> None:
-        late = Counter(row for worker, lease in leases if worker.late for row in lease.rows)
-        rows = scan.unpublished.difference(*(lease.rows for worker, lease in leases if not worker.late))
-        rows.difference_update(row for row, count in late.items() if count >= _MOST_LEASES_A_ROW)
-        self.held_by_late = rows & late.keys()
+        late = [lease for worker, lease in leases if worker.late or lease.stuck]
+        rows = scan.unpublished.difference(*(lease.rows for w, lease in leases if not (w.late or lease.stuck)))
+        tries = Counter(row for lease in late if lease.fetched or not lease.stuck for row in lease.rows)
+        rows.difference_update(row for row, count in tries.items() if count >= _MOST_LEASES_A_ROW)
+        self.held_by_late = {row for lease in late for row in lease.rows if row in rows}
         self._first = [row for row in scan.awaited if row in rows]
-        self._middle, self._runs = scan.settings.slices // 2, list[range]()
-        for row in sorted(rows):  # A gap that the margins would be read for anyway does not end a run.
+        self._middle, self._rows, self._runs = scan.settings.slices // 2, sorted(rows), list[range]()
+        for row in self._rows:  # A gap that the margins would be read for anyway does not end a run.
             joins = self._runs and row - self._runs[-1].stop <= scan.settings.margin_rows
             self._runs.append(range(self._runs.pop().start if joins else row, row + 1))
 
@@ -33,8 +36,14 @@ class WaitingRows:
         """Consecutive rows: round one that a reader waits for, or else as near the middle as there are any."""
         wanted = next((row for row in self._first if any(row in run for run in self._runs)), self._middle)
         run = min(self._runs, key=lambda run: max(run.start - wanted, wanted - run[-1]))
+        wanted = min(self._within(run.start, run.stop), key=lambda row: abs(row - wanted)) if wanted in run else wanted
         start = min(run.start + max(0, wanted - run.start) // most * most, max(run.start, run.stop - most))
-        taken = range(start, min(start + most, run.stop))
+        stop = min(start + most, run.stop)
+        parts = (self._within(*ends) for ends in ((start, stop), (run.start, start), (stop, run.stop)))
+        taken, *rest = (range(rows[0], rows[-1] + 1) for rows in parts if rows)
         self._runs.remove(run)
-        self._runs += filter(None, (range(run.start, start), range(taken.stop, run.stop)))
+        self._runs += rest
         return taken
+
+    def _within(self, start: int, stop: int) -> list[int]:
+        return self._rows[bisect_left(self._rows, start) : bisect_left(self._rows, stop)]

@@ -21,6 +21,7 @@ from numpy.typing import NDArray
 from slicefarm.coordinator.core.costs import (
     LOOKAHEAD_S,
     Costs,
+    able_to_take,
     fewest_shares,
     fitting_rows,
     goes_in_layers,
@@ -70,7 +71,7 @@ def schedule(scans: list[Scan], fleet: Fleet, task_rows: int | None) -> list[Gra
         backlog_s.pop(scan, None)
         deal = _Deal(scan, [(loads[worker], lease) for worker, lease in held[scan.id]], fleet.link_bytes_per_s())
         if scan in waiting and any(load.ready_s < scan.arrival.left_s + LOOKAHEAD_S for load in loads.values()):
-            takers = [loads[worker] for worker in _takers(scan, fleet, waiting[scan])]
+            takers = [loads[worker] for worker in _takers(scan, fleet, waiting[scan], held[scan.id])]
             grants += deal.share_out(waiting[scan], takers, task_rows, sum(backlog_s.values()))
         deal.add_to_loads()
     return grants
@@ -81,17 +82,19 @@ def first_come(scans: list[Scan], fleet: Fleet) -> Iterator[Grant]:
     held, idle = fleet.leases_by_scan(), [worker for worker in fleet.workers_in_use() if not worker.leases]
     for scan in sorted(scans, key=lambda scan: scan.waits):
         free = scan.unpublished.difference(*(lease.rows for _, lease in held[scan.id]))
-        for worker in [worker for worker in idle if worker.report.engine == scan.header.engine]:
+        for worker in able_to_take(scan, idle):
             if free:
-                start, most = min(free), min(_GROUP_ROWS, fitting_rows(scan.settings, worker.report.memory_bytes))
+                start, most = min(free), min(_GROUP_ROWS, fitting_rows(scan, worker.report.memory_bytes))
                 task = Task(scan.id, start, min(start + most, scan.settings.slices))
                 free.difference_update(task.rows)
                 idle.remove(worker)
                 yield Grant(worker, task)
 
 
-def _takers(scan: Scan, fleet: Fleet, rows: WaitingRows) -> list[Worker]:
-    able = (worker for worker in fleet.workers_in_use() if worker.report.engine == scan.header.engine)
+def _takers(scan: Scan, fleet: Fleet, rows: WaitingRows, leases: list[tuple[Worker, Lease]]) -> list[Worker]:
+    """One whose transfers for the scan fail takes no more of its rows."""
+    failing = {worker for worker, lease in leases if lease.progress.failing_s}
+    able = (worker for worker in able_to_take(scan, fleet.workers_in_use()) if worker not in failing)
     trusted = scan.failures.least_failed(able, lambda worker: worker.report.name, fleet.now_s)
     return [worker for worker in trusted if not worker.late] or ([] if rows.held_by_late else trusted)
 
@@ -122,7 +125,7 @@ class _Deal:
         self, rows: WaitingRows, takers: list[Load], fixed_rows: int | None, later_s: float
     ) -> Iterator[Grant]:
         """`later_s` is each worker's part of the later scans' backlog. Tasks shrink as the whole queue runs out."""
-        scan, settings, least_bytes = self._scan, self._settings, task_bytes(self._settings, 1)
+        scan, settings, least_bytes = self._scan, self._settings, task_bytes(self._scan, 1)
         takers = [load for load in takers if self._room_bytes(load) >= least_bytes]
         if not takers:
             return
@@ -139,10 +142,10 @@ class _Deal:
                 wanted = unit * min(units, most // unit, max(1 + int(free_s / unit_s), worth_fetching))
                 if (room_bytes := self._room_bytes(load)) < least_bytes:
                     break
-                run = rows.take(min(wanted, fitting_rows(settings, room_bytes)))
+                run = rows.take(min(wanted, fitting_rows(scan, room_bytes)))
                 units -= math.ceil(len(run) / unit)
                 self._count(load, len(run))
-                evicted = load.make_room(task_bytes(settings, len(run)), self._lenders(load))
+                evicted = load.make_room(task_bytes(scan, len(run)), self._lenders(load))
                 yield Grant(load.worker, Task(scan.id, run.start, run.stop), run.start in rows.held_by_late, evicted)
             if units:
                 self._count(load, units * unit)
@@ -176,8 +179,8 @@ class _Deal:
         first = members | {load for load in ahead_s if fills_link and not load.worker.report.behind_link}
         loads = sorted(ahead_s, key=lambda load: (load not in first, ahead_s[load], load.held_bytes))
         usual = sorted((load.worker.report for load in loads), key=lambda report: report.speed.gups(2048))
-        free_bytes = statistics.median_high(load.free_bytes for load in loads)
-        most_rows = fitting_rows(self._settings, max(free_bytes, usual[len(usual) // 2].memory_bytes / 4))
+        free_bytes = statistics.median_high(map(self._free_bytes, loads))
+        most_rows = fitting_rows(self._scan, max(free_bytes, usual[len(usual) // 2].memory_bytes / 4))
         summing = sum(len(lease.rows) for _, lease in self._leases if not lease.is_summed(self._scan))
         link = self._link * max(0.25, rows / (waiting_rows + summing))  # Those that keep up need their part.
         shares = fewest_shares(self._scan, rows, most_rows, usual[len(usual) // 2], [ahead_s[x] for x in loads], link)
@@ -202,7 +205,7 @@ class _Deal:
         summing_s = np.array([cost.summing_s(unit, self._settings.angles) for cost in costs])
         held_s = returning_s * np.array([self._own_rows[load] for load in team])
         free_at_s = held_s + [max(ahead_s[load], not_before_s) + self._own_s[load] for load in team]
-        room = np.array([max(1, load.free_bytes // task_bytes(self._settings, unit)) for load in team])
+        room = np.array([max(1, self._free_bytes(load) // task_bytes(self._scan, unit)) for load in team])
 
         def done_by(end_s: float) -> NDArray[np.float64]:
             summed = (end_s - free_at_s) / (summing_s + unit * returning_s)
@@ -225,11 +228,17 @@ class _Deal:
 
     def _lenders(self, load: Load) -> list[Lease]:
         """A slow detector's sums can be made again in good time, so they must not keep a ready scan out of memory."""
-        if self._scan.waits or load.free_bytes >= task_bytes(self._settings, 1):
+        if self._scan.blocked:
             return []
+        if self._scan.waits or self._free_bytes(load) >= task_bytes(self._scan, 1):
+            return load.blocked
         if any(holder is load for holder, _ in self._leases):
-            return []
-        return load.can_wait(load.worker.report.speed.whole_scan_s(self._settings), self._share)
+            return load.blocked
+        return load.blocked + load.can_wait(load.worker.report.speed.whole_scan_s(self._settings), self._share)
+
+    def _free_bytes(self, load: Load) -> float:
+        """A blocked scan keeps its sums only while no other needs their memory."""
+        return load.free_bytes + (0 if self._scan.blocked else sum(map(load.bytes_of, load.blocked)))
 
     def _room_bytes(self, load: Load) -> float:
         return load.free_bytes + sum(map(load.bytes_of, self._lenders(load)))

@@ -1,0 +1,46 @@
+"""The most memory that some of a result's slices take while they are summed."""
+
+from typing import NamedTuple
+
+from slicefarm.engine.bad_exposures import MOST_PARTS, PART_COLUMNS
+from slicefarm.engine.bad_projections import OPENING
+from slicefarm.engine.rings import PARTS, SPLITS
+from slicefarm.engine.running_sum import sum_bytes
+from slicefarm.model.recipe import Origin
+from slicefarm.model.scan import ScanSettings
+
+_FIELD_BYTES, _STRIPES_BYTES = 128, 1400
+"""For each pixel of a line: its flat field, and the work of finding its stripes."""
+_JUDGING_BYTES = 40
+"""For each pixel by which darks and flats are compared."""
+_FACTORS_BYTES = 16
+"""For each pixel of a line. The stripes' factors differ for each centre and each part of the scan."""
+
+
+class Footprint(NamedTuple):
+    margins_bytes: int
+    """However many rows there are."""
+    row_bytes: int
+
+    @classmethod
+    def of(cls, settings: ScanSettings, origin: Origin | None = None) -> "Footprint":
+        """Each line that is read, in a margin or not, holds its darks and flats, and needs scratch space at times.
+
+        A slice's own line also holds the first projections, until they are judged.
+        """
+        columns, references = settings.columns // settings.bin, settings.darks + settings.flats
+        exposure_bytes = 4 * columns if settings.bin > 1 or settings.tilt_deg else settings.row_bytes
+        parts = PARTS * (SPLITS if settings.ring_strength else 1) * bool(settings.remove_rings)
+        held_bytes = references * exposure_bytes + (_FIELD_BYTES + 8 * parts) * columns
+        judging_bytes = references * (exposure_bytes + _JUDGING_BYTES * min(columns, MOST_PARTS * PART_COLUMNS))
+        scratch_bytes = max(judging_bytes, _STRIPES_BYTES * columns * bool(parts))
+        opening_bytes = 2 * min(OPENING, settings.angles) * (4 * columns if settings.paganin else exposure_bytes)
+        line_bytes, one_sum_bytes = held_bytes + scratch_bytes, sum_bytes(settings, 1)
+        margins = min(2 * settings.margin_rows, (origin or settings).rows // settings.bin - 1)
+        if not (sweep := origin and origin.asked.sweep):
+            return cls(margins * line_bytes, one_sum_bytes + max(line_bytes, opening_bytes))
+        lines = 1 + margins
+        if sweep.setting:  # Each value has a sum, and so margins, of its own. They take turns with the scratch space.
+            return cls(lines * scratch_bytes, one_sum_bytes + opening_bytes + lines * held_bytes)
+        factors_bytes = lines * columns * _FACTORS_BYTES * (parts if settings.ring_strength else bool(parts))
+        return cls(lines * line_bytes + opening_bytes, one_sum_bytes + factors_bytes)

@@ -195,3 +195,18 @@ async def test_while_nothing_is_answered_many_requests_retry_little_more_than_on
         assert len(node.requests) < 110 + 40 * (loop.time() - began)
         node.script = [status("complete") for _ in range(100)]
         assert {each.state for each in await polls} == {"complete"}
+
+
+async def test_a_reader_that_cannot_reach_a_store_takes_the_other_copy(fakes):
+    async def whole(_):
+        return packed(IMAGE)
+
+    async def to_the_silent_one(_):
+        return web.Response(status=307, headers={"Location": f"{cut.url}/links/a/b", "Slicefarm-Also-At": other.url})
+
+    cut, other = await fakes.node(whole), await fakes.node(whole)
+    cut.running.clear()
+    async with AsyncClient([(await fakes.node(to_the_silent_one)).url], "t", patience_s=10) as client:
+        for _ in range(3):
+            assert (await client.slice("g/s", 0)).tobytes() == IMAGE.tobytes()
+    assert (len(cut.requests), other.requests) == (1, ["GET /links/a/b"] * 3)

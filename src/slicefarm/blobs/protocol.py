@@ -22,6 +22,8 @@ ScanId = Annotated[str, msgspec.Meta(pattern=rf"\A{SCAN_ID_PATTERN}\Z")]
 BlobName = Annotated[str, msgspec.Meta(pattern=rf"\A{BLOB_PATTERN}\Z")]
 
 PRIORITY_HEADER = "Slicefarm-Priority"
+ALSO_AT_HEADER = "Slicefarm-Also-At"
+"""Beside a link: the other stores at which its path opens the same."""
 
 
 class Priority(enum.IntEnum):

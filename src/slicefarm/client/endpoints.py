@@ -2,12 +2,14 @@
 
 import functools
 import itertools
+import math
 import ssl
 import time
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 from urllib.parse import urljoin
 
+from slicefarm.blobs.protocol import ALSO_AT_HEADER
 from slicefarm.client.retries import Retrier, pause_s
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.pool import Answer, Pool, server_and_path
@@ -15,6 +17,7 @@ from slicefarm.net.pool import Answer, Pool, server_and_path
 _FIRST_SILENCE_S = 1.0
 _LONGEST_SILENCE_S = 8.0
 _MOST_REDIRECTS = 10
+_AVOID_STORE_S = 30.0
 
 
 class _Outage(NamedTuple):
@@ -41,6 +44,7 @@ class Endpoints:
         self._silence_s = _FIRST_SILENCE_S
         self._outage: _Outage | None = None
         self._retry_at = 0.0
+        self._unreached_at: dict[str, float] = {}
 
     async def ask(
         self,
@@ -66,8 +70,16 @@ class Endpoints:
                 answer = await exchange(*server_and_path(asked := url + path), headers=headers, held_s=held_s)
                 for _ in range(_MOST_REDIRECTS * follow):
                     if answer.status == 307:  # A link needs no token.
-                        asked = urljoin(asked, answer.headers["Location"])
-                        answer = await exchange(*server_and_path(asked), headers={**headers, "Authorization": ""})
+                        store, link = server_and_path(urljoin(asked, answer.headers["Location"]))
+                        store = min([store, *answer.headers.get(ALSO_AT_HEADER, "").split()], key=self._distrust)
+                        try:
+                            asked, answer = (
+                                store + link,
+                                await exchange(store, link, headers={**headers, "Authorization": ""}),
+                            )
+                        except Problem:
+                            self._unreached_at[store] = time.monotonic()
+                            raise
                 if follow or answer.status != 307:
                     answer.checked(asked)
                 self._outage, self._silence_s = None, max(_FIRST_SILENCE_S, 3 * (answer.began_at - due))
@@ -86,6 +98,11 @@ class Endpoints:
                 raise
 
         return await self._retrier.persist(attempt)
+
+    def _distrust(self, store: str) -> float:
+        """The leader cannot see that only this reader's way to a store is cut."""
+        unreached_at = self._unreached_at.get(store, -math.inf)
+        return unreached_at if time.monotonic() - unreached_at < _AVOID_STORE_S else -math.inf
 
     def _spend_a_retry(self) -> None:
         """Unless another request has only just retried. Then this one fails as the last did, without being sent."""

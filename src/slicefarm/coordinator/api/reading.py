@@ -10,7 +10,7 @@ from aiohttp import web
 
 from slicefarm.blobs.batches import blobs_a_read
 from slicefarm.blobs.manifests import MANIFEST_MISSING
-from slicefarm.blobs.protocol import Link
+from slicefarm.blobs.protocol import ALSO_AT_HEADER, Link
 from slicefarm.coordinator.api.requests import TermHandler, scan_of, wait_s
 from slicefarm.coordinator.core.catalog import Entry
 from slicefarm.coordinator.core.scan import Scan
@@ -129,8 +129,9 @@ def redirect(
     beside = [blob_name(p, r.digest) for p, r in others.items() if holders[0] in r.holders or not r.holders]
     name, archived = blob_name(place, record.digest), not record.holders
     link = Link(scan.header.id, name, holders, dict(headers), size, archived, None if packed_with is None else beside)
-    url = config.url(fleet.stores[holders[0]].node, "tier") + link.path(Credentials(config.secret).links)
-    response = web.Response(status=307, headers={"Location": url, **headers})
+    first, *rest = (config.url(fleet.stores[store].node, "tier") for store in holders)
+    url = first + link.path(Credentials(config.secret).links)
+    response = web.Response(status=307, headers={"Location": url, ALSO_AT_HEADER: " ".join(rest), **headers})
     if record.seq:
         response[RESTS_ON] = {ScanKeys(scan.header.id).records + each for each in (place, *others)}
     return response

@@ -229,3 +229,33 @@ def test_a_rerun_of_a_rerun_starts_from_that_ones_settings_and_rows(farm):
     farm.ask("DELETE", scan_path(scan.name))
     assert rerun(farm, again, "late").json()["code"] == "deleted"
     assert farm.declare(scan).status_code != 201  # So no other scan's frames can be taken for the original's.
+
+
+def test_a_repeat_gets_the_first_answer_although_what_it_was_made_from_is_deleted(farm):
+    farm.run(scan := random_scan())
+    farm.run(lender := random_scan())
+    steps = [(scan.name, "lent", {"flats_from": lender.name}), (f"{scan.name}-lent", "again", {"filter": "hann"})]
+
+    def ask(step):
+        parent, suffix, asked = step
+        return farm.ask("PUT", f"{scan_path(parent)}/reruns/{scan.name[6:]}-{suffix}", json=asked).status_code
+
+    for step in steps:
+        assert ask(step) == 201
+        farm.wait(Scan(f"{scan.name}-{step[1]}", scan.settings, scan.frames), "complete")
+    assert farm.ask("DELETE", scan_path(lender.name)).ok
+    assert [ask(step) for step in steps] == [200, 200]
+    assert farm.ask("DELETE", scan_path(scan.name)).ok
+    assert [ask(step) for step in steps] == [410, 200]
+
+
+def test_an_overview_of_slices_that_are_out_of_reach_is_a_503(start_farm):
+    farm = start_farm(stores=2)
+    farm.run(scan := random_scan())
+    for store in ("store-0", "store-1"):
+        farm.kill(store)
+
+    def status():
+        return farm.http.get(f"{farm.endpoints[0]}{scan_path(scan.name)}/overview").status_code
+
+    assert eventually(lambda: (code := status()) != 200 and code) == 503

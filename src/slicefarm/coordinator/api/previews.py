@@ -51,15 +51,18 @@ async def get_overview(term: Term, request: web.Request) -> web.Response:
     age_s = KEPT_S if scan.unsaved else min(KEPT_S, term.farm.fleet.now_s - scan.last_frame_s + FRESH_S)
     await _have_made(term, scan, rows, size, age_s)
     scan, pictures, all_assumed = await scan_of(term, request), [], list[str]()
+    trouble: Problem | None = None
     for row in rows:
-        with contextlib.suppress(Problem):  # A slice that cannot be read just now is among the missing.
+        try:
             if found := _best(term, scan, row, size):
                 place, record, projections, assumed = found
                 url = bound_link(request, redirect(term, scan, place, record, size=size).headers["Location"])
                 pictures.append(OverviewRow(row, not record.seq, projections, url))
                 all_assumed += assumed
+        except Problem as problem:  # A slice that cannot be read just now is among the missing.
+            trouble = problem
     if not pictures:
-        raise Problem(409, "no_preview", f"There is no overview: {_why_none(term, scan)}.")
+        raise trouble or Problem(409, "no_preview", f"There is no overview: {_why_none(term, scan)}.")
     missing = sorted(set(rows).difference(picture.row for picture in pictures))
     return json_response(Overview(pictures, missing, list(dict.fromkeys(all_assumed))))
 

@@ -67,21 +67,29 @@ async def put_rerun(term: Term, request: web.Request) -> web.Response:
         raise invalid("A re-run has no dry run.")
     asked = await read_json(request, Rerun)
     asked.require_one_sweep()
-    source = await scan_of(term, request)
-    if origin := source.origin:
-        source, asked = await term.scan(origin.scan), origin.asked.then(asked)
+    source, new = await scan_of(term, request), False
+    asked, source_id = (origin.asked.then(asked), origin.scan_id) if (origin := source.origin) else (asked, source.id)
+    if not await term.entry(name):  # A repeat needs neither the original nor the lender, which may be deleted by now.
+        source = await term.scan(origin.scan) if origin else source
+        new = await _accept_rerun(term, request, name, source, asked)
+    scan = await term.scan(name)
+    if not scan.origin or (scan.origin.scan_id, scan.origin.asked) != (source_id, asked):
+        raise _name_taken(name)
+    (status,) = await term.with_sources(farm.status(scan))
+    return json_response(status, 201 if new else 200)
+
+
+async def _accept_rerun(term: Term, request: web.Request, name: str, source: Scan, asked: Rerun) -> bool:
+    """False if another request has taken the name meanwhile."""
     lender = await _lender(term, request, asked.flats_from) if asked.flats_from not in (None, source.name) else None
     for each in (sources := [source, lender] if lender else [source]):
         await term.look_for_frames(each)
     new = not await term.entry(name)
     for each in sources:
-        farm.catalog.header(each.name)  # It may have been deleted meanwhile.
+        term.farm.catalog.header(each.name)  # It may have been deleted meanwhile.
     if new:
-        farm.rerun_requested(name, source, asked, secrets.token_hex(8), time.time(), lender)
-    scan = await term.scan(name)
-    if not scan.origin or (scan.origin.scan_id, scan.origin.asked) != (source.id, asked):
-        raise _name_taken(name)
-    return json_response(farm.status(scan), 201 if new else 200)
+        term.farm.rerun_requested(name, source, asked, secrets.token_hex(8), time.time(), lender)
+    return new
 
 
 async def _lender(term: Term, request: web.Request, name: str | None) -> Scan:

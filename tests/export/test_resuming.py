@@ -402,3 +402,13 @@ def test_an_hdf5_export_whose_metadata_does_not_fit_fails_in_one_line(finished, 
     assert (failed.returncode, len(failed.stderr.splitlines()), out.exists()) == (1, 1, False)
     subprocess.run(command, check=True)
     assert_holds(out, scan.reference)
+
+
+def test_an_export_that_another_release_began_starts_again(finished, farm, client, tmp_path, monkeypatch):
+    scan, out = finished(**LARGE), tmp_path / "stack"
+    assert killed(farm.file, scan.name, out, ("slices", 40))
+    (tmp_path / "stack.unfinished/draft/recon_00900.tiff").write_text("as that release named it")
+    monkeypatch.setattr("slicefarm.export.draft.SOFTWARE", "slicefarm 99")
+    export_slices(client, scan.name, out)
+    assert len(list(out.glob("*.tiff"))) == scan.rows
+    assert_holds(out, scan.reference)

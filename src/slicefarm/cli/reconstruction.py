@@ -33,6 +33,7 @@ from slicefarm.model.recipe import (
 )
 from slicefarm.model.report import Report
 from slicefarm.model.scan import ScanSettings
+from slicefarm.sources.companions import own_recipe, recipe_path, remove_metadata
 from slicefarm.sources.files import FileScan
 from slicefarm.sources.files.unpacked import Unpacked, unpacked_once
 from slicefarm.sources.output import refusing_unwritable, sync_result, whole_file, write_volume
@@ -84,19 +85,19 @@ class Reconstruction:
 
     @contextlib.contextmanager
     def _npy(self, for_sweep: bool) -> Iterator[Path]:
-        """Yields where the slices and their recipe go. For another format, they are converted after the block."""
+        """Yields where the slices and their recipe go. They are handed over after the block."""
         _require_free(out := self.out, self.scan, for_sweep)
         warn(self.scan.settings.notes)
-        if out.suffix.lower() == ".npy":
-            yield out
-            return
-        from slicefarm.export.slices import convert
-
         with refusing_unwritable(out):
             scratch = tempfile.TemporaryDirectory(".partial", f".{out.name[:50]}.", out.parent)
         with scratch as folder:
             yield (slices := Path(folder, "slices.npy"))
-            recipe, whole = _own_recipe(_recipe_path(slices)), Path(folder, f"whole{out.suffix}")
+            if out.suffix.lower() == ".npy":
+                with refusing_unwritable(out):
+                    return _hand_over(slices, out)
+            from slicefarm.export.slices import convert
+
+            recipe, whole = own_recipe(slices), Path(folder, f"whole{out.suffix}")
             assert recipe
             convert(np.load(slices, "r"), recipe, printable(self.file.absolute().name), whole)
             _require_new(out)
@@ -141,7 +142,7 @@ class Reconstruction:
             report=report,
             warnings=incomplete_first(settings, report.warnings + found),
         )
-        with whole_file(_recipe_path(npy)) as stream:
+        with whole_file(recipe_path(npy)) as stream:
             stream.write(pretty_json(recipe))
         return recipe
 
@@ -168,7 +169,7 @@ def _require_free(out: Path, scan: FileScan, for_sweep: bool) -> None:
 
             format_of(out)
             return _require_new(out)
-        recipe = _own_recipe(beside := _recipe_path(out))
+        recipe, beside = own_recipe(out), recipe_path(out)
         if exists(beside) and not recipe:
             raise _left_alone(beside, "is not a recipe that `reconstruct` wrote")
         if not is_file(out) or not out.stat().st_size:  # Scripts reserve a name with an empty file.
@@ -185,16 +186,20 @@ def _require_new(out: Path) -> None:
         raise _left_alone(out, "exists")
 
 
-def _recipe_path(out: Path) -> Path:
-    return out.with_suffix(".recipe.json")
-
-
-def _own_recipe(path: Path) -> Recipe | None:
-    """Unlike a cluster's, its origin is a file, which has no id."""
-    with contextlib.suppress(msgspec.DecodeError, UnicodeError, Problem):
-        recipe = msgspec.json.decode(path.read_bytes() if is_file(path) else b"", type=Recipe)
-        return recipe if recipe.origin and not recipe.origin.scan_id else None
-    return None
+def _hand_over(slices: Path, out: Path) -> None:
+    """An empty file stands for the old slices meanwhile, so a crash leaves none beside another run's recipe."""
+    (empty := slices.with_name("empty")).touch()
+    moves = [(empty, out)] * exists(out) + [(recipe_path(slices), recipe_path(out)), (slices, out)]
+    remove_metadata(out)
+    try:
+        for source, target in moves:
+            source.replace(target)
+            sync_result(out.parent)
+    except KeyboardInterrupt:
+        for source, target in moves:
+            if exists(source):
+                source.replace(target)
+        raise
 
 
 def _describes(recipe: Recipe, out: Path) -> bool:

@@ -250,6 +250,15 @@ class AsyncClient:
         endpoints, path = self._bulk if unpacked_bytes >= _BULK_BYTES else self._endpoints, scan_path(scan)
         return Fetcher(lambda what, **rest: endpoints.ask("GET", f"{path}/{what}", **rest), scan, kind, unpacked_bytes)
 
+    async def is_saved(self, scan: str, kind: FrameKind, index: int) -> bool:
+        try:
+            await self.frame_link(scan, kind, index)
+        except Problem as problem:
+            if problem.code != "not_saved":
+                raise
+            return False
+        return True
+
     async def frame_link(self, scan: str, kind: FrameKind, index: int) -> str:
         """A URL at a store that serves a saved frame, and needs no token. Raises 409 `not_saved`."""
         path = f"{scan_path(scan)}/{slot(kind, index)}"

@@ -5,7 +5,6 @@ import logging
 
 from slicefarm.client import AsyncClient
 from slicefarm.detector.schedule import Frame, frames_of
-from slicefarm.model.errors import Problem
 from slicefarm.model.scan import ScanSettings
 
 log = logging.getLogger(__name__)
@@ -29,7 +28,7 @@ async def saved_frames(client: AsyncClient, scan: str, settings: ScanSettings) -
     frames = frames_of(settings)
     if (await client.status(scan)).saved_frames == len(frames):
         return frames
-    await _is_saved(client, scan, frames[-1])  # Asking for a missing frame brings the status up to date.
+    await client.is_saved(scan, *frames[-1])  # Asking for a missing frame brings the status up to date.
     status = await client.status(scan)
     if status.missing_frames:
         missing = {(kind, index) for kind, indexes in status.missing_frames.items() for index in indexes}
@@ -39,16 +38,6 @@ async def saved_frames(client: AsyncClient, scan: str, settings: ScanSettings) -
         if len(saved) >= status.saved_frames and len(saved) >= (status := await client.status(scan)).saved_frames:
             break
         batch = frames[first : first + _ASKED_AT_ONCE]
-        answers = await asyncio.gather(*(_is_saved(client, scan, frame) for frame in batch))
+        answers = await asyncio.gather(*(client.is_saved(scan, *frame) for frame in batch))
         saved += [frame for frame, is_saved in zip(batch, answers, strict=True) if is_saved]
     return saved
-
-
-async def _is_saved(client: AsyncClient, scan: str, frame: Frame) -> bool:
-    try:
-        await client.frame_link(scan, *frame)
-    except Problem as problem:
-        if problem.code != "not_saved":
-            raise
-        return False
-    return True

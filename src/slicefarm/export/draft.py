@@ -24,6 +24,8 @@ from slicefarm.export.metadata import GreyRange, Metadata, Request
 from slicefarm.export.pieces import Receipt
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.paths import exists, is_dir, locked
+from slicefarm.model.recipe import SOFTWARE
+from slicefarm.sources.companions import remove_recipe
 from slicefarm.sources.output import sync_result, whole_file
 
 _UNFINISHED = "unfinished"
@@ -36,6 +38,8 @@ _LITTER = {".DS_Store", ".directory", "Thumbs.db", "desktop.ini", "lost+found"}
 class _Plan(msgspec.Struct, frozen=True):
     request: Request
     grey_range: GreyRange | None
+    software: str = ""
+    """Another release may name or lay out the pieces differently."""
 
 
 class Slab(msgspec.Struct, frozen=True, array_like=True):
@@ -57,9 +61,8 @@ class Draft:
 
     def take_up(self) -> Metadata | None:
         """Starts the draft, or carries on with it. Gives the metadata if the export turns out to be finished."""
-        if exists(self._progress):
-            self._read_progress()
-        elif any(not name.startswith(f".{_PROGRESS}") for name in contents(self._folder)):
+        plan = self._read_progress() if exists(self._progress) else None
+        if not plan and any(not name.startswith(f".{_PROGRESS}") for name in contents(self._folder)):
             raise in_the_way(self._folder, "is not an export")
         if stray := next((path for path in self._files() if not self._is_own(path)), None):
             raise Problem(409, "in_the_way", f"{stray} is not a part of the export. Move it away, and export again.")
@@ -68,13 +71,16 @@ class Draft:
         if metadata := _finished(self._out, self._request, self._kind):
             self._remove()
             return metadata
+        if plan and plan.software != SOFTWARE:
+            self.clear()
+            self.claimed = []
         self.restart(self.grey_range, self.claimed)
         return None
 
     def restart(self, grey_range: GreyRange | None, kept: list[Slab]) -> None:
         self.grey_range, self.claimed = grey_range, kept
         with whole_file(self._progress) as file:
-            file.write(msgspec.json.Encoder().encode_lines([_Plan(self._request, grey_range), *kept]))
+            file.write(msgspec.json.Encoder().encode_lines([_Plan(self._request, grey_range, SOFTWARE), *kept]))
 
     def clear(self) -> None:
         """Removes the files that earlier runs left."""
@@ -100,6 +106,8 @@ class Draft:
         sync_tree(self.root)
         if (metadata := self._kind.beside(self.root)) and (target := self._kind.beside(self._out)):
             _require_no_other(target)
+            if not exists(self._out):
+                remove_recipe(self._out)
             metadata.replace(target)
         self.root.rename(self._whole)
         self._hand_over()
@@ -122,7 +130,7 @@ class Draft:
             if not any(Path(folder).iterdir()):
                 Path(folder).rmdir()
 
-    def _read_progress(self) -> None:
+    def _read_progress(self) -> _Plan:
         first, _, rest = self._progress.read_bytes().partition(b"\n")
         try:
             plan = msgspec.json.decode(first, type=_Plan)
@@ -134,6 +142,7 @@ class Draft:
         for line in rest.splitlines():
             with contextlib.suppress(msgspec.DecodeError, UnicodeError):  # A crash can tear a line.
                 self.claimed.append(msgspec.json.decode(line, type=Slab))
+        return plan
 
     def _hand_over(self) -> None:
         """A folder that the user made is filled, not replaced: it may be a mount point, or have rights of its own."""

@@ -82,9 +82,18 @@ class Feed:
 
 async def sized_recipe(client: AsyncClient, scan: str) -> Recipe:
     """Waits until the slices' width is known. Raises if they never will all be there."""
-    require_slices_to_come(scan, status := await client.status(scan))
+    require_slices_to_come(scan, status := await fresh_status(client, scan))
     await client.slice_columns(scan, status, functools.partial(require_slices_to_come, scan))
     return await client.recipe(scan)
+
+
+async def fresh_status(client: AsyncClient, scan: str) -> ScanStatus:
+    """That of a stalled scan may trail its last acknowledgements. Asking for a missing frame brings it up to date."""
+    if (status := await client.status(scan)).state != "stalled" or not status.missing_frames:
+        return status
+    kind, indexes = next(iter(status.missing_frames.items()))
+    await client.is_saved(scan, kind, indexes[0])
+    return await client.status(scan)
 
 
 def _whole_pages(shape: tuple[int, ...]) -> Image:

@@ -14,6 +14,7 @@ from slicefarm.blobs.format import Bytes
 from slicefarm.client import AsyncClient
 from slicefarm.client.volumes import POLL_S
 from slicefarm.export.draft import Draft, drafting
+from slicefarm.export.feed import fresh_status
 from slicefarm.export.formats import format_of
 from slicefarm.export.formats.hdf5 import Hdf5, write_metadata
 from slicefarm.export.metadata import INCOMPLETE, Metadata, OnProgress, Request, metadata_of, unwatched
@@ -33,7 +34,7 @@ async def export_frames_async(
     """
     if format_of(Path(out)) is not Hdf5:
         raise invalid(f"Frames are exported as a DXchange file, so {out} must end in .h5.")
-    while (status := await client.status(scan)).state in ("acquiring", "reconstructing"):
+    while (status := await fresh_status(client, scan)).state in ("acquiring", "reconstructing"):
         on_progress(0, status.frames)
         await asyncio.sleep(POLL_S)
     recipe = await client.recipe(scan)

@@ -10,13 +10,14 @@ import numpy as np
 from slicefarm.export.formats.volume import OneFile
 from slicefarm.export.metadata import Metadata
 from slicefarm.model.recipe import pretty_json
+from slicefarm.sources.companions import metadata_path
 from slicefarm.sources.output import whole_file
 
 
 class Npy(OneFile):
     @staticmethod
     def beside(root: Path) -> Path:
-        return root.with_name(f"{root.name}.json")
+        return metadata_path(root)
 
     def describe(self, root: Path, metadata: Metadata) -> None:
         with whole_file(self.beside(root)) as file:

@@ -81,4 +81,4 @@ def _file_name(stack: Volume, index: int) -> str:
     index = stack.region.slices_of(range(index, index + 1)).start
     if (origin := stack.recipe.origin) and (sweep := origin.asked.sweep):
         return f"{mark}sweep_{index:05d}_{sweep.name}_{sweep.numbers[index]:{'g' if sweep.setting else '.2f'}}.tiff"
-    return f"{mark}recon_{stack.recipe.first_slice + index:05d}.tiff"
+    return f"{mark}recon_{(stack.recipe.first_slice + index) * stack.settings.bin:05d}.tiff"

@@ -112,6 +112,24 @@ async def test_the_right_disks_win_when_they_are_put_back_after_an_alarm(etcd):
         assert await everything(ledger) == records
 
 
+async def test_one_right_disk_is_enough_after_an_alarm_if_every_member_gets_a_copy_of_it(etcd):
+    etcd.copy_disks(*ALL)
+    records = await write(etcd, "k")
+    await assert_every_member_has(etcd, records)
+    etcd.kill(*ALL)
+    shutil.copytree(etcd.data_dir(1), right := etcd.folder / "shelved-right")
+    etcd.put_copies_back(*ALL)
+    etcd.start(*ALL)
+    async with etcd.caller() as ledger:
+        await assert_refused(ledger)
+        etcd.kill(*ALL)
+        etcd.wipe(*ALL)
+        for member in ALL:
+            shutil.copytree(right, etcd.data_dir(member))
+        etcd.start(*ALL)
+        assert await everything(ledger) == records
+
+
 async def test_ordinary_restarts_and_an_old_disk_set_nothing_aside(etcd):
     records = await write(etcd, "early")
     etcd.copy_disks(2)

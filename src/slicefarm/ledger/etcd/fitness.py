@@ -42,14 +42,17 @@ class Fitness:
         await run_together(self._keep_committing(), self._keep_listening())
 
     async def _keep_committing(self) -> NoReturn:
-        while True:
-            await asyncio.sleep(_EVERY_S)
-            with contextlib.suppress(Problem, TimeoutError):  # One that went to a dead leader is never answered.
-                async with asyncio.timeout(_RECENT_S):
-                    await Keyspace(self._gateway).commit([])
+        async def commit() -> None:
+            with contextlib.suppress(Problem):
+                await Keyspace(self._gateway).commit([])
                 self._committed_at = time.monotonic()
-            if not self.commits:
-                self._complaints.add("This member cannot commit", "its disk hangs, or it has no majority.")
+
+        async with asyncio.TaskGroup() as commits:
+            while True:
+                await asyncio.sleep(_EVERY_S)
+                commits.create_task(commit())  # They overlap, since one that went to a dead leader is never answered.
+                if not self.commits:
+                    self._complaints.add("This member cannot commit", "its disk hangs, or it has no majority.")
 
     async def _keep_listening(self) -> NoReturn:
         looked_at = -math.inf

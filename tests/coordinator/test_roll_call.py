@@ -38,3 +38,10 @@ async def test_a_standby_counts_only_if_its_configuration_has_each_running_store
         calling = tasks.create_task(RollCaller(own, "leader", None, time.monotonic).keep_calling(lambda: farm))
         assert ("standby" in (await called.get()).coordinators) == counts
         calling.cancel()
+
+
+async def test_a_standby_whose_certificate_has_expired_could_not_lead(monkeypatch):
+    standby = RollCaller(config(), config().coordinators[0].name, None, time.monotonic)
+    for expired in (False, True):
+        monkeypatch.setattr("slicefarm.net.expiry.Expiry.has_passed", lambda _, expired=expired: expired)
+        assert msgspec.msgpack.decode((await standby.route().handler(None)).body)["could_lead"] != expired

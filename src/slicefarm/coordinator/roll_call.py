@@ -17,9 +17,10 @@ from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.core.health.verdict import RollCall
 from slicefarm.ledger.protocol import Status
 from slicefarm.ledger.spares import fit_members
-from slicefarm.model.config import ClusterConfig, Node, StoreNode
+from slicefarm.model.config import ClusterConfig, Node, StoreNode, node_named
 from slicefarm.model.errors import Problem
 from slicefarm.net.calls import call
+from slicefarm.net.expiry import Expiry
 from slicefarm.net.server import message_response
 
 T = TypeVar("T")
@@ -33,7 +34,8 @@ _CUT_OFF_S = 3.0
 class _Candidacy(msgspec.Struct):
     """A standby's answer."""
 
-    hears_ledger: bool
+    could_lead: bool
+    """It hears the ledger, and can be called."""
     nodes: set[str]
     """The stores and ledger members in its configuration."""
 
@@ -43,12 +45,12 @@ class RollCaller:
         self, config: ClusterConfig, name: str, session: aiohttp.ClientSession, ledger_heard_at: Callable[[], float]
     ) -> None:
         self._config, self._name, self._session, self._ledger_heard_at = config, name, session, ledger_heard_at
-        self.latest = RollCall()
+        self.latest, self._expiry = RollCall(), Expiry(node_named(config.coordinators, name))
 
     def route(self) -> web.RouteDef:
         async def could_lead(_: web.Request) -> web.Response:
-            hears_ledger = time.monotonic() - self._ledger_heard_at() < _CUT_OFF_S
-            return message_response(_Candidacy(hears_ledger, _described([*self._config.stores, *self._config.ledgers])))
+            is_able = time.monotonic() - self._ledger_heard_at() < _CUT_OFF_S and not self._expiry.has_passed()
+            return message_response(_Candidacy(is_able, _described([*self._config.stores, *self._config.ledgers])))
 
         return web.post(_PATH, could_lead)
 
@@ -62,7 +64,8 @@ class RollCaller:
             # A store that is being added or removed is listed, but does not run.
             farm = leading()
             needed = _described([*(it for it in config.stores if farm and farm.fleet.is_up(it.name)), *config.ledgers])
-            coordinators = [self._name, *(n for n, it in standbys.items() if it.hears_ledger and it.nodes >= needed)]
+            coordinators = [] if self._expiry.has_passed() else [self._name]
+            coordinators += [name for name, it in standbys.items() if it.could_lead and it.nodes >= needed]
             self.latest = RollCall(self._name, coordinators, serving, voters or len(config.ledgers))
             if farm:
                 farm.roll_called(self.latest)

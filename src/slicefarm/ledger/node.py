@@ -16,6 +16,7 @@ from slicefarm.ledger.sqlite import SqliteLedger
 from slicefarm.model.config import ClusterConfig, node_named
 from slicefarm.model.errors import unavailable
 from slicefarm.model.roles import Role
+from slicefarm.net.expiry import Expiry
 from slicefarm.net.keys import keys_of
 from slicefarm.net.rpc import RPC_PATH, serve_rpc
 from slicefarm.net.server import ROLE, decode, message_response, read_message, serving
@@ -25,6 +26,7 @@ async def run_ledger(config: ClusterConfig, name: str) -> None:
     """Runs until cancelled."""
     node = node_named(config.ledgers, name)
     back_end = Launcher(config, node) if config.uses_etcd else SqliteLedger(Path(node.data_dir))
+    expiry = Expiry(node)
     marks, places = MarkJudge(config, back_end), set[str]()
 
     async def apply(caller: Role, request: Request) -> Reply:
@@ -47,7 +49,8 @@ async def run_ledger(config: ClusterConfig, name: str) -> None:
         return message_response(await apply(request[ROLE], await read_message(request, Request)))
 
     async def status(_: web.Request) -> web.Response:
-        return message_response(await back_end.status())
+        found = await back_end.status()
+        return message_response(msgspec.structs.replace(found, commits=False) if expiry.has_passed() else found)
 
     routes = [web.get(RPC_PATH, rpc), web.post("/txn", txn), web.post("/status", status), *back_end.routes()]
     # The port is taken first, so that a second copy of this node stops before it touches the disk.

@@ -19,6 +19,7 @@ from slicefarm.model.config import ClusterConfig, StoreNode, node_named
 from slicefarm.net.accepting import accepting
 from slicefarm.net.calls import node_session
 from slicefarm.net.event_loop import keep_collecting_garbage, keep_trimming, run_loop
+from slicefarm.net.expiry import Expiry
 from slicefarm.net.leader import LeaderClient
 from slicefarm.net.loops import run_together
 from slicefarm.net.metrics import Meter
@@ -105,6 +106,7 @@ async def _serve(
                             )
                         ),
                         *([places.keep_following(session, archive)] if archive else []),
+                        Expiry(node, outbox.complaints).keep_complaining(),
                         intake.run(),
                         committer.run(),
                         helpers.run(),

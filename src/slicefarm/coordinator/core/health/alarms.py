@@ -44,7 +44,7 @@ _WARNINGS = {
     "store_trouble": ("A store runs, but fails at its work. {names}", "Check its disk, and its way to the ledger."),
     "standby_down": (
         "The leader lacks {standby}.",
-        "Start {them} again with the leader's configuration, or mend the way to the ledger.",
+        "Start {them} again with the leader's configuration, or mend what the log names.",
     ),
     "worker_down": ("Nothing is heard from {worker}.", "Start {them} again, or retire {them} if gone for good."),
     "taking_over": ("{names} has just taken over, and nodes are still reporting in.", "Wait a few seconds."),

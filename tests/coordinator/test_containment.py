@@ -7,7 +7,7 @@ import pytest
 
 from slicefarm.coordinator.api.internal import hear_results
 from slicefarm.model.errors import Problem, invalid
-from slicefarm.model.messages import Result
+from slicefarm.model.messages import Result, StoreReport
 from slicefarm.model.recipe import CenterSearch
 from slicefarm.model.records import Record, ScanKeys
 from tests.coordinator.stage import ENGINE, HOLDERS, Stage, settings
@@ -125,6 +125,13 @@ async def test_a_slice_on_a_store_that_the_leader_does_not_know_waits_and_blames
         assert await hear_results(term, results) == [0]
         assert [each.row for each in (await term.scan("g/a")).publications] == [1]
         assert not stage.farm.fleet.workers["w0"].set_aside
+        assert "s0 and new wait" in stage.farm.status(await term.scan("g/a")).warnings[0]
+
+
+def test_a_store_that_the_leader_does_not_know_is_avoided(stage):
+    with pytest.raises(Problem, match="no store named"):
+        stage.farm.store_reported(StoreReport(name="new", boot="1", free_bytes=1))
+    assert stage.report("w0", []).stores_down == stage.farm.store_orders().stores_down == ["new"]
 
 
 @pytest.mark.parametrize("trouble", ["silent", "draining", None])

@@ -81,7 +81,7 @@ class Farm:
         self._leasing = Leasing(catalog, self.fleet, config, self.changed, self.notes, self.counters)
         self.losses = Losses(catalog, self.notes)
         self.restoring = Restoring(catalog, self._leasing, self.losses, self.counters, engine)
-        self._strange_holders: set[tuple[str, ...]] = set()
+        self._unknown_stores: set[str] = set()
         self.engine, self._term = engine, term
 
     @property
@@ -295,6 +295,7 @@ class Farm:
 
     def store_reported(self, report: StoreReport) -> None:
         if report.name not in self.fleet.stores:
+            self._unknown_stores.add(report.name)
             raise unavailable(f"The leader's configuration has no store named {report.name!r} yet.")
         self.audits.reconciliation_due |= self.fleet.store_reported(report)
         for scan_id in report.to_repair:
@@ -323,22 +324,23 @@ class Farm:
     def store_orders(self) -> StoreOrders:
         fleet, scans = self.fleet, self.catalog.active()
         unhurried = frozenset(scan.id for scan in scans if scan.saved_projections and scan.arrival.left_s > _ENDING_S)
-        return StoreOrders(fleet.stores_to_avoid, [s.id for s in scans], fleet.meters.rates, fleet.crowding, unhurried)
+        return StoreOrders(
+            self._stores_to_avoid(), [s.id for s in scans], fleet.meters.rates, fleet.crowding, unhurried
+        )
 
     def orders_for(self, worker: Worker) -> WorkerOrders:
-        return orders_for(worker, self.catalog.leasable, self.fleet, self._term)
+        orders = orders_for(worker, self.catalog.leasable, self.fleet, self._term)
+        return replace(orders, stores_down=self._stores_to_avoid())
 
     def must_put_off(self, scan: Scan, result: Result) -> bool:
         """Whether it is on two stores that this leader does not know as two machines. That is no worker's fault."""
         holders = result.record.holders
         if scan.header.ended or scan.published(result.row) or len(set(holders)) < 2 or self._is_safe(result.record):
             return False
-        if holders not in self._strange_holders:
-            self._strange_holders.add(holders)
-            text = (
-                f"Slices on {' and '.join(holders)} wait, since the leader's file does not have those on two machines."
-            )
-            self.notes.add("results_put_off", f"{text} Restart it with the same file as the others.", logging.ERROR)
+        if not scan.put_off:
+            self.notes.add("results_put_off", f"In {scan.name!r}: {_put_off(holders)}", logging.ERROR, scan=scan.name)
+        scan.put_off[result.row] = holders
+        self._unknown_stores.update(store for store in holders if store not in self.fleet.stores)
         return True
 
     def result_stored(self, scan: Scan, result: Result) -> None:
@@ -385,6 +387,8 @@ class Farm:
             return status
         if self.admitting and (lack := self._lack_of_workers(scan)):
             return replace(status, waiting_for_workers=True, warnings=[lack, *status.warnings])
+        if holders := next((on for row, on in scan.put_off.items() if row in scan.unpublished), None):
+            return replace(status, warnings=[_put_off(holders), *status.warnings])
         if scan.blocked:
             return replace(status, warnings=[blockage.WARNING, *status.warnings])
         return replace(status, time_left_s=self.admission.time_left_s(scan, self._moving_scans()))
@@ -549,6 +553,10 @@ class Farm:
         stores = self.fleet.stores
         return len({stores[name].node.failure_domain for name in record.holders if name in stores}) >= 2
 
+    def _stores_to_avoid(self) -> list[str]:
+        """A slice on a store that this leader's file lacks could not be published."""
+        return self.fleet.stores_to_avoid + sorted(self._unknown_stores)
+
     def _keeps_copies(self, store: str) -> bool:
         return self.fleet.is_up(store) and store not in self.fleet.draining
 
@@ -573,3 +581,10 @@ class Farm:
         phase = scan.header.phase
         tail = {"tail_s": scan.header.tail_s} if phase == "complete" else {}
         self.notes.add(f"scan_{phase}", f"Scan {scan.name!r} is {phase}.", logging.INFO, scan=scan.name, **tail)
+
+
+def _put_off(holders: tuple[str, ...]) -> str:
+    return (
+        f"Slices on {' and '.join(holders)} wait, since the leading coordinator does not know those as two machines. "
+        "Restart it with the same file as the other nodes."
+    )

@@ -34,6 +34,8 @@ class Scan(ScanRecords):
         self.leased_as_cold = False
         self.awaited: dict[int, float] = {}
         """Rows that readers wait for, and until when."""
+        self.put_off: dict[int, tuple[str, ...]] = {}
+        """Rows whose slices were returned to stores that this leader cannot count as two machines, and those stores."""
         self.previews = Previews()
         self.failures = Failures()
         self.frame_packing, self.slice_packing = Packing(), Packing()

@@ -24,6 +24,8 @@ FEWEST_ANGLES = 3
 MOST_STAND_INS = 256
 WIDEST_GAP_STEPS = 3
 """The weight of a gap that is wider than this and than `WIDEST_FILLED_DEG` is shared among all projections."""
+_MOST_UNSORTED, _MOST_UNSORTED_BYTES = 256, 1 << 22
+"""Finding the neighbours goes through every angle of every row. So small chunks are kept whole for a while."""
 
 
 class Screen:
@@ -40,6 +42,8 @@ class Screen:
         self._mended = np.zeros(shape, np.uint16)
         self._any_bad = False
         self._kept: dict[int, np.ndarray] = {}
+        self._sorted_at = 0
+        """Of the frames before this one, only those that may be needed are kept."""
         self._unplaced: dict[int, float] = {}
 
     @property
@@ -85,8 +89,13 @@ class Screen:
                 self.verdicts[: first + angle, row] = self._blank[: first + angle, row]
                 self.verdicts[first + angle, row] = GOOD
         if self._any_bad:
+            unsorted = self._seen - self._sorted_at
+            if unsorted < _MOST_UNSORTED and unsorted * frames[0].nbytes < _MOST_UNSORTED_BYTES:
+                self._kept.update((first + k, frame.copy()) for k, frame in enumerate(frames))
+                return
             for rows in self._alike():
                 wanted.update(np.flatnonzero(self._neighbours(rows[0])[: self._seen]).tolist())
+        self._sorted_at = self._seen
         self._kept = {k: self._kept[k] if k < first else frames[k - first].copy() for k in wanted}
 
     def _alike(self) -> list[list[int]]:

@@ -54,7 +54,7 @@ def main(first: int, stop: int, within_s: float, config: Annotated[Path, typer.O
     async def be(number: int) -> None:
         _address.set(str(_FIRST_ADDRESS + number))
         await asyncio.sleep(within_s * (number - first) / (stop - first))
-        await run_worker(cluster, f"worker-{number}", cluster.workers)
+        await run_worker(cluster, f"worker-{number}", cluster.workers, alone=False)
 
     with (
         patch.object(uvloop, "Loop", _FromOwnAddress),

@@ -1,4 +1,5 @@
 import dataclasses
+import os
 
 import pytest
 
@@ -6,6 +7,14 @@ from checker.lab.task_errors import STEPS, TaskErrors
 from tests.system.farm import scan_path
 from tests.system.scans import random_scan
 from tests.waiting import eventually
+
+DEADLY = """
+import os
+from slicefarm.engine.sweeps import Sums
+
+add = Sums.add
+Sums.add = lambda self, kind, frames: {death} if frames.shape[2] == 26 else add(self, kind, frames)
+"""
 
 
 def test_an_error_in_any_step_fails_only_its_scan_which_can_then_be_rerun(start_farm, tmp_path):
@@ -33,3 +42,36 @@ def test_an_error_in_any_step_fails_only_its_scan_which_can_then_be_rerun(start_
         assert reply.status_code == 201, reply.text
         farm.check(again)
     assert [process.poll() for process in farm._restarted] == [None] * 3
+
+
+@pytest.mark.parametrize("death", ["os.kill(os.getpid(), 11)", "os.kill(os.getpid(), 9)"])
+def test_a_scan_that_crashes_its_workers_fails_but_one_whose_workers_are_killed_does_not(start_farm, tmp_path, death):
+    (tmp_path / "sitecustomize.py").write_text(DEADLY.format(death=death))
+    farm, deaths = start_farm(workers=3), 0
+    workers = [name for name, node in farm.nodes.items() if node["role"] == "worker"]
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+        patch.setenv("OPENBLAS_NUM_THREADS", "1")
+        running = {}
+        for name in workers:
+            farm.kill(name)
+            farm.restart(name)
+            running[name] = farm._restarted[-1]
+        eventually(lambda: sum(worker["healthy"] for worker in farm.cluster()["workers"]) == 3)
+        farm.open(bad := random_scan(columns=26))
+        farm.send(bad, bad.slots)
+
+        def is_over():
+            nonlocal deaths
+            for name in [name for name in workers if running[name].poll() is not None]:
+                farm.restart(name)
+                running[name], deaths = farm._restarted[-1], deaths + 1
+            return farm.status(bad)["state"] == "failed" or deaths > (9 if death.endswith("9)") else 30)
+
+        eventually(is_over, 240)
+    if death.endswith("11)"):
+        assert "crashed (Segmentation fault)" in farm.status(bad)["warnings"][0]
+        eventually(lambda: is_over() and sum(worker["healthy"] for worker in farm.cluster()["workers"]) == 3)
+        farm.run(random_scan())
+    else:
+        assert (farm.status(bad)["state"], farm.cluster()["counters"].get("failed_tasks", 0)) == ("reconstructing", 0)

@@ -210,3 +210,10 @@ def test_chunks_of_a_tall_band_are_short_enough_for_a_small_worker():
     conveyor.orders_received(WorkerOrders("term", [Task("a", 500, 501)], [news], []))
     (job,) = conveyor.jobs.values()
     assert 0 < len(fetch_all(conveyor)) * job.band_bytes < 100e6 and job.chunk_angles * job.band_bytes < 12e6
+
+
+def test_an_error_in_one_scans_news_fails_its_tasks_and_no_others():
+    conveyor, tasks = Conveyor(WorkerSettings()), [Task("bad", 0, 16), Task("good", 0, 16)]
+    news = [ScanNews("bad", SETTINGS, [(0, None)], 0, [], [], []), ScanNews("good", SETTINGS, [], 0, [], [], [])]
+    assert list(conveyor.orders_received(WorkerOrders("term", tasks, news, []))) == tasks[:1]
+    assert list(conveyor.jobs) == tasks[1:]

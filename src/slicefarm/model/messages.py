@@ -53,7 +53,10 @@ class Progress(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Failure(msgspec.Struct, frozen=True):
-    """A task raised an error on a worker that is otherwise well. A search for the centre counts as all the rows."""
+    """A task raised an error on a worker that is otherwise well, or killed it.
+
+    A death, like a search for the centre, counts as all the rows.
+    """
 
     task: Task
     error: str
@@ -186,6 +189,8 @@ class ScanNews(msgspec.Struct, frozen=True):
     windows: Windows = Windows()
     stand_ins: StandIns | None = None
     """Sent with previews that may be sketched."""
+    sketching_bytes_per_s: float = math.inf
+    """This worker's part of the link for the frames of sketches."""
 
 
 class WorkerOrders(msgspec.Struct, frozen=True):
@@ -262,6 +267,8 @@ class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     rates: Rates | None = None
     saved: list[tuple[str, str, Record]] = []
     """Scan id, slot and record of frames just seen in the ledger."""
+    takes_writes: bool = True
+    """Its disk's latest write has neither failed nor hung."""
     trouble: str = ""
     """How its disk, or the ledger, has lately failed it."""
     to_repair: list[str] = []

@@ -30,18 +30,28 @@ def allowed_bytes(root: Path = Path("/"), share: float = 1) -> float:
     return max(1, min([*left, *shared], default=math.inf))
 
 
+def oom_kills(root: Path = Path("/")) -> int:
+    """How many processes of this one's control group the kernel has killed for lack of memory."""
+    own = next(_control_group_files(root, ["memory.oom_control"], ["memory.events.local", "memory.events"]), "")
+    return int(dict(line.split() for line in own.splitlines()).get("oom_kill", 0))
+
+
 def _control_group_limits(root: Path) -> Iterator[int]:
+    limits = _control_group_files(root, ["memory.limit_in_bytes"], ["memory.max", "memory.high"])
+    return (int(limit) for limit in limits if limit != "max")
+
+
+def _control_group_files(root: Path, in_v1: list[str], in_v2: list[str]) -> Iterator[str]:
     """Of its own group and every one above it. A container sees only the upper part of that path."""
     for line in (root / "proc/self/cgroup").read_text().splitlines():
         _, controllers, group = line.split(":", 2)
         if controllers and "memory" not in controllers.split(","):
             continue
-        mount, names = ("memory", ["memory.limit_in_bytes"]) if controllers else ("", ["memory.max", "memory.high"])
+        mount, names = ("memory", in_v1) if controllers else ("", in_v2)
         own = PurePosixPath(group).relative_to("/")
         for folder, name in itertools.product((own, *own.parents), names):
             try:
-                limit = (root / "sys/fs/cgroup" / mount / folder / name).read_text().strip()
+                text = (root / "sys/fs/cgroup" / mount / folder / name).read_text().strip()
             except FileNotFoundError:
                 continue
-            if limit != "max":
-                yield int(limit)
+            yield text

@@ -24,6 +24,7 @@ from slicefarm.model.scan import ScanSettings
 from slicefarm.model.speed import Speed
 from slicefarm.worker.conveyor import ComputeChunk, Job
 from slicefarm.worker.fetching import Pixels
+from slicefarm.worker.witness import Witness
 
 T = TypeVar("T")
 
@@ -41,6 +42,7 @@ class Computer:
     """All adding runs on one thread, which leads the engine's own."""
 
     def __init__(self, cores: int, gups: float | None, usage: Usage, stack: contextlib.ExitStack) -> None:
+        self.witness = Witness()
         self._cores, self._cap, self._usage = cores, gups * 1e9 if gups else math.inf, usage
         self._threads = stack.enter_context(Threads(cores))
         self._burners = stack.enter_context(ThreadPoolExecutor(cores))
@@ -98,10 +100,11 @@ class Computer:
 
     def _add(self, chunk: ComputeChunk[Pixels], frames: Future[NDArray[np.generic]], updates: float) -> float:
         """Returns how long it took."""
-        if chunk.job not in self._sums:
-            self._sums[chunk.job] = self._new_sum(chunk.job)
-        began = time.monotonic()
-        self._sums[chunk.job].add(chunk.kind, frames.result())
+        with self.witness.busy_with(chunk.job.scan.work):
+            if chunk.job not in self._sums:
+                self._sums[chunk.job] = self._new_sum(chunk.job)
+            began = time.monotonic()
+            self._sums[chunk.job].add(chunk.kind, frames.result())
         if self._cap < math.inf:
             list(self._burners.map(_burn_until, [began + updates / self._cap] * self._cores))
         return time.monotonic() - began

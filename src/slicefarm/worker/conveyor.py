@@ -59,6 +59,7 @@ class KnownScan:
         """Under earlier leaders. A new one hears of a reader only when it asks again."""
         self.to_preview: dict[int, int] = {}
         self.stand_ins: StandIns | None = None
+        self.sketching_bytes_per_s = math.inf
         self.to_search, self.search_tries = False, 0
         self.from_archive, self.windows = False, Windows()
 
@@ -69,6 +70,11 @@ class KnownScan:
     @property
     def all_rows(self) -> Task:
         return Task(self.id, 0, self.settings.slices)
+
+    @property
+    def work(self) -> tuple[str, int]:
+        """For the witness."""
+        return self.id, self.settings.slices
 
     @property
     def left_s(self) -> float:
@@ -268,13 +274,24 @@ class Conveyor(Generic[Pixels]):
         self._keep_only({each: job for each, job in self.jobs.items() if each != task})
         self.given_up.add(task)
 
-    def orders_received(self, orders: WorkerOrders) -> None:
+    def orders_received(self, orders: WorkerOrders) -> dict[Task, Exception]:
+        """Returns the tasks that cannot be begun. An error in one scan's news costs the other scans nothing."""
         for known in self.scans.values() if orders.term != self.term else ():
             known.awaited_earlier = known.awaited
         self.term = orders.term
-        self.scans = {news.scan_id: scan for news in orders.scans if (scan := self._updated_scan(news))}
-        tasks = [task for task in orders.tasks if task.scan_id in self.scans and task not in self.given_up]
-        self._keep_only({task: self.jobs.get(task) or self._new_job(task) for task in tasks})
+        tasks = [task for task in orders.tasks if task not in self.given_up]
+        scans, jobs, failed = dict[str, KnownScan](), dict[Task, Job[Pixels]](), dict[Task, Exception]()
+        for news in orders.scans:
+            own = [task for task in tasks if task.scan_id == news.scan_id]
+            try:
+                if scan := self._updated_scan(news):
+                    jobs |= {task: self.jobs.get(task) or self._new_job(task, scan) for task in own}
+                    scans[scan.id] = scan
+            except Exception as error:
+                failed |= dict.fromkeys(own, error)
+        self.scans = scans
+        self._keep_only({task: jobs[task] for task in tasks if task in jobs})
+        return failed
 
     def holds(self, job: Job[Pixels]) -> bool:
         return self.jobs.get(job.task) is job
@@ -455,11 +472,11 @@ class Conveyor(Generic[Pixels]):
             news.windows,
             news.stand_ins or scan.stand_ins,
         )
+        scan.sketching_bytes_per_s = news.sketching_bytes_per_s
         scan.published, scan.awaited = set(news.published), {*news.awaited, *scan.awaited_earlier}
         return scan
 
-    def _new_job(self, task: Task) -> Job[Pixels]:
-        scan = self.scans[task.scan_id]
+    def _new_job(self, task: Task, scan: KnownScan) -> Job[Pixels]:
         band_bytes = max(len(task.rows), len(scan.band(task))) * scan.settings.row_bytes
         fitting = max(1, int(self._settings.staging_mb * 1e6 / _CHUNKS_IN_STAGING / band_bytes))
         by_size = max(min(_LEAST_CHUNK_ANGLES, fitting), _CHUNK_BYTES // band_bytes)

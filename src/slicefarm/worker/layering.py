@@ -58,9 +58,12 @@ class Layering:
         if any(map(self._stores.is_down, rows.get(row, _Sent()).holders)):
             del rows[row]
         below, holders = rows.get(row, _Sent())
-        layer = await asyncio.wrap_future(
-            self._packers.submit(lambda: _pack(row, self._computer.estimate(job, row), below))
-        )
+
+        def pack() -> Packed | None:
+            with self._computer.witness.busy_with(job.scan.work):
+                return _pack(row, self._computer.estimate(job, row), below)
+
+        layer = await asyncio.wrap_future(self._packers.submit(pack))
         if not layer or not (holders := holders or self._next_pair()):
             return None
         put = functools.partial(self._put, "layers", job, layer, holders, Priority.EARLY)

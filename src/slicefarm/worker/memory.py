@@ -1,16 +1,20 @@
 """What each stage of a worker may use of its memory."""
 
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator
 from dataclasses import dataclass
 
 import psutil
 
 from slicefarm.model.config import WorkerSettings
+from slicefarm.net.loops import Bell
 from slicefarm.net.memory_limit import allowed_bytes
 
-__all__ = ["MemoryBudget", "allowed_bytes"]
+__all__ = ["MemoryBudget", "Room", "allowed_bytes"]
 
-_SUMS_SHARE, _STAGING_SHARE, _RETURNING_SHARE = 0.5, 0.1, 0.2
-"""The rest is for the reserve, threads, scratch space and what the allocator keeps."""
+_SUMS_SHARE, _STAGING_SHARE, _RETURNING_SHARE, _PREVIEWS_SHARE = 0.5, 0.1, 0.2, 0.15
+"""Sums go into the reserve first. The rest is for threads, scratch space and what the allocator keeps."""
 _RESERVE_SHARE, _RESERVE_BYTES_A_CORE = 0.1, 600e6
 """A core that keeps up with the Kestrel scan holds up to 25 of its rows, or 580 MB."""
 _COPIES_OF_A_SLICE = 6
@@ -23,6 +27,7 @@ class MemoryBudget:
     staging_bytes: float
     returning_bytes: float
     most_reserve_bytes: float
+    previews_bytes: float
 
     @classmethod
     def of(cls, settings: WorkerSettings, allowed_bytes: float) -> "MemoryBudget":
@@ -33,6 +38,7 @@ class MemoryBudget:
             min(settings.staging_mb * 1e6, allowed_bytes * _STAGING_SHARE),
             allowed_bytes * _RETURNING_SHARE,
             min(wanted_bytes, allowed_bytes * _RESERVE_SHARE),
+            min(allowed_bytes, psutil.virtual_memory().total) * _PREVIEWS_SHARE,
         )
 
     def reserve_bytes(self, settings: WorkerSettings, cores: int) -> int:
@@ -43,3 +49,24 @@ class MemoryBudget:
     def can_return_more(self, slices_bytes: float) -> bool:
         """Whether another slice may set out while these are on their way. One always may."""
         return slices_bytes * _COPIES_OF_A_SLICE < self.returning_bytes
+
+
+class Room:
+    """Memory that is taken before it is allocated, first come, first served."""
+
+    def __init__(self, size_bytes: float) -> None:
+        self.size_bytes, self._taken_bytes = size_bytes, 0
+        self._turn, self._freed = asyncio.Lock(), Bell()
+
+    @contextlib.asynccontextmanager
+    async def taking(self, size_bytes: int) -> AsyncIterator[None]:
+        """More than there is waits until the room is empty, and then has it alone."""
+        async with self._turn:
+            while self._taken_bytes and self._taken_bytes + size_bytes > self.size_bytes:
+                await self._freed.wait()
+            self._taken_bytes += size_bytes
+        try:
+            yield
+        finally:
+            self._taken_bytes -= size_bytes
+            self._freed.ring()

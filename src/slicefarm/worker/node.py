@@ -24,7 +24,7 @@ from slicefarm.blobs.client import Stores
 from slicefarm.blobs.heap import keep_freed_memory
 from slicefarm.blobs.protocol import Priority
 from slicefarm.blobs.slices import Packed, pack_slice
-from slicefarm.model.config import ClusterConfig, WorkerSettings
+from slicefarm.model.config import ClusterConfig, Placement, WorkerSettings
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages import (
     Failure,
@@ -55,6 +55,7 @@ from slicefarm.worker.previewing import Previewer
 from slicefarm.worker.probing import probe_link
 from slicefarm.worker.returning import Returner
 from slicefarm.worker.searching import search
+from slicefarm.worker.testimony import LastWords
 
 log = logging.getLogger(__name__)
 
@@ -68,7 +69,8 @@ _FIRST_CALIBRATIONS_S, _CALIBRATE_EVERY_S = (1, 2, 4, 8), 30
 _MOST_ERROR_LENGTH = 300
 
 
-async def run_worker(config: ClusterConfig, name: str, settings: WorkerSettings) -> None:
+async def run_worker(config: ClusterConfig, name: str, settings: WorkerSettings, alone: bool = True) -> None:
+    """Only a worker that is `alone` in its process has a witness."""
     keep_freed_memory()
     async with (
         node_session(config, behind_link=settings.zone == "nodes") as session,
@@ -76,6 +78,8 @@ async def run_worker(config: ClusterConfig, name: str, settings: WorkerSettings)
     ):
         with contextlib.ExitStack() as stack:
             worker = _Worker(config, name, settings, Stores(session, config, settings.zone), leader, stack)
+            if alone:
+                stack.enter_context(worker.watched(config, settings.zone))
             try:
                 await worker.run()
             finally:
@@ -107,7 +111,8 @@ class _Worker:
         self._packers = stack.enter_context(ThreadPoolExecutor(self._cores))
         self._layering = Layering(stores, self._computer, self._packers, self._usage, self._memory.returning_bytes / 2)
         self._checker = Checker(stack.enter_context(ThreadPoolExecutor(1)))
-        self._previewer = Previewer(self._conveyor, self._fetcher, self._computer, self._returner, leader)
+        parts = self._conveyor, self._fetcher, self._computer, self._returner
+        self._previewer = Previewer(*parts, leader, self._cores, self._memory.previews_bytes)
         self._results: list[msgspec.Raw] = []
         """Encoded, which takes a twentieth of the memory if they name thousands of left-out frames."""
         self._layers: list[Layer] = []
@@ -115,6 +120,10 @@ class _Worker:
         self._failures: list[Failure] = []
         self._probe: LinkProbe | None = None
         self._last_probe_id = ""
+
+    def watched(self, config: ClusterConfig, zone: Placement) -> contextlib.AbstractContextManager[None]:
+        report = replace(self._report(), term="over")  # With no term, it would pass for a new start under its name.
+        return self._computer.witness.watching(msgspec.msgpack.encode(LastWords(config, zone, report)))
 
     async def run(self) -> None:
         await self._computer.calibrate()
@@ -128,7 +137,7 @@ class _Worker:
             *(self._keep_stepping(self._send_a_batch) for _ in range(MOST_SENDS)),
             *(self._keep_stepping(self._cut_a_layer) for _ in range(MOST_SENDS)),
             self._keep_stepping(self._report_results),
-            self._previewer.keep_previewing(self._news, self._cores),
+            self._previewer.keep_previewing(self._news),
             self._keep_stepping(self._search_a_center),
             self._keep_sending_checks(),
             self._keep_stepping(self._probe_the_link),
@@ -157,7 +166,8 @@ class _Worker:
                 self._conveyor.given_up.discard(failure.task)
             self._stores.down, self._leader.hold_s = set(orders.stores_down), orders.hold_s
             self._stores.crowded = orders.crowding
-            self._conveyor.orders_received(orders)
+            for task, error in self._conveyor.orders_received(orders).items():
+                self._report_failure(task, self._drop(task, error))
             self._probe = orders.probe if orders.probe and self._boot in orders.probe.stores else None
             self._news.ring()
 
@@ -192,8 +202,9 @@ class _Worker:
 
     async def _pack(self, batch: Return[Pixels]) -> None:
         def pack(row: int) -> tuple[Packed, tuple[str, ...]]:
-            final = self._computer.final_slice(batch.job, row)
-            return self._layering.last_layer(batch.job, row, final) or (pack_slice(slot("slices", row), *final), ())
+            with self._computer.witness.busy_with(batch.job.scan.work):
+                final = self._computer.final_slice(batch.job, row)
+                return self._layering.last_layer(batch.job, row, final) or (pack_slice(slot("slices", row), *final), ())
 
         packed = await asyncio.wrap_future(self._packers.submit(lambda: list(map(pack, batch.rows))))
         batch.slices, batch.holders = [each for each, _ in packed], packed[0][1]
@@ -256,7 +267,8 @@ class _Worker:
     async def _search_a_center(self) -> None:
         scan = await self._news.until(self._conveyor.next_search)
         try:
-            outcome = await search(scan, self._fetcher, lambda: self._conveyor.searches(scan))
+            with self._computer.witness.busy_with(scan.work):
+                outcome = await search(scan, self._fetcher, lambda: self._conveyor.searches(scan))
         except Exception as error:
             await self._give_up(scan.all_rows, error)
             return
@@ -306,11 +318,17 @@ class _Worker:
 
     async def _give_up(self, task: Task, error: Exception) -> None:
         """A worker that cannot even compute made-up frames stops instead, and so blames no scan."""
+        text = self._drop(task, error)
+        await self._computer.calibrate()
+        self._report_failure(task, text)
+
+    def _drop(self, task: Task, error: Exception) -> str:
         log.error("%s failed.", task, exc_info=error)
         self._conveyor.task_failed(task)
         traceback.clear_frames(error.__traceback__)  # They hold the task's memory.
-        await self._computer.calibrate()
-        text = "".join(traceback.format_exception_only(error)).strip()
+        return "".join(traceback.format_exception_only(error)).strip()
+
+    def _report_failure(self, task: Task, text: str) -> None:
         self._failures.append(Failure(task, text[:_MOST_ERROR_LENGTH], secrets.token_hex(8)))
 
     def _report(self) -> WorkerReport:

@@ -1,16 +1,20 @@
 """Previews, made only for rows that a reader asks for, on at most a quarter of the cores.
 
+Each takes its memory from a budget before it gathers anything, and what it fetches is paced to its part of the link.
+
 A running sum is simply inverted. What it lacks, as before its scan's flats or centre, is *sketched*: some of those
 projections go into a sum of their own, with stand-ins for whatever has not come. No slice depends on any of this.
 """
 
 import asyncio
 import functools
+import itertools
 import logging
 import math
 import time
 from bisect import bisect_left
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
 
 import numpy as np
 from msgspec.structs import replace
@@ -21,6 +25,7 @@ from slicefarm.blobs.bands import unpack_bands
 from slicefarm.blobs.pictures import reduced
 from slicefarm.blobs.slices import Packed, pack_slice
 from slicefarm.engine.check.sinogram import binned
+from slicefarm.engine.footprint import Footprint
 from slicefarm.engine.rounding import rounded
 from slicefarm.model.errors import unavailable
 from slicefarm.model.messages import Preview, Task
@@ -31,6 +36,7 @@ from slicefarm.net.loops import Bell
 from slicefarm.worker.computing import Computer
 from slicefarm.worker.conveyor import Conveyor, Job, KnownScan
 from slicefarm.worker.fetching import Fetcher, Pixels
+from slicefarm.worker.memory import Room
 from slicefarm.worker.returning import Returner
 
 log = logging.getLogger(__name__)
@@ -43,105 +49,182 @@ _USUAL_LAG_S, _LAGGING_SHARE = 2.0, 0.2
 _MOST_REFERENCES, _MOST_AT_ONCE = 5, 64
 _SKETCH_BYTES, _LEAST_COLUMNS = 1 << 25, 128
 _OPEN_BEAM_QUANTILE = 0.99
+_COPIES_OF_A_FRAME, _COPIES_OF_AN_IMAGE, _COPIES_OF_A_PICTURE = 4, 3, 2
+"""A frame is held packed, unpacked, joined and sorted. An image needs a workspace, and its picture is rounded."""
+_LINK_BURST_S = 0.5
 
 _Work = Callable[[], tuple[NDArray[np.float32], int]]
 """Gives the picture and its number of projections."""
-_Made = tuple[Packed, int, float]
-"""The packed picture, its number of projections, and how long it kept a core busy."""
 _Frames = dict[FrameKind, NDArray[np.generic]]
 
 
+@dataclass
+class _Order:
+    scan: KnownScan
+    row: int
+    size: int
+    job: Job[Pixels] | None
+    saved: dict[FrameKind, list[int]]
+    assumed: list[str] = field(default_factory=list)
+    """What it makes do with."""
+
+    @property
+    def task(self) -> Task:
+        return Task(self.scan.id, self.row, self.row + 1)
+
+    @property
+    def band(self) -> range:
+        return self.scan.band(self.task)
+
+    @property
+    def references(self) -> tuple[int, int]:
+        """The most darks and flats that a sketch takes."""
+        return min(_MOST_REFERENCES, self.scan.settings.darks), min(_MOST_REFERENCES, self.scan.settings.flats)
+
+    @property
+    def summed(self) -> Job[Pixels] | None:
+        return self.job if self.job and self.job.projections else None
+
+    @property
+    def lags(self) -> bool:
+        count, fps = len(self.saved["projections"]), self.scan.settings.fps
+        least = max(1, count - max(_USUAL_LAG_S * fps, _LAGGING_SHARE * count)) if self.scan.stand_ins else 1
+        return not self.job or self.job.projections < least
+
+    def picture_bytes(self, settings: ScanSettings) -> int:
+        side = min(self.size, settings.slice_columns)
+        return _COPIES_OF_AN_IMAGE * settings.slice_bytes + _COPIES_OF_A_PICTURE * 4 * side**2
+
+    def sketch_within(self, memory_bytes: float) -> tuple[int, int] | None:
+        """The most projections for a sketch, and the memory that it then takes. None if there can be no sketch."""
+        if not (stand_ins := self.scan.stand_ins):
+            return None
+        settings, frame_bytes = self.scan.detector, len(self.band) * self.scan.settings.row_bytes
+        darks, flats = self.references
+        center = stand_ins.center if settings.center is None else settings.center
+        few, _ = _for_a_sketch(
+            replace(settings, center=center), (0.0, 90.0), darks, flats, None if flats else 1, self.size
+        )
+        fixed_bytes = sum(Footprint.of(few)) + self.picture_bytes(settings if self.summed else few)
+        fitting = (memory_bytes - fixed_bytes) / (_COPIES_OF_A_FRAME * frame_bytes) - darks - flats
+        wanted = max(2, min(_SKETCH_BYTES // frame_bytes, max(_LEAST_ANGLES, _ANGLES_A_PIXEL * self.size)))
+        if (most := int(min(fitting, wanted, len(self.saved["projections"])))) < 2:
+            return None
+        return most, fixed_bytes + _COPIES_OF_A_FRAME * frame_bytes * (most + darks + flats)
+
+
 class Previewer:
+    """Many previews may wait for stores and for the leader at once, as far as their memory allows."""
+
     def __init__(
-        self, conveyor: Conveyor[Pixels], fetcher: Fetcher, computer: Computer, returner: Returner, leader: LeaderClient
+        self,
+        conveyor: Conveyor[Pixels],
+        fetcher: Fetcher,
+        computer: Computer,
+        returner: Returner,
+        leader: LeaderClient,
+        cores: int,
+        memory_bytes: float,
     ) -> None:
         self._conveyor, self._fetcher, self._computer = conveyor, fetcher, computer
-        self._returner, self._leader = returner, leader
+        self._returner, self._leader, self._cores = returner, leader, cores
         self._complaints = Complaints(log)
-        self._under_way: set[tuple[str, int]] = set()
+        self._under_way: dict[tuple[str, int], tuple[asyncio.Task[None], Job[Pixels] | None]] = {}
+        self._room, self._lanes = Room(memory_bytes), asyncio.Semaphore(cores)
+        self._cores_paid_at_s = self._link_paid_at_s = 0.0
         self._fetching = asyncio.Lock()
         """Projections that are not staged cost the stores a read each, so one sketch at a time may fetch them."""
 
-    async def keep_previewing(self, news: Bell, cores: int) -> None:
-        """Many previews may wait for stores and for the leader at once. Only their work takes turns on the cores."""
-        room, lanes, paid_at_s = asyncio.Semaphore(_MOST_AT_ONCE), asyncio.Semaphore(cores), 0.0
-
-        async def compute(work: Callable[[], _Made]) -> _Made:
-            nonlocal paid_at_s
-            async with lanes:
-                await asyncio.sleep(max(0, paid_at_s - time.monotonic()))
-                made = await asyncio.to_thread(work)
-                paid_at_s = max(paid_at_s, time.monotonic() - _BURST_S) + made[-1] / cores / _SHARE
-                return made
-
-        async def preview(scan: KnownScan, row: int, size: int) -> None:
-            with self._complaints.noting("Cannot make a preview", Exception):
-                await self._preview(scan, row, size, compute)
-            self._under_way.remove((scan.id, row))
-            room.release()
-
+    async def keep_previewing(self, news: Bell) -> None:
         async with asyncio.TaskGroup() as previews:
-            while await room.acquire():
-                previews.create_task(preview(*await news.until(self._next)))
+            while True:
+                self._look_after(previews, news)
+                await news.wait()
 
-    def _next(self) -> tuple[KnownScan, int, int] | None:
-        for scan in self._conveyor.scans.values():
-            for row in scan.to_preview:
-                if (scan.id, row) not in self._under_way:
-                    self._under_way.add((scan.id, row))
-                    return scan, row, scan.to_preview.pop(row)
-        return None
+    def _look_after(self, previews: asyncio.TaskGroup, news: Bell) -> None:
+        """A preview ends with its job, or it would keep sums whose memory the next task was given."""
+        self._under_way = {key: each for key, each in self._under_way.items() if not each[0].done()}
+        for task, job in self._under_way.values():
+            if job and not self._conveyor.holds(job):
+                task.cancel()
+        wanted = ((scan, row) for scan in self._conveyor.scans.values() for row in scan.to_preview)
+        new = ((scan, row) for scan, row in wanted if (scan.id, row) not in self._under_way)
+        for scan, row in list(itertools.islice(new, _MOST_AT_ONCE - len(self._under_way))):
+            jobs = (job for job in self._conveyor.jobs.values() if job.scan is scan and row in job.task.rows)
+            job = max(jobs, key=lambda job: job.position, default=None)
+            task = previews.create_task(self._answer(scan, row, scan.to_preview[row], job))
+            task.add_done_callback(lambda _: news.ring())
+            self._under_way[scan.id, row] = task, job
 
-    async def _preview(self, scan: KnownScan, row: int, size: int, compute: Callable[..., Awaitable[_Made]]) -> None:
-        jobs = (job for job in self._conveyor.jobs.values() if job.scan is scan and row in job.task.rows)
-        job, assumed = max(jobs, key=lambda job: job.position, default=None), list[str]()
-        saved = {kind: _saved(scan, kind) for kind in FRAME_KINDS}
-        count = len(saved["projections"])
-        least = max(1, count - max(_USUAL_LAG_S * scan.settings.fps, _LAGGING_SHARE * count)) if scan.stand_ins else 1
-        if job and job.projections >= least:
-            make: _Work | None = functools.partial(self._computer.preview, job, row)
-        else:
-            make = await self._sketch(scan, job, row, size, saved, assumed)
-        if not make:
-            return
-
-        def pack() -> _Made:
-            began, (image, projections) = time.thread_time(), make()
-            packed = pack_slice(slot("previews", row), *rounded(reduced(image, size), scan.settings.tolerance))
-            return packed, projections, time.thread_time() - began
-
-        packed, projections, _ = await compute(pack)
-        store = await self._returner.store_preview(scan.id, packed)
-        preview = Preview(scan.id, row, projections, packed.digest, store, size, assumed)
-        await self._leader.call("/previews", preview, type(None))
+    async def _answer(self, scan: KnownScan, row: int, size: int, job: Job[Pixels] | None) -> None:
+        with self._complaints.noting("Cannot make a preview", Exception):
+            await self._preview(_Order(scan, row, size, job, {kind: _saved(scan, kind) for kind in FRAME_KINDS}))
         scan.to_preview.pop(row, None)  # Orders that came meanwhile still asked for it.
 
-    async def _sketch(
-        self,
-        scan: KnownScan,
-        job: Job[Pixels] | None,
-        row: int,
-        size: int,
-        saved: dict[FrameKind, list[int]],
-        assumed: list[str],
-    ) -> _Work | None:
-        """Gathers the frames, adds to `assumed` what it makes do with, and returns the work for a thread."""
-        settings, stand_ins, task = scan.detector, scan.stand_ins, Task(scan.id, row, row + 1)
-        band, come = scan.band(task), saved["projections"]
-        if not stand_ins or len(come) < 2:
+    async def _preview(self, order: _Order) -> None:
+        scan, row, size, job = order.scan, order.row, order.size, order.job
+        if order.lags and (sketch := order.sketch_within(self._room.size_bytes)):
+            # It also keeps the staged frames that the job would let go of meanwhile.
+            kept_bytes = len(job.staged) * job.band_bytes if job and job.computable else 0
+            async with self._room.taking(sketch[1] + kept_bytes):
+                made = await self._compute(order, await self._sketch(order, sketch[0]))
+        elif order.summed and (needed_bytes := order.picture_bytes(scan.settings)) <= self._room.size_bytes:
+            async with self._room.taking(needed_bytes):
+                made = await self._compute(order, functools.partial(self._computer.preview, order.summed, row))
+        elif order.summed or (scan.stand_ins and order.saved["projections"][1:]):
+            raise unavailable(f"It needs more than the {self._room.size_bytes / 1e6:.0f} MB that previews may have.")
+        else:
+            return
+        if made:
+            packed, projections = made
+            store = await self._returner.store_preview(scan.id, packed)
+            preview = Preview(scan.id, row, projections, packed.digest, store, size, order.assumed)
+            await self._leader.call("/previews", preview, type(None))
+
+    async def _compute(self, order: _Order, make: _Work | None) -> tuple[Packed, int] | None:
+        def pack(make: _Work) -> tuple[Packed, int, float]:
+            with self._computer.witness.busy_with(None):
+                began, (image, projections) = time.thread_time(), make()
+                picture = rounded(reduced(image, order.size), order.scan.settings.tolerance)
+                return pack_slice(slot("previews", order.row), *picture), projections, time.thread_time() - began
+
+        if not make:
             return None
-        most = min(_SKETCH_BYTES // (len(band) * settings.row_bytes), max(_LEAST_ANGLES, _ANGLES_A_PIXEL * size))
-        staged, fetched = dict(job.staged if job else {}), dict[int, Pixels]()
-        summed = job if job and job.projections else None
-        for count in (max(2, most), _MOST_FETCHED_ANGLES):
+        async with self._lanes:
+            await asyncio.sleep(max(0, self._cores_paid_at_s - time.monotonic()))
+            packed, projections, busy_s = await asyncio.to_thread(pack, make)
+            paid_at_s = max(self._cores_paid_at_s, time.monotonic() - _BURST_S)
+            self._cores_paid_at_s = paid_at_s + busy_s / self._cores / _SHARE
+        return packed, projections
+
+    async def _takes_its_turn(self, order: _Order, frames: int) -> bool:
+        """Waits until earlier sketches have paid for the link. Returns whether a reader still wants this one."""
+        await asyncio.sleep(max(0, self._link_paid_at_s - time.monotonic()))
+        if not (scan := self._conveyor.scans.get(order.scan.id)) or order.row not in scan.to_preview:
+            return False
+        fetching_s = frames * len(order.band) * scan.settings.row_bytes / scan.sketching_bytes_per_s
+        self._link_paid_at_s = max(self._link_paid_at_s, time.monotonic() - _LINK_BURST_S) + fetching_s
+        return True
+
+    async def _sketch(self, order: _Order, most: int) -> _Work | None:
+        """Gathers the frames, and returns the work for a thread."""
+        scan, row, size, job, saved, assumed = order.scan, order.row, order.size, order.job, order.saved, order.assumed
+        settings, band, come, summed = scan.detector, order.band, saved["projections"], order.summed
+        staged, fetched = job.staged if job else {}, dict[int, Pixels]()
+        for count in (most, min(most, _MOST_FETCHED_ANGLES)):
             planned = _spread(come, count)
             wanted = planned[bisect_left(planned, summed.position) if summed else 0 :]
             if len(lacking := [position for position in wanted if position not in staged]) <= _MOST_FETCHED_ANGLES:
                 break
-        if lacking:
-            async with self._fetching:
-                fetched = await self._fetcher.fetch(scan, band, lacking)
         staged = {position: staged[position] for position in wanted if position in staged}
+        async with self._fetching:
+            if not (
+                await self._takes_its_turn(order, len(lacking) + sum(order.references))
+                and (stand_ins := scan.stand_ins)
+            ):
+                return None
+            if lacking:
+                fetched = await self._fetcher.fetch(scan, band, lacking)
         if len(positions := [*staged, *fetched]) < min(2, len(wanted)):
             raise unavailable("Its projections did not come.")
         if len(made_from := sorted(planned[: len(planned) - len(wanted)] + positions)) < len(come):
@@ -162,7 +245,7 @@ class Previewer:
             pixels = np.concatenate([unpack_bands(list(bands.values()), rows, settings) for bands, rows in parts])
             frames["projections"] = pixels[np.argsort(positions)[-len(later) :]]
             angles_deg = tuple(settings.angles_deg[position - first] for position in later + earlier)
-            image = reduced(_sketched(settings, angles_deg, frames, scan.whole_slices(task).start, size), size)
+            image = reduced(_sketched(settings, angles_deg, frames, scan.whole_slices(order.task).start, size), size)
             if so_far is not None:
                 image = image + reduced(so_far, size) * (bisect_left(come, first + added) / len(come))
             return image, len(made_from)
@@ -199,11 +282,28 @@ def _sketched(
         flat_value = max(
             1e-30, float(np.nanquantile(frames["projections"][::8].astype(np.float32), _OPEN_BEAM_QUANTILE))
         )
+    few, joined = _for_a_sketch(settings, angles_deg, len(frames["darks"]), len(frames["flats"]), flat_value, size)
+    if coarse := joined > 1:
+        frames = {kind: binned(some[:, 0].astype(np.float32), joined)[:, None] for kind, some in frames.items()}
+    with engine.Threads(1) as threads:
+        running = engine.RunningSum(few, 1, threads, first)
+        for kind in FRAME_KINDS:
+            running.add(kind, frames[kind])
+        image = running.estimate(0).image
+    for axis, step in ((0, 1), (1, -1)) if coarse else ():  # The axis is on a pixel, and so not amid its fine ones.
+        image += (np.roll(image, step, axis) - image) * ((joined - 1) / 2 / joined)
+    return image / np.float32(joined) if coarse else image
+
+
+def _for_a_sketch(
+    settings: ScanSettings, angles_deg: tuple[float, ...], darks: int, flats: int, flat_value: float | None, size: int
+) -> tuple[ScanSettings, int]:
+    """The settings of its sum, and how many of the detector's columns make one of that sum's."""
     few = replace(
         settings.chosen,
         angles_deg=angles_deg,
-        flats=len(frames["flats"]),
-        darks=len(frames["darks"]),
+        flats=flats,
+        darks=darks,
         flat_value=flat_value,
         slice_width=settings.unbinned_slice_columns,
         remove_rings=False,
@@ -214,19 +314,11 @@ def _sketched(
     # A small picture needs only coarse columns. If it can be, it is still made twice as fine.
     factor = math.ceil(few.slice_columns / size)
     joined = math.gcd(factor if factor % 2 else factor // 2, few.slice_columns, few.columns // 2)
-    if coarse := 1 < joined <= few.columns / _LEAST_COLUMNS and few.bin == 1 and not few.margin_rows:
-        columns, center = few.columns // joined, max(0, (few.known_center + 0.5) / joined - 0.5)
-        width = min(few.slice_columns // joined, 2 * columns)
-        few = replace(few, columns=columns, center=min(center, columns - 1), slice_width=width, dtype="float32")
-        frames = {kind: binned(some[:, 0].astype(np.float32), joined)[:, None] for kind, some in frames.items()}
-    with engine.Threads(1) as threads:
-        running = engine.RunningSum(few, 1, threads, first)
-        for kind in FRAME_KINDS:
-            running.add(kind, frames[kind])
-        image = running.estimate(0).image
-    for axis, step in ((0, 1), (1, -1)) if coarse else ():  # The axis is on a pixel, and so not amid its fine ones.
-        image += (np.roll(image, step, axis) - image) * ((joined - 1) / 2 / joined)
-    return image / np.float32(joined) if coarse else image
+    if not 1 < joined <= few.columns / _LEAST_COLUMNS or few.bin > 1 or few.margin_rows:
+        return few, 1
+    columns, center = few.columns // joined, max(0, (few.known_center + 0.5) / joined - 0.5)
+    width = min(few.slice_columns // joined, 2 * columns)
+    return replace(few, columns=columns, center=min(center, columns - 1), slice_width=width, dtype="float32"), joined
 
 
 def _saved(scan: KnownScan, kind: FrameKind) -> list[int]:

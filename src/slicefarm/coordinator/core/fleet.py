@@ -123,8 +123,9 @@ class Fleet:
                     earlier.gone, earlier.leases = True, {}
         worker = self.workers.setdefault(report.boot, Worker(report, self.now_s))
         worker.gone = report.leaving or worker.report.leaving
-        if worker.gone:  # Its reports may overtake each other, and the last one stands.
-            report, worker.leases, worker.has_news = replace(report, leaving=True), {}, True
+        if worker.gone:  # Its reports may overtake each other, and a witness has only its first figures.
+            latest = max(report, worker.report, key=lambda report: report.cpu_s)
+            report, worker.leases, worker.has_news = replace(latest, leaving=True), {}, True
         self.meters.worker_reported(worker.report, report)
         worker.report, worker.heard_s = report, self.now_s
         return worker

@@ -10,6 +10,11 @@ KEPT_S = 5.0
 _LEAST_SHARE, _BURST_S = 0.1, 0.5
 
 
+def spare_bytes_per_s(link_bytes_per_s: float, used_bytes_per_s: float) -> float:
+    """Previews get what is spare of the link, each way, and at least a tenth."""
+    return max(_LEAST_SHARE * link_bytes_per_s, link_bytes_per_s - used_bytes_per_s)
+
+
 class _Wanted(NamedTuple):
     size: int
     since_s: float
@@ -18,7 +23,7 @@ class _Wanted(NamedTuple):
 
 
 class Allowance:
-    """A token bucket for the previews of all scans. They get what is spare of the link, and at least a tenth."""
+    """A token bucket for the pictures of all scans. Workers pace what they fetch for them."""
 
     def __init__(self) -> None:
         self._owed_bytes, self._burst_bytes = 0.0, 0.0
@@ -29,8 +34,7 @@ class Allowance:
         return allowed
 
     def time_passed(self, elapsed_s: float, link_bytes_per_s: float, used_bytes_per_s: float) -> None:
-        spare_bytes_per_s = max(_LEAST_SHARE * link_bytes_per_s, link_bytes_per_s - used_bytes_per_s)
-        self._owed_bytes = max(0, self._owed_bytes - elapsed_s * spare_bytes_per_s)
+        self._owed_bytes = max(0, self._owed_bytes - elapsed_s * spare_bytes_per_s(link_bytes_per_s, used_bytes_per_s))
         self._burst_bytes = _BURST_S * link_bytes_per_s
 
 

@@ -17,6 +17,7 @@ from slicefarm.engine import check_geometry
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages import WorkerReport
+from slicefarm.model.recipe import detector_of
 from slicefarm.model.scan import USUAL_DEADLINE_S, group_of
 
 MAX_ACTIVE_SCANS = 200
@@ -54,7 +55,7 @@ class Admission:
         refused = {} if dry_run else self.waiting
         refused.pop(scan.name, None)
         try:
-            check_geometry(scan.settings)
+            check_geometry(detector_of(scan.settings, scan.origin))
             if stalled >= MAX_STALLED_SCANS and not scan.origin:
                 detail = (
                     f"Group {scan.group!r} has {stalled} stalled scans. Cancel or delete those that were abandoned."

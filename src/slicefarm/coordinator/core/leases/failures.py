@@ -1,6 +1,7 @@
 """Telling a scan that no worker can reconstruct from a worker that had bad luck.
 
-Only errors count. A worker reports one after it has checked itself, and one that is lost, paused or slow reports none.
+A worker reports an error after it has checked itself, and its witness reports a death that a scan's work caused.
+One that is lost, restarted, paused or slow reports nothing.
 """
 
 from collections import Counter
@@ -39,7 +40,9 @@ class Failures:
             tried = [name for earlier, name in self._seen.items() if row in earlier.task.rows]
             if len(set(tried)) >= _TRIES or (all_tried and len(tried) >= _TRIES_ON_FEW_WORKERS):
                 names = ", ".join(sorted(set(tried)))
-                self.verdict = f"Slice {row} failed {len(tried)} times, on {names}. The last error was: {failure.error}"
+                is_all = len(unpublished) > 1 and unpublished <= set(failure.task.rows)
+                what = "Work on this scan" if is_all else f"Slice {row}"
+                self.verdict = f"{what} failed {len(tried)} times, on {names}. The last error was: {failure.error}"
                 break
         return True
 

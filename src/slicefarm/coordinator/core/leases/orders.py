@@ -1,12 +1,14 @@
 """Putting into words what one worker should be doing."""
 
+import math
 from collections.abc import Mapping
 
 from msgspec.structs import replace
 
 from slicefarm.coordinator.core.fleet import Fleet, Worker
+from slicefarm.coordinator.core.previews import spare_bytes_per_s
 from slicefarm.coordinator.core.scan import Scan
-from slicefarm.model.messages import ScanNews, StandIns, Task, Windows, WorkerOrders
+from slicefarm.model.messages import ScanNews, StandIns, Task, WorkerOrders
 
 
 def orders_for(worker: Worker, open_scans: Mapping[str, Scan], fleet: Fleet, term: str) -> WorkerOrders:
@@ -26,7 +28,7 @@ def orders_for(worker: Worker, open_scans: Mapping[str, Scan], fleet: Fleet, ter
         for scan in open_scans.values()
         if _searches(worker, scan) or scan.previews.wanted((), worker.report.boot)
     }
-    news = [_news(worker, scan, fleet.windows_of(scan, worker)) for scan in scans.values()]
+    news = [_news(worker, scan, fleet) for scan in scans.values()]
     tasks, crowding = list(worker.leases), fleet.crowding if scans else {}
     return WorkerOrders(term, tasks, news, fleet.stores_to_avoid, fleet.hold_of(worker), fleet.link_probe, crowding)
 
@@ -47,7 +49,13 @@ def _stand_ins(scan: Scan) -> StandIns | None:
     return stand_ins
 
 
-def _news(worker: Worker, scan: Scan, windows: Windows) -> ScanNews:
+def _sketching_bytes_per_s(fleet: Fleet) -> float:
+    """An overview's sketches are spread over all workers."""
+    spare = spare_bytes_per_s(fleet.meters.fetching.rate, fleet.meters.link_flows(lately=True)[0])
+    return spare / max(1, len(fleet.link_users()))
+
+
+def _news(worker: Worker, scan: Scan, fleet: Fleet) -> ScanNews:
     feed_id, place = worker.report.cursors.get(scan.id, ("", 0))
     cursor = place if feed_id == scan.feed_id else None
     rows = {row for task, lease in worker.leases.items() if task.scan_id == scan.id for row in lease.rows}
@@ -65,6 +73,7 @@ def _news(worker: Worker, scan: Scan, windows: Windows) -> ScanNews:
         center=scan.settings.center,
         to_search=_searches(worker, scan),
         from_archive=scan.reads_archive,
-        windows=windows,
+        windows=fleet.windows_of(scan, worker),
         stand_ins=_stand_ins(scan) if to_preview else None,
+        sketching_bytes_per_s=_sketching_bytes_per_s(fleet) if to_preview and worker.report.behind_link else math.inf,
     )

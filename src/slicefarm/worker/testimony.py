@@ -1,0 +1,40 @@
+"""The last report of a worker that has died, which its witness sends for it."""
+
+import asyncio
+import contextlib
+
+import msgspec
+from msgspec.structs import replace
+
+from slicefarm.model.config import ClusterConfig, Placement
+from slicefarm.model.errors import Problem
+from slicefarm.model.messages import Failure, Task, WorkerOrders, WorkerReport
+from slicefarm.net.calls import node_session
+from slicefarm.net.leader import LeaderClient
+
+_TIMEOUT_S = 5.0
+"""A takeover is over by then."""
+
+
+class LastWords(msgspec.Struct, frozen=True):
+    config: ClusterConfig
+    zone: Placement
+    report: WorkerReport
+    """From its start."""
+
+
+def testify(last_words: bytes, scan_id: str, slices: int, cause: str) -> None:
+    """It counts against all the scan's rows, so that they need not each kill three workers."""
+    words = msgspec.msgpack.decode(last_words, type=LastWords)
+    failure = Failure(Task(scan_id, 0, slices), cause, words.report.boot)
+    with contextlib.suppress(TimeoutError, Problem):
+        asyncio.run(_send(words, replace(words.report, failures=[failure], leaving=True)))
+
+
+async def _send(words: LastWords, report: WorkerReport) -> None:
+    async with (
+        asyncio.timeout(_TIMEOUT_S),
+        node_session(words.config) as session,
+        contextlib.aclosing(LeaderClient(session, words.config, words.zone)) as leader,
+    ):
+        await leader.call("/workers", report, WorkerOrders)

@@ -2,7 +2,8 @@
 
 import pytest
 
-from slicefarm.model.recipe import CenterSearch
+from slicefarm.model.errors import Problem
+from slicefarm.model.recipe import CenterSearch, Rerun
 from tests.coordinator.stage import ENGINE, Stage, settings
 
 
@@ -32,6 +33,25 @@ def test_slices_are_not_leased_while_a_frame_is_lost():
     scan = scan_that_lost(stage, "slices/9", "flats/0")
     assert not leased(stage)
     assert "without all the frames" in stage.farm.status(scan).warnings[0]
+
+
+def borrow_flats(lost, unreachable):
+    stage = Stage()
+    stage.finish(lender := stage.accept("g/lender", settings()))
+    stage.finish(source := stage.accept("g/source", settings()))
+    stage.farm.losses.found(lender, lost, unreachable)
+    stage.farm.rerun_requested("g/again", source, Rerun(flats_from=lender.name), "ab" * 8, lender=lender)
+    return stage.farm.status(stage.farm.catalog.in_memory("ab" * 8))
+
+
+@pytest.mark.parametrize(("lost", "unreachable"), [([], ["projections/1", "flats/0"]), (["projections/1"], [])])
+def test_flats_are_lent_by_a_scan_that_still_has_them(lost, unreachable):
+    assert borrow_flats(lost, unreachable).flats_from == "g/lender"
+
+
+def test_flats_that_are_lost_are_not_lent():
+    with pytest.raises(Problem, match="flats or darks of 'g/lender' are lost"):
+        borrow_flats(["flats/0"], [])
 
 
 def test_other_bytes_from_a_newer_engine_leave_the_slice_lost_and_blame_no_worker():

@@ -150,8 +150,8 @@ class Farm:
         self, name: str, source: Scan, asked: Rerun, new_id: str, unix_s: float = 0, lender: Scan | None = None
     ) -> None:
         """For a name that is not taken. The shell has looked for the unseen frames of the source and the lender."""
-        if lender and self.losses.lacks_frames(lender.name):
-            raise Problem(409, "frames_missing", f"Some frames of {lender.name!r} are lost or unreachable.")
+        if lender:
+            self.losses.require_references(lender.name)
         settings, origin = plan_rerun(source, asked, self.losses.to_do_without(source.name, asked.incomplete), lender)
         header = Header(
             new_id,

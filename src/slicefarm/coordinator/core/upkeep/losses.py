@@ -98,6 +98,11 @@ class Losses:
             raise unavailable(f"This coordinator has yet to find out which frames {name!r} lacks.")
         return self._lost_slots[name]
 
+    def require_references(self, lender: str) -> None:
+        """A re-run waits for flats and darks that are only out of reach, and needs none of a lender's projections."""
+        if any(slot.startswith(("flats/", "darks/")) for slot in self.to_do_without(lender, incomplete=True)):
+            raise Problem(409, "frames_missing", f"Some flats or darks of {lender!r} are lost.")
+
     def check_readable(self, name: str, slot: str) -> None:
         """It is still a 503, since the data may come back. Stores could only say that they lack it."""
         if slot in self._lost_slots.get(name, ()) and (lost := self.lost.get(name)):

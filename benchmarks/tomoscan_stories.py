@@ -56,17 +56,14 @@ def outcome(draw: random.Random, rhythm: str, ending: str) -> str:
         {"NumAngles": angles, "RotationStep": 0.1, "NumFlatFields": 3, "StartScan": "Acquire"} | steps, run=1
     )
     sequencer, shape, before_s = Sequencer(assembly := Assembly(), "", PAUSE_S), Shape(2, 4, "uint16"), 10.0
-    sequencer.counter.tick(Frame(None, 0, shape), "projections", 0)
+    sequencer.counter.tick(Frame(None, 0, shape), "projections", 0, replace(plan, run=0), "")
     backlog_s = draw.choice([0, 0, 0, draw.uniform(0, 1)])
     for serial, (time_s, kind, _) in enumerate(frames):
         is_done = time_s + backlog_s > done_s
         if not backlog_s:
-            if time_s - before_s > PAUSE_S + 2 * (sequencer.counter.interval_s or 0):
-                sequencer.fell_silent() if is_done else sequencer.paused()
-            sequencer.heard_nothing_for(time_s - before_s, is_done)
-        sequencer.take(
-            Frame(serial, serial + 1, shape), kind, before_s := time_s, replace(plan, running=not is_done), ""
-        )
+            sequencer.heard_nothing_for(time_s - before_s, replace(plan, running=not is_done))
+        said = replace(plan, running=not is_done, is_idle=time_s > done_s + 0.3)
+        sequencer.take(Frame(serial, serial + 1, shape), kind, before_s := time_s, said, "")
     sequencer.stop()
     placed = [slot for scan in assembly.scans for slot in scan.unsaved() if slot[0] == "projections"]
     is_right = all(frames[serial][2] == index for _, index, serial in placed)

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import random
 import threading
 import uuid
 import zipfile
@@ -88,6 +89,30 @@ async def test_a_frame_that_cannot_be_read_for_now_is_sent_later(farm, bridges, 
     monkeypatch.setattr(buffer, "read_file", read_file)
     assert await run(farm, bridges) == 0
     farm.check(scan)
+
+
+@pytest.mark.parametrize("seed", range(3))
+async def test_random_disk_errors_and_refusals_cost_no_spooled_frame(farm, bridges, seed):
+    await keep(farm, bridges, scans := [new_scan() for _ in range(3)])
+    draw = random.Random(seed)
+
+    def failing(real):
+        def call(*arguments):
+            if draw.random() < 0.2:
+                raise OSError(5, "Input/output error")
+            return real(*arguments)
+
+        return call
+
+    for _ in range(2):
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(buffer, "read_file", failing(buffer.read_file))
+            patch.setattr(buffer, "write_file", failing(buffer.write_file))
+            refuse(patch, lambda _: draw.random() < 0.5)
+            assert await run(farm, bridges) in (0, 4)
+    assert await run(farm, bridges) == 0
+    for scan in scans:
+        farm.check(scan)
 
 
 @pytest.mark.parametrize("next_group", [None, "other"])

@@ -2,6 +2,7 @@
 
 import dataclasses
 import itertools
+import signal
 import time
 from types import SimpleNamespace
 
@@ -11,6 +12,8 @@ import tifffile
 
 from benchmarks.live_detectors import LOCATIONS, LOOPBACK_ONLY, nt_array
 from slicefarm.bridges.pva.monitor import open_context
+from slicefarm.bridges.spool import State
+from slicefarm.ledger.files import read_file
 from tests.bridges.rig import CENTER, START_DEG, new_scan
 from tests.system.farm import scan_path
 from tests.waiting import eventually
@@ -90,8 +93,10 @@ def test_tomoscans_variables_are_followed_and_a_stale_frame_and_live_view_are_le
     for kind, part in ("darks", 0), ("flats", 0), ("projections", None), ("flats", 2), ("darks", 2):
         shooter.shoot(kind, first.frames[kind] if part is None else first.frames[kind][part : part + 2])
     bridge.says("All 20 frames are saved")
+    camera.set(StartScan="Done")
     camera.set(NumAngles=20, RotationStep=9.0, NumFlatFields=3, FlatFieldMode="End", DarkFieldMode="Start")
     shooter.shoot("darks", live[:5])
+    camera.set(StartScan="Acquire")
     shooter.time_s += 60
     for kind in ("darks", "projections", "flats"):
         shooter.shoot(kind, second.frames[kind])
@@ -223,6 +228,30 @@ def test_a_mode_is_refused_by_name_and_the_next_scan_is_taken(farm, bridges, sta
     assert np.array_equal(frames_aside(bridges), np.concatenate(list(refused.frames.values())))
     bridge.name(scan)
     farm.check(scan)
+
+
+@pytest.mark.parametrize(
+    ("label", "angles", "words"), [("/entry/data", 12, "'/entry/data'"), ("/exchange/data", 0, "NumAngles")]
+)
+def test_frames_without_a_known_label_or_a_usable_plan_are_set_aside(farm, bridges, start_camera, label, angles, words):
+    camera, _, bridge = follow_tomoscan(farm, bridges, start_camera, NumAngles=angles)
+    for number, frame in enumerate(frames := new_scan().frames["projections"]):
+        camera.post(nt_array(frame, HDF5FrameLocation=label), 100 + number)
+    eventually(lambda: len(list(bridges.spool.glob("aside/**/*.tiff"))) == 12)
+    bridge.stops(3)
+    assert np.array_equal(frames_aside(bridges), frames)
+    assert words in bridge.log and "Of 12 frames: 12 set aside." in bridge.log
+
+
+def test_frames_that_a_kill_took_before_they_had_a_place_are_reported(farm, bridges, start_camera):
+    _, shooter, bridge = follow_tomoscan(farm, bridges, start_camera)
+    shooter.shoot("darks", new_scan().frames["darks"])
+    eventually(lambda: len(read_file(bridges.spool / "state", State).undecided) == 2)
+    bridge.stops(-signal.SIGKILL, signal.SIGKILL)
+    for file in bridges.held_files():  # On a slow machine they have waited long enough to be spooled.
+        file.unlink()
+    (bridge := bridges.start(farm, "deliver")).exits(3)
+    assert "2 frames were in memory only" in bridge.log
 
 
 def test_tomoscans_constants_stand_in_for_darks_and_flats_that_are_not_taken(farm, bridges, start_camera):

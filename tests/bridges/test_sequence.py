@@ -25,6 +25,7 @@ class Beamline:
         self.assembly = Assembly()
         self.sequencer = Sequencer(self.assembly, "camera", pause_s=2)
         self.next_id, self.restart_at, self.after, self.time_s = first_id, restart_at, after, 0.0
+        self.done_s, self.idle = -1.0, []
         self.truth, self.scans, self.warned = {}, itertools.count(), {}
 
     def frames(self, kind, indexes, scan="live", lost=(), reconnected=False, steps_s=(0.1,)):
@@ -32,11 +33,14 @@ class Beamline:
             number, self.next_id, self.time_s = self.next_id, self.after(self.next_id), self.time_s + step_s
             if (kind, index) not in lost:
                 self.truth[serial := len(self.truth)] = scan, kind, index
-                self.sequencer.take(Frame(serial, number, SHAPE), kind, self.time_s, self.plan, "now", reconnected)
+                is_idle = scan == "live" and self.plan.running is False and self.time_s > self.done_s + 0.3
+                plan = dataclasses.replace(self.plan, is_idle=is_idle)
+                self.idle += [serial] * is_idle
+                self.sequencer.take(Frame(serial, number, SHAPE), kind, self.time_s, plan, "now", reconnected)
 
     def pause(self):
         self.time_s += 40
-        self.sequencer.paused()
+        self.sequencer.heard_nothing_for(40, self.plan)
         self.next_id = self.next_id if self.restart_at is None else self.restart_at
 
     def phases(self):
@@ -46,6 +50,7 @@ class Beamline:
 
     def tomoscan_says(self, running):
         self.plan = dataclasses.replace(self.plan, running=running, run=self.plan.run + running)
+        self.done_s = self.time_s
 
     def scan(self, lost=(), abort_at=None):
         scan = next(self.scans)
@@ -63,11 +68,11 @@ class Beamline:
         self.frames("projections", range(projections), 0, steps_s=steps_s)
 
     def is_held_back(self):
-        """Whether the only scan is left incomplete, with word of live view, and its last projection is kept aside."""
+        """Whether no scan is complete, there is word of live view, and the frames in doubt are kept aside."""
         self.sequencer.stop()
-        (scan,) = self.assembly.scans
         is_told = any(remark.is_loss and "live view" in remark.text for remark in self.assembly.remarks)
-        return is_told and bool(self.assembly.aside) and ("projections", self.plan.angles - 1) in scan.lost[NEVER_CAME]
+        last = "projections", self.plan.angles - 1
+        return is_told and bool(self.assembly.aside) and all(last in s.lost[NEVER_CAME] for s in self.assembly.scans)
 
     def stop(self):
         """Checks what must always hold, and returns the frames that each scan lacks, by its number."""
@@ -86,7 +91,12 @@ class Beamline:
                 fates.append(serial)
             lacking[source] = sorted(slot for slots in scan.lost.values() for slot in slots)
         assert sorted(fates) == list(self.truth)
+        assert set(self.assembly.dropped) <= set(self.idle)
         return lacking
+
+    @property
+    def dropped_all_that_is_proved_idle(self):
+        return sorted(self.assembly.dropped) == self.idle != []
 
     @property
     def reports_loss(self):
@@ -101,19 +111,17 @@ def projections(*indexes):
 @pytest.mark.parametrize(("flats", "darks"), list(itertools.product(MODES, MODES)))
 def test_every_mode_gives_whole_scans_with_live_view_between_them(flats, darks, restart_at):
     beamline = Beamline(flats, darks, restart_at=restart_at)
+    has_lead = bool(beamline.plan.before)
     for live_frames in (0, 1, 25):
         beamline.scan()
         beamline.pause()
-        if beamline.plan.before:
+        if has_lead:
             beamline.frames(beamline.phases()[-1][0], range(live_frames))
     beamline.scan()
     assert beamline.stop() == {0: [], 1: [], 2: [], 3: []}
-    # Where ids restart, brief live view reads exactly like a scan that lost both its ends.
-    is_in_doubt = restart_at is not None and bool(beamline.plan.before) and not beamline.plan.after
-    assert [beamline.truth[aside.serial] for aside in beamline.assembly.aside] == [
-        ("live", "projections", 0)
-    ] * is_in_doubt
-    assert beamline.reports_loss == is_in_doubt
+    # Without tomoscan, nothing proves that it is live view.
+    assert [beamline.truth[aside.serial][0] for aside in beamline.assembly.aside] == ["live"] * 26 * has_lead
+    assert beamline.reports_loss == has_lead
     assert {len(scan.unsaved()) for scan in beamline.assembly.scans} == {sum(len(i) for _, i in beamline.phases())}
 
 
@@ -127,11 +135,24 @@ def test_projections_are_placed_as_they_come_while_their_origin_is_certain(resta
 
 
 @pytest.mark.parametrize("restart_at", [None, 0])
-@pytest.mark.parametrize("lost", [(0,), (0, 1, 5), (9,), (0, 9)])
+@pytest.mark.parametrize("lost", [(0,), (0, 1, 5), (9,)])
 def test_lost_projections_are_named_by_their_true_index(lost, restart_at):
     beamline = Beamline(restart_at=restart_at)
     beamline.scan(projections(*lost))
     assert beamline.stop() == {0: projections(*lost)}
+
+
+@pytest.mark.parametrize("restart_at", [None, 0])
+def test_a_scan_that_lost_its_first_and_its_last_projection_is_set_aside(restart_at):
+    beamline = Beamline(restart_at=restart_at)
+    beamline.scan(projections(0, 9))
+    assert beamline.stop() == {} and len(beamline.assembly.aside) == 13 and beamline.reports_loss
+
+
+def test_a_lost_first_projection_does_not_hide_that_ids_restart_after_one_flat():
+    beamline = Beamline(darks="None", restart_at=0, NumFlatFields=1)
+    beamline.scan(projections(0))
+    assert beamline.stop() == {0: projections(0)}
 
 
 def test_a_lost_last_flat_is_not_taken_for_a_lost_first_projection():
@@ -204,7 +225,7 @@ def test_live_view_soon_after_an_abort_gets_no_place_in_the_scan(scan_s, gap_s, 
     beamline.time_s += gap_s
     beamline.frames("projections", range(live_frames), steps_s=[live_s])
     assert beamline.stop() == {0: projections(*range(4, 10))}
-    assert len(beamline.assembly.aside) <= ANGLES, "live view must not fill the disk"
+    assert len(beamline.assembly.aside) == live_frames
 
 
 @pytest.mark.parametrize(
@@ -254,8 +275,7 @@ _SOUND_STEPS_S = {
 def test_sound_scans_end_with_a_brief_silence(steps_s, angles):
     beamline = Beamline(NumAngles=angles)
     beamline.begin(angles, steps_s)
-    beamline.sequencer.paused()
-    beamline.sequencer.heard_nothing_for(1.25 * max(steps_s[:16]) + 0.3)
+    beamline.sequencer.heard_nothing_for(1.25 * max(steps_s[:16]) + 0.3, beamline.plan)
     assert beamline.assembly.scans[0].ended
     assert beamline.stop() == {0: []}
 
@@ -275,7 +295,7 @@ def test_live_view_is_reported_by_its_first_and_last_id():
 
 
 def test_live_view_soon_after_a_whole_scan_is_left_out_and_raises_no_doubt():
-    beamline = Beamline()
+    beamline = with_tomoscan()
     beamline.begin(ANGLES, [0.01])
     beamline.time_s += 0.3
     beamline.frames("projections", range(40), steps_s=[0.01])
@@ -284,7 +304,9 @@ def test_live_view_soon_after_a_whole_scan_is_left_out_and_raises_no_doubt():
 
 def with_tomoscan(*modes, **more):
     beamline = Beamline(*modes, StartScan="Done", **more)
-    beamline.sequencer.counter.tick(Frame(None, 0, SHAPE), "projections", -100)  # The channel's first update.
+    beamline.sequencer.counter.tick(
+        Frame(None, 0, SHAPE), "projections", -100, beamline.plan, ""
+    )  # The channel's first update.
     beamline.tomoscan_says(running=True)
     return beamline
 
@@ -295,20 +317,19 @@ def test_with_tomoscans_word_a_scan_that_pauses_is_whole(pause_s):
     beamline.begin(4, [0.01])
     beamline.time_s += pause_s
     beamline.frames("projections", range(4, 10), 0)
-    beamline.sequencer.paused()
-    beamline.sequencer.heard_nothing_for(60)
+    beamline.sequencer.heard_nothing_for(60, beamline.plan)
     assert beamline.assembly.scans[0].ended
     assert beamline.stop() == {0: []} and not beamline.reports_loss
 
 
 def test_frames_after_a_late_one_are_sent_once_tomoscan_is_seen_to_go_on():
-    beamline = with_tomoscan(NumAngles=400)
+    beamline = with_tomoscan(NumAngles=1400)
     beamline.begin(20, [0.01])
     beamline.time_s += 0.5
     beamline.frames("projections", range(20, 120), 0, steps_s=[0.01])
     assert len(beamline.assembly.open.placed["projections"]) == 20
-    beamline.frames("projections", range(120, 300), 0, steps_s=[0.01])
-    assert len(beamline.assembly.open.placed["projections"]) == 300
+    beamline.frames("projections", range(120, 1100), 0, steps_s=[0.01])
+    assert len(beamline.assembly.open.placed["projections"]) == 1100
 
 
 @pytest.mark.parametrize("taken", [4, 8, 9])
@@ -335,18 +356,27 @@ def test_a_scan_that_ends_without_abort_scan_takes_nothing_from_live_view(scan_s
     beamline.tomoscan_says(running=True)
     beamline.scans = itertools.count(1)
     beamline.scan()
-    assert beamline.stop() == {0: projections(*range(taken, 10)), 1: []}
+    lacking, is_fast = beamline.stop(), scan_s == 0.01
+    assert lacking.pop(1) == [] and beamline.reports_loss
+    # The last frames of a slow scan could be live view too, and are set aside with it.
+    assert lacking == {0: projections(*range(taken, 10))} or not is_fast
+    assert all(("projections", 9) in slots for slots in lacking.values())
 
 
-@pytest.mark.parametrize("shown_by", ["stamps", "silence"])
-def test_live_view_after_done_that_is_just_as_long_as_the_rest_completes_no_scan(shown_by):
+def test_frames_that_are_held_up_until_long_after_done_complete_their_scan():
     beamline = with_tomoscan()
     beamline.begin(7, [0.01])
     beamline.tomoscan_says(running=False)
-    if shown_by == "stamps":
-        beamline.time_s += 0.2
-    else:
-        beamline.sequencer.heard_nothing_for(0.3, is_done=True)
+    beamline.sequencer.heard_nothing_for(30, beamline.plan)
+    beamline.frames("projections", range(7, 10), 0, steps_s=[0.01])
+    assert beamline.stop() == {0: []}
+
+
+def test_live_view_after_done_that_is_just_as_long_as_the_rest_completes_no_scan():
+    beamline = with_tomoscan()
+    beamline.begin(7, [0.01])
+    beamline.tomoscan_says(running=False)
+    beamline.time_s += 0.2
     beamline.frames("projections", range(3), steps_s=[0.01])
     assert beamline.stop() == {0: projections(7, 8, 9)}
 
@@ -360,7 +390,7 @@ def test_a_whole_scan_stays_whole_if_done_overtakes_it_and_live_view_follows_at_
     beamline.time_s += gap_s
     beamline.frames("projections", range(30), steps_s=[step_s])
     assert beamline.assembly.scans[0].ended
-    assert beamline.stop() == {0: []} and not beamline.reports_loss and not beamline.assembly.aside
+    assert beamline.stop() == {0: []} and not beamline.reports_loss and beamline.dropped_all_that_is_proved_idle
 
 
 @pytest.mark.parametrize("restart_at", [None, 0, 1])
@@ -397,7 +427,8 @@ def test_dummy_frames_under_the_last_scans_label_are_left_out(modes):
         for kind, indexes in beamline.phases():
             beamline.time_s += 0.8
             beamline.frames(kind, indexes, scan)
-        beamline.sequencer.heard_nothing_for(1)
+        beamline.time_s += 1
+        beamline.sequencer.heard_nothing_for(1, beamline.plan)
         beamline.tomoscan_says(running=False)
         beamline.frames(kind, range(20))
         beamline.tomoscan_says(running=True)
@@ -411,7 +442,7 @@ def test_live_view_completes_no_scan_that_was_done_before_its_first_projection_c
     beamline.frames("projections", range(4), 0, steps_s=[0.01])
     beamline.time_s += 0.2
     beamline.frames("projections", range(400), steps_s=[0.01])
-    assert projections(*range(4, 10)) == beamline.stop()[0][-6:]
+    assert beamline.stop() == {} and beamline.reports_loss
 
 
 def test_frames_that_done_overtook_may_be_stamped_late_if_they_catch_up():
@@ -461,13 +492,13 @@ def test_a_mode_that_cannot_be_reconstructed_is_refused_by_name_and_its_frames_a
     beamline.scans = itertools.count(1)
     beamline.scan()
     assert beamline.stop() == {1: []}
-    assert [beamline.truth[aside.serial][0] for aside in beamline.assembly.aside] == [0] * 15
-    (refusal,) = [remark.text for remark in beamline.assembly.remarks if remark.is_loss]
-    assert next(iter(mode)) in refusal
+    assert [beamline.truth[aside.serial][0] for aside in beamline.assembly.aside].count(0) == 15
+    refusals = [remark.text for remark in beamline.assembly.remarks if remark.is_loss]
+    assert len(refusals) == 3 and all(next(iter(mode)) in refusal for refusal in refusals), "once for each kind"
 
 
 def test_flats_in_mid_scan_do_not_make_its_rest_a_new_scan():
-    beamline = Beamline(darks="None")
+    beamline = Beamline(darks="None", first_id=100)
     beamline.scan(abort_at=4)
     beamline.frames("flats", range(3), 0)
     beamline.frames("projections", range(4, 10), 0)
@@ -476,15 +507,16 @@ def test_flats_in_mid_scan_do_not_make_its_rest_a_new_scan():
 
 def test_joining_in_mid_scan_gives_no_scan_and_reports_a_loss():
     beamline = Beamline(first_id=50)
-    beamline.sequencer.counter.tick(Frame(None, 49, SHAPE), "projections", 0.0)
+    beamline.sequencer.counter.tick(Frame(None, 49, SHAPE), "projections", 0.0, beamline.plan, "")
     beamline.frames("projections", range(4, 10), next(beamline.scans))
     beamline.scan()
     assert beamline.stop() == {1: []} and beamline.reports_loss
 
 
 def test_without_flats_or_darks_only_tomoscans_word_tells_live_view_from_a_scan():
-    beamline = Beamline("None", "None", StartScan="Done")
+    beamline = with_tomoscan("None", "None")
     beamline.scan()
+    beamline.tomoscan_says(running=False)
     beamline.pause()
     beamline.frames("projections", range(25))
     assert beamline.stop() == {0: []} and not beamline.reports_loss
@@ -540,6 +572,7 @@ def test_an_outage_that_ends_in_the_next_scan_at_the_same_id_joins_no_scans(tomo
     if tomoscan:
         beamline.tomoscan_says(running=True)
     beamline.scan(abort_at=4)
+    beamline.sequencer.heard_nothing_for(3, beamline.plan)
     beamline.time_s += 400
     if tomoscan:
         beamline.tomoscan_says(running=True)
@@ -558,7 +591,8 @@ def test_live_view_that_begins_before_tomoscan_says_done_is_no_scan():
         beamline.frames("projections", range(5))
         beamline.tomoscan_says(running=False)
         beamline.frames("projections", range(20))
-    assert beamline.stop() == {0: [], 1: []} and not beamline.reports_loss and not beamline.assembly.aside
+    assert beamline.stop() == {0: [], 1: []} and not beamline.reports_loss
+    assert beamline.dropped_all_that_is_proved_idle
 
 
 def test_a_scan_without_both_its_ends_is_not_dropped_as_live_view():

@@ -33,7 +33,7 @@ async def test_a_burst_waits_for_a_slower_cluster_when_the_disk_is_full(tmp_path
 
     async def deliver():
         while True:
-            held.release(await serials.get())
+            held.release(await serials.get(), "saved")
             await asyncio.sleep(0.01)
 
     await run_together(burst(), deliver(), held.keep_spilling())

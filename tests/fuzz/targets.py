@@ -6,6 +6,7 @@ A guided fuzzer also learns checksums from the comparisons, so no target assumes
 
 import asyncio
 import contextlib
+import dataclasses
 import functools
 import struct
 import tempfile
@@ -220,8 +221,11 @@ def pva_story(data):
         time_s, run = time_s + (40 if moved & 8 else 0.1), run + (said >> 4 & 1)
         state = [None, "Acquire", "Done", None][said >> 2 & 3]
         plan = plan_from(counts | {"FlatFieldMode": flats, "DarkFieldMode": darks, "StartScan": state}, run)
-        if event := {1: sequencer.paused, 2: sequencer.fell_silent}.get(moved >> 5):
-            event()
+        plan = dataclasses.replace(plan, is_idle=state == "Done" and bool(said & 32))
+        if moved >> 5 == 1:
+            sequencer.heard_nothing_for(40, plan)
+        elif moved >> 5 == 2:
+            sequencer.gave_up_waiting()
         kind = [*FRAME_KINDS, None][said & 3]
         sequencer.take(Frame(serial, number, SHAPE), kind, time_s, plan, "now", reconnected=bool(moved & 16))
     sequencer.stop()

@@ -119,7 +119,7 @@ class Assembly(msgspec.Struct):
     """Frames that a crash took while they waited for their scan."""
 
     # What the shell has yet to act on.
-    dropped: list[int] = []
+    dropped: list[int | None] = []
     remarks: list[Remark] = []
 
     @property
@@ -196,8 +196,8 @@ class Assembly(msgspec.Struct):
     def set_aside(self, folder: str, frames: Sequence[Frame], why: str | None, is_loss: bool = True) -> None:
         """Frames that cannot be given a place with certainty. Without `why`, the caller reports them itself."""
         self.aside += [Aside(folder, f.number, f.serial) for f in frames if f.serial is not None and self._is_held(f)]
-        if unheld := [frame.number for frame in frames if frame.serial is None]:
-            self.remark(f"The detector's frames {ranges(unheld)}, for aside/{folder}, {NOT_HELD}.", is_loss=True)
+        if any(frame.serial is None for frame in frames):
+            self.remark(f"Some frames for aside/{folder} {NOT_HELD}.", is_loss=True)
         if frames and why:
             self.report_aside(folder, [frame.number for frame in frames], why, is_loss)
 
@@ -206,7 +206,8 @@ class Assembly(msgspec.Struct):
         self.remark(f"{text} They go to aside/{folder} in the spool.", is_loss)
 
     def drop(self, frames: Iterable[Frame]) -> None:
-        self.dropped += [frame.serial for frame in frames if frame.serial is not None]
+        """Only for frames that are proved to be live view."""
+        self.dropped += [frame.serial for frame in frames]
 
     def remark(self, text: str, is_loss: bool = False) -> None:
         self.remarks.append(Remark(text, is_loss))

@@ -96,7 +96,7 @@ class Intake:
     def settle(self) -> None:
         """Acts on what the protocol has done to the assembly."""
         while self.assembly.dropped:
-            self._spool.buffer.release(self.assembly.dropped.pop())
+            self._spool.buffer.release(self.assembly.dropped.pop(), "live view")
         while self.assembly.remarks:
             self.report.remark(self.assembly.remarks.pop(0))
         self.changed.ring()
@@ -220,7 +220,7 @@ class _Bridge:
             self._report.remark(Remark(f"{len(undecided)} frames that are in no scan yet {fate}.", is_loss))
         if self._spool.state.undecided and not self._detector:
             log.warning("Only the detector can say what scan they belong to, so start its bridge again.")
-        return self._report.conclude(keeps_more=bool(undecided))
+        return self._report.conclude(self._spool.buffer.came, self._spool.buffer.fates, len(self._spool.buffer.on_disk))
 
 
 async def _check_access(client: AsyncClient, group: str | None, choices: Choices) -> None:

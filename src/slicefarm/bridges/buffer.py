@@ -5,10 +5,11 @@ import logging
 import math
 import shutil
 import time
-from collections import OrderedDict
+from collections import Counter, OrderedDict
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 
@@ -18,6 +19,8 @@ from slicefarm.ledger.files import read_file, sync_directory, write_file
 from slicefarm.net.loops import Bell
 
 log = logging.getLogger(__name__)
+
+Fate = Literal["saved", "set aside", "live view", "dropped with their scan", "lost"]
 
 SPILL_AFTER_S = 5.0
 """A frame that has waited this long goes to disk, so that a crash during an outage loses little."""
@@ -45,6 +48,8 @@ class FrameBuffer:
         folder.mkdir(exist_ok=True)
         self.on_disk = {int(file.name) for file in folder.iterdir() if file.name.isdecimal()}
         self.next_serial = max(next_serial, max(self.on_disk, default=0) + 1)
+        self.came, self.fates = len(self.on_disk), Counter[Fate]()
+        """The account of every frame: each that came, or was found here, is still held or has exactly one fate."""
         self._held_bytes, self._released_s = 0, -math.inf
         self._in_memory: dict[int, Packed] = {}
         self._unwritten: OrderedDict[int, float] = OrderedDict()
@@ -55,10 +60,11 @@ class FrameBuffer:
 
     async def add(self, pixels: Packed, may_wait: Callable[[], bool] = lambda: True) -> int | None:
         """The serial number, or None if there is no room. It may wait while the disk or the cluster makes room."""
-        deadline_s = time.monotonic() + _DISK_TIMEOUT_S
+        deadline_s, self.came = time.monotonic() + _DISK_TIMEOUT_S, self.came + 1
         while self._in_memory and self._held_bytes + _size(pixels) > self._limit_bytes:
             self._disk_fails |= time.monotonic() > deadline_s
             if not may_wait() or (self._disk_fails and time.monotonic() > self._released_s + _DELIVERY_TIMEOUT_S):
+                self.fates["lost"] += 1
                 return None
             self._crowded.ring()
             await self._freed.wait(_LOOK_AT_BACKLOG_S)
@@ -79,13 +85,16 @@ class FrameBuffer:
         """It takes up memory that is running out, and the disk does not take it."""
         return serial in self._in_memory and self._disk_fails and self._held_bytes > self._limit_bytes / 2
 
-    def release(self, serial: int) -> None:
-        if serial in self._in_memory:
-            self._released_s = time.monotonic()
-        self._forget(serial)
-        if serial in self.on_disk:
-            self.on_disk.remove(serial)
-            asyncio.get_running_loop().run_in_executor(None, self._file(serial).unlink, True)
+    def release(self, serial: int | None, fate: Fate) -> None:
+        """A frame that found no room, and so has no serial number, counts as lost until it proves to be live view."""
+        if serial is None:
+            self.fates.update({"lost": -1, fate: 1})
+        elif serial in self._in_memory or serial in self.on_disk:
+            self.fates[fate] += 1
+            if serial in self._in_memory:
+                self._released_s = time.monotonic()
+            self._forget(serial)
+            self._erase(serial)
 
     async def keep_spilling(self) -> None:
         await asyncio.gather(*(self._spill_when_due() for _ in range(_WRITERS)))
@@ -123,7 +132,12 @@ class FrameBuffer:
             if serial in self._in_memory:
                 self._forget(serial)
             else:
-                self.release(serial)
+                self._erase(serial)
+
+    def _erase(self, serial: int) -> None:
+        if serial in self.on_disk:
+            self.on_disk.remove(serial)
+            asyncio.get_running_loop().run_in_executor(None, self._file(serial).unlink, True)
 
     def _read(self, serial: int) -> Packed | None:
         file = self._file(serial)

@@ -3,9 +3,10 @@
 import logging
 import shlex
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from slicefarm.bridges.assembly import LiveScan, Remark, ranges
+from slicefarm.bridges.buffer import Fate
 from slicefarm.model.scan import FRAME_KINDS, FrameKind
 
 log = logging.getLogger(__name__)
@@ -19,11 +20,14 @@ class Report:
         self.scans = 0
         """Those that are over, whatever became of them."""
         self._losses, self._kept = 0, False
+        self._last_remark: Remark | None = None
         self._refusals: Counter[str] = Counter()
 
     def remark(self, remark: Remark) -> None:
         self._losses += remark.is_loss
-        log.log(logging.WARNING if remark.is_loss else logging.INFO, "%s", remark.text)
+        if remark != self._last_remark:
+            log.log(logging.WARNING if remark.is_loss else logging.INFO, "%s", remark.text)
+        self._last_remark = remark
 
     def refused(self, why: str) -> None:
         """A message or frame that is of no use. They come at the detector's rate, so each cause is told once."""
@@ -61,14 +65,19 @@ class Report:
         if absent := scan.absent():
             log.warning("%s: These had not come when the bridge stopped: %s.", scan.name, _listed(absent))
 
-    def conclude(self, keeps_more: bool) -> int:
-        """Returns the exit status."""
+    def conclude(self, came: int, fates: Mapping[Fate, int], kept: int) -> int:
+        """Returns the exit status. Any frame that has no other fate, and is not `kept` in the spool, is lost."""
+        counts: dict[str, int] = {fate: count for fate, count in fates.items() if fate != "lost"}
+        counts |= {"kept in the spool": kept, "lost": came - kept - sum(counts.values())}
         for why, count in self._refusals.items():
             log.warning("Refused %d in all: %s", count, why)
-        if self._kept or keeps_more:
+        if self._kept or kept:
             log.warning("To deliver what is kept, start the bridge again, or run: slicefarm bridge deliver")
-        log.info("Stopped after %d scans, %s.", self.scans, "with losses, as above" if self._losses else "with no loss")
-        return LOST_STATUS if self._losses else KEPT_STATUS if self._kept or keeps_more else 0
+        if came:
+            log.info("Of %d frames: %s.", came, ", ".join(f"{count} {fate}" for fate, count in counts.items() if count))
+        has_lost = bool(self._losses or counts["lost"])
+        log.info("Stopped after %d scans, %s.", self.scans, "with losses, as above" if has_lost else "with no loss")
+        return LOST_STATUS if has_lost else KEPT_STATUS if self._kept or kept else 0
 
 
 def _listed(slots: Iterable[tuple[FrameKind, int]]) -> str:

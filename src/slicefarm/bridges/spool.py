@@ -103,7 +103,7 @@ class Spool:
             if not self.buffer.is_in_the_way(aside.serial):
                 raise OSError(str(error)) from error
             failure = f"{error}, and memory is needed for scans"
-        self.buffer.release(aside.serial)
+        self.buffer.release(aside.serial, "lost" if failure else "set aside")
         return failure
 
     def _write_tiff(self, aside: Aside, pixels: Packed) -> None:

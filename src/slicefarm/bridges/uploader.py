@@ -266,8 +266,8 @@ class Uploader:
             self._spool.state.assembly.aside.append(Aside(f"{scan.name}/differing-{kind}", index, serial))
             self._changed.ring()
             return
+        buffer.release(serial, "lost" if scan.placed[kind][index] is None else "saved")
         scan.placed[kind][index] = None
-        buffer.release(serial)
 
     async def _put(self, name: str, kind: FrameKind, index: int, packed: Packed) -> None:
         """Stores unpack Dectris's usual codec. If they refuse a frame, unpacking it here shows any damage."""
@@ -308,7 +308,7 @@ class Uploader:
         """Says whether those were the last."""
         for kind, index, serial in scan.unsaved():
             scan.placed[kind][index] = None
-            self._spool.buffer.release(serial)
+            self._spool.buffer.release(serial, "dropped with their scan")
         return scan.ended
 
     async def _retrying(self, request: Callable[[], Awaitable[T]], wait_for_room: bool = True) -> T:

@@ -153,7 +153,7 @@ def pva(
         plan_from({"NumAngles": 1, "RotationStep": 1} | given)
     except UnusableError as error:
         raise invalid(str(error)) from error
-    return functools.partial(Monitor, channel, attribute, tomoscan, given, pause_s)
+    return functools.partial(Monitor, channel, attribute, tomoscan, given, not no_live_view, pause_s)
 
 
 def _kinds(order: str) -> tuple[FrameKind, ...]:

@@ -104,7 +104,7 @@ class Sorter:
         if series.parts is not None:
             self._route(series, series.start, image.marker, frame)
         elif image.image_id in series.unsorted:
-            self._assembly.drop([frame])
+            self._stray(series, frame)
         else:
             series.unsorted[image.image_id] = image.marker or series.start.marker or "projections", frame
         return None
@@ -209,10 +209,8 @@ class Sorter:
         waiting = next((other for other in self.memory.waiting[::-1] if other.is_same(part)), None)
         if part.kind and part.first_slot is not None:
             self._assembly.place(part.kind, part.first_slot + index, frame)
-        elif waiting is None:
+        elif waiting is None or index in waiting.frames:
             self._stray(series, frame)
-        elif index in waiting.frames:
-            self._assembly.drop([frame])
         else:
             waiting.frames[index] = frame
         return None

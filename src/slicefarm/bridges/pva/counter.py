@@ -1,82 +1,86 @@
-"""Turning `uniqueId`, which wraps and restarts, and time stamps into a count that only rises. Pure."""
+"""Turning `uniqueId`, which wraps and restarts, and time stamps into counts that only rise. Pure."""
 
-from dataclasses import dataclass, replace
+import math
+from dataclasses import dataclass
 
 from slicefarm.bridges.assembly import Frame
+from slicefarm.bridges.pva.plan import Plan
 from slicefarm.model.scan import FrameKind
 
-_LONGEST_FRAME_S = 30.0
+LONGEST_FRAME_S = 30.0
 """Assumed until two frames of one acquisition have shown the rate."""
 JITTER = 1.25
-_RESTART_S = 0.4
+START_S = 0.4
 """tomoscan waits for half a second after it starts the camera."""
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, kw_only=True)
 class Tick:
-    """A frame, with its place in the stream."""
+    """A frame, with its place in the stream and what tomoscan said when it was taken."""
 
     frame: Frame
     kind: FrameKind | None
-    time_s: float
-    position: int
+    plan: Plan
+    when: str
+    stamp_s: float
+    time_s: float = 0.0
+    """By the stamps, but it never goes back."""
+    position: int = 0
     """Rises with the id. Where the id restarted, frames may have been lost that this does not count."""
-    gap: int
+    gap: int = 0
     """Ids that were skipped just before it."""
-    relabelled: bool
+    step_s: float = math.inf
+    """Since the frame before it, for each id."""
+    pace_s: float | None = None
+    """That frame's own step, unless it was the first of its kind."""
+    relabelled: bool = False
     """Its kind or shape differs from that of the frame before it."""
-    restarted: bool
-    paused: bool
+    restarted: bool = False
+    paused: bool = False
+    reconnected: bool = False
+    replanned: bool = False
+    """The angles were edited since the frame before it."""
+    opens_run: bool = False
+    """The frame before it was taken before tomoscan started this scan."""
 
     @property
-    def breaks(self) -> bool:
-        """It may be the first frame of another acquisition."""
-        return self.relabelled or self.restarted or self.paused
+    def may_start(self) -> bool:
+        """The camera may have been stopped and started just before it."""
+        return self.restarted or (self.step_s - JITTER * (self.pace_s or 0)) * (self.gap + 1) > START_S
 
 
 class Counter:
     def __init__(self, pause_s: float) -> None:
         self._pause_s = pause_s
         self.last: Tick | None = None
-        self.interval_s: float | None = None
-        """The mean time between frames, in the latest acquisition that had two."""
-        self.restarts_with_kind = False
-        """The camera's own ids, which tomoscan selects, can start afresh with every acquisition."""
-        self._first: Tick | None = None
 
-    def repeats(self, number: int, time_s: float | None) -> bool:
-        """A server sends its latest frame again after a reconnection."""
-        return self.last is not None and number == self.last.frame.number and time_s in (None, self.last.time_s)
-
-    def is_late(self, time_s: float) -> bool:
-        """Whether a frame of this time may begin another acquisition."""
-        return self.last is None or abs(time_s - self.last.time_s) > JITTER * (self.interval_s or 0) + _RESTART_S
-
-    def skip(self, frames: list[Frame]) -> None:
-        """These came after the last one, and take up no positions."""
-        if last := self.last:
-            lost = max(_step(last.frame.number, frames[0].number) - 1, 0)
-            self.last = replace(last, frame=Frame(None, frames[-1].number - lost, last.frame.shape))
-
-    def tick(self, frame: Frame, kind: FrameKind | None, time_s: float, within_scan: bool = False) -> Tick:
-        """`within_scan` says that no scan begins with this kind, so a restart here is not one between scans."""
-        if (last := self.last) is None or self._first is None:
-            self.last = self._first = Tick(frame, kind, time_s, 0, 0, relabelled=False, restarted=True, paused=False)
+    def tick(
+        self, frame: Frame, kind: FrameKind | None, stamp_s: float, plan: Plan, when: str, reconnected: bool = False
+    ) -> Tick:
+        if (last := self.last) is None:
+            self.last = Tick(frame=frame, kind=kind, plan=plan, when=when, stamp_s=stamp_s, restarted=True)
             return self.last
-        step = _step(last.frame.number, frame.number)
-        relabelled = kind != last.kind or frame.shape != last.frame.shape
-        if relabelled and within_scan and step <= 0 and frame.number <= 1:
-            self.restarts_with_kind = True
-        restarted = step <= 0 or (relabelled and self.restarts_with_kind)
-        step = 1 if restarted else step
-        usual_s = _LONGEST_FRAME_S if self.interval_s is None else self.interval_s * JITTER
-        paused = abs(time_s - last.time_s) > step * usual_s + self._pause_s
-        self.last = tick = Tick(frame, kind, time_s, last.position + step, step - 1, relabelled, restarted, paused)
-        if tick.breaks:
-            self._first = tick
-        else:
-            self.interval_s = abs(time_s - self._first.time_s) / (tick.position - self._first.position)
-        return tick
+        ids, elapsed_s = _step(last.frame.number, frame.number), abs(stamp_s - last.stamp_s)
+        step, pace_s = max(ids, 1), None if last.relabelled or last.restarted else last.step_s
+        self.last = Tick(
+            frame=frame,
+            kind=kind,
+            plan=plan,
+            when=when,
+            stamp_s=stamp_s,
+            time_s=last.time_s + elapsed_s,
+            position=last.position + step,
+            gap=step - 1,
+            step_s=elapsed_s / step,
+            pace_s=pace_s,
+            relabelled=kind != last.kind or frame.shape != last.frame.shape,
+            restarted=ids <= 0,
+            paused=elapsed_s > step * (LONGEST_FRAME_S if pace_s is None else JITTER * pace_s) + self._pause_s,
+            reconnected=reconnected,
+            replanned=plan.rotation != last.plan.rotation,
+            opens_run=plan.run != last.plan.run,
+        )
+        return self.last
 
 
 def _step(before: int, after: int) -> int:

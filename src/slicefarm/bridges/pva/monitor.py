@@ -4,27 +4,89 @@ import asyncio
 import contextlib
 import functools
 import logging
+import math
 import time
 from collections import deque
-from typing import Any
+from collections.abc import Callable
+from dataclasses import replace
+from typing import Any, NamedTuple
 
 from p4p import Value
-from p4p.client.raw import Context, Disconnected
+from p4p.client.raw import Cancelled, Context, Disconnected
 
 from slicefarm.bridges.assembly import Frame
 from slicefarm.bridges.bridge import Intake
 from slicefarm.bridges.pixels import UnusableError
 from slicefarm.bridges.pva import updates
-from slicefarm.bridges.pva.plan import OPTIONAL_VARIABLES, SIGNALS, VARIABLES, Plan, plan_from
+from slicefarm.bridges.pva.plan import OPTIONAL_VARIABLES, VARIABLES
 from slicefarm.bridges.pva.sequence import Sequencer
+from slicefarm.bridges.pva.timeline import Span, Timeline
+from slicefarm.model.scan import FrameKind
 from slicefarm.net.loops import wait_until_set
 
 log = logging.getLogger(__name__)
 
 _QUEUED_UPDATES = 1024
 """Beyond its queue, pvAccess overwrites one update with the next. The default is 4."""
-_LOOK_UP_S = 0.1
-_ANSWER_S = 5.0
+_QUEUED_CHANGES = 64
+_LOOK_UP_S = _ASK_EVERY_S = 0.05
+_POSTING_S = 0.02
+"""An IOC may answer a question before it has posted a change that is this recent."""
+_ANSWER_S, _LAST_ANSWER_S = 5.0, 1.0
+
+
+class _Arrival(NamedTuple):
+    frame: Frame
+    kind: FrameKind | None
+    fault: str | None
+    stamp_s: float
+    came_s: float
+    age_s: float
+    when: str
+    reconnected: bool
+
+
+class _Tomoscan:
+    """Its variables. Silence could be a stalled link, so it is asked all the time: changes come ahead of an answer."""
+
+    def __init__(self, channels: dict[str, str], timeline: Timeline) -> None:
+        self._channels, self._timeline = channels, timeline
+        self._subscriptions: dict[str, Any] = {}
+        self._question: Any = None
+        self._asked_s = self._answered_s = self.heard_until_s = time.monotonic()
+
+    def subscribe(self, context: Any, stack: contextlib.ExitStack, wake: Callable[[], object]) -> None:
+        self._context, self._wake, request = context, wake, f"record[queueSize={_QUEUED_CHANGES}]field()"
+        for name, channel in self._channels.items():
+            self._subscriptions[name] = stack.enter_context(context.monitor(channel, wake, request))
+        stack.callback(lambda: self._question and self._question.close())
+
+    def read(self) -> None:
+        now_s, was_in_touch = time.monotonic(), self._timeline.is_in_touch
+        answered_s = self._answered_s if was_in_touch else now_s
+        for name, subscription in self._subscriptions.items():
+            while (update := subscription.pop()) is not None:
+                span = Span(self.heard_until_s, time.monotonic())
+                if not isinstance(update, Exception):
+                    self._hear(name, _plain(update.get("value")), span, updates.stamp_s(update))
+                elif name == "StartScan" and self._timeline.is_in_touch:
+                    log.warning("Lost %s, and trying again. %s", self._channels[name], update)
+                    self._timeline.lose_touch(span)
+        self.heard_until_s = max(self.heard_until_s, answered_s - _POSTING_S)
+        is_due = not was_in_touch or (answered_s >= self._asked_s and now_s > self._asked_s + _ASK_EVERY_S)
+        if is_due and self._timeline.is_in_touch:
+            self._asked_s, answer = now_s, functools.partial(self._answer, now_s)
+            self._question = self._context.get(self._channels["StartScan"], answer, "field(value)")
+
+    def _hear(self, name: str, value: object, span: Span, stamp_s: float | None) -> None:
+        if self._timeline.hear(name, value, span, stamp_s) and (name, value) == ("AbortScan", "Yes"):
+            log.info("tomoscan was told to abort.")
+
+    def _answer(self, asked_s: float, reply: object) -> None:
+        """On the library's thread."""
+        if not isinstance(reply, Cancelled):
+            self._answered_s = max(self._answered_s, asked_s)
+            self._wake()
 
 
 class Monitor:
@@ -34,78 +96,111 @@ class Monitor:
         attribute: str | None,
         tomoscan: str | None,
         given: dict[str, object],
+        has_live_view: bool,
         pause_s: float,
         intake: Intake,
     ) -> None:
         """`given` has the variables that the user fixed, by tomoscan's names."""
-        self._channel, self._attribute, self._pause_s, self._intake = channel, attribute, pause_s, intake
-        self._watched = {name: tomoscan + name for name in VARIABLES if name not in given} if tomoscan else {}
-        self._variables, self._plan = dict(given), None if tomoscan else plan_from(given)
+        self._channel, self._attribute, self._intake = channel, attribute, intake
+        watched = {name: tomoscan + name for name in VARIABLES if name not in given} if tomoscan else {}
+        optional = set(OPTIONAL_VARIABLES) - ({"StartScan"} if has_live_view else set())
+        self._timeline = Timeline(given, {name: pv for name, pv in watched.items() if name not in optional})
+        self._tomoscan = _Tomoscan(watched, self._timeline)
         self._sequencer = Sequencer(intake.assembly, repr(channel), pause_s)
-        self._is_first, self._has_reconnected = True, False
-        self._run = 0
         self._backlog: deque[Any] = deque()
+        """Updates that came while a frame waited for room."""
+        self._arrivals: deque[_Arrival] = deque()
+        """Frames that wait until everything that tomoscan said before them is heard."""
+        self._is_first, self._has_reconnected = True, False
+        self._latest: tuple[int, float | None] | None = None
         self._arrived = asyncio.Event()
         intake.recall(type(None))
 
     def memory(self) -> tuple[bytes, list[Frame]]:
-        """Nothing: frames that are published while the bridge is away are gone, and the ids with them."""
-        return b"", []
+        """No restart can carry on, since the ids go on meanwhile. But it must be able to tell what a kill took."""
+        is_idle = self._timeline.now(time.monotonic()).is_idle
+        return b"", [*self._sequencer.held(), *(arrival.frame for arrival in self._arrivals if not is_idle)]
 
     async def listen(self) -> None:
         wake = functools.partial(asyncio.get_running_loop().call_soon_threadsafe, self._arrived.set)
         with open_context() as context, contextlib.ExitStack() as stack:
-            variables = {name: stack.enter_context(context.monitor(pv, wake)) for name, pv in self._watched.items()}
-            log.info("Waiting for %s.", ", ".join([*self._unheard(), self._channel]))
-            await self._hear_variables(variables)
+            self._tomoscan.subscribe(context, stack, wake)
+            log.info("Waiting for %s.", ", ".join([*self._timeline.unheard, self._channel]))
+            await self._hear_until(lambda: not self._timeline.unheard or self._intake.stopping.is_set(), _ANSWER_S)
             request = f"record[queueSize={_QUEUED_UPDATES}]field()"
             while not self._intake.stopping.is_set():
                 with context.monitor(self._channel, wake, request) as images:
-                    await self._read(images, variables)
+                    await self._read(images)
+                while self._backlog:
+                    await self._take(self._backlog.popleft(), lambda: 0)
                 await self._wait()
+            await self._hear_until(lambda: not self._arrivals, _LAST_ANSWER_S)
+        self._timeline.lose_touch(Span(self._tomoscan.heard_until_s, time.monotonic()))
+        self._sort(math.inf)
         self._sequencer.stop()
 
-    async def _hear_variables(self, variables: dict[str, Any]) -> None:
-        deadline_s = time.monotonic() + _ANSWER_S
-        while self._unheard() and time.monotonic() < deadline_s and not self._intake.stopping.is_set():
+    async def _hear_until(self, is_done: Callable[[], bool], limit_s: float) -> None:
+        deadline_s = time.monotonic() + limit_s
+        while not is_done() and time.monotonic() < deadline_s:
             await self._wait()
-            self._read_variables(variables)
+            self._hear()
 
-    async def _read(self, images: Any, variables: dict[str, Any]) -> None:
-        heard_s, last_call_s = time.monotonic(), None
-        while last_call_s is None or time.monotonic() < last_call_s:
-            if last_call_s is None and self._intake.stopping.is_set():
-                last_call_s = time.monotonic() + 1
+    async def _read(self, images: Any) -> None:
+        def queued() -> int:
+            self._backlog.extend(iter(images.pop, None))
+            self._hear()
+            return len(self._backlog)
+
+        silent_s, intake = 0.0, self._intake
+        while not (intake.is_past_last_call and intake.out_of_time.is_set()):
+            self._hear()
             if (update := self._backlog.popleft() if self._backlog else images.pop()) is not None:
-                self._read_variables(variables)
-                await self._take(update, images)
+                await self._take(update, queued)
                 if isinstance(update, Exception) and not isinstance(update, Disconnected):
                     await asyncio.sleep(1)
                     return  # The server ended or refused this subscription, which is not renewed by itself.
-                heard_s = time.monotonic()
+                silent_s = 0
                 await asyncio.sleep(0)
-            elif last_call_s:
-                return
-            else:
-                self._read_variables(variables)
-                self._note_silence(time.monotonic() - heard_s)
-                await self._wait()
+                continue
+            if intake.is_past_last_call:
+                break
+            self._note_silence(silent_s)
+            since_s = time.monotonic()
+            await self._wait()
+            silent_s += min(time.monotonic() - since_s, 2 * _LOOK_UP_S)  # While we are held up, we hear nothing.
+            if intake.stopping.is_set() and silent_s > 2 * _LOOK_UP_S:
+                break
+        queued()
 
     async def _wait(self) -> None:
         await wait_until_set(self._arrived, _LOOK_UP_S)
         self._arrived.clear()
 
+    def _hear(self) -> None:
+        self._tomoscan.read()
+        self._sort(self._tomoscan.heard_until_s)
+
+    def _sort(self, until_s: float) -> None:
+        while self._arrivals and self._arrivals[0].came_s <= until_s:
+            frame, kind, fault, stamp_s, came_s, age_s, when, reconnected = self._arrivals.popleft()
+            plan = self._timeline.plan_at(stamp_s, came_s, age_s)
+            self._sequencer.take(
+                frame, kind, stamp_s, replace(plan, refusal=fault) if fault else plan, when, reconnected
+            )
+            self._intake.settle()
+
     def _note_silence(self, silent_s: float) -> None:
-        state = self._variables.get("StartScan")
-        if silent_s >= min(self._pause_s + 2 * (self._sequencer.counter.interval_s or 0), self._intake.silence_s):
-            if state == "Done" or (state is None and silent_s > self._intake.silence_s):
-                self._sequencer.fell_silent()
-            else:
-                self._sequencer.paused()
-        self._sequencer.heard_nothing_for(silent_s, state == "Done")
+        """It counts only as far as tomoscan has been heard. Without a connection, it shows nothing of the camera."""
+        if self._arrivals:
+            return
+        now, is_connected = self._timeline.now(self._tomoscan.heard_until_s), not self._has_reconnected
+        if is_connected:
+            self._sequencer.heard_nothing_for(max(silent_s - (time.monotonic() - self._tomoscan.heard_until_s), 0), now)
+        if silent_s > self._intake.silence_s and not now.running:
+            self._sequencer.gave_up_waiting(is_silent=is_connected)
         self._intake.settle()
 
-    async def _take(self, value: Any, images: Any) -> None:
+    async def _take(self, value: Any, queued: Callable[[], int]) -> None:
         if isinstance(value, Exception):
             log.warning("Lost %s, and trying again. %s", self._channel, value)
             self._has_reconnected = not self._is_first
@@ -115,54 +210,27 @@ class Monitor:
             log.info("Connected to %s.", self._channel)
         has_reconnected, self._has_reconnected = self._has_reconnected, False
         try:
-            if (update := updates.read(value, self._attribute)) is None:
-                return
-            counter, time_s = self._sequencer.counter, update.time_s or time.time()
-            if is_first:  # It may be from any time before. It only shows where the ids stand.
-                counter.tick(Frame(None, update.unique_id, update.pixels.shape), update.kind, time_s)
-            elif not counter.repeats(update.unique_id, update.time_s):
-                plan = self._current_plan()
-                size = len(update.pixels.data)
-                frame = await self._intake.hold(update.pixels, update.unique_id, lambda: size * self._queued(images))
-                self._sequencer.take(frame, update.kind, time_s, plan, self._intake.now(), has_reconnected)
-                self._intake.settle()
+            update = updates.read(value, self._attribute)
         except UnusableError as error:
             if is_first:
                 log.warning("The channel's last frame would be refused: %s", error)
             else:
                 self._intake.report.refused(str(error))
-
-    def _queued(self, images: Any) -> int:
-        self._backlog.extend(iter(images.pop, None))
-        return len(self._backlog)
-
-    def _current_plan(self) -> Plan:
-        if self._plan is None:
-            if unheard := self._unheard():
-                raise UnusableError(f"There is no word from {', '.join(unheard)}, so the frames cannot be placed.")
-            self._plan = plan_from(self._variables, self._run)
-        return self._plan
-
-    def _unheard(self) -> list[str]:
-        return [pv for name, pv in self._watched.items() if name not in (*self._variables, *OPTIONAL_VARIABLES)]
-
-    def _read_variables(self, variables: dict[str, Any]) -> None:
-        for name, subscription in variables.items():
-            while (update := subscription.pop()) is not None:
-                self._plan = None
-                if not isinstance(update, Exception):
-                    self._hear(name, _plain(update.get("value")))
-                elif name in SIGNALS:  # The others keep their last value, which the scan under way has too.
-                    self._variables.pop(name, None)
-
-    def _hear(self, name: str, value: object) -> None:
-        if name == "StartScan" and value not in ("Done", self._variables.get(name)):
-            self._run += 1
-        elif name == "AbortScan" and value == "Yes" and name in self._variables:  # The first value may be old.
-            log.info("tomoscan was told to abort.")
-            self._sequencer.fell_silent()  # Live view may follow at once, with the same label and the next id.
-            self._intake.settle()
-        self._variables[name] = value
+            return
+        # A server sends its latest frame again after a reconnection.
+        if update is None or (has_reconnected and self._latest == (update.unique_id, update.time_s)):
+            return
+        self._latest, size = (update.unique_id, update.time_s), len(update.pixels.data)
+        stamp_s, now_s, when = update.time_s or time.time(), time.monotonic(), self._intake.now()
+        times_s = stamp_s, now_s, time.time() - stamp_s
+        if is_first:  # It may be from any time before. It only shows where the ids stand.
+            if update.fault:
+                log.warning("The channel's last frame would be refused, since %s", update.fault)
+            frame = Frame(None, update.unique_id, update.pixels.shape)
+            self._sequencer.counter.tick(frame, update.kind, stamp_s, self._timeline.now(now_s), when)
+        else:
+            frame = await self._intake.hold(update.pixels, update.unique_id, lambda: size * queued())
+            self._arrivals.append(_Arrival(frame, update.kind, update.fault, *times_s, when, has_reconnected))
 
 
 def open_context() -> Any:

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Annotated, Literal
 
 import msgspec
@@ -52,14 +52,19 @@ OPTIONAL_VARIABLES = (*SIGNALS, "DarkFieldValue", "FlatFieldValue", "ScanType", 
 
 @dataclass(frozen=True, kw_only=True)
 class Plan:
-    start_deg: float
-    step_deg: float
-    angles: int
-    before: dict[FrameKind, int]
-    after: dict[FrameKind, int]
+    start_deg: float = 0.0
+    step_deg: float = 0.0
+    angles: int = 0
+    before: dict[FrameKind, int] = field(default_factory=dict)
+    after: dict[FrameKind, int] = field(default_factory=dict)
     """Counts of flats and darks, in the order taken."""
     running: bool | None = None
-    """Whether tomoscan says that it is scanning, if that is known."""
+    """Whether tomoscan's scan had certainly not ended when the frame was taken. None without tomoscan."""
+    is_idle: bool = False
+    """It was certainly running none."""
+    is_early: bool = False
+    """It may not have had the time to stop live view."""
+    is_aborted: bool = False
     run: int = 0
     """How many scans tomoscan has been seen to start."""
     dark_value: float | None = None
@@ -68,25 +73,11 @@ class Plan:
     may_step: bool = False
     """Only beamlines that take step scans have `InterlacedScan`, and 13-BM has not."""
     refusal: str | None = None
-    """Why no scan in this mode can be reconstructed."""
+    """Why no scan can begin with this plan."""
 
     @property
-    def frames(self) -> int:
-        return sum(self.before.values()) + self.angles + sum(self.after.values())
-
-    @property
-    def first_kind(self) -> FrameKind:
-        return next(iter(self.before), "projections")
-
-    def following(self, kind: FrameKind) -> FrameKind:
-        """What comes after these leading frames."""
-        order = list[FrameKind]([*self.before, "projections"])
-        return order[order.index(kind) + 1]
-
-    def offset(self, kind: FrameKind) -> int:
-        """How many of the scan's frames precede its first of this kind."""
-        counts = list(self.before.values())
-        return sum(counts[: list(self.before).index(kind)] if kind in self.before else counts)
+    def rotation(self) -> tuple[float, float, int]:
+        return self.start_deg, self.step_deg, self.angles
 
 
 def plan_from(variables: Mapping[str, object], run: int = 0) -> Plan:

@@ -1,4 +1,4 @@
-"""Finding, without tomoscan's word, where a scan's projections may give way to another acquisition. Pure.
+"""Finding where a scan's frames may give way to another acquisition. Pure.
 
 A camera that is stopped and started leaves a *break*: a gap, ids that restart, or another rate.
 """
@@ -11,6 +11,8 @@ import numpy as np
 from slicefarm.bridges.pva.counter import JITTER, Tick
 
 GAP_FACTOR = 2
+SLACK_S = 0.03
+"""No camera is stopped and started within this time."""
 _HABITUAL_GAPS = 4
 """So many gaps of one length are how this scan moves."""
 _CATCH_UP_FACTOR = 8
@@ -22,13 +24,9 @@ def first_break(ticks: list[Tick], slack_s: float) -> int | None:
     """The position of the first frame that may be of another acquisition. No camera restarts within `slack_s`."""
     if len(ticks) < 2:
         return None
-    steps_s = np.array([step_s(*pair) for pair in pairwise(ticks)])
+    steps_s = np.array([tick.step_s for tick in ticks[1:]])
     places = [*_restarts(ticks), *_gaps(ticks, steps_s, slack_s), *_changes_of_rate(steps_s, slack_s)]
     return ticks[min(places)].position if places else None
-
-
-def step_s(before: Tick, after: Tick) -> float:
-    return abs(after.time_s - before.time_s) / (after.position - before.position)
 
 
 def _restarts(ticks: list[Tick]) -> list[int]:

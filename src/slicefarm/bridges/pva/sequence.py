@@ -1,409 +1,439 @@
 """Sorting a stream of labelled frames, which has no start or end messages, into scans. Pure.
 
-A projection's angle follows from its distance to the scan's first projection, the *origin*, which may itself be lost.
-Frames are placed as they come only while the origin is certain: the ids run on from the leading flats and darks, and
-nothing has broken the acquisition since. Otherwise they are held as *undecided* until the count proves an origin: they
-end exactly one scan's length from it. What is never proved is set aside, and gets no angle.
+One rule decides each frame:
 
-A scan's `Ending` keeps live view out of its last slots.
+- It gets a slot only on proof: of where its acquisition began (`origin`), and that it is no later than where that ended
+  (`acquisition`). Its scan has the plan that held when the first projection was taken (`timeline`).
+- It is dropped only on proof that tomoscan was running no scan when it was taken.
+- Otherwise it is set aside. These last two happen in `_let_go` alone.
+
+Nothing is carried from one of tomoscan's runs into the next.
 """
 
-from dataclasses import dataclass, field, replace
-from typing import NamedTuple
+from dataclasses import dataclass, field
+from statistics import median
 
 from slicefarm.bridges.assembly import Assembly, Frame, Geometry, References
-from slicefarm.bridges.pva.counter import Counter, Tick
-from slicefarm.bridges.pva.dummies import DUMMY_FRAMES, begins_with_dummies
-from slicefarm.bridges.pva.ending import Ending
-from slicefarm.bridges.pva.lead import Lead
+from slicefarm.bridges.pva import origin as origins
+from slicefarm.bridges.pva.acquisition import Acquisition
+from slicefarm.bridges.pva.counter import LONGEST_FRAME_S, START_S, Counter, Tick
 from slicefarm.bridges.pva.plan import Plan
+from slicefarm.bridges.pva.rhythm import SLACK_S
 from slicefarm.model.scan import FrameKind
 
 
-class _Arrival(NamedTuple):
-    frame: Frame
-    kind: FrameKind | None
-    time_s: float
-    plan: Plan
-    when: str
-    reconnected: bool
+@dataclass
+class _Stretch:
+    """Frames with one label, from one run, whose origin is not known."""
+
+    first: Tick
+    expected: int | None
+    """The origin, if the ids are to be believed about first frames that were lost."""
+    is_margin: bool
+    """As far as is known, it is live view or dummy frames at the edge of a scan that lacks nothing for it."""
+    may_begin: bool
+    """Its beginning may yet prove an origin."""
+    held: list[Tick] = field(default_factory=list)
+    lengths: set[int] = field(default_factory=set)
+    """That a scan would have which began with one of them. The variables may be edited meanwhile."""
+    since_start: int = 0
+    """How many came once tomoscan had had the time to stop live view."""
+    numbers_aside: list[int] = field(default_factory=list)
+    unexplained: int = 0
+    """Of those, how many follow a start of the camera that was not tomoscan's return to live view."""
 
 
 @dataclass
-class _Open:
+class _Scan:
     plan: Plan
-    origin: int
-    ids_restart: bool
-    ending: Ending | None
-    """Until its projections are over."""
-    reached: int = -1
-    """The position of the latest frame placed."""
-    trailing: dict[FrameKind, tuple[int, int]] = field(default_factory=dict)
-    """Kinds still to follow, each with the position and the slot of its first frame."""
-    doubtful: list[tuple[int, Tick]] | None = None
-    """Trailing frames, with their slots, that could also be the next scan's leading ones."""
-
-    @property
-    def end(self) -> int:
-        """The position after the last projection."""
-        return self.origin + self.plan.angles
-
-    def is_over(self, now: Plan) -> bool:
-        """By tomoscan's word, which can overtake the last frames. So it only decides what is in doubt anyway."""
-        return now.run != self.plan.run or (self.plan.running is True and now.running is False)
-
-
-@dataclass
-class _Undecided:
-    plan: Plan
-    when: str
-    expected_origin: int | None
-    is_live_view: bool
-    """Unless it proves to be a scan."""
-    overruns_a_scan: bool
-    ticks: list[Tick] = field(default_factory=list)
-    acquisition_start: int = 0
-    too_long: bool = False
-    numbers_let_go: list[int] = field(default_factory=list)
+    next_position: int
+    """Where its next acquisition begins, if the ids count nothing but its frames."""
+    slots: dict[FrameKind, int] | None = None
+    """The first slot of each kind that is still due. None until it has a frame, and so is begun."""
+    is_whole: bool = False
+    """Its last projection came, or its next label."""
 
 
 class Sequencer:
     def __init__(self, assembly: Assembly, source: str, pause_s: float) -> None:
-        self._assembly, self._source = assembly, source
-        self.counter, self._lead, self._pause_s = Counter(pause_s), Lead(assembly), pause_s
-        self._opening: list[_Arrival] = []
-        """The first frames under the projections' label, until it is clear whether they are dummy frames."""
-        self._refused_run: int | None = None
-        self._refused_when, self._refused_left = "", 0
-        """Since `Done` can overtake the last frames, a refused scan's are counted."""
-        self._plan: Plan | None = None
-        self._when = ""
-        self._open: _Open | None = None
-        self._undecided: _Undecided | None = None
-        self._last_placed: int | None = None
-        self._spent_run: int | None = None
-        """tomoscan's count of the last scan that began. It starts live view before it says that a scan is done."""
-        self._wary = False
-        """The last scan was cut short, so what looks like a new one may be its rest."""
-        self._ids_are_tight: bool | None = None
-        """Whether the ids have been seen to run on from one kind of frame to the next, and never to jump there."""
+        self._assembly, self._source, self._pause_s = assembly, source, pause_s
+        self.counter, self._run = Counter(pause_s), 0
+        # Frames go to one of these two.
+        self._stretch: _Stretch | None = None
+        self._acquisition: Acquisition | None = None
+        self._lead: dict[FrameKind, list[Tick]] = {}
+        self._lead_end: int | None = None
+        self._scan: _Scan | None = None
+        self._last_scan: _Scan | None = None
+        """Of this run."""
+        self._first_id: int | None = None
+        """What the id restarts at, once a whole acquisition has shown it."""
+        self._live_view: tuple[int, int] | None = None
 
     def take(
         self, frame: Frame, kind: FrameKind | None, time_s: float, plan: Plan, when: str, reconnected: bool = False
     ) -> None:
-        self._opening.append(_Arrival(frame, kind, time_s, plan, when, reconnected))
-        while opening := self._opening:
-            if self._may_open(opening[0]) and all(later.kind == "projections" for later in opening):
-                # The class for an MCS takes them before the leading frames, in one acquisition, under the last label.
-                has_dummies = begins_with_dummies([later.time_s for later in opening], bool(plan.before))
-                if has_dummies is None:
-                    return
-                if has_dummies:
-                    self._skip([opening.pop(0) for _ in range(DUMMY_FRAMES)])
-            self._sort(*opening.pop(0))
-
-    def _may_open(self, first: _Arrival) -> bool:
-        plan, last = first.plan, self.counter.last
-        is_next_run = self._open is not None and plan.run != self._open.plan.run
-        if plan.running is None or plan.may_step or plan.angles <= 2 * DUMMY_FRAMES or (self._open and not is_next_run):
-            return False
-        if plan.refusal or (not plan.running and not (plan.before and last and last.kind in plan.before)):
-            return False
-        return last is None or last.kind != first.kind or (not plan.before and self.counter.is_late(first.time_s))
-
-    def _skip(self, dummies: list[_Arrival]) -> None:
-        frames = [dummy.frame for dummy in dummies]
-        self.counter.skip(frames)
-        self._assembly.drop(frames)
-        self._assembly.remark(f"Ignored frames {frames[0].number} to {frames[-1].number} as tomoscan's dummy frames.")
-
-    def _sort(
-        self, frame: Frame, kind: FrameKind | None, time_s: float, plan: Plan, when: str, reconnected: bool
-    ) -> None:
-        before, tick = self.counter.last, self.counter.tick(frame, kind, time_s, kind not in (None, plan.first_kind))
-        if self._open and self._open.ending and self._open.ending.holds_surplus(tick):
-            return
-        self._plan, self._when = plan, when
-        if before and tick.gap >= plan.angles:  # Ids also jump while the channel's plugin is switched off.
+        before, tick = self.counter.last, self.counter.tick(frame, kind, time_s, plan, when, reconnected)
+        if before and tick.gap >= plan.angles > 1:  # Ids also jump while the channel's plugin is switched off.
             text = f"The frames between {before.frame.number} and {frame.number} never came: enough for a whole scan."
             self._assembly.remark(text, is_loss=reconnected)
-        if tick.breaks:
-            if before and before.kind in plan.before and tick.relabelled and not tick.gap:
-                self._ids_are_tight = self._ids_are_tight is not False
-            self._settle_trailing(tick)
-            self._lead.close_run(tick, plan)
-            self._decide(tick)
-        if self._open and (tick.relabelled or (tick.position >= self._open.end and not self._undecided)):
-            self._judge_ending(tick)
-        if tick.breaks:
-            self._end_if_broken(tick, reconnected)
-        if plan.running and plan.run == self._spent_run and not self._open:
-            plan = replace(plan, running=False)
-        if plan.refusal and (not self._open or self._open.plan.run != plan.run):
-            self._refuse(tick, plan)
-        elif kind == "projections":
-            self._projection(tick, plan, reconnected)
-        elif kind is None:
-            self._assembly.drop([frame])
-        elif not self._trails(tick, kind):
-            self._settle_trailing(None)
-            self._end_scan()
-            if kind not in plan.before and tick.breaks:
-                self._assembly.remark(f"Ignoring {kind} from frame {frame.number} on: none are due before a scan.")
-            self._lead.add(tick, kind, plan)
+        self._sort(tick)
 
-    def paused(self) -> None:
-        """No frame has come for longer than an acquisition would leave."""
-        self._decide(None)
+    def held(self) -> list[Frame]:
+        ticks = [tick for ticks in self._lead.values() for tick in ticks]
+        ticks += self._stretch.held if self._stretch else []
+        ticks += self._acquisition.waiting + self._acquisition.surplus if self._acquisition else []
+        return [tick.frame for tick in ticks]
 
-    def heard_nothing_for(self, silent_s: float, is_done: bool = False) -> None:
-        if (scan := self._open) and scan.ending and silent_s > scan.ending.timeout_s:
-            if scan.reached == scan.end - 1:
-                self._judge_ending(None)
-            elif is_done and scan.plan.running:
-                scan.ending.is_cut_off = True
+    def heard_nothing_for(self, silent_s: float, now: Plan) -> None:
+        """`now` is what tomoscan says at present. Its next run stops the camera, so that silence proves nothing."""
+        if now.run != self._run:
+            return
+        if (stretch := self._stretch) and stretch.held:
+            last = stretch.held[-1]
+            if silent_s > self._pause_s + 2 * min(last.step_s, LONGEST_FRAME_S):
+                self._count(stretch, stretch.held, None)
+        if acquisition := self._acquisition:
+            if now.running:
+                acquisition.went_on_for(silent_s)
+                self._place_proved(acquisition)
+            if acquisition.is_over(silent_s) and not self._may_lead_instead(acquisition.first):
+                self._finish(None, is_silent=True)
 
-    def fell_silent(self) -> None:
-        """No more frames of this scan are to be expected."""
-        while self._opening:
-            self._sort(*self._opening.pop(0))
-        self._settle_trailing(None)
-        self._decide(None)
-        self._give_up()
+    def gave_up_waiting(self, is_silent: bool = True) -> None:
+        """No more frames of this scan are to be expected. Without tomoscan, leading flats and darks wait on."""
+        while self._acquisition or self._stretch:
+            if self._acquisition:
+                self._finish(None, is_silent)
+            elif (last := self.counter.last) and last.plan.running is None and last.kind in last.plan.before:
+                break
+            else:
+                self._close(None)
         self._end_scan()
-        self._wary &= not (self._plan and self._plan.before)
+        self._report_live_view()
 
     def stop(self) -> None:
-        self.fell_silent()
-        if self._plan:
-            self._lead.close_run(None, self._plan)
-        self._set_lead_aside(self._when, "the bridge stopped before any projections followed")
+        self.gave_up_waiting(is_silent=False)
+        if self._stretch:
+            self._close(None)
+        self._set_lead_aside("the bridge stopped before any projections followed", is_loss=False)
 
-    def _refuse(self, tick: Tick, plan: Plan) -> None:
-        """Sets aside the frames of a scan in a mode that cannot be reconstructed, and says so once."""
-        self._give_up()
-        self._end_scan()
-        is_new = self._refused_run != plan.run
-        if plan.running is False and (is_new or self._refused_left <= 0):
-            return self._assembly.drop([tick.frame])
-        if is_new:
-            self._refused_run, self._refused_when, self._refused_left = plan.run, self._when, plan.frames
-            text = f"This scan is refused, since {plan.refusal} Its frames go to aside/{self._when} in the spool."
-            self._assembly.remark(text, is_loss=True)
-        self._refused_left -= 1
-        return self._assembly.set_aside(f"{self._refused_when}/{tick.kind or 'other'}", [tick.frame], None)
-
-    def _judge_ending(self, following: Tick | None) -> None:
-        """Places the projections that have waited, or sets them aside, now that no more of them can come."""
-        if (scan := self._open) is None or (ending := scan.ending) is None:
-            return
-        scan.ending, (limit, why) = None, ending.judge(following)
-        self._send(scan, [tick for tick in ending.waiting if tick.position < limit])
-        others = [tick for tick in ending.waiting if tick.position >= limit]
-        if why and others:
-            self._assembly.set_aside(f"{self._when}/projections", [tick.frame for tick in others], why)
-            scan.reached = others[0].position - others[0].gap - 1
-        else:
-            self._assembly.drop(tick.frame for tick in others)
-        if not (why and limit == scan.end - 1):  # Or else what follows may be the rest of its projections.
-            self._last_placed = None
-        if ending.waiting and scan.reached == scan.end - 1 and not scan.trailing:
-            self._complete(ending.waiting[-1])
-        elif why and others and not scan.trailing:
+    def _sort(self, tick: Tick) -> None:
+        plan = tick.plan
+        while True:
+            if acquisition := self._acquisition:
+                if not tick.relabelled and (plan.run == self._run or not tick.may_start):
+                    return self._add(acquisition, tick)
+                self._finish(tick)
+            elif self._stretch and (tick.relabelled or plan.run != self._run or plan.is_idle):
+                self._close(tick)
+            else:
+                break
+        if plan.run != self._run or plan.is_idle:
             self._end_scan()
-
-    def _end_if_broken(self, tick: Tick, reconnected: bool) -> None:
-        # Where ids restart, lost frames may hide that they did.
-        may_hide_restart = self._open and self._open.ids_restart and (tick.gap or reconnected)
-        is_elsewhere = tick.paused and (tick.restarted or may_hide_restart)
-        if tick.relabelled or is_elsewhere or (self._undecided and self._undecided.too_long):
-            self._give_up()
-        if tick.kind == "projections" and (tick.relabelled or is_elsewhere):
+            self._set_lead_aside("no projections followed")
+            self._run, self._last_scan = plan.run, self._last_scan if plan.run == self._run else None
+        if plan.is_idle:
+            return self._let_go([tick], tick)
+        self._report_live_view()
+        if tick.relabelled and (acquisition := self._closing(tick)):
+            self._acquisition = acquisition
+            return self._add(acquisition, tick)
+        if tick.relabelled or plan.running is None:
             self._end_scan()
+        return self._hold(self._stretch or self._open_stretch(tick), tick)
 
-    def _trails(self, tick: Tick, kind: FrameKind) -> bool:
-        """Places a flat or a dark if it belongs at the end of the open scan."""
-        if (scan := self._open) is None or kind not in scan.trailing or (tick.breaks and not tick.relabelled):
-            return False
-        (start, slot), count = scan.trailing[kind], scan.plan.after[kind]
-        if tick.relabelled and tick.restarted:  # The ids say nothing, so go by what the scan has had.
-            if kind in scan.plan.before and scan.reached < scan.end - 1:
-                return False
-            expected = self._lead.expected(tick, scan.plan)
-            start = tick.position if expected is None else expected
-            is_vouched_for = scan.plan.running is not None and self._plan and self._plan.run == scan.plan.run
-            scan.doubtful = [] if kind in scan.plan.before and not is_vouched_for else None
-        elif tick.relabelled and scan.reached == start - 1 and count <= tick.gap < scan.plan.angles:
-            start = start if kind in scan.plan.before else tick.position  # The ids count other frames too.
-        if not 0 <= (index := tick.position - start) < count:
-            return False
-        if scan.doubtful is None:
-            self._assembly.place(kind, slot + index, tick.frame)
+    def _open_stretch(self, first: Tick) -> _Stretch:
+        plan, earlier = first.plan, self._scan or self._last_scan
+        is_cut_short = bool(earlier and not earlier.is_whole and len(self._lead) < 2)  # This may be its rest.
+        if first.relabelled:
+            may_begin = not is_cut_short and not (earlier and plan.running is not None and not self._lead)
+        elif plan.running is None:
+            is_after_a_scan = earlier.is_whole if earlier else first.paused
+            may_begin = not plan.before and is_after_a_scan
         else:
-            scan.doubtful.append((slot + index, tick))
-        scan.reached, kinds = tick.position, list(scan.trailing)
-        later = {other: (start + count, scan.trailing[other][1]) for other in kinds[kinds.index(kind) + 1 :]}
-        scan.trailing = {kind: (start, slot), **later} if index < count - 1 else later
-        if not scan.trailing and not scan.doubtful:
-            self._complete(tick)
+            may_begin = not plan.before and first.opens_run
+        expected = self._by_id(first, self._lead_end) if first.relabelled or first.restarted else None
+        expected = None if first.replanned else expected  # The first projection may have had the earlier angles.
+        is_margin = plan.running is not None and not first.relabelled and bool(earlier and earlier.is_whole)
+        self._stretch = _Stretch(first, expected, is_margin, may_begin and first.kind == "projections")
+        return self._stretch
+
+    def _by_id(self, first: Tick, running_on: int | None) -> int | None:
+        """The position at which the acquisition of `first` should have begun."""
+        if self._first_id is not None and 0 <= (lost := first.frame.number - self._first_id) < first.plan.angles:
+            return first.position - lost
+        return None if first.restarted else running_on
+
+    def _hold(self, stretch: _Stretch, tick: Tick) -> None:
+        plan, held = tick.plan, stretch.held
+        stops = tick.restarted or tick.step_s > (tick.pace_s or 0) + SLACK_S
+        quickens = tick.step_s < (tick.pace_s or 0) / 2 - SLACK_S  # Live view began with the frame before this one.
+        if (stops and self._count(stretch, held, tick)) or (quickens and self._count(stretch, held[:-1], None)):
+            return self._sort(tick)
+        held.append(tick)
+        stretch.since_start += not plan.is_early
+        stretch.lengths |= set() if plan.refusal else {plan.angles}
+        if stretch.may_begin and self._begin_by_beginning(stretch):
+            return None
+        if tick.kind is None or (plan.refusal and held[0].plan.refusal):
+            room = 0
+        elif tick.kind == "projections":
+            room = max(stretch.lengths, default=0) + origins.FRAMES_TO_TELL
+        else:
+            room = plan.before.get(tick.kind, 0)
+        if len(held) > room:
+            if not stretch.numbers_aside and not room and not stretch.is_margin and (plan.refusal or not tick.kind):
+                self._assembly.remark(f"Frames from {held[0].frame.number} on are refused, since {self._why(stretch)}.")
+            stretch.may_begin = False
+            self._spare(stretch, len(held) - room)
+        return None
+
+    def _begin_by_beginning(self, stretch: _Stretch) -> bool:
+        held, first = stretch.held, stretch.first
+        start = 0 if first.relabelled or first.plan.running is None else origins.end_of_live_view(held)
+        if start is None:
+            return False
+        head, ticks = held[start], held[start:]
+        if first.relabelled:
+            ids_before = next(reversed(head.plan.before.values()), head.plan.angles)
+            dummies = origins.dummy_frames(ticks, self._first_id)
+        else:
+            ids_before, are_few = head.plan.angles, len(ticks) < min(origins.FRAMES_TO_TELL, head.plan.angles)
+            is_even = head.plan.running is None or (not are_few and origins.begins_evenly(ticks))
+            dummies = 0 if is_even and head.may_start and not head.plan.is_early else None
+        if dummies is None or not origins.is_first(head, self._first_id, ids_before) or ticks[dummies].plan.refusal:
+            stretch.may_begin = len(ticks) < origins.FRAMES_TO_TELL
+            return False
+        self._begin(stretch, ticks[dummies].position)
         return True
 
-    def _settle_trailing(self, following: Tick | None) -> None:
-        """They end the scan, unless the next one goes on from them as if they were its own beginning."""
-        if (scan := self._open) is None or not scan.doubtful:
+    def _count(self, stretch: _Stretch, held: list[Tick], following: Tick | None) -> bool:
+        """The camera may have stopped after these frames. Says whether that proves an origin."""
+        if not held or held[-1].kind != "projections" or (plan := held[-1].plan).is_aborted:
+            return False
+        is_spent = (self._scan or self._last_scan) and plan.running is not None and not self._lead
+        if is_spent or (plan.running is False and not (held[0].plan.running or stretch.first.relabelled)):
+            return False
+        proved = {origins.by_count(held, angles, following, stretch.expected) for angles in stretch.lengths} - {None}
+        if len(proved) != 1 or (origin := proved.pop()) is None:
+            return False
+        # tomoscan takes one scan at a time. What comes before it is the last of live view, and dummy frames.
+        later = sum(tick.position >= origin for tick in stretch.held if not tick.plan.is_early)
+        if plan.running is not None and stretch.since_start - later > origins.DUMMY_FRAMES + 1:
+            return False
+        self._begin(stretch, origin)
+        return True
+
+    def _begin(self, stretch: _Stretch, origin: int) -> None:
+        ticks = [tick for tick in stretch.held if tick.position >= origin]
+        stretch.held = stretch.held[: len(stretch.held) - len(ticks)]
+        stretch.is_margin = stretch.first.plan.running is not None and not self._last_scan
+        self._spare_all(stretch)
+        if len(stretch.numbers_aside) > origins.DUMMY_FRAMES * (stretch.first.plan.running is not None):
+            self._set_lead_aside("their projections are not")
+        self._end_scan()
+        plan = ticks[0].plan
+        self._scan = _Scan(plan, origin)
+        self._acquisition = acquisition = Acquisition(origin, plan.angles, ticks[0], self._pause_s)
+        for tick in ticks:
+            acquisition.add(tick)
+        self._place_proved(acquisition)
+
+    def _close(self, following: Tick | None) -> None:
+        """The stretch is over. Flats or darks lead a scan if its next label follows them."""
+        stretch = self._stretch
+        assert stretch
+        held, first = stretch.held, stretch.first
+        if self._count(stretch, held, following):
             return
-        held, scan.doubtful, order = scan.doubtful, None, list[FrameKind]([*scan.plan.before, "projections"])
-        kind = next(kind for kind in order if kind == held[0][1].kind)
-        if following and following.kind in order[order.index(kind) + 1 :]:
-            why = "they could end one scan or begin the next"
-            self._assembly.set_aside(f"{self._when}/{kind}", [tick.frame for _, tick in held], why)
-            scan.trailing = {}
-        else:
-            for slot, tick in held:
-                self._assembly.place(kind, slot, tick.frame)
-        if not scan.trailing:
-            self._end_scan()
+        plan = held[-1].plan if held else first.plan
+        order = list[FrameKind]([*plan.before, "projections"])
+        goes_on = following is not None and following.plan.run == self._run and not following.plan.is_idle
+        if first.kind in order and (not held or first.kind == "projections" or not plan.refusal):
+            self._set_lead_aside("their projections are not", order[order.index(first.kind) :])
+        if following and goes_on and held and first.kind in plan.before and not plan.refusal:
+            if following.kind in order[order.index(first.kind) + 1 :]:
+                self._take_lead(stretch, following, plan.before[first.kind])
+        elif first.kind is None or (first.kind == "projections" and (first.relabelled or self._lead)):
+            # They were a scan's projections, so what follows may be its rest, or live view.
+            self._set_lead_aside("their projections are not")
+            self._last_scan = _Scan(plan, 0)
+        is_ahead = first.opens_run and not first.relabelled and plan.running is not None
+        stretch.is_margin |= bool(is_ahead and goes_on and following and following.kind == order[0])
+        self._spare_all(stretch, is_loss=following is not None or first.kind not in plan.before)
 
-    def _projection(self, tick: Tick, plan: Plan, reconnected: bool) -> None:
-        if self._undecided is None:
-            if self._open and tick.position >= self._open.end:
-                self._end_scan()
-            if self._open and not tick.breaks:
-                return self._place(self._open, [tick], self._open.is_over(plan) or plan.running is False)
-            expected = None if self._open else self._lead.expected(tick, plan)
-            if not self._open and self._is_origin(tick, expected, plan):
-                return self._place(self._begin(tick.position, tick, plan, self._when), [tick])
-            # Between scans, the camera's frames keep the last label. No flats or darks lead them, and none were lost.
-            hides_losses = tick.gap or tick.restarted or reconnected
-            is_alone = bool(plan.before) and tick.paused and not tick.relabelled and not hides_losses
-            is_live_view = not self._lead.references and not self._open and (plan.running is False or is_alone)
-            overruns = not tick.breaks and self._last_placed == tick.position - tick.gap - 1
-            self._undecided = _Undecided(plan, self._when, expected, is_live_view, overruns)
-        if self._open and self._open.is_over(plan):
-            self._end_scan()
-        held = self._undecided
-        if tick.breaks or not (held.ticks or held.too_long):
-            held.acquisition_start = tick.position
-        held.ticks.append(tick)
-        held.is_live_view &= held.too_long or not tick.gap or plan.running is False
-        is_idle = held.is_live_view and plan.running is False and plan.before  # No need to hold it for proof.
-        if is_idle or held.too_long or tick.position - held.acquisition_start >= held.plan.angles:
-            held.too_long = True
-            held.is_live_view |= bool(plan.before) and not self._lead.references and not held.overruns_a_scan
-            self._let_go(held, len(held.ticks))
-        return None
+    def _take_lead(self, stretch: _Stretch, following: Tick, count: int) -> None:
+        """They are counted back from what follows, which leaves out any frame that came before their acquisition."""
+        ticks, first = stretch.held, stretch.first
+        assert first.kind
+        is_one = not any(tick.restarted or tick.paused for tick in ticks[1:])
+        if not (first.relabelled and ticks[0] is first and is_one and ticks[-1].position - first.position < count):
+            start = (ticks[-1].position + 1 if following.restarted else following.position) - count
+            start = max([start, *(tick.position for tick in ticks if tick.restarted)])
+            if not (ticks := [tick for tick in ticks if tick.position >= start]):
+                return
+            head = ticks[0]
+            is_started = head.relabelled or head.restarted or head.gap or head.step_s > START_S
+            is_counted = not following.restarted or (head.restarted and (len(ticks) == count or not head.plan.running))
+            if not is_started or not is_counted or any(tick.paused for tick in ticks[1:]):
+                return
+        stretch.held = stretch.held[: len(stretch.held) - len(ticks)]
+        stretch.is_margin = first.plan.running is not None and not first.relabelled
+        self._lead[first.kind], is_whole = ticks, ticks[-1].position - ticks[0].position == count - 1
+        is_first = ticks[0].relabelled and not ticks[0].gap and not ticks[0].restarted
+        self._lead_end = ticks[0].position + count if is_whole or is_first else None
+        if is_whole:
+            self._learn(ticks[0])
 
-    def _is_origin(self, tick: Tick, expected: int | None, plan: Plan) -> bool:
-        runs_on = tick.position == expected or (tick.breaks and not tick.gap and not tick.restarted)
-        if not plan.before:
-            return runs_on and plan.running is not False and not self._wary
-        return runs_on and tick.relabelled and len(self._lead.references) > self._wary
+    def _learn(self, origin: Tick) -> None:
+        """This frame has proved to be the first of its acquisition."""
+        number = 0 if self._first_id == 0 and origin.frame.number == 1 else origin.frame.number
+        self._first_id = number if origin.restarted and 0 <= number <= 1 else None
 
-    def _decide(self, following: Tick | None) -> None:
-        """Places the undecided frames if their acquisition, which has ended, proves an origin."""
-        if (held := self._undecided) is None or held.too_long:
-            return
-        scan, origin = self._open, held.ticks[-1].position - held.plan.angles + 1
-        known = scan.origin if scan else held.expected_origin
-        ids_ran_on = following and not any(tick.restarted for tick in (*held.ticks, following))
-        if following and ids_ran_on and following.relabelled and following.position - held.plan.angles == known:
-            origin = known
-        starts = {tick.position: place for place, tick in enumerate(held.ticks) if tick.breaks or place == 0}
-        if scan and origin == known:
-            self._undecided = None
-            self._place(scan, held.ticks)
-        elif origin == known or origin in starts:
-            self._ids_are_tight = False if not scan and known not in (None, origin) else self._ids_are_tight
-            first = held.ticks[skipped := starts.get(origin, 0)]
-            if skipped and (first.gap or first.restarted):  # Its own flats and darks may be among what was lost.
-                self._set_lead_aside(held.when, "their projections are not")
-            self._let_go(held, skipped)
-            self._report(held)
-            self._begin_with(held, origin)
-
-    def _give_up(self) -> None:
-        if (held := self._undecided) is None:
+    def _closing(self, tick: Tick) -> Acquisition | None:
+        """For the first of the flats or darks that end the open scan."""
+        if not (scan := self._scan) or not scan.slots or tick.kind not in scan.slots:
             return None
-        origin, ticks = held.expected_origin, held.ticks
-        # With both ends lost, only the ids of the flats and darks are left to go by.
-        is_led = self._ids_are_tight and self._lead.references and not self._wary and not held.too_long
-        if origin is not None and is_led and not any(tick.breaks for tick in ticks[1:]):
-            slots = range(origin, origin + held.plan.angles)
-            if ticks[0].position in slots and ticks[-1].position in slots:
-                return self._begin_with(held, origin)
-        self._undecided = None
-        self._let_go(held, len(ticks))
-        self._report(held)
-        if not held.is_live_view:
-            self._set_lead_aside(held.when, "their projections are not")
-            self._lead.owe(held.plan)
+        kinds, count = list(scan.slots), scan.plan.after[tick.kind]
+        skipped = sum(scan.plan.after[kind] for kind in kinds[: kinds.index(tick.kind)])
+        origin = self._by_id(tick, scan.next_position + skipped)
+        is_due = origin is not None and 0 <= tick.position - origin < count
+        may_lead = tick.plan.running is None and tick.kind in scan.plan.before
+        if may_lead and not (scan.is_whole if tick.restarted or self._first_id is not None else is_due):
+            return None
+        scan.slots = {kind: scan.slots[kind] for kind in kinds[kinds.index(tick.kind) :]}
+        return Acquisition(origin if is_due and origin is not None else tick.position, count, tick, self._pause_s)
+
+    def _add(self, acquisition: Acquisition, tick: Tick) -> None:
+        acquisition.add(tick)
+        self._place_proved(acquisition)
+        if acquisition.is_over():
+            self._finish(None)
+
+    def _place_proved(self, acquisition: Acquisition) -> None:
+        """Closing flats and darks wait for their end, since live view can last for long while the sample is moved."""
+        if acquisition.first.kind == "projections":
+            self._place(acquisition, acquisition.proved())
+
+    def _finish(self, following: Tick | None, is_silent: bool = False) -> None:
+        acquisition, scan, self._acquisition = self._acquisition, self._scan, None
+        assert acquisition and scan and acquisition.first.kind
+        kind = acquisition.first.kind
+        has_tomoscan, later = scan.plan.running is not None, list[FrameKind](["projections", *scan.plan.after])
+        later = later[later.index(kind) + 1 :]
+        went_on = bool(following and following.plan.run == self._run and following.kind in later)
+        leads = list[FrameKind]([*scan.plan.before, "projections"])
+        is_led_on = following and kind in leads and following.kind in leads[leads.index(kind) + 1 :]
+        if is_led_on and self._may_lead_instead(acquisition.first):
+            why = "they could end one scan or begin the next"
         else:
-            self._lead.take()
-        return None
-
-    def _let_go(self, held: _Undecided, count: int) -> None:
-        frames, held.ticks = [tick.frame for tick in held.ticks[:count]], held.ticks[count:]
-        if held.is_live_view:
-            self._assembly.drop(frames)
-            numbers = [*held.numbers_let_go, *(frame.number for frame in frames)]
-            held.numbers_let_go = numbers[:1] + numbers[-1:]
+            self._place(acquisition, acquisition.finish(following, went_on, is_silent))
+            why = acquisition.doubt()
+        doubtful, surplus = acquisition.waiting, acquisition.surplus
+        if not doubtful and acquisition.is_full and acquisition.first.position == acquisition.origin:
+            self._learn(acquisition.first)
+        if kind == "projections":
+            scan.is_whole = not doubtful and (acquisition.is_full or (has_tomoscan and went_on))
+        scan.next_position = acquisition.end
+        if not has_tomoscan and surplus and (kind != "projections" or not scan.plan.before) and scan.slots:
+            doubtful, surplus = [], doubtful + surplus  # The next scan may begin with them.
+        self._let_go(doubtful, acquisition.first, why)
+        if scan.slots is None:
+            self._set_lead_aside("their projections are not")
+        if not scan.slots or not later or (doubtful and not went_on):
+            self._end_scan()
         else:
-            self._assembly.set_aside(f"{held.when}/projections", frames, None)
-            held.numbers_let_go += [frame.number for frame in frames]
+            scan.slots = {each: scan.slots[each] for each in later}
+        for tick in surplus:
+            self._sort(tick)
 
-    def _report(self, held: _Undecided) -> None:
-        if (numbers := held.numbers_let_go) and held.is_live_view:
-            self._assembly.remark(f"Ignored frames {numbers[0]} to {numbers[-1]} as live view between scans.")
-        elif numbers:
-            why = f"their angles are not certain: they are not the {held.plan.angles} projections of a scan"
-            self._assembly.report_aside(f"{held.when}/projections", numbers, why)
+    def _may_lead_instead(self, first: Tick) -> bool:
+        """Where ids restart, only what follows tells closing frames from the next scan's leading ones."""
+        return first.plan.running is None and first.kind in first.plan.before and self._first_id is not None
 
-    def _set_lead_aside(self, when: str, why: str) -> None:
-        for kind, references in self._lead.take().items():
-            self._assembly.set_aside(f"{when}/{kind}", list(references.frames.values()), why, is_loss=False)
+    def _place(self, acquisition: Acquisition, ticks: list[Tick]) -> None:
+        if ticks and (scan := self._scan) and (kind := acquisition.first.kind):
+            scan.slots = scan.slots or self._declare(acquisition, ticks + acquisition.waiting)
+            for tick in ticks:
+                self._assembly.place(kind, scan.slots[kind] + tick.position - acquisition.origin, tick.frame)
 
-    def _begin_with(self, held: _Undecided, origin: int) -> None:
-        self._undecided = None
-        self._end_scan()
-        self._place(self._begin(origin, held.ticks[0], held.plan, held.when), held.ticks)
-
-    def _begin(self, origin: int, first: Tick, plan: Plan, when: str) -> _Open:
-        if first.position == origin:
-            self._lead.learn(first)
-            self.counter.restarts_with_kind &= first.frame.number in (0, 1)
+    def _declare(self, acquisition: Acquisition, ticks: list[Tick]) -> dict[FrameKind, int]:
+        first, plan = acquisition.first, acquisition.first.plan
         angles = tuple(plan.start_deg + index * plan.step_deg for index in range(plan.angles))
-        fps = 1 / self.counter.interval_s if self.counter.interval_s else None
+        step_s = median(tick.step_s for tick in ticks[1:]) if ticks[1:] else first.pace_s
+        fps = 1 / step_s if step_s else None
         geometry = Geometry(angles_deg=angles, fps=fps, dark_value=plan.dark_value, flat_value=plan.flat_value)
-        origin_id = first.frame.number - (first.position - origin)
-        source = f"From {self._source}, with the first projection at uniqueId {origin_id} near time {first.time_s:.3f}."
-        lead = {kind: References(count) for kind, count in plan.before.items()} | self._lead.take()
-        self._assembly.begin(f"{when}-{origin_id}", source, first.frame.shape, geometry, lead)
-        ending = Ending(origin + plan.angles, self._pause_s, has_tomoscan=plan.running is not None)
-        self._open = scan = _Open(plan, origin, first.restarted, ending)
-        self._wary, self._spent_run, start = False, plan.run, scan.end
-        for kind, count in plan.after.items():
-            scan.trailing[kind] = start, self._assembly.expect(kind, count)
-            start += count
-        return scan
+        origin_id = first.frame.number - (first.position - acquisition.origin)
+        source = (
+            f"From {self._source}, with the first projection at uniqueId {origin_id} near time {first.stamp_s:.3f}."
+        )
+        lead = {kind: self._references(kind, acquisition) for kind in plan.before}
+        self._set_lead_aside("their scan takes none")
+        self._assembly.begin(f"{first.when}-{origin_id}", source, first.frame.shape, geometry, lead)
+        return {"projections": 0, **{kind: self._assembly.expect(kind, n) for kind, n in plan.after.items()}}
 
-    def _place(self, scan: _Open, ticks: list[Tick], is_done: bool = False) -> None:
-        for tick in ticks:
-            self._send(scan, scan.ending.add(tick, is_done) if scan.ending else [tick])
-        self._last_placed = scan.reached = ticks[-1].position
-
-    def _send(self, scan: _Open, ticks: list[Tick]) -> None:
-        for tick in ticks:
-            self._assembly.place("projections", tick.position - scan.origin, tick.frame)
-
-    def _complete(self, last: Tick) -> None:
-        self._end_scan()
-        self._lead.scan_start = last.position + 1
+    def _references(self, kind: FrameKind, projections: Acquisition) -> References:
+        """Without tomoscan, those after a scan that was cut short may be its closing ones. Running ids tell."""
+        plan, ticks, earlier = projections.first.plan, self._lead.pop(kind, []), self._last_scan
+        may_be_earlier = earlier is not None and not earlier.is_whole and kind in plan.after
+        if may_be_earlier and self._first_id is None:
+            start = projections.origin - sum(list(plan.before.values())[list(plan.before).index(kind) :])
+            if others := [tick for tick in ticks if tick.position < start]:
+                self._let_go(others, others[0], "they may end the scan before")
+            ticks, may_be_earlier = ticks[len(others) :], False
+        frames = {tick.position - ticks[0].position: tick.frame for tick in ticks}
+        return References(plan.before[kind], frames, may_be_earlier)
 
     def _end_scan(self) -> None:
-        self._judge_ending(None)
-        if (scan := self._open) and self.counter.last:
-            self._wary = scan.reached < scan.end - 1 and self.counter.last.position < scan.end
-            if scan.ids_restart and scan.reached < scan.end - 1:
-                self._lead.owe(scan.plan)
-        self._open = None
-        self._assembly.end()
+        if scan := self._scan:
+            self._scan, self._last_scan = None, scan
+            self._assembly.end()
+
+    def _set_lead_aside(self, why: str, kinds: list[FrameKind] | None = None, is_loss: bool = True) -> None:
+        for kind in [kind for kind in self._lead if kinds is None or kind in kinds]:
+            ticks = self._lead.pop(kind)
+            self._let_go(ticks, ticks[0], why, is_loss)
+        self._lead_end = self._lead_end if self._lead else None
+
+    def _spare(self, stretch: _Stretch, count: int) -> None:
+        stretch.numbers_aside += [tick.frame.number for tick in stretch.held[:count]]
+        for tick in stretch.held[:count]:
+            starts = tick.may_start and (tick.opens_run if tick is stretch.first else tick.plan.running)
+            starts = starts and (tick.restarted or tick is stretch.first or tick.pace_s is not None)
+            stretch.unexplained += bool(starts or stretch.unexplained)
+        stretch.expected = None if count else stretch.expected
+        self._let_go(stretch.held[:count], stretch.first)
+        del stretch.held[:count]
+
+    def _spare_all(self, stretch: _Stretch, is_loss: bool = True) -> None:
+        self._spare(stretch, len(stretch.held))
+        if stretch.numbers_aside:
+            stretch.is_margin &= stretch.unexplained <= origins.DUMMY_FRAMES
+            is_loss &= not stretch.is_margin
+            self._assembly.report_aside(_folder(stretch.first), stretch.numbers_aside, self._why(stretch), is_loss)
+        self._stretch = None
+
+    def _why(self, stretch: _Stretch) -> str:
+        first = stretch.first
+        if stretch.is_margin:
+            return "they lie just outside one, and seem to be live view or tomoscan's dummy frames"
+        if first.plan.refusal or first.kind is None:
+            return (first.plan.refusal or "their label is not that of darks, flats or projections").removesuffix(".")
+        return f"nothing proves that they are a scan's {first.kind}, or which ones"
+
+    def _let_go(self, ticks: list[Tick], first: Tick, why: str | None = None, is_loss: bool = True) -> None:
+        """The fate of every frame that gets no slot. Without `why`, the caller reports those that are set aside."""
+        if live := [tick.frame for tick in ticks if tick.plan.is_idle]:
+            self._assembly.drop(live)
+            self._live_view = self._live_view[0] if self._live_view else live[0].number, live[-1].number
+        self._assembly.set_aside(_folder(first), [tick.frame for tick in ticks if not tick.plan.is_idle], why, is_loss)
+
+    def _report_live_view(self) -> None:
+        if numbers := self._live_view:
+            self._assembly.remark(f"Ignored frames {numbers[0]} to {numbers[1]} as live view between scans.")
+        self._live_view = None
+
+
+def _folder(first: Tick) -> str:
+    return f"{first.when}/{first.kind or 'other'}"

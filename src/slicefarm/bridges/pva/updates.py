@@ -20,6 +20,7 @@ _KINDS: dict[str, FrameKind] = {
     "1": "flats",
     "2": "projections",
 }
+_PAUSE = "/exchange/Pause"
 _SCALAR_TYPES = ("bool", "int8", "int16", "int32", "int64", "uint8", "uint16", "uint32", "uint64", "float32", "float64")
 
 
@@ -29,7 +30,8 @@ class Update:
     time_s: float | None
     """By the IOC's clock, or else by the driver's, which may be a camera's that restarts or stands still."""
     kind: FrameKind | None
-    """None for a label such as `/exchange/Pause`."""
+    fault: str | None
+    """Why it has no kind."""
     pixels: Packed
 
 
@@ -40,7 +42,7 @@ def read(value: Any, attribute: str | None) -> Update | None:
             return None
         attributes = {entry["name"]: entry["value"] for entry in value["attribute"] or ()}
         pixels = _pixels(array, [entry["size"] for entry in value["dimension"] or ()], value["codec"])
-        return Update(int(value["uniqueId"]), _time_s(value), _kind(attributes, attribute), pixels)
+        return Update(int(value["uniqueId"]), stamp_s(value), *_kind(attributes, attribute), pixels)
     except (LookupError, TypeError, ValueError, AttributeError) as error:
         raise UnusableError(f"An update is not an NTNDArray: {error}") from error
 
@@ -55,17 +57,19 @@ def _pixels(array: Any, sizes: list[int], codec: Any) -> Packed:
     return Packed(Shape(sizes[1], sizes[0], known or "uint8"), codec["name"], array.view(np.uint8).data)
 
 
-def _kind(attributes: dict[str, Any], attribute: str | None) -> FrameKind | None:
+def _kind(attributes: dict[str, Any], attribute: str | None) -> tuple[FrameKind | None, str | None]:
     names = (attribute,) if attribute else _LABEL_ATTRIBUTES
-    for name in filter(attributes.__contains__, names):
-        return _KINDS.get(str(attributes[name]).strip())
-    raise UnusableError(
-        f"The frames have no attribute {' or '.join(names)} to say what they are. "
-        "Add it to the camera's attributes file, or give --attribute."
-    )
+    labels = {name: str(attributes[name]).strip() for name in names if name in attributes}
+    if not labels:
+        advice = "Add it to the camera's attributes file, or give --attribute."
+        return None, f"the frames have no attribute {' or '.join(names)} to say what they are. {advice}"
+    if (kinds := [_KINDS[label] for label in labels.values() if label in _KINDS]) and _PAUSE not in labels.values():
+        return kinds[0], None
+    name, label = next(iter(labels.items()))
+    return None, f"their {name} is {label[:80]!r}, which is not the label of darks, flats or projections."
 
 
-def _time_s(value: Any) -> float | None:
+def stamp_s(value: Any) -> float | None:
     for stamp in (value.get("timeStamp"), value.get("dataTimeStamp")):
         if stamp is not None and (time_s := float(stamp["secondsPastEpoch"] + stamp["nanoseconds"] / 1e9)):
             return time_s

@@ -1,0 +1,199 @@
+"""What tomoscan said at the time when a frame was taken, however late the frame or the word came. Pure.
+
+The two come on connections of their own, from machines with clocks of their own. So each is only known to lie within a
+*span* of the bridge's clock, and whatever depends on the order of two spans that overlap is in doubt.
+"""
+
+import math
+from dataclasses import dataclass, replace
+from typing import NamedTuple
+
+from slicefarm.bridges.pixels import UnusableError
+from slicefarm.bridges.pva.plan import Plan, plan_from
+
+_NARROW_S = 0.5
+"""tomoscan takes longer than this from its start to its first projection."""
+_LATENCY_S = 0.3
+"""Even the quickest frame may have taken this long to come."""
+_WRITE_BACK_S = 2.0
+_DRIFT = 1e-3
+_LONGEST_DELAY_S = 60.0
+"""pvAccess gives a connection up before this."""
+
+
+class Span(NamedTuple):
+    since_s: float
+    until_s: float
+
+    @property
+    def is_narrow(self) -> bool:
+        return self.until_s - self.since_s < _NARROW_S
+
+
+class _CameraClock:
+    """It need not agree with the bridge's. The frame that came quickest shows how far it is off."""
+
+    def __init__(self) -> None:
+        self._offset_s, self._stamp_s, self._came_s = math.inf, 0.0, -math.inf
+
+    def is_known(self, stamp_s: float, came_s: float) -> bool:
+        """False if it may have been set since the last frame."""
+        return stamp_s > self._stamp_s and came_s - self._came_s <= _LONGEST_DELAY_S
+
+    def taken(self, stamp_s: float, came_s: float) -> Span:
+        if not self.is_known(stamp_s, came_s):
+            self._offset_s = math.inf
+        self._offset_s = min(self._offset_s + _DRIFT * (came_s - self._came_s), came_s - stamp_s)
+        self._stamp_s, self._came_s = stamp_s, came_s
+        return Span(stamp_s + self._offset_s, came_s)
+
+
+@dataclass
+class _Run:
+    """From a start of tomoscan to its `Done`, or a time without word in which it may have started."""
+
+    number: int
+    start: Span
+    end: Span | None = None
+    sure_until_s: float = math.inf
+    """It was certainly going on until then."""
+    is_aborted: bool = False
+    unseen_delay_s: float = 0
+    """How much earlier than they seem its frames may have been taken, if they were the first to show the clock."""
+
+    def is_over_at(self, time_s: float) -> bool:
+        return self.end is not None and time_s - self.unseen_delay_s > self.end.until_s + _LATENCY_S
+
+
+class Timeline:
+    def __init__(self, given: dict[str, object], needed: dict[str, str]) -> None:
+        """Variables go by tomoscan's names. `needed` has the channel of each that no scan can do without."""
+        self._needed, self._latest = needed, dict(given)
+        self._settled, self._edits = dict(given), list[tuple[Span, str, object]]()
+        """The variables as the last frame had them, and the changes since."""
+        self._runs, self._number = list[_Run](), 0
+        self._plan: Plan | None = None
+        self._has_signal, self._clock = False, _CameraClock()
+        self._dated: tuple[float, Span] | None = None
+        """The stamp and the span of the last change that was heard promptly."""
+
+    @property
+    def unheard(self) -> list[str]:
+        return [channel for name, channel in self._needed.items() if name not in self._latest]
+
+    @property
+    def is_in_touch(self) -> bool:
+        return "StartScan" in self._latest
+
+    def hear(self, name: str, value: object, span: Span, stamp_s: float | None = None) -> bool:
+        """Says whether it is a change from a known value."""
+        before, self._latest[name] = self._latest.get(name), value
+        if value == before:
+            return False
+        span = self._narrowed(span, stamp_s if before is not None else None)
+        run = self._runs[-1] if self._runs and not self._runs[-1].end else None
+        if name == "StartScan":
+            self._has_signal = True
+            if run:
+                run.end, run.sure_until_s = span, min(run.sure_until_s, span.since_s)
+            if value != "Done":
+                self._open(span)
+        elif name != "AbortScan" and before is None:
+            self._settled[name], self._plan = value, None
+        elif name != "AbortScan":
+            self._edits.append((span, name, value))
+        elif run and value == "Yes" and before is not None:  # The first value may be old.
+            run.sure_until_s, run.is_aborted = min(run.sure_until_s, span.since_s), True
+        return before is not None
+
+    def lose_touch(self, span: Span) -> None:
+        self._latest.pop("AbortScan", None)
+        if self._latest.pop("StartScan", None) == "Done":
+            self._open(span)
+        if self._runs:
+            self._runs[-1].sure_until_s = min(self._runs[-1].sure_until_s, span.since_s)
+
+    def plan_at(self, stamp_s: float, came_s: float, age_s: float) -> Plan:
+        """For frames in their order, each once every change up to its arrival has been heard.
+
+        `age_s` is how old it was on arrival, if the camera's clock is right.
+        """
+        if not self._clock.is_known(stamp_s, came_s) and abs(age_s) > _LATENCY_S:
+            for each in self._runs:
+                each.unseen_delay_s = max(min(came_s - each.start.since_s, _LONGEST_DELAY_S), each.unseen_delay_s)
+        taken = self._clock.taken(stamp_s, came_s)
+        self._runs = [run for run in self._runs if not run.is_over_at(taken.since_s)]
+        runs = [run for run in self._runs if run.start.since_s <= taken.until_s]
+        run = next((run for run in runs[::-1] if run.start.since_s <= taken.since_s), runs[0] if runs else None)
+        doubt = self._settle(taken, run, len(runs) > 1)
+        if run and run is not runs[0] and not run.start.is_narrow and taken.since_s < run.start.until_s:
+            doubt = "the bridge was too far behind to tell which of two scans they belong to."
+        plan = self._plan or self._settled_plan()
+        if missing := self.unheard or (["StartScan"] if self._has_signal and not self.is_in_touch else []):
+            doubt = f"there is no word from {', '.join(missing)}."
+        is_early = run is not None and taken.since_s - run.unseen_delay_s < run.start.until_s + _LATENCY_S
+        return replace(self._state(run, taken.until_s, plan), is_early=is_early, refusal=doubt or plan.refusal)
+
+    def now(self, now_s: float) -> Plan:
+        """Only what it says of tomoscan's state is of use."""
+        run = self._runs[-1] if self._runs and not self._runs[-1].end else None
+        return replace(self._state(run, now_s, Plan()), run=self._number)
+
+    def _state(self, run: _Run | None, until_s: float, plan: Plan) -> Plan:
+        if not self._has_signal:
+            return plan
+        if run is None:
+            number = self._runs[0].number - 1 if self._runs else self._number
+            return replace(plan, running=False, run=number, is_idle=True)
+        is_running = until_s < run.sure_until_s
+        return replace(plan, running=is_running, run=run.number, is_aborted=run.is_aborted and not is_running)
+
+    def _open(self, start: Span) -> None:
+        self._number += 1
+        self._runs.append(_Run(self._number, start))
+
+    def _narrowed(self, span: Span, stamp_s: float | None) -> Span:
+        """A change that was heard late is dated by its stamp, from an earlier one that was not."""
+        if span.is_narrow:
+            self._dated = (stamp_s, span) if stamp_s else self._dated
+            return span
+        if stamp_s and self._dated and (later_s := stamp_s - self._dated[0]) > 0:
+            (since_s, until_s), drift_s = self._dated[1], later_s * _DRIFT / 10
+            since_s, until_s = since_s + later_s - drift_s, until_s + later_s + drift_s
+            if since_s <= span.until_s and span.since_s <= until_s:
+                return Span(max(since_s, span.since_s), min(until_s, span.until_s))
+        return span
+
+    def _settle(self, taken: Span, run: _Run | None, may_be_later: bool) -> str | None:
+        """Applies the edits that came before the frame. Returns why the plan is in doubt, if it is."""
+        start, delay_s = (run.start, run.unseen_delay_s) if run else (Span(-math.inf, math.inf), 0)
+        doubt, applied = None, 0
+        for count, (span, name, value) in enumerate(self._edits, 1):
+            # tomoscan reads its variables as it starts, and then only writes back the step that it has rounded.
+            is_after_start = span.since_s >= start.until_s
+            is_for_next = is_after_start and not self._may_be_rounded(name, value)
+            is_written_back = not is_for_next and applied == count - 1 and span.until_s < start.until_s + _WRITE_BACK_S
+            if not span.is_narrow or (is_after_start and not is_written_back):
+                before_s = max(taken.since_s - delay_s, start.since_s)
+            else:
+                before_s = max(taken.since_s, start.since_s) + (0 if is_after_start else _NARROW_S)
+            if span.until_s <= before_s:
+                self._settled |= {name: value for _, name, value in self._edits[applied:count]}
+                doubt, applied, self._plan = None, count, None
+            elif span.since_s < taken.until_s and (may_be_later or not is_for_next):
+                doubt = f"{name} was changed at about the time of the first projection."
+        del self._edits[:applied]
+        return doubt
+
+    def _may_be_rounded(self, name: str, value: object) -> bool:
+        step = self._settled.get(name)
+        if name == "RotationStep" and isinstance(value, int | float) and isinstance(step, int | float):
+            return step != 0 and 0.5 <= value / step <= 2
+        return False
+
+    def _settled_plan(self) -> Plan:
+        try:
+            self._plan = plan_from(self._settled)
+        except UnusableError as error:
+            self._plan = Plan(refusal=str(error)[0].lower() + str(error)[1:])
+        return self._plan

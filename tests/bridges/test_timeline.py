@@ -1,0 +1,65 @@
+"""A frame gets what tomoscan said when it was taken. The bridge's clock starts at 0, and the camera's at 5000."""
+
+import pytest
+
+from slicefarm.bridges.pva.timeline import Span, Timeline
+
+CAMERA_S = 5000
+
+
+def at(time_s):
+    return Span(time_s - 0.05, time_s)
+
+
+def plan(timeline, taken_s, came_s=None):
+    return timeline.plan_at(CAMERA_S + taken_s, came_s or taken_s, age_s=-CAMERA_S)
+
+
+@pytest.fixture
+def timeline():
+    """A scan starts at 10."""
+    timeline = Timeline({}, {"NumAngles": "tomo:NumAngles"})
+    for name, value in {"NumAngles": 60, "RotationStep": 3.0, "RotationStart": 0.0, "StartScan": "Done"}.items():
+        timeline.hear(name, value, at(0))
+    timeline.hear("StartScan", "Acquire", at(10), stamp_s=710)
+    return timeline
+
+
+def test_a_frame_that_comes_long_after_done_is_not_idle(timeline):
+    assert plan(timeline, 9).is_idle and plan(timeline, 12).running
+    timeline.hear("StartScan", "Done", at(14))
+    assert not plan(timeline, 13, came_s=20).is_idle
+    assert plan(timeline, 15, came_s=20).is_idle
+
+
+def test_frames_that_are_held_up_from_the_very_first_are_not_idle(timeline):
+    timeline.hear("StartScan", "Done", at(14))
+    assert not any(plan(timeline, taken_s, came_s=20).is_idle for taken_s in (11, 12, 13))
+
+
+def test_a_start_that_is_heard_late_drops_nothing_that_may_have_followed_it(timeline):
+    plan(timeline, 9)
+    timeline.hear("StartScan", "Done", at(14))
+    timeline.hear("StartScan", "Acquire", Span(20, 26))
+    assert plan(timeline, 19).is_idle and not plan(timeline, 21).is_idle
+
+
+def test_a_time_without_word_is_not_idle(timeline):
+    timeline.hear("StartScan", "Done", at(14))
+    timeline.lose_touch(Span(20, 60))
+    assert not (during := plan(timeline, 30)).is_idle and "no word from StartScan" in during.refusal
+
+
+@pytest.mark.parametrize("heard", [at(14), Span(10.5, 16)], ids=["promptly", "late"])
+def test_an_edit_for_the_next_scan_does_not_overtake_a_frame(timeline, heard):
+    plan(timeline, 9)
+    timeline.hear("RotationStart", 180.0, heard)
+    assert (first := plan(timeline, 12, came_s=16)).start_deg == 0 and not first.refusal
+
+
+@pytest.mark.parametrize(("stamp_s", "step_deg"), [(711, 3.001), (715, 3.0), (None, None)])
+def test_a_step_that_may_be_tomoscans_rounding_is_dated_by_its_stamp_or_refused(timeline, stamp_s, step_deg):
+    plan(timeline, 9)
+    timeline.hear("RotationStep", 3.001, Span(10.5, 16), stamp_s)
+    first = plan(timeline, 12, came_s=12.1 if stamp_s else 16)
+    assert (None if first.refusal else first.step_deg) == step_deg

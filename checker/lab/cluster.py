@@ -179,11 +179,15 @@ class Cluster:
     ) -> bool:
         """Until the damaged copies are gone, and the cluster has called itself whole (or `tidy`) for over a second."""
         start_s = unsettled_s = client.history.now_s()
-        obstacle = ""
-        while (now_s := client.history.now_s()) < min(unsettled_s + 1.3, start_s + REPAIR_WITHIN_S):
+        obstacle, is_settled = "", False
+        # Time alone proves nothing: a checker that is short of CPU may sleep through all of it.
+        while (now_s := client.history.now_s()) < start_s + REPAIR_WITHIN_S:
+            if is_settled and now_s >= unsettled_s + 1.3:
+                break
             unmended = [copy for copy, bad in damaged.items() if copy.read_bytes().startswith(bad)]
             if found := f"damage in {unmended[:3]}" if unmended else await self._why_unsettled(client, tidy):
                 obstacle, unsettled_s = found, client.history.now_s() + 0.2
+            is_settled = not found
             await asyncio.sleep(0.2)
         done = now_s < start_s + REPAIR_WITHIN_S
         client.history.add(Repair(start_s=start_s, end_s=now_s, done=done, obstacle=obstacle))

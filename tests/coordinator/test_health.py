@@ -79,6 +79,7 @@ def test_a_drained_worker_is_not_missed_but_cannot_be_counted_on():
         ({"free_bytes": 9, "total_bytes": 100}, {}, ["store_full"]),
         ({"free_bytes": 0, "total_bytes": 100}, {}, ["cannot_save", "store_full"]),
         ({"trouble": "The disk refused a write: Input/output error"}, {}, ["store_trouble"]),
+        ({"trouble": "The disk hangs", "takes_writes": False}, {}, ["cannot_save", "store_trouble"]),
         ({}, {"w0": {"engine": "older"}}, ["other_version"]),
         ({}, {"w0": {"engine": "older"}, "w1": {"engine": "older"}}, ["no_workers", "other_version"]),
     ],

@@ -266,6 +266,24 @@ async def test_a_deleted_scan_that_turns_up_in_the_archive_later_is_erased_whate
     stage.disks.erase_from_archive.assert_awaited_once_with("s0", stage.scan.id)
 
 
+async def test_a_scan_that_the_ledger_has_forgotten_is_kept_and_named_once(caplog):
+    stage = Upkeep()
+    stage.disks.scan_id, stage.disks.blobs["s0"] = "f0f0", {"flats.0.abc"}
+    for _ in range(2):
+        await stage.auditor._reconciler._reconcile(thorough=True)
+    assert caplog.text.count("f0f0") == 1 and not stage.farm.audits.is_pending("f0f0")
+
+
+async def test_full_stores_are_freed_of_an_archived_scan_before_its_manifest_needs_room_on_one():
+    stage = await ended(archive_dir="/archive")
+    stage.farm.scan_archived(stage.scan)
+    stage.auditor._scrubber.vouches_for = AsyncMock(return_value=True)
+    stage.disks.put_copy = AsyncMock(side_effect=unavailable("It is full."))
+    stage.farm.audits.add(stage.scan.id)
+    await stage.turn()
+    assert not stage.holders("") and stage.farm.audits.is_pending(stage.scan.id)
+
+
 async def test_deletions_in_an_archive_that_hangs_leave_turns_for_repairs():
     stage, hanging = Upkeep(archive_dir="/archive"), asyncio.Queue()
 

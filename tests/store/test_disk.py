@@ -232,6 +232,13 @@ def test_large_blobs_are_written_directly_only_while_the_disk_is_quick(disk, mon
     assert ways[:5] == [False, True, True, False, False] and ways[-1]
 
 
+def test_a_start_erases_nothing(tmp_path):
+    (notes := tmp_path / "incoming/notes.txt").parent.mkdir()
+    notes.touch()
+    restarted(tmp_path)
+    assert notes.exists()
+
+
 def test_stray_files_are_neither_listed_nor_removed(disk, tmp_path):
     (stray := tmp_path / "blobs/5c/index.bak").touch()
     disk.drop("5c", [NAME], (listing := disk.listing("5c")).ticket)

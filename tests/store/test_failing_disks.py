@@ -20,6 +20,7 @@ from slicefarm.store.blob_source import NoCopyError
 from slicefarm.store.disk import Disk
 from slicefarm.store.peers import PeerService
 from slicefarm.store.probes import ProbeService
+from slicefarm.store.pulse import Pulse
 from tests.store.test_disk import BLOB, NAME, blobs_of, held, restarted
 
 
@@ -153,6 +154,25 @@ def test_a_disk_that_is_detached_has_no_room_and_nothing_is_written_in_its_place
     with pytest.raises(Problem):
         disk.write("6d", {NAME: BLOB})
     assert not tmp_path.exists()
+
+
+def test_a_disk_that_refuses_or_hangs_is_in_trouble_until_a_write_has_worked(tmp_path, monkeypatch):
+    clock, seen = Mock(return_value=0), []
+    pulse = Pulse(tmp_path, clock)
+
+    def hang(_):
+        for clock.return_value in (1001, 1010):
+            seen.append(pulse.trouble)
+
+    monkeypatch.setattr(os, "fdatasync", failing(errno.EIO))
+    pulse.try_a_write()
+    clock.return_value = 1000
+    assert "Input/output" in pulse.trouble
+    monkeypatch.setattr(os, "fdatasync", hang)
+    pulse.try_a_write()
+    assert "Input/output" in seen[0] and "not finished" in seen[1]
+    clock.return_value = 2000
+    assert not pulse.trouble and not any(tmp_path.iterdir())
 
 
 async def test_a_transfer_from_a_disk_that_hangs_ends_and_blames_no_target(disk, monkeypatch):

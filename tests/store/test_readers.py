@@ -86,6 +86,14 @@ async def test_a_store_that_lost_its_copy_tries_the_other_store_before_the_archi
     np.testing.assert_array_equal(await read(None, archived=True), IMAGE)
 
 
+async def test_an_empty_folder_does_not_hide_the_archive_while_its_index_is_not_in_memory(read, tmp_path, disk):
+    (folder := tmp_path / "archive" / SCAN).mkdir(parents=True)
+    (folder / BLOB).write_bytes(disk.read_whole(SCAN, BLOB))
+    disk.drop(SCAN, [BLOB], disk.listing(SCAN).ticket)
+    disk._in_use.clear()
+    np.testing.assert_array_equal(await read(None, archived=True), IMAGE)
+
+
 def test_the_pictures_used_last_are_kept_within_the_limit():
     pictures = Previews(limit_bytes=25)
     for name in "abc":

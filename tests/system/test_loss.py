@@ -4,6 +4,7 @@ import shutil
 from pathlib import Path
 
 import numpy as np
+import psutil
 
 from slicefarm.blobs.format import BLOSC_MAGIC, blosc_chunk, join_blocks
 from tests.system.commands import refusal, succeeds
@@ -217,3 +218,16 @@ def test_the_archive_mends_itself_and_reports_what_it_cannot_mend(start_farm, tm
     (tmp_path / "away").rename(archive)
     assert eventually(lambda: farm.status(scan)["lost"])["some"] == ["darks/1"]
     assert not farm.status(scan)["unreachable"]
+
+
+def test_idle_stores_whose_disks_refuse_writes_raise_the_alarm_until_they_take_some(start_farm):
+    farm = start_farm(stores=3)
+    stores = [psutil.Process(farm.nodes[name]["pid"]) for name in ("store-0", "store-1")]
+
+    def codes():
+        return {alarm["code"] for alarm in farm.cluster()["health"]["alarms"]}
+
+    for most_bytes in (1, psutil.RLIM_INFINITY):
+        for store in stores:
+            store.rlimit(psutil.RLIMIT_FSIZE, (most_bytes, psutil.RLIM_INFINITY))
+        eventually(lambda is_limited=most_bytes == 1: ("cannot_save" in codes()) == is_limited)

@@ -31,7 +31,7 @@ from slicefarm.coordinator.scrubber import Scrubber
 from slicefarm.coordinator.term import Term
 from slicefarm.coordinator.watcher import Watcher
 from slicefarm.model.errors import Problem
-from slicefarm.model.records import MANIFEST_SLOT, Header, blob_name
+from slicefarm.model.records import MANIFEST_SLOT, Header, blob_name, blob_slot
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.loops import run_together
 
@@ -177,18 +177,28 @@ class Auditor:
             return Outcome(_RETRY_S)
         self._archiver.forget(header)
         async with self._archiving:
-            if not header.manifest and not await self._move_out(name):
-                return Outcome(_RETRY_S)
-            if just_checked:
-                if not header.manifest:  # A re-run may be keeping its values in the ledger.
-                    await self._keep_a_spare(await self._term.scan(name), _Found(has_manifest=False))
-                return Outcome(None if await self._erase(header) else _RETRY_S)
-            listings, silent = await self._broadcast.list_scan(self._stores, header.id)
-            held = {store: sorted(listing.sound | listing.damaged) for store, listing in listings.items()}
-            if any(held.values()) and not await self._scrubber.vouches_for(name, list(set().union(*held.values()))):
-                return Outcome(_RETRY_S)
+            # Room comes first, since the manifest goes to the archive by way of a store's disk.
+            had_copies, is_done = (True, True) if just_checked else await self._drop_vouched_for(name, header)
+            if not header.manifest:
+                if not await self._move_out(name):
+                    return Outcome(_RETRY_S)
+                scan = await self._term.scan(name)  # A re-run may be keeping its values in the ledger.
+                await self._keep_a_spare(scan, _Found(has_manifest=not had_copies))
+                if not just_checked and (had_copies or scan.header.manifest):
+                    return Outcome(0 if is_done else _RETRY_S)  # That round drops the manifest's passing copy.
+        if just_checked:
+            is_done = await self._erase(header)
+        return Outcome(None if is_done else _RETRY_S)
+
+    async def _drop_vouched_for(self, name: str, header: Header) -> tuple[bool, bool]:
+        """Returns whether frames or slices were to be dropped, and whether nothing is left."""
+        listings, silent = await self._broadcast.list_scan(self._stores, header.id)
+        held = {store: sorted(listing.sound | listing.damaged) for store, listing in listings.items()}
+        if (blobs := list(set[str]().union(*held.values()))) and not await self._scrubber.vouches_for(name, blobs):
+            return False, False
         await self._term.settle()
-        return Outcome(None if await self._drop(header.id, held, listings) and not silent else _RETRY_S)
+        all_dropped = await self._drop(header.id, held, listings)
+        return any(blob_slot(blob) != MANIFEST_SLOT for blob in blobs), all_dropped and not silent
 
     async def _unproven(
         self, scan_id: str, blobs: set[str], listings: Mapping[str, Listing], repairs: Repairs
@@ -344,7 +354,7 @@ class Auditor:
 
     def _has_room(self, store: str, size_bytes: float) -> bool:
         report = self._farm.fleet.stores[store].report
-        return bool(report and report.free_bytes > size_bytes)
+        return bool(report and report.takes_writes and report.free_bytes > size_bytes)
 
 
 def _is_a_frame(slot: str) -> bool:

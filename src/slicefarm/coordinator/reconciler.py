@@ -9,10 +9,12 @@ archive, and what deleted and archived ones have left behind. The watcher does t
 import asyncio
 import logging
 import math
+import re
 import time
+from collections.abc import Collection
 
 from slicefarm.blobs.client import Stores
-from slicefarm.blobs.protocol import UNREADABLE
+from slicefarm.blobs.protocol import SCAN_ID_PATTERN, UNREADABLE
 from slicefarm.coordinator.broadcast import Broadcast
 from slicefarm.coordinator.core.fleet import STORE_LOST_S
 from slicefarm.coordinator.core.upkeep.repair import layout_of
@@ -36,6 +38,7 @@ class Reconciler:
         self._term, self._farm, self._stores = term, term.farm, stores
         self._complaints, self._broadcast = Complaints(log), Broadcast(term.farm.fleet)
         self._failed_last_time, self._all_told, self._leftovers_due_at = False, True, 0.0
+        self._unknown: set[str] = set()
         self.left_in_archive: set[str] = set()
         """The ids of deleted scans that were seen there, whatever their headers say."""
         self._excused = term.farm.fleet.excused_stores()
@@ -159,7 +162,7 @@ class Reconciler:
     async def _search_archive(self) -> None:
         if self._farm.config.archive_dir:
             scan_ids = await self._stores.list_archive(self._term.running_tier()[0])
-            for header in (await self._term.history.named(scan_ids)).values():
+            for header in (await self._named(scan_ids, "the archive")).values():
                 if header.phase == "deleted":
                     self.left_in_archive.add(header.id)
                     self._farm.audits.add(header.id)
@@ -209,4 +212,14 @@ class Reconciler:
         """The scans that any store has files of, by name."""
         answers, all_told = await self._broadcast.ask("list its scans", self._stores.list_scans)
         self._all_told &= all_told
-        return await self._term.history.named(set[str]().union(*answers.values()))
+        return await self._named(set[str]().union(*answers.values()), "the stores")
+
+    async def _named(self, folders: Collection[str], place: str) -> dict[str, Header]:
+        """A scan that the ledger lacks is never erased, since these may be its only copies. The log names it once."""
+        headers = await self._term.history.named(folders)
+        others = set(folders) - {header.id for header in headers.values()} - self._unknown
+        if unknown := sorted(folder for folder in others if re.fullmatch(SCAN_ID_PATTERN, folder)):
+            self._unknown.update(unknown)
+            text = "The ledger knows no scan for these folders in %s, so they stay until you remove them: %s"
+            log.warning(text, place, " ".join(unknown), extra={"event": "unknown_scans"})
+        return headers

@@ -26,6 +26,7 @@ from slicefarm.model.paths import exists
 from slicefarm.store.blob_source import BlobSource, is_a_shortage
 from slicefarm.store.lines import DIRECT_BYTES
 from slicefarm.store.pack import Extent, Pack, is_ours
+from slicefarm.store.pulse import Pulse
 
 _USUAL_RESERVE_BYTES, _MOST_RESERVE_BYTES = 256 << 20, 8 << 30
 _RESERVE_FILES = 1000
@@ -45,6 +46,7 @@ class Disk(BlobSource):
         """The callbacks get the scan's id after each write, and whenever a read finds a copy missing or damaged."""
         super().__init__(folder / "blobs", on_bad_copy)
         self._on_write, self.written_bytes = on_write, 0
+        self.pulse = Pulse(self._blobs)
         self._slowness = 0.0
         """Above 1, large blobs go through the page cache too, since reading them back would cost more than CPU."""
         self._packs = weakref.WeakValueDictionary[str, Pack]()
@@ -61,7 +63,6 @@ class Disk(BlobSource):
         """An empty file for each damaged copy, or a restart would call it sound again."""
         folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._blobs.mkdir(exist_ok=True)
-        remove_folder(folder / "incoming")  # Format 1 had its drafts there.
         self._damaged = {(mark.parent.name, mark.name) for mark in self._marks.glob("*/*")}
         self._folders = {each.name for each in self._blobs.iterdir()}
         self.last_free_bytes = self.total_bytes = self._unwatched_bytes = 0
@@ -107,6 +108,7 @@ class Disk(BlobSource):
         self._folders.add(scan_id)
         self.proven.discard(scan_id)
         self._given_up.pop(scan_id, None)
+        self.pulse.note_written()
         for name in names if self._damaged else ():
             self._note_sound(scan_id, name)
         self._on_write(scan_id)

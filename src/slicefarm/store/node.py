@@ -111,6 +111,7 @@ async def _serve(
                         committer.run(),
                         helpers.run(),
                         keep_measuring(disk),
+                        disk.pulse.run(),
                         readers.keep_expiring(intake.urgency.is_listed),
                         layers.keep_expiring(intake.urgency.is_listed),
                         keep_scrubbing(disk),

@@ -126,7 +126,7 @@ class ReaderService:
             return self._send_elsewhere(link)
         with self._allowance.holding(owner, size_bytes):
             response = web.StreamResponse(headers={"Content-Type": "application/octet-stream", **link.headers})
-            source, opening, run = self._source(link)
+            source, opening, run = await self._source(link)
             try:
                 with opening as read_at, contextlib.suppress(ConnectionError):
                     await self._stream(request, response, _Reading(link, source, read_at, run))
@@ -136,13 +136,13 @@ class ReaderService:
                 response.force_close()  # The reader gets too few bytes, never wrong ones.
             return response
 
-    def _source(self, link: Link) -> tuple[BlobSource, contextlib.AbstractContextManager[ReadAt], _Run]:
+    async def _source(self, link: Link) -> tuple[BlobSource, contextlib.AbstractContextManager[ReadAt], _Run]:
         if self._layers and link.blob.startswith("layers."):
             return self._disk, self._layers.reading(link.scan_id, link.blob), self._in_thread
         if blob := self._previews.get(link.scan_id, link.blob):
             return self._disk, contextlib.nullcontext(blob_format.in_memory(blob)), self._in_thread
         looks_in_archive = link.archived or len(link.holders) == 1
-        archive = self._archive if looks_in_archive and not self._disk.has(link.scan_id, link.blob) else None
+        archive = self._archive if looks_in_archive and self._archive and not await self._is_here(link) else None
         source = archive or self._disk
 
         async def run(work: Callable[[], T]) -> T:
@@ -150,6 +150,11 @@ class ReaderService:
             return await (archive.run if archive else self._in_thread)(source.judging(link.scan_id, link.blob)(work))
 
         return source, source.opened(link.scan_id, link.blob), run
+
+    async def _is_here(self, link: Link) -> bool:
+        """A scan's folder may be left without any copy in it."""
+        may_be = self._disk.has(link.scan_id, link.blob)
+        return may_be and bool(await self._in_thread(lambda: self._disk.held(link.scan_id, [link.blob])))
 
     async def _stream(self, request: web.Request, response: web.StreamResponse, reading: _Reading) -> None:
         if reading.link.packed_with is None:

@@ -63,12 +63,14 @@ def judge(farm: "Farm", leader: str) -> Health:
 
     in_use = {name: store for name, store in fleet.stores.items() if name not in fleet.draining}
     up = {name: store.report for name, store in in_use.items() if fleet.is_up(name) and store.report}
-    tier = [in_use[name].node for name in up if in_use[name].node.zone == "tier" and up[name].free_bytes > 0]
-    machines, silent = len({node.failure_domain for node in tier}), [name for name in in_use if name not in up]
+    tier = [name for name in up if in_use[name].node.zone == "tier" and up[name].free_bytes > 0]
+    machines = len({in_use[name].node.failure_domain for name in tier if up[name].takes_writes})
+    sound_machines = len({in_use[name].node.failure_domain for name in tier if not up[name].trouble})
+    silent = [name for name in in_use if name not in up]
     # Two copies survive one failure at a time, however many machines there are.
     troubles = [f"{name}: {up[name].trouble.rstrip('.')}." for name in up if up[name].trouble]
     has_two_copies = not farm.repairs_pending and all(s.lost or fleet.is_up(n) for n, s in fleet.stores.items())
-    stores = _role("store", len(up), silent, min(machines - len(troubles) - 2, has_two_copies))
+    stores = _role("store", len(up), silent, min(sound_machines - 2, has_two_copies))
     coordinators, ledgers = called.roles(farm.config)
 
     found: dict[str, Collection[str]] = {

@@ -1,0 +1,58 @@
+"""Whether the disk takes writes just now. One that hangs gives no error, and an idle store would meet none."""
+
+import asyncio
+import logging
+import math
+import os
+import tempfile
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from slicefarm.net.complaints import Complaints
+from slicefarm.store.lines import PAGE_BYTES
+
+log = logging.getLogger(__name__)
+
+_EVERY_S, _HUNG_S = 1.0, 5.0
+
+
+class Pulse:
+    def __init__(self, folder: Path, clock: Callable[[], float] = time.monotonic) -> None:
+        self._folder, self._clock, self._complaints = folder, clock, Complaints(log)
+        self._failure, self._written_at, self._trying_since = "", -math.inf, math.inf
+
+    @property
+    def trouble(self) -> str:
+        """It ends only when a write has worked."""
+        if self._clock() - max(self._trying_since, self._written_at) > _HUNG_S:
+            return f"The disk has not finished a write for over {_HUNG_S:g} s"
+        return self._failure
+
+    def note_written(self) -> None:
+        """Any thread may call it."""
+        self._failure, self._written_at = "", self._clock()
+
+    async def run(self) -> None:
+        """A store that is busy writing needs no trial."""
+        while True:
+            await asyncio.sleep(_EVERY_S)
+            if self._clock() - self._written_at > _EVERY_S:
+                trial = asyncio.ensure_future(asyncio.to_thread(self.try_a_write))
+                while not trial.done():
+                    await asyncio.wait([trial], timeout=_EVERY_S)
+                    if trouble := self.trouble:
+                        self._complaints.add("This store cannot save", trouble)
+
+    def try_a_write(self) -> None:
+        self._trying_since = self._clock()
+        try:
+            with tempfile.TemporaryFile(dir=self._folder) as file:  # It has no name, so a crash leaves nothing behind.
+                file.write(bytes(PAGE_BYTES))
+                file.flush()
+                os.fdatasync(file)
+            self.note_written()
+        except OSError as error:
+            self._failure = f"The disk refused a write: {error.strerror}"
+        finally:
+            self._trying_since = math.inf

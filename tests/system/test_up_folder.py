@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import shutil
 import stat
 
@@ -163,3 +164,13 @@ def test_nodes_that_are_started_by_hand_on_a_copy_leave_the_archive_of_the_origi
     assert sorted(archive.rglob("*")) == files
     with up(folder, *SMALL) as (farm, _):
         farm.check(scan)
+
+
+def test_a_new_archive_gets_the_identity_that_the_ledger_has_from_an_earlier_secret(tmp_path):
+    with up(folder := tmp_path / "farm", *SMALL, "--archive-dir", tmp_path / "old") as (farm, _):
+        farm.run(scan := random_scan())
+        archived(farm, scan)
+        assert farm.ask("DELETE", scan_path(scan.name)).ok
+    file = folder / "config.toml"
+    file.write_text(re.sub('secret = ".*"', f'secret = "{"5" * 64}"', file.read_text()))
+    leave_archived(folder, tmp_path / "new")

@@ -28,10 +28,10 @@ def choose_archive(directory: Path, asked: Path | str | None, previous: ClusterC
     return str(archive) if archive else None
 
 
-def create_archive(archive: Path, secret: str) -> None:
+def create_archive(archive: Path, identity_name: str) -> None:
     try:
         archive.mkdir(parents=True, exist_ok=True)
-        if not exists(identity := archive / archive_identity(secret)):
+        if not exists(identity := archive / identity_name):
             write_synced(identity, b"")
             sync_directory(archive)
     except OSError as error:

@@ -3,18 +3,27 @@
 import asyncio
 import time
 from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
+
+import msgspec
 
 from slicefarm.ledger.client import open_ledger
 from slicefarm.local.processes import Supervised
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem
-from slicefarm.model.records import HEADERS_PREFIX, Header, headers_in
+from slicefarm.model.records import ARCHIVE_KEY, HEADERS_PREFIX, Header, headers_in
 
 _TIMEOUT_S = 60
 
 
-def archived_scans(config: ClusterConfig, ledgers: Supervised) -> dict[str, Header]:
-    """By name. It waits for the ledgers to start."""
+class Archived(NamedTuple):
+    scans: dict[str, Header]
+    identity: str | None
+    """The name of the archive's identity file, which outlives a change of the secret."""
+
+
+def ask_for_archived(config: ClusterConfig, ledgers: Supervised) -> Archived:
+    """It waits for the ledgers to start."""
     deadline = time.monotonic() + _TIMEOUT_S
     with ThreadPoolExecutor(1) as thread:  # The caller may be inside an event loop already.
         while True:
@@ -26,7 +35,9 @@ def archived_scans(config: ClusterConfig, ledgers: Supervised) -> dict[str, Head
                     raise
 
 
-async def _read_archived(config: ClusterConfig) -> dict[str, Header]:
+async def _read_archived(config: ClusterConfig) -> Archived:
     async with open_ledger(config, config.coordinators[0]) as ledger:
         headers = headers_in(await ledger.read_prefix(HEADERS_PREFIX))
-    return {name: each for name, each in headers.items() if each.in_archive}
+        identity = (await ledger.transact(read=[ARCHIVE_KEY])).values.get(ARCHIVE_KEY)
+    scans = {name: each for name, each in headers.items() if each.in_archive}
+    return Archived(scans, msgspec.msgpack.decode(identity, type=str) if identity else None)

@@ -8,9 +8,10 @@ from pathlib import Path
 
 import msgspec
 
+from slicefarm.blobs.protocol import archive_identity
 from slicefarm.client.access import operator_access
 from slicefarm.local.archive import create_archive, refuse_to_share, refuse_to_strand
-from slicefarm.local.catalog import archived_scans
+from slicefarm.local.catalog import Archived, ask_for_archived
 from slicefarm.local.folder import Folder, occupying
 from slicefarm.local.layout import lay_out, numbered
 from slicefarm.local.limits import raise_open_file_limit
@@ -21,7 +22,6 @@ from slicefarm.local.readiness import retire, wait_until_ready
 from slicefarm.model.config import ClusterConfig, load_config
 from slicefarm.model.errors import invalid
 from slicefarm.model.paths import exists
-from slicefarm.model.records import Header
 from slicefarm.model.roles import Role
 from slicefarm.net.keys import for_role
 from slicefarm.sources.output import write_private
@@ -61,10 +61,13 @@ def _configure(folder: Folder, plan: LocalPlan, ports: Ports) -> ClusterConfig:
         raise invalid("More than one coordinator needs etcd on PATH. On Debian or Ubuntu: apt-get install etcd-server")
     if previous and config.archive_dir:
         refuse_to_share(config, previous)
+    identity = archive_identity(config.secret)
     if previous and previous.archive_dir and config.archive_dir and config.archive_dir != previous.archive_dir:
-        refuse_to_strand(_ask_for_archived(folder, config), Path(previous.archive_dir), Path(config.archive_dir))
+        archived = _ask_for_archived(folder, config)
+        refuse_to_strand(archived.scans, Path(previous.archive_dir), Path(config.archive_dir))
+        identity = archived.identity or identity
     if config.archive_dir and config.archive_dir != (previous and previous.archive_dir):
-        create_archive(Path(config.archive_dir), config.secret)
+        create_archive(Path(config.archive_dir), identity)
     # The secret is saved first. All nodes are on one host, so each role has one file.
     for node in (config.coordinators[0], config.ledgers[0], config.stores[0]):
         write_private(folder.role_file(node.role), msgspec.toml.encode(for_role(config, node.role, node.host)))
@@ -72,14 +75,14 @@ def _configure(folder: Folder, plan: LocalPlan, ports: Ports) -> ClusterConfig:
     return config
 
 
-def _ask_for_archived(folder: Folder, config: ClusterConfig) -> dict[str, Header]:
+def _ask_for_archived(folder: Folder, config: ClusterConfig) -> Archived:
     """Runs the ledgers alone, on a file of their own, so that a refusal leaves the configuration as it was."""
     file = folder.trial_config_file
     ledgers = [_program(folder, n.name, "slicefarm", "ledger", "--name", n.name, config=file) for n in config.ledgers]
     write_private(file, msgspec.toml.encode(for_role(config, "ledger", config.ledgers[0].host)))
     try:
         with supervising(ledgers) as processes:
-            return archived_scans(config, processes)
+            return ask_for_archived(config, processes)
     finally:
         file.unlink()
 

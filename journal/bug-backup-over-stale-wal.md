@@ -1,8 +1,8 @@
 # A SQLite backup under a later log rolled the ledger back unseen
 
-**Found by** a model testing the operator's tools from outside (`backup_over_stale_wal`, `damaged_sqlite_cannot_be_accepted`).
+**Found by** a model testing the operator's tools from outside (`backup_over_stale_wal`, `lost_write_revives_token`, `damaged_sqlite_cannot_be_accepted`).
 
-**How it showed.** A backup was copied into the `data_dir` after a crash. A complete scan became 404, with no alarm. And when a
+**How it showed.** A backup was copied into the `data_dir` after a crash. A complete scan became 404, with no alarm. One block that missed a write revived a token. And when a
 file was refused as damaged, `accept-loss` did not get it going: the node exited as before, or no coordinator could lead.
 
 **Cause.** SQLite lays any `-wal` over any file. That log had the callers' latest stamps, and every page was sound by itself.

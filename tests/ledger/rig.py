@@ -46,6 +46,8 @@ class Rig:
         )
         (folder / "config.toml").write_bytes(msgspec.toml.encode(self.config))
         self.members = tuple(range(members))
+        for member in self.members:
+            (folder / f"ledger-{member}.log").touch()
         self.processes = {}
         self.environments, self.files = {}, {}
 

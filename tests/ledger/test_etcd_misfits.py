@@ -6,6 +6,7 @@ import msgspec
 import pytest
 
 from slicefarm.ledger.protocol import Seat, Status
+from slicefarm.ledger.reserve import Reserve
 from slicefarm.ledger.spares import fit_members
 from slicefarm.local.ports import Ports
 from tests.ledger.rig import ALL, TIMEOUT_S, everything, running_rig, write_records
@@ -83,10 +84,23 @@ async def test_a_member_that_cannot_start_etcd_leaves_the_founding_to_another(et
     async with etcd.caller() as ledger:
         records = await write_records(ledger, "k", 3)
         etcd.kill(*ALL)
-        # Its etcd poses as the oldest, so it is the first choice. It can read its disk, but not be a member.
-        etcd.wrap_etcd(
-            0, 'case "$*" in --version) echo 3.4.17;; *--initial-cluster=*) exit 1;; *) exec $ETCD "$@";; esac'
-        )
+        etcd.wrap_etcd(0, 'case "$*" in *--initial-cluster=*) exit 1;; *) exec $ETCD "$@";; esac')
+        for member in (1, 2):  # They pose as newer, so the first is the first choice.
+            etcd.wrap_etcd(member, '[ "$1" = --version ] && echo etcd Version: 3.5.30 || exec $ETCD "$@"')
         etcd.start(*ALL)
         assert await everything(ledger) == records
-    assert "Founding" in etcd.log(0)
+    assert "Founding an etcd cluster from this disk: 3 keys" in etcd.log(0)
+
+
+async def test_a_member_erases_no_files_of_others(tmp_path):
+    with running_rig(tmp_path, 3, start=False) as rig:
+        (theirs := rig.data_dir(0) / "etcd" / "member" / "db").parent.mkdir(parents=True)
+        theirs.write_text("the facility's")
+        rig.start(0)
+        await rig.says(0, "is not slicefarm's")
+        assert rig.processes.pop(0).wait() == 1 and theirs.exists()
+
+    (theirs := tmp_path / "reserve" / "notes").parent.mkdir()
+    theirs.write_text("the facility's")
+    Reserve(tmp_path).make_room(1 << 62)
+    assert theirs.exists()

@@ -183,5 +183,6 @@ def foreign_mark(caller: str) -> Problem:
         503,
         FOREIGN_MARK,
         f"The {MARK_FILE!r} of {caller} is from another history than this ledger, so one of them is on a wrong disk. "
-        f"If the other nodes are served, it is {caller}: give it its own disk back, or an empty data_dir.",
+        f"If the other nodes are served, it is {caller}: give it its own disk back, or an empty data_dir. If it has "
+        "its own, and was once served by wrong ledger disks, delete that file.",
     )

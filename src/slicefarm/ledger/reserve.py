@@ -53,7 +53,7 @@ class Reserve:
     def make_room(self, needed_bytes: int, keeping_bytes: int = 0) -> None:
         """Hands pieces over until so much is free, or only `keeping_bytes` are left."""
         with self._lock:
-            for piece in list(self._folder.glob("*"))[keeping_bytes // PIECE_BYTES :]:
+            for piece in list(filter(_is_piece, self._folder.glob("*")))[keeping_bytes // PIECE_BYTES :]:
                 if self._free_bytes() >= needed_bytes:
                     return
                 log.warning("The disk of %s is nearly full, so the ledger draws on its reserve.", self._data_dir)
@@ -61,6 +61,10 @@ class Reserve:
 
     def _free_bytes(self) -> int:
         return shutil.disk_usage(self._data_dir).free
+
+
+def _is_piece(path: Path) -> bool:
+    return path.name.isdecimal() and not path.stat().st_size
 
 
 def _unallocated(path: Path, size: int) -> int:

@@ -16,8 +16,10 @@ from pathlib import Path
 from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.etcd.layout import Contents
 from slicefarm.ledger.files import place_aside, read_file, sync_directory, write_file
+from slicefarm.ledger.formats import STAMP_FILE
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE
 from slicefarm.ledger.reserve import PIECE_BYTES, Reserve
+from slicefarm.model.errors import invalid
 from slicefarm.model.paths import exists
 
 SEGMENT_BYTES = 64 << 20
@@ -37,6 +39,12 @@ class Disk:
         self._salvaged = self._data_dir / "salvaged"
         self._following = self._data_dir / "following"
         self._reserve = Reserve(self._data_dir)
+
+    def refuse_if_not_ours(self) -> None:
+        """etcd's files are cleared, but those from before a member's first start are somebody else's."""
+        was_used = exists(self._data_dir / STAMP_FILE) or self.has_voted() or self.has_salvaged()
+        if not was_used and exists(self.etcd_dir) and any(self.etcd_dir.iterdir()):
+            raise invalid(f"{self.etcd_dir} is not slicefarm's. Give this node a folder of its own.")
 
     async def keep_room(self, serving: bool) -> None:
         """Holds back what a salvage and a new etcd would need, and keeps a running one from meeting a full disk."""
@@ -131,9 +139,10 @@ class Disk:
     async def clear_etcd_dir(self) -> None:
         def clear() -> None:
             _unlink(self._votes)  # First, so that half-removed files are never taken for a copy.
-            if exists(self.etcd_dir):
-                shutil.rmtree(self.etcd_dir)
-            self.etcd_dir.mkdir(mode=0o700, parents=True)
+            if exists(member := self.etcd_dir / "member"):
+                shutil.rmtree(member)
+            self.etcd_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
+            sync_directory(self.etcd_dir)
             sync_directory(self._data_dir)
             sync_directory(self._data_dir.parent)
 

@@ -54,6 +54,7 @@ class Launcher:
         self._config, self._node, self._members = config, node, config.ledgers
         self._owners = {peer_url(member): member.name for member in config.ledgers}
         self._disk = Disk(Path(node.data_dir))
+        self._disk.refuse_if_not_ours()
         self._spawner = Spawner(node, keys_of(config, node), self._disk.etcd_dir)
         self._cluster: str | None = None
         self._seat: Seat | None = None

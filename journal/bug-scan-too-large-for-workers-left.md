@@ -9,6 +9,6 @@ Found by a model that tested the cluster from outside: `tester-core/scan_too_lar
 has failed least did not look at it either, so after one error the rows were offered only to a worker too small for them.
 
 **Fix.** Such a scan has `waiting_for_workers` and a warning with the memory that it needs, and forecasts leave it out.
-It goes on when a large enough worker comes. Only workers that can take a row count for tries. It costs nothing.
+Health raises `scan_too_large`. It goes on when a large enough worker comes. Only workers that can take a row count for tries. It costs nothing.
 
 **Tests.** The two with a small and a large worker in `tests/coordinator/test_failures.py`.

@@ -28,7 +28,7 @@ hedger for ever, each being asked again while the other was waited for. A worker
 may be unreadable. Ending a blockage at any progress would flap, since a new lease fetches the readable frames again.
 
 **Cost.** Workers' reports have another form. If frames are unreadable while all stores answer, up to three workers
-fetch each row. A fetch that hangs counts only once it has timed out, so a blockage can take a few seconds longer to
+fetch each row in any 30 s, until every worker has tried. A fetch that hangs counts only once it has timed out, so a blockage can take a few seconds longer to
 be seen. A blocked scan with no lease tries again at its own place every 30 s.
 
 **Tests.** `tests/coordinator/test_progress.py`, and the test of progress in `tests/worker/test_conveyor.py`. The old

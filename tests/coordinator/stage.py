@@ -39,7 +39,7 @@ def worker_report(name, gups=50, memory_gb=8, tasks=(), **fields):
     """A task may also be given with just its number of projections."""
     fields["tasks"] = [each if isinstance(each, Progress) else Progress(*each, fetched=each[1]) for each in tasks]
     report = {"engine": ENGINE, "cores": 2, "memory_bytes": memory_gb * 1e9, "speed": Speed(1e12, gups * 1e9)}
-    return WorkerReport(name=name, boot=name, **report | fields)
+    return WorkerReport(name=name, **report | {"boot": name} | fields)
 
 
 def apply(ledger, write):

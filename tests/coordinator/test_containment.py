@@ -144,3 +144,16 @@ def test_a_slice_on_a_store_that_has_gone_meanwhile_is_repaired(trouble):
         stage.farm.draining_requested("s1", True)
     stage.result("w0", scan, 5)
     assert stage.farm.audits.is_pending(scan.id) == bool(trouble)
+
+
+@pytest.mark.parametrize("step", ["orders", "arrival"])
+def test_an_error_in_one_scans_orders_or_grants_holds_up_no_other(stage, step):
+    bad, good = stage.accept("g/bad", settings()), stage.accept("g/good", settings())
+    stage.save(bad)
+    if step == "orders":
+        bad.frames_after = fail
+    else:
+        bad.arrival.observe = fail
+    stage.wait(1)
+    assert bad.state == "failed"
+    assert [news.scan_id for news in stage.report("w0", []).scans] == [good.id]

@@ -113,7 +113,18 @@ def test_missed_deadlines_wrong_results_and_scheduling_errors_outlast_a_takeover
     assert stage.codes() == ["wrong_result", "missed_deadline", "scheduling_errors"]
     assert judge(stage.farm, "c").level == "alarm"
     stage.farm.unix_s += KEPT_S
+    assert stage.codes() == ["wrong_result"]  # That process is still set aside.
+    stage.workers["w1"] = {"boot": "restarted"}
     assert stage.codes() == []
+
+
+def test_a_scan_that_fits_no_worker_any_more_raises_an_alarm():
+    stage = Watched()
+    stage.save(stage.accept("g/a", settings(deadline_s=600)))
+    stage.workers = {name: {"boot": f"{name} again", "memory_gb": 0.01} for name in stage.workers}
+    for name in stage.workers:
+        stage.report(name, [])
+    assert stage.codes() == ["scan_too_large"]
 
 
 def test_a_storm_of_refusals_costs_a_small_write_a_second_and_hides_no_other_group():

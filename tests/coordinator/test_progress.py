@@ -111,3 +111,17 @@ def test_tasks_that_are_lower_than_their_margins_get_through_the_scan(margins):
             stage.result("w0", scan, row)
         stage.wait(0.1)
     assert scan.state == "complete"
+
+
+def test_rows_that_three_workers_have_summed_but_cannot_return_go_to_a_fourth_in_the_end():
+    stage = Stage(workers=4)
+    stage.save(scan := stage.accept("g/a", settings(rows=1)))
+    since_s = {}
+
+    def progress(name, _, now_s):
+        return {"projections": 100, "fetched": 101, "failing_s": now_s - since_s.setdefault(name, now_s)}
+
+    play(stage, 25, progress)
+    assert len(since_s) == 3
+    play(stage, 10, progress)
+    assert len(since_s) == 4 and not scan.blocked

@@ -3,7 +3,7 @@ import pytest
 
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import HEADERS_PREFIX, Record, ScanKeys, headers_in
-from tests.coordinator.stage import Stage, settings, under
+from tests.coordinator.stage import Stage, settings, under, worker_report
 
 
 @pytest.fixture
@@ -93,3 +93,31 @@ def test_a_stalled_scan_whose_last_frame_came_during_a_takeover_resumes(stage):
     stage.wait(1)
     assert stage.farm.catalog.open[scan.id].status().state == "reconstructing"
     assert sorted(stage.rows("w0") + stage.rows("w1")) == list(range(64))
+
+
+@pytest.mark.parametrize("lapse", ["takeover", "silence"])
+def test_a_worker_stays_aside_until_it_restarts_and_its_results_are_dropped(stage, lapse):
+    stage.save(scan := stage.accept("g/a", settings()))
+    stage.farm.catalog.save_records(scan, scan.records)
+    stage.farm.logbook.add("refused", "g/b")  # The logbook has just been written.
+    stage.result("w0", scan, 5)
+    stage.result("w1", scan, 5, digest="d2")
+    stage.settle()
+    stage.workers = {"w1": {}}
+    stage.fail_over() if lapse == "takeover" else stage.tick(200)
+    stage.wait(2)
+    stage.result("w1", scan := stage.farm.catalog.open[scan.id], 6)
+    assert stage.rows("w1") == [] and not scan.published(6)
+    stage.farm.worker_reported(worker_report("w1", boot="again"))
+    stage.tick(0.1)
+    assert stage.rows("again")
+
+
+def test_the_worker_of_the_published_slice_is_not_trusted_either_if_another_can_go_on():
+    stage = Stage(workers=3)
+    stage.save(scan := stage.accept("g/a", settings()))
+    stage.result("w0", scan, 5)
+    stage.result("w1", scan, 5, digest="d2")
+    stage.wait(1)
+    assert stage.rows("w0") == stage.rows("w1") == [] != stage.rows("w2")
+    assert "slice 5 of 'g/a'" in next(note.text for note in stage.farm.notes if note.event == "wrong_result")

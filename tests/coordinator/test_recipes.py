@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from slicefarm.model.errors import Problem
-from slicefarm.model.recipe import CenterSearch
+from slicefarm.model.recipe import CenterSearch, Sweep
 from slicefarm.model.records import HEADERS_PREFIX, OPEN, Record, ScanKeys
 from tests.coordinator.stage import HOLDERS, Stage, settings
 
@@ -153,3 +153,11 @@ def test_a_scan_that_no_worker_can_finish_after_an_upgrade_keeps_nobody_out():
     stage.wait(1)
     tiny = stage.accept("g/tiny", settings(rows=8, columns=64))
     assert {task.scan_id for task in stage.tasks("w0") + stage.tasks("w1")} == {tiny.id}
+
+
+def test_a_part_of_a_tilted_scan_is_judged_by_the_detectors_height():
+    stage, turn = Stage(), tuple(3.6 * k for k in range(100))
+    stage.finish(source := stage.accept("g/a", settings(200, 128, center=14, angles_deg=turn)))
+    with pytest.raises(Problem, match="tilt takes it to the edge"):
+        stage.rerun("g/few", source, tilt_deg=8, row_range=(100, 104))
+    assert stage.rerun("g/sweep", source, tilt_deg=2, sweep=Sweep(row=100, centers=(14.0,) * 1000))

@@ -78,7 +78,7 @@ class Farm:
         """It advances through pauses too, so that tails can be timed across takeovers."""
         self.logbook, self.roll_call = Logbook(catalog, lambda: self.unix_s), RollCall()
         self._errors_logged, self._previews = 0, Allowance()
-        self._leasing = Leasing(catalog, self.fleet, config, self.changed, self.notes, self.counters)
+        self._leasing = Leasing(catalog, self.fleet, config, self.changed, self.notes, self.counters, self.containing)
         self.losses = Losses(catalog, self.notes)
         self.restoring = Restoring(catalog, self._leasing, self.losses, self.counters, engine)
         self._unknown_stores: set[str] = set()
@@ -319,7 +319,7 @@ class Farm:
             scan = self.catalog.open.get(layer.scan_id)
             if scan and layer.holders and all(store in self.fleet.stores for store in layer.holders):
                 scan.previews.layers.append(layer)
-        return self._leasing.renew(report)
+        return self._leasing.renew(report, set_aside=self.logbook.is_set_aside(report.boot))
 
     def store_orders(self) -> StoreOrders:
         fleet, scans = self.fleet, self.catalog.active()
@@ -329,7 +329,7 @@ class Farm:
         )
 
     def orders_for(self, worker: Worker) -> WorkerOrders:
-        orders = orders_for(worker, self.catalog.leasable, self.fleet, self._term)
+        orders = orders_for(worker, self.catalog.leasable, self.fleet, self._term, self.containing)
         return replace(orders, stores_down=self._stores_to_avoid())
 
     def must_put_off(self, scan: Scan, result: Result) -> bool:
@@ -345,6 +345,8 @@ class Farm:
 
     def result_stored(self, scan: Scan, result: Result) -> None:
         """The first result for a row is published, whoever holds the lease. The shell has looked for unseen frames."""
+        if self.logbook.is_set_aside(result.boot):
+            return
         if worker := self.fleet.workers.get(result.boot):
             self._leasing.lateness.slice_returned(worker, scan)
         if self.restoring.took(scan, result):
@@ -356,17 +358,19 @@ class Farm:
         if first := scan.published(result.row):
             self.counters["duplicate_results"] += 1
             if first.digest != result.record.digest:
-                self._set_aside(result)
+                self._slices_differed(scan, result)
         elif scan.header.ended:
             return
         elif not (is_asked_for and self._is_safe(result.record)):
-            self._set_aside(result)
+            self.counters["mismatched_results"] += 1
+            self._set_aside(result.boot, f"the wrong {result}")
         else:
             if result.check:  # First, so that a complete scan never lacks its report.
                 self.catalog.record_check(scan, result.check)
             if len(scan.unpublished) == 1:
                 self._end_tail(scan)
             self.catalog.publish(scan, result.row, result.record)
+            scan.publishers[result.row] = result.boot
             self.changed.add((scan.id, result.row))
             if not all(self._keeps_copies(store) for store in result.record.holders):
                 self.audits.add(scan.id, repair=True)  # The audit that followed its loss did not know of this slice.
@@ -560,12 +564,22 @@ class Farm:
     def _keeps_copies(self, store: str) -> bool:
         return self.fleet.is_up(store) and store not in self.fleet.draining
 
-    def _set_aside(self, result: Result) -> None:
+    def _slices_differed(self, scan: Scan, second: Result) -> None:
+        """Either may be wrong, so neither worker is trusted. But the first stays if no other could do the work."""
         self.counters["mismatched_results"] += 1
-        if worker := self.fleet.workers.get(result.boot):
-            text = f"ALARM: worker {worker.report.name!r} is set aside for the wrong {result}."
-            self.notes.add("wrong_result", text, logging.ERROR, worker=worker.report.name)
-            self.logbook.add("wrong_result", worker.report.name)
+        first = self.fleet.workers.get(scan.publishers.get(second.row, ""))
+        maker = repr(first.report.name) if first else "an earlier worker"
+        cause = f"two versions of slice {second.row} of {scan.name!r}. The published one is from {maker}"
+        self._set_aside(second.boot, cause)
+        if first and self.fleet.is_healthy(first) and any(other is not first for other in self.fleet.workers_in_use()):
+            self._set_aside(first.report.boot, cause)
+
+    def _set_aside(self, boot: str, cause: str) -> None:
+        worker = self.fleet.workers.get(boot)
+        name = worker.report.name if worker else boot  # A new leader may not have had its report yet.
+        self.notes.add("wrong_result", f"ALARM: worker {name!r} is set aside for {cause}.", logging.ERROR, worker=name)
+        self.logbook.set_aside(name, boot)
+        if worker:
             worker.set_aside = True
             worker.leases.clear()
 

@@ -1,6 +1,7 @@
 """A scan as the leader schedules it: its records, and what is known only in memory and goes with a takeover."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from contextlib import AbstractContextManager
 
 from slicefarm.coordinator.core.arrival import Arrival
 from slicefarm.coordinator.core.leases.blockage import Blockage
@@ -36,6 +37,8 @@ class Scan(ScanRecords):
         """Rows that readers wait for, and until when."""
         self.put_off: dict[int, tuple[str, ...]] = {}
         """Rows whose slices were returned to stores that this leader cannot count as two machines, and those stores."""
+        self.publishers: dict[int, str] = {}
+        """By row: the boot of the worker whose slice this leader published."""
         self.previews = Previews()
         self.failures = Failures()
         self.frame_packing, self.slice_packing = Packing(), Packing()
@@ -74,3 +77,7 @@ class Scan(ScanRecords):
 
     def needs(self, task: Task) -> bool:
         return not self.unpublished.isdisjoint(task.rows)
+
+
+Containing = Callable[[Scan], AbstractContextManager[None]]
+"""An error within it fails that scan, and nothing else."""

@@ -19,13 +19,14 @@ _ALARMS = {
         "Start workers, or undo their draining.",
     ),
     "wrong_result": (
-        "Wrong slices came from {worker} in the last hour. None was published.",
-        "Check that machine's memory, and restart the worker.",
+        "Slices from {worker} did not match in the last hour, so published ones may be wrong.",
+        "Check the workers' memory before you restart {them}, and re-run the scan that the log names.",
     ),
     "scan_blocked": (
         "Workers get nowhere with {scan}.",
         "See that they can reach every store, and the stores the archive.",
     ),
+    "scan_too_large": ("No worker that is left has the memory for {scan}.", "Start one with more memory."),
     "missed_deadline": (
         "The deadline was missed by {scan} in the last hour.",
         "Look for nodes that failed then, and for the resource that is the limit.",

@@ -64,6 +64,14 @@ class Logbook:
             del kept[names[0 if has_expired else groups.index(Counter(groups).most_common(1)[0][0])]]
         self._save(INCIDENTS_KEY)
 
+    def set_aside(self, name: str, boot: str) -> None:
+        """This is saved at once, so that no later leader trusts that process."""
+        self._saved_s.pop(INCIDENTS_KEY, None)
+        self.add("wrong_result", name, code=boot)
+
+    def is_set_aside(self, boot: str) -> bool:
+        return any(incident.code == boot for incident in self._incidents.get("wrong_result", {}).values())
+
     def scan_accepted(self, name: str) -> None:
         if self._incidents.get("refused", {}).pop(name, None):
             self._save(INCIDENTS_KEY)

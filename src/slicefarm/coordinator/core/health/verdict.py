@@ -77,6 +77,7 @@ def judge(farm: "Farm", leader: str) -> Health:
         "data_lost": farm.losses.lost,
         "data_unreachable": farm.losses.unreachable,
         "scan_blocked": [scan.name for scan in farm.catalog.open.values() if scan.blocked],
+        "scan_too_large": [scan.name for scan in farm.too_large(farm.catalog.active())],
         "store_trouble": troubles,
         "store_full": [name for name in up if up[name].free_bytes < _NEARLY_FULL * up[name].total_bytes],
         "archiving_held_up": list(farm.archive_troubles.values())[:1],

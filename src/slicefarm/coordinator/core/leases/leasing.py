@@ -13,7 +13,7 @@ from slicefarm.coordinator.core.leases.scheduling import first_come, schedule
 from slicefarm.coordinator.core.leases.searches import next_searcher
 from slicefarm.coordinator.core.leases.windows import grant_windows
 from slicefarm.coordinator.core.notes import Notes, Topic
-from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.scan import Containing, Scan
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.messages import Failure, Progress, Task, WorkerReport
 
@@ -27,9 +27,10 @@ class Leasing:
         changed: set[Topic],
         notes: Notes,
         counters: Counter[str],
+        containing: Containing,
     ) -> None:
         self._catalog, self._fleet, self._task_rows = catalog, fleet, config.task_rows
-        self._changed, self._notes, self._counters = changed, notes, counters
+        self._changed, self._notes, self._counters, self._containing = changed, notes, counters, containing
         self.lateness = Lateness(fleet, lambda scan_id: catalog.leasable[scan_id])
 
     def time_passed(self, elapsed_s: float) -> None:
@@ -61,9 +62,10 @@ class Leasing:
             for task in [task for task in worker.leases if not self._catalog.leasable[task.scan_id].needs(task)]:
                 del worker.leases[task]
 
-    def renew(self, report: WorkerReport) -> Worker:
+    def renew(self, report: WorkerReport, set_aside: bool) -> Worker:
         """Renews the worker's leases, and adopts any running task that is worth keeping."""
         worker = self._fleet.worker_reported(report)
+        worker.set_aside |= set_aside
         for failure in report.failures:
             self._take_back(worker, failure)
         worker.revoked.intersection_update(progress.task for progress in report.tasks)
@@ -82,14 +84,17 @@ class Leasing:
 
     def grant(self) -> None:
         scans = [scan for scan in self._catalog.active() if scan.id not in self._catalog.unsettled_reruns]
+        for scan in (scan for scan in scans if not scan.failures.verdict):
+            with self._containing(scan):
+                scan.arrival.observe(self._fleet.now_s, len(scan.unsaved))
+                if scan.is_cold and not scan.leased_as_cold:  # Smaller tasks let its returning start early.
+                    scan.leased_as_cold = True
+                    self.revoke(scan, sparing=lambda lease: lease.projections)
         scans = [scan for scan in scans if not scan.failures.verdict]
         stand_ins = [scan for scan in self._catalog.restoring.values() if not scan.failures.verdict]
-        for scan in scans:
-            scan.arrival.observe(self._fleet.now_s, len(scan.unsaved))
-            if scan.is_cold and not scan.leased_as_cold:  # It needs smaller tasks, so that returning can start early.
-                scan.leased_as_cold = True
-                self.revoke(scan, sparing=lambda lease: lease.projections)
-        grants = first_come(queue := sorted(scans + stand_ins, key=lambda scan: scan.blocked), self._fleet)
+        grants = first_come(
+            queue := sorted(scans + stand_ins, key=lambda scan: scan.blocked), self._fleet, self._containing
+        )
         before, self._fleet.windows = self._fleet.windows, {}
         with self._notes.surviving("scheduling"):
             self._fleet.windows = grant_windows(queue, self._fleet)
@@ -107,7 +112,8 @@ class Leasing:
                 self._notes.add("backed_up", f"{grant.task} is late, so {name!r} backs it up.", worker=name)
             self.wake([grant.worker])
         for scan in scans:
-            self.grant_search(scan)
+            with self._containing(scan):
+                self.grant_search(scan)
 
     def grant_search(self, scan: Scan) -> None:
         if scan.header.phase == "active" and (worker := next_searcher(scan, self._fleet)):

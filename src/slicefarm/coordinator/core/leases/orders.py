@@ -7,11 +7,13 @@ from msgspec.structs import replace
 
 from slicefarm.coordinator.core.fleet import Fleet, Worker
 from slicefarm.coordinator.core.previews import spare_bytes_per_s
-from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.scan import Containing, Scan
 from slicefarm.model.messages import ScanNews, StandIns, Task, WorkerOrders
 
 
-def orders_for(worker: Worker, open_scans: Mapping[str, Scan], fleet: Fleet, term: str) -> WorkerOrders:
+def orders_for(
+    worker: Worker, open_scans: Mapping[str, Scan], fleet: Fleet, term: str, containing: Containing
+) -> WorkerOrders:
     """Also sorts the worker's leases into the order in which it will work on them."""
 
     def urgency(task: Task) -> tuple[bool, int, bool, int]:
@@ -28,7 +30,10 @@ def orders_for(worker: Worker, open_scans: Mapping[str, Scan], fleet: Fleet, ter
         for scan in open_scans.values()
         if _searches(worker, scan) or scan.previews.wanted((), worker.report.boot)
     }
-    news = [_news(worker, scan, fleet) for scan in scans.values()]
+    news = list[ScanNews]()
+    for scan in scans.values():
+        with containing(scan):  # A worker drops the tasks of a scan that has no news.
+            news.append(_news(worker, scan, fleet))
     tasks, crowding = list(worker.leases), fleet.crowding if scans else {}
     return WorkerOrders(term, tasks, news, fleet.stores_to_avoid, fleet.hold_of(worker), fleet.link_probe, crowding)
 

@@ -8,7 +8,8 @@ from slicefarm.coordinator.core.fleet import Lease, Worker
 from slicefarm.coordinator.core.scan import Scan
 
 _MOST_LEASES_A_ROW = 3
-"""A stuck lease that never got a frame has repeated no work, and does not count."""
+_HOPELESS_S = 30.0
+"""A lease that has been stuck for so long does not count, and nor does a stuck one that never got a frame."""
 
 
 class WaitingRows:
@@ -17,7 +18,8 @@ class WaitingRows:
     def __init__(self, scan: Scan, leases: list[tuple[Worker, Lease]]) -> None:
         late = [lease for worker, lease in leases if worker.late or lease.stuck]
         rows = scan.unpublished.difference(*(lease.rows for w, lease in leases if not (w.late or lease.stuck)))
-        tries = Counter(row for lease in late if lease.fetched or not lease.stuck for row in lease.rows)
+        hopeful = (each for each in late if not each.stuck or (each.fetched and each.progress.failing_s < _HOPELESS_S))
+        tries = Counter(row for lease in hopeful for row in lease.rows)
         rows.difference_update(row for row, count in tries.items() if count >= _MOST_LEASES_A_ROW)
         self.held_by_late = {row for lease in late for row in lease.rows if row in rows}
         self._first = [row for row in scan.awaited if row in rows]

@@ -30,7 +30,7 @@ from slicefarm.coordinator.core.costs import (
 from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
 from slicefarm.coordinator.core.leases.loads import Load
 from slicefarm.coordinator.core.leases.rows import WaitingRows
-from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.scan import Containing, Scan
 from slicefarm.engine.estimates import LAST_LAYER
 from slicefarm.model.messages import Task
 from slicefarm.model.speed import Speed
@@ -77,18 +77,19 @@ def schedule(scans: list[Scan], fleet: Fleet, task_rows: int | None) -> list[Gra
     return grants
 
 
-def first_come(scans: list[Scan], fleet: Fleet) -> Iterator[Grant]:
+def first_come(scans: list[Scan], fleet: Fleet, containing: Containing) -> Iterator[Grant]:
     """Stands in for `schedule` if that fails. A worker with nothing to do gets the next rows of the first scan."""
     held, idle = fleet.leases_by_scan(), [worker for worker in fleet.workers_in_use() if not worker.leases]
     for scan in sorted(scans, key=lambda scan: scan.waits):
-        free = scan.unpublished.difference(*(lease.rows for _, lease in held[scan.id]))
-        for worker in able_to_take(scan, idle):
-            if free:
-                start, most = min(free), min(_GROUP_ROWS, fitting_rows(scan, worker.report.memory_bytes))
-                task = Task(scan.id, start, min(start + most, scan.settings.slices))
-                free.difference_update(task.rows)
-                idle.remove(worker)
-                yield Grant(worker, task)
+        with containing(scan):
+            free = scan.unpublished.difference(*(lease.rows for _, lease in held[scan.id]))
+            for worker in able_to_take(scan, idle):
+                if free:
+                    start, most = min(free), min(_GROUP_ROWS, fitting_rows(scan, worker.report.memory_bytes))
+                    task = Task(scan.id, start, min(start + most, scan.settings.slices))
+                    free.difference_update(task.rows)
+                    idle.remove(worker)
+                    yield Grant(worker, task)
 
 
 def _takers(scan: Scan, fleet: Fleet, rows: WaitingRows, leases: list[tuple[Worker, Lease]]) -> list[Worker]:

@@ -15,6 +15,10 @@ Found by a model testing the clients and the file readers from outside. Its scri
 | A counter over a million | It was taken for a date, and ignored | It must rise evenly |
 | `rerun --angles` with the list that `submit` had matched to the names | The scan held the frames in the names' order | A scan holds them as they were taken |
 
+**The first fix went too far**, as a model testing it from outside found. Any column whose title looked like a counter's sorted a table, also `I` for the ring current
+and `projection_angle`. It must now hold whole numbers, and under a lone letter they must leave few gaps. Angles in names that wrap at 360 were placed as if they did not.
+They are now matched modulo 360, and refused if they fit the range in no way. A counter that goes exactly once round behind a clock is refused.
+
 **Cost.** Files that are named by their angles and were not taken in ascending order now have other frame numbers, and slices whose last bits differ.
 Two older tests expected the names' order. They now check the order taken, and each frame's pixels too.
 

@@ -237,6 +237,35 @@ def test_files_that_are_named_by_their_angles_keep_their_gaps_in_a_range(tmp_pat
     assert (angles_by_frame(read), read.settings.lost_frames) == (ANGLES[kept].tolist(), 2)
 
 
+@pytest.mark.parametrize("pattern", ["rock_{0:03}_{1:06.2f}deg.tif", "rock_{1:06.2f}deg.tif"])
+@pytest.mark.parametrize("step", [15, 30, -15])
+def test_angles_in_names_may_be_modulo_360(tmp_path, pattern, step):
+    angles = (100 if step < 0 else 300) + step * np.arange(12.0)
+    tiffs(tmp_path, "{}", PROJECTIONS, [pattern.format(k, angle % 360) for k, angle in enumerate(angles)])
+    assert angles_by_frame(Read(tmp_path, **LEVEL, angle_range=(angles[0], angles[-1]))) == angles.tolist()
+
+
+def test_names_with_a_wide_gap_refuse_a_range_that_has_no_room_for_it(tmp_path):
+    tiffs(tmp_path, "rock_{:06.2f}deg.tif", PROJECTIONS, (ANGLES * 1.01 + 270) % 360)
+    with pytest.raises(Problem, match="do not fit --angle-range 0 165"):
+        Read(tmp_path, **LEVEL, **RANGE)
+
+
+@pytest.mark.parametrize("header", ["angle,I", "projection_angle,time", "angle,projection_intensity"])
+@pytest.mark.parametrize("other", [200 - 0.013 * np.arange(12), 9000 - 37 * np.arange(12)])
+def test_a_table_is_not_sorted_by_what_was_measured(tmp_path, header, other):
+    tiffs(tmp_path, "rock_{}.tif", PROJECTIONS)
+    np.savetxt(tmp_path / "angles.csv", np.c_[ANGLES[::-1], other], ["%.1f", "%g"], ",", header=header, comments="")
+    assert angles_by_frame(Read(tmp_path, **LEVEL)) == ANGLES[::-1].tolist()
+
+
+def test_a_counter_that_may_have_gone_once_round_behind_a_clock_is_refused(tmp_path):
+    stamps = [f"{1400 + k // 20}_{(70 + k) % 100:02}" for k in range(100)]
+    tiffs(tmp_path, "rock_{}.tif", PROJECTIONS[np.arange(100) % 12], stamps)
+    with pytest.raises(Problem, match="may have wrapped"):
+        Read(tmp_path, **LEVEL, **RANGE)
+
+
 def test_angles_in_names_that_lie_on_no_grid_refuse_a_range(tmp_path):
     tiffs(tmp_path, "rock_{:.2f}deg.tif", PROJECTIONS, 165 * np.linspace(0, 1, 12) ** 1.7)
     with pytest.raises(Problem, match="not evenly spaced"):

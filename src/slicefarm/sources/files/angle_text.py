@@ -5,7 +5,7 @@ import itertools
 import re
 import unicodedata
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from dataclasses import replace
 from pathlib import Path, PurePath
 
@@ -22,7 +22,9 @@ _UNIT = re.compile(r"°|(?<![a-z])(?:deg(?=s?\b|_|ree)|m?rad(?=s?\b|_|ian)|grad\
 _ANGLE = re.compile(r"angle|theta|θ|omega|tilt|(?<![a-z])(?:rot|phi|ang)", re.I)
 _NUMBER = re.compile(r"([-+]?(?:(?:\d+(?:[.,]\d*)?|\.\d+)(?:e[-+]?\d+)?|nan|inf))\s*(?:°|deg\w*|rad\w*)?", re.I)
 _LABELLED = re.compile(r'\b(\w+(?:[(\[][\w°]+[)\]])?)"?\s*[:=] *"?((?:[^\s,;|"}]|(?<=\d),(?=\d+(?![\w.,:])))*)')
-_COUNTER = re.compile(r"(?:(?:index|idx|frame|image|img|proj\w*|counter|number|num|no|nr|id|[ink])[ _.]?){1,3}", re.I)
+_COUNTER = re.compile(
+    r"(?:(?:index|idx|frame|image|img|proj(?:ections?)?|counter|number|num|no|nr|id|[ink])[ _.]?){1,3}", re.I
+)
 _COUNTING = re.compile(r"(?:index|idx|count|counter|number|_num|_no|_nr|_id)$", re.I)
 _SLIP = re.compile(r"\W*\d+(?:[.,]\d+)?\W*|n/?a|#\S+", re.I)
 _TIFF = (".tif", ".tiff")
@@ -133,12 +135,19 @@ def _by_frame(body: dict[int, list[str]], header: list[str], usual: tuple[bool, 
     """In the order of the frames, if a column numbers them or names their files. Such a table may have been sorted."""
     for c, is_number in enumerate(usual):
         cells = {PurePath("".join(row[c : c + 1]).replace("\\", "/")): k for k, row in body.items()}
-        is_key = _COUNTER.fullmatch(header[c]) if is_number else all(cell.suffix.lower() in _TIFF for cell in cells)
+        is_key = _numbers_frames(header[c], cells) if is_number else all(one.suffix.lower() in _TIFF for one in cells)
         if is_key and len(cells) == len(body) and len(names.by_series(list(cells))) == 1:
             ordered = names.in_natural_order(list(cells))
             if not any(map(names.wrap_of, names.counters(ordered))):
                 return {cells[cell]: body[cells[cell]] for cell in ordered}
     return body
+
+
+def _numbers_frames(title: str, cells: Collection[PurePath]) -> bool:
+    """A lone letter, such as `I`, may also stand for something that was measured."""
+    if not (_COUNTER.fullmatch(title) and all(re.fullmatch(r"\d+(\.0*)?", str(cell)) for cell in cells)):
+        return False
+    return len(title) > 1 or names.counts_through([float(str(cell)) for cell in cells])
 
 
 def _separator(lines: _Lines, later: list[int], name: str) -> str:

@@ -19,7 +19,7 @@ from slicefarm.sources.files.angle_steps import LARGEST_DEG, Degrees, Indexes, a
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import AngleList, Contents, FrameIds, Rotation
 from slicefarm.sources.files.names import may_restart_at
-from slicefarm.sources.files.places import lost_at_the_start, places_by_angle, places_of
+from slicefarm.sources.files.places import lost_at_the_start, places_in_range, places_of
 from slicefarm.sources.files.readings import BY_NAME, Reading, by_names, in_orders, in_units, those_that_fit
 
 _ADVICE = "Give a list with --angles, or the first and last angle in degrees with --angle-range."
@@ -71,10 +71,7 @@ class Angles:
     def _places_by_name(self, ends: tuple[float, float]) -> Indexes | None:
         """If the names have the angles: they span the range, or say `deg`."""
         for field in (field for field in self._fields if field.is_marked):
-            spans = np.allclose((min(field.values), max(field.values)), sorted(ends), 0, 0.501)
-            if spans or (field.before_degrees and field is self._fields[-1]):
-                if (places := places_by_angle(field, ends[0] if spans else field.values[0])) is None:
-                    raise invalid("The angles in the files' names are not evenly spaced. List them with --angles.")
+            if (places := places_in_range(field, ends, field.before_degrees and field is self._fields[-1])) is not None:
                 return places
         return None
 

@@ -109,6 +109,14 @@ def wrap_of(numbers: Sequence[int]) -> tuple[int, int] | None:
     return (jump, period) if unused > period * 2 / 3 and 2 * around <= period - unused + 2 else None
 
 
+def may_wrap_unseen(series: Sequence[PurePath]) -> bool:
+    """Whether a counter goes through its whole range, and a number before it falls once, as a clock would there."""
+    if not (counting := counters(series)) or len(counting[0]) not in _PERIODS or counting[0][0] != 0:
+        return False
+    clock = changing_numbers(series)[0]
+    return sum(after < before for before, after in itertools.pairwise(clock)) == 1 and clock[-1] <= clock[0]
+
+
 def may_restart_at(numbers: Sequence[int]) -> int | None:
     """The index after a jump in numbers from 0 or 1, if they end in nines, or it leads far and to no round number."""
     if (jump := _widest_jump(numbers)) is None or numbers[0] > 1:

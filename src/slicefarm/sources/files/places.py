@@ -5,11 +5,13 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from slicefarm.sources.files.angle_steps import Indexes
+from slicefarm.model.errors import invalid
+from slicefarm.sources.files.angle_steps import Degrees, Indexes
 from slicefarm.sources.files.contents import FrameIds, NameField
 from slicefarm.sources.files.names import MIDNIGHT
 
 _DAY_S = 86_400
+_NEAR_DEG = 0.501
 _JITTER = 1.5
 """A step that is longer than the shortest by more than this factor may have passed over a frame."""
 
@@ -46,19 +48,38 @@ def lost_at_the_start(ids: FrameIds, missing: int) -> int | None:
     return int(before) if before + (after or 0) == missing else None
 
 
-def places_by_angle(field: NameField, first: float) -> Indexes | None:
-    """From the name nearest to `first`, on the even steps that the names lie on. None if there are none."""
-    values, rounding = np.array(field.values), 10.0**-field.decimals
+def places_in_range(field: NameField, ends: tuple[float, float], are_angles: bool) -> Indexes | None:
+    """By numbers in the names that span the range, perhaps modulo 360. None if they do not, and may be no angles."""
+    values, low, rounding = np.array(field.values), min(ends), 10.0**-field.decimals
+    running_on = np.unwrap(values, period=360)
+    shifted = running_on + 360 * round((low - running_on.min()) / 360)
+    folded = low - _NEAR_DEG + (values - low + _NEAR_DEG) % 360
+    for angles in (values, shifted, folded) if are_angles else (values, shifted):
+        if np.allclose((angles.min(), angles.max()), sorted(ends), 0, _NEAR_DEG):
+            return _places_by_angle(angles, ends[0], rounding)
+    if not are_angles:
+        return None
+    places = _places_by_angle(running_on, running_on[0], rounding)
+    is_as_long = abs(np.ptp(running_on) - np.ptp(ends)) <= np.ptp(running_on) / places.max() + _NEAR_DEG
+    if (np.diff(places) < 0).any() or (places[-1] >= len(places) and not is_as_long):
+        raise invalid(
+            f"The angles in the files' names, {values.min():g} to {values.max():g}, do not fit --angle-range "
+            f"{ends[0]:g} {ends[1]:g}. List each projection's angle with --angles."
+        )
+    return places
+
+
+def _places_by_angle(values: Degrees, first: float, rounding: float) -> Indexes:
+    """From the end that is nearest to `first`, on the even steps that the angles lie on."""
     start = min(values.min(), values.max(), key=lambda end: abs(end - first))
     gaps, span = np.diff(np.sort(values)), np.ptp(values)
     usual = gaps[gaps < _JITTER * np.median(gaps) + rounding].mean()
     for step in (span / (len(values) - 1), span / round(span / usual)):
         places: Indexes = np.rint(np.abs(values - start) / step).astype(np.intp)
-        if np.abs(np.abs(values - start) - step * places).max() <= max(rounding, step / 10) and len(set(places)) == len(
-            places
-        ):
+        is_on_steps = np.abs(np.abs(values - start) - step * places).max() <= max(rounding, step / 10)
+        if is_on_steps and len(set(places)) == len(places):
             return places
-    return None
+    raise invalid("The angles in the files' names are not evenly spaced. List them with --angles.")
 
 
 def ids_of_files(

@@ -12,7 +12,7 @@ from slicefarm import Client, ScanSettings
 from slicefarm.export import export_frames
 from slicefarm.sources.dxchange import lay_out_dxchange
 from tests.export.readers import OUTS, read_export
-from tests.system.commands import slicefarm
+from tests.system.commands import slicefarm, succeeds
 from tests.system.farm import problem_code, scan_path
 from tests.system.scans import random_scan
 from tests.system.test_loss import copies_of, settled
@@ -109,6 +109,34 @@ def test_a_centre_that_was_found_with_wrong_angles_is_searched_for_again(farm):
     assert abs(status["center"] - 43.25) < 0.5
     assert not any("centre" in warning for warning in status["warnings"])
     farm.check(as_if_sent(scan, angles_deg=right, center=status["center"]))
+
+
+def test_each_tilt_of_a_sweep_has_the_centre_that_is_found_with_it(farm, tmp_path):
+    angles, rows, tilts = np.arange(90) * 2.0, np.arange(96)[:, None], [0, 4, 2]
+    axis = 47.5 + (rows - 47.5) * np.tan(np.radians(4))
+    offsets = np.arange(96) - axis - 12 * np.cos(np.radians(angles))[:, None, None]
+    pin = np.exp(-0.03 * (rows > 66) * np.sqrt(np.clip(150 - offsets**2, 0, None)))  # Only in the lower rows.
+    expose = np.random.default_rng(1).poisson
+    counts = {"darks": np.zeros((1, 96, 96)), "flats": expose(2e4, (4, 96, 96)), "projections": expose(2e4 * pin)}
+    frames = {kind: some.astype("<u2") for kind, some in counts.items()}
+    shape = {"columns": 96, "flats": 4, "darks": 1, "angles_deg": angles.tolist(), "center": None}
+    farm.open(scan := as_if_sent(random_scan(), "tilted", frames=frames, **shape))
+    farm.send(scan, scan.slots)
+    farm.wait(scan)
+    rerun(farm, scan, "swept", sweep={"row": 80, "setting": "tilt_deg", "values": tilts})
+    farm.wait(swept := as_if_sent(scan, "swept"))
+    with h5py.File(file := tmp_path / "scan.h5", "w") as h5:
+        h5["exchange/data"], h5["exchange/theta"] = frames["projections"], angles
+        h5["exchange/data_white"], h5["exchange/data_dark"] = frames["flats"], frames["darks"]
+    succeeds("reconstruct", file, "--out", out := tmp_path / "tries.npy", "--sweep", 80, "--tilt-deg", "0,4,2")
+    centers = set()
+    for index, tilt in enumerate(tilts):
+        rerun(farm, scan, f"at{tilt}", tilt_deg=tilt, row_range=[80, 81])
+        farm.wait(whole := as_if_sent(scan, f"at{tilt}"))
+        centers.add(farm.status(whole)["center"])
+        expected = farm.slice(whole.name, 0).tobytes()
+        assert farm.slice(swept.name, index).tobytes() == expected == np.load(out)[index].tobytes()
+    assert len(centers) == len(tilts)
 
 
 def test_a_scan_whose_flats_never_came_is_whole_with_anothers_blank_frames_and_all(farm):

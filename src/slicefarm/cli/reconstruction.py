@@ -68,14 +68,16 @@ class Reconstruction:
         from slicefarm.export.sweep import Pictures, listed_sweep, plan_sweep  # With the client, a tenth of a second.
 
         with self._npy(for_sweep=True) as npy:
-            settings, search = self._with_center()
-            sweep = listed_sweep(row, *listed) if listed else plan_sweep(settings, row, around, width, step)
+            sweep = listed_sweep(row, *listed) if listed else None
+            settings, search = self._with_center(sweep=sweep)
+            sweep = sweep or plan_sweep(settings, row, around, width, step)
             folder = self.out.with_name(f"{self.out.stem}-row-{row}" + (f"-{sweep.setting}" if sweep.setting else ""))
             pictures = Pictures(folder, printable(str(self.file.resolve())), sweep)
             settings, count, flaws = sweep.applied_to(settings), len(sweep.numbers), list[Flaws]()
             band = settings.with_margins(settings.slices_of(row, row + 1))
             with self._by_bands(band, count * settings.slice_bytes) as source:
-                slices = engine.reconstruct_sweep(settings, source.read_band, self.threads, sweep, flaws.append)
+                found = search.by_value if search else ()
+                slices = engine.reconstruct_sweep(settings, source.read_band, self.threads, sweep, flaws.append, found)
                 _write(slices, count, settings, npy)
             made = self._write_recipe(npy, settings, sweep, search, flaws[0], Report())
             pictures.save_all(npy)
@@ -104,12 +106,16 @@ class Reconstruction:
             whole.rename(out)
         sync_result(out.parent)
 
-    def _with_center(self, opened: FileScan | Unpacked | None = None) -> tuple[ScanSettings, CenterSearch | None]:
+    def _with_center(
+        self, opened: FileScan | Unpacked | None = None, sweep: Sweep | None = None
+    ) -> tuple[ScanSettings, CenterSearch | None]:
         """Searches for the centre, unless it is known. `opened` is a source of all the rows, if there is one."""
         if (settings := self.scan.settings).center is not None:
             return settings, None
+        if sweep and sweep.moves_center:
+            settings = sweep.applied_to(settings)
         with contextlib.nullcontext(opened) if opened else self._by_bands(range(settings.rows)) as source:
-            search = engine.find_center(settings, source.read_band)
+            search = engine.find_centers(settings, source.read_band, sweep)
         return msgspec.structs.replace(settings, center=search.center), search
 
     def _by_bands(self, rows: range, spare_bytes: int = 0) -> contextlib.AbstractContextManager[FileScan | Unpacked]:

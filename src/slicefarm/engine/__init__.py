@@ -5,6 +5,7 @@ from slicefarm.engine.full_turn import check_geometry
 from slicefarm.engine.probe import fingerprint
 from slicefarm.engine.reference import reconstruct, reconstruct_sweep
 from slicefarm.engine.running_sum import RunningSum, sum_bytes
+from slicefarm.engine.sweeps import find_centers
 from slicefarm.engine.threads import Threads, instruction_sets
 
 __all__ = [
@@ -12,6 +13,7 @@ __all__ = [
     "Threads",
     "check_geometry",
     "find_center",
+    "find_centers",
     "fingerprint",
     "instruction_sets",
     "reconstruct",

@@ -1,7 +1,7 @@
 """A whole scan on one machine, in bounded memory."""
 
 import functools
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -40,21 +40,35 @@ def reconstruct(
 
 
 def reconstruct_sweep(
-    settings: ScanSettings, read_band: ReadBand, threads: Threads, sweep: Sweep, on_flaws: OnFlaws | None = None
+    settings: ScanSettings,
+    read_band: ReadBand,
+    threads: Threads,
+    sweep: Sweep,
+    on_flaws: OnFlaws | None = None,
+    found: Sequence[float] = (),
 ) -> Iterator[np.ndarray]:
-    """Yields one row's slice for each of the sweep's numbers, in order. The settings' own is not used."""
+    """Yields one row's slice for each of the sweep's numbers, in order. The settings' own is not used.
+
+    `found` is the search's `by_value`.
+    """
     settings = sweep.applied_to(settings)
     read_once = read_band if settings.margin_rows else functools.cache(read_band)
-    yield from _slices(settings, read_once, threads, range(len(sweep.numbers)), sweep, on_flaws)
+    yield from _slices(settings, read_once, threads, range(len(sweep.numbers)), sweep, on_flaws, found)
 
 
 def _slices(
-    settings: ScanSettings, read: ReadBand, threads: Threads, slices: range, sweep: Sweep | None, told: OnFlaws | None
+    settings: ScanSettings,
+    read: ReadBand,
+    threads: Threads,
+    slices: range,
+    sweep: Sweep | None,
+    told: OnFlaws | None,
+    found: Sequence[float] = (),
 ) -> Iterator[np.ndarray]:
     """Each batch reads its margins anew, which is worth up to four times the memory."""
     usual = max(4, SUM_BYTES // sum_bytes(settings, 1) // settings.bin**2 // 4 * 4)
     for batch in _pieces(slices, max(usual, min(4 * usual, 4 * settings.margin_rows))):
-        sums = _fed(Sums(settings, batch, threads, sweep), settings, read)
+        sums = _fed(Sums(settings, batch, threads, sweep, found), settings, read)
         with ThreadPoolExecutor(threads.count) as inverters:
             for some in _pieces(range(len(batch)), threads.count):
                 images = [inverters.submit(RunningSum.slice, *sums.at(index)) for index in some]

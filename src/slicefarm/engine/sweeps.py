@@ -1,17 +1,49 @@
 """The sums of some of a result's slices, which are consecutive ones or those of a sweep."""
 
-import numpy as np
+from collections.abc import Sequence
 
+import numpy as np
+from msgspec.structs import replace
+
+from slicefarm.engine.center.search import find_center
+from slicefarm.engine.chosen import ReadBand
 from slicefarm.engine.running_sum import RunningSum
 from slicefarm.engine.threads import Threads
-from slicefarm.model.recipe import Sweep
+from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.recipe import CenterSearch, Sweep
 from slicefarm.model.scan import FrameKind, ScanSettings
 
 
-class Sums:
-    """`slices` are numbered as in the whole volume, or as in the sweep. `settings` have all the detector's rows."""
+def find_centers(settings: ScanSettings, read_band: ReadBand, sweep: Sweep | None) -> CenterSearch:
+    """Each tilt of a sweep gets the centre that a whole reconstruction with it would. Wrong tilts raise doubts."""
+    if not (sweep and sweep.moves_center):
+        return find_center(settings, read_band)
+    found = {}
+    for tilt in dict.fromkeys((settings.tilt_deg, *sweep.values)):
+        try:
+            found[tilt] = find_center(tilted := replace(settings, tilt_deg=tilt), read_band)
+            replace(tilted, center=found[tilt].center)  # Checks it.
+        except Problem as problem:
+            raise invalid(f"With a tilt of {tilt:g} degrees: {problem.detail}") from None
+    own = found[settings.tilt_deg]
+    doubt = own.doubt if all(search.doubt for search in found.values()) else None
+    return replace(own, doubt=doubt, by_value=tuple(found[tilt].center for tilt in sweep.values))
 
-    def __init__(self, settings: ScanSettings, slices: range, threads: Threads, sweep: Sweep | None = None) -> None:
+
+class Sums:
+    """`slices` are numbered as in the whole volume, or as in the sweep. `settings` have all the detector's rows.
+
+    `found` are the centres of a sweep's values, if each has its own.
+    """
+
+    def __init__(
+        self,
+        settings: ScanSettings,
+        slices: range,
+        threads: Threads,
+        sweep: Sweep | None = None,
+        found: Sequence[float] = (),
+    ) -> None:
         own = range(sweep.row // settings.bin, sweep.row // settings.bin + 1) if sweep else slices
         self.band = settings.with_margins(own)
         """The rows that `add` takes. A sweep's are those that its widest value needs, whichever values are here."""
@@ -21,7 +53,10 @@ class Sums:
             centers = sweep.centers[slices.start : slices.stop]
             self._parts = [RunningSum(settings, 1, threads, own.start, centers)]
         else:  # Each value needs a sum of its own, with the margins that suit it.
-            each = (settings.changed({sweep.setting: sweep.values[index]}) for index in slices)
+            each = [settings.changed({sweep.setting: sweep.values[index]}) for index in slices]
+            if found:  # The slices of a sweep have one width.
+                each = [replace(one, center=found[index]) for index, one in zip(slices, each, strict=True)]
+                each = [one.as_wide_as(settings) for one in each]
             self._parts = [RunningSum(one, 1, threads, own.start) for one in each]
 
     def add(self, kind: FrameKind, frames: np.ndarray) -> None:

@@ -182,6 +182,8 @@ class ScanNews(msgspec.Struct, frozen=True):
     """Sent with the settings."""
     center: float | None = None
     """None until it is found and in the ledger, if the settings have none."""
+    centers_by_value: tuple[float, ...] = ()
+    """Sent with the centre of a sweep whose values each have their own."""
     to_search: bool = False
     """This worker should find the centre."""
     from_archive: bool = False

@@ -43,6 +43,8 @@ class CenterSearch(msgspec.Struct, frozen=True, kw_only=True):
     """Each searched row's own answer. Rows with nothing to go by are left out."""
     doubt: str | None = None
     """Why this centre should be checked with a sweep, as a sentence."""
+    by_value: tuple[float, ...] = ()
+    """For a sweep of the tilt: the centre that is found with each of its values."""
 
 
 class LeftOut(msgspec.Struct, frozen=True):
@@ -105,6 +107,11 @@ class Sweep(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbi
     @property
     def numbers(self) -> tuple[float, ...]:
         return self.values if self.setting else self.centers
+
+    @property
+    def moves_center(self) -> bool:
+        """Whether the search gives another centre for each value."""
+        return self.setting == "tilt_deg"
 
     def applied_to(self, settings: ScanSettings) -> ScanSettings:
         """Checks it. The middle centre decides the width of all its slices, and the widest margins what is read."""

@@ -155,8 +155,11 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
         unused = {kind: set(range(self.count(kind))).difference(self.used(kind)) for kind in FRAME_KINDS}
         if not any(unused.values()):
             return self
-        fewer, width = self.without(unused), self.unbinned_slice_columns
-        return fewer if fewer.unbinned_slice_columns == width else replace(fewer, slice_width=width)
+        return self.without(unused).as_wide_as(self)
+
+    def as_wide_as(self, other: "ScanSettings") -> "ScanSettings":
+        width = other.unbinned_slice_columns
+        return self if self.unbinned_slice_columns == width else replace(self, slice_width=width)
 
     def without(self, frames: Mapping[FrameKind, Collection[int]]) -> "ScanSettings":
         """As if these frames had never been taken. The others move up, and stay picked or skipped."""

@@ -96,7 +96,7 @@ class Computer:
 
     def _new_sum(self, job: Job[Pixels]) -> Sums:
         slices = job.task.rows if job.scan.sweep else job.scan.whole_slices(job.task)
-        sums = Sums(job.scan.detector, slices, self._threads, job.scan.sweep)
+        sums = Sums(job.scan.detector, slices, self._threads, job.scan.sweep, job.scan.centers_by_value)
         if job.scan.settings.margin_rows:  # Its margins were planned into the memory that earlier sums have left.
             self._threads.memory.lend()
         return sums

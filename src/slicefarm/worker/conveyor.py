@@ -61,6 +61,7 @@ class KnownScan:
         self.stand_ins: StandIns | None = None
         self.sketching_bytes_per_s = math.inf
         self.to_search, self.search_tries = False, 0
+        self.centers_by_value: tuple[float, ...] = ()
         self.from_archive, self.windows = False, Windows()
 
     @property
@@ -466,6 +467,7 @@ class Conveyor(Generic[Pixels]):
                 heapq.heappush(job.unfetched, position)
         if scan.settings.center is None and news.center is not None:
             scan.settings = replace(scan.settings, center=news.center)
+            scan.centers_by_value = news.centers_by_value
         scan.cursor, scan.to_preview, scan.to_search = news.cursor, dict(news.to_preview), news.to_search
         scan.from_archive, scan.windows, scan.stand_ins = (
             news.from_archive,

@@ -46,7 +46,7 @@ async def search(scan: KnownScan, fetcher: Fetcher, wanted: Callable[[], bool]) 
         return unpack_bands(frames, range(len(rows)), settings)
 
     try:
-        return await asyncio.to_thread(engine.find_center, settings, read_band)
+        return await asyncio.to_thread(engine.find_centers, settings, read_band, scan.sweep)
     except Problem as problem:
         return problem.detail
     except _AbandonedError:

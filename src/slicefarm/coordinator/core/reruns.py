@@ -20,7 +20,7 @@ def plan_rerun(
         raise invalid(f"{source.name!r} is a re-run, and its frames are those of {source.origin.scan!r}.")
     settings = as_chosen(source.declared, source.blanks)
     # A centre that was found with other angles or flats, or another tilt, is searched for again.
-    if not (lender or asked.angles_deg or "tilt_deg" in given(asked)):
+    if not (lender or asked.angles_deg or "tilt_deg" in given(asked) or (asked.sweep and asked.sweep.moves_center)):
         settings = replace(settings, center=source.settings.center)
     changes = ({"slice_width": None} if source.header.predates_rounding else {}) | given(asked)
     missing, blanks, sweep = source.missing_frames(lost), source.blanks, asked.sweep

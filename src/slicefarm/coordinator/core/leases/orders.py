@@ -76,6 +76,7 @@ def _news(worker: Worker, scan: Scan, fleet: Fleet) -> ScanNews:
         to_preview=to_preview,
         origin=scan.origin if cursor is None else None,
         center=scan.settings.center,
+        centers_by_value=scan.search.by_value if scan.search else (),
         to_search=_searches(worker, scan),
         from_archive=scan.reads_archive,
         windows=fleet.windows_of(scan, worker),

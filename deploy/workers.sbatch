@@ -13,7 +13,11 @@ set -euo pipefail
 config=${1:?Give the path of the worker.toml that slicefarm roles wrote}
 
 # By default a worker would plan with half of the whole machine's memory, rather than of the job's.
-exec "${SLICEFARM:-/opt/slicefarm/bin/slicefarm}" worker --config "$config" \
+"${SLICEFARM:-/opt/slicefarm/bin/slicefarm}" worker --config "$config" \
     --name "$SLURMD_NODENAME-$SLURM_JOB_ID" \
     --cores "$SLURM_CPUS_PER_TASK" \
-    --memory-mb $((SLURM_MEM_PER_NODE / 2))
+    --memory-mb $((SLURM_MEM_PER_NODE / 2)) &
+worker=$!
+trap 'kill "$worker"; wait "$worker"; exit "$?"' TERM INT
+# Slurm kills whatever outlives this script, and a crashed worker's witness needs a moment to tell the leader.
+wait "$worker" || { status=$?; sleep 5; exit "$status"; }

@@ -18,6 +18,9 @@ waits for its end. If `faulthandler` has written a crash to their pipe, or the c
 has just risen, the witness sends the worker's last report, with an error in all the rows of that scan. The rule for
 errors does the rest. Without such evidence it says nothing.
 
+The shipped unit and batch script would have killed the witness with its worker. So workers have a drop-in with
+`KillMode=control-group`, and the script waits 5 s after a failure. Neither was run under systemd or Slurm itself.
+
 **Cost.** One more process of about 15 MB for each worker. All workers that hold deadly rows at once still die once.
 A witness that dies with its worker says nothing: in a container whose first process is the worker, or with
 `memory.oom.group`. Another program that gets three workers killed for memory can fail the scan that they were

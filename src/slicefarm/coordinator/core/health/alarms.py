@@ -11,8 +11,8 @@ _ALARMS = {
     "data_lost": ("Data is lost in {scan}.", "A scan's status says what it lacks, and what to do."),
     "data_unreachable": ("Data is unreachable in {scan}.", "Start the stores that are down, or mount the archive."),
     "cannot_save": (
-        "No frame can be saved: fewer than two machines have a store with room.",
-        "Start, empty or add stores.",
+        "No frame can be saved: fewer than two machines have a store with room and a disk that takes writes.",
+        "Start, mend, empty or add stores.",
     ),
     "no_workers": (
         "No worker can take work, so scans wait and new ones are refused.",

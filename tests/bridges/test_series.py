@@ -20,7 +20,7 @@ class Detector:
 
     def __init__(self, order="", **agreed):
         self.options = SeriesOptions(order=tuple(KINDS[letter] for letter in order), **agreed)
-        self.assembly, self.memory, self.ids, self.truth = Assembly(), Memory(), itertools.count(1), []
+        self.assembly, self.memory, self.ids, self.truth = Assembly("g01/scan"), Memory(), itertools.count(1), []
 
     def series(self, letters, marked="start", lost=(), goniometer=MOVING, shape=SHAPE):
         """One letter for each image."""
@@ -151,3 +151,48 @@ def test_closing_flats_beyond_the_given_count_are_set_aside():
     detector = Detector("fpf", counts={"flats": 1}).take("f ppp ff")
     assert detector.scans() == ["f1.0 f3.0 p2.0 p2.1 p2.2"]
     assert not detector.assembly.dropped and len(detector.assembly.aside) == 1
+
+
+def test_earlier_flats_do_not_hide_the_markers_within_a_series():
+    detector = Detector(start_deg=0, step_deg=45).take("f")
+    detector.series("ppffpp", "images")
+    assert detector.scans()[0].endswith("p2.0 p2.1 p2.4 p2.5") and detector.angles == (0, 45, 90, 135)
+
+
+@pytest.mark.parametrize("letters", ["ffpppp", "dfpppp", "dfffpppp"])
+def test_markers_outweigh_the_given_counts(letters):
+    detector = Detector("dfp", counts={"darks": 1, "flats": 2}, start_deg=0, step_deg=45)
+    detector.series(letters, "images")
+    assert detector.scans() == [" ".join(f"{letter}1.{image_id}" for image_id, letter in enumerate(letters))]
+    assert detector.angles == (0, 45, 90, 135)
+
+
+def test_a_marker_that_contradicts_the_counts_among_the_projections_stops_the_scan():
+    detector = Detector("fp", counts={"flats": 1}, start_deg=0, step_deg=45)
+    detector.series("fppfpp", "images")
+    assert detector.scans() == ["f1.0 p1.1 p1.2 - - -"] and len(detector.assembly.aside) == 3
+
+
+def test_flats_of_another_shape_lead_the_next_scan_although_closing_ones_are_due():
+    detector = Detector("fpf", counts={"flats": 1}).take("f pp").take("f pp f", shape=Shape(4, 4, "uint16"))
+    assert detector.scans() == ["f1.0 - p2.0 p2.1", "f3.0 f5.0 p4.0 p4.1"]
+
+
+def test_flats_do_not_go_to_the_next_group():
+    detector = Detector().take("f")
+    detector.assembly.stem = "g02/scan"
+    assert detector.take("pp").scans() == ["p2.0 p2.1"] and len(detector.assembly.aside) == 1
+
+
+def test_a_series_that_is_held_over_a_restart_keeps_its_group_and_its_angles():
+    assembly, memory = Assembly("g01/scan", {"recipe": {"center": 3}}), Memory()
+    sorter = Sorter(assembly, SeriesOptions(start_deg=0, step_deg=90), memory)
+    sorter.started(Start(series_id=1, number_of_images=3), "")
+    for image_id, kind in enumerate(["flats", "projections", "projections"]):
+        sorter.image(Image(series_id=1, image_id=image_id, marker=kind), Frame(image_id, image_id, SHAPE), "")
+    memory = msgspec.msgpack.decode(msgspec.msgpack.encode(memory), type=Memory)
+    assembly.stem, assembly.chosen = "g02/scan", {"recipe": {}}
+    Sorter(assembly, SeriesOptions(start_deg=180, step_deg=-1), memory).ended()
+    (scan,) = assembly.scans
+    assert (scan.group, scan.chosen, scan.geometry.angles_deg) == ("g01", {"recipe": {"center": 3}}, (0, 90))
+    assert len(scan.unsaved()) == 3

@@ -107,6 +107,17 @@ class Remark(msgspec.Struct, frozen=True):
     is_loss: bool
 
 
+class Owner(msgspec.Struct, frozen=True):
+    """Whom a start of the bridge takes scans for, and with which `Choices`."""
+
+    stem: str
+    chosen: dict[str, Any] | None
+
+    @property
+    def group(self) -> str:
+        return self.stem.partition("/")[0]
+
+
 class Assembly(msgspec.Struct):
     stem: str = ""
     """`GROUP/PREFIX`. A scan is named when it is taken, so that no later start hands it to another group."""
@@ -126,16 +137,30 @@ class Assembly(msgspec.Struct):
     def open(self) -> LiveScan | None:
         return self.scans[-1] if self.scans and not self.scans[-1].ended else None
 
+    @property
+    def owner(self) -> Owner:
+        return Owner(self.stem, self.chosen)
+
     def begin(
-        self, label: str, source: str, shape: Shape, plan: Geometry, lead: Mapping[FrameKind, References]
+        self,
+        label: str,
+        source: str,
+        shape: Shape,
+        plan: Geometry,
+        lead: Mapping[FrameKind, References],
+        owner: Owner | None = None,
     ) -> None:
-        """Opens a scan at its first projection. It declares only the leading flats and darks that are in hand."""
+        """Opens a scan at its first projection. It declares only the leading flats and darks that are in hand.
+
+        `owner` is for frames that an earlier start may have taken.
+        """
         self.end()
-        name = f"{self.stem}-{label}"
+        owner = owner or self.owner
+        name = f"{owner.stem}-{label}"
         counts: dict[FrameKind, int] = {"darks": 0, "flats": 0, "projections": len(plan.angles_deg)}
         placed: dict[FrameKind, dict[int, int | None]] = {kind: {} for kind in FRAME_KINDS}
         scan = LiveScan(name=name, shape=shape, geometry=plan, notes=[source], counts=counts, placed=placed)
-        scan.chosen = self.chosen
+        scan.chosen = owner.chosen
         self.scans.append(scan)
         for kind, references in lead.items():
             frames = sorted(references.frames.items())

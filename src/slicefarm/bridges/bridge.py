@@ -130,10 +130,11 @@ class _Bridge:
         self._options, self._spool, self._report = options, spool, Report()
         self._intake = Intake(spool, self._report, options.silence_s)
         self._assembly, self._changed = self._intake.assembly, self._intake.changed
-        self._assembly.stem, self._assembly.chosen = f"{options.group}/{options.prefix}", asdict(choices)
         self._aside_fails = False
         self._uploader = Uploader(client, choices, options.group, spool, self._report, self._changed)
         self._detector = connect(self._intake) if connect else None
+        if options.group:  # Only now, since what the detector recalls is the last owner's.
+            self._assembly.stem, self._assembly.chosen = f"{options.group}/{options.prefix}", asdict(choices)
         spool.protocol_memory = self._detector.memory if self._detector else None
 
     async def run(self) -> int:

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 
 import msgspec
 
-from slicefarm.bridges.assembly import Assembly, Frame, Geometry, References
+from slicefarm.bridges.assembly import Assembly, Frame, Geometry, Owner, References
 from slicefarm.bridges.dectris.messages import Axis, Image, Message, Start
 from slicefarm.model.scan import FRAME_KINDS, MAX_ANGLES, MAX_REFERENCE_FRAMES, FrameKind
 
@@ -50,6 +50,7 @@ class Part(msgspec.Struct):
     """In the open scan, if the part belongs to it."""
     frames: dict[int, Frame] = {}
     """While it waits for projections."""
+    group: str | None = None
 
     def is_same(self, other: "Part") -> bool:
         return (self.label, self.ids[0]) == (other.label, other.ids[0])
@@ -66,6 +67,9 @@ class Series(msgspec.Struct):
     """Why its images are set aside."""
     strays: list[int] = []
     last_id: int = -1
+    owner: Owner | None = None
+    given: SeriesOptions | None = None
+    """Both are those of the start that it began under."""
 
 
 class Memory(msgspec.Struct):
@@ -79,7 +83,16 @@ class Memory(msgspec.Struct):
 
 class Sorter:
     def __init__(self, assembly: Assembly, options: SeriesOptions, memory: Memory) -> None:
-        self._assembly, self._given, self.memory = assembly, options, memory
+        self._assembly, self._options, self.memory = assembly, options, memory
+        if assembly.owner.group != "None":  # Up to 0.7.0, only the assembly knew the owner, and `deliver` erased that.
+            for part in memory.waiting:
+                part.group = part.group or assembly.owner.group
+            if memory.series and not memory.series.owner:
+                memory.series.owner = assembly.owner
+
+    @property
+    def _given(self) -> SeriesOptions:
+        return (self.memory.series and self.memory.series.given) or self._options
 
     def held(self) -> list[Frame]:
         unsorted = self.memory.series.unsorted.values() if self.memory.series else ()
@@ -88,6 +101,7 @@ class Sorter:
     def started(self, start: Start, when: str) -> None:
         self.ended()
         self.memory.series = series = Series(start.series, f"{when}-{start.series_id}", start)
+        series.owner, series.given = self._assembly.owner, self._options
         if start.number_of_images > _MAX_IMAGES:
             series.fault = f"their series has more than {_MAX_IMAGES} images"
 
@@ -101,6 +115,8 @@ class Sorter:
         if series.last_id < 0:
             series.parts = self._cut_at_once(series, series.start, image)
         series.last_id = max(series.last_id, image.image_id)
+        if series.parts is not None and image.marker not in (None, _part_of(series, image.image_id)[0].kind):
+            self._doubt_cut(series)
         if series.parts is not None:
             self._route(series, series.start, image.marker, frame)
         elif image.image_id in series.unsorted:
@@ -150,7 +166,7 @@ class Sorter:
             return [part(kind or self._kind_by_count(total), range(total))]
         if first.marker == "projections":
             has_flats = any(waiting.kind != "darks" for waiting in self.memory.waiting)
-            if has_flats and first.image_id == 0:
+            if has_flats and first.image_id == 0 and given.order and not given.after:
                 return [part("projections", range(total))]
         elif total == given.counts.get(first.marker):
             return [part(first.marker, range(total))]
@@ -161,6 +177,18 @@ class Sorter:
             ends = [sum(counts[: place + 1]) for place in range(len(counts))]
             return [part(k, range(end - n, end)) for k, n, end in zip(given.order, counts, ends, strict=True)]
         return None
+
+    def _doubt_cut(self, series: Series) -> None:
+        """A marker contradicts the parts. If no image has a slot yet, the markers decide at the series' end."""
+        parts = series.parts or []
+        if any(part.first_slot is not None for part in parts):
+            if len(parts) > 1 or self._given.start_deg is not None:
+                series.fault = "their markers contradict how the series began, so their angles are not certain"
+        elif all(part.kind for part in parts):
+            for part in [part for part in self.memory.waiting if part.label == series.label]:
+                self.memory.waiting.remove(part)
+                series.unsorted |= {frame.number: (part.kind, frame) for frame in part.frames.values() if part.kind}
+            series.parts = None
 
     def _kind_by_count(self, images: int) -> FrameKind | None:
         """Of an unmarked series, if --darks and --flats tell them apart."""
@@ -194,10 +222,7 @@ class Sorter:
 
     def _route(self, series: Series, start: Start, kind: FrameKind | None, frame: Frame, follows: bool = True) -> None:
         """`follows` is false for a series that is a whole scan, with everything to be had before its projections."""
-        for part in series.parts or ():
-            index = bisect.bisect_left(part.ids, frame.number)
-            if part.ids[index : index + 1] == [frame.number]:
-                break
+        part, index = _part_of(series, frame.number)
         if series.fault or kind not in (None, part.kind):
             return self._stray(series, frame)
         if not part.begun:
@@ -205,7 +230,7 @@ class Sorter:
             if part.kind == "projections":
                 self._begin_scan(series, start, part, frame, follows)
             else:
-                self._begin_references(series, part, follows)
+                self._begin_references(series, part, follows and self._may_close(series, frame))
         waiting = next((other for other in self.memory.waiting[::-1] if other.is_same(part)), None)
         if part.kind and part.first_slot is not None:
             self._assembly.place(part.kind, part.first_slot + index, frame)
@@ -214,6 +239,13 @@ class Sorter:
         else:
             waiting.frames[index] = frame
         return None
+
+    def _may_close(self, series: Series, first: Frame) -> bool:
+        scan = self._assembly.open
+        return scan is not None and (scan.shape, scan.group) == (first.shape, self._owner(series).group)
+
+    def _owner(self, series: Series) -> Owner:
+        return series.owner or self._assembly.owner
 
     def _begin_references(self, series: Series, part: Part, follows: bool) -> None:
         scan, to_follow = self._assembly.open, self.memory.to_follow
@@ -235,7 +267,9 @@ class Sorter:
         if part.kind is None and not self._given.order:
             series.fault = "their series has neither a marker nor a moving axis. See --order and --rotation-step"
             return
-        self.memory.waiting.append(Part(part.kind, part.series_id, part.label, part.ids))
+        self.memory.waiting.append(
+            Part(part.kind, part.series_id, part.label, part.ids, group=self._owner(series).group)
+        )
         self._forget_superseded()
 
     def _forget_superseded(self) -> None:
@@ -265,7 +299,9 @@ class Sorter:
         for waiting in self.memory.waiting:
             distance = start.series_id - waiting.series_id
             by_order = before[-distance] if 0 < distance <= len(before) else None
-            if kind := waiting.kind or (None if by_order in known else by_order):
+            if waiting.group not in (None, self._owner(series).group):
+                self._unused(waiting, "they were taken for another group")
+            elif kind := waiting.kind or (None if by_order in known else by_order):
                 references = lead.setdefault(kind, References(0))
                 references.frames |= {references.taken + index: frame for index, frame in waiting.frames.items()}
                 references.taken += len(waiting.ids)
@@ -276,7 +312,7 @@ class Sorter:
             if kind not in lead:
                 self._assembly.remark(f"{series.label}: No {kind} came before the projections.", is_loss=True)
         source = f"From Dectris series {start.series_id} {start.series_unique_id!r}."
-        self._assembly.begin(series.label, source, first.shape, geometry, lead)
+        self._assembly.begin(series.label, source, first.shape, geometry, lead, series.owner)
         part.first_slot, separate = 0, len(series.parts or ()) == 1
         for distance, kind in enumerate(self._given.after if follows else (), 1):
             count = self._given.counts.get(kind)
@@ -315,3 +351,9 @@ class Sorter:
             self._assembly.remark(f"Setting aside images of series {series.key[0]}.", is_loss=True)
         series.strays.append(frame.number)
         self._assembly.set_aside(series.label, [frame], None)
+
+
+def _part_of(series: Series, image_id: int) -> tuple[Part, int]:
+    """And the image's index in it. The parts cover the series."""
+    places = ((part, bisect.bisect_left(part.ids, image_id)) for part in series.parts or ())
+    return next((part, index) for part, index in places if part.ids[index : index + 1] == [image_id])

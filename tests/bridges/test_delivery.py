@@ -13,7 +13,7 @@ import pytest
 import tifffile
 
 from slicefarm.bridges import bridge as running
-from slicefarm.bridges import buffer, spool
+from slicefarm.bridges import buffer, spool, uploader
 from slicefarm.bridges.assembly import Geometry, References
 from slicefarm.bridges.choices import Choices
 from slicefarm.bridges.pixels import Packed, Shape
@@ -121,6 +121,27 @@ async def test_a_kept_scan_has_its_own_options_and_flats(farm, bridges, next_gro
     await keep(farm, bridges, [scan := new_scan()])
     assert await run(farm, bridges, group=next_group, center=5.0, flats_from=lender.name) == 0
     farm.check(scan)
+
+
+async def test_a_kept_scan_without_flats_takes_only_those_from_the_next_start(farm, bridges):
+    assert await run(farm, bridges, [lender := new_scan()]) == 0
+    assert await run(farm, bridges, [scan := new_scan(flats=0, flat_value=1.0)]) == 4
+    assert await run(farm, bridges, group=bridges.group, center=5.0, flats_from=lender.name) == 0
+    assert farm.status(scan)["center"] == CENTER
+
+
+async def test_deliver_ends_although_a_frame_of_an_open_scan_stays_unreadable(farm, bridges, monkeypatch):
+    await keep(farm, bridges, [new_scan()])
+    with spool.open_spool(bridges.spool, 1) as opened:
+        opened.state.protocol, opened.state.assembly.scans[0].ended = b"in mid-series", False
+        await opened.save(is_final=True)
+
+    def read_file(*_):
+        raise OSError(5, "Input/output error")
+
+    monkeypatch.setattr(buffer, "read_file", read_file)
+    monkeypatch.setattr(uploader, "_READ_PATIENCE_S", 0)
+    assert await run(farm, bridges) == 4 and len(bridges.held_files()) == 16
 
 
 async def test_previous_never_lends_across_groups(farm, bridges):

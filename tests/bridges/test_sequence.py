@@ -655,3 +655,23 @@ def test_a_scan_stalls_if_nothing_shows_whether_its_last_projection_is_live_view
     beamline.tomoscan_says(running=False)
     beamline.frames("projections", range(30), steps_s=[step_s])
     assert beamline.is_held_back()
+
+
+def test_a_scan_without_leading_frames_is_whole_although_live_view_ran_on_for_long_after_its_start():
+    beamline = Beamline("None", "None", StartScan="Done", first_id=500)
+    beamline.frames("projections", range(5))
+    beamline.tomoscan_says(running=True)
+    beamline.frames("projections", range(40))
+    beamline.scan()
+    assert beamline.stop() == {0: []} and not beamline.reports_loss
+
+
+def test_a_scan_with_a_late_frame_is_whole_although_done_overtakes_it_and_ids_have_only_just_begun():
+    beamline = with_tomoscan("Start", "None")
+    beamline.begin(4, [0.01])
+    beamline.time_s += 0.3
+    beamline.tomoscan_says(running=False)
+    beamline.frames("projections", range(4, 10), 0, steps_s=[0.01])
+    beamline.time_s += 0.2
+    beamline.frames("projections", range(30), steps_s=[0.01])
+    assert beamline.stop() == {0: []} and not beamline.reports_loss

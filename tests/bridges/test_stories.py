@@ -5,12 +5,19 @@ import pytest
 from tests.bridges.stories import FAULTS, check
 
 
-@pytest.mark.parametrize("faults", [None, *([fault] for fault in FAULTS)], ids=["mixed", *FAULTS])
-def test_no_frame_is_dropped_or_misplaced(faults):
-    for seed in range(400 if faults is None else 60):
-        check(seed, faults)
+@pytest.mark.parametrize("fault", FAULTS)
+def test_no_fault_drops_or_misplaces_a_frame(fault):
+    for seed in range(60):
+        check(seed, [fault])
 
 
-def test_sound_scans_complete():
-    outcomes = [check(seed, ()) for seed in range(200)]
+@pytest.mark.parametrize("first_seed", range(0, 400, 50))
+def test_no_mix_of_faults_drops_or_misplaces_a_frame(first_seed):
+    for seed in range(first_seed, first_seed + 50):
+        check(seed)
+
+
+@pytest.mark.parametrize("first_seed", range(0, 200, 50))
+def test_sound_scans_complete(first_seed):
+    outcomes = [check(seed, ()) for seed in range(first_seed, first_seed + 50)]
     assert all(complete == taken and not has_loss for taken, complete, has_loss in outcomes)

@@ -126,13 +126,16 @@ class Uploader:
             own = Choices(**scan.chosen)
         else:
             own = dataclasses.replace(later, flats_from=None, darks_from=None).mended(scan, later)
-        try:
-            return await self._open_with(scan, own)
-        except Problem as problem:
-            if (mended := own.mended(scan, later)) == own:
-                raise
-            log.warning("%s: %s Trying the options of this start.", scan.name, problem)
-            return await self._open_with(scan, mended)
+        # If it cannot be sent with its own choices, it takes as little as it can from those of this start.
+        lenders = dataclasses.replace(later, recipe={}, center_from=None)
+        for mended in own.mended(scan, lenders), own.mended(scan, later):
+            try:
+                if mended != own:
+                    return await self._open_with(scan, own)
+            except Problem as problem:
+                log.warning("%s: %s Trying the options of this start.", scan.name, problem)
+                own = mended
+        return await self._open_with(scan, own)
 
     async def _reopen(self, scan: LiveScan, settings: ScanSettings) -> None:
         try:
@@ -209,7 +212,7 @@ class Uploader:
             for kind in scan.lenders:
                 senders.create_task(self._copy(scan, kind, settings))
             senders.create_task(self._send_dark_value(scan, settings))
-            while await self._changed.until(lambda: scan.queue or scan.ended or None) and scan.queue:
+            while await self._changed.until(lambda: scan.queue or scan.ended or errors or None) and scan.queue:
                 batch, scan.queue = scan.queue, []
                 for kind, index in batch:
                     await room.acquire()
@@ -250,6 +253,7 @@ class Uploader:
             packed = await buffer.get(serial)
         except OSError as error:
             errors.append(error)
+            self._changed.ring()
             return
         try:
             if packed is None:

@@ -136,7 +136,7 @@ class Acquisition:
         pace_s = [tick.step_s for tick in takewhile(lambda tick: not tick.may_start, surplus[1:])]
         is_longer = bool(pace_s) and surplus[0].step_s > 2 * max(pace_s) - min(pace_s) + SLACK_S
         restarts = is_longer or (surplus[0].restarted and not last.restarted)
-        return (restarts and (is_steady or self._is_running(last))) or (is_steady and self._is_late(surplus[0]))
+        return (restarts and (is_steady or not is_elsewhen)) or (is_steady and self._is_late(surplus[0]))
 
     def _unbroken_count(self) -> int:
         """Without tomoscan. A scan that may only have paused gets all but its last frame, so that it stalls."""

@@ -28,12 +28,15 @@ def is_first(tick: Tick, first_id: int | None, ids_before: int) -> bool:
     return not tick.gap and not tick.reconnected
 
 
+def keeps_pace(tick: Tick) -> bool:
+    if tick.restarted or tick.relabelled or tick.pace_s is None:
+        return False
+    return abs(tick.step_s - tick.pace_s) <= SLACK_S + tick.pace_s / 4
+
+
 def end_of_live_view(ticks: list[Tick]) -> int | None:
     """The place of the first frame that leaves the pace of those before it."""
-    for place, tick in enumerate(ticks):
-        if tick.restarted or tick.pace_s is None or abs(tick.step_s - tick.pace_s) > SLACK_S + tick.pace_s / 4:
-            return place
-    return None
+    return next((place for place, tick in enumerate(ticks) if not keeps_pace(tick)), None)
 
 
 def dummy_frames(ticks: list[Tick], first_id: int | None) -> int | None:

@@ -33,11 +33,13 @@ class _Stretch:
     """As far as is known, it is live view or dummy frames at the edge of a scan that lacks nothing for it."""
     may_begin: bool
     """Its beginning may yet prove an origin."""
+    is_live_view: bool
+    """So far it has kept the pace of the frames before tomoscan's start."""
     held: list[Tick] = field(default_factory=list)
     lengths: set[int] = field(default_factory=set)
     """That a scan would have which began with one of them. The variables may be edited meanwhile."""
     since_start: int = 0
-    """How many came once tomoscan had had the time to stop live view."""
+    """How many came once tomoscan had stopped live view."""
     numbers_aside: list[int] = field(default_factory=list)
     unexplained: int = 0
     """Of those, how many follow a start of the camera that was not tomoscan's return to live view."""
@@ -156,7 +158,7 @@ class Sequencer:
         expected = self._by_id(first, self._lead_end) if first.relabelled or first.restarted else None
         expected = None if first.replanned else expected  # The first projection may have had the earlier angles.
         is_margin = plan.running is not None and not first.relabelled and bool(earlier and earlier.is_whole)
-        self._stretch = _Stretch(first, expected, is_margin, may_begin and first.kind == "projections")
+        self._stretch = _Stretch(first, expected, is_margin, may_begin and first.kind == "projections", first.opens_run)
         return self._stretch
 
     def _by_id(self, first: Tick, running_on: int | None) -> int | None:
@@ -172,7 +174,8 @@ class Sequencer:
         if (stops and self._count(stretch, held, tick)) or (quickens and self._count(stretch, held[:-1], None)):
             return self._sort(tick)
         held.append(tick)
-        stretch.since_start += not plan.is_early
+        stretch.is_live_view &= origins.keeps_pace(tick)
+        stretch.since_start += not (plan.is_early or stretch.is_live_view)
         stretch.lengths |= set() if plan.refusal else {plan.angles}
         if stretch.may_begin and self._begin_by_beginning(stretch):
             return None
@@ -185,7 +188,7 @@ class Sequencer:
         if len(held) > room:
             if not stretch.numbers_aside and not room and not stretch.is_margin and (plan.refusal or not tick.kind):
                 self._assembly.remark(f"Frames from {held[0].frame.number} on are refused, since {self._why(stretch)}.")
-            stretch.may_begin = False
+            stretch.may_begin &= room > 0
             self._spare(stretch, len(held) - room)
         return None
 
@@ -196,7 +199,8 @@ class Sequencer:
             return False
         head, ticks = held[start], held[start:]
         if first.relabelled:
-            ids_before = next(reversed(head.plan.before.values()), head.plan.angles)
+            ids_ran_on = any(not (lead[0].restarted or lead[0].gap) for lead in self._lead.values())
+            ids_before = 0 if ids_ran_on else next(reversed(head.plan.before.values()), head.plan.angles)
             dummies = origins.dummy_frames(ticks, self._first_id)
         else:
             ids_before, are_few = head.plan.angles, len(ticks) < min(origins.FRAMES_TO_TELL, head.plan.angles)

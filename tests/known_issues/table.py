@@ -1,40 +1,52 @@
-"""The open bugs, under the bold words that begin their line of "Known issues" in the README."""
+"""The open bugs, under the bold words that begin their line of "Known issues" in the README.
 
-from tests.known_issues.rows import Script
+The names of plain tests say what should hold, and does not.
+"""
 
-OLD = "slicefarm-0.6.0"  # That release's command, under this name on PATH.
+from tests.known_issues.rows import Plain, Script
 
 OPEN_BUGS = {
-    "Backups and restores": [
-        Script("operator/backup_during_rerun", timed=True),
-        Script("operator/archive_backup_goes_out_of_date", needs=[OLD], flags=[OLD]),
-        Script("operator/archived_since_ledger_backup"),
-        Script("stores/restored_frame_stays_lost", timed=True),
+    "An archive's first claim is taken on trust": [
+        Plain("test_archive.py::test_no_scan_moves_to_a_mount_point_that_was_bare_at_the_first_start"),
+        Plain("test_archive.py::test_a_copy_that_is_upgraded_first_erases_nothing_in_the_originals_archive"),
     ],
-    "Repair can stop": [
-        Script("stores/unreadable_index_stops_repair", timed=True, needs=["loop devices", "FUSE"]),
-        Script("record/long_notes_stop_repair", timed=True, needs=["etcd"]),
-        Script("review/deletions_in_hung_archive_stop_repair", timed=True),
-        Script("stores/slices_never_reach_the_tier", timed=True),
+    "A ledger that has gone back is served for a moment": [
+        Plain("test_answers.py::test_a_ledger_that_has_lost_a_write_serves_nobody"),
+    ],
+    "Repair can wait too long": [
+        Plain("test_coordinator.py::test_a_takeover_does_not_restart_the_wait_for_a_silent_store"),
     ],
     "The pvAccess bridge": [
+        Plain("test_bridge.py::test_live_view_after_an_aborted_step_scan_does_not_complete_it"),
+        Plain("test_bridge.py::test_live_view_that_starts_in_step_does_not_stay_in_a_fast_tomoscan_scan"),
+        Plain("test_bridge.py::test_a_whole_scan_whose_frames_were_held_up_does_not_stall_when_live_view_follows"),
         Script("bridges/pva_proved_projections_set_aside", timed=True),
         Script("bridges/pva_memory_limit_exceeded", timed=True),
         Script("bridges/pva_live_view_fills_aside", timed=True),
-        Script("bridges/pva_kill_loses_frames_unlisted", timed=True),
+        Script("bridges/pva_kill_loses_frames_unlisted", timed=True),  # A kill also loses the frames in memory
     ],
-    "An output can be mislabelled or incomplete": [
-        Script("clients/reconstruct_slices_without_their_recipe", timed=True, needs=["root"]),
-        Script("clients/npy_export_vouches_for_another_volume"),
-        Script("clients/export_misses_acknowledged_frames", timed=True),
-        Script("clients/binned_tiffs_misnumbered"),
-        Script("clients/frames_of_rerun_with_lent_flats_refused"),
+    "Slices can be wrong with no warning": [
+        Plain("test_science.py::test_a_centre_behind_stripes_is_right_or_doubted"),
+        Plain("test_science.py::test_angles_beside_a_counter_are_read_rightly_or_refused"),
+        Plain("test_science.py::test_radians_without_a_unit_are_read_rightly_or_refused"),
+        Plain("test_science.py::test_flats_that_show_a_faint_wide_sample_do_not_spoil_the_slice"),
+        Plain("test_science.py::test_many_flats_among_the_first_projections_are_left_out"),
+        Script("science/turn_joins_time_steps_after_a_pause"),
+        Script("science/repeated_exposures_lose_their_weight"),
+        Plain(
+            "test_answers.py::test_two_samples_that_are_simulated_at_once_under_one_name_do_not_complete_as_a_mixture"
+        ),
+        Plain("test_answers.py::test_a_faulty_workers_slice_is_not_published"),
+    ],
+    "An export can be incomplete": [
+        Plain("test_answers.py::test_a_second_export_does_not_vouch_for_pixels_that_never_reached_the_disk"),
         Script("clients/frames_without_flats_refused"),
         Script("clients/rows_export_turns_dark_frames_blank"),
     ],
-    "Time series and repeated exposures": [
-        Script("science/turn_joins_time_steps_after_a_pause"),
-        Script("science/repeated_exposures_lose_their_weight"),
+    "Access can outlast its end, or reach too far": [
+        Plain("test_answers.py::test_a_revoked_token_stays_dead_when_its_id_is_used_again_after_a_loss"),
+        Plain("test_answers.py::test_a_link_to_a_deleted_scans_slice_no_longer_works"),
+        Plain("test_access.py::test_the_units_keep_a_worker_out_of_the_account_that_reads_the_secret"),
     ],
     "The report and the warnings can mislead": [
         Script("science/turn_advice_for_golden_angles"),
@@ -45,26 +57,16 @@ OPEN_BUGS = {
         Script("science/drifting_beam_refused_for_its_angles"),
         Script("science/tilt_of_porous_sample_misnamed"),
         Script("science/no_move_for_a_full_turn"),
+        Plain("test_science.py::test_a_wide_samples_tilt_is_right_or_unknown"),
+        Plain("test_science.py::test_a_lean_of_three_degrees_is_named"),
+        Plain("test_science.py::test_a_tilt_that_moves_the_axis_by_over_a_column_is_a_finding"),
         Script("control/report_stale_after_blank_frames", timed=True),
         Script("control/report_depends_on_when_task_began", timed=True),
         Script("science/binning_hides_saturation"),
-        Script("clients/incomplete_is_not_the_first_warning"),
-        Script("control/rerun_of_rows_skips_checks"),
     ],
-    "Changing ledgers and disks": [
-        Script("operator/ledgers_moved_one_at_a_time", needs=["etcd"]),
-        Script("operator/five_ledgers_one_bad_disk", timed=True, needs=["etcd"]),
-        Script("stores/store_exits_when_disk_is_detached", needs=["loop devices"]),
-        Script("stores/read_only_store_never_drains", needs=["loop devices"]),
-        Script("stores/backup_folder_blocks_drain"),
-    ],
-    "Long time series stall the leader": [
-        Script("access/sweep_of_one_turn_deposes_leader", timed=True, needs=["etcd"]),
-        Script("review/time_series_slow_the_takeover", timed=True, needs=["etcd"]),
-    ],
-    "Slow or cut links": [
-        Script("overload/two_stuck_workers_hold_scan", timed=True),
-        Script("clients/reader_cut_from_one_store", timed=True, needs=["root", "nft", "ip"]),
+    "Some work never ends": [
+        Plain("test_coordinator.py::test_a_half_published_scan_ends_after_an_upgrade_of_the_engine"),
+        Plain("test_answers.py::test_a_drain_ends_although_a_frame_has_no_sound_copy"),
         Script("clients/submit_collapses_on_a_slow_link", timed=True, needs=["root", "ip", "tc"]),
         Script("clients/export_gives_up_on_a_slow_link", timed=True, needs=["root", "ip", "tc"]),
     ],
@@ -72,36 +74,55 @@ OPEN_BUGS = {
         Script("access/idle_connections_shut_store", timed=True, needs=["prlimit"]),
         Script("access/unread_lists_bloat_coordinator", timed=True),
         Script("access/store_allowance_is_per_process", timed=True),
+        Plain("test_access.py::test_a_store_does_not_ask_the_ledger_again_about_the_same_false_token"),
     ],
     "Accepted scans can be late": [
-        Script("overload/rush_behind_full_link", timed=True),
+        Plain("test_long_runs.py::test_stores_with_far_less_than_a_core_make_no_scan_late"),
+        Plain(
+            "test_long_runs.py::test_slow_stores_acknowledge_an_accepted_scans_frames_before_the_detectors_buffer_is_full"
+        ),
+        Script("overload/rush_behind_full_link", timed=True),  # The known miss of a burst that fills the link
         Script("overload/later_scan_takes_memory", timed=True),
         Script("overload/fast_sender_delays_others", timed=True),
-        Script("control/overview_takes_the_link", timed=True),
-        Script("overload/takeover_drops_staged_frames", timed=True, needs=["etcd"]),
-        Script("overload/slow_worker_never_backed_up", timed=True),
+        Script("overload/slow_worker_never_backed_up", timed=True),  # A machine under three times slower gets no backup
         Script("overload/slow_uplink_hidden_by_next_scan", timed=True),
         Script("overload/scan_given_to_slowest_worker", timed=True),
-        Script("overload/worker_lost_late_in_scan", timed=True),
+        Script("overload/worker_lost_late_in_scan", timed=True),  # The slack for one lost machine does not hold
         Script("overload/frame_resent_last", timed=True),
+        Plain("test_coordinator.py::test_a_scan_that_stalls_and_resumes_keeps_its_deadline"),
+        Plain("test_coordinator.py::test_no_scan_is_accepted_without_a_forecast"),
     ],
-    "An idle cluster can refuse scans": [
+    "Scans that would fit can be refused": [
         Script("overload/slow_scan_without_centre_locks_cluster", timed=True),
         Script("overload/readers_lower_stores_for_ever", timed=True),
         Script("overload/slow_scan_freezes_low_speed", timed=True),
+        Plain("test_long_runs.py::test_no_scan_that_would_fit_is_refused"),
+        Script("overload/admission_storm", timed=True, needs=["etcd"]),
+    ],
+    "Memory, open files and tails grow over a long day": [
+        Plain("test_long_runs.py::test_memory_open_files_and_tails_stay_level_through_a_long_day"),
     ],
     "Some answers are untrue": [
-        Script("operator/archive_missing_from_file"),
-        Script("record/draining_dead_store_says_all_is_well", timed=True),
-        Script("stores/overview_denies_published_slices", timed=True),
         Script("record/rerun_refused_while_stores_are_away", timed=True),
         Script("overload/deadline_reported_kept", timed=True),
-        Script("record/repeated_rerun_gets_410"),
+        Plain("test_coordinator.py::test_a_new_leader_calls_no_node_down_before_it_could_have_reported"),
+        Plain("test_answers.py::test_a_scan_that_could_never_fit_raises_no_alarm_on_an_idle_cluster"),
+        Plain("test_answers.py::test_an_invalid_request_does_not_end_the_warning_of_overload"),
+        Plain("test_answers.py::test_another_groups_invalid_requests_do_not_hide_a_refusal_for_overload"),
+        Plain("test_answers.py::test_a_conflict_leaves_the_list_once_the_right_request_has_passed"),
+        Plain("test_coordinator.py::test_the_stores_are_not_called_the_limit_while_a_scan_waits_for_workers"),
         Script("access/undocumented_answers"),
     ],
-    "Deleted files can stay": [
-        Script("stores/deleted_scan_stays_on_store", timed=True, needs=["root", "nft", "ip"]),
-        Script("record/deleted_scan_returns_to_archive", timed=True, needs=["etcd"]),
-        Script("record/killed_store_leaves_draft_in_archive", timed=True),
+    "The web page can mislead": [
+        Plain("test_pages.py::test_a_half_acquisitions_partial_slice_is_shown_whole"),
+        Plain("test_pages.py::test_the_row_and_the_contrast_stay_when_a_half_acquisition_widens"),
+        Plain("test_pages.py::test_the_list_does_not_show_a_lost_scan_in_green"),
+        Plain("test_pages.py::test_an_answer_that_stops_half_way_does_not_freeze_the_list"),
+        Plain("test_pages.py::test_a_listed_refusal_says_whether_waiting_helps"),
+        Plain("test_pages.py::test_the_next_to_sign_in_starts_at_the_newest_scans"),
+        Plain("test_pages.py::test_the_recipe_names_the_rows_that_binned_slices_cover"),
+        Plain("test_pages.py::test_a_cancelled_scan_shows_its_last_frame_in_place_of_the_partial_slice"),
+        Plain("test_pages.py::test_no_rerun_is_offered_once_the_original_is_deleted"),
+        Plain("test_pages.py::test_a_list_that_never_loaded_is_given_no_age"),
     ],
 }

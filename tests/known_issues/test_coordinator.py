@@ -1,0 +1,93 @@
+"""Open bugs of the coordinator's pure core."""
+
+import contextlib
+
+import pytest
+
+from slicefarm.coordinator.core.admitting.admission import Outlook
+from slicefarm.coordinator.core.farm import Farm
+from slicefarm.coordinator.core.health.verdict import judge
+from slicefarm.coordinator.core.measuring.usage import limit_among, resource_statuses
+from slicefarm.model.errors import Problem
+from tests.coordinator.busy_stage import BusyStage
+from tests.coordinator.stage import Stage, settings
+from tests.known_issues.expecting import open_bug, the_bug
+
+
+@open_bug
+def test_a_takeover_does_not_restart_the_wait_for_a_silent_store():
+    stage = Stage(repair_after_s=20)
+    running = [stage.farm.fleet.stores[name].report for name in ("s1", "s2")]
+    stage.stores_report = lambda: [stage.farm.store_reported(report) for report in running]
+    stage.wait(15)
+    assert stage.farm.fleet.excused_stores() == {"s0"}
+    stage.settle()
+    stage.fail_over()
+    stage.wait(15)
+    with the_bug():
+        assert stage.farm.fleet.excused_stores() == set()
+
+
+@open_bug
+def test_a_half_published_scan_ends_after_an_upgrade_of_the_engine():
+    stage = Stage()
+    stage.save(scan := stage.accept("g/a", settings()))
+    stage.result("w0", scan, 0)
+    stage.settle()
+    stage.fail_over()
+    stage.farm = Farm(stage.config, stage.farm.catalog, "engine-2", "third")
+    stage.workers = {name: {"engine": "engine-2"} for name in stage.workers}
+    stage.save(scan := stage.farm.catalog.in_memory(scan.id))
+    stage.wait(120)
+    with the_bug():
+        assert scan.state == "failed" or stage.rows("w0")
+
+
+@open_bug
+def test_a_scan_that_stalls_and_resumes_keeps_its_deadline():
+    stage, each = BusyStage(3, gups=50), settings(rows=256, angles=3000, fps=1000)
+    first = stage.accept("g/first", each)
+    stage.wait(16)
+    assert first.state == "stalled"
+    for number in range(4):
+        stage.stream(f"g/later-{number}", settings(rows=256, angles=3000, fps=1000, deadline_s=200))
+    stage.save(first)
+    stage.run(each.deadline_s)
+    with the_bug():
+        assert first.state == "complete"
+
+
+@open_bug
+def test_a_new_leader_calls_no_node_down_before_it_could_have_reported():
+    stage = Stage()
+    stage.settle()
+    stage.fail_over()
+    health = judge(stage.farm, "coordinator")
+    with the_bug():
+        assert [name for role in health.roles if role.role in ("store", "worker") for name in role.down] == []
+
+
+@open_bug
+def test_no_scan_is_accepted_without_a_forecast(monkeypatch):
+    stage, too_heavy = Stage(workers=2), settings(rows=2048, angles=3000, fps=1000)
+    with pytest.raises(Problem, match="would miss"):
+        stage.accept("g/a", too_heavy)
+    monkeypatch.setattr(Outlook, "late_s", lambda *_: 1 / 0)
+    with contextlib.suppress(Problem, ZeroDivisionError):
+        stage.accept("g/b", too_heavy)
+    with the_bug():
+        assert not stage.farm.catalog.entry("g/b")
+
+
+@open_bug
+def test_the_stores_are_not_called_the_limit_while_a_scan_waits_for_workers():
+    stage = Stage(workers=1)
+    stage.save(scan := stage.accept("g/a", settings()))
+    stage.workers = {}
+    for tick in range(200):
+        stage.stores = {"cpu_s": 0.004 * tick}
+        stage.wait(0.1)
+    assert stage.farm.status(scan).waiting_for_workers
+    limit = limit_among(resource_statuses(stage.farm.fleet, stage.farm.catalog.leasable))
+    with the_bug():
+        assert limit != "stores"

@@ -7,6 +7,6 @@
 **Cause.** Each node removed a whole folder by its name: the drafts of format 1, and etcd's files.
 
 **Fix.** A member refuses a folder that it has never used if `etcd/` there holds anything, and later clears only `votes` and `member/`.
-Its reserve gives up only its own pieces. A store removes only files that are named like drafts. It costs nothing.
+Its reserve gives up only its own pieces. A store leaves `incoming/` alone. It costs nothing.
 
 **Tests.** `test_a_member_erases_no_files_of_others` in `tests/ledger/test_etcd_misfits.py`, and `tests/store/test_disk.py`.

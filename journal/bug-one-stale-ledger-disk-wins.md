@@ -31,6 +31,7 @@ another history refuses only its node, until a second machine has one. Stores ca
 - A wrong disk together with a blank one waits for the operator.
 - A blank or foreign ledger raises the alarm only at the second machine's call. The first is refused meanwhile.
 - A member that missed a founding reads its disk before it joins, and on a full disk waits for room to do so.
+- A copy that is set aside keeps its room, 130 MB or more, until the operator deletes it.
 - Each store makes one empty transaction every 2 s, and saves its mark. The lineage grows by about 60 bytes a generation.
 
 **Tests.** `tests/ledger/test_{lineage,etcd_histories,rollback,released}.py`, and `python -m tests.ledger.soak SEED SECONDS --histories`.

@@ -39,7 +39,7 @@ async def leader(clock):
     ledger = MemoryLedger(stage.ledger)
     fence = await Standby(ledger, "old", Mock()).win()
     await fence.commit(Write({}))
-    coordinator = _Coordinator(stage.config, "old", None, ledger)
+    coordinator = _Coordinator(stage.config, "coordinator", None, ledger)
     coordinator._term = term = Term(stage.farm, fence, ledger, None, 0)
 
     async def status(rows):

@@ -44,6 +44,7 @@ OPEN_BUGS = {
         Script("clients/rows_export_turns_dark_frames_blank"),
     ],
     "Access can outlast its end, or reach too far": [
+        Plain("test_moments.py::test_a_leader_that_was_frozen_with_its_clocks_serves_no_slice_of_a_deleted_scan"),
         Plain("test_answers.py::test_a_revoked_token_stays_dead_when_its_id_is_used_again_after_a_loss"),
         Plain("test_answers.py::test_a_link_to_a_deleted_scans_slice_no_longer_works"),
         Plain("test_access.py::test_the_units_keep_a_worker_out_of_the_account_that_reads_the_secret"),
@@ -91,6 +92,7 @@ OPEN_BUGS = {
         Script("overload/frame_resent_last", timed=True),
         Plain("test_coordinator.py::test_a_scan_that_stalls_and_resumes_keeps_its_deadline"),
         Plain("test_coordinator.py::test_no_scan_is_accepted_without_a_forecast"),
+        Plain("test_moments.py::test_the_first_of_eight_scans_of_small_frames_gets_more_than_an_eighth_of_a_slow_disk"),
     ],
     "Scans that would fit can be refused": [
         Script("overload/slow_scan_without_centre_locks_cluster", timed=True),
@@ -105,6 +107,7 @@ OPEN_BUGS = {
     "Some answers are untrue": [
         Script("record/rerun_refused_while_stores_are_away", timed=True),
         Script("overload/deadline_reported_kept", timed=True),
+        Plain("test_coordinator.py::test_a_slice_is_not_called_lost_while_a_silent_store_has_an_unrecorded_copy"),
         Plain("test_coordinator.py::test_a_new_leader_calls_no_node_down_before_it_could_have_reported"),
         Plain("test_answers.py::test_a_scan_that_could_never_fit_raises_no_alarm_on_an_idle_cluster"),
         Plain("test_answers.py::test_an_invalid_request_does_not_end_the_warning_of_overload"),

@@ -11,6 +11,7 @@ from slicefarm.coordinator.core.measuring.usage import limit_among, resource_sta
 from slicefarm.model.errors import Problem
 from tests.coordinator.busy_stage import BusyStage
 from tests.coordinator.stage import Stage, settings
+from tests.coordinator.test_repair import BLOB, plan
 from tests.known_issues.expecting import open_bug, the_bug
 
 
@@ -91,3 +92,13 @@ def test_the_stores_are_not_called_the_limit_while_a_scan_waits_for_workers():
     limit = limit_among(resource_statuses(stage.farm.fleet, stage.farm.catalog.leasable))
     with the_bug():
         assert limit != "stores"
+
+
+@open_bug
+def test_a_slice_is_not_called_lost_while_a_silent_store_has_an_unrecorded_copy():
+    disks = {"a": [], "b": [], "c": [BLOB]}  # Repair made the last copy, but the record still names the first two.
+    assert plan(("a", "b"), disks).lost == []
+    del disks["c"]
+    repairs = plan(("a", "b"), disks)
+    with the_bug():
+        assert repairs.lost == []

@@ -1,0 +1,46 @@
+"""A deposed leader, and a store's gate, on made-up clocks."""
+
+import asyncio
+
+from slicefarm.model.records import LEADER_KEY
+from tests.coordinator.test_read_lease import clock, leader  # noqa: F401
+from tests.known_issues.expecting import open_bug, the_bug
+from tests.store.test_gate import STEP_S, Bottleneck
+
+
+@open_bug
+async def test_a_leader_that_was_frozen_with_its_clocks_serves_no_slice_of_a_deleted_scan(leader):  # noqa: F811
+    assert await leader.status("0") == 307
+    leader.ledger.values.clear()  # Meanwhile another has taken over, and has deleted the scan.
+    leader.ledger.values[LEADER_KEY] = b"another"
+    status = await leader.status("0")
+    with the_bug():
+        assert status != 307
+
+
+@open_bug
+async def test_the_first_of_eight_scans_of_small_frames_gets_more_than_an_eighth_of_a_slow_disk():
+    disk, connections = Bottleneck(100e6), 8
+    saved = {f"scan-{number}": [] for number in range(8)}
+    disk.urgency.hear(list(saved))
+    sent, tasks = dict.fromkeys(saved, 0), []
+    for step in range(1000):
+        disk.now_s += STEP_S
+        for scan, waits_s in saved.items():
+            while sent[scan] - len(waits_s) < connections:
+                sent[scan] += 1
+                tasks.append(asyncio.create_task(disk.send(scan, 33_000, False, waits_s)))
+        while disk.under_way and disk.under_way[0][0] <= disk.now_s:
+            _, turn, sent_s, waits_s = disk.under_way.popleft()
+            disk.gate.leave(turn)
+            waits_s.append(disk.now_s - sent_s)
+        if step % 20 == 0:
+            disk.gate.review()
+        await asyncio.sleep(0)
+    for task in tasks:
+        task.cancel()
+    await asyncio.wait(tasks)
+    counts = [len(waits_s) for waits_s in saved.values()]
+    assert disk.free_at_s > disk.now_s, "The disk must be the limit."
+    with the_bug():
+        assert counts[0] > 1.2 * sum(counts) / 8

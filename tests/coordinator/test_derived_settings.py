@@ -105,6 +105,9 @@ def test_what_earlier_releases_made_keeps_its_width():
     stage.fail_over()
     assert [scan.settings.slice_columns for scan in stage.farm.catalog.active()] == [176, 128]
     assert stage.farm.catalog.active()[0].was_declared_as(skipping)
+    assert [
+        plan_rerun(saved(scan.name, scan.declared), Rerun())[0].slice_columns for scan in stage.farm.catalog.active()
+    ] == [176, 128]
     recipes = [Recipe(id="", settings=skipping, engine="", software=f"slicefarm 0.{minor}.0") for minor in (4, 7, 8)]
     assert [recipe.settings.slice_columns for recipe in recipes] == [128, 176, 128]
 

@@ -63,6 +63,16 @@ def test_a_cancelled_scan_gives_the_frames_that_it_has(farm, client, tmp_path):
             assert saved.settings.lost_frames == 2
 
 
+def test_a_scan_that_was_cancelled_before_its_turn_gives_the_frames_that_it_has(farm, client, tmp_path):
+    farm.open(scan := random_scan(angles=24, angles_deg=list(range(0, 720, 30)), turn=1))
+    farm.send(scan, [(kind, index) for kind, index in scan.slots if index < 6])
+    client.cancel(scan.name)
+    export_frames(client, scan.name, out := tmp_path / "saved.h5")
+    with open_scan(out, Choices()) as saved:
+        assert saved.settings.angles_deg == tuple(range(0, 180, 30))
+        assert any("None of the projections that were chosen" in note for note in saved.settings.notes)
+
+
 def test_an_interrupted_export_of_frames_leaves_no_file_and_starts_again(finished, client, tmp_path):
     scan, out = finished(angles=60), tmp_path / "raw.h5"
     with pytest.raises(ZeroDivisionError):

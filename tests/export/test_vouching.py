@@ -24,6 +24,20 @@ def test_tiffs_of_a_binned_scan_are_named_by_detector_rows(finished, client, tmp
     assert sorted(path.stem for path in tmp_path.glob("stack/*.tiff")) == [f"recon_000{row}" for row in (20, 22, 24)]
 
 
+def test_binned_tiffs_under_the_names_of_0_7_are_still_a_whole_export(finished, client, tmp_path):
+    scan, out = finished(rows=8, bin=2), tmp_path / "stack"
+    record = export_slices(client, scan.name, out)
+    for number, file in enumerate(sorted(out.glob("*.tiff"))):
+        file.rename(out / f"recon_{number:05}.tiff")
+    assert export_slices(client, scan.name, out) == record
+
+
+def test_reconstruct_replaces_no_pipe(tmp_path):
+    os.mkfifo(out := tmp_path / "volume.npy")
+    assert "a folder or a device" in refusal("reconstruct", dxchange(tmp_path / "scan.h5"), "--out", out)
+    assert out.is_fifo()
+
+
 def test_a_record_that_outlived_its_volume_vouches_for_no_other(finished, farm, tmp_path):
     scan, file, out = finished(rows=5, columns=7), dxchange(tmp_path / "other.h5"), tmp_path / "volume.npy"
     export = "export", scan.name, out, "--cluster", farm.file

@@ -1,6 +1,7 @@
 """A frame keeps its planned place, or the file is refused."""
 
 import datetime
+import json
 
 import h5py
 import numpy as np
@@ -9,6 +10,7 @@ import tifffile
 
 from slicefarm.model.errors import Problem
 from slicefarm.sources.dxchange import RECORDED
+from slicefarm.sources.files.assembly import FLIPPED_BACK
 from tests.sources.scan_files import (
     ANGLES,
     DARKS,
@@ -206,6 +208,39 @@ def test_a_flip_in_unknown_axes_is_refused(h5, system, flips):
         Read(mounted(nxtomo(h5), system, **flips))
 
 
+@pytest.mark.parametrize("kept", [np.arange(12), np.delete(range(12), [3, 4])])
+def test_exported_frames_that_also_lack_their_last_take_a_range(h5, kept):
+    dxchange(h5, {RECORDED: '{"lost_frames": 7}'}, data=PROJECTIONS[kept], theta=(ANGLES[kept] * 1.1, "degrees"))
+    assert Read(h5, **RANGE).is_the_scan(kept)
+
+
+@pytest.mark.parametrize(("blanks", "is_wide"), [("", True), (', "blank_projections": []', False)])
+def test_frames_that_0_7_exported_keep_their_width_despite_skips(h5, blanks, is_wide):
+    recorded = f'{{"center": 1, "skip_projections": [7, 8, 9, 10, 11]{blanks}}}'
+    settings = Read(dxchange(h5, {RECORDED: recorded}, theta=(ANGLES * 2, "degrees"))).settings
+    assert (settings.slice_columns > settings.columns) == is_wide
+
+
+def test_a_counter_beside_the_angles_gives_the_order_taken(tmp_path):
+    tiffs(tmp_path, "rock_{}deg.tif", PROJECTIONS[::-1], [f"{k:02}_{a:.1f}" for k, a in enumerate(ANGLES[::-1])])
+    read = Read(tmp_path, **LEVEL, **RANGE)
+    assert angles_by_frame(read) == ANGLES.tolist() == list(read.settings.angles_deg[::-1])
+
+
+def test_an_encoders_angles_beside_a_counter_take_a_range(tmp_path):
+    read = ANGLES + np.random.default_rng(0).uniform(-2.5, 2.5, 12) + 3
+    tiffs(tmp_path, "rock_{}deg.tif", PROJECTIONS, [f"{k:02}_{angle:.2f}" for k, angle in enumerate(read)])
+    assert angles_by_frame(Read(tmp_path, **LEVEL, **RANGE)) == ANGLES.tolist()
+
+
+def test_a_clock_shows_where_a_short_counter_wraps(tmp_path):
+    stamps = [f"{1400 + k // 20}_{(70 + k) % 100:02}" for k in range(72)]
+    tiffs(tmp_path, "rock_{}.tif", frames := PROJECTIONS[np.arange(72) % 12], stamps)
+    read = Read(tmp_path, **LEVEL, **RANGE)
+    assert not read.settings.lost_frames
+    np.testing.assert_array_equal(read.projections, frames)
+
+
 def test_exported_frames_keep_their_gaps_under_another_range(h5):
     kept = np.delete(range(12), [3, 4])
     dxchange(h5, {RECORDED: '{"lost_frames": 2}'}, data=PROJECTIONS[kept], theta=(ANGLES[kept] * 1.1, "degrees"))
@@ -304,9 +339,11 @@ def test_frames_are_numbered_as_they_were_taken_so_that_a_rerun_can_take_the_sam
 
 def test_flats_of_another_file_are_turned_and_skipped_as_that_file_says(h5, tmp_path):
     raw = nxtomo(h5, data=STACK[:, :, ::-1], x_flipped=True)
-    export = dxchange(tmp_path / "export.h5", {RECORDED: '{"skip_flats": [0]}'})
+    export = dxchange(tmp_path / "export.h5", {RECORDED: json.dumps({"skip_flats": [0], "notes": [FLIPPED_BACK]})})
+    as_stored = dxchange(tmp_path / "stored.h5", {RECORDED: "{}"})
     for scan, flats, kept in [
         (export, raw, FLATS),
+        (as_stored, raw, FLATS[:, :, ::-1]),
         (raw, f"{export}::/exchange/data_white", FLATS),
         (raw, export, FLATS[1:]),
     ]:

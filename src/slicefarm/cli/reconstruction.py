@@ -175,6 +175,8 @@ def _require_free(out: Path, scan: FileScan, for_sweep: bool) -> None:
 
             format_of(out)
             return _require_new(out)
+        if exists(out) and not is_file(out):
+            raise _left_alone(out, "is a folder or a device")
         recipe, beside = own_recipe(out), recipe_path(out)
         if exists(beside) and not recipe:
             raise _left_alone(beside, "is not a recipe that `reconstruct` wrote")

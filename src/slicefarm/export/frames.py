@@ -6,6 +6,7 @@ import functools
 import itertools
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -60,10 +61,11 @@ async def export_frames_async(
     request = Request(scan=scan, scan_id=recipe.id, content="frames", missing_frames=lost)
     marks = [f"{INCOMPLETE}: {never_came:,} of the scan's frames never came."] if never_came else []
     metadata = metadata_of(request, recipe, warnings=marks)
+    settings = recipe.settings if origin else _as_saved(recipe.settings, missing)
     settings = replace(
-        recipe.settings if origin else recipe.settings.without(missing),
+        settings,
         lost_frames=lost,
-        notes=tuple(dict.fromkeys([*marks, *recipe.center_doubts, *recipe.settings.notes]))[:MAX_NOTES],
+        notes=tuple(dict.fromkeys([*marks, *recipe.center_doubts, *settings.notes]))[:MAX_NOTES],
     )
     rows = slice(first := recipe.first_slice * settings.bin, first + settings.rows)
     done = itertools.count(1)
@@ -78,6 +80,18 @@ async def export_frames_async(
                 await fetcher.fetch(offsets, write, lambda: on_progress(next(done), settings.frames))
         await asyncio.wrap_future(thread.submit(draft.finish))
     return metadata
+
+
+def _as_saved(settings: ScanSettings, missing: dict[FrameKind, list[int]]) -> ScanSettings:
+    """If nothing that was chosen came, the choice goes, so that the other frames can still be had."""
+    unchosen: dict[FrameKind, dict[str, Any]] = {"flats": {}, "projections": {"turn": None, "pick_projections": ()}}
+    for kind, choice in unchosen.items():
+        if settings.count(kind) and set(settings.used(kind)) <= set(missing.get(kind, ())):
+            note = f"None of the {kind} that were chosen came, so all that did are used."
+            settings = replace(
+                settings.changed({f"skip_{kind}": ()}), notes=(note, *settings.notes)[:MAX_NOTES], **choice
+            )
+    return settings.without(missing)
 
 
 def _lay_out(draft: Draft, settings: ScanSettings, metadata: Metadata) -> dict[FrameKind, int]:

@@ -10,6 +10,7 @@ import contextlib
 import functools
 from collections.abc import Collection
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from slicefarm.model.errors import Problem
@@ -55,4 +56,5 @@ def as_chosen(settings: ScanSettings, positions: Collection[int]) -> ScanSetting
     added = {index for index in settings.blank_projections or () if first + index in positions}
     notes = [note for note in settings.notes if not (added and note.startswith(_NOTE.format("projections")))]
     chosen = tuple(index for index in settings.skip_projections if index not in added)
-    return settings.changed({"skip_projections": chosen, "notes": tuple(notes)})
+    others = tuple(index for index in settings.blank_projections or () if index not in added)  # As from 0.7.0.
+    return replace(settings, skip_projections=chosen, blank_projections=others or UNSET, notes=tuple(notes))

@@ -19,21 +19,32 @@ def even_angles(angles_deg: Sequence[float], lost_frames: int, first: float, las
 def _places(angles_deg: Sequence[float], lost: int) -> Sequence[int]:
     if not lost and not _has_gaps(angles_deg):
         return range(len(angles_deg))
-    if step := (angles_deg[-1] - angles_deg[0]) / (len(angles_deg) + lost - 1):
-        exact = [(angle - angles_deg[0]) / step for angle in angles_deg]
-        places = [round(place) for place in exact]
-        is_on_a_grid = all(abs(place - round(place)) < _SLACK for place in exact)
-        steps = [after - before for before, after in itertools.pairwise(places)]
-        if lost and is_on_a_grid and min(steps) == 1:
-            return places
+    if lost and (usual := _usual_step(angles_deg)):
+        # The others were lost before the first angle or after the last, or were flats or darks.
+        amid = sum(round((after - before) / usual) - 1 for before, after in itertools.pairwise(angles_deg))
+        for gaps in (lost, min(max(0, amid), lost)):
+            if places := _on_grid(angles_deg, len(angles_deg) + gaps - 1):
+                return places
     trouble = f"lacks {lost:,} frames, and its angles do not show where" if lost else "has gaps in its angles"
     raise invalid(f"The scan {trouble}, so --angle-range cannot be spread over it. List the angles with --angles.")
 
 
+def _on_grid(angles_deg: Sequence[float], steps: int) -> list[int] | None:
+    if not (step := (angles_deg[-1] - angles_deg[0]) / steps):
+        return None
+    exact = [(angle - angles_deg[0]) / step for angle in angles_deg]
+    places = [round(place) for place in exact]
+    is_near = all(abs(place - round(place)) < _SLACK for place in exact)
+    return places if is_near and min(after - before for before, after in itertools.pairwise(places)) == 1 else None
+
+
+def _usual_step(angles_deg: Sequence[float]) -> float:
+    return statistics.median_low([after - before for before, after in itertools.pairwise(angles_deg)] or [0])
+
+
 def _has_gaps(angles_deg: Sequence[float]) -> bool:
     """Most steps are even, none goes back, and some are longer."""
-    steps = [after - before for before, after in itertools.pairwise(angles_deg)]
-    if not steps or not (usual := statistics.median_low(steps)):
+    if not (usual := _usual_step(angles_deg)):
         return False
-    shares = [step / usual for step in steps]
+    shares = [(after - before) / usual for before, after in itertools.pairwise(angles_deg)]
     return min(shares) > 1 - 2 * _SLACK and max(shares) > 1 + 2 * _SLACK

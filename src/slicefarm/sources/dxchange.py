@@ -31,6 +31,7 @@ class Recorded(Processing, frozen=True, kw_only=True):
     notes: tuple[str, ...] = ()
     lost_frames: int = 0
     blank_projections: Numbers | UnsetType = UNSET
+    """Only the files of 0.7.0 and earlier lack it."""
 
 
 def is_simulated(path: Path) -> bool:
@@ -52,9 +53,9 @@ def lay_out_dxchange(file: h5py.File, settings: ScanSettings) -> dict[FrameKind,
     """Writes all but the pixels. Each dataset is contiguous, and has its place in the file already."""
     file[THETA] = settings.angles_deg
     file[THETA].attrs["units"] = "degrees"
-    file[RECORDED] = msgspec.json.encode(
-        Recorded(**{name: getattr(settings, name) for name in Recorded.__struct_fields__})
-    )
+    recorded = {name: getattr(settings, name) for name in Recorded.__struct_fields__}
+    recorded["blank_projections"] = settings.blank_projections or ()
+    file[RECORDED] = msgspec.json.encode(Recorded(**recorded))
     if settings.flat_value is not None:
         file[FLAT_VALUE] = [float(settings.flat_value)]
     creation, datasets = h5py.h5p.create(h5py.h5p.DATASET_CREATE), {}

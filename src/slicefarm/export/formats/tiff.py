@@ -14,6 +14,7 @@ from slicefarm.export import grey
 from slicefarm.export.formats.volume import Bands, Volume, bytes_of
 from slicefarm.export.metadata import INCOMPLETE, Metadata
 from slicefarm.export.pieces import Piece
+from slicefarm.model.paths import exists
 from slicefarm.model.recipe import pretty_json
 
 METADATA_FOLDER = "recipe"
@@ -39,7 +40,10 @@ class TiffStack(Volume):
     def read_metadata(root: Path) -> Metadata:
         metadata = msgspec.json.decode((root / _METADATA).read_bytes(), type=Metadata)
         stack = TiffStack(metadata.request, metadata.recipe, metadata.grey_range)
-        sizes = {(root / _file_name(stack, index)).stat().st_size for index in range(stack.shape[0])}
+        names = [_file_name(stack, index) for index in range(stack.shape[0])]
+        if not all(exists(root / name) for name in names):  # Up to 0.7.0, binned slices were named by their numbers.
+            names = [_file_name(stack, index, by_row=False) for index in range(stack.shape[0])]
+        sizes = {(root / name).stat().st_size for name in names}
         if len(sizes) > 1 or min(sizes) <= stack.slice_bytes:  # The header's size may depend on tifffile's version.
             raise LookupError("A slice is cut short.")
         return metadata
@@ -75,10 +79,10 @@ class TiffStack(Volume):
         return bytes(file.getbuffer()[: pixels[0]])
 
 
-def _file_name(stack: Volume, index: int) -> str:
+def _file_name(stack: Volume, index: int, by_row: bool = True) -> str:
     """By detector row, so that a re-run of some rows has the names that those rows have in the whole scan."""
     mark = f"{INCOMPLETE}_" if stack.request.missing_frames else ""
     index = stack.region.slices_of(range(index, index + 1)).start
     if (origin := stack.recipe.origin) and (sweep := origin.asked.sweep):
         return f"{mark}sweep_{index:05d}_{sweep.name}_{sweep.numbers[index]:{'g' if sweep.setting else '.2f'}}.tiff"
-    return f"{mark}recon_{(stack.recipe.first_slice + index) * stack.settings.bin:05d}.tiff"
+    return f"{mark}recon_{(stack.recipe.first_slice + index) * (stack.settings.bin if by_row else 1):05d}.tiff"

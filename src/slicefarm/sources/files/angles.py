@@ -12,7 +12,7 @@ from dataclasses import replace
 import numpy as np
 from numpy.typing import NDArray
 
-from slicefarm.model.errors import invalid
+from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.places import even_angles
 from slicefarm.model.selection import runs
 from slicefarm.sources.files.angle_steps import LARGEST_DEG, Degrees, Indexes, are_usable, is_even, while_moving
@@ -56,6 +56,15 @@ class Angles:
             return [self._from_rotation(rotation)]
         raise invalid(f"{self._contents.name} has no angles. {_ADVICE}")
 
+    def as_taken(self, reading: Reading) -> Indexes:
+        """The order of the plan, unless a counter beside the angles in the names says otherwise."""
+        return np.arange(len(reading.places)) if self._has_counter else np.argsort(reading.places, kind="stable")
+
+    @property
+    def _has_counter(self) -> bool:
+        counts = any(not field.is_marked and (np.diff(field.values) > 0).all() for field in self._fields)
+        return counts and any(field.is_marked for field in self._fields)
+
     def _over_range(self, ends: tuple[float, float], ids: FrameIds | None) -> Reading:
         """The range is from the first projection in the file to the last, unless their names say the reverse."""
         if not are_usable(np.array(ends)):
@@ -71,7 +80,14 @@ class Angles:
     def _places_by_name(self, ends: tuple[float, float]) -> Indexes | None:
         """If the names have the angles: they span the range, or say `deg`."""
         for field in (field for field in self._fields if field.is_marked):
-            if (places := places_in_range(field, ends, field.before_degrees and field is self._fields[-1])) is not None:
+            try:
+                places = places_in_range(field, ends, field.before_degrees and field is self._fields[-1])
+            except Problem:
+                steps = np.diff(np.unwrap(field.values, period=360)) * np.sign(ends[1] - ends[0])
+                if self._has_counter and 0 < steps.max() < 1.8 * steps.min():  # An encoder's readings, with no gap.
+                    return None
+                raise
+            if places is not None:
                 return places
         return None
 

@@ -9,6 +9,7 @@ from pathlib import Path, PurePath
 from typing import Any
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from slicefarm.engine.check import check_scan, report_of, supported_angles
@@ -39,6 +40,8 @@ from slicefarm.sources.files.readings import choose
 from slicefarm.sources.files.views import viewed
 from slicefarm.sources.source import Pixels
 
+FLIPPED_BACK = "so the frames are flipped back"
+"""An export is known to be upright by this note."""
 FRAME_RANGES = re.compile(r"[0-9]{0,9}:[0-9]{0,9}(?:, *[0-9]{0,9}:[0-9]{0,9})*")
 """As in `--flats 0:4,184:188`, which names some of the file's own projections."""
 _REFERENCES: tuple[FrameKind, ...] = ("flats", "darks")
@@ -95,7 +98,8 @@ def assemble(
     present = _present(contents.name, stored)
     filled = _without_blanks(stored)
     written = present if recorded else filled
-    readings = Angles(contents, angles, np.array(written), is_projection, choices).readings()
+    pairing = Angles(contents, angles, np.array(written), is_projection, choices)
+    readings = pairing.readings()
     pixel_size_um = _pixel_size_um(contents, own.pixel_size_um, choices.pixel_size_um)
     if not choices.as_stored:
         contents.refuse_motion(pixel_size_um)
@@ -141,7 +145,7 @@ def assemble(
         with contextlib.suppress(Problem):
             others = Angles(contents, angles, np.array(present), is_projection, choices).readings()
             reading = next((one for one in others if np.array_equal(one.degrees[~blank], reading.degrees)), reading)
-    as_taken = np.argsort(reading.places, kind="stable")  # Re-runs and closing flats go by that order.
+    as_taken = pairing.as_taken(reading)  # Re-runs and closing flats go by that order.
     blanks = [settings.position("flats", k) for k, flat in enumerate(frames["flats"]) if flat.is_blank()]
     if len(as_taken) == len(present):
         frames["projections"] = viewed(list(filter(None, stored)), flips, unsigned)
@@ -156,8 +160,10 @@ def assemble(
     of_others = {name for kind in _REFERENCES if getattr(choices, kind) or not frames[kind] for name in COUNTING[kind]}
     inherited = {name: value for name, value in given(own).items() if name not in of_others}
     if "skip_projections" not in recipe:
-        inherited["blank_projections"] = own.blank_projections
+        inherited["blank_projections"] = own.blank_projections or UNSET
     settings = settings.changed(contents.optics() | merged(inherited, recipe))
+    if recorded and own.blank_projections is UNSET and "skip_projections" not in recipe:
+        settings = settings.as_wide_as_in_0_7()
     return FileScan(skipping_blanks(settings, blanks), frames)
 
 
@@ -217,7 +223,7 @@ def _flips(contents: Contents, choices: Choices) -> Flips:
     flips = Flips() if choices.as_stored else contents.flips()
     if sides := list(itertools.compress(("upside down", "left to right"), flips)):
         contents.notes.append(
-            f"The detector is flipped {' and '.join(sides)}, so the frames are flipped back. Rows and the centre are "
+            f"The detector is flipped {' and '.join(sides)}, {FLIPPED_BACK}. Rows and the centre are "
             "counted after that."
         )
     return flips

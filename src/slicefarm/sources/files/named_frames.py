@@ -39,14 +39,11 @@ class NamedFrames(Contents):
             raise invalid(f"{name} has {len(projections)} projections, but a scan can have at most {MAX_ANGLES}.")
         if projections and not chosen and not sinograms and _SINOGRAM.search(str(projections[0])):
             raise invalid(f"{name} seems to hold sinograms. Give --sinograms, or else --projections 'PATTERN'.")
-        if names.may_wrap_unseen(projections):
-            raise invalid(
-                f"The counter in names such as {projections[0].name} may have wrapped, since the number before it "
-                "falls once. Renumber the projections in the order taken, and leave that number out."
-            )
         self._numbers = next(iter(_counters(projections)), None)
         self._first, self._period = 0, 0
-        if self._numbers and (wrap := names.wrap_of(self._numbers)):
+        if self._numbers and (
+            wrap := names.wrap_of(self._numbers) or names.wrap_behind_clock(projections, self._numbers)
+        ):
             start, self._period = wrap
             self._first, self._numbers = self._numbers[start], self._numbers[start:] + self._numbers[:start]
             self.notes.append(

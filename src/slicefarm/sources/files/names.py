@@ -7,6 +7,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import PurePath
 
+from slicefarm.model.errors import invalid
 from slicefarm.model.scan import FrameKind
 from slicefarm.sources.files.contents import NameField
 
@@ -109,12 +110,21 @@ def wrap_of(numbers: Sequence[int]) -> tuple[int, int] | None:
     return (jump, period) if unused > period * 2 / 3 and 2 * around <= period - unused + 2 else None
 
 
-def may_wrap_unseen(series: Sequence[PurePath]) -> bool:
-    """Whether a counter goes through its whole range, and a number before it falls once, as a clock would there."""
-    if not (counting := counters(series)) or len(counting[0]) not in _PERIODS or counting[0][0] != 0:
-        return False
-    clock = changing_numbers(series)[0]
-    return sum(after < before for before, after in itertools.pairwise(clock)) == 1 and clock[-1] <= clock[0]
+def wrap_behind_clock(series: Sequence[PurePath], numbers: Sequence[int]) -> tuple[int, int] | None:
+    """As `wrap_of`, if the counter reaches both ends of its range, and a clock before it falls once."""
+    clock, period = changing_numbers(series)[0], next(period for period in _PERIODS if period > numbers[-1])
+    falls = [index for index in range(1, len(clock)) if clock[index] < clock[index - 1]]
+    around = numbers[0] + period - numbers[-1]
+    if len(falls) != 1 or clock[-1] > clock[0] or around > 1 + len(numbers) / 20:
+        return None
+    if numbers[falls[0]] - numbers[falls[0] - 1] > around:
+        return falls[0], period
+    if around > 1:
+        return None
+    raise invalid(
+        f"The counter in names such as {series[0].name} may have wrapped, since the number before it falls once. "
+        "Renumber the projections in the order taken, and leave that number out."
+    )
 
 
 def may_restart_at(numbers: Sequence[int]) -> int | None:

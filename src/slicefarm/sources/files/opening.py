@@ -17,7 +17,7 @@ from slicefarm.model.paths import exists, is_dir, is_file
 from slicefarm.model.scan import FrameKind
 from slicefarm.sources.files import hdf5, tiff
 from slicefarm.sources.files.angle_text import read_angles
-from slicefarm.sources.files.assembly import FRAME_RANGES, FileScan, assemble
+from slicefarm.sources.files.assembly import FLIPPED_BACK, FRAME_RANGES, FileScan, assemble
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import AngleList, Contents, Flips, Frames, listed, reading
 from slicefarm.sources.files.dxchange import Dxchange, is_dxchange
@@ -193,8 +193,9 @@ class _Opening:
 
 
 def _known_flips(contents: Contents) -> Flips | None:
-    """An export is upright. Another file that records no flip may just be silent about it."""
-    return flips if any(flips := contents.flips()) or contents.recorded() else None
+    """A file that records no flip may just be silent about it, and so may an export of frames that came as they are."""
+    is_upright = (recorded := contents.recorded()) and any(FLIPPED_BACK in note for note in recorded.notes)
+    return flips if any(flips := contents.flips()) or is_upright else None
 
 
 def _flipped_like(own: Flips | None, other: Contents, frames: Frames) -> Frames:

@@ -40,12 +40,12 @@ def test_the_fingerprint_does_not_depend_on_the_cpu_features_that_numpy_and_libm
 def test_no_bit_of_a_match_in_the_centre_search_depends_on_them_either(capsys):
     program = """
 from slicefarm.engine import find_center
-from slicefarm.engine.center import matching
+from slicefarm.engine.center import mirror
 from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
-scan, matches, match = SyntheticScan(synthetic_settings(24, 700, 500)), [], matching.mirror_match
-matching.mirror_match = lambda *arguments: matches.append(match(*arguments)) or matches[-1]
-print(find_center(scan.settings, scan.read_band), matches)
-matching.mirror_match = match
+scan, matches, match = SyntheticScan(synthetic_settings(24, 700, 500)), [], mirror.Mirroring._match
+mirror.Mirroring._match = lambda *arguments: matches.append(found := match(*arguments)) or found
+print(find_center(scan.settings, scan.read_band), sorted(matches))
+mirror.Mirroring._match = match
 """
     exec(program, {})
     printed = capsys.readouterr().out.strip()

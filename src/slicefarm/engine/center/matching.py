@@ -7,19 +7,23 @@ turns. That difference is its own mirror image about the axis, with the sign cha
 
 import math
 import statistics
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
 
-from slicefarm.engine.center.mirror import Match, Powers, mirror_match, powers_about
+from slicefarm.engine.center.mirror import Match, Mirroring, Powers, powers_about
+from slicefarm.engine.center.rivals import FEW_VIEWS_MARGIN, MANY_VIEWS_MARGIN, contenders, is_near
 from slicefarm.engine.center.views import Opposites
 from slicefarm.engine.outliers import without_outliers
 
-ROW_EVIDENCE = 14
+ROW_EVIDENCE, MANY_VIEWS = 14, 16
 TURNING_EVIDENCE, TURNING_CORRELATION = 2 * 12, 0.6
 """A difference meets each of its columns twice, which doubles the evidence."""
 STILL_MISMATCH, RIVAL_SLACK, UNMIRRORED_SHARE = 3, 1.25, 0.05
+BORNE_OUT = 0.85
+RIM = 0.03
+"""Of the width. So near the edge, too little overlaps to rule a peak out, or to make it a rival."""
 WINDOW_DIVISORS = 3, 4, 5, 6
 PRECISE, VAGUE = 0.2, 2
 """In columns. A beam that drifts also differs between the two sides, but matches only vaguely."""
@@ -47,36 +51,32 @@ class Facing(NamedTuple):
 
     def best_match(self, least_evidence: float) -> Match | None:
         """Few frames and little blur suit a sharp sample, and more of both a noisy one. The most precise match wins."""
-        return min(self._matches(least_evidence), key=lambda match: match.error, default=None)
+        return self._contested(_most_precise, least_evidence)
 
     def clearest_match(self, least_evidence: float) -> Match | None:
         """In a half acquisition, a smooth sample's slope is evidence at any blur, and noise makes sharp peaks anywhere.
         So a precise match counts only if it agrees with the one that leaves the least unexplained."""
-        if not (matches := list(self._matches(least_evidence))):
-            return None
-        clearest = max(matches, key=lambda match: match.correlation)
-        agreeing = (match for match in matches if abs(match.center - clearest.center) <= max(0.5, clearest.error))
-        return min(agreeing, key=lambda match: match.error)
+        return self._contested(_clearest, least_evidence)
 
     def turning_match(self, *rivals: float | None) -> Match | None:
         """Of the differences alone. There is none if the sample looks alike from both sides, or if a rival centre
         stands: one nearby if nothing still has drawn it, or one far away if the differences fit it about as well."""
         differences = Facing({choice: views - views[::-1] for choice, views in self.views.items()}, self.lit)
-        best = None
-        for match in differences._matches(TURNING_EVIDENCE):
-            if match.correlation > TURNING_CORRELATION and match.error < (best.error if best else VAGUE):
-                best = match
-                if match.error < PRECISE:
-                    break
-        if not best:
+        if not (best := differences._contested(_first_precise, TURNING_EVIDENCE)):
             return None
         for rival in (rival for rival in rivals if rival is not None and abs(rival - best.center) > 1):
             if abs(rival - best.center) <= best.blur:
                 stands = not self.has_still_part(best)
             else:  # Around a stripe the differences may be empty, which must not pass for a fit.
                 theirs, own = (self._powers(-1, center, best.blur) for center in (rival, best.center))
+                finer = abs(rival - best.center) / 2
+                fits = differences._fits(rival, finer, TURNING_CORRELATION)
                 stands = theirs.mismatch * own.paired < 2 * own.mismatch * theirs.paired
-                stands &= theirs.unmirrored < RIVAL_SLACK * own.unmirrored
+                # About the axis of a half acquisition, most columns have no mirror image.
+                stands &= fits or theirs.unmirrored < RIVAL_SLACK * own.unmirrored
+                # To overrule, it must explain most of what turns, or be borne out by the views themselves.
+                if fits or (2 * own.unmirrored > own.whole and not self._fits(best.center, finer, BORNE_OUT)):
+                    best = best._replace(rivals=(*best.rivals, rival))
             if stands:
                 return None
         return best._replace(evidence=best.evidence / 2, error=best.error * math.sqrt(2))
@@ -105,15 +105,53 @@ class Facing(NamedTuple):
         views = next(iter(self.views.values()))[..., self.lit.start : self.lit.stop]
         return powers_about(views + sign * views[::-1], center - self.lit.start, blur)
 
-    def _matches(self, least_evidence: float) -> Iterator[Match]:
+    def _contested(self, choose: Callable[[list[Match]], Match | None], least_evidence: float) -> Match | None:
+        """The chosen match, unless other peaks beat it. If several are left, it names the others as its rivals."""
+        scales = list(self._scales())
+        if not (match := choose(_evident((scale.match() for scale in scales), least_evidence))):
+            return None
+        many = next(iter(self.views.values())).shape[1] >= MANY_VIEWS
+        centers = contenders(scales, match, MANY_VIEWS_MARGIN if many else FEW_VIEWS_MARGIN)
+        if match.center not in centers:
+            around = _evident((scale.match(center) for center in centers for scale in scales), least_evidence)
+            match = choose([one for one in around if any(is_near(one, center) for center in centers)]) or match
+        inner = (center for center in centers if min(center - self.lit[0], self.lit[-1] - center) > RIM * len(self.lit))
+        return match._replace(rivals=tuple(center for center in inner if not is_near(match, center)))
+
+    def _fits(self, center: float, most_blur: float, least_correlation: float) -> bool:
+        fits = (scale.fit(center) for scale in self._scales() if scale.blur <= most_blur)
+        return any(correlation > least_correlation and evidence >= ROW_EVIDENCE for correlation, evidence in fits)
+
+    def _matches(self, least_evidence: float) -> list[Match]:
+        return _evident((scale.match() for scale in self._scales()), least_evidence)
+
+    def _scales(self) -> Iterator[Mirroring]:
         widest = max(1, len(self.lit) // 10)
         for choice, lines in self.views.items():
             blur = min(widest, least_blur(choice, lines.shape[-1]))
             while blur <= widest:
-                match = mirror_match(lines[..., self.lit.start : self.lit.stop], blur)
-                if match and match.evidence >= least_evidence:
-                    yield match._replace(center=self.lit.start + match.center)
+                yield Mirroring(lines[..., self.lit.start : self.lit.stop], blur, self.lit.start)
                 blur *= 2
+
+
+def _evident(matches: Iterable[Match | None], least_evidence: float) -> list[Match]:
+    return [match for match in matches if match and match.evidence >= least_evidence]
+
+
+def _most_precise(matches: list[Match]) -> Match | None:
+    return min(matches, key=lambda match: match.error, default=None)
+
+
+def _clearest(matches: list[Match]) -> Match | None:
+    clearest = max(matches, key=lambda match: match.correlation, default=None)
+    return clearest and _most_precise(
+        [m for m in matches if abs(m.center - clearest.center) <= max(0.5, clearest.error)]
+    )
+
+
+def _first_precise(matches: list[Match]) -> Match | None:
+    clear = [match for match in matches if match.correlation > TURNING_CORRELATION and match.error < VAGUE]
+    return next((match for match in clear if match.error < PRECISE), _most_precise(clear))
 
 
 def least_blur(choice: Opposites, columns: int) -> int:

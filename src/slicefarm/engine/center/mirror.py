@@ -16,6 +16,7 @@ LEVELS = 1 << 11
 BEST_CORRELATION = 0.9999
 FAINTEST = 1e-5
 """Of the lines' power. An overlap with less is empty, however well it matches."""
+LEAST_SAMPLES = 4
 
 
 class Match(NamedTuple):
@@ -26,29 +27,60 @@ class Match(NamedTuple):
     """The standard error that the mismatch implies, in columns."""
     correlation: float = 0
     blur: int = 0
+    rivals: tuple[float, ...] = ()
+    """Other centres that fit about as well."""
+
+    @property
+    def centers(self) -> tuple[float, ...]:
+        return self.center, *self.rivals
 
 
-def mirror_match(lines: np.ndarray, blur: int) -> Match | None:
-    """`lines` is (side, pair, column). Details finer than `blur` columns are ignored."""
-    slopes = _slopes(lines, blur)
-    if not slopes.any():
-        return None
-    slopes = np.rint(slopes * (LEVELS / int(np.abs(slopes).max()))).astype(np.int64)
-    correlation, overlap = _correlations(slopes)
-    samples = np.maximum(overlap / (1.5 * blur) - 1, 0) * lines.shape[1]
-    explained = np.clip(correlation, 0, BEST_CORRELATION)
-    evidence = -samples / 2 * _log(1 - explained * explained)
-    peak = int(evidence.argmax())
-    # Evidence leans towards wide overlaps. The correlation itself does not.
-    while 0 < peak < len(evidence) - 1 and (step := int(correlation[peak - 1 : peak + 2].argmax()) - 1):
-        peak += step
-    if not 0 < peak < len(evidence) - 1 or evidence[peak] <= 0:
-        return None
-    before, top, after = correlation[peak - 1 : peak + 2].tolist()
-    curvature = (top - before) + (top - after)
-    error = math.sqrt(2 * (1 - explained[peak]) / (curvature * top * samples[peak])) / 2
-    lost = lines.shape[-1] - slopes.shape[-1]
-    return Match((peak + (after - before) / (2 * curvature) + lost) / 2, float(evidence[peak]), error, top, blur)
+class Mirroring:
+    """How well lines, which are (side, pair, column) from column `first` on, mirror about every half column.
+
+    Details finer than `blur` columns are ignored.
+    """
+
+    def __init__(self, lines: np.ndarray, blur: int, first: int = 0) -> None:
+        slopes = _slopes(lines, blur)
+        slopes = np.rint(slopes * (LEVELS / max(1, int(np.abs(slopes).max(initial=0))))).astype(np.int64)
+        self.blur, self._first, self._lost = blur, first, lines.shape[-1] - slopes.shape[-1]
+        self._correlation, overlap = _correlations(slopes) if slopes.any() else (np.zeros(1), np.zeros(1))
+        self._samples = np.maximum(overlap / (1.5 * blur) - 1, 0) * lines.shape[1]
+        self._explained = np.clip(self._correlation, 0, BEST_CORRELATION)
+        self._evidence = -self._samples / 2 * _log(1 - self._explained * self._explained)
+
+    def match(self, near: float | None = None) -> Match | None:
+        """The peak with the most evidence, or the one on whose slope this column is."""
+        peak, last = int(self._evidence.argmax()) if near is None else self._pairing(near), len(self._evidence) - 1
+        # Evidence leans towards wide overlaps. The correlation itself does not.
+        while 0 < peak < last and (step := int(self._correlation[peak - 1 : peak + 2].argmax()) - 1):
+            peak += step
+        return self._match(peak) if 0 < peak < last and self._evidence[peak] > 0 else None
+
+    def peaks(self, least_evidence: float, most: int) -> list[Match]:
+        """Those with the highest correlation, which comes first."""
+        before, own, after = self._correlation[:-2], self._correlation[1:-1], self._correlation[2:]
+        peaks = np.flatnonzero((own > before) & (own >= after) & (self._evidence[1:-1] >= least_evidence))
+        return [self._match(int(peak) + 1) for peak in peaks[np.argsort(-own[peaks], kind="stable")[:most]]]
+
+    def fit(self, center: float) -> tuple[float, float]:
+        """The best correlation about this centre, give or take a little, and its evidence. NaN if too near the edge."""
+        pairing, reach = self._pairing(center), max(2, self.blur // 2)
+        if not reach <= pairing < len(self._samples) - reach or self._samples[pairing] < LEAST_SAMPLES:
+            return math.nan, 0
+        best = pairing - reach + int(self._correlation[pairing - reach : pairing + reach + 1].argmax())
+        return float(self._correlation[best]), float(self._evidence[best])
+
+    def _pairing(self, center: float) -> int:
+        return round(2 * (center - self._first)) - self._lost
+
+    def _match(self, peak: int) -> Match:
+        before, top, after = self._correlation[peak - 1 : peak + 2].tolist()
+        curvature = (top - before) + (top - after)
+        error = math.sqrt(2 * (1 - self._explained[peak]) / (curvature * top * self._samples[peak])) / 2
+        center = self._first + (peak + (after - before) / (2 * curvature) + self._lost) / 2
+        return Match(center, float(self._evidence[peak]), error, top, self.blur)
 
 
 class Powers(NamedTuple):

@@ -19,7 +19,7 @@ from slicefarm.engine.center.looks import bad_frames, looks_of, probes
 from slicefarm.engine.center.mass import mass_match
 from slicefarm.engine.center.matching import ROW_EVIDENCE, Facing, least_blur
 from slicefarm.engine.center.mirror import Match
-from slicefarm.engine.center.verdict import SURE_WITHIN, found, no_verdict, uncontradicted, verdict
+from slicefarm.engine.center.verdict import SURE_WITHIN, found, no_verdict, rival_of, uncontradicted, verdict
 from slicefarm.engine.center.views import Opposites, meeting_directions
 from slicefarm.engine.chosen import ReadBand, reading_chosen
 from slicefarm.engine.flat_field import SHADED, flat_field, least_beam, no_references
@@ -55,25 +55,28 @@ def find_center(settings: ScanSettings, read_band: ReadBand) -> CenterSearch:
     """`read_band(kind, frames, rows)` gives (frame, row, column). It is called from several threads at once, with
     ascending frames that need not be consecutive. Refuses a half acquisition whose halves show no overlap."""
     settings, read_band = settings.chosen, reading_chosen(settings, read_band)
-    search, lopsided = _search(settings, read_band, FEW_DIRECTIONS)
-    if settings.is_full_turn and (lopsided or is_stitched(settings, search.center)):
-        search, lopsided = _search(settings, read_band, MANY_DIRECTIONS)
+    search, lopsided, rival = _search(settings, read_band, FEW_DIRECTIONS)
+    if settings.is_full_turn and (lopsided or rival is not None or is_stitched(settings, search.center)):
+        search, lopsided, rival = _search(settings, read_band, MANY_DIRECTIONS)
     check_axis(settings, search.center)
     on_that_side = is_stitched(settings, search.center) and lopsided * (2 * search.center - settings.columns) > 0
     if lopsided and not on_that_side and (search.doubt or not search.by_row):
         refuse_if_full_turn(settings, "at every angle the sample runs off one side of the detector only")
+    if rival is not None and not search.doubt:
+        reason = f"opposite views also match about column {rival:.1f}, as they may if the sample repeats itself"
+        return found(search.center, reason, search.spread, search.by_row)
     return search
 
 
 def _search(
     settings: ScanSettings, read_band: ReadBand, most_directions: int, restarts: int = 0
-) -> tuple[CenterSearch, int]:
-    """Also gives the side of the detector that the sample runs off, as `_lopsidedness` does."""
+) -> tuple[CenterSearch, int, float | None]:
+    """Also gives the side that the sample runs off, as `_lopsidedness` does, and a centre that may be right instead."""
     directions, gap_deg = meeting_directions(settings.angles_deg, most_directions)
     match_of = Facing.best_match if most_directions == FEW_DIRECTIONS else Facing.clearest_match
     too_short = no_verdict(settings.columns, f"the angles are {gap_deg:.0f} degrees short of half a turn")
     if gap_deg > WIDEST_WEIGHED_GAP_DEG:
-        return too_short, 0
+        return too_short, 0, None
     choices = view_choices(settings.angles_deg, directions, settings.columns)
     first = _spread_over(range(settings.blocks), FIRST_BLOCKS)
     more = _spread_over(sorted(set(range(settings.blocks)) - set(first)), MORE_BLOCKS)
@@ -92,7 +95,7 @@ def _search(
             least = least_beam(own.beam for own in (seen | new).values())
             for row, own in ((row, own) for row, own in new.items() if own.beam >= least):
                 seen[row], usual = own, match_of(own.facing, ROW_EVIDENCE)
-                of_turning = own.facing.turning_match(usual.center if usual else None)
+                of_turning = own.facing.turning_match(*(usual.centers if usual else ()))
                 shift = (row - (settings.rows - 1) / 2) * sin / cos
                 for matches, match in ((rows, usual), (turning, of_turning), (by_mass, own.by_mass)):
                     matches.update({row: match._replace(center=match.center - shift)} if match else {})
@@ -107,14 +110,21 @@ def _search(
         joint = together.turning_match(verdict(list(rows.values()), rows).center if rows else None)
         turning = {settings.rows // 2: joint} if joint else {}
     slack = settings.columns / 2 * math.radians(gap_deg) / 2
+    rival = rival_of((turning or rows).values())
+    if rival is not None and turning and rows and rival_of(rows.values()) is None:  # It cannot overrule a clear answer.
+        rival = None if uncontradicted(rows, turning, slack) else verdict(list(turning.values()), turning).center
+        turning = {}
     rows, by_mass = rows and (uncontradicted(rows, turning, slack) or turning), uncontradicted(by_mass, turning, slack)
     if 2 * len(by_mass) > len(rows):
         search = verdict(list(by_mass.values()), by_mass)
+        disputed = rows and rival is None and gap_deg <= WIDEST_GAP_DEG and not uncontradicted(by_mass, rows, slack)
+        rival = verdict(list(rows.values()), rows).center if disputed else None
     elif gap_deg > WIDEST_GAP_DEG:
-        return too_short, 0
+        return too_short, 0, None
     elif rows:
         search = verdict(list(rows.values()), rows, gap_deg, settings.columns)
     elif joint := match_of(together, JOINT_EVIDENCE):
+        rival = rival if turning else rival_of([joint])
         search = verdict(
             list((uncontradicted({0: joint}, turning, slack) or turning).values()), rows, gap_deg, settings.columns
         )
@@ -122,9 +132,9 @@ def _search(
         search = no_verdict(settings.columns, "no row shows a sample that looks the same from opposite sides")
     inner = None if turning or settings.is_full_turn else together.innermost_match(search.center)
     if inner and abs(inner.center - search.center) > SURE_WITHIN:
-        rival = f"nothing is seen to turn, and a stripe or a tube that stands still suggests {search.center:.2f}"
-        search = found(inner.center, rival)
-    return search, _lopsidedness(together.views[choices[-1]][..., together.lit.start : together.lit.stop])
+        reason = f"nothing is seen to turn, and a stripe or a tube that stands still suggests {search.center:.2f}"
+        search = found(inner.center, reason)
+    return search, _lopsidedness(together.views[choices[-1]][..., together.lit.start : together.lit.stop]), rival
 
 
 def view_choices(angles_deg: Sequence[float], directions: list[float], columns: int) -> list[Opposites]:

@@ -3,6 +3,7 @@
 import math
 import statistics
 from bisect import bisect_left
+from collections.abc import Collection
 from itertools import accumulate
 
 from slicefarm.engine.center.mirror import Match
@@ -34,6 +35,12 @@ def verdict(matches: list[Match], rows: dict[int, Match], gap_deg: float = 0, co
         reason = "the sample shows little sharp detail above the noise"
     by_row = {row: round(match.center, 2) for row, match in sorted(rows.items())}
     return found(center, reason, round(spread, 2), by_row)
+
+
+def rival_of(matches: Collection[Match]) -> float | None:
+    """A centre that fits about as well as their own, if a third of the matches have one."""
+    rivals = [match.rivals[0] for match in matches if match.rivals]
+    return statistics.median_low(rivals) if rivals and 3 * len(rivals) >= len(matches) else None
 
 
 def found(center: float, reason: str | None, spread: float = 0, by_row: dict[int, float] | None = None) -> CenterSearch:

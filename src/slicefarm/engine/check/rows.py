@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from slicefarm.engine.center.matching import ROW_EVIDENCE, Facing
 from slicefarm.engine.center.mirror import Match
+from slicefarm.engine.center.rivals import is_near
 from slicefarm.engine.check.agreement import Views
 from slicefarm.engine.check.placing import least_offset, weight_of
 from slicefarm.engine.check.sinogram import Sinogram, binned
@@ -182,8 +183,12 @@ def _mirror_centers(sinogram: Sinogram, settled: bool) -> tuple[Estimate | None,
     if match and is_stitched(settings, match.center):
         match = facing.clearest_match(ROW_EVIDENCE)
         if match and match.correlation < _CLEAR_OVERLAP:  # It shows only on which side the axis is.
-            match = Match(match.center, match.evidence, columns / 4)
-    turning = facing.turning_match(settings.center, match.center if match else None)
+            match = match._replace(error=columns / 4)
+    turning = facing.turning_match(settings.center, *(match.centers if match else ()))
+    disputed = turning and turning.rivals and not (match and is_near(turning, match.center))
+    if match and (match.rivals or disputed):  # The sample repeats itself.
+        match = match._replace(error=columns / 4)
+    turning = None if turning and turning.rivals else turning
     by_mirror, by_turning = (Estimate(some.center, some.error, bias) if some else None for some in (match, turning))
     return by_mirror, by_turning, bool(turning and facing.has_still_part(turning))
 

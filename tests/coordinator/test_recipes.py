@@ -104,8 +104,10 @@ def test_an_unfinished_scan_of_format_1_opens_and_takes_the_new_engine_unless_it
     values |= {keys.records + slot: ["d", HOLDERS, int(slot == "slices/3")] for slot in slots}
     stage.ledger = {key: msgspec.msgpack.encode(value) for key, value in values.items()} | {keys.open: OPEN}
     stage.fail_over()
+    scan = stage.farm.catalog.open["0a"]
     stage.wait(1.2)
-    status = stage.farm.status(stage.farm.catalog.open["0a"])
+    status = stage.farm.status(scan)
+    assert (status.state == "failed") == published
     assert (status.saved_frames, status.final_slices) == (3, published)
     assert bool(stage.rows("w0")) != published
     assert any("re-run" in warning for warning in status.warnings) == published

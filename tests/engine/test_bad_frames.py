@@ -250,6 +250,16 @@ def test_a_beam_that_rises_to_the_full_scale_after_the_flats_is_named():
     assert result(settings, frames)[1][0].saturated_pixels > 0.2 * settings.columns
 
 
+@pytest.mark.parametrize("size", [2, 4])
+@pytest.mark.parametrize("kind", ["flats", "projections"])
+def test_binning_does_not_hide_a_full_scale(kind, size):
+    settings, frames = scan(beam=3400, rows=8)
+    binned = replace(settings, bin=size)
+    assert not any(flaws.saturated_pixels for flaws in result(binned, frames)[1])
+    frames[kind][:] = np.minimum(dimmed(frames[kind], 1.3), 4095)
+    assert all(0.2 < flaws.saturated_pixels * size / settings.columns <= 1 for flaws in result(binned, frames)[1])
+
+
 def test_counts_from_the_saturation_value_up_are_filled():
     settings, frames = scan(beam=5000)
     clean, _ = result(settings, frames)

@@ -52,7 +52,7 @@ def error(image, truth):
         (360, 10, {"slice_width": 100}, 100),
         (360, None, {"slice_width": 150}, 150),
         (360, 10, {"pick_projections": tuple(range(36))}, 100),
-        (360, 10, {"skip_projections": tuple(range(36))}, 180),
+        (360, 10, {"skip_projections": tuple(range(36))}, 100),
         (360, 100, {"columns": 5000}, 8192),
     ],
 )

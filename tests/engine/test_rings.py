@@ -3,6 +3,7 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.scenes import Scene, turn
+from experiments import tubes
 from slicefarm.engine import RunningSum, Threads, _native
 from slicefarm.engine.rings import Stripes
 from tests.engine.scans import frames_of, grid, slices_of, true_slice
@@ -98,3 +99,15 @@ def test_a_strength_turns_removal_on_and_keeping_the_rings_drops_it():
     strong = scene_with().settings.changed({"ring_strength": 3})
     kept = strong.changed({"remove_rings": False})
     assert (strong.remove_rings, kept.remove_rings, kept.ring_strength) == (True, False, None)
+
+
+@pytest.mark.parametrize("recipe", tubes.RECIPES, ids=str)
+@pytest.mark.parametrize(("kind", "seed"), [("tube", 2), ("tube", 15), ("wire", 1), ("wire", 4)])
+def test_a_tube_or_a_wire_beside_the_axis_is_not_taken_for_stripes(kind, seed, recipe):
+    scan, density = tubes.random_scan(kind, seed)
+    change = tubes.slice_of(scan, **recipe) - tubes.slice_of(scan, bin=recipe["bin"])
+    assert np.abs(change).max() < 0.1 * density
+
+
+def test_real_stripes_are_still_taken_out_of_such_a_tube():
+    assert tubes.trial("tube", 2)[0][1] < 0.4

@@ -13,7 +13,7 @@ from slicefarm.engine import RunningSum, Threads, fingerprint, instruction_sets,
 from slicefarm.model.scan import FRAME_KINDS, PIXEL_BYTES
 from tests.engine.scans import noisy_scan, slices_of
 
-FINGERPRINT = "fourier-6:34a151313a687b79"
+FINGERPRINT = "fourier-7:34a151313a687b79"
 """If a change alters this, it alters slices: give the engine a new version too."""
 
 

@@ -8,6 +8,8 @@ import numpy as np
 from slicefarm.model.wedges import stands_out
 
 SAME_DIRECTION_DEG = 1e-4
+_MOST_JITTER_DEG, _JITTER_SHARE = 0.05, 1 / 8
+"""An encoder's readings of one direction lie no further apart than this, or than this share of the usual step."""
 
 
 def cos_sin(degrees: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
@@ -24,11 +26,37 @@ def cos_sin(degrees: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     return np.choose(quadrant, [cos, -sin, -cos, sin]), np.choose(quadrant, [sin, cos, -sin, -cos])
 
 
+def without_jitter(degrees: np.ndarray, period_deg: int) -> np.ndarray:
+    """If most angles come in tight bunches of three or more, each bunch gets the angle of its first member.
+
+    They are repeats or further turns, as an encoder read them. Its two outermost would get all of a bunch's weight.
+    """
+    folded = degrees - period_deg * np.floor(degrees / period_deg)
+    order = np.argsort(folded, kind="stable")
+    gaps = np.diff(folded[order], append=folded[order[0]] + period_deg)
+    if len(steps := np.sort(gaps)[:-1]) < 2:  # The widest may be a wedge.
+        return degrees
+    arcs = np.cumsum(steps)
+    reach = min(_MOST_JITTER_DEG, _JITTER_SHARE * steps[np.searchsorted(arcs, arcs[-1] / 2)])
+    order, gaps = (np.roll(some, -1 - gaps.argmax()) for some in (order, gaps))
+    ends = gaps > reach
+    bunch = np.cumsum(ends) - ends
+    widths = np.bincount(bunch, gaps * ~ends)
+    is_tight = (np.bincount(bunch) >= 3) & (widths <= 4 * reach)
+    joined = (is_tight & (widths > SAME_DIRECTION_DEG))[bunch]
+    if not joined.any() or 2 * is_tight[bunch].sum() <= len(degrees):
+        return degrees
+    steady = degrees.copy()
+    steady[order[joined]] = degrees[order[np.searchsorted(bunch, bunch[joined])]]
+    return steady
+
+
 def angle_weights(degrees: np.ndarray) -> np.ndarray:
     """Shares pi among the projections. Each direction gets the arc that is nearer to it than to any other.
 
     Angles half a turn apart see the same rays, and projections from one direction share its arc equally.
     """
+    degrees = without_jitter(degrees, 180)
     folded = degrees - 180 * np.floor(degrees / 180)
     order = np.argsort(folded, kind="stable")
     gap_after = np.diff(folded[order], append=folded[order[0]] + 180)

@@ -30,7 +30,7 @@ class Footprint(NamedTuple):
         """
         columns, references = settings.columns // settings.bin, settings.darks + settings.flats
         exposure_bytes = 4 * columns if settings.bin > 1 or settings.tilt_deg else settings.row_bytes
-        parts = PARTS * (SPLITS if settings.ring_strength else 1) * bool(settings.remove_rings)
+        parts = PARTS * SPLITS * settings.remove_rings
         held_bytes = references * exposure_bytes + (_FIELD_BYTES + 8 * parts) * columns
         judging_bytes = references * (exposure_bytes + _JUDGING_BYTES * min(columns, MOST_PARTS * PART_COLUMNS))
         scratch_bytes = max(judging_bytes, _STRIPES_BYTES * columns * bool(parts))

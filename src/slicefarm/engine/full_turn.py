@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from slicefarm.engine.angles import SAME_DIRECTION_DEG, angle_weights
+from slicefarm.engine.angles import SAME_DIRECTION_DEG, angle_weights, without_jitter
 from slicefarm.model.errors import Problem
 from slicefarm.model.phase import check_optics
 from slicefarm.model.scan import ScanSettings
@@ -63,7 +63,8 @@ def redundancy_weights(degrees: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     A projection stands for the arc of the circle that is nearest to it. Where the opposite arc is in a gap of the turn,
     its rays are seen only once, so each of them counts in full.
     """
-    around = degrees - 360 * np.floor(degrees / 360)
+    steady = without_jitter(degrees, 360)
+    around = steady - 360 * np.floor(steady / 360)
     _, first, direction, repeats = np.unique(np.rint(around / SAME_DIRECTION_DEG), True, True, True)
     starts = around[first]
     gaps = np.diff(starts, append=starts[0] + 360)

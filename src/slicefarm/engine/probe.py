@@ -5,16 +5,29 @@ from typing import get_args
 import numpy as np
 import xxhash
 
+from slicefarm.engine.angles import without_jitter
 from slicefarm.engine.running_sum import RunningSum
 from slicefarm.engine.threads import Threads
 from slicefarm.model.processing import DEFAULT_TOLERANCE, FilterName
+from slicefarm.model.recipe import Sweep
 from slicefarm.model.scan import FRAME_KINDS, ScanSettings
 
-VERSION = "fourier-6"
-"""Change it with anything that changes a slice's bytes."""
+VERSION = "fourier-7"
+"""Change it with anything that changes a slice's bytes, and `keeps_bytes` with it."""
+PREVIOUS = "fourier-6:34a151313a687b79"
+"""The fingerprint of releases 0.6.0 and 0.7.0."""
 
 ROWS, COLUMNS, ANGLES = 5, 101, 21
 """This width needs several tiles, and FFT passes of every radix."""
+
+
+def keeps_bytes(engine: str, settings: ScanSettings, sweep: Sweep | None = None) -> bool:
+    """Whether this engine makes the very slices that the one with that fingerprint made of this recipe."""
+    if engine != PREVIOUS or settings.remove_rings or (sweep and sweep.setting in ("ring_strength", "tilt_deg")):
+        return False
+    angles = np.array(settings.chosen.angles_deg)
+    weighed = (angles, 180), (angles, 360), (angles / 2, 180)
+    return all(np.array_equal(without_jitter(some, period_deg), some) for some, period_deg in weighed)
 
 
 def fingerprint(instruction_set: str | None = None) -> str:

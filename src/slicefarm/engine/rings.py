@@ -2,8 +2,9 @@
 
 The projections are split into eighths. A stripe is what stands out from its neighbours in the mean of most eighths,
 which a moving part of the sample does not. The last eighth is not waited for, so no work is left when the scan ends.
+Each eighth is split again, and those parts show what only lingers, as a tube near the axis does. See moving.py.
 
-With a strength over 1, each eighth is split again, and what still stands far out is taken from each of those parts.
+With a strength over 1, what still stands far out is taken from each of those parts.
 That follows stripes which are wider, which come and go, or which belong to a column that does not respond.
 """
 
@@ -14,7 +15,8 @@ from numpy.lib.stride_tricks import sliding_window_view
 
 from slicefarm.engine.beam_change import BeamChange
 from slicefarm.engine.flat_field import FlatField
-from slicefarm.engine.medians import middle, running_median, scatter
+from slicefarm.engine.medians import median_of_three, middle, running_median, scatter
+from slicefarm.engine.moving import is_moving
 from slicefarm.engine.threads import Threads
 from slicefarm.model.scan import ScanSettings
 
@@ -34,7 +36,7 @@ class Stripes:
     def __init__(self, settings: ScanSettings, rows: int) -> None:
         self._seen, self._needed = 0, settings.angles - settings.angles // (PARTS + 1)
         self._strength = settings.ring_strength or 1
-        self._splits = SPLITS if self._strength > 1 and self._needed >= PARTS * SPLITS else 1
+        self._splits = SPLITS if self._needed >= PARTS * SPLITS else 1
         self._totals = np.zeros((min(PARTS * self._splits, self._needed), rows, settings.columns))
         self._counts = np.zeros((*self._totals.shape[:2], 1), int)
         rank = np.argsort(np.argsort(settings.angles_deg[: self._needed], kind="stable"))
@@ -67,10 +69,12 @@ class Stripes:
         totals, counts = (some.reshape(-1, self._splits, *some.shape[1:]).cumsum(axis=1)[:, -1] for some in self._sums)
         reach = min(max(self._totals.shape[-1] // 100, LEAST_REACH), MOST_REACH)
         found = _lasting(np.moveaxis(_standing_out(_means(totals, counts), reach), 0, -1))
-        steady = np.stack([np.where(_is_real(found[0], some), 0, found[0] * found[1]) for some in centers])
-        if self._splits == 1:
+        means = _means(*self._sums).swapaxes(0, 1)
+        moves = np.stack(threads.map(lambda row: is_moving(means[row], found[0][row]), range(len(means))))
+        steady = np.stack([np.where(moves | _is_real(found[0], some), 0, found[0] * found[1]) for some in centers])
+        if self._splits == 1 or self._strength == 1:
             return exp(-steady).reshape(1, -1, steady.shape[-1])
-        means, reach = _means(*self._sums).swapaxes(0, 1), round(reach * self._strength)
+        reach = round(reach * self._strength)
         sums = [(center, row) for center in range(len(centers)) for row in range(len(means))]
         each = threads.map(lambda at: steady[at] + _unsteady(means[at[1]] - steady[at], reach, centers[at]), sums)
         return exp(-np.stack(each, axis=1))
@@ -111,9 +115,15 @@ def _unsteady(means: np.ndarray, reach: int, center: float) -> np.ndarray:
     windows = sliding_window_view(jumps, 2 * LASTING + 1, axis=0)
     jumps, trust = (some[(np.arange(len(means)) - LASTING).clip(0, len(windows) - 1)] for some in _lasting(windows))
     plain = (np.abs(jumps) > PLAIN_SIGMAS * scatter(jumps)) & (trust > TRUSTED)
-    steps = np.cumsum(plain * jumps, axis=1)
-    stripes = steps - running_median(steps, reach)
+    if (stripes := _rebuilt(plain * jumps, reach)).any():
+        still = _rebuilt(plain * ~is_moving(mended, stripes) * jumps, reach)
+        stripes = median_of_three(stripes, still, np.zeros_like(still))  # Jumps that lost a partner make no new ones.
     return np.asarray(means - mended + np.where(_is_real(stripes, center), 0, stripes))
+
+
+def _rebuilt(jumps: np.ndarray, reach: int) -> np.ndarray:
+    steps = np.cumsum(jumps, axis=1)
+    return np.asarray(steps - running_median(steps, reach))
 
 
 def _is_dead(means: np.ndarray) -> np.ndarray:

@@ -21,7 +21,7 @@ from slicefarm.engine.ramp import response
 from slicefarm.engine.resampling import Resampler
 from slicefarm.engine.rings import PARTS, SPLITS, Stripes
 from slicefarm.engine.rounding import Rounded, rounded
-from slicefarm.engine.saturation import clipped_pixels
+from slicefarm.engine.saturation import EVERY, clipped_pixels, declared_ceiling
 from slicefarm.engine.threads import Threads
 from slicefarm.engine.unseen_rays import STEP_PIXELS, UnseenRays
 from slicefarm.engine.verdicts import GOOD, READING, listed
@@ -40,7 +40,7 @@ _T = TypeVar("_T")
 
 def sum_bytes(settings: ScanSettings, rows: int) -> int:
     """The memory that a `RunningSum` holds: each row's grid, dark, gain and verdicts, and the centre's tables."""
-    tables = 8 + 8 * PARTS * SPLITS * bool(settings.ring_strength)
+    tables = 8 + 8 * PARTS * SPLITS * settings.remove_rings
     row_bytes = 4 * floats_per_sum(settings.slice_columns) + tables * settings.columns + 6 * settings.angles
     return rows * row_bytes + 20 * settings.slice_columns
 
@@ -81,7 +81,8 @@ class RunningSum:
         self._field: FlatField | None = None
         self._verdicts: dict[FrameKind, np.ndarray] = {}
         self._saturated = np.zeros(rows, int)
-        self._clipped = np.zeros((settings.angles, rows), np.uint16)
+        self._clipped = {kind: np.zeros((settings.count(kind), rows), np.uint16) for kind in FRAME_KINDS[1:]}
+        self._first = first
         self._stripes = Stripes(settings, len(lines)) if settings.remove_rings else None
         count = rows * len(self._centers)
         self._continued = np.zeros(count, int)
@@ -125,12 +126,22 @@ class RunningSum:
             self._check(kind, frames)
             first, count, used = self._given[kind], len(frames), self._used[kind]
             wanted = used[slice(*np.searchsorted(used, [first, first + count]))] - first
-            frames = self._resampler(frames if len(wanted) == count else frames[wanted])
+            frames = frames if len(wanted) == count else frames[wanted]
+            if self._raw.bin > 1 and kind != "darks":
+                self._count_clipped_before_binning(kind, int(np.searchsorted(used, first)), frames)
+            frames = self._resampler(frames)
             if kind == "projections":
                 self._add_projections(frames)
             elif len(frames):
                 self._exposures[kind].append(frames.copy())
             self._given[kind] += count
+
+    def _count_clipped_before_binning(self, kind: FrameKind, first: int, frames: np.ndarray) -> None:
+        """Sums do not pile up at a full scale."""
+        every, ceiling = EVERY if kind == "projections" else 1, declared_ceiling(self._raw)
+        size = self._raw.bin
+        own = frames[:, self._first * size - self.band.start :: size][:, : self._rows]
+        self._clipped[kind][first:][: len(frames)] = clipped_pixels(first, own, ceiling, every) // size
 
     def flaws(self, row: int) -> Flaws:
         """What was mended and left out so far."""
@@ -143,7 +154,9 @@ class RunningSum:
         verdicts["projections"] = self._screen.verdicts[:, row]
         left_out = (some for kind in verdicts for some in listed(kind, verdicts[kind], self._used[kind]))
         continued = int(self._continued[row])
-        saturated = self._clipped[:, own].max(initial=int(self._saturated[own]), where=verdicts["projections"] == GOOD)
+        saturated = self._saturated[own]
+        for kind, clipped in self._clipped.items():
+            saturated = clipped[:, own].max(initial=int(saturated), where=verdicts[kind] == GOOD)
         return Flaws(int(bad_pixels), self._screen.mended(row), int(saturated), tuple(left_out), continued)
 
     def slice(self, row: int) -> np.ndarray:
@@ -230,7 +243,8 @@ class RunningSum:
             self._stripes.watch(frames, self._retrieval.raw_field, every, self._band_change)
         frames, readings = self._retrieval.filtered(frames) if self._retrieval else (frames, _NONE)
         screen.note(frames, self._spread(frames, self._summed, field, histories=screen.histories, measured=readings))
-        self._clipped[self._summed :][: len(frames)] = clipped
+        counted = self._clipped["projections"][self._summed :][: len(frames)]
+        np.maximum(counted, clipped, out=counted)
         self._watch_off_middle(frames, field)
         self._summed += len(frames)
         if screen.opening_lacks:

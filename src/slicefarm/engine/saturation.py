@@ -38,12 +38,12 @@ def ceilings(settings: ScanSettings, flats: np.ndarray, good: np.ndarray, noisy:
     return found
 
 
-def clipped_pixels(first: int, frames: np.ndarray, ceiling: np.ndarray) -> np.ndarray:
+def clipped_pixels(first: int, frames: np.ndarray, ceiling: np.ndarray | np.float32, every: int = EVERY) -> np.ndarray:
     """(projection, row): how many counts pile up at a converter's full scale that the flats did not reach.
 
     The frames are the projections from `first` on. Only a few of them are looked at, and the others get 0.
     """
-    found, some = np.zeros(frames.shape[:2], np.uint16), np.s_[-first % EVERY :: EVERY]
+    found, some = np.zeros(frames.shape[:2], np.uint16), np.s_[-first % every :: every]
     tops = frames[some].max(axis=2, keepdims=True)
     if (full := (tops[..., None] == FULL_SCALES).any(axis=3) & (tops < ceiling)).any():
         piles = np.count_nonzero(frames[some] == tops, axis=2) * full[..., 0]

@@ -33,6 +33,7 @@ from slicefarm.coordinator.core.upkeep.audits import Audits
 from slicefarm.coordinator.core.upkeep.draining import check_drain
 from slicefarm.coordinator.core.upkeep.losses import Losses
 from slicefarm.coordinator.core.upkeep.restoring import Restoring
+from slicefarm.engine.probe import keeps_bytes
 from slicefarm.model.api import ClusterStatus, ScanStatus
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem, unavailable
@@ -549,9 +550,15 @@ class Farm:
         return {worker.report.engine for worker in self.fleet.healthy_workers()}
 
     def _adopt_new_engine(self, scan: Scan) -> None:
-        """One scan never mixes versions, so it can change only while it has no slice."""
-        if not scan.publications and not scan.header.ended and self._lacks_workers(scan):
+        """One scan never mixes versions. So once it has a slice, it goes on only if both make the same bytes of it."""
+        if scan.header.ended or not self._lacks_workers(scan):
+            return
+        sweep = scan.origin.asked.sweep if scan.origin else None
+        if not scan.publications or keeps_bytes(scan.header.engine, scan.settings, sweep):
             self.catalog.change_header(scan, engine=self.engine)
+        else:
+            other = f"Its first slices were made by the engine {scan.header.engine}, and {self.engine} makes others."
+            self._fail(scan, f"{other} Its frames are kept, so re-run it.")
 
     def _is_safe(self, record: Record) -> bool:
         stores = self.fleet.stores

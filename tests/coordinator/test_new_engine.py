@@ -1,0 +1,28 @@
+"""A scan that the previous release left half published is finished, or fails. It never mixes two engines' slices."""
+
+from slicefarm.engine.probe import PREVIOUS
+from tests.coordinator.stage import ENGINE, Stage, settings
+
+
+def after_an_upgrade(**fields):
+    stage = Stage()
+    stage.save(scan := stage.accept("g/old", settings(rows=16, **fields)))
+    stage.result("w0", scan, 3)
+    stage.farm.catalog.change_header(scan, engine=PREVIOUS)
+    stage.wait(2)
+    return stage, scan
+
+
+def test_it_is_finished_if_the_new_engine_makes_the_same_bytes():
+    stage, scan = after_an_upgrade()
+    for row in set(stage.rows("w0") + stage.rows("w1")) - {3}:
+        stage.result("w0", scan, row)
+    assert (scan.state, scan.header.engine) == ("complete", ENGINE)
+
+
+def test_it_fails_with_the_reason_if_a_fix_changes_its_slices():
+    stage, scan = after_an_upgrade(remove_rings=True)
+    assert (scan.state, scan.header.engine, len(scan.publications)) == ("failed", PREVIOUS, 1)
+    assert all(words in stage.farm.status(scan).warnings[0] for words in (PREVIOUS, "re-run"))
+    assert not stage.rows("w0") + stage.rows("w1")
+    assert stage.rerun("g/again", scan).header.engine == ENGINE

@@ -1,0 +1,45 @@
+"""What `keeps_bytes` vouches for has the bytes that release 0.7.0 gave it."""
+
+import numpy as np
+import pytest
+import xxhash
+
+from slicefarm.engine.probe import PREVIOUS, keeps_bytes
+from slicefarm.model.recipe import Sweep
+from slicefarm.model.scan import ScanSettings
+from tests.engine.scans import half_turn, slices_of
+
+JITTER = np.arange(120) ** 2 * 7919 % 101 / 5e4
+RECIPES = [
+    ({}, "4c4de2d4e8e4191f"),
+    ({"bin": 2, "filter": "hann", "tolerance": 0}, "15e9c11e0fcf852a"),
+    ({"tilt_deg": 2, "remove_zingers": True, "closing_flats": 2}, "05190817e1ecb732"),
+    ({"paganin": 20, "energy_kev": 20, "distance_mm": 160, "pixel_size_um": 2}, "a5f4b04c7db79669"),
+    ({"angles_deg": tuple((np.arange(120) * 3 + JITTER).tolist()), "center": 12}, "86e59bf633d6e0e9"),
+    ({"angles_deg": tuple(k * 9.0 for k in range(120)), "skip_projections": (3, 4)}, "3e976bf14c580136"),
+    ({"angles_deg": tuple(k * 111.246 for k in range(120))}, "2a927cf779e0458d"),
+]
+
+
+def scan(**changes):
+    fields = {"rows": 6, "columns": 64, "angles_deg": half_turn(120), "center": 31.2, "darks": 2, "flats": 4}
+    noise = (np.arange(120 * 6 * 64) ** 2 * 7919 % 1009).reshape(120, 6, 64).astype(np.uint16)
+    frames = {"darks": noise[:2] // 16, "flats": np.minimum(noise[2:6] + 3300, 4095), "projections": noise + 1500}
+    return ScanSettings(**fields | changes), frames
+
+
+@pytest.mark.parametrize(("changes", "digest"), RECIPES)
+def test_a_recipe_that_no_fix_touches_keeps_its_bytes(changes, digest):
+    settings, frames = scan(**changes)
+    assert keeps_bytes(PREVIOUS, settings)
+    assert xxhash.xxh3_64_hexdigest(slices_of(settings, frames).tobytes()) == digest
+
+
+def test_it_vouches_for_no_ring_removal_no_jittering_repeats_and_no_older_engine():
+    plain = scan()[0]
+    assert not keeps_bytes("fourier-5:34a151313a687b79", plain)
+    assert not keeps_bytes(PREVIOUS, scan(remove_rings=True)[0])
+    assert not keeps_bytes(PREVIOUS, scan(ring_strength=3)[0])
+    assert not keeps_bytes(PREVIOUS, scan(angles_deg=tuple((np.arange(120) // 4 * 6 + JITTER).tolist()))[0])
+    assert not keeps_bytes(PREVIOUS, plain, Sweep(row=1, setting="ring_strength", values=(1, 3)))
+    assert keeps_bytes(PREVIOUS, plain, Sweep(row=1, centers=(30, 31)))

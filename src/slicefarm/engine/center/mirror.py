@@ -45,7 +45,8 @@ class Mirroring:
         slopes = _slopes(lines, blur)
         slopes = np.rint(slopes * (LEVELS / max(1, int(np.abs(slopes).max(initial=0))))).astype(np.int64)
         self.blur, self._first, self._lost = blur, first, lines.shape[-1] - slopes.shape[-1]
-        self._correlation, overlap = _correlations(slopes) if slopes.any() else (np.zeros(1), np.zeros(1))
+        correlation, overlap = _correlations(slopes) if slopes.any() else (np.zeros(1), np.zeros(1, int))
+        self._correlation: np.ndarray = correlation
         self._samples = np.maximum(overlap / (1.5 * blur) - 1, 0) * lines.shape[1]
         self._explained = np.clip(self._correlation, 0, BEST_CORRELATION)
         self._evidence = -self._samples / 2 * _log(1 - self._explained * self._explained)
@@ -73,7 +74,7 @@ class Mirroring:
         return float(self._correlation[best]), float(self._evidence[best])
 
     def _pairing(self, center: float) -> int:
-        return round(2 * (center - self._first)) - self._lost
+        return round(2 * (center - self._first)) - int(self._lost)
 
     def _match(self, peak: int) -> Match:
         before, top, after = self._correlation[peak - 1 : peak + 2].tolist()

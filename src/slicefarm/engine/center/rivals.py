@@ -20,7 +20,7 @@ FEW_VIEWS_MARGIN, MANY_VIEWS_MARGIN = 0.08, 0.02
 
 
 def contenders(scales: Sequence[Mirroring], match: Match, margin: float) -> list[float]:
-    """The centres that nothing beats, or all if each is beaten. `scales` are of the same views, and one gave `match`."""
+    """The centres that nothing beats, or all if each is beaten. One of the `scales` gave `match`."""
     peaks = [peak for scale in scales for peak in scale.peaks(LEAST_EVIDENCE, MOST_PEAKS)]
     others = [peak for peak in peaks if not is_near(peak, match.center, match.blur)]
     if not any(peak.blur == match.blur and peak.correlation > WORTH_A_LOOK * match.correlation for peak in others):

@@ -7,6 +7,7 @@ random. Lines are binned so coarsely that nothing in view moves by a bin from on
 
 import functools
 import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -81,7 +82,7 @@ class Views:
         low, high = np.quantile(steps, [0.25, 0.75])
         if high > 1.5 * low or steps.sum() < 300:  # A stage turns steadily, and a shuffled list does not.
             return []
-        turns = [np.array(turn) for turn in turns_of(self.angles_deg.tolist()) if len(turn) >= _LEAST_IN_A_TURN]
+        turns = list(map(np.array, full_turns(self.angles_deg.tolist())))
         if len(turns) < 2:  # As with golden steps, of which three make a turn.
             count = min(round(steps.sum() / 360 + 0.01), len(self.lines) // _LEAST_IN_A_TURN, _MOST_TURNS)
             turns = np.array_split(np.arange(len(self.lines)), count) if count > 1 else []
@@ -172,6 +173,11 @@ class Views:
         for drift in (overlap / np.sqrt(count), ramp / np.linalg.norm(ramp, axis=1, keepdims=True)):
             squares -= (lines @ drift.T - (mirrored * drift).sum(axis=1)) ** 2
         return np.asarray((squares / count.T).min(axis=1))
+
+
+def full_turns(angles_deg: Sequence[float]) -> list[range]:
+    """Those with enough projections for a slice."""
+    return [turn for turn in turns_of(angles_deg) if len(turn) >= _LEAST_IN_A_TURN]
 
 
 def _variation(lines: np.ndarray) -> float:

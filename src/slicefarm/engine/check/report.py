@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from slicefarm.engine.check.agreement import full_turns
 from slicefarm.engine.check.placing import by_height, lean_of, move_of
 from slicefarm.engine.flat_field import least_beam
 from slicefarm.model.errors import Problem
@@ -91,6 +92,10 @@ _WORDS: dict[Symptom, tuple[Code, str]] = {
     ),
 }
 """The gravest first. Each of those before `leaves` explains the ones after it, so only the first is told."""
+_BLENDED_STRETCHES = (
+    "The sample moved or changed during the scan, so the slices blend several time steps. One turn has too few "
+    "projections for a slice, so choose a stretch of time with --pick-projections."
+)
 _NEEDS_VARIATION: set[Symptom] = {"short_arc", "scale", "disorder", "off_path", "jump", "unmirrored"}
 
 
@@ -115,6 +120,8 @@ def report_of(checks: Collection[RowCheck], settings: ScanSettings, slices: rang
     if lean_deg := lean_of(lit, _SIGMAS if explained else _LEAN_SIGMAS, settings.bin):
         others = [replace(c, symptoms={s: c.symptoms[s] for s in c.symptoms.keys() - _OF_A_LEAN}) for c in checks]
         findings = list(_symptoms(others))
+    if any(finding.code == "blended_turns" for finding in findings) and len(full_turns(settings.chosen.angles_deg)) < 2:
+        findings = [Finding(one.code, _BLENDED_STRETCHES) if one.code == "blended_turns" else one for one in findings]
     sound = all(finding.code == "leaves_view" for finding in findings)
     center, tilt_deg, of_axis = _axis(checks, settings, slices) if sound else (None, None, [])
     offsets = [check.offset for check in checks if check.offset and check.by_mass and _is_known(check.by_mass)]

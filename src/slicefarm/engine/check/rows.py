@@ -7,7 +7,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from slicefarm.engine.center.matching import ROW_EVIDENCE, Facing
-from slicefarm.engine.center.mirror import Match
 from slicefarm.engine.center.rivals import is_near
 from slicefarm.engine.check.agreement import Views
 from slicefarm.engine.check.placing import least_offset, weight_of
@@ -35,7 +34,7 @@ LEAST_PROJECTIONS, LEAST_COLUMNS = 16, 24
 _MOST_RUNS, _MOSTLY_LIT = 100, 0.97
 _LEAST_RESIDUAL = 0.35
 """In columns. Good stages stay below it."""
-_LEAST_JOLT = 2
+_LEAST_JOLT, _SHOULDER = 2, 0.25
 _DARKER = 2
 """In p = -ln T, as in native/engine.h."""
 _LEAST_STRETCH, _PLAIN_STRETCH = 0.025, 0.08
@@ -63,6 +62,7 @@ def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = N
     least, out = _least_offset(sinogram, planned, lines, settings.center) if odd.any() else (None, 0)
     if least and 2 * math.hypot(*least) > len(sinogram.lit):  # It only passes through the view.
         return replace(plain, has_sample=True, least_offset=least, symptoms={"leaves": out})
+    odd &= ~_turning_into_view(planned[: len(lines)], lines.mean(axis=1), odd)
     runs = runs_of(sinogram.numbers[index] for index in np.flatnonzero(odd).tolist())[:_MOST_RUNS]
     used = np.flatnonzero(~odd)
     if len(used) < LEAST_PROJECTIONS:
@@ -152,6 +152,21 @@ def _odd_projections(lines: np.ndarray) -> np.ndarray:
     return odd
 
 
+def _turning_into_view(angles_deg: np.ndarray, level: np.ndarray, odd: np.ndarray) -> np.ndarray:
+    """Marks the odd projections that a long sample makes, when more of it is in view because it is seen end on.
+
+    That builds up over many degrees. A pillar comes out of nowhere, so the views beside its run are like any others.
+    """
+    order, found = np.argsort(angles_deg, kind="stable"), np.zeros_like(odd)
+    excess = (level - np.quantile(level, 0.4))[order]
+    for first, last in runs_of(np.flatnonzero(odd[order] & (excess > 0)).tolist()):
+        reach, inside = max(3, (last - first) // 2), excess[first : last + 1]
+        sides = (excess[:first][::-1], inside[0]), (excess[last + 1 :], inside[-1])
+        shoulders = [np.median(side[:reach]) / foot for side, foot in sides if len(side) >= reach]
+        found[order[first : last + 1]] = bool(shoulders) and min(shoulders) > _SHOULDER
+    return found
+
+
 def _odd_levels(lines: np.ndarray) -> np.ndarray:
     level = lines.mean(axis=1)
     usual = float(np.quantile(level, 0.4))
@@ -185,9 +200,11 @@ def _mirror_centers(sinogram: Sinogram, settled: bool) -> tuple[Estimate | None,
         if match and match.correlation < _CLEAR_OVERLAP:  # It shows only on which side the axis is.
             match = match._replace(error=columns / 4)
     turning = facing.turning_match(settings.center, *(match.centers if match else ()))
-    disputed = turning and turning.rivals and not (match and is_near(turning, match.center))
-    if match and (match.rivals or disputed):  # The sample repeats itself.
-        match = match._replace(error=columns / 4)
+    if turning and not (match and is_near(turning, match.center)):
+        by_chance = is_stitched(settings, turning.center) and turning.correlation < _CLEAR_OVERLAP
+        if by_chance or turning.rivals:  # It cannot overrule the views, but it casts doubt on them.
+            match, turning = match and match._replace(error=columns / 4), None
+    match = match._replace(error=columns / 4) if match and match.rivals else match
     turning = None if turning and turning.rivals else turning
     by_mirror, by_turning = (Estimate(some.center, some.error, bias) if some else None for some in (match, turning))
     return by_mirror, by_turning, bool(turning and facing.has_still_part(turning))

@@ -2,6 +2,7 @@
 
 import pytest
 
+from slicefarm.engine.footprint import Footprint
 from slicefarm.model.messages import Progress
 from tests.coordinator.stage import Stage, settings
 from tests.coordinator.test_heights import PHASE
@@ -103,8 +104,11 @@ def test_a_takeover_keeps_the_staged_frames_of_a_scan_without_a_centre():
 
 @pytest.mark.parametrize("margins", [PHASE, {"tilt_deg": 10}])
 def test_tasks_that_are_lower_than_their_margins_get_through_the_scan(margins):
-    stage = Stage(workers=1, task_rows=5)
-    stage.save(scan := stage.accept("g/a", settings(rows=64, columns=256, **margins)))
+    stage, tall = Stage(workers=1), settings(rows=64, columns=256, **margins)
+    footprint = Footprint.of(tall)
+    stage.workers["w0"] = {"memory_bytes": footprint.margins_bytes + 5 * footprint.row_bytes}
+    stage.wait(0.1)
+    stage.save(scan := stage.accept("g/a", tall))
     for _ in range(64):
         assert all(scan.unpublished >= {task.start, task.stop - 1} for task in stage.tasks("w0"))
         for row in sorted(scan.unpublished.intersection(stage.tasks("w0")[0].rows)) if stage.tasks("w0") else ():

@@ -20,6 +20,7 @@ errors does the rest. Without such evidence it says nothing.
 
 The shipped unit and batch script would have killed the witness with its worker. So workers have a drop-in with
 `KillMode=control-group`, and the script waits 5 s after a failure. Neither was run under systemd or Slurm itself.
+`up` also killed a dead node's whole group. It now spares a witness, and adopts orphans, so that it leaves none behind.
 
 **Cost.** One more process of about 15 MB for each worker. All workers that hold deadly rows at once still die once.
 A witness that dies with its worker says nothing: in a container whose first process is the worker, or with

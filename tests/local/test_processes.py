@@ -75,3 +75,14 @@ def test_a_long_log_moves_to_a_second_file_and_the_process_goes_on_in_the_first(
         eventually(lambda: program.log_file.exists() and program.log_file.read_text() == "later\n")
     older = tmp_path / "node.log.1"
     assert (older.read_text().split(), older.stat().st_mode & 0o777) == ([str(n) for n in range(1, 1001)], 0o600)
+
+
+def test_a_witness_outlives_its_worker(tmp_path):
+    program = shell(tmp_path, f"(while [ ! -e {tmp_path}/go ]; do sleep 0.05; done; echo said) & exit 3")
+    program.has_witness = True
+    with supervising([program]):
+        try:
+            eventually(lambda: program.process and not program.running)
+        finally:
+            (tmp_path / "go").touch()
+        assert first_line(program) == "said"

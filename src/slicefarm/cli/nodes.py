@@ -46,6 +46,7 @@ def up(
 ) -> None:
     """Run a cluster on this machine until SIGINT or SIGTERM."""
     from slicefarm.local.cluster import local_cluster
+    from slicefarm.local.processes import adopt_orphans
     from slicefarm.net.memory_limit import total_bytes
 
     cores, memory_bytes = len(os.sched_getaffinity(0)), total_bytes()
@@ -61,6 +62,7 @@ def up(
         archive_dir=archive_dir,
     )
     log_as_text()
+    adopt_orphans()
     with contextlib.suppress(KeyboardInterrupt), local_cluster(directory, plan) as cluster_file:
         typer.echo(f"The cluster is ready. Reach it with --cluster {cluster_file}, and stop it with Ctrl-C.")
         while True:

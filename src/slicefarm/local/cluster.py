@@ -90,7 +90,7 @@ def _ask_for_archived(folder: Folder, config: ClusterConfig) -> Archived:
 def _program(folder: Folder, name: str, module: str, *arguments: str, config: Path | None = None) -> Program:
     # -P keeps the working directory off the import path, so that the command means the same from anywhere.
     argv = [sys.executable, "-P", "-m", module, *arguments, "--config", str(config or folder.config_file)]
-    return Program(name, argv, folder.logs / f"{name}.log")
+    return Program(name, argv, folder.logs / f"{name}.log", has_witness=arguments[:1] == ("worker",))
 
 
 def _description(folder: Folder, config: ClusterConfig, programs: list[Program], roles: dict[str, Role]) -> bytes:

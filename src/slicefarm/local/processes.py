@@ -5,6 +5,7 @@ Ctrl-C, which interrupts only the main thread, cannot leave a process started an
 """
 
 import contextlib
+import ctypes
 import logging
 import os
 import shutil
@@ -24,6 +25,12 @@ log = logging.getLogger(__name__)
 STOP_GRACE_S = 10.0
 _POLL_S = 0.05
 LOG_BYTES = 20_000_000
+_PR_SET_CHILD_SUBREAPER = 36
+
+
+def adopt_orphans() -> None:
+    """What a program leaves behind becomes this process's child, so that it can be waited for."""
+    ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, *map(ctypes.c_ulong, (1, 0, 0, 0)))
 
 
 @dataclass
@@ -32,6 +39,9 @@ class Program:
     argv: list[str]
     log_file: Path
     process: subprocess.Popen[bytes] | None = None
+    has_witness: bool = False
+    """Its child must outlive it for a moment, and ends by itself."""
+    _has_orphans: bool = False
 
     @property
     def running(self) -> bool:
@@ -58,9 +68,24 @@ class Program:
         flags = os.WEXITED | os.WNOWAIT | (0 if wait else os.WNOHANG)
         if self.process is None or not self.running or os.waitid(os.P_PID, self.pid, flags) is None:
             return False
-        self.signal_group(signal.SIGKILL)
+        if not self.has_witness:
+            self.signal_group(signal.SIGKILL)
         self.process.wait()
+        self._has_orphans = True
+        self.reap_orphans()
         return True
+
+    def reap_orphans(self, end_them: bool = False) -> None:
+        """Those that were adopted. Until the last is reaped, the group's id is still theirs."""
+        try:
+            while self._has_orphans:
+                if os.waitid(os.P_PGID, self.pid, os.WEXITED | os.WNOHANG) is None:
+                    if not end_them:
+                        return
+                    os.killpg(self.pid, signal.SIGKILL)
+                    time.sleep(_POLL_S)
+        except ChildProcessError:
+            self._has_orphans = False
 
     def rotate_log(self) -> None:
         """The process appends to its open file, so that is copied and then emptied."""
@@ -111,6 +136,7 @@ def _supervise(programs: list[Program], stopping: threading.Event, grace_s: floa
         while not stopping.wait(_POLL_S):
             for program in programs:
                 program.rotate_log()
+                program.reap_orphans()
                 if program.reap():
                     log.warning("%s has exited, and is not restarted. Its log is %s", program.name, program.log_file)
     finally:
@@ -130,3 +156,4 @@ def _stop(programs: list[Program], grace_s: float) -> None:
         program.signal_group(signal.SIGKILL)
     for program in programs:
         program.reap(wait=True)
+        program.reap_orphans(end_them=True)

@@ -26,7 +26,7 @@ when it got round to a frame.
 - `origin.py` proves where an acquisition began, and `acquisition.py` where it ended. Closing flats and darks need the same proof as projections.
 - The buffer counts each frame's one fate. A frame that has none, and is not in the spool, is lost, and the exit status says so.
 
-The rule is smaller, but the code is not: `pva/` grew from 1,140 lines to about 1,500, half of that for the timeline and the reads that feed it.
+The rule is smaller, but the code is not: `pva/` grew from 1,140 lines to about 1,500, mostly for the timeline and the reads that feed it.
 
 `tests/bridges/test_stories.py` draws seeded days, and checks each frame's fate, scan, kind and angle. `test_timeline.py`, `test_sequence.py` and
 `test_pva_bridge.py` have single cases.

@@ -73,6 +73,20 @@ def test_a_scan_that_was_cancelled_before_its_turn_gives_the_frames_that_it_has(
         assert any("None of the projections that were chosen" in note for note in saved.settings.notes)
 
 
+def test_a_scan_whose_flats_never_came_gives_its_other_frames_and_no_made_up_flat(farm, client, tmp_path):
+    farm.open(scan := random_scan(closing_flats=1))
+    farm.send(scan, [slot for slot in scan.slots if slot[0] != "flats"])
+    client.cancel(scan.name)
+    out = tmp_path / "saved.h5"
+    assert export_frames(client, scan.name, out).incomplete
+    with pyfive.File(out) as file:
+        np.testing.assert_array_equal(file["exchange/data"][:], scan.frames["projections"])
+    with pytest.raises(Problem, match="has no flats"), open_scan(out, Choices()):
+        pass
+    with open_scan(out, Choices(flat_value=900)) as saved:
+        assert saved.settings.angles == len(scan.frames["projections"])
+
+
 def test_an_interrupted_export_of_frames_leaves_no_file_and_starts_again(finished, client, tmp_path):
     scan, out = finished(angles=60), tmp_path / "raw.h5"
     with pytest.raises(ZeroDivisionError):

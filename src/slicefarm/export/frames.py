@@ -22,7 +22,7 @@ from slicefarm.export.metadata import INCOMPLETE, Metadata, OnProgress, Request,
 from slicefarm.export.pieces import Piece, write_piece
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.scan import FRAME_KINDS, MAX_NOTES, FrameKind, ScanSettings
-from slicefarm.sources.dxchange import lay_out_dxchange
+from slicefarm.sources.dxchange import FLAT_VALUE, lay_out_dxchange
 from slicefarm.sources.hdf5_output import hdf5_in
 
 
@@ -52,9 +52,8 @@ async def export_frames_async(
         whole = whole.changed(recipe.settings.lending("flats") | recipe.settings.lending("darks"))
     missing = origin.missing_frames if origin else status.missing_frames
     saved = {kind: sorted(set(range(whole.count(kind))) - set(missing.get(kind, []))) for kind in FRAME_KINDS}
-    if not saved["projections"] or (whole.flats and not saved["flats"]):
-        lacking = "flat" if saved["projections"] else "projection"
-        raise Problem(409, "not_saved", f"No {lacking} of {scan} was saved, so its frames cannot make a scan's file.")
+    if not saved["projections"]:
+        raise Problem(409, "not_saved", f"No projection of {scan} was saved, so its frames cannot make a scan's file.")
 
     never_came = 0 if origin else sum(map(len, missing.values()))
     lost = recipe.settings.lost_frames + never_came
@@ -72,7 +71,8 @@ async def export_frames_async(
     with drafting(Path(out), request, Hdf5) as draft, ThreadPoolExecutor(1) as thread:
         if isinstance(draft, Metadata):
             return draft
-        for kind, start in (await asyncio.wrap_future(thread.submit(_lay_out, draft, settings, metadata))).items():
+        laying_out = thread.submit(_lay_out, draft, settings, metadata, bool(whole.flats and not saved["flats"]))
+        for kind, start in (await asyncio.wrap_future(laying_out)).items():
             offsets = {index: start + place * settings.frame_bytes for place, index in enumerate(saved[kind])}
             holder = lender if lender and kind != "projections" else owner
             with contextlib.closing(client.fetcher(holder, kind, whole.frame_bytes)) as fetcher:
@@ -84,6 +84,8 @@ async def export_frames_async(
 
 def _as_saved(settings: ScanSettings, missing: dict[FrameKind, list[int]]) -> ScanSettings:
     """If nothing that was chosen came, the choice goes, so that the other frames can still be had."""
+    if settings.flats and len(missing.get("flats", ())) == settings.flats:
+        settings = replace(settings, flats=0, skip_flats=(), closing_flats=None, flat_value=1.0)  # It is not written.
     unchosen: dict[FrameKind, dict[str, Any]] = {"flats": {}, "projections": {"turn": None, "pick_projections": ()}}
     for kind, choice in unchosen.items():
         if settings.count(kind) and set(settings.used(kind)) <= set(missing.get(kind, ())):
@@ -94,13 +96,16 @@ def _as_saved(settings: ScanSettings, missing: dict[FrameKind, list[int]]) -> Sc
     return settings.without(missing)
 
 
-def _lay_out(draft: Draft, settings: ScanSettings, metadata: Metadata) -> dict[FrameKind, int]:
+def _lay_out(draft: Draft, settings: ScanSettings, metadata: Metadata, lacks_flats: bool) -> dict[FrameKind, int]:
     """Writes all but the pixels, and gives where each kind's start. Whatever an earlier run left is removed."""
     draft.clear()
     draft.require_room(settings.frames * settings.frame_bytes)
     with draft.root.open("w+b") as stream, hdf5_in(stream, "w") as file:
         write_metadata(file, metadata)
-        return {kind: frames.id.get_offset() for kind, frames in lay_out_dxchange(file, settings).items()}
+        offsets = {kind: frames.id.get_offset() for kind, frames in lay_out_dxchange(file, settings).items()}
+        if lacks_flats:  # So whoever reconstructs it is asked for some.
+            del file[FLAT_VALUE]
+        return offsets
 
 
 def _write(

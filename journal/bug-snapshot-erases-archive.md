@@ -20,3 +20,6 @@ cluster and archive, and a move of the folder between the last start under 0.7.0
 needs nothing. A second, unrelated cluster in one archive folder needs its file created by hand. A clone with the same host names and paths still passes for its original.
 
 **Tests.** `tests/ledger/test_archive_owner.py` and `tests/system/test_up_folder.py`.
+
+**A first fix broke upgrades from 0.6.0.** It took the note that `up` of 0.6.0 leaves in the identity file for damage, so archived scans became unreachable.
+`tests/upgrade/test_kinds.py` showed that. Such a note names no ledger, as an empty file does.

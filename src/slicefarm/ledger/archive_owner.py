@@ -7,6 +7,7 @@ Another may take the file over only in what is shown to be a copy of the archive
 
 import contextlib
 import errno
+import re
 import secrets
 import tempfile
 from collections.abc import Set
@@ -28,8 +29,8 @@ class Owner(msgspec.Struct):
 
 
 def owner_of(identity: Path) -> Owner | None:
-    """None if the file names nobody."""
-    if not (content := identity.read_bytes()).strip():
+    """None if the file names no ledger. `up` of 0.6.0 noted two inodes and its folder there."""
+    if not (content := identity.read_bytes()).strip() or re.match(rb"\d+ \d+ ", content):
         return None
     try:
         return msgspec.msgpack.decode(content, type=Owner)

@@ -113,10 +113,9 @@ class Ingest:
             url, began = self._choose(urls), time.monotonic()
             waits = silence_s == _FIRST_SILENCE_S and (is_large or began < self._wary_until)
             self._rotation.begin(url)
+            limits = {"timeout_s": timeout_s, "silence_s": silence_s, "may_trickle": True}
             try:
-                await self._pool.request(
-                    "PUT", url, path, body, headers, timeout_s=timeout_s, silence_s=silence_s, awaits_turn=waits
-                )
+                await self._pool.request("PUT", url, path, body, headers, awaits_turn=waits, **limits)
                 self._silent.discard(url)
                 self._rotation.learn(url, len(body), time.monotonic() - began)
             except Problem as problem:

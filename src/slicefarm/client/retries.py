@@ -30,7 +30,10 @@ class Retrier:
         self._next_warning = 0.0
 
     async def persist(self, attempt: Callable[[], Awaitable[T]]) -> T:
-        """Repeats `attempt` until it gives something other than a 503, or the time is up."""
+        """Repeats `attempt` until it gives something other than a 503, or the time is up.
+
+        A long transfer was not failing while its bytes flowed.
+        """
         began = time.monotonic()
         while True:
             try:
@@ -38,7 +41,7 @@ class Retrier:
             except Problem as problem:
                 if problem.status != 503:
                     raise
-                now = time.monotonic()
+                now, began = time.monotonic(), began + max(0, problem.flowed_s - _QUIET_S)
                 if now - began >= self._seconds:
                     hint = " Is the cluster up?" if isinstance(problem.__cause__, OSError) else ""
                     raise unavailable(f"Gave up after {self._seconds:g} s.{hint} {problem}") from problem

@@ -6,6 +6,9 @@ from typing import Any
 class Problem(Exception):
     """A refusal with an HTTP status, a stable `code` for programs and a `detail` for people."""
 
+    flowed_s = 0.0
+    """For how long a body had been crossing the network before the request failed."""
+
     def __init__(self, status: int, code: str, detail: str, extra: dict[str, Any] | None = None) -> None:
         super().__init__(status, code, detail, extra)
         self.status, self.code, self.detail, self.extra = status, code, detail, extra or {}

@@ -173,7 +173,7 @@ class Connection(asyncio.BufferedProtocol):
                 raise invalid("The body is not encoded as its headers say.") from error
         return chunks.body
 
-    async def send(self, head: bytes, body: Bytes = b"") -> None:
+    async def send(self, head: bytes, body: Bytes = b"", after_piece: Callable[[], None] = lambda: None) -> None:
         """A large body goes in pieces, without copies, so that a cancelled request stops using the network."""
         step = TLS_PIECE_BYTES if self.is_secure else _PIECE_BYTES
         for start in range(0, len(body) or 1, step):
@@ -185,6 +185,7 @@ class Connection(asyncio.BufferedProtocol):
                 self.transport.writelines([b"" if start else head, memoryview(body)[start : start + step]])
             while self._is_writing_paused:
                 await self._wait()
+            after_piece()
 
     def _take(self, count: int) -> bytearray:
         if count >= len(self.unread):

@@ -77,28 +77,33 @@ class Pool:
         silence_s: float = SILENCE_S,
         held_s: float = 0,
         awaits_turn: bool = False,
+        may_trickle: bool = False,
     ) -> Answer:
         """Raises a 503 after `timeout_s`, or `silence_s` of silence. Before its head, an answer has `held_s` more.
 
-        With `awaits_turn`, the body is sent and `timeout_s` begins only once the server asks for it.
+        With `awaits_turn`, the body is sent and `timeout_s` begins only once the server asks for it. With
+        `may_trickle`, it begins anew whenever a piece of the body has left.
         """
         url, fields = urlsplit(server), {"Authorization": f"Bearer {self._token_for(server)}", **headers}
         lines = "".join([f"{name}: {value}\r\n" for name, value in fields.items() if value])
         lines += "Expect: 100-continue\r\n" * awaits_turn + f"Content-Length: {len(body)}\r\n"
         head, connection = f"{method} {url.path}{path} HTTP/1.1\r\nHost: {url.netloc}\r\n{lines}\r\n".encode(), None
+        flow = _Flow()
         try:
             connection = self._reused(server) or await self._connect(server, held_s + silence_s)
             connection.allow(held_s + silence_s)
             if awaits_turn:
                 await connection.send(head)
                 answer, head = await _read_head(connection, until=100), b""
-            async with asyncio.timeout(timeout_s):
+            async with asyncio.timeout(timeout_s) as limit:
                 if not awaits_turn or answer.status == 100:
+                    flow = _Flow(limit if may_trickle else None, timeout_s)
                     with contextlib.suppress(ConnectionError):  # It may have answered before it hung up.
-                        await connection.send(head, body)
+                        await connection.send(head, body, flow.moved)
                     answer = await _read_head(connection)
                 began_at, found = time.monotonic(), answer.headers
                 connection.allow(silence_s)
+                flow = _Flow(is_incoming=True)
                 if method == "HEAD":
                     content: Bytes = b""
                 elif "Transfer-Encoding" in found:
@@ -110,7 +115,11 @@ class Pool:
                 self._idle[server].append(connection)
                 connection = None
         except (OSError, httptools.HttpParserError, Problem) as error:
-            raise no_answer(server + path, error) from error
+            if flow.is_incoming and connection:
+                flow.moved(connection.silent_s)
+            problem = no_answer(server + path, error)
+            problem.flowed_s = flow.lasted_s
+            raise problem from error
         finally:
             if connection:
                 connection.transport.abort()
@@ -144,6 +153,21 @@ class Pool:
         for idle in self._idle.values():
             while idle and idle[0].silent_s > KEEP_IDLE_S:
                 idle.pop(0).transport.abort()
+
+
+class _Flow:
+    """A body on its way."""
+
+    def __init__(
+        self, limit: asyncio.Timeout | None = None, timeout_s: float | None = None, is_incoming: bool = False
+    ) -> None:
+        self._limit, self._timeout_s, self.is_incoming = limit, timeout_s, is_incoming
+        self._began_at, self.lasted_s = time.monotonic(), 0.0
+
+    def moved(self, ago_s: float = 0) -> None:
+        before_s, self.lasted_s = self.lasted_s, time.monotonic() - ago_s - self._began_at
+        if self._limit and self._timeout_s and int(self.lasted_s) > int(before_s) and not self._limit.expired():
+            self._limit.reschedule(asyncio.get_running_loop().time() + self._timeout_s)
 
 
 class _Head:

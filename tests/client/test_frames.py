@@ -121,8 +121,9 @@ async def test_a_cancelled_put_never_reads_its_buffer_again(fakes):
     assert set(store.bodies.values()) == {FRAME.tobytes()}
 
 
-def test_a_call_is_over_when_ctrl_c_reaches_its_caller():
-    over = []
+def test_a_call_is_over_when_ctrl_c_reaches_its_caller(request):
+    over, inherited = [], signal.signal(signal.SIGINT, signal.default_int_handler)  # A background job ignores it.
+    request.addfinalizer(lambda: signal.signal(signal.SIGINT, inherited))
 
     async def work(_):
         try:

@@ -32,7 +32,11 @@ def claim_folder(folder: Path) -> Iterator[None]:
             folder.chmod(mode & ~0o077)
     except OSError as error:  # The disk is failing, or its file system has no modes.
         log.warning("Cannot close %s to other users: %s", folder, error.strerror)
-    taken = Problem(409, "in_use", f"Another node is running on {folder.resolve()}. Give each a data_dir of its own.")
+    taken = Problem(
+        409,
+        "in_use",
+        f"Another node is running on {folder.resolve()}, so it is in use. Give each its own data_dir.",
+    )
     with contextlib.ExitStack() as locks:
         # The folder's own lock needs no write, and only the file's reaches other hosts on a shared file system.
         for path in (folder / _LOCK_FILE, folder):

@@ -93,6 +93,7 @@ OPEN_BUGS = {
         Plain("test_coordinator.py::test_a_scan_that_stalls_and_resumes_keeps_its_deadline"),
         Plain("test_coordinator.py::test_no_scan_is_accepted_without_a_forecast"),
         Plain("test_moments.py::test_the_first_of_eight_scans_of_small_frames_gets_more_than_an_eighth_of_a_slow_disk"),
+        Script("stores/restarted_store_demotes_punctual_scan", timed=True, needs=["root", "ip", "tc"]),
     ],
     "Scans that would fit can be refused": [
         Script("overload/slow_scan_without_centre_locks_cluster", timed=True),
@@ -101,7 +102,8 @@ OPEN_BUGS = {
         Plain("test_long_runs.py::test_no_scan_that_would_fit_is_refused"),
         Script("overload/admission_storm", timed=True, needs=["etcd"]),
     ],
-    "Memory, open files and tails grow over a long day": [
+    "Space and memory can leak": [
+        Script("operator/forgotten_scans_stay_for_ever", timed=True),
         Plain("test_long_runs.py::test_memory_open_files_and_tails_stay_level_through_a_long_day"),
     ],
     "Some answers are untrue": [

@@ -9,6 +9,7 @@ OPEN_BUGS = {
     "An archive's first claim is taken on trust": [
         Plain("test_archive.py::test_no_scan_moves_to_a_mount_point_that_was_bare_at_the_first_start"),
         Plain("test_archive.py::test_a_copy_that_is_upgraded_first_erases_nothing_in_the_originals_archive"),
+        Plain("test_archive.py::test_a_clone_with_the_same_host_name_and_path_does_not_pass_for_the_archives_owner"),
     ],
     "A ledger that has gone back is served for a moment": [
         Plain("test_answers.py::test_a_ledger_that_has_lost_a_write_serves_nobody"),
@@ -16,14 +17,10 @@ OPEN_BUGS = {
     "Repair can wait too long": [
         Plain("test_coordinator.py::test_a_takeover_does_not_restart_the_wait_for_a_silent_store"),
     ],
-    "The pvAccess bridge": [
+    "A bridge can mistake unlabelled frames": [
         Plain("test_bridge.py::test_live_view_after_an_aborted_step_scan_does_not_complete_it"),
         Plain("test_bridge.py::test_live_view_that_starts_in_step_does_not_stay_in_a_fast_tomoscan_scan"),
-        Plain("test_bridge.py::test_a_whole_scan_whose_frames_were_held_up_does_not_stall_when_live_view_follows"),
-        Script("bridges/pva_proved_projections_set_aside", timed=True),
-        Script("bridges/pva_memory_limit_exceeded", timed=True),
-        Script("bridges/pva_live_view_fills_aside", timed=True),
-        Script("bridges/pva_kill_loses_frames_unlisted", timed=True),  # A kill also loses the frames in memory
+        Plain("test_bridge.py::test_unmarked_dectris_flats_that_are_taken_again_do_not_become_darks"),
     ],
     "Slices can be wrong with no warning": [
         Plain("test_science.py::test_a_centre_behind_stripes_is_right_or_doubted"),
@@ -32,7 +29,6 @@ OPEN_BUGS = {
         Plain("test_science.py::test_flats_that_show_a_faint_wide_sample_do_not_spoil_the_slice"),
         Plain("test_science.py::test_many_flats_among_the_first_projections_are_left_out"),
         Script("science/turn_joins_time_steps_after_a_pause"),
-        Script("science/repeated_exposures_lose_their_weight"),
         Plain(
             "test_answers.py::test_two_samples_that_are_simulated_at_once_under_one_name_do_not_complete_as_a_mixture"
         ),
@@ -40,7 +36,6 @@ OPEN_BUGS = {
     ],
     "An export can be incomplete": [
         Plain("test_answers.py::test_a_second_export_does_not_vouch_for_pixels_that_never_reached_the_disk"),
-        Script("clients/frames_without_flats_refused"),
         Script("clients/rows_export_turns_dark_frames_blank"),
     ],
     "Access can outlast its end, or reach too far": [
@@ -49,10 +44,7 @@ OPEN_BUGS = {
         Plain("test_answers.py::test_a_link_to_a_deleted_scans_slice_no_longer_works"),
         Plain("test_access.py::test_the_units_keep_a_worker_out_of_the_account_that_reads_the_secret"),
     ],
-    "The report and the warnings can mislead": [
-        Script("science/turn_advice_for_golden_angles"),
-        Script("science/half_acquisition_told_to_skip_good_views"),
-        Script("science/plate_told_to_skip_good_views"),
+    "The report can mislead": [
         Script("science/dense_sample_refused_for_its_angles"),
         Script("science/regular_array_refused_for_its_angles"),
         Script("science/drifting_beam_refused_for_its_angles"),
@@ -63,13 +55,10 @@ OPEN_BUGS = {
         Plain("test_science.py::test_a_tilt_that_moves_the_axis_by_over_a_column_is_a_finding"),
         Script("control/report_stale_after_blank_frames", timed=True),
         Script("control/report_depends_on_when_task_began", timed=True),
-        Script("science/binning_hides_saturation"),
     ],
     "Some work never ends": [
-        Plain("test_coordinator.py::test_a_half_published_scan_ends_after_an_upgrade_of_the_engine"),
+        Plain("test_coordinator.py::test_a_scan_fails_if_its_rows_kill_one_worker_after_another_with_their_witnesses"),
         Plain("test_answers.py::test_a_drain_ends_although_a_frame_has_no_sound_copy"),
-        Script("clients/submit_collapses_on_a_slow_link", timed=True, needs=["root", "ip", "tc"]),
-        Script("clients/export_gives_up_on_a_slow_link", timed=True, needs=["root", "ip", "tc"]),
     ],
     "One group can use up a node": [
         Script("access/idle_connections_shut_store", timed=True, needs=["prlimit"]),
@@ -107,7 +96,6 @@ OPEN_BUGS = {
         Plain("test_long_runs.py::test_memory_open_files_and_tails_stay_level_through_a_long_day"),
     ],
     "Some answers are untrue": [
-        Script("record/rerun_refused_while_stores_are_away", timed=True),
         Script("overload/deadline_reported_kept", timed=True),
         Plain("test_coordinator.py::test_a_slice_is_not_called_lost_while_a_silent_store_has_an_unrecorded_copy"),
         Plain("test_coordinator.py::test_a_new_leader_calls_no_node_down_before_it_could_have_reported"),

@@ -3,7 +3,11 @@
 import contextlib
 import shutil
 
+from slicefarm.ledger.archive_owner import claim_archive
+from slicefarm.ledger.places import places_of
 from slicefarm.local.cluster import LocalPlan, local_cluster
+from slicefarm.model.config import LedgerNode
+from slicefarm.model.errors import Problem
 from tests.known_issues.expecting import open_bug, the_bug
 from tests.known_issues.running import HERE
 from tests.system.farm import Farm, scan_path
@@ -47,3 +51,23 @@ def test_a_copy_that_is_upgraded_first_erases_nothing_in_the_originals_archive(t
             eventually(lambda: not all(frame.exists() for frame in frames))
     with the_bug():
         assert all(frame.exists() for frame in frames)
+
+
+@open_bug
+def test_a_clone_with_the_same_host_name_and_path_does_not_pass_for_the_archives_owner(tmp_path):
+    def claim():
+        places = places_of(LedgerNode(name="ledger", port=1, data_dir=str(ledger)))
+        claim_archive(identity, identity.parent, places)
+
+    ledger, identity = tmp_path / "ledger", tmp_path / "archive" / "identity-0"
+    for folder in (ledger, identity.parent):
+        folder.mkdir()
+    identity.touch()
+    claim()
+    shutil.copytree(ledger.rename(tmp_path / "on the first machine"), ledger)
+    refused = True
+    with contextlib.suppress(Problem):
+        claim()
+        refused = False
+    with the_bug():
+        assert refused

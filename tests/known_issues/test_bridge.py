@@ -1,9 +1,7 @@
-"""Live view that keeps a scan's rhythm passes for its projections."""
+"""Frames that a detector does not label pass for others."""
 
-import random
-
-from benchmarks.tomoscan_stories import outcome
 from tests.bridges.test_sequence import ANGLES, Beamline, with_tomoscan
+from tests.bridges.test_series import Detector
 from tests.known_issues.expecting import open_bug, the_bug
 
 
@@ -35,8 +33,8 @@ def test_live_view_that_starts_in_step_does_not_stay_in_a_fast_tomoscan_scan():
 
 
 @open_bug
-def test_a_whole_scan_whose_frames_were_held_up_does_not_stall_when_live_view_follows():
-    outcomes = {outcome(random.Random(seed), "fly, 10 ms, held up", "whole") for seed in range(10)}
-    assert outcomes <= {"complete", "stalled"}
+def test_unmarked_dectris_flats_that_are_taken_again_do_not_become_darks():
+    detector = Detector("dfp").take("dd ff ff", marked=None, goniometer={}).take("ppp", marked=None)
+    darks = [serial for scan in detector.assembly.scans for kind, _, serial in scan.unsaved() if kind == "darks"]
     with the_bug():
-        assert outcomes == {"complete"}
+        assert [detector.truth[serial] for serial in darks] in ([], ["d1.0", "d1.1"])

@@ -5,7 +5,6 @@ import contextlib
 import pytest
 
 from slicefarm.coordinator.core.admitting.admission import Outlook
-from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.core.health.verdict import judge
 from slicefarm.coordinator.core.measuring.usage import limit_among, resource_statuses
 from slicefarm.model.errors import Problem
@@ -27,21 +26,6 @@ def test_a_takeover_does_not_restart_the_wait_for_a_silent_store():
     stage.wait(15)
     with the_bug():
         assert stage.farm.fleet.excused_stores() == set()
-
-
-@open_bug
-def test_a_half_published_scan_ends_after_an_upgrade_of_the_engine():
-    stage = Stage()
-    stage.save(scan := stage.accept("g/a", settings()))
-    stage.result("w0", scan, 0)
-    stage.settle()
-    stage.fail_over()
-    stage.farm = Farm(stage.config, stage.farm.catalog, "engine-2", "third")
-    stage.workers = {name: {"engine": "engine-2"} for name in stage.workers}
-    stage.save(scan := stage.farm.catalog.in_memory(scan.id))
-    stage.wait(120)
-    with the_bug():
-        assert scan.state == "failed" or stage.rows("w0")
 
 
 @open_bug
@@ -102,3 +86,15 @@ def test_a_slice_is_not_called_lost_while_a_silent_store_has_an_unrecorded_copy(
     repairs = plan(("a", "b"), disks)
     with the_bug():
         assert repairs.lost == []
+
+
+@open_bug
+def test_a_scan_fails_if_its_rows_kill_one_worker_after_another_with_their_witnesses():
+    stage = Stage(workers=1)
+    stage.save(scan := stage.accept("g/a", settings()))
+    for number in range(1, 20):
+        stage.wait(5)
+        assert scan.state == "failed" or 0 in stage.rows(f"w{number - 1}")
+        stage.workers = {f"w{number}": {}}  # The whole container dies, and another starts.
+    with the_bug():
+        assert scan.state == "failed"

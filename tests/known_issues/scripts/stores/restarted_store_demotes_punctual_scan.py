@@ -68,7 +68,9 @@ with rig(stores=2, workers=1) as cluster, ThreadPoolExecutor(200) as pool:
     cluster.send(later, later.keys()[:2])
     pool.submit(stream, later)
     sh(*["tc", "qdisc", "add", "dev", "lo", "root", "handle", "1:", "htb"])
-    sh(*["tc", "class", "add", "dev", "lo", "parent", "1:", "classid", "1:2", "htb", "rate", "36mbit"])  # The earlier scan needs 21.
+    sh(
+        *["tc", "class", "add", "dev", "lo", "parent", "1:", "classid", "1:2", "htb", "rate", "36mbit"]
+    )  # The earlier scan needs 21.
     sh(
         *["tc", "filter", "add", "dev", "lo", "parent", "1:", "protocol", "ip", "u32", "match", "ip", "dport"],
         cluster.ports["store-1"],

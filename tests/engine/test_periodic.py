@@ -25,12 +25,15 @@ def test_a_half_acquisition_gets_its_centre_without_a_doubt_and_the_report_names
         ("plates", "wide half turn", 2),
         ("plates", "wide half turn", 14),
         ("plates", "half acquisition", 107),
+        ("plates", "half acquisition", 514),
+        ("layers", "half acquisition", 522),
+        ("plates", "half acquisition", 905),
         ("layers", "half acquisition", 0),
         ("layers", "half acquisition", 118),
     ],
 )
 def test_where_several_centres_fit_the_search_doubts_and_the_report_advises_none_that_is_wrong(sample, view, seed):
-    assert not {"WRONG", "MISLED", "refused"} & set(outcomes_of(sample, view, seed))
+    assert not {"WRONG", "MISLED"} & set(outcomes_of(sample, view, seed))
 
 
 @pytest.mark.parametrize(("sample", "view"), [("fibres", "half turn in view"), ("rock", "wide half turn")])

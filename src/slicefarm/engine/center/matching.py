@@ -21,7 +21,8 @@ ROW_EVIDENCE, MANY_VIEWS = 14, 16
 TURNING_EVIDENCE, TURNING_CORRELATION = 2 * 12, 0.6
 """A difference meets each of its columns twice, which doubles the evidence."""
 STILL_MISMATCH, RIVAL_SLACK, UNMIRRORED_SHARE = 3, 1.25, 0.05
-BORNE_OUT = 0.85
+LEAST_LIKENESS, BORNE_OUT = 0.5, 0.85
+"""Correlations of the views themselves."""
 RIM = 0.03
 """Of the width. So near the edge, too little overlaps to rule a peak out, or to make it a rival."""
 WINDOW_DIVISORS = 3, 4, 5, 6
@@ -81,6 +82,10 @@ class Facing(NamedTuple):
                 return None
         return best._replace(evidence=best.evidence / 2, error=best.error * math.sqrt(2))
 
+    def are_alike(self, center: float) -> bool:
+        """A wide overlap gives much evidence for a centre about which only a little of the picture mirrors."""
+        return self._fits(center, math.inf, LEAST_LIKENESS)
+
     def has_still_part(self, turning: Match) -> bool:
         """Whether the views' sum mirrors much worse than their difference. Noise and motion spoil both alike."""
         of_sum, of_difference = (self._powers(sign, turning.center, turning.blur) for sign in (1, -1))
@@ -119,6 +124,7 @@ class Facing(NamedTuple):
         return match._replace(rivals=tuple(center for center in inner if not is_near(match, center)))
 
     def _fits(self, center: float, most_blur: float, least_correlation: float) -> bool:
+        """Whether the views mirror so well about this centre at some blur, and not by chance."""
         fits = (scale.fit(center) for scale in self._scales() if scale.blur <= most_blur)
         return any(correlation > least_correlation and evidence >= ROW_EVIDENCE for correlation, evidence in fits)
 

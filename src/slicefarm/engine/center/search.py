@@ -80,7 +80,7 @@ def _search(
     choices = view_choices(settings.angles_deg, directions, settings.columns)
     first = _spread_over(range(settings.blocks), FIRST_BLOCKS)
     more = _spread_over(sorted(set(range(settings.blocks)) - set(first)), MORE_BLOCKS)
-    seen: dict[int, _Row] = {}
+    seen, shifts = dict[int, _Row](), dict[int, float]()
     rows, turning, by_mass = (dict[int, Match]() for _ in range(3))
     weighed = _spread_over(range(settings.angles), WEIGHED_FRAMES * (gap_deg > USUAL_GAP_STEPS * 180 / settings.angles))
     cos, sin = map(float, cos_sin(np.array(float(settings.tilt_deg))))
@@ -96,7 +96,7 @@ def _search(
             for row, own in ((row, own) for row, own in new.items() if own.beam >= least):
                 seen[row], usual = own, match_of(own.facing, ROW_EVIDENCE)
                 of_turning = own.facing.turning_match(*(usual.centers if usual else ()))
-                shift = (row - (settings.rows - 1) / 2) * sin / cos
+                shift = shifts[row] = (row - (settings.rows - 1) / 2) * sin / cos
                 for matches, match in ((rows, usual), (turning, of_turning), (by_mass, own.by_mass)):
                     matches.update({row: match._replace(center=match.center - shift)} if match else {})
             looks += (own.looks for own in new.values())
@@ -130,6 +130,9 @@ def _search(
         )
     else:
         search = no_verdict(settings.columns, "no row shows a sample that looks the same from opposite sides")
+    alike = (own.facing.are_alike(search.center + shifts[row]) for row, own in seen.items())
+    if most_directions == MANY_DIRECTIONS and search.by_row and not search.doubt and not any(alike):
+        search = found(search.center, "opposite views are hardly alike about it", search.spread, search.by_row)
     inner = None if turning or settings.is_full_turn else together.innermost_match(search.center)
     if inner and abs(inner.center - search.center) > SURE_WITHIN:
         reason = f"nothing is seen to turn, and a stripe or a tube that stands still suggests {search.center:.2f}"

@@ -226,6 +226,8 @@ def _axis(
     rows, by_row = len(slices) * settings.bin, by_height({check.row * settings.bin: check for check in checks})
     by_mass = {row: check.by_mass for row, check in by_row.items() if check.by_mass and _is_known(check.by_mass)}
     by_mirror = {row: one.by_mirror for row, one in by_row.items() if one.by_mirror and _is_known(one.by_mirror)}
+    disputed = [check for check in checks if check.by_mirror and check.by_mirror.noise >= settings.columns / 4]
+    by_mirror = by_mirror if len(by_mirror) > len(disputed) else {}  # Rows in which several centres fit.
     turning = {row: check.by_turning for row, check in by_row.items() if check.by_turning}
     if len(turning) > 1 or any(map(_is_known, turning.values())):
         by_mass, by_mirror = (_uncontradicted(some, _line(turning, rows), rows) for some in (by_mass, by_mirror))

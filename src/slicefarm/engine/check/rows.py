@@ -200,12 +200,11 @@ def _mirror_centers(sinogram: Sinogram, settled: bool) -> tuple[Estimate | None,
         if match and match.correlation < _CLEAR_OVERLAP:  # It shows only on which side the axis is.
             match = match._replace(error=columns / 4)
     turning = facing.turning_match(settings.center, *(match.centers if match else ()))
-    if turning and not (match and is_near(turning, match.center)):
-        by_chance = is_stitched(settings, turning.center) and turning.correlation < _CLEAR_OVERLAP
-        if by_chance or turning.rivals:  # It cannot overrule the views, but it casts doubt on them.
-            match, turning = match and match._replace(error=columns / 4), None
-    match = match._replace(error=columns / 4) if match and match.rivals else match
-    turning = None if turning and turning.rivals else turning
+    is_vague = bool(match and (match.rivals or not facing.are_alike(match.center)))
+    if turning and (turning.rivals or (is_stitched(settings, turning.center) and turning.correlation < _CLEAR_OVERLAP)):
+        is_vague |= bool(match and not is_near(turning, match.center))  # It cannot overrule the views, only doubt them.
+        turning = None
+    match = match._replace(error=columns / 4) if match and is_vague else match
     by_mirror, by_turning = (Estimate(some.center, some.error, bias) if some else None for some in (match, turning))
     return by_mirror, by_turning, bool(turning and facing.has_still_part(turning))
 

@@ -1,0 +1,41 @@
+# Layers and arrays got a wrong centre with no doubt, and the report advised it
+
+Found by a model testing the engine from outside. Scripts: `science/layered_half_acquisition_gets_wrong_centre` and
+`science/wide_array_gets_wrong_centre`.
+
+**How it showed.** A half acquisition of a wound cylinder got a centre 170 columns off, and half a turn of a wide array of fibres one that was a
+period off. Nothing was said. Given the true centre, the report advised a wrong one.
+
+**Cause.** Such a sample mirrors about many columns. The search kept the peak with the most evidence, which grows with the overlap, and never
+looked at a second one. A match of the differences could overrule the truth, because most columns have no mirror image about the axis of a half acquisition.
+
+**Fix.** `center/rivals.py` compares peaks by what they leave unexplained, at every blur. Those that nothing beats are rivals. A rival sends a full
+turn to 48 directions, and is a doubt if it lasts. So are views that disagree with their differences or with the centre of mass, and a centre
+of a half acquisition about which no row's correlation reaches 0.5. The report names no centre from such matches.
+
+**A wrong guess.** The highest correlation is not the axis. In half a turn the views are extrapolated, and the true peak had 0.980 where a false one had
+0.995. So there a peak is out only if it trails by 0.08, and a wide array gets a doubt instead of an answer.
+
+**Counts.** `python -m experiments.centers.periodic --seeds 20 --first-seed 3000` makes 240 scans of layers, fibres and plates, and 80 of a plain rock.
+Each is searched once, and checked with the true centre and with one 4 columns off. These seeds were not tuned to. Each earlier set
+of seeds showed one or two new ways to go wrong, which were then mended, so more may be left.
+
+| | 0.7.0 | Now |
+|---|---|---|
+| Right, with no doubt | 277 | 262 |
+| Right, with a doubt | 1 | 45 |
+| Wrong, with a doubt | 6 | 10 |
+| Refused as having no overlap | 2 | 3 |
+| **Wrong, with no doubt** | 34 | 0 |
+| **Reports that name a wrong centre**, of 640 | 82 | 0 |
+| Reports that put the wrong centre right, of 320 | 219 | 177 |
+
+All 80 rocks are right with no doubt, before and after.
+
+Of the 580 searches of `benchmarks.scenes.AWKWARD` and the good and troubled scans of `experiments.checks`, five seeds each, 579 have the same centre and doubt as before, and one moved by under 0.1 columns.
+`python -m experiments.checks --seeds 5` gives the same findings as before for each of its kinds.
+
+**Cost.** More right centres are doubted, and the report corrects fewer centres of such samples. A plain search takes as long as before.
+A full turn with a rival is searched twice.
+
+**Test.** `tests/engine/test_periodic.py`.

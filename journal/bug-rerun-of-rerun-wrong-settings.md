@@ -18,6 +18,10 @@ A sweep of the tilt searches once for each value, in the cluster and in `reconst
 A property test compares the merge with each request in turn instead.
 
 **Cost.** A `PUT` that 0.7.0 accepted for a chain with these settings gets 409 when it is repeated, since it now means another re-run.
-A sweep of the tilt takes up to 50 searches, and fails by name if one of them is refused. Its slices share one width, so those of a half acquisition can be a few pixels wider or narrower than the re-run's.
+A sweep of the tilt takes up to 50 searches. Its slices share one width, so those of a half acquisition can be wider than the re-run's, and then have other bytes.
+
+**What the first fix of the sweep got wrong**, as a model testing it from outside found. One tilt with no centre failed the whole sweep (`one_wrong_tilt_fails_sweep`),
+and now takes its neighbour's, with a doubt. The shared width could crop a slice (`tilt_sweep_crops_slices`), and is now the widest.
+A worker that recomputed a lost slice was told the one centre first, and so ignored the others (`lost_slice_of_tilt_sweep_stays_lost`). `tests/engine/test_tilt_sweep.py` has the first two.
 
 **Tests.** `tests/coordinator/test_derived_settings.py`, and `test_each_tilt_of_a_sweep_has_the_centre_that_is_found_with_it` in `tests/system/test_sweeps.py`.

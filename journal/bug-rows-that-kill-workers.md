@@ -24,8 +24,11 @@ The shipped unit and batch script would have killed the witness with its worker.
 
 **Cost.** One more process of about 15 MB for each worker. All workers that hold deadly rows at once still die once.
 A witness that dies with its worker says nothing: in a container whose first process is the worker, or with
-`memory.oom.group`. Another program that gets three workers killed for memory can fail the scan that they were
-computing, which keeps its frames.
+`memory.oom.group`. A scan that gets its workers killed for memory does so for a minute before it fails.
+Another program that does so for as long fails the scan too, which keeps its frames.
+
+**The first fix blamed a scan too soon.** A model testing it from outside filled a machine once, with `neighbours_memory_fails_sound_scan`. Six workers died together,
+and a sound scan failed. Kills for memory now count once in 30 s. `tests/coordinator/test_failures.py` shows that.
 
 **Tests.** `tests/worker/test_witness.py`, and the test of crashes and kills in `tests/system/test_failing_tasks.py`.
 `tests/coordinator/test_every_scan_ends.py` checks that no other fault fails or hangs a scan.

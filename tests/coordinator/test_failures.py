@@ -2,7 +2,7 @@ import itertools
 
 import pytest
 
-from slicefarm.model.messages import Failure
+from slicefarm.model.messages import Failure, Task
 from tests.coordinator.stage import Stage, settings, worker_report
 
 _ids = itertools.count()
@@ -116,4 +116,16 @@ def test_a_scan_that_fits_none_of_the_workers_that_are_left_says_so_and_goes_on_
 def test_a_worker_that_is_too_small_for_a_scan_does_not_hold_up_its_tries():
     stage, scan = small_and_large()
     assert fail_row(stage, scan, 0, seconds=15) == ["w0"] * 6
+    assert scan.state == "failed"
+
+
+def test_workers_that_are_killed_for_memory_together_count_once():
+    stage = Stage(workers=6)
+    stage.save(scan := stage.accept("g/a", settings(columns=64)))
+    for _ in range(3):
+        assert not scan.failures.verdict
+        for name in stage.workers:
+            killed = Failure(Task(scan.id, 0, 64), "No memory", str(next(_ids)), killed_for_memory=True)
+            stage.farm.worker_reported(worker_report(name, failures=[killed]))
+        stage.wait(31)
     assert scan.state == "failed"

@@ -111,7 +111,8 @@ def test_a_centre_that_was_found_with_wrong_angles_is_searched_for_again(farm):
     farm.check(as_if_sent(scan, angles_deg=right, center=status["center"]))
 
 
-def test_each_tilt_of_a_sweep_has_the_centre_that_is_found_with_it(farm, tmp_path):
+def test_each_tilt_of_a_sweep_has_the_centre_that_is_found_with_it(start_farm, tmp_path):
+    farm = start_farm()
     angles, rows, tilts = np.arange(90) * 2.0, np.arange(96)[:, None], [0, 4, 2]
     axis = 47.5 + (rows - 47.5) * np.tan(np.radians(4))
     offsets = np.arange(96) - axis - 12 * np.cos(np.radians(angles))[:, None, None]
@@ -137,6 +138,10 @@ def test_each_tilt_of_a_sweep_has_the_centre_that_is_found_with_it(farm, tmp_pat
         expected = farm.slice(whole.name, 0).tobytes()
         assert farm.slice(swept.name, index).tobytes() == expected == np.load(out)[index].tobytes()
     assert len(centers) == len(tilts)
+    settled(farm)
+    for copy in copies_of(farm, swept, "slices.0."):
+        copy.unlink()
+    assert farm.slice(swept.name, 0).tobytes() == np.load(out)[0].tobytes()
 
 
 def test_a_scan_whose_flats_never_came_is_whole_with_anothers_blank_frames_and_all(farm):

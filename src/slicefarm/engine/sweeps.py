@@ -9,25 +9,37 @@ from slicefarm.engine.center.search import find_center
 from slicefarm.engine.chosen import ReadBand
 from slicefarm.engine.running_sum import RunningSum
 from slicefarm.engine.threads import Threads
-from slicefarm.model.errors import Problem, invalid
-from slicefarm.model.recipe import CenterSearch, Sweep
+from slicefarm.model.errors import Problem
+from slicefarm.model.recipe import CHECK_THE_CENTER, CenterSearch, Sweep
 from slicefarm.model.scan import FrameKind, ScanSettings
 
 
 def find_centers(settings: ScanSettings, read_band: ReadBand, sweep: Sweep | None) -> CenterSearch:
-    """Each tilt of a sweep gets the centre that a whole reconstruction with it would. Wrong tilts raise doubts."""
+    """Each tilt of a sweep gets the centre that a whole reconstruction with it would.
+
+    Wrong tilts raise doubts, or have no centre at all. The sweep's own centre is the one with the widest slices.
+    """
     if not (sweep and sweep.moves_center):
         return find_center(settings, read_band)
-    found = {}
-    for tilt in dict.fromkeys((settings.tilt_deg, *sweep.values)):
+    found, refusals = dict[float, CenterSearch](), dict[float, Problem]()
+    for tilt in dict.fromkeys(sweep.values):
         try:
-            found[tilt] = find_center(tilted := replace(settings, tilt_deg=tilt), read_band)
-            replace(tilted, center=found[tilt].center)  # Checks it.
+            search = find_center(tilted := replace(settings, tilt_deg=tilt), read_band)
+            replace(tilted, center=search.center)  # Checks it.
+            found[tilt] = search
         except Problem as problem:
-            raise invalid(f"With a tilt of {tilt:g} degrees: {problem.detail}") from None
-    own = found[settings.tilt_deg]
-    doubt = own.doubt if all(search.doubt for search in found.values()) else None
-    return replace(own, doubt=doubt, by_value=tuple(found[tilt].center for tilt in sweep.values))
+            refusals[tilt] = problem
+    if not found:
+        raise next(iter(refusals.values()))
+    centers = tuple(found[min(found, key=lambda other: abs(other - tilt))].center for tilt in sweep.values)
+    widest = max(found.values(), key=lambda search: settings.view_columns_about(search.center))
+    doubt = widest.doubt if all(search.doubt for search in found.values()) else None
+    if refusals and not doubt:
+        tilts = ", ".join(f"{tilt:g}" for tilt in refusals)
+        doubt = (
+            f"No centre was found with the tilts {tilts}, so they have that of the nearest other. {CHECK_THE_CENTER}"
+        )
+    return replace(widest, doubt=doubt, by_value=centers)
 
 
 class Sums:

@@ -62,6 +62,7 @@ class Failure(msgspec.Struct, frozen=True):
     error: str
     id: str
     """Tells a second try from a repeated report."""
+    killed_for_memory: bool = False
 
 
 class Usage(msgspec.Struct, array_like=True):

@@ -467,7 +467,7 @@ class Conveyor(Generic[Pixels]):
                 heapq.heappush(job.unfetched, position)
         if scan.settings.center is None and news.center is not None:
             scan.settings = replace(scan.settings, center=news.center)
-            scan.centers_by_value = news.centers_by_value
+        scan.centers_by_value = news.centers_by_value or scan.centers_by_value
         scan.cursor, scan.to_preview, scan.to_search = news.cursor, dict(news.to_preview), news.to_search
         scan.from_archive, scan.windows, scan.stand_ins = (
             news.from_archive,

@@ -11,6 +11,7 @@ from slicefarm.model.errors import Problem
 from slicefarm.model.messages import Failure, Task, WorkerOrders, WorkerReport
 from slicefarm.net.calls import node_session
 from slicefarm.net.leader import LeaderClient
+from slicefarm.worker.witness import NO_MEMORY
 
 _TIMEOUT_S = 5.0
 """A takeover is over by then."""
@@ -26,7 +27,7 @@ class LastWords(msgspec.Struct, frozen=True):
 def testify(last_words: bytes, scan_id: str, slices: int, cause: str) -> None:
     """It counts against all the scan's rows, so that they need not each kill three workers."""
     words = msgspec.msgpack.decode(last_words, type=LastWords)
-    failure = Failure(Task(scan_id, 0, slices), cause, words.report.boot)
+    failure = Failure(Task(scan_id, 0, slices), cause, words.report.boot, killed_for_memory=cause == NO_MEMORY)
     with contextlib.suppress(TimeoutError, Problem):
         asyncio.run(_send(words, replace(words.report, failures=[failure], leaving=True)))
 

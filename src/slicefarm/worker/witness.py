@@ -19,6 +19,7 @@ from collections.abc import Iterator
 from slicefarm.net.memfd import memfd_create
 from slicefarm.net.memory_limit import oom_kills
 
+NO_MEMORY = "The worker's process was killed for lack of memory."
 _SUSPECT_BYTES = 256
 _RECENT_S = 3
 """A process that is killed for memory may take so long to end."""
@@ -77,7 +78,7 @@ def _cause_of_death() -> str | None:
     if dump := sys.stdin.buffer.read().decode(errors="replace"):
         print(dump, file=sys.stderr)
         return f"The worker's process crashed ({dump.splitlines()[0].removeprefix('Fatal Python error: ')})."
-    return "The worker's process was killed for lack of memory." if oom_kills() > kills[0] else None
+    return NO_MEMORY if oom_kills() > kills[0] else None
 
 
 def _main(notes: int) -> None:

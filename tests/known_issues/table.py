@@ -97,6 +97,7 @@ OPEN_BUGS = {
     ],
     "Some answers are untrue": [
         Script("overload/deadline_reported_kept", timed=True),
+        Script("control/hung_archive_blocks_late", timed=True),
         Plain("test_coordinator.py::test_a_slice_is_not_called_lost_while_a_silent_store_has_an_unrecorded_copy"),
         Plain("test_coordinator.py::test_a_new_leader_calls_no_node_down_before_it_could_have_reported"),
         Plain("test_answers.py::test_a_scan_that_could_never_fit_raises_no_alarm_on_an_idle_cluster"),

@@ -22,6 +22,8 @@ A sweep of the tilt takes up to 50 searches. Its slices share one width, so thos
 
 **What the first fix of the sweep got wrong**, as a model testing it from outside found. One tilt with no centre failed the whole sweep (`one_wrong_tilt_fails_sweep`),
 and now takes its neighbour's, with a doubt. The shared width could crop a slice (`tilt_sweep_crops_slices`), and is now the widest.
-A worker that recomputed a lost slice was told the one centre first, and so ignored the others (`lost_slice_of_tilt_sweep_stays_lost`). `tests/engine/test_tilt_sweep.py` has the first two.
+A worker that recomputed a lost slice was told the one centre first, and so ignored the others (`lost_slice_of_tilt_sweep_stays_lost`).
+Admission allowed for one search, so fifty missed their deadline (`tilt_sweep_misses_deadline`).
+`tests/engine/test_tilt_sweep.py` has the first two, and `tests/coordinator/test_admission.py` the last.
 
 **Tests.** `tests/coordinator/test_derived_settings.py`, and `test_each_tilt_of_a_sweep_has_the_centre_that_is_found_with_it` in `tests/system/test_sweeps.py`.

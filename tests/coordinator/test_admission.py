@@ -1,6 +1,7 @@
 import pytest
 
 from slicefarm.model.errors import Problem
+from slicefarm.model.recipe import Sweep
 from tests.coordinator.busy_stage import BusyStage
 from tests.coordinator.shift import play_shift
 from tests.coordinator.stage import Stage, kestrel, settings, worker_report
@@ -164,3 +165,14 @@ def test_scans_whose_few_rows_each_take_seconds_meet_their_deadlines_in_an_overl
     assert refused
     assert not stage.farm.catalog.active()
     assert max(stage.tails_s.values()) <= 20
+
+
+def test_a_sweep_of_the_tilt_is_forecast_with_a_search_for_each_value():
+    stage = Stage()
+    stage.finish(source := stage.accept("g/a", settings(columns=256, center=None)))
+    sweep = Sweep(row=32, setting="tilt_deg", values=tuple(k / 25 for k in range(50)))
+    with pytest.raises(Problem) as raised:
+        stage.rerun("g/searching", source, sweep=sweep, deadline_s=20)
+    assert raised.value.status == 429
+    stage.rerun("g/given", source, sweep=sweep, deadline_s=20, center=128)
+    stage.rerun("g/patient", source, sweep=sweep, deadline_s=300)

@@ -106,6 +106,8 @@ class Outlook:
         returned = len(scan.publications) / settings.slices
         # Frames that busy stores keep waiting look like a slow detector's, but will come as soon as they can.
         as_declared = self.bad_data or meters.stores_are_busy
+        sweep = scan.origin and scan.origin.asked.sweep
+        searches = len(set(sweep.values)) if sweep and sweep.moves_center else 1
         back: Supply = "fetching" if meters.link_is_shared else "returning"
         return Demand(
             acquiring_s=len(scan.unsaved) / settings.fps if as_declared else scan.arrival.left_s * bool(scan.unsaved),
@@ -123,7 +125,7 @@ class Outlook:
             crowding=crowding,
             early=0 if cold else adding,
             stageable=min(1, tasks / len(self._workers)) * self._staging_bytes / fetched_bytes if cold else 1,
-            search_s=_SEARCH_S * (settings.center is None),
+            search_s=_SEARCH_S * searches * (settings.center is None),
             sums=sum_bytes(settings, settings.slices) / self._memory_bytes,
         )
 

@@ -4,18 +4,21 @@ import asyncio
 import errno
 import fcntl
 import os
+import random
 import shutil
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
 
+from slicefarm.blobs.format import pack_blocks
 from slicefarm.blobs.protocol import UNREADABLE, CopyRequest
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages import Probe
-from slicefarm.store import housekeeping
+from slicefarm.store import housekeeping, lines
 from slicefarm.store.blob_source import NoCopyError
 from slicefarm.store.disk import Disk
 from slicefarm.store.peers import PeerService
@@ -203,3 +206,92 @@ async def test_a_probe_that_is_cancelled_closes_its_file_after_its_write(disk, t
     await asyncio.wait([handler])
     left.set()
     assert await was_open.get()
+
+
+def make_read_only(monkeypatch):
+    fail_for(monkeypatch, os, "open", errno.EROFS, lambda _, flags, *mode: flags & (os.O_WRONLY | os.O_RDWR))
+    for function in ("unlink", "utime", "rename"):
+        monkeypatch.setattr(os, function, failing(errno.EROFS))
+
+
+def test_a_pack_whose_index_can_be_neither_read_nor_written_is_examined_once(disk, tmp_path, monkeypatch):
+    disk.write("5c", blobs := blobs_of(range(3)))
+    disk, inode = restarted(tmp_path), (tmp_path / "blobs/5c/index").stat().st_ino
+    monkeypatch.setattr(lines, "examine", examine := Mock(wraps=lines.examine))
+    monkeypatch.setattr("slicefarm.store.disk._KEEP_INDEX_S", -1)
+    fail_for(monkeypatch, Path, "read_bytes", errno.EIO, lambda path: path.stat().st_ino == inode)
+    fail_for(monkeypatch, os, "preadv", errno.EIO, lambda file, *_: os.fstat(file).st_ino == inode)
+    make_read_only(monkeypatch)
+    for _ in range(2):
+        assert disk.summary("5c") not in ("", UNREADABLE)
+        disk.forget_idle_indexes()
+    disk.drop("5c", [NAME], disk.listing("5c").ticket)
+    assert set(disk.in_order("5c")) == set(held(disk)) == set(blobs) and examine.call_count == 1
+
+
+def long_blob(name):
+    return bytes(pack_blocks(name, random.Random(0).randbytes(10_000), 10_000, 1))
+
+
+def test_a_pack_that_fails_through_the_cache_is_examined_on_the_medium(disk, tmp_path, monkeypatch):
+    (tmp_path / "blobs/5c/index").unlink()
+    monkeypatch.setattr(os, "pread", failing(errno.EIO))
+    monkeypatch.setattr(fcntl, "fcntl", Mock())  # The tests' file system may have no direct reads.
+    assert restarted(tmp_path).listing("5c").sound == {NAME}
+
+
+def test_a_pack_of_which_nothing_can_be_read_does_not_pass_for_empty(disk, tmp_path, monkeypatch):
+    (tmp_path / "blobs/5c/index").unlink()
+    for function in ("pread", "preadv"):
+        monkeypatch.setattr(os, function, failing(errno.EIO))
+    assert restarted(tmp_path).summary("5c") == UNREADABLE
+
+
+@pytest.mark.parametrize("part", ["line", "end"])
+def test_a_bad_sector_in_a_pack_that_lacks_its_index_costs_one_blob_and_erases_nothing(tmp_path, monkeypatch, part):
+    disk, blobs = restarted(tmp_path), {name: long_blob(name) for name in blobs_of(range(8))}
+    for name, blob in blobs.items():
+        disk.write("5c", {name: blob})
+    pack, index = tmp_path / "blobs/5c/pack", tmp_path / "blobs/5c/index"
+    hit, inode = list(lines.parse(index.read_bytes()))[2], pack.stat().st_ino
+    bad, content, pread = hit.start if part == "line" else hit.offset + hit.size - 1, pack.read_bytes(), os.pread
+    index.unlink()
+
+    def read_up_to_it(file, size, at):
+        if os.fstat(file).st_ino != inode or not at <= bad < at + size:
+            return pread(file, size, at)
+        return pread(file, bad // 4096 * 4096 - at, at) if at < bad // 4096 * 4096 else failing(errno.EIO)()
+
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "pread", read_up_to_it)
+        fail_for(patch, os, "preadv", errno.EIO, lambda _, into, at: at <= bad < at + len(into[0]))
+        assert (disk := restarted(tmp_path)).listing("5c").sound == blobs.keys() - {hit.name}
+        disk.drop("5c", [next(iter(blobs))], disk.listing("5c").ticket)
+    assert pack.read_bytes()[hit.start :] == content[hit.start :]
+    listing = restarted(tmp_path).listing("5c")
+    assert hit.name in (listing.sound if part == "line" else listing.damaged)
+
+
+def test_a_disk_that_hangs_gives_copies_up_and_a_drop_that_is_stuck_holds_up_no_other_scan(disk, monkeypatch):
+    for scan_id in ("6d", "7e"):
+        disk.write(scan_id, {NAME: BLOB})
+    stuck, thawed, sync = threading.Event(), threading.Event(), os.fdatasync
+    disk.pulse = Pulse(disk.pulse._folder, clock := Mock(return_value=0))
+    monkeypatch.setattr(os, "fdatasync", lambda file: (stuck.set(), thawed.wait(20), sync(file)))
+    with ThreadPoolExecutor() as threads:
+        for work in (disk.pulse.try_a_write, lambda: disk.drop("5c", [NAME], disk.listing("5c").ticket)):
+            stuck.clear()
+            threads.submit(work)
+            stuck.wait()
+        clock.return_value = 10
+        try:
+            assert disk.summary("5c") == UNREADABLE
+            disk.drop("6d", [NAME], disk.listing("6d").ticket)
+            with pytest.raises(Problem, match="not finished a write"):
+                disk.erase("7e")
+            disk.recall_given_up()
+            assert (disk.summary("6d"), disk.summary("7e")) == ("", "")
+        finally:
+            thawed.set()
+    disk.recall_given_up()
+    assert (disk.names("5c"), disk.names("6d"), disk.names("7e")) == (set(), {NAME}, {NAME})

@@ -57,8 +57,8 @@ class Disk(BlobSource):
         """The scans whose slices scrubbing has checked against their digests, since their last write."""
         self._tickets: dict[str, str] = {}
         self._given_up: dict[str, set[str]] = {}
-        """Copies that a read-only disk could not drop, by scan. They are not listed until it takes writes again."""
-        self._listing_lock, self._space_lock, self._promised_bytes = threading.Lock(), threading.Lock(), 0
+        """Copies that a read-only or hung disk could not drop, by scan. They are not listed until it takes writes."""
+        self._space_lock, self._promised_bytes = threading.Lock(), 0
         self._marks = folder / "damaged"
         """An empty file for each damaged copy, or a restart would call it sound again."""
         folder.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -129,13 +129,13 @@ class Disk(BlobSource):
 
     def forget_idle_indexes(self) -> None:
         for scan_id, (pack, used_at) in self._in_use.copy().items():
-            if time.monotonic() - used_at > _KEEP_INDEX_S:
+            if time.monotonic() - used_at > _KEEP_INDEX_S and not pack.is_only_in_memory:
                 self._in_use.pop(scan_id, None)
                 pack.names()  # That gives back the space of copies that were dropped while someone read them.
 
     def recall_given_up(self) -> None:
         """Once the disk takes writes again, audits get to see the copies that it could not drop."""
-        if self._given_up:
+        if self._given_up and not self.pulse.is_hung:
             with self.complaints.noting("The disk refused a write", OSError):
                 os.utime(self._blobs)
                 self._given_up.clear()
@@ -150,12 +150,18 @@ class Disk(BlobSource):
         return found
 
     def names(self, scan_id: str, reread: bool = False) -> set[str]:
+        return self._names(scan_id, self._answering_pack(scan_id), reread)
+
+    def _names(self, scan_id: str, pack: Pack, reread: bool = False) -> set[str]:
         try:
-            return self._pack(scan_id).names(reread) - self._given_up.get(scan_id, set())
+            names = pack.names(reread)
         except OSError as error:
             self.complaints.add("Cannot read a scan's folder", error)
             code = "unavailable" if is_a_shortage(error) else UNREADABLE
             raise Problem(503, code, f"Cannot read {self._blobs / scan_id}: {error.strerror}.") from error
+        if pack.is_only_in_memory:
+            self.used_pack(scan_id)
+        return names - self._given_up.get(scan_id, set())
 
     def in_order(self, scan_id: str) -> list[str]:
         """Its `names`, read afresh, as they lie on the disk."""
@@ -163,28 +169,35 @@ class Disk(BlobSource):
 
     def listing(self, scan_id: str) -> Listing:
         self.used_pack(scan_id)
-        with self._listing_lock:
+        pack = self._answering_pack(scan_id)
+        with pack.listing_lock:
             ticket = self._tickets[scan_id] = secrets.token_hex(8)
-            names = self.names(scan_id)
+            names = self._names(scan_id, pack)
         damaged = {name for name in names if (scan_id, name) in self._damaged}
         return Listing(names - damaged, damaged, ticket)
 
     def summary(self, scan_id: str) -> str:
         """Stands for a listing, but gives no right to drop anything. It is empty if no copy is here or on its way."""
-        pack = self._pack(scan_id)
-        is_being_written = pack.is_being_written()  # This comes first, since the write may end meanwhile.
         try:
-            names = self.names(scan_id) or ({"being written"} if is_being_written else set())
+            pack = self._answering_pack(scan_id)
+            is_being_written = pack.is_being_written()  # This comes first, since the write may end meanwhile.
+            names = self._names(scan_id, pack)
         except Problem as problem:
             if problem.code != UNREADABLE:
                 raise
             return UNREADABLE
+        if not names and (is_being_written or pack.has_unread_bytes):
+            return summary_of({"being written"}) if is_being_written and not self.pulse.is_hung else UNREADABLE
         return summary_of({f"{name} damaged" if (scan_id, name) in self._damaged else name for name in names})
 
     def drop(self, scan_id: str, names: list[str], ticket: str) -> None:
-        with self._listing_lock:
+        pack = self._answering_pack(scan_id)
+        with pack.listing_lock:
             if self._tickets.get(scan_id) != ticket:
                 raise unavailable("The scan was listed again since, so its copies may be counted on.")
+            if self.pulse.is_hung:
+                self._give_up(scan_id, names)
+                return
             with self.refusing():
                 try:
                     self.used_pack(scan_id).drop(names)
@@ -197,6 +210,10 @@ class Disk(BlobSource):
                 self._note_sound(scan_id, name)
 
     def erase(self, scan_id: str) -> None:
+        if self.pulse.is_hung:
+            if names := self.names(scan_id):
+                self._give_up(scan_id, names)
+            raise unavailable(f"Cannot erase {self._blobs / scan_id}. {self.pulse.trouble}.")
         self._tickets.pop(scan_id, None)
         self._folders.discard(scan_id)
         self.proven.discard(scan_id)
@@ -220,6 +237,13 @@ class Disk(BlobSource):
             if not (pack := self._packs.get(scan_id)):
                 pack = self._packs[scan_id] = Pack(self._blobs / scan_id, functools.partial(self._note_fault, scan_id))
             return pack
+
+    def _answering_pack(self, scan_id: str) -> Pack:
+        """A write that hangs may keep a pack for ever, and with it every thread that waits there."""
+        pack = self._pack(scan_id)
+        if self.pulse.is_hung and pack.is_stuck():
+            raise Problem(503, UNREADABLE, f"A write to {self._blobs / scan_id} hangs.")
+        return pack
 
     def used_pack(self, scan_id: str) -> Pack:
         self._in_use[scan_id] = (pack := self._pack(scan_id)), time.monotonic()

@@ -14,7 +14,7 @@ import errno
 import os
 import re
 import zlib
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -34,6 +34,9 @@ _IN_THE_PACK = re.compile(_MAGIC + rb"([-.\w]+ \d{15} \d{9} \d{4} \d{4} \w{8})\n
 _HEADER_BYTES = len(_MAGIC) + 46
 """Without the name."""
 _WINDOW_BYTES, _LONGEST_HEADER_BYTES = 1 << 14, 512
+
+Read = Callable[[int, int], Bytes | None]
+"""So many bytes of the pack at that offset. None if the medium fails."""
 
 
 class Line(NamedTuple):
@@ -105,11 +108,14 @@ def gaps(lines: Iterable[Line], size: int) -> Iterator[range]:
         yield range(end, size)
 
 
-def examine(pack: int, gap: range, is_last: bool) -> Iterator[bytes]:
-    """Lines for the index that cover the gap. Only in the pack's last gap may a blob have been cut off."""
-    covered, position, label = gap.start, gap.start, FREE
+def examine(pack: int, read: Read, gap: range, is_last: bool) -> Iterator[bytes]:
+    """Lines for the index that cover the gap. Only in the pack's last gap may a blob have been cut off.
+
+    Between two blobs, a stretch with a page that cannot be read gets no line, so it is examined again another time.
+    """
+    covered, position, label, was_read = gap.start, gap.start, FREE, True
     while (position := _next_data(pack, position, gap.stop)) < gap.stop:
-        window = os.pread(pack, _WINDOW_BYTES + _LONGEST_HEADER_BYTES, position)
+        window, readable_bytes = _read_window(read, position)
         own_bytes, found = min(_WINDOW_BYTES, gap.stop - position), None
         for match in _IN_THE_PACK.finditer(window):
             line = next(parse(match[1]), None) if match.start() < own_bytes else None
@@ -118,15 +124,26 @@ def examine(pack: int, gap: range, is_last: bool) -> Iterator[bytes]:
                 break
         if window.count(0, 0, own_bytes) < min(own_bytes, len(window)):
             label = UNKNOWN
-        position += own_bytes
+        position, was_read = position + own_bytes, was_read and own_bytes <= readable_bytes
         if found:
-            if covered < found.start:
+            if covered < found.start and was_read:
                 yield text_of(label, covered, found.start - covered, covered, found.start)
-            is_torn = found.label != FREE and not _is_sound(pack, found)
+            is_torn = found.label != FREE and not _is_sound(read, found)
             yield text_of(TORN * is_torn + found.label, *found[1:5])
-            covered, position, label = found.stop, found.stop, FREE
-    if covered < gap.stop:
+            covered, position, label, was_read = found.stop, found.stop, FREE, True
+    if covered < gap.stop and was_read:
         yield text_of(label, covered, gap.stop - covered, covered, gap.stop)
+
+
+def _read_window(read: Read, start: int) -> tuple[bytearray, int]:
+    """With zeros for pages that cannot be read, and how far the first of those is. A longer read would stop there."""
+    window, readable_bytes, stop = bytearray(), _WINDOW_BYTES, start + _WINDOW_BYTES + _LONGEST_HEADER_BYTES
+    for at in (start, *range(page_after(start + 1), stop, PAGE_BYTES)):
+        size = min(page_after(at + 1), stop) - at
+        if (page := read(size, at)) is None:
+            page, readable_bytes = bytes(size), min(readable_bytes, at - start)
+        window += page
+    return window, readable_bytes
 
 
 def _next_data(pack: int, position: int, end: int) -> int:
@@ -139,9 +156,9 @@ def _next_data(pack: int, position: int, end: int) -> int:
     return end
 
 
-def _is_sound(pack: int, line: Line) -> bool:
+def _is_sound(read: Read, line: Line) -> bool:
     try:
-        blob_format.verify(line.label, blob_format.in_memory(os.pread(pack, line.size, line.offset)))
+        blob_format.verify(line.label, blob_format.in_memory(read(line.size, line.offset) or b""))
     except DamagedError:
         return False
     return True

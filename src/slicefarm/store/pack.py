@@ -10,6 +10,7 @@ import contextlib
 import ctypes
 import errno
 import fcntl
+import functools
 import logging
 import os
 import re
@@ -35,6 +36,7 @@ log = logging.getLogger(__name__)
 PACK_FILE, INDEX_FILE = "pack", "index"
 _OUR_FILES = re.compile(f"{PACK_FILE}|{INDEX_FILE}|{BLOB_PATTERN}")
 _PUNCH_HOLE = 3
+_MOMENT_S = 0.5
 _LARGEST_PAGE_BYTES = 2 << 20
 """The page cache lets go only of whole pages."""
 
@@ -100,11 +102,30 @@ class Pack:
         """When it was last read."""
         self._end = self._index_end = self._appending = 0
         self._folder_synced = self._has_unknown_bytes = False
+        self.has_unread_bytes = False
+        """The index lacks them and the pack fails there, so they may be copies."""
         self._rooms: set[Line] = set()
         self._being_read: list[Line] = []
         self._unused: list[Line] = []
         """Their lines are gone, and their space is not yet given back."""
+        self._unwritten: tuple[object, bytes] | None = None
+        """What was last examined, and the lines for it, if the index did not take them."""
         self._lock = threading.Condition()
+        self.listing_lock = threading.Lock()
+        """For whoever must not have a listing and a drop overlap."""
+
+    @property
+    def is_only_in_memory(self) -> bool:
+        """Another object would have to read the whole pack again to know what this one does."""
+        return self._unwritten is not None
+
+    def is_stuck(self) -> bool:
+        """Whether another thread keeps it for more than a moment."""
+        for lock in (self.listing_lock, self._lock):
+            if not lock.acquire(timeout=_MOMENT_S):
+                return True
+            lock.release()
+        return False
 
     def holds(self, name: str) -> bool | None:
         """None if the folder must be read to tell."""
@@ -206,14 +227,14 @@ class Pack:
     def drop(self, names: list[str]) -> None:
         """It needs no free space."""
         with self._lock:
-            self._refresh()
+            self._refresh(reread=self.is_only_in_memory)
             self._retire([entry for name in names if (entry := self._entries.pop(name, None))], names)
             self._remove_if_empty()
 
     def erase(self, remove_folder: Callable[[Path], None]) -> None:
         with self._lock:
             self._entries, self._loose, self._version, self._unused = {}, set(), None, []
-            self._rooms.clear()
+            self._rooms, self._unwritten = set(), None
             remove_folder(self._folder)
 
     def _write(self, plan: Callable[[], _Write], taking_room: _TakingRoom) -> None:
@@ -222,6 +243,7 @@ class Pack:
             (pieces, start, text, entries, direct), at = plan(), self._index_end
             self._index_end += len(text)
             self._appending += 1
+            self._unwritten = None
         try:
             with taking_room():
                 _native.append(os.fsencode(self._pack), pieces, start, os.fsencode(self._index), text, at, direct)
@@ -285,6 +307,7 @@ class Pack:
                 runs.append([entry.start, entry.stop])
         self._unused = [entry for entry in self._unused if entry in busy]
         with contextlib.suppress(OSError), _opened(self._pack, os.O_WRONLY) as pack:  # It may be read-only.
+            self._unwritten = None
             for start, stop in runs:
                 _fallocate(pack, _PUNCH_HOLE, start, stop - start)
 
@@ -301,7 +324,8 @@ class Pack:
         if self._appending:
             return
         version, size = _version_of(self._folder), _size(self._pack)
-        if version == self._version and size <= self._end and _size(self._index) == self._index_end and not reread:
+        knows_the_index = self.is_only_in_memory or _size(self._index) == self._index_end
+        if version == self._version and size <= self._end and knows_the_index and not reread:
             return
         if version != self._version:  # It may be another pack now.
             self._folder_synced, self._rooms = False, set()
@@ -309,9 +333,12 @@ class Pack:
         with contextlib.suppress(FileNotFoundError):
             files = {file.name for file in os.scandir(self._folder) if is_ours(file)}
         index = self._read_index() if INDEX_FILE in files else b""
-        found, self._index_end, self._has_unknown_bytes = list(lines.parse(index)), len(index), False
+        found, self._index_end = list(lines.parse(index)), len(index)
+        unwritten, self._unwritten = self._unwritten, None
         if gaps := list(lines.gaps([*found, *self._rooms], size)):
-            found += self._examine(gaps, size)
+            found += self._examine(gaps, size, unwritten)
+            gaps = list(lines.gaps([*found, *self._rooms], size))
+        self._has_unknown_bytes = self.has_unread_bytes = bool(gaps)
         entries, replaced = dict[str, Line](), list[Line]()
         for line in found:
             if line.label == UNKNOWN or (line.label.startswith(TORN) and line.name in entries):
@@ -354,27 +381,51 @@ class Pack:
                 raise
         return bytes(index)
 
-    def _examine(self, gaps: list[range], size: int) -> list[Line]:
+    def _examine(self, gaps: list[range], size: int, unwritten: tuple[object, bytes] | None) -> list[Line]:
         """Adds lines for the gaps to the index. A disk that is full or read-only still serves the blobs found."""
-        at, texts = self._index_end, [b"\n"]
+        at, examined = self._index_end, (gaps, size, _version_of(self._pack))
+        text, is_whole = (unwritten[1], True) if unwritten and unwritten[0] == examined else self._lines_for(gaps, size)
+        if not text.strip():
+            return []
+        self._index_end += len(text)
+        try:
+            with _opened(self._index, os.O_WRONLY | os.O_CREAT) as index:
+                os.pwrite(index, text, at)
+        except OSError:
+            self._unwritten = (examined, text) if is_whole else None
+        found = list(lines.parse(text, at))
+        self._unused += [line for line in found if line.label == FREE]  # Some are drafts.
+        if unknown_bytes := sum(line.size for line in found if line.label == UNKNOWN):
+            log.warning("%s has %d bytes that nothing describes. They are kept.", self._pack, unknown_bytes)
+        return found
+
+    def _lines_for(self, gaps: list[range], size: int) -> tuple[bytes, bool]:
+        """With whether it got to the end."""
+        texts = [b"\n"]
         try:
             with _opened(self._pack, os.O_RDONLY) as pack:
                 os.fdatasync(pack)  # A writer may have died before its sync.
                 for gap in gaps:
                     with contextlib.suppress(OSError):  # After a failed sync, the cache has what the disk lacks.
                         os.posix_fadvise(pack, gap.start, len(gap), os.POSIX_FADV_DONTNEED)
-                    texts += lines.examine(pack, gap, gap.stop == size)
+                    texts += lines.examine(pack, functools.partial(_read_if_possible, pack), gap, gap.stop == size)
         except OSError as error:
             log.warning("Cannot examine %s: %s", self._pack, error.strerror)
-            self._has_unknown_bytes = True
-        self._index_end += len(text := b"".join(texts))
-        with contextlib.suppress(OSError), _opened(self._index, os.O_WRONLY | os.O_CREAT) as index:
-            os.pwrite(index, text, at)
-        found = list(lines.parse(text, at))
-        self._unused += [line for line in found if line.label == FREE]  # Some are drafts.
-        if unknown_bytes := sum(line.size for line in found if line.label == UNKNOWN):
-            log.warning("%s has %d bytes that nothing describes. They are kept.", self._pack, unknown_bytes)
-        return found
+            return b"".join(texts), False
+        return b"".join(texts), True
+
+
+def _read_if_possible(pack: int, size: int, offset: int) -> Bytes | None:
+    """The page cache reads ahead, so through it a bad sector fails its sound neighbours too."""
+    with contextlib.suppress(OSError):
+        if len(content := os.pread(pack, size, offset)) == size or offset + len(content) >= os.fstat(pack).st_size:
+            return content
+    try:
+        return Extent(pack, offset, size).read_uncached()
+    except OSError as error:
+        if is_a_shortage(error):
+            raise
+    return None
 
 
 def is_ours(file: os.DirEntry[str]) -> bool:

@@ -23,9 +23,13 @@ class Pulse:
         self._failure, self._written_at, self._trying_since = "", -math.inf, math.inf
 
     @property
+    def is_hung(self) -> bool:
+        return self._clock() - max(self._trying_since, self._written_at) > _HUNG_S
+
+    @property
     def trouble(self) -> str:
         """It ends only when a write has worked."""
-        if self._clock() - max(self._trying_since, self._written_at) > _HUNG_S:
+        if self.is_hung:
             return f"The disk has not finished a write for over {_HUNG_S:g} s"
         return self._failure
 

@@ -2,19 +2,22 @@
 
 import asyncio
 from collections import Counter
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
+from msgspec.structs import replace
 
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.manifests import pack_manifest
 from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, NO_COPY, TARGET_FAILED, UNREADABLE, Listing, summary_of
 from slicefarm.coordinator.auditor import Auditor
 from slicefarm.coordinator.copier import Copier
+from slicefarm.coordinator.core.catalog import compacted_values
+from slicefarm.coordinator.core.upkeep.archiving import described
 from slicefarm.coordinator.core.upkeep.repair import Copy
 from slicefarm.coordinator.salvage import Salvage
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.model.records import blob_name
+from slicefarm.model.records import Record, blob_name
 from tests.coordinator.stage import Stage, config, settings
 from tests.coordinator.test_auditor import SettledTerm
 
@@ -356,3 +359,79 @@ async def test_a_target_that_has_failed_is_chosen_last():
     stage.disks.blobs["s1"].clear()
     await stage.audit()
     assert tried.count("s1") <= 4 and len(stage.holders("flats")) == 2
+
+
+def restored_while_running(frames, complete=True):
+    """The ledger knows of the first `frames`. The archive has the scan as it ended later, and the stores nothing."""
+    stage, later = Upkeep(archive_dir="/archive"), Upkeep()
+    later.scan.header = stage.scan.header
+    slots = list(stage.scan.unsaved)
+    stage.save(stage.scan, slots[:frames])
+    later.save(later.scan, slots if complete else slots[:-1])
+    for row in range(4 * complete):
+        later.scan.remember(f"slices/{row}", Record("d1", (), seq=row + 1))
+    _, batch = pack_manifest(compacted_values(later.scan))
+    blobs = {blob_name(slot, record.digest) for slot, record in later.scan.records.items()}
+    stage.disks.archive, stage.disks.manifests = {ARCHIVE_DESCRIPTION, *blobs, *batch.blobs}, batch.blobs
+    return stage, later.scan
+
+
+async def take_turns_until_archived(stage):
+    for _ in range(4):
+        if not stage.scan.header.in_archive:
+            stage.farm.audits.add(stage.scan.id)
+            await stage.turn()
+            assert not stage.farm.losses.lost
+
+
+@pytest.mark.parametrize("ending", ["complete", "cancelled before", "cancelled after the restore"])
+async def test_a_scan_that_was_running_in_the_ledgers_backup_is_taken_whole_from_the_archive(ending):
+    stage, archived = restored_while_running(2, complete=ending != "cancelled before")
+    if ending == "cancelled after the restore":
+        stage.farm.scan_cancelled(stage.scan)
+    await take_turns_until_archived(stage)
+    assert stage.scan.header.in_archive and stage.scan.state == ending.split()[0]
+    assert described(stage.scan) == described(archived) and stage.scan.publications == archived.publications
+
+
+async def test_a_scan_with_no_frame_in_the_ledgers_backup_is_found_by_the_search_of_the_archive():
+    stage, archived = restored_while_running(0)
+    stage.disks.list_archive = AsyncMock(return_value=[stage.scan.id])
+    await stage.auditor._reconciler._search_archive()
+    await stage.turn()
+    assert stage.scan.state == "complete" and described(stage.scan) == described(archived)
+
+
+@pytest.mark.parametrize("trouble", ["other bytes", "no manifest"])
+async def test_a_scan_that_cannot_be_taken_from_the_archive_is_not_lost_and_the_archive_stays_as_it_is(trouble):
+    stage, _ = restored_while_running(2)
+    if trouble == "other bytes":
+        stage.farm.frames_seen(stage.scan, {"projections/3": Record("0bad", ("s0", "s1"))})
+    else:
+        stage.disks.manifests = {}
+    stage.farm.scan_cancelled(stage.scan)
+    await take_turns_until_archived(stage)
+    assert not stage.scan.header.archive and "g/a" in stage.farm.losses.unreachable
+
+
+async def test_archiving_never_replaces_a_description_that_names_more_than_the_ledger_knows():
+    stage, _ = restored_while_running(0)
+    stage.farm.scan_cancelled(stage.scan)
+    stage.disks.check_archive = AsyncMock(return_value=Mock(trouble=""))
+    assert not await stage.auditor._archiver.take_a_round(stage.scan)
+    stage.disks.check_archive.assert_not_awaited()
+
+
+async def test_archiving_gives_way_to_a_deletion_that_was_turned_back(monkeypatch):
+    stage = await ended(archive_dir="/archive")
+    monkeypatch.setattr("slicefarm.coordinator.auditor.time", clock := Mock(monotonic=Mock(return_value=100)))
+    stage.farm.archiving_requested(stage.scan)
+    stage.auditor._archiver.take_a_round = rounds = AsyncMock(return_value=True)
+    stage.auditor._erase = AsyncMock(return_value=True)
+    async with stage.auditor._archiving, stage.auditor._archiving:
+        outcome = await stage.auditor._delete(replace(stage.scan.header, id="6d", phase="deleted"))
+    for after_s, taken in ((outcome.again_in_s, 0), (60, 1)):
+        clock.monotonic.return_value = 100 + after_s
+        stage.farm.audits.add(stage.scan.id)
+        await stage.turn()
+        assert rounds.await_count == taken

@@ -12,7 +12,7 @@ import random
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, ArchiveRequest
 from slicefarm.coordinator.core.scan import Scan
-from slicefarm.coordinator.core.upkeep.archiving import Batch, described, plan_batches
+from slicefarm.coordinator.core.upkeep.archiving import Batch, described, has_more_of, plan_batches
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.records import Header, blob_name
@@ -89,6 +89,8 @@ class Archiver:
     async def _finish(self, scan: Scan, checked: set[str]) -> None:
         blobs = {slot: blob_name(slot, record.digest) for slot, record in scan.records.items()}
         stores = self._term.running_tier()
+        if has_more_of(scan, await self._stores.list_archived_blobs(stores[0], scan.id)):
+            raise unavailable("The archive has more of this scan than the ledger knows, so its scan.json is kept.")
         if trouble := (
             await self._stores.check_archive(stores[0], ArchiveRequest(scan.id, [], described(scan)))
         ).trouble:

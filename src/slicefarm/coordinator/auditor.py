@@ -21,8 +21,10 @@ from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, DropRequest, Listing, 
 from slicefarm.coordinator.archiver import Archiver
 from slicefarm.coordinator.broadcast import Broadcast
 from slicefarm.coordinator.copier import Copier
+from slicefarm.coordinator.core.catalog import build_scan
 from slicefarm.coordinator.core.fleet import STORE_LOST_S
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.upkeep.archiving import has_more_of
 from slicefarm.coordinator.core.upkeep.audits import Outcome
 from slicefarm.coordinator.core.upkeep.repair import Repairs, layout_of, plan_repairs, spare_manifest
 from slicefarm.coordinator.manifests import ManifestWriter
@@ -39,6 +41,7 @@ log = logging.getLogger(__name__)
 
 _RETRY_S, _RETRY_AN_ERROR_S = 1.0, 10.0
 _IDLE_S = 0.1
+_DELETIONS_FIRST_S = 3 * _RETRY_S
 _SCANS_AT_ONCE = 4
 _REREAD_S, _REREAD_FACTOR = 3.0, 20
 """Damaged copies of lost data are read again with rests, since a bad sector can keep a drive busy for long."""
@@ -62,6 +65,7 @@ class Auditor:
         self._complaints, self._broadcast = Complaints(log), Broadcast(term.farm.fleet)
         self._archiving = asyncio.Semaphore(_SCANS_AT_ONCE // 2)
         """An archive that hangs must leave turns for repairs."""
+        self._deletions_first_until = 0.0
         self._copier, self._watcher = Copier(stores, term.farm.counters), Watcher(term.farm, stores)
         self._reread_at: dict[str, float] = {}
         self._failing_since: dict[str, float] = {}
@@ -161,11 +165,16 @@ class Auditor:
         all_erased = await self._erase(header)
         if self._farm.config.archive_dir and (header.archive or header.id in self._reconciler.left_in_archive):
             if self._archiving.locked():
+                self._deletions_first_until = time.monotonic() + _DELETIONS_FIRST_S
                 return Outcome(_RETRY_S)
             async with self._archiving:
                 await self._stores.erase_from_archive(self._term.running_tier()[0], header.id)
             self._reconciler.left_in_archive.discard(header.id)
         return Outcome(None if all_erased else _RETRY_S)
+
+    def _archive_is_taken(self) -> bool:
+        """Archiving takes round after round, so it gives way to a deletion that was turned back."""
+        return self._archiving.locked() or time.monotonic() < self._deletions_first_until
 
     async def _free_stores(self, name: str, header: Header) -> Outcome:
         """Of an archived scan. Copies that turn up later may be its last sound ones, so the archive is read first."""
@@ -173,7 +182,7 @@ class Auditor:
             await self._erase(header)
         if not self._farm.config.archive_dir:
             return Outcome()
-        if self._archiving.locked():
+        if self._archive_is_taken():
             return Outcome(_RETRY_S)
         self._archiver.forget(header)
         async with self._archiving:
@@ -227,13 +236,28 @@ class Auditor:
             self._reread_at[scan.id] = began + max(_REREAD_S, _REREAD_FACTOR * (time.monotonic() - began))
         return has_found_some
 
-    def _adopt_from_archive(self, scan: Scan) -> None:
-        """It was archived after the ledger's backup was taken. No store's copy goes before the archive is read."""
-        self._archiver.forget(scan.header)
-        self._farm.restoring.stop(scan.id)
-        self._farm.scan_archived(scan)
-        self._scrubber.suspect(scan.name)
+    async def _adopt_from_archive(self, scan: Scan, archived: set[str], had_ended: bool) -> bool:
+        """It was archived after the ledger's backup was taken. No store's copy goes before the archive is read.
+
+        Returns False, with nothing changed, if the archive has more of it and no manifest that agrees with the ledger.
+        """
+        ended: Scan | None = scan
+        if has_more_of(scan, archived):
+            values = await self._term.salvage.archived_manifest(scan.header, archived)
+            ended = await asyncio.to_thread(build_scan, scan.name, scan.header, values) if values else None
+        if self._farm.catalog.in_memory(scan.id) is not scan:
+            return True  # Deleted meanwhile.
+        if not ended or not scan.agrees_with(ended):
+            return False
+        if had_ended or not (scan.header.ended or ended.unpublished):
+            self._archiver.forget(scan.header)
+            self._reconciler.ended_in_archive.discard(scan.id)
+            self._farm.scan_found_in_archive(scan, ended)
+            self._scrubber.suspect(scan.name)
+        else:
+            self._farm.scan_cancelled(scan)  # The next round knows of every frame that was saved meanwhile.
         self._term.act()
+        return True
 
     async def _drop(self, scan_id: str, drops: Mapping[str, list[str]], listings: Mapping[str, Listing]) -> bool:
         async def drop(store: str) -> None:
@@ -253,7 +277,7 @@ class Auditor:
             if not scan.header.on_stores:
                 return audited
         at_risk = audited.at_risk if audited else False
-        if self._archiving.locked():
+        if self._archive_is_taken():
             return Outcome(_RETRY_S, at_risk)
         async with self._archiving:
             if scan.compacted and await self._archiver.take_a_round(scan):
@@ -288,13 +312,16 @@ class Auditor:
             return Outcome(again_in_s=0, at_risk=None)
         repairs.put_off(await self._unproven(scan.id, repairs.relied_on(records), listings, repairs))
         lost, unreachable = ([s for s in slots if s != MANIFEST_SLOT] for slots in (repairs.lost, repairs.unreachable))
-        archived = await self._archived(began) if lost and began.ended else set()
+        was_seen = scan.id in self._reconciler.ended_in_archive
+        archived = await self._archived(began) if lost or was_seen else set()
+        if archived and ARCHIVE_DESCRIPTION in archived and (was_seen or archived & absent):
+            if await self._adopt_from_archive(scan, archived, began.ended):
+                return Outcome(again_in_s=0)
+            self._complaints.add("The archive has more of a scan, but no manifest that fits the ledger", scan.name)
+            archived = None
         source, lender = await self._term.sources_of(scan) if lost else (scan, None)
         if self._farm.catalog.in_memory(scan.id) is not scan:
             return Outcome(again_in_s=0, at_risk=None)  # Deleted meanwhile.
-        if archived and ARCHIVE_DESCRIPTION in archived and archived & absent:
-            self._adopt_from_archive(scan)
-            return Outcome(again_in_s=0)
         if archived is None and scan.name not in self._farm.losses.lost and any(map(_is_a_frame, lost)):
             lost, unreachable = [], unreachable + lost  # The archive may have them.
 

@@ -41,6 +41,8 @@ class Reconciler:
         self._unknown: set[str] = set()
         self.left_in_archive: set[str] = set()
         """The ids of deleted scans that were seen there, whatever their headers say."""
+        self.ended_in_archive: set[str] = set()
+        """Likewise those that were running, by a ledger which must be from a backup."""
         self._excused = term.farm.fleet.excused_stores()
 
     async def run(self) -> None:
@@ -165,6 +167,9 @@ class Reconciler:
             for header in (await self._named(scan_ids, "the archive")).values():
                 if header.phase == "deleted":
                     self.left_in_archive.add(header.id)
+                    self._farm.audits.add(header.id)
+                elif not header.ended:
+                    self.ended_in_archive.add(header.id)
                     self._farm.audits.add(header.id)
 
     async def _keep_draining(self) -> None:

@@ -57,7 +57,10 @@ class Salvage:
         for store, listing in (await self.listings(header)).items():
             if values := await self._any_manifest(header, listing.sound, [store], [store]):
                 return values
-        return await self._any_manifest(header, await self.archived(header) or set(), [], self._tier())
+        return await self.archived_manifest(header, await self.archived(header) or set())
+
+    async def archived_manifest(self, header: Header, archived: set[str]) -> dict[str, bytes] | None:
+        return await self._any_manifest(header, archived, [], self._tier())
 
     async def _any_manifest(
         self, header: Header, blobs: set[str], holders: list[str], readers: list[str]

@@ -215,6 +215,15 @@ class Farm:
             self.catalog.mark_archived(scan)
             self.notes.add("scan_archived", f"Scan {scan.name!r} is archived.", scan=scan.name)
 
+    def scan_found_in_archive(self, scan: Scan, ended: Scan) -> None:
+        """The ledger is from a backup. `ended` is the scan as archived. If `scan` is running, that is complete."""
+        self.restoring.stop(scan.id)
+        scan.catch_up_with(ended)
+        if not scan.header.ended:
+            self.catalog.change_phase(scan, "complete")
+            self._release(scan)
+        self.scan_archived(scan)
+
     def draining_requested(self, node: str, draining: bool) -> None:
         """A worker finishes what it holds. A store's copies move to others. Neither gets anything new."""
         if draining and node not in self.fleet.draining:

@@ -148,6 +148,21 @@ class ScanRecords:
             self.unpublished.remove(row)
             self.publications.append(Publication(record.seq, row, record.digest))
 
+    def agrees_with(self, other: Self) -> bool:
+        """Whether two histories of one scan have the same bytes and centre, wherever both have any."""
+        centers = {scan.search.center for scan in (self, other) if scan.search}
+        shared = self.records.keys() & other.records.keys()
+        return len(centers) < 2 and all(self.records[place].digest == other.records[place].digest for place in shared)
+
+    def catch_up_with(self, other: Self) -> None:
+        """Takes in what it lacks of a history that it agrees with. Its own publications keep their places."""
+        self.search, self.checks = other.search or self.search, other.checks
+        self.use_found_center()
+        for place, record in sorted(other.records.items(), key=lambda item: item[1].seq):
+            if place not in self.records:
+                self.remember(place, replace(record, seq=len(self.publications) + 1) if record.seq else record)
+        self.header = replace(self.header, contents={})
+
     def was_declared_as(self, settings: ScanSettings) -> bool:
         """Two fields are only hints. A sender that began before slices were rounded now has another default."""
         if self.header.predates_rounding and settings.tolerance == DEFAULT_TOLERANCE:

@@ -1,15 +1,17 @@
 """Which store writes which blobs to the archive, and which checks them there."""
 
 import random
+import re
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 
 import msgspec
 
+from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, BLOB_PATTERN
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.config import StoreNode
-from slicefarm.model.records import FORMAT, Record, blob_name
+from slicefarm.model.records import FORMAT, MANIFEST_SLOT, Record, blob_name, blob_slot
 
 BATCH_BYTES = 100e6
 _MOST_IN_A_BATCH = 256
@@ -27,6 +29,12 @@ def described(scan: Scan) -> bytes:
     """Its `scan.json`. That follows from its manifest, so a damaged one is known by being different."""
     blobs = {slot: blob_name(slot, record.digest) for slot, record in sorted(scan.records.items())}
     return msgspec.json.encode({"format": FORMAT, "name": scan.name, "recipe": scan.recipe(), "blobs": blobs})
+
+
+def has_more_of(scan: Scan, archived: Collection[str]) -> bool:
+    """Whether these files of the archive show that the scan went on after the ledger's backup was taken."""
+    slots = {blob_slot(file) for file in archived if re.fullmatch(BLOB_PATTERN, file)}
+    return ARCHIVE_DESCRIPTION in archived and not slots <= {*scan.records, MANIFEST_SLOT}
 
 
 def batch_size(blob_bytes: int) -> int:

@@ -265,7 +265,8 @@ def test_a_bad_sector_in_a_pack_that_lacks_its_index_costs_one_blob_and_erases_n
     with monkeypatch.context() as patch:
         patch.setattr(os, "pread", read_up_to_it)
         fail_for(patch, os, "preadv", errno.EIO, lambda _, into, at: at <= bad < at + len(into[0]))
-        assert (disk := restarted(tmp_path)).listing("5c").sound == blobs.keys() - {hit.name}
+        disk = restarted(tmp_path)
+        assert disk.listing("5c").sound == blobs.keys() - {hit.name}
         disk.drop("5c", [next(iter(blobs))], disk.listing("5c").ticket)
     assert pack.read_bytes()[hit.start :] == content[hit.start :]
     listing = restarted(tmp_path).listing("5c")

@@ -13,3 +13,7 @@ member does not count in the roll call. Exiting was dropped: certificates often 
 **Limits.** Only the node's own certificate is looked at, and not an intermediate or the root. It costs nothing.
 
 **Tests.** `tests/net/test_expiry.py` and `tests/coordinator/test_roll_call.py`.
+
+**A hole in the fix** was found by a model testing the ledger's fixes from outside (`expired_ledgers_pass_as_well`). When the certificates
+of all ledger members expired together, `health` said that all was well. Expiry was reported as "does not commit", and when nobody commits, all that serve
+are counted. It now has a field of its own, and such a member never counts. The test is in `tests/ledger/test_etcd_misfits.py`.

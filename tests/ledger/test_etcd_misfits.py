@@ -80,6 +80,10 @@ def test_only_members_that_commit_and_all_reach_each_other_count():
     assert fit("a", stuck="a") == "a"
 
 
+def test_members_whose_certificates_have_all_expired_do_not_count():
+    assert fit_members({"a": Status(serving=True, commits=True, expired=True)}, False) == []
+
+
 async def test_a_member_that_cannot_start_etcd_leaves_the_founding_to_another(etcd):
     async with etcd.caller() as ledger:
         records = await write_records(ledger, "k", 3)

@@ -35,6 +35,27 @@ async def test_with_one_member_long_dead_the_others_restart_on_any_disk_and_it_r
     await assert_every_member_has(rig, records)
 
 
+async def test_a_trial_s_disk_waits_for_a_witness_and_the_copy_that_it_replaces_is_kept(impatient):
+    rig = impatient
+    async with rig.caller("real") as ledger:
+        await write_records(ledger, "real", 3)
+    rig.kill(*ALL)
+    rig.shelve("real", *ALL)
+    rig.unshelve("real", *ALL)
+    rig.start(*ALL)
+    await rig.serving()
+    rig.kill(2)
+    await rig.voters_become(0, 1)
+    rig.kill(0, 1)
+    rig.unshelve("real", 1)
+    rig.start(0, 1)
+    await rig.says(1, "The disks hold different histories")
+    await assert_not_served(rig)
+    (rig.data_dir(0) / ACCEPT_LOSS_FILE).write_text("ledger-2")
+    await rig.serving(0, 1)
+    assert [[path.name for path in place.iterdir()] for place in rig.set_aside(1)] == [["salvaged"]]
+
+
 async def test_a_member_that_wakes_without_its_vote_serves_nothing_stale_and_then_counts_again(impatient):
     rig = impatient
     rig.signal(signal.SIGSTOP, 2)

@@ -74,7 +74,38 @@ def test_a_later_generation_counts_only_if_the_voters_before_it_followed_it():
     assert plan(BACKUP, BACKUP, RIGHT) == Outvoted(["c"])
     for change in ({"has_followed": True}, {"written_off": []}):
         assert plan(BACKUP, msgspec.structs.replace(BACKUP, **change), RIGHT).source == "c"
-    assert plan(BACKUP, BACKUP, copy("right", 9, copy("first", 7, voters="ac"))).source == "c"
+
+
+def test_a_member_that_the_later_generation_names_as_a_voter_must_have_followed_it_too():
+    assert plan(BACKUP, BACKUP, copy("trial", 9, copy("first", 7, voters="ac"))) == Outvoted(["c"])
+
+
+@pytest.mark.parametrize("third", [[], [BLANK], [copy("first", 3)]], ids=["silent", "blank", "without a vote"])
+def test_a_later_generation_that_the_only_other_voter_never_followed_needs_a_witness(third):
+    before = copy("first", 5, voters="ab")
+    later = copy("later", 9, before, voters="ab")
+    assert "different histories" in plan(later, before, *third).reason
+    assert plan(later, msgspec.structs.replace(before, has_followed=True), *third).source == "a"
+    for change in ({"watched": True}, {"written_off": []}):
+        assert plan(msgspec.structs.replace(later, **change), before, *third).source == "a"
+
+
+def test_an_old_disk_holds_nobody_up_if_another_bears_the_newest_out():
+    for witness in (LAGGING, vouching("right"), msgspec.structs.replace(BACKUP, has_followed=True)):
+        assert plan(RIGHT, BACKUP, witness).source == "a"
+    two = copy("right", 9, BACKUP, voters="ab")
+    assert plan(two, copy("right", 2, BACKUP, voters="ab")).source == "a"
+
+
+@pytest.mark.parametrize(("own", "theirs"), [("~", "~1"), ("~1", "~"), ("~", "~")])
+def test_a_count_alone_does_not_beat_most_members(own, theirs):
+    ahead, other = copy(own, 9), copy(theirs, 5)
+    assert plan(other, other, ahead) == Outvoted(["c"])
+    assert "different histories" in plan(other, copy(theirs, 4), ahead).reason
+    assert plan(other, copy(theirs, 9), ahead).source == "b"
+    assert plan(other, BLANK, ahead).source == "c"
+    assert rules.is_worth_keeping("a", other, ahead, serves=True)
+    assert not rules.is_worth_keeping("a", copy("~1", 5), copy("~1", 9), serves=False)
 
 
 def test_a_trial_that_was_never_used_is_passed_over():

@@ -7,6 +7,9 @@ from pathlib import Path
 
 import pytest
 
+from slicefarm.ledger.etcd.layout import Contents
+from slicefarm.ledger.files import read_file, write_file
+from slicefarm.ledger.lineage import Rank
 from tests.ledger.rig import everything, running_rig, write_records
 from tests.ledger.test_rollback import assert_refused, restart
 
@@ -53,6 +56,25 @@ async def test_a_disk_of_another_released_cluster_is_outvoted_at_the_upgrade(tmp
         rig.start(*rig.members)
         await rig.serving()
         assert [len(rig.set_aside(member)) for member in rig.members] == [1, 0, 0]
+
+
+@pytest.mark.parametrize("lead", [99, -1], ids=["ahead", "behind"])
+async def test_a_salvaged_copy_that_names_no_cluster_neither_wins_nor_is_cleared(tmp_path, lead):
+    with stopped_rig(tmp_path, 3, "0.7.0") as rig:
+        rig.start(0)
+        await rig.until(0, lambda status: status.disk)
+        rig.kill(0)
+        own = read_file(rig.data_dir(0) / "salvaged", Contents)
+        rig.wipe(1)
+        write_file(rig.data_dir(1) / "salvaged", own)
+        stale = Contents(Rank(own.rank.generation, own.rank.writes + lead), {b"data/stale": b""}, {}, own.voters)
+        rig.wipe(2)
+        write_file(rig.data_dir(2) / "salvaged", stale)
+        rig.start(*rig.members)
+        await rig.serving()
+        async with rig.caller() as ledger:
+            assert await everything(ledger) == RECORDS
+        assert [read_file(place / "salvaged", Contents) for place in rig.set_aside(2)] == [stale]
 
 
 @pytest.mark.parametrize("members", [1, 3], ids=["sqlite", "etcd"])

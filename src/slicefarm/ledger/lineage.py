@@ -58,13 +58,20 @@ class Copy(Protocol):
 
 
 def contains(copy: Copy, other: Copy) -> bool:
-    """Whether every write in `other` is proven to be in `copy`. A vouching disk stands for its generation's start."""
+    """Whether every write in `other` is in `copy`: see `is_guess`. A vouching disk is its generation's start."""
     token = other.lineage.token
     if other.rank is None or (other.rank, token) == (VOUCHING, LEGACY):
         return True
     ancestor = copy.lineage.ancestor(token)
     held = copy.rank if _is_same(copy.lineage.token, token) else ancestor.rank if ancestor else None
     return held is not None and held >= other.rank and other.rank.generation in (0, held.generation)
+
+
+def is_guess(copy: Copy, other: Copy) -> bool:
+    """Whether `contains` has only counts to go by. A copy that an earlier release salvaged names no cluster."""
+    token = other.lineage.token
+    match = copy.lineage.ancestor(token) or copy.lineage
+    return other.rank not in (None, VOUCHING) and LEGACY in (token, match.token)
 
 
 def may_descend(copy: Copy, other: Copy) -> bool:

@@ -49,8 +49,7 @@ async def run_ledger(config: ClusterConfig, name: str) -> None:
         return message_response(await apply(request[ROLE], await read_message(request, Request)))
 
     async def status(_: web.Request) -> web.Response:
-        found = await back_end.status()
-        return message_response(msgspec.structs.replace(found, commits=False) if expiry.has_passed() else found)
+        return message_response(msgspec.structs.replace(await back_end.status(), expired=expiry.has_passed()))
 
     routes = [web.get(RPC_PATH, rpc), web.post("/txn", txn), web.post("/status", status), *back_end.routes()]
     # The port is taken first, so that a second copy of this node stops before it touches the disk.

@@ -135,6 +135,8 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     serving: bool = False
     commits: bool = False
     """It has just applied a write of its own, so its disk and its way to a majority work."""
+    expired: bool = False
+    """Its certificate is, so it answers only on connections that are open already."""
     reaches: list[int] = []
     """The other seats that it has just heard on both ports."""
     members: dict[str, str] = {}

@@ -79,10 +79,13 @@ def _lacking(config: ClusterConfig, access: Access, workers: list[str], repaired
     if status.lost_scans and not (absent or status.repairs_pending):
         detail = "Each one's status says what it lacks, and what to do."
         raise Problem(500, "data_lost", f"Data is LOST in {_named(status.lost_scans, status.some_lost)}. {detail}")
+    # The leader may already list a standby that is being added, which starts last.
+    down = {name for role in status.health.roles for name in role.down}
+    codes = _NOTHING_TO_SPARE - ({"standby_down"} if down.isdisjoint(bodies) else set())
     lacks = [
         absent,
         ", ".join(name for name in bodies if not bodies[name]),
-        *(f"the end of this: {it.detail.rstrip('.')}" for it in status.health.alarms if it.code in _NOTHING_TO_SPARE),
+        *(f"the end of this: {it.detail.rstrip('.')}" for it in status.health.alarms if it.code in codes),
         status.unreachable_scans and f"unreachable data in {_named(status.unreachable_scans, status.some_unreachable)}",
         status.lost_scans and f"LOST data in {_named(status.lost_scans, status.some_lost)}",
         status.repairs_pending and not absent and f"the repair of {status.repairs_pending} scans",

@@ -136,6 +136,19 @@ class Disk:
 
         return await asyncio.to_thread(move)
 
+    async def link_aside(self) -> Path | None:
+        """Keeps the salvaged copy for good, while it still counts as this disk's. Returns where, the first time."""
+
+        def link() -> Path | None:
+            if any(map(self._salvaged.samefile, self._data_dir.glob("set-aside/*/salvaged"))):
+                return None
+            place = place_aside(self._data_dir)
+            (place / self._salvaged.name).hardlink_to(self._salvaged)
+            sync_directory(place)
+            return place
+
+        return await asyncio.to_thread(link)
+
     async def clear_etcd_dir(self) -> None:
         def clear() -> None:
             _unlink(self._votes)  # First, so that half-removed files are never taken for a copy.

@@ -197,6 +197,7 @@ class Launcher:
         if _are_alike(contents, expected):
             if not rules.may_clear(own, contents):
                 await self._set_aside(own)
+            await self._keep_if_in_doubt(own, contents, serves=False)
             self._report = None
             await self._disk.make_room(self._disk.copy_bytes())
             await self._disk.keep_salvaged(contents)
@@ -208,6 +209,16 @@ class Launcher:
             log.error(
                 "This disk had %s. The ledger goes on without that, so it is set aside in %s. Is it the right disk?",
                 rules.describe(report),
+                place,
+                extra={"event": "ledger_set_aside"},
+            )
+
+    async def _keep_if_in_doubt(self, own: DiskReport, successor: Copy, serves: bool) -> None:
+        if rules.is_worth_keeping(self._node.name, own, successor, serves) and (place := await self._disk.link_aside()):
+            log.warning(
+                "This disk had %s. The ledger goes on from a copy that seems to contain it. In case that comes from a "
+                "wrong disk, this one is kept in %s.",
+                rules.describe(own),
                 place,
                 extra={"event": "ledger_set_aside"},
             )
@@ -235,6 +246,8 @@ class Launcher:
             successor = await peers.founding(sponsor)
             if successor.lineage.token != status.cluster:
                 return
+        if own and successor:
+            await self._keep_if_in_doubt(own, successor, status.serving)
         if status.cluster != self._cluster:
             await self._disk.note_following()
         if self._report:

@@ -5,10 +5,11 @@ names all who could vote for it. A seat lasts for one run of one etcd process, s
 left the seat, that seat never votes again.
 """
 
-from collections.abc import Mapping, Set
+import itertools
+from collections.abc import Mapping, Sequence, Set
 from dataclasses import dataclass
 
-from slicefarm.ledger.lineage import VOUCHING, Copy, contains, may_descend
+from slicefarm.ledger.lineage import VOUCHING, Copy, contains, is_guess, may_descend
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, DiskReport, Invitation, Seat, Status, Version
 
 SLOW_SYNC_S = 0.03
@@ -54,8 +55,8 @@ def plan_founding(
         return _settle_fork(names, disks)
     source = min(whole, key=newest_first)
     accepted = [disk.written_off for disk in disks.values() if disk.written_off is not None]
-    if not accepted and _began_elsewhere(disks[source], names, disks):
-        return Outvoted([source])
+    if not accepted and (doubt := _doubt_descent(source, names, disks) or _doubt_counts(source, names, disks)):
+        return doubt
     voters = disks[source].voters if {*names} >= {*disks[source].voters} > set() else names
     needed = voters if _speak_for_all(voters, disks) and 2 * len(disks) > len(names) else names
     silent = [name for name in needed if name not in disks]
@@ -100,13 +101,43 @@ def handicaps(statuses: Mapping[str, Status]) -> dict[str, tuple[int, ...]]:
     }
 
 
-def _began_elsewhere(newest: DiskReport, names: list[str], disks: Mapping[str, DiskReport]) -> bool:
-    """Whether most members would have had to follow one of its generations, and never did, as with a trial's."""
-    ends = {name: disk.lineage.token for name, disk in disks.items() if disk.rank and not disk.has_followed}
-    return any(
-        2 * sum(ends.get(voter) == ancestor.token for voter in ancestor.voters) > len(names)
-        for ancestor in newest.lineage.ancestors
-    )
+def _doubt_descent(source: str, names: list[str], disks: Mapping[str, DiskReport]) -> Outvoted | Wait | None:
+    """A member that should have followed one of the newest copy's generations, and never did, speaks against it.
+
+    Either that member's disk is old, or the newest comes from a trial on copied disks. It takes a third to tell.
+    """
+    newest = disks[source]
+    ancestors = newest.lineage.ancestors
+    places = {token: place for place, token in enumerate([*(each.token for each in ancestors), newest.lineage.token])}
+    ends = {name: places[it.lineage.token] for name, it in disks.items() if it.rank and it.lineage.token in places}
+    due = [name for name in ends if _had_to_follow(name, disks[name], newest, newest.voters)]
+    if not (against := [name for name in due if not disks[name].has_followed]):
+        return None
+    if 2 * len(against) > len(names):
+        return Outvoted([source])
+    last = max(ends[name] for name in against)
+    backers = [name for name in ends if ends[name] > last or (ends[name] == last and name in {*due} - {*against})]
+    return None if newest.watched or backers != [source] else _wait_between_histories(names, disks)
+
+
+def _had_to_follow(name: str, disk: DiskReport, later: Copy, voters: Sequence[str] = ()) -> bool:
+    """Whether the disk ends in an ancestor of the later copy, and its member voted there or since."""
+    since = [*itertools.dropwhile(lambda each: each.token != disk.lineage.token, later.lineage.ancestors)]
+    return bool(since) and (name in voters or any(name in each.voters for each in since))
+
+
+def _doubt_counts(source: str, names: list[str], disks: Mapping[str, DiskReport]) -> Outvoted | Wait | None:
+    """A copy that is alone ahead of most members, by nothing but its count, may be of another cluster.
+
+    If they all end at one write, it is that or has only writes that nobody acknowledged. Otherwise one may be old.
+    """
+    newest = disks[source]
+    others = [disk for name, disk in disks.items() if name != source and not _is_unused(disk)]
+    guessed = [disk.rank for disk in others if is_guess(newest, disk)]
+    is_backed = any(disk.rank == newest.rank or (disk.rank and not is_guess(newest, disk)) for disk in others)
+    if is_backed or newest.lineage.ancestors or 2 * len(guessed) <= len(names):
+        return None
+    return Outvoted([source]) if len({*guessed}) == 1 else _wait_between_histories(names, disks)
 
 
 def _settle_fork(names: list[str], disks: Mapping[str, DiskReport]) -> Outvoted | Wait:
@@ -125,6 +156,10 @@ def _settle_fork(names: list[str], disks: Mapping[str, DiskReport]) -> Outvoted 
                 outvoted.add(name)
     if outvoted:
         return Outvoted(sorted(outvoted))
+    return _wait_between_histories(names, disks)
+
+
+def _wait_between_histories(names: list[str], disks: Mapping[str, DiskReport]) -> Wait:
     copies = "; ".join(f"{name} has {describe(disks[name])}" for name in names if name in disks)
     silent = [name for name in names if name not in disks]
     return Wait(
@@ -148,6 +183,14 @@ def _holds(copy: Copy, disk: DiskReport) -> bool:
 def may_clear(disk: DiskReport, successor: Copy) -> bool:
     """Only a copy that was read, and is proven to be in the one that replaces it."""
     return not (disk.damaged or disk.obstacle) and _holds(successor, disk)
+
+
+def is_worth_keeping(name: str, disk: DiskReport, successor: Copy, serves: bool) -> bool:
+    """Whether a copy that counts as contained could still be the right one: by a guess, or if a trial founds."""
+    if not disk.keys or not may_clear(disk, successor):
+        return False
+    is_passed_over = not disk.has_followed and _had_to_follow(name, disk, successor)
+    return is_guess(successor, disk) or (is_passed_over and not serves)
 
 
 def _copies(names: list[str], disks: Mapping[str, DiskReport]) -> list[DiskReport]:

@@ -1,0 +1,27 @@
+"""Which archive folders `up` shares with another cluster."""
+
+import pytest
+
+from slicefarm.ledger.archive_owner import claim_archive
+from slicefarm.local.archive import refuse_to_share
+from slicefarm.local.folder import Folder
+from slicefarm.local.layout import lay_out
+from slicefarm.local.plan import LocalPlan
+from slicefarm.local.ports import Ports
+from slicefarm.model.errors import Problem
+
+
+def test_a_first_archive_may_be_beside_another_cluster_s_unless_the_folder_is_a_copy(tmp_path):
+    archive, home, copy = folders = [tmp_path / name for name in ("archive", "home", "copy")]
+    for folder in folders:
+        folder.mkdir()
+    (identity := archive / "identity-other").touch()
+    claim_archive(identity, archive, {"elsewhere"})
+    Folder(home).config_file.touch()
+    with Ports() as ports:
+        previous = lay_out(home, LocalPlan(), None, ports)
+        same, copied = (lay_out(each, LocalPlan(archive_dir=archive), None, ports) for each in (home, copy))
+    refuse_to_share(same, previous)
+    for config, before in ((copied, previous), (same, same)):
+        with pytest.raises(Problem, match="belongs to elsewhere"):
+            refuse_to_share(config, before)

@@ -1,6 +1,6 @@
 # Deleted scans stayed in the archive while two others were being archived
 
-Script: `tester-upkeep/deletion_starves_behind_archiving`. Found by a model testing the stores' fixes from outside. No release had it.
+Script: `deletion_starves_behind_archiving`. Found by a model testing the stores' fixes from outside. No release had it.
 
 With two long archivings under way, 6 of 8 deleted scans were still in the archive after 65 s.
 

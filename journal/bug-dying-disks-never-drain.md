@@ -1,6 +1,6 @@
 # A store whose disk hung, or was read-only with a bad index, was never drained
 
-Scripts: `tester-upkeep/read_only_disk_with_bad_index_never_drains`, `tester-upkeep/hung_store_never_drains`. Found by a model testing the stores' fixes from outside.
+Scripts: `read_only_disk_with_bad_index_never_drains`, `hung_store_never_drains`. Found by a model testing the stores' fixes from outside.
 
 In both, all data reached other stores, but `scans_to_move` stayed null and `repairs_pending` above 0.
 

@@ -1,6 +1,6 @@
 # Rebuilding an index stopped at the pack's first bad sector
 
-Script: `tester-upkeep/rebuild_stops_at_bad_sector`. Found by a model testing the stores' fixes from outside.
+Script: `rebuild_stops_at_bad_sector`. Found by a model testing the stores' fixes from outside.
 
 A store had lost a scan's index and one sector of its pack, and the other holder its disk. 39 frames and all slices were called lost, though one frame was damaged.
 

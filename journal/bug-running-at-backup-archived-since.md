@@ -1,6 +1,6 @@
 # A scan that was running in the ledger's backup was called lost, though the archive had all of it
 
-Script: `tester-upkeep/running_at_backup_archived_since`. Found by a model testing the stores' fixes from outside.
+Script: `running_at_backup_archived_since`. Found by a model testing the stores' fixes from outside.
 
 The ledger was backed up while a scan was half sent. The scan completed and was archived, and the backup was restored. Its first 25 frames were then `LOST`, and the warning
 advised deleting the scan, which erased the last copies. Cancelling it had it taken from the archive, but its `scan.json` was rewritten to name 25 of its 51 blobs.

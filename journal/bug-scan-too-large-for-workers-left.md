@@ -1,6 +1,6 @@
 # A scan that fitted no remaining worker said that it was about to finish
 
-Found by a model that tested the cluster from outside: `tester-core/scan_too_large_for_workers_left`.
+Found by a model that tested the cluster from outside: `scan_too_large_for_workers_left`.
 
 **How it showed.** The only worker with the memory for one row was stopped. The scan waited with no warning, and with
 0.6 s left.

@@ -1,6 +1,6 @@
 # A takeover trusted a faulty worker again
 
-Found by a model that tested the cluster from outside: `tester-core/takeover_trusts_faulty_worker_again`.
+Found by a model that tested the cluster from outside: `takeover_trusts_faulty_worker_again`.
 
 **How it showed.** A worker with a bad bit was caught by a second result, and set aside. After the coordinator had
 restarted, it was given the next scan, and eight wrong slices were published.

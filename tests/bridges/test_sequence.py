@@ -151,8 +151,10 @@ def test_a_scan_that_lost_its_first_and_its_last_projection_is_set_aside(restart
 
 def test_a_lost_first_projection_does_not_hide_that_ids_restart_after_one_flat():
     beamline = Beamline(darks="None", restart_at=0, NumFlatFields=1)
-    beamline.scan(projections(0))
-    assert beamline.stop() == {0: projections(0)}
+    for lost in (projections(0), (), projections(0)):
+        beamline.scan(lost)
+    # Until a scan has shown that they do, the ids may have run on, and the last projection be the lost one.
+    assert beamline.stop() == {1: [], 2: projections(0)} and len(beamline.assembly.aside) == ANGLES
 
 
 def test_a_lost_last_flat_is_not_taken_for_a_lost_first_projection():
@@ -675,3 +677,39 @@ def test_a_scan_with_a_late_frame_is_whole_although_done_overtakes_it_and_ids_ha
     beamline.time_s += 0.2
     beamline.frames("projections", range(30), steps_s=[0.01])
     assert beamline.stop() == {0: []} and not beamline.reports_loss
+
+
+def after_a_reset(first_id=1, **more):
+    """The ids begin anew with the flats, and run on from there."""
+    beamline = Beamline("Start", "None", StartScan="Done", first_id=500, **more)
+    beamline.frames("projections", range(2))
+    beamline.tomoscan_says(running=True)
+    beamline.next_id = first_id
+    return beamline
+
+
+@pytest.mark.parametrize("first_id", [0, 1])
+def test_one_reset_of_the_ids_does_not_shift_a_scan_that_is_short_by_as_many_as_its_flats(first_id):
+    """Ids that restart each time, and three lost first projections, give this very stream."""
+    beamline = after_a_reset(first_id)
+    beamline.begin(ANGLES - 3, [0.01])
+    beamline.pause()
+    assert beamline.stop() == {} and beamline.reports_loss
+
+
+def test_a_scan_with_a_late_frame_is_whole_after_a_reset_of_the_ids():
+    beamline = after_a_reset(NumAngles=40)
+    beamline.begin(40, [0.01] * 20 + [0.3] + [0.01] * 19)
+    beamline.pause()
+    assert beamline.stop() == {0: []} and not beamline.reports_loss
+
+
+def test_once_a_scan_has_shown_that_ids_run_on_a_reset_before_the_next_leaves_no_doubt():
+    beamline = after_a_reset()
+    beamline.scan()
+    beamline.pause()
+    beamline.tomoscan_says(running=True)
+    beamline.next_id = 1
+    beamline.scan(abort_at=ANGLES - 3)
+    beamline.pause()
+    assert beamline.stop() == {0: [], 1: projections(7, 8, 9)}

@@ -28,6 +28,12 @@ def is_first(tick: Tick, first_id: int | None, ids_before: int) -> bool:
     return not tick.gap and not tick.reconnected
 
 
+def may_run_on(first: Tick, last: Tick) -> bool:
+    """The id of `first` is the next after the frame before it, and none has jumped back since."""
+    has_risen = last.frame.number - first.frame.number == last.position - first.position
+    return first.relabelled and not (first.restarted or first.gap) and has_risen
+
+
 def keeps_pace(tick: Tick) -> bool:
     if tick.restarted or tick.relabelled or tick.pace_s is None:
         return False

@@ -70,6 +70,8 @@ class Sequencer:
         """Of this run."""
         self._first_id: int | None = None
         """What the id restarts at, once a whole acquisition has shown it."""
+        self._ids_restart: bool | None = None
+        """Whether they did within a scan. At its start, someone may only have reset the counter."""
         self._live_view: tuple[int, int] | None = None
 
     def take(
@@ -163,7 +165,8 @@ class Sequencer:
 
     def _by_id(self, first: Tick, running_on: int | None) -> int | None:
         """The position at which the acquisition of `first` should have begun."""
-        if self._first_id is not None and 0 <= (lost := first.frame.number - self._first_id) < first.plan.angles:
+        first_id = self._first_id if first.restarted or self._ids_restart else None
+        if first_id is not None and 0 <= (lost := first.frame.number - first_id) < first.plan.angles:
             return first.position - lost
         return None if first.restarted else running_on
 
@@ -194,12 +197,17 @@ class Sequencer:
 
     def _begin_by_beginning(self, stretch: _Stretch) -> bool:
         held, first = stretch.held, stretch.first
+        ids_ran_on = self._ids_restart is False or any(not (t[0].restarted or t[0].gap) for t in self._lead.values())
+        if self._lead and self._ids_restart is None and not ids_ran_on and origins.may_run_on(first, held[-1]):
+            # Lost frames may hide a restart, until an id comes that is too high for that.
+            ids_ran_on = held[-1].frame.number > first.plan.angles
+            if not ids_ran_on and first.frame.number <= next(reversed(first.plan.before.values()), 0) + 1:
+                return False
         start = 0 if first.relabelled or first.plan.running is None else origins.end_of_live_view(held)
         if start is None:
             return False
         head, ticks = held[start], held[start:]
         if first.relabelled:
-            ids_ran_on = any(not (lead[0].restarted or lead[0].gap) for lead in self._lead.values())
             ids_before = 0 if ids_ran_on else next(reversed(head.plan.before.values()), head.plan.angles)
             dummies = origins.dummy_frames(ticks, self._first_id)
         else:
@@ -288,12 +296,14 @@ class Sequencer:
         is_first = ticks[0].relabelled and not ticks[0].gap and not ticks[0].restarted
         self._lead_end = ticks[0].position + count if is_whole or is_first else None
         if is_whole:
-            self._learn(ticks[0])
+            self._learn(ticks[0], is_within_scan=len(self._lead) > 1)
 
-    def _learn(self, origin: Tick) -> None:
+    def _learn(self, origin: Tick, is_within_scan: bool) -> None:
         """This frame has proved to be the first of its acquisition."""
         number = 0 if self._first_id == 0 and origin.frame.number == 1 else origin.frame.number
         self._first_id = number if origin.restarted and 0 <= number <= 1 else None
+        if is_within_scan:
+            self._ids_restart = origin.restarted
 
     def _closing(self, tick: Tick) -> Acquisition | None:
         """For the first of the flats or darks that end the open scan."""
@@ -336,7 +346,7 @@ class Sequencer:
             why = acquisition.doubt()
         doubtful, surplus = acquisition.waiting, acquisition.surplus
         if not doubtful and acquisition.is_full and acquisition.first.position == acquisition.origin:
-            self._learn(acquisition.first)
+            self._learn(acquisition.first, is_within_scan=kind != "projections" or bool(scan.plan.before))
         if kind == "projections":
             scan.is_whole = not doubtful and (acquisition.is_full or (has_tomoscan and went_on))
         scan.next_position = acquisition.end

@@ -196,3 +196,18 @@ def test_a_series_that_is_held_over_a_restart_keeps_its_group_and_its_angles():
     (scan,) = assembly.scans
     assert (scan.group, scan.chosen, scan.geometry.angles_deg) == ("g01", {"recipe": {"center": 3}}, (0, 90))
     assert len(scan.unsaved()) == 3
+
+
+@pytest.mark.parametrize("given", ["darks", "flats"])
+@pytest.mark.parametrize("order", ["dfp", "fdp", "dfpf", "dpf"])
+def test_one_given_count_does_not_tell_unmarked_darks_from_as_many_flats(order, given):
+    detector = Detector(order, counts={given: 2})
+    for letter in order:
+        detector.series(letter * (3 if letter == "p" else 2), None, goniometer=MOVING if letter == "p" else {})
+    (scan,) = detector.scans()
+    assert len(scan.split()) == 2 * len(order) + 1 and "-" not in scan
+
+
+def test_unmarked_flats_of_the_given_count_stay_if_darks_of_another_are_taken_again():
+    detector = Detector("fdp", counts={"flats": 2}).take("ff d d", marked=None, goniometer={}).take("ppp", marked=None)
+    assert detector.scans() == ["d3.0 f1.0 f1.1 p4.0 p4.1 p4.2"]

@@ -191,11 +191,10 @@ class Sorter:
             series.parts = None
 
     def _kind_by_count(self, images: int) -> FrameKind | None:
-        """Of an unmarked series, if --darks and --flats tell them apart."""
+        """Of an unmarked series, if --darks and --flats tell them apart. A count that is not given may be any."""
         kinds = [kind for kind in FRAME_KINDS[:2] if kind in self._given.order]
-        fitting = [kind for kind in kinds if self._given.counts.get(kind) == images]
-        fitting = fitting or [kind for kind in kinds if kind not in self._given.counts and len(kinds) > 1]
-        return fitting[0] if len(fitting) == 1 else None
+        fitting = [kind for kind in kinds if self._given.counts.get(kind, images) == images]
+        return fitting[0] if len(fitting) == 1 and (len(kinds) > 1 or fitting[0] in self._given.counts) else None
 
     def _looks_like_references(self, start: Start) -> bool:
         """The goniometer's settings often stay as they were while flats are taken, so a length that was given wins."""
@@ -296,6 +295,10 @@ class Sorter:
             return
         lead, before = dict[FrameKind, References](), self._given.before
         known = {waiting.kind for waiting in self.memory.waiting}
+        unmarked, lacking = [each for each in self.memory.waiting if not each.kind], set(before) - known
+        if len(before) > len(lacking) == len(unmarked) == 1:  # The other kind has a series, so the count tells now.
+            (kind_left,) = lacking
+            unmarked[0].kind = kind_left if self._given.counts.get(kind_left) == len(unmarked[0].ids) else None
         for waiting in self.memory.waiting:
             distance = start.series_id - waiting.series_id
             by_order = before[-distance] if 0 < distance <= len(before) else None

@@ -713,3 +713,21 @@ def test_once_a_scan_has_shown_that_ids_run_on_a_reset_before_the_next_leaves_no
     beamline.scan(abort_at=ANGLES - 3)
     beamline.pause()
     assert beamline.stop() == {0: [], 1: projections(7, 8, 9)}
+
+
+def test_live_view_that_is_slower_than_a_step_scan_does_not_pass_for_a_stop_of_the_camera():
+    beamline = with_tomoscan(NumAngles=40, InterlacedScan="No")
+    beamline.begin(39, [0.6])
+    beamline.frames("projections", [0], steps_s=[0.6])
+    beamline.tomoscan_says(running=False)
+    beamline.frames("projections", range(6), steps_s=[1])
+    assert ("projections", 39) in beamline.stop()[0] and beamline.reports_loss
+
+
+@pytest.mark.parametrize("first_step_s", [0.8, 1.3])
+def test_a_step_scan_is_whole_if_the_step_to_slower_live_view_is_not_of_its_pace(first_step_s):
+    beamline = with_tomoscan(NumAngles=40, InterlacedScan="No")
+    beamline.begin(40, [0.6])
+    beamline.tomoscan_says(running=False)
+    beamline.frames("projections", range(6), steps_s=[first_step_s, *[1] * 5])
+    assert beamline.stop() == {0: []} and not beamline.reports_loss

@@ -136,7 +136,10 @@ class Acquisition:
         pace_s = [tick.step_s for tick in takewhile(lambda tick: not tick.may_start, surplus[1:])]
         is_longer = bool(pace_s) and surplus[0].step_s > 2 * max(pace_s) - min(pace_s) + SLACK_S
         restarts = is_longer or (surplus[0].restarted and not last.restarted)
-        return (restarts and (is_steady or not is_elsewhen)) or (is_steady and self._is_late(surplus[0]))
+        # A late step shows nothing if it is live view's own pace, and the last frame may be the first of that.
+        is_its_pace = bool(pace_s) and surplus[0].step_s >= 2 * min(pace_s) - max(pace_s) - SLACK_S
+        pauses = self._is_late(surplus[0]) and (self._is_chained or not is_its_pace)
+        return (restarts and (is_steady or not is_elsewhen)) or (is_steady and pauses)
 
     def _unbroken_count(self) -> int:
         """Without tomoscan. A scan that may only have paused gets all but its last frame, so that it stalls."""

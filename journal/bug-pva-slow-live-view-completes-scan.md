@@ -1,0 +1,11 @@
+# Slow live view completed a step scan
+
+Found by a model testing the bridges' fixes from outside, with `tester-bridges/pva_slow_live_view_completes_scan`. 0.7.0 has it too.
+
+A step scan ended one projection early. Live view began about one step later, and then ran more slowly than the scan. Its first frame became the last projection, with exit status 0.
+
+The step to live view's second frame was late by the scan's rhythm, and so passed for a stop of the camera. Now it does not, if it is just the pace that live view goes on
+to keep, unless the last frame is linked to proved ones. `test_live_view_that_is_slower_than_a_step_scan_does_not_pass_for_a_stop_of_the_camera`, in `tests/bridges/test_sequence.py`, shows it.
+
+The cost is that a sound step scan stalls if live view's first frame comes one period of its own after the last projection, within 0.03 s. That is the same stream.
+Live view whose period is over `--pause-s` and two steps still passes for a stopped camera.

@@ -1,17 +1,19 @@
 """Samples that repeat themselves also mirror about columns that are not the axis."""
 
+import numpy as np
 import pytest
 
-from experiments.centers.periodic import SAMPLES, outcomes, random_scan
+from experiments.centers.periodic import SAMPLES, Rods, outcomes, random_scan
+from slicefarm.engine import find_center
+from slicefarm.engine.center import matching
+from slicefarm.engine.center.mirror import Match, Mirroring
 
 
 def outcomes_of(sample, view, seed):
     return outcomes(random_scan(SAMPLES[sample], view, seed))
 
 
-@pytest.mark.parametrize(
-    ("sample", "seed"), [("layers", 4), ("layers", 5), ("fibres", 2), ("fibres", 4), ("plates", 1)]
-)
+@pytest.mark.parametrize(("sample", "seed"), [("layers", 4), ("fibres", 2), ("fibres", 4), ("plates", 1)])
 def test_a_half_acquisition_gets_its_centre_without_a_doubt_and_the_report_names_no_other(sample, seed):
     search, *report = outcomes_of(sample, "half acquisition", seed)
     assert (search, "MISLED" in report) == ("right", False)
@@ -25,15 +27,43 @@ def test_a_half_acquisition_gets_its_centre_without_a_doubt_and_the_report_names
         ("plates", "wide half turn", 2),
         ("plates", "wide half turn", 14),
         ("plates", "half acquisition", 107),
-        ("plates", "half acquisition", 514),
         ("layers", "half acquisition", 522),
         ("plates", "half acquisition", 905),
         ("layers", "half acquisition", 0),
+        ("layers", "half acquisition", 5),
         ("layers", "half acquisition", 118),
     ],
 )
 def test_where_several_centres_fit_the_search_doubts_and_the_report_advises_none_that_is_wrong(sample, view, seed):
-    assert not {"WRONG", "MISLED"} & set(outcomes_of(sample, view, seed))
+    assert not {"WRONG", "MISLED", "refused"} & set(outcomes_of(sample, view, seed))
+
+
+def test_two_plates_with_nothing_in_the_overlap_are_refused():
+    assert outcomes_of("plates", "half acquisition", 514) == ["refused"]
+
+
+@pytest.mark.parametrize(
+    ("center", "radius", "inner", "counts"), [(142, 377, 315, 2000), (100, 420, 380, 18_000), (84, 296, 266, 18_000)]
+)
+def test_the_wall_of_a_wide_tube_is_not_taken_for_the_axis(center, radius, inner, counts):
+    tube = [(2 + 1j, radius, radius, 0.005), (2 + 1j, inner, inner, -0.005)]
+    assert not {"WRONG", "MISLED"} & set(outcomes(Rods(tube, np.arange(720) * 0.5, 640, center, counts)))
+
+
+def test_the_centre_of_mass_settles_the_rivals_of_two_wires_in_view():
+    wires = [(-137.3 - 14.7j, 8.35, 8.35, 0.06), (132.6 - 22j, 8.35, 8.35, 0.06)]
+    assert outcomes(Rods(wires, np.linspace(0, 180, 181), 400, 202.88)) == ["right", "put right"]
+
+
+def test_a_few_views_name_a_peak_that_beats_their_choice_but_do_not_take_it(monkeypatch):
+    scan = random_scan(SAMPLES["rock"], "wide half turn", 1)
+    monkeypatch.setattr(matching, "contenders", lambda *_: [scan.center + 40])
+    monkeypatch.setattr(
+        Mirroring, "match", lambda self, near=None: Match(near or scan.center, 99, 0.05, 0.99, self.blur)
+    )
+    search = find_center(scan.settings, scan.read_band)
+    assert search.center == pytest.approx(scan.center, abs=0.01)
+    assert f"{scan.center + 40:.1f}" in search.doubt
 
 
 @pytest.mark.parametrize(("sample", "view"), [("fibres", "half turn in view"), ("rock", "wide half turn")])

@@ -1,9 +1,11 @@
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from scipy.ndimage import gaussian_filter
 
 from benchmarks.scenes import Scene, turn
 from experiments import tubes
+from experiments.centers.periodic import Rods
 from slicefarm.engine import RunningSum, Threads, _native
 from slicefarm.engine.rings import Stripes
 from tests.engine.scans import frames_of, grid, slices_of, true_slice
@@ -111,3 +113,25 @@ def test_a_tube_or_a_wire_beside_the_axis_is_not_taken_for_stripes(kind, seed, r
 
 def test_real_stripes_are_still_taken_out_of_such_a_tube():
     assert tubes.trial("tube", 2)[0][1] < 0.4
+
+
+@pytest.mark.parametrize(
+    ("at", "radius", "wall", "center"), [(0.04 + 0.35j, 198.9, 7.4, 255.6), (-0.34j, 114.4, 8, 253.8)]
+)
+def test_a_tube_that_barely_moves_keeps_both_walls(at, radius, wall, center):
+    tube = [(at, radius, radius, 0.01), (at, radius - wall, radius - wall, -0.01)]
+    scan = Rods(tube, np.arange(720) / 4, 512, center, exact_flats=True)
+    plain, evened = (slices_of(replace(scan.settings, center=center, ring_strength=k), scan.frames) for k in (None, 2))
+    assert np.abs(gaussian_filter(evened - plain, (0, 1, 1))).max() < 0.1 * 0.01
+
+
+@pytest.mark.parametrize("strength", [1, 3])
+def test_stripes_that_creep_by_a_column_are_still_removed(strength):
+    rng, scene = np.random.default_rng(0), scene_with(grains=4)
+    frames, at = frames_of(scene), np.arange(400) - np.linspace(0, 1, 600)[:, None, None]
+    stripes = zip(rng.uniform(20, 380, 10), rng.normal(0, 0.03, 10), rng.uniform(0.6, 1.5, 10), strict=True)
+    gains = 1 + sum(height * np.exp(-(((at - place) / width) ** 2) / 2) for place, height, width in stripes)
+    striped = frames | {"projections": (frames["projections"] * gains).astype(np.uint16)}
+    settings, clean = replace(scene.settings, center=scene.center), slice_of(scene, frames, False)
+    before, after = ((slices_of(replace(settings, ring_strength=k), striped) - clean).std() for k in (None, strength))
+    assert after < before / 2

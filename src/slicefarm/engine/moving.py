@@ -1,10 +1,13 @@
 """Tells the sample's own ridges and edges from stripes, by their moving.
 
 The shadow of a tube or a wire near the axis lingers on a few columns for much of a half turn, and stands out like a
-stripe. But at some other angle the same shape is found a little to one side. A stripe may fade, but it never moves.
+stripe. But at some other angle the same shape is found a little to one side. A stripe may fade, or creep by a
+column as the optics warm up, but it goes no further.
 
 All of it is done column by column in a fixed order, so its bits are the same on every CPU.
 """
+
+import functools
 
 import numpy as np
 
@@ -12,6 +15,8 @@ from slicefarm.engine.medians import scatter
 
 SHIFTS = 0.25, 0.5, 1, 1.5, 2, 3, 4
 """In columns, to either side."""
+FAR, OFF_AXIS, MIRRORED = 2, 8, 0.3
+"""What moves less far is so near the axis that its mirror image is within this, and differs by under this share."""
 LAGS = 1 / 14, 1 / 7, 2 / 7, 1 / 2
 """As shares of the parts, both ways."""
 REACH, _SPARE = 4, 5
@@ -22,9 +27,9 @@ LEFT_BEHIND, ENOUGH_PARTS = 0.65, 0.15
 """It must also leave under this share of what the stripe would. What so many of the parts show holds for all."""
 
 
-def is_moving(means: np.ndarray, stripes: np.ndarray) -> np.ndarray:
-    """Which of these would-be stripes belong to the sample. `means` are one row's, (part, column), and `stripes` are
-    those of each part, or of all.
+def moves(means: np.ndarray, stripes: np.ndarray) -> np.ndarray:
+    """Which of these would-be stripes move at all, and which move `FAR`. `means` are one row's, (part, column), and
+    `stripes` are those of each part, or of all.
 
     There, a part is so like a shifted other part that no such stripe can have stayed behind.
     """
@@ -37,15 +42,27 @@ def is_moving(means: np.ndarray, stripes: np.ndarray) -> np.ndarray:
     pairs = [pair for lag in lags for pair in ((np.s_[lag:], np.s_[:-lag]), (np.s_[:-lag], np.s_[lag:]))]
     changes = [_power(own[now] - own[then]) for now, then in pairs]
     limits = [change * (change > least[now]) / BETTER for change, (now, _) in zip(changes, pairs, strict=True)]
-    shown, whole = np.zeros((len(pairs), *means.shape), bool), _power(suspect)
+    # For each pair, the least misfit of the slight shifts, and of the far ones.
+    misfits, whole = np.full((2, len(pairs), *means.shape), np.inf, np.float32), _power(suspect)
     for shift in (side * shift for shift in SHIFTS for side in (-1, 1)):
         left_behind = np.minimum(whole, _power(suspect - _shifted(suspects, shift)))
         most, other = np.broadcast_to(left_behind * LEFT_BEHIND, means.shape), _shifted(shapes, shift)
-        for (now, then), limit, own_shown in zip(pairs, limits, shown, strict=True):
-            own_shown[now] |= _power(own[now] - other[then]) < np.minimum(limit, most[now])
-    always = shown.any(axis=0).sum(axis=0) > ENOUGH_PARTS * parts
-    twice = shown.sum(axis=0) > 1  # One match of a single part may be chance.
-    return np.asarray(always | twice if stripes.ndim > 1 else always)
+        for (now, then), limit, best in zip(pairs, limits, misfits[int(abs(shift) >= FAR)], strict=True):
+            misfit = _power(own[now] - other[then])
+            np.minimum(best[now], misfit, out=best[now], where=misfit < np.minimum(limit, most[now]))
+    shown = np.stack([misfits.min(axis=0) < np.inf, misfits[1] < misfits[0]])
+    always = shown.any(axis=1).sum(axis=1) > ENOUGH_PARTS * parts
+    twice = shown.sum(axis=1) > 1  # One match of a single part may be chance.
+    return np.asarray(always[:, None] | twice if stripes.ndim > 1 else always)
+
+
+def is_mirrored(means: np.ndarray, center: float) -> np.ndarray:
+    """Where a line's shape is also seen on the other side of the axis, or nearly, as a tube's wall or a wire is."""
+    own = _shifted(_curvature(means), 0)
+    opposite = round(2 * center) + 2 * REACH - np.arange(own.shape[1])
+    padded = np.pad(own, [(0, 0), (1, 1)])
+    others = (padded[:, np.clip(opposite + step, -1, own.shape[1]) + 1] for step in range(-OFF_AXIS, OFF_AXIS + 1))
+    return np.asarray(functools.reduce(np.minimum, (_power(own - other) for other in others)) < MIRRORED * _power(own))
 
 
 def _curvature(lines: np.ndarray) -> np.ndarray:

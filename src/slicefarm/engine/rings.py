@@ -16,7 +16,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 from slicefarm.engine.beam_change import BeamChange
 from slicefarm.engine.flat_field import FlatField
 from slicefarm.engine.medians import median_of_three, middle, running_median, scatter
-from slicefarm.engine.moving import is_moving
+from slicefarm.engine.moving import is_mirrored, moves
 from slicefarm.engine.threads import Threads
 from slicefarm.model.scan import ScanSettings
 
@@ -70,8 +70,11 @@ class Stripes:
         reach = min(max(self._totals.shape[-1] // 100, LEAST_REACH), MOST_REACH)
         found = _lasting(np.moveaxis(_standing_out(_means(totals, counts), reach), 0, -1))
         means = _means(*self._sums).swapaxes(0, 1)
-        moves = np.stack(threads.map(lambda row: is_moving(means[row], found[0][row]), range(len(means))))
-        steady = np.stack([np.where(moves | _is_real(found[0], some), 0, found[0] * found[1]) for some in centers])
+        moving = np.stack(threads.map(lambda row: moves(means[row], found[0][row]), range(len(means))), axis=1)
+        usual = middle(means.swapaxes(1, 2)).swapaxes(1, 2)
+        mirrored = (np.concatenate(list(map(is_mirrored, usual, some))) for some in centers)
+        real = (_is_real(found[0], some) | _turns(own, *moving) for some, own in zip(centers, mirrored, strict=True))
+        steady = np.stack([np.where(some, 0, found[0] * found[1]) for some in real])
         if self._splits == 1 or self._strength == 1:
             return exp(-steady).reshape(1, -1, steady.shape[-1])
         reach = round(reach * self._strength)
@@ -115,10 +118,14 @@ def _unsteady(means: np.ndarray, reach: int, center: float) -> np.ndarray:
     windows = sliding_window_view(jumps, 2 * LASTING + 1, axis=0)
     jumps, trust = (some[(np.arange(len(means)) - LASTING).clip(0, len(windows) - 1)] for some in _lasting(windows))
     plain = (np.abs(jumps) > PLAIN_SIGMAS * scatter(jumps)) & (trust > TRUSTED)
-    if (stripes := _rebuilt(plain * jumps, reach)).any():
-        still = _rebuilt(plain * ~is_moving(mended, stripes) * jumps, reach)
+    stripes = _rebuilt(plain * jumps, reach)
+    real = _is_real(stripes, center)
+    if stripes.any():
+        passing = 2 * plain.sum(axis=0) < len(plain)  # A stripe that creeps does not come and go as well.
+        turns = _turns(passing | is_mirrored(mended, center), *moves(mended, stripes))
+        still = _rebuilt(plain * ~turns * jumps, reach)
         stripes = median_of_three(stripes, still, np.zeros_like(still))  # Jumps that lost a partner make no new ones.
-    return np.asarray(means - mended + np.where(_is_real(stripes, center), 0, stripes))
+    return np.asarray(means - mended + np.where(real, 0, stripes))
 
 
 def _rebuilt(jumps: np.ndarray, reach: int) -> np.ndarray:
@@ -154,6 +161,11 @@ def _lasting(by_part: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     median = middle(by_part)
     doubt = middle(np.abs(by_part - median))
     return median[..., 0], (median * median / (median * median + doubt * doubt + 1e-30))[..., 0]
+
+
+def _turns(mirrored: np.ndarray, moving: np.ndarray, far: np.ndarray) -> np.ndarray:
+    """What moves only slightly may be a stripe that creeps, unless it is also seen on the other side of the axis."""
+    return np.asarray(far | (moving & mirrored))
 
 
 def _is_real(stripes: np.ndarray, centers: np.ndarray | float) -> np.ndarray:

@@ -82,9 +82,9 @@ class Facing(NamedTuple):
                 return None
         return best._replace(evidence=best.evidence / 2, error=best.error * math.sqrt(2))
 
-    def are_alike(self, center: float) -> bool:
+    def are_alike(self, center: float, closely: bool = False) -> bool:
         """A wide overlap gives much evidence for a centre about which only a little of the picture mirrors."""
-        return self._fits(center, math.inf, LEAST_LIKENESS)
+        return self._fits(center, math.inf, BORNE_OUT if closely else LEAST_LIKENESS)
 
     def has_still_part(self, turning: Match) -> bool:
         """Whether the views' sum mirrors much worse than their difference. Noise and motion spoil both alike."""
@@ -111,13 +111,13 @@ class Facing(NamedTuple):
         return powers_about(views + sign * views[::-1], center - self.lit.start, blur)
 
     def _contested(self, choose: Callable[[list[Match]], Match | None], least_evidence: float) -> Match | None:
-        """The chosen match, unless other peaks beat it. If several are left, it names the others as its rivals."""
+        """The chosen match, or with many views the one that beats it. Others that nothing beats are its rivals."""
         scales = list(self._scales())
         if not (match := choose(_evident((scale.match() for scale in scales), least_evidence))):
             return None
         many = next(iter(self.views.values())).shape[1] >= MANY_VIEWS
         centers = contenders(scales, match, MANY_VIEWS_MARGIN if many else FEW_VIEWS_MARGIN)
-        if match.center not in centers:
+        if many and match.center not in centers:  # A few views may well fit a wrong centre better.
             around = _evident((scale.match(center) for center in centers for scale in scales), least_evidence)
             match = choose([one for one in around if any(is_near(one, center) for center in centers)]) or match
         inner = (center for center in centers if min(center - self.lit[0], self.lit[-1] - center) > RIM * len(self.lit))

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from slicefarm.engine.angles import cos_sin
 from slicefarm.engine.center.looks import bad_frames, looks_of, probes
 from slicefarm.engine.center.mass import mass_match
-from slicefarm.engine.center.matching import ROW_EVIDENCE, Facing, least_blur
+from slicefarm.engine.center.matching import BORNE_OUT, ROW_EVIDENCE, Facing, least_blur
 from slicefarm.engine.center.mirror import Match
 from slicefarm.engine.center.verdict import SURE_WITHIN, found, no_verdict, rival_of, uncontradicted, verdict
 from slicefarm.engine.center.views import Opposites, meeting_directions
@@ -58,18 +58,22 @@ def find_center(settings: ScanSettings, read_band: ReadBand) -> CenterSearch:
     search, lopsided, rival = _search(settings, read_band, FEW_DIRECTIONS)
     if settings.is_full_turn and (lopsided or rival is not None or is_stitched(settings, search.center)):
         search, lopsided, rival = _search(settings, read_band, MANY_DIRECTIONS)
+    elif rival is not None:  # With air on both sides of the sample, its centre of mass can tell.
+        by_mass, _, rival = _search(settings, read_band, FEW_DIRECTIONS, weigh=True)
+        if rival is None and (search.doubt or abs(by_mass.center - search.center) > SURE_WITHIN):
+            search = by_mass
     check_axis(settings, search.center)
     on_that_side = is_stitched(settings, search.center) and lopsided * (2 * search.center - settings.columns) > 0
     if lopsided and not on_that_side and (search.doubt or not search.by_row):
         refuse_if_full_turn(settings, "at every angle the sample runs off one side of the detector only")
-    if rival is not None and not search.doubt:
+    if rival is not None and (search.by_row or not search.doubt):
         reason = f"opposite views also match about column {rival:.1f}, as they may if the sample repeats itself"
         return found(search.center, reason, search.spread, search.by_row)
     return search
 
 
 def _search(
-    settings: ScanSettings, read_band: ReadBand, most_directions: int, restarts: int = 0
+    settings: ScanSettings, read_band: ReadBand, most_directions: int, restarts: int = 0, weigh: bool = False
 ) -> tuple[CenterSearch, int, float | None]:
     """Also gives the side that the sample runs off, as `_lopsidedness` does, and a centre that may be right instead."""
     directions, gap_deg = meeting_directions(settings.angles_deg, most_directions)
@@ -82,7 +86,8 @@ def _search(
     more = _spread_over(sorted(set(range(settings.blocks)) - set(first)), MORE_BLOCKS)
     seen, shifts = dict[int, _Row](), dict[int, float]()
     rows, turning, by_mass = (dict[int, Match]() for _ in range(3))
-    weighed = _spread_over(range(settings.angles), WEIGHED_FRAMES * (gap_deg > USUAL_GAP_STEPS * 180 / settings.angles))
+    weigh |= gap_deg > USUAL_GAP_STEPS * 180 / settings.angles
+    weighed = _spread_over(range(settings.angles), WEIGHED_FRAMES * weigh)
     cos, sin = map(float, cos_sin(np.array(float(settings.tilt_deg))))
     looks, widely = list[np.ndarray](), EXACT_RESTARTS <= restarts < MOST_RESTARTS
     screened = sorted(probes(settings.angles, widely).union(*(choice.frames for choice in choices)))
@@ -103,7 +108,7 @@ def _search(
             bad = bad_frames(settings.angles, screened, looks, widely) * (not settings.keep_bad_frames)
             if bad and restarts < MOST_RESTARTS and len(set(np.delete(settings.angles_deg, bad))) > 1:
                 fewer = replace(settings, skip_projections=bad)
-                return _search(fewer.chosen, reading_chosen(fewer, read_band), most_directions, restarts + 1)
+                return _search(fewer.chosen, reading_chosen(fewer, read_band), most_directions, restarts + 1, weigh)
 
     together = Facing.joined([own.facing for own in seen.values()])
     if len(turning) < min(ENOUGH_ROWS, len(seen)):  # A few may have matched by chance.
@@ -117,7 +122,8 @@ def _search(
     rows, by_mass = rows and (uncontradicted(rows, turning, slack) or turning), uncontradicted(by_mass, turning, slack)
     if 2 * len(by_mass) > len(rows):
         search = verdict(list(by_mass.values()), by_mass)
-        disputed = rows and rival is None and gap_deg <= WIDEST_GAP_DEG and not uncontradicted(by_mass, rows, slack)
+        named = any(abs(other - search.center) <= SURE_WITHIN + slack for row in rows.values() for other in row.rivals)
+        disputed = rows and not named and gap_deg <= WIDEST_GAP_DEG and not uncontradicted(by_mass, rows, slack)
         rival = verdict(list(rows.values()), rows).center if disputed else None
     elif gap_deg > WIDEST_GAP_DEG:
         return too_short, 0, None
@@ -130,8 +136,9 @@ def _search(
         )
     else:
         search = no_verdict(settings.columns, "no row shows a sample that looks the same from opposite sides")
-    alike = (own.facing.are_alike(search.center + shifts[row]) for row, own in seen.items())
-    if most_directions == MANY_DIRECTIONS and search.by_row and not search.doubt and not any(alike):
+    alike = (own.facing.are_alike(search.center + shifts[row], closely=True) for row, own in seen.items())
+    turns_clearly = most_directions == FEW_DIRECTIONS and any(one.correlation > BORNE_OUT for one in turning.values())
+    if settings.is_full_turn and search.by_row and not (search.doubt or turns_clearly or any(alike)):
         search = found(search.center, "opposite views are hardly alike about it", search.spread, search.by_row)
     inner = None if turning or settings.is_full_turn else together.innermost_match(search.center)
     if inner and abs(inner.center - search.center) > SURE_WITHIN:

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from slicefarm.engine.center.matching import ROW_EVIDENCE, Facing
+from slicefarm.engine.center.matching import BORNE_OUT, ROW_EVIDENCE, Facing
 from slicefarm.engine.center.rivals import is_near
 from slicefarm.engine.check.agreement import Views
 from slicefarm.engine.check.placing import least_offset, weight_of
@@ -79,7 +79,7 @@ def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = N
         symptoms, by_mass, offset = _judge_moments(sinogram, views, moments)
     opposites = {frame for choice in sinogram.opposites for frame in choice.frames}
     if angles_deg is None and opposites and opposites.issubset(used.tolist()):
-        by_mirror, by_turning, still = _mirror_centers(sinogram, _settles(by_mass, settings.center))
+        by_mass, by_mirror, by_turning, still = _mirror_centers(sinogram, by_mass)
     axis = by_turning or by_mirror
     center, far_side = axis.center if axis and settings.center is None else settings.center, None
     if center is not None and is_one_sided(settings, center, sinogram.lit):
@@ -187,26 +187,38 @@ def _settles(estimate: Estimate | None, given: float | None) -> bool:
     return math.hypot(estimate.noise, estimate.bias) < 0.25 and (given is None or abs(estimate.center - given) < 1)
 
 
-def _mirror_centers(sinogram: Sinogram, settled: bool) -> tuple[Estimate | None, Estimate | None, bool]:
-    """By the opposite views, unless the centre is `settled`, and by what turns. Also whether something stands still."""
+def _mirror_centers(
+    sinogram: Sinogram, by_mass: Estimate | None
+) -> tuple[Estimate | None, Estimate | None, Estimate | None, bool]:
+    """By mass if the views allow it, by the views unless that settles it, by what turns, and if something is still."""
     settings, columns = sinogram.settings, sinogram.settings.columns
     frames = sorted({frame for choice in sinogram.opposites for frame in choice.frames})
     lines = running_median(np.stack([sinogram.full_lines[frame] for frame in frames]), min(2, columns // 32))
     facing = Facing.of(sinogram.opposites, settings.angles_deg, frames, lines, sinogram.lit)
     bias = 0.1 + columns / 2 * math.radians(sinogram.opposites[0].reach_deg) / 25
-    match = None if settled else facing.best_match(ROW_EVIDENCE)
+    match = None if _settles(by_mass, settings.center) else facing.best_match(ROW_EVIDENCE)
     if match and is_stitched(settings, match.center):
         match = facing.clearest_match(ROW_EVIDENCE)
         if match and match.correlation < _CLEAR_OVERLAP:  # It shows only on which side the axis is.
             match = match._replace(error=columns / 4)
     turning = facing.turning_match(settings.center, *(match.centers if match else ()))
-    is_vague = bool(match and (match.rivals or not facing.are_alike(match.center)))
+    if (
+        turning
+        and settings.is_full_turn
+        and turning.correlation < BORNE_OUT
+        and not facing.are_alike(turning.center, True)
+    ):
+        turning = None  # A tube's wall is roughly its own mirror image.
+    is_vague = bool(match and (match.rivals or not facing.are_alike(match.center, settings.is_full_turn)))
     if turning and (turning.rivals or (is_stitched(settings, turning.center) and turning.correlation < _CLEAR_OVERLAP)):
         is_vague |= bool(match and not is_near(turning, match.center))  # It cannot overrule the views, only doubt them.
         turning = None
     match = match._replace(error=columns / 4) if match and is_vague else match
     by_mirror, by_turning = (Estimate(some.center, some.error, bias) if some else None for some in (match, turning))
-    return by_mirror, by_turning, bool(turning and facing.has_still_part(turning))
+    closely = not _settles(by_mass, settings.center)
+    if by_mass and settings.is_full_turn and not facing.are_alike(by_mass.center, closely):
+        by_mass = None  # The hollow of a tube that is wider than the view can pass for air.
+    return by_mass, by_mirror, by_turning, bool(turning and facing.has_still_part(turning))
 
 
 def _judge_moments(

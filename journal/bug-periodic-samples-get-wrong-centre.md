@@ -39,3 +39,12 @@ Of the 580 searches of `benchmarks.scenes.AWKWARD` and the good and troubled sca
 A full turn with a rival is searched twice.
 
 **Test.** `tests/engine/test_periodic.py`.
+
+**A model testing the fix from outside** found three more things.
+
+- A half acquisition of a wide, empty tube took the wall for the axis, and the report took the hollow for air. A full turn's centre now needs a correlation of
+  0.85, and its centre of mass counts only if the views mirror about it. Of 50 random tubes and rods, 34 were silently wrong in 0.7.0 and none is now, but only 8 are right.
+  That also doubts some right centres of noisy layers, so one seed of the tests moved from the cases without a doubt to those that allow one.
+- Two like wires in view got a false doubt. The centre of mass now settles that.
+- Two wide hexagonal arrays lost the right centre that 0.7.0 found. One has it again, since a few views no longer change their choice of peak.
+  The other keeps a wrong one, with a doubt that names the right one. Preferring either peak would be a guess, so it is a known issue.

@@ -31,3 +31,8 @@ For 1,500 projections of 2,048 columns on a busy machine, a slice with ring remo
 Strength 1 holds 168 more bytes for each pixel of a row. Slices with ring removal have other bytes, so the engine is now `fourier-7`.
 
 **Test.** `test_a_tube_or_a_wire_beside_the_axis_is_not_taken_for_stripes` in `tests/engine/test_rings.py`.
+
+**The first fix had two faults**, which a model testing it from outside found. With a strength over 1, a tube a third of a pixel off the axis lost
+up to half of a wall: only one wall was seen to move, and sparing it left the other without a partner. Partners are now sought first. And stripes
+that creep by a column were spared, so that 88% of their rings stayed instead of 32%. A slight move now counts only for a shape with a mirror image, or
+one that comes and goes. Asking only for a stripe of the same sign near the mirror column still left 70%. Both have tests in the same file.

@@ -28,6 +28,7 @@ OPEN_BUGS = {
         Plain("test_science.py::test_radians_without_a_unit_are_read_rightly_or_refused"),
         Plain("test_science.py::test_flats_that_show_a_faint_wide_sample_do_not_spoil_the_slice"),
         Plain("test_science.py::test_many_flats_among_the_first_projections_are_left_out"),
+        Plain("test_science.py::test_a_ring_strength_leaves_a_small_tube_of_grains_alone"),
         Script("science/turn_joins_time_steps_after_a_pause"),
         Plain(
             "test_answers.py::test_two_samples_that_are_simulated_at_once_under_one_name_do_not_complete_as_a_mixture"
@@ -49,6 +50,7 @@ OPEN_BUGS = {
         Script("science/regular_array_refused_for_its_angles"),
         Script("science/drifting_beam_refused_for_its_angles"),
         Script("science/tilt_of_porous_sample_misnamed"),
+        Plain("test_science.py::test_half_a_turn_of_a_wide_array_gets_its_centre"),
         Script("science/no_move_for_a_full_turn"),
         Plain("test_science.py::test_a_wide_samples_tilt_is_right_or_unknown"),
         Plain("test_science.py::test_a_lean_of_three_degrees_is_named"),

@@ -5,6 +5,8 @@ import contextlib
 import numpy as np
 import pytest
 
+from experiments import tubes
+from experiments.centers import periodic
 from experiments.checks.scans import FAULTY, GOOD, TROUBLED, Made, random_scan
 from slicefarm import engine
 from slicefarm.model.errors import Problem
@@ -81,3 +83,20 @@ def test_a_tilt_that_moves_the_axis_by_over_a_column_is_a_finding():
     assert found.tilt_deg == pytest.approx(0.3, abs=0.03)  # 1.3 columns, from the first row to the last
     with the_bug():
         assert "tilt" in codes(found)
+
+
+@open_bug
+def test_a_ring_strength_leaves_a_small_tube_of_grains_alone():
+    made, density = tubes.random_scan("tube", 23)
+    change = tubes.slice_of(made, ring_strength=3, bin=2) - tubes.slice_of(made, bin=2)
+    with the_bug():
+        assert np.abs(change).max() < 0.1 * density
+
+
+@open_bug
+def test_half_a_turn_of_a_wide_array_gets_its_centre():
+    made = periodic.random_scan(periodic.fibres, "wide half turn", 0)
+    search = engine.find_center(made.settings, made.read_band)
+    assert search.doubt or search.center == pytest.approx(made.center, abs=1)
+    with the_bug():
+        assert search.center == pytest.approx(made.center, abs=1)

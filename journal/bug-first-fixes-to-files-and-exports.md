@@ -15,6 +15,8 @@ Found by a model that read those fixes and tested them from outside. Its scripts
 
 The same model saw a range refused for names with a counter and an encoder's uneven angles. The counter now places those, if the angles show no gap.
 
+Three cases of `tests/model/test_places.py` had expected that refusal for frames lost at the ends. They now check the angles, which run from the first projection that is there, as for a file.
+
 **Cost.** Where a counter and a list of angles have different orders, `rerun --angles` needs the list in the counter's order.
 
 **Tests.** `tests/sources/test_places.py`, `tests/export/test_vouching.py`, `tests/export/test_frames.py` and `tests/coordinator/test_derived_settings.py`.

@@ -19,8 +19,9 @@ def nodes_that_wait() -> contextlib.AbstractContextManager[None]:
 def nodes_run_by(module: str) -> Iterator[None]:
     """Holds for the local clusters that are started meanwhile."""
 
-    def program(name: str, argv: list[str], log_file: Path) -> Program:
-        return Program(name, [module if word == "slicefarm" else word for word in argv], log_file)
+    def program(name: str, argv: list[str], log_file: Path, has_witness: bool) -> Program:
+        argv = [module if word == "slicefarm" else word for word in argv]
+        return Program(name, argv, log_file, has_witness=has_witness)
 
     root = str(Path(__file__).parents[2])  # Local nodes do not look in the working directory.
     path = os.pathsep.join(filter(None, [os.environ.get("PYTHONPATH"), root]))

@@ -19,9 +19,14 @@ def test_angles_that_make_no_sense_are_just_replaced():
     np.testing.assert_allclose(even_angles(GOLDEN.tolist(), 0, 0, 179.5), PLAN)
 
 
+@pytest.mark.parametrize("lost", [[359], range(12), [7, 359]])
+def test_a_range_runs_from_the_first_projection_that_is_there_to_the_last_as_for_a_file(lost):
+    kept = np.delete(PLAN, lost)
+    np.testing.assert_allclose(even_angles((kept * 1.1).tolist(), len(lost), kept[0], kept[-1]), kept)
+
+
 @pytest.mark.parametrize(
-    ("angles", "lost"),
-    [(PLAN[:-1], 1), (PLAN[12:], 12), (np.delete(PLAN, [7, 359]), 2), (np.delete(PLAN, 7), 0), (GOLDEN, 3), ([0], 1)],
+    ("angles", "lost"), [(np.delete(PLAN, [7, 9]), 1), (np.delete(PLAN, 7), 0), (GOLDEN, 3), ([0], 1)]
 )
 def test_a_range_is_refused_where_the_places_are_not_known(angles, lost):
     with pytest.raises(Problem, match="--angles"):

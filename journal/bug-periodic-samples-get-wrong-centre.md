@@ -22,8 +22,8 @@ of seeds showed one or two new ways to go wrong, which were then mended, so more
 
 | | 0.7.0 | Now |
 |---|---|---|
-| Right, with no doubt | 277 | 262 |
-| Right, with a doubt | 1 | 45 |
+| Right, with no doubt | 277 | 261 |
+| Right, with a doubt | 1 | 46 |
 | Wrong, with a doubt | 6 | 10 |
 | Refused as having no overlap | 2 | 3 |
 | **Wrong, with no doubt** | 34 | 0 |

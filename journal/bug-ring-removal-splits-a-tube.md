@@ -25,8 +25,7 @@ These had a value changed by over 10% of the rod's:
 
 Among the 30 tubes of the first seeds, two for each bin still change by up to 23% at strength 3.
 
-**Cost.** A stripe that lies on a slowly moving wall may stay. `python -m experiments.rings` gives the tooth's and the pin's errors to within 0.003 of those before, except for the tooth's
-wide stripes at strength 3, which leave 0.037 instead of 0.027.
+**Cost.** A stripe that lies on a slowly moving wall may stay. `python -m experiments.rings` gives the tooth's and the pin's errors to within 0.003 of those before.
 For 1,500 projections of 2,048 columns on a busy machine, a slice with ring removal took 114 ms instead of 78, and 136 instead of 105 at strength 3.
 Strength 1 holds 168 more bytes for each pixel of a row. Slices with ring removal have other bytes, so the engine is now `fourier-7`.
 

@@ -731,3 +731,15 @@ def test_a_step_scan_is_whole_if_the_step_to_slower_live_view_is_not_of_its_pace
     beamline.tomoscan_says(running=False)
     beamline.frames("projections", range(6), steps_s=[first_step_s, *[1] * 5])
     assert beamline.stop() == {0: []} and not beamline.reports_loss
+
+
+@pytest.mark.parametrize(("silent_s", "is_whole"), [(0.5, True), (0.02, False)])
+def test_a_camera_that_fell_silent_before_the_next_start_has_stopped_by_itself(silent_s, is_whole):
+    """Otherwise the frames from the late one on may be live view, which that start ended."""
+    beamline = with_tomoscan(NumAngles=40, first_id=500)
+    beamline.begin(40, [0.02] * 20 + [0.15] + [0.02] * 19)
+    beamline.sequencer.heard_nothing_for(silent_s, beamline.plan)
+    beamline.tomoscan_says(running=True)
+    beamline.pause()
+    beamline.frames("darks", range(2), 1)
+    assert beamline.stop() == {0: [] if is_whole else projections(*range(20, 40))}

@@ -36,6 +36,8 @@ class Acquisition:
         """For each frame, whether it is of the same acquisition as the one before it."""
         self._given = self._unbroken = self._idle = self._last_unlinked = 0
         self._went_on_s, self._has_stopped = -math.inf, False
+        self.silent_s = 0.0
+        """For how long after the last frame none came, before tomoscan started another scan."""
 
     @property
     def waiting(self) -> list[Tick]:
@@ -46,7 +48,7 @@ class Acquisition:
         return self._ticks[-1].position == self.end - 1
 
     def add(self, tick: Tick) -> None:
-        self._idle += tick.plan.is_idle
+        self._idle, self.silent_s = self._idle + tick.plan.is_idle, 0.0
         if self._is_running(tick):
             self._went_on_s = tick.time_s
         if tick.position >= self.end:
@@ -96,7 +98,8 @@ class Acquisition:
         if not self._has_tomoscan:
             return self._give(min(numbered, self._unbroken_count()))
         is_over = not self.surplus and (went_on or (is_silent and self._is_running(last)))
-        return self._give(numbered if is_over or (self.is_full and self._stopped(is_silent)) else self._given)
+        has_stopped = self.is_full and self._stopped(is_silent or self._fell_silent_before(following))
+        return self._give(numbered if is_over or has_stopped else self._given)
 
     def doubt(self) -> str:
         """Why the frames that still wait get no slot."""
@@ -140,6 +143,12 @@ class Acquisition:
         is_its_pace = bool(pace_s) and surplus[0].step_s >= 2 * min(pace_s) - max(pace_s) - SLACK_S
         pauses = self._is_late(surplus[0]) and (self._is_chained or not is_its_pace)
         return (restarts and (is_steady or not is_elsewhen)) or (is_steady and pauses)
+
+    def _fell_silent_before(self, following: Tick | None) -> bool:
+        """A brief silence is enough once the next frame shows that none was held up or lost in it."""
+        step_s = max(self._ticks[-1].step_s, min(sorted(self._recent_steps_s())[-2:], default=0))
+        is_next = following is not None and not (following.gap or following.reconnected)
+        return is_next and self.silent_s > JITTER * step_s + self._restart_s
 
     def _unbroken_count(self) -> int:
         """Without tomoscan. A scan that may only have paused gets all but its last frame, so that it stalls."""

@@ -98,6 +98,7 @@ class Sequencer:
             if silent_s > self._pause_s + 2 * min(last.step_s, LONGEST_FRAME_S):
                 self._count(stretch, stretch.held, None)
         if acquisition := self._acquisition:
+            acquisition.silent_s = silent_s
             if now.running:
                 acquisition.went_on_for(silent_s)
                 self._place_proved(acquisition)

@@ -743,3 +743,14 @@ def test_a_camera_that_fell_silent_before_the_next_start_has_stopped_by_itself(s
     beamline.pause()
     beamline.frames("darks", range(2), 1)
     assert beamline.stop() == {0: [] if is_whole else projections(*range(20, 40))}
+
+
+def test_a_single_closing_flat_is_used_although_ids_restart_and_live_view_is_slow():
+    beamline = with_tomoscan("Both", restart_at=0, NumFlatFields=1)
+    beamline.begin(ANGLES, [0.02])
+    beamline.pause()
+    beamline.frames("flats", [1], 0)
+    beamline.next_id, beamline.time_s = 0, beamline.time_s + 0.2
+    beamline.tomoscan_says(running=False)
+    beamline.frames("flats", range(6), steps_s=[0.5])
+    assert beamline.stop() == {0: []} and not beamline.reports_loss

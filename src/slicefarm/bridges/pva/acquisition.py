@@ -136,7 +136,7 @@ class Acquisition:
             is_even = not self._has_stopped or len(self._ticks) > _RECENT_STEPS  # Few steps show no rhythm.
             return (is_steady and is_even) or (is_silent and self._is_running(last))
         # Live view keeps its pace, so it began after the last frame if the step from there is a longer one.
-        pace_s = [tick.step_s for tick in takewhile(lambda tick: not tick.may_start, surplus[1:])]
+        pace_s = [tick.step_s for tick in takewhile(_carries_on, surplus[1:])]
         is_longer = bool(pace_s) and surplus[0].step_s > 2 * max(pace_s) - min(pace_s) + SLACK_S
         restarts = is_longer or (surplus[0].restarted and not last.restarted)
         # A late step shows nothing if it is live view's own pace, and the last frame may be the first of that.
@@ -183,3 +183,8 @@ class Acquisition:
 
     def _recent_steps_s(self) -> list[float]:
         return [tick.step_s for tick in self._ticks[max(len(self._ticks) - _RECENT_STEPS, 1) :]]
+
+
+def _carries_on(tick: Tick) -> bool:
+    """The camera was not started anew. Just after its ids restarted there is no pace yet, but they would show it."""
+    return not (tick.restarted if tick.pace_s is None else tick.may_start)

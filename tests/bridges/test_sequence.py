@@ -754,3 +754,16 @@ def test_a_single_closing_flat_is_used_although_ids_restart_and_live_view_is_slo
     beamline.tomoscan_says(running=False)
     beamline.frames("flats", range(6), steps_s=[0.5])
     assert beamline.stop() == {0: []} and not beamline.reports_loss
+
+
+@pytest.mark.parametrize(("darks", "used"), [(2, 2), (1, 0)])
+def test_leading_darks_are_told_from_live_view_under_their_label_by_a_brief_stop(darks, used):
+    beamline = Beamline(StartScan="Done", first_id=500)
+    beamline.frames("darks", range(5), steps_s=[0.02])
+    beamline.tomoscan_says(running=True)
+    beamline.frames("darks", [0], steps_s=[0.02])
+    beamline.frames("darks", range(darks), 0, steps_s=[0.3, 0.02])
+    for kind, indexes in beamline.phases()[1:]:
+        beamline.pause()
+        beamline.frames(kind, indexes, 0)
+    assert beamline.stop() == {0: []} and beamline.assembly.scans[0].counts["darks"] == used

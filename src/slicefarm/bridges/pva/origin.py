@@ -8,7 +8,7 @@ import bisect
 from statistics import median
 
 from slicefarm.bridges.pva.counter import START_S, Tick
-from slicefarm.bridges.pva.rhythm import SLACK_S, first_break
+from slicefarm.bridges.pva.rhythm import GAP_FACTOR, SLACK_S, first_break
 
 DUMMY_FRAMES = 3
 """tomoscan's classes for 13-BM take these ahead of a scan. Nothing marks them but the waits between them."""
@@ -32,6 +32,12 @@ def may_run_on(first: Tick, last: Tick) -> bool:
     """The id of `first` is the next after the frame before it, and none has jumped back since."""
     has_risen = last.frame.number - first.frame.number == last.position - first.position
     return first.relabelled and not (first.restarted or first.gap) and has_risen
+
+
+def follows_a_stop(ticks: list[Tick]) -> bool:
+    """Whether the camera stood still before these. A brief stop must stand out from the steps on both sides."""
+    steps_s = [ticks[0].pace_s or START_S, *(tick.step_s for tick in ticks[1:])]
+    return ticks[0].step_s > min(START_S, GAP_FACTOR * max(steps_s) + 3 * SLACK_S)
 
 
 def keeps_pace(tick: Tick) -> bool:

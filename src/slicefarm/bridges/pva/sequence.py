@@ -16,7 +16,7 @@ from statistics import median
 from slicefarm.bridges.assembly import Assembly, Frame, Geometry, References
 from slicefarm.bridges.pva import origin as origins
 from slicefarm.bridges.pva.acquisition import Acquisition
-from slicefarm.bridges.pva.counter import LONGEST_FRAME_S, START_S, Counter, Tick
+from slicefarm.bridges.pva.counter import LONGEST_FRAME_S, Counter, Tick
 from slicefarm.bridges.pva.plan import Plan
 from slicefarm.bridges.pva.rhythm import SLACK_S
 from slicefarm.model.scan import FrameKind
@@ -287,7 +287,7 @@ class Sequencer:
             if not (ticks := [tick for tick in ticks if tick.position >= start]):
                 return
             head = ticks[0]
-            is_started = head.relabelled or head.restarted or head.gap or head.step_s > START_S
+            is_started = head.relabelled or head.restarted or head.gap or origins.follows_a_stop(ticks)
             is_counted = not following.restarted or (head.restarted and (len(ticks) == count or not head.plan.running))
             if not is_started or not is_counted or any(tick.paused for tick in ticks[1:]):
                 return

@@ -12,3 +12,6 @@ Now a deletion that is turned back keeps archiving from beginning a round for 3 
 It costs archiving up to 3 s after the last such deletion, and a stream of deletions holds it up while it lasts.
 
 Test: `test_archiving_gives_way_to_a_deletion_that_was_turned_back` in `tests/coordinator/test_upkeep.py`.
+
+**That fix starved archiving in turn**, as a model testing it from outside found with `deletions_beside_bad_disk_stop_archiving`. A store with a hung disk refused each erasure,
+so forty deletions asked for the archive every second, for ever. A deletion now takes one turn there, unless its files are seen again. The last test of `tests/coordinator/test_upkeep.py` shows that.

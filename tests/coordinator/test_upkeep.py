@@ -435,3 +435,15 @@ async def test_archiving_gives_way_to_a_deletion_that_was_turned_back(monkeypatc
         stage.farm.audits.add(stage.scan.id)
         await stage.turn()
         assert rounds.await_count == taken
+
+
+async def test_a_deletion_that_waits_for_one_store_takes_only_one_turn_in_the_archive():
+    stage = await ended(archive_dir="/archive")
+    stage.auditor._erase, stage.disks.erase_from_archive = AsyncMock(return_value=False), AsyncMock()
+    deleted = replace(stage.scan.header, phase="deleted", archive="done")
+    for _ in range(3):
+        assert (await stage.auditor._delete(deleted)).again_in_s
+    assert stage.disks.erase_from_archive.await_count == 1
+    stage.auditor._reconciler.left_in_archive.add(deleted.id)
+    await stage.auditor._delete(deleted)
+    assert stage.disks.erase_from_archive.await_count == 2

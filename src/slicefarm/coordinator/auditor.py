@@ -66,6 +66,8 @@ class Auditor:
         self._archiving = asyncio.Semaphore(_SCANS_AT_ONCE // 2)
         """An archive that hangs must leave turns for repairs."""
         self._deletions_first_until = 0.0
+        self._gone_from_archive: set[str] = set()
+        """Deleted scans that only some store still holds. Their retries must not keep archiving from its turn."""
         self._copier, self._watcher = Copier(stores, term.farm.counters), Watcher(term.farm, stores)
         self._reread_at: dict[str, float] = {}
         self._failing_since: dict[str, float] = {}
@@ -163,13 +165,17 @@ class Auditor:
     async def _delete(self, header: Header) -> Outcome:
         self._archiver.forget(header)
         all_erased = await self._erase(header)
-        if self._farm.config.archive_dir and (header.archive or header.id in self._reconciler.left_in_archive):
+        may_be_there = header.archive and header.id not in self._gone_from_archive
+        if self._farm.config.archive_dir and (may_be_there or header.id in self._reconciler.left_in_archive):
             if self._archiving.locked():
                 self._deletions_first_until = time.monotonic() + _DELETIONS_FIRST_S
                 return Outcome(_RETRY_S)
             async with self._archiving:
                 await self._stores.erase_from_archive(self._term.running_tier()[0], header.id)
             self._reconciler.left_in_archive.discard(header.id)
+            self._gone_from_archive.add(header.id)
+        if all_erased:
+            self._gone_from_archive.discard(header.id)
         return Outcome(None if all_erased else _RETRY_S)
 
     def _archive_is_taken(self) -> bool:

@@ -1,6 +1,6 @@
 # Unmarked Dectris darks became flats if there were as many of each
 
-Found by a model testing the bridges' fixes from outside, with `tester-bridges/dectris_equal_counts_swap_kinds`. No release had it.
+Found by a model testing the bridges' fixes from outside, with `dectris_equal_counts_swap_kinds`. No release had it.
 
 With `--flats 5` and no `--darks`, five darks counted as flats, and the later series replaced the earlier. The scan was complete with its darks as flats, or without darks.
 

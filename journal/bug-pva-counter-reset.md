@@ -1,6 +1,6 @@
 # One reset of the camera's counter shifted a scan's angles
 
-Found by a model testing the bridges' fixes from outside, with `tester-bridges/pva_counter_reset_shifts_or_loses_scan`. No release had it.
+Found by a model testing the bridges' fixes from outside, with `pva_counter_reset_shifts_or_loses_scan`. No release had it.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Leading darks were set aside if they closely followed live view
 
-Found by a model testing the bridges' fixes from outside, with `tester-bridges/pva_leading_darks_after_live_view`. No release had it.
+Found by a model testing the bridges' fixes from outside, with `pva_leading_darks_after_live_view`. No release had it.
 
 Live view keeps the label of a scan's closing darks. The next scan's leading darks are counted back from its flats, and had to follow a stop of 0.4 s. After one of 0.3 s, the scan completed without them.
 

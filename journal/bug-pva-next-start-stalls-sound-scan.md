@@ -1,6 +1,6 @@
 # A sound scan with a late frame stalled if the next began at once
 
-Found by a model testing the bridges' fixes from outside, with `tester-bridges/pva_next_start_stalls_sound_scan`. No release had it.
+Found by a model testing the bridges' fixes from outside, with `pva_next_start_stalls_sound_scan`. No release had it.
 
 The frames after a late one wait until the camera stops at exactly the last. That took 2 s of silence, and the next scan's start cut those short, since it
 would end live view too. So all of them went to `aside/`.

@@ -1,6 +1,6 @@
 # Slow live view completed a step scan
 
-Found by a model testing the bridges' fixes from outside, with `tester-bridges/pva_slow_live_view_completes_scan`. 0.7.0 has it too.
+Found by a model testing the bridges' fixes from outside, with `pva_slow_live_view_completes_scan`. 0.7.0 has it too.
 
 A step scan ended one projection early. Live view began about one step later, and then ran more slowly than the scan. Its first frame became the last projection, with exit status 0.
 

@@ -142,7 +142,8 @@ def test_a_read_only_disk_stops_listing_what_it_cannot_drop_until_it_takes_write
         fail_for(patch, os, "open", errno.EROFS, lambda _, flags, *mode: flags & (os.O_WRONLY | os.O_RDWR))
         for function in ("unlink", "utime"):
             patch.setattr(os, function, failing(errno.EROFS))
-        disk.drop("5c", [NAME], disk.listing("5c").ticket)
+        with pytest.raises(Problem, match="Read-only"):
+            disk.drop("5c", [NAME], disk.listing("5c").ticket)
         with pytest.raises(Problem, match="Read-only"):
             disk.erase("6d")
         disk.recall_given_up()
@@ -225,7 +226,8 @@ def test_a_pack_whose_index_can_be_neither_read_nor_written_is_examined_once(dis
     for _ in range(2):
         assert disk.summary("5c") not in ("", UNREADABLE)
         disk.forget_idle_indexes()
-    disk.drop("5c", [NAME], disk.listing("5c").ticket)
+    with pytest.raises(Problem, match="Read-only"):
+        disk.drop("5c", [NAME], disk.listing("5c").ticket)
     assert set(disk.in_order("5c")) == set(held(disk)) == set(blobs) and examine.call_count == 1
 
 
@@ -287,7 +289,8 @@ def test_a_disk_that_hangs_gives_copies_up_and_a_drop_that_is_stuck_holds_up_no_
         clock.return_value = 10
         try:
             assert disk.summary("5c") == UNREADABLE
-            disk.drop("6d", [NAME], disk.listing("6d").ticket)
+            with pytest.raises(Problem, match="not finished a write"):
+                disk.drop("6d", [NAME], disk.listing("6d").ticket)
             with pytest.raises(Problem, match="not finished a write"):
                 disk.erase("7e")
             disk.recall_given_up()

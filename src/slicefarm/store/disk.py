@@ -191,21 +191,21 @@ class Disk(BlobSource):
         return summary_of({f"{name} damaged" if (scan_id, name) in self._damaged else name for name in names})
 
     def drop(self, scan_id: str, names: list[str], ticket: str) -> None:
+        """Copies that are only given up come back with a restart, so that is a refusal too."""
         pack = self._answering_pack(scan_id)
         with pack.listing_lock:
             if self._tickets.get(scan_id) != ticket:
                 raise unavailable("The scan was listed again since, so its copies may be counted on.")
             if self.pulse.is_hung:
                 self._give_up(scan_id, names)
-                return
+                raise unavailable(f"Cannot drop copies in {self._blobs / scan_id}. {self.pulse.trouble}.")
             with self.refusing():
                 try:
                     self.used_pack(scan_id).drop(names)
                 except OSError as error:
-                    if error.errno != errno.EROFS:
-                        raise
-                    self._give_up(scan_id, names)
-                    return
+                    if error.errno == errno.EROFS:
+                        self._give_up(scan_id, names)
+                    raise
             for name in names:
                 self._note_sound(scan_id, name)
 

@@ -54,6 +54,7 @@ def main() -> None:
     signal.signal(signal.SIGTERM, _interrupt)
     if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:  # As under nohup.
         signal.signal(signal.SIGHUP, _interrupt)
+    sys.unraisablehook = _interrupt_again
     try:
         app(prog_name="slicefarm")
     except Problem as problem:
@@ -69,3 +70,12 @@ def main() -> None:
 def _interrupt(*_: object) -> None:
     """asyncio turns SIGINT into a cancellation. A `KeyboardInterrupt` raised inside its loop could be lost."""
     signal.raise_signal(signal.SIGINT)
+
+
+def _interrupt_again(lost: Any) -> None:
+    """Python ignores what is raised in a fork's hook or in a finalizer, so a request to stop there comes again."""
+    if issubclass(lost.exc_type, KeyboardInterrupt):
+        signal.signal(signal.SIGALRM, _interrupt)
+        signal.setitimer(signal.ITIMER_REAL, 0.05)
+    else:
+        sys.__unraisablehook__(lost)

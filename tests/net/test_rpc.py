@@ -136,3 +136,13 @@ async def test_a_backlog_of_any_size_gets_through_in_order():
         while waiting:
             heard += await connection.call("/count", take_call(waiting), list[int], 60)
     assert heard == [2_000_000, *range(100_000, 100_200)]
+
+
+async def test_a_call_after_its_session_has_closed_gets_503_and_leaves_no_error_behind():
+    async with open_session("token") as session:
+        connection = RpcConnection(session, "http://127.0.0.1:1")
+    with pytest.raises(Problem) as raised:
+        await connection.call("/now", "late", str, 30)
+    await connection.aclose()
+    assert raised.value.status == 503
+    assert connection._carrier.exception() is None

@@ -141,6 +141,8 @@ class RpcConnection:
         """When it ends, every waiting call fails, so none is ever sent twice."""
         cause: Exception = ConnectionResetError("the connection was closed")
         try:
+            if self._session.closed:  # A call may outlive its node's shutdown by a moment.
+                raise cause
             async with asyncio.timeout(_OPEN_WITHIN_S):
                 # A peer that is given up on is not waited for.
                 timeout = aiohttp.ClientWSTimeout(ws_receive=self._silence_s, ws_close=0)

@@ -6,8 +6,9 @@
 
 **Cause.** The guard against a copy with another secret applied to every reopened folder, also to one that had never had an archive.
 
-**Fix.** A folder's first archive passes, unless the folder is seen to be a copy.
+**A fix was tried, and undone.** It let a folder's first archive pass, unless the folder was seen to be a copy. But a copy that was made before its original had an archive,
+has been started in its new place, and has another secret, looks just the same, and its deletions would erase the original's scans.
 
-**Limit.** A copy that was made before its original had an archive, has been started in its new place, and has another secret, passes for unrelated, as in 0.7.0.
+**Cost.** The refusal stays. It names the empty file to create, and the manual and the changelog say so.
 
 **Test.** `tests/local/test_archive.py`.

@@ -2,6 +2,7 @@
 
 import pytest
 
+from slicefarm.blobs.protocol import archive_identity
 from slicefarm.ledger.archive_owner import claim_archive
 from slicefarm.local.archive import refuse_to_share
 from slicefarm.local.folder import Folder
@@ -11,7 +12,7 @@ from slicefarm.local.ports import Ports
 from slicefarm.model.errors import Problem
 
 
-def test_a_first_archive_may_be_beside_another_cluster_s_unless_the_folder_is_a_copy(tmp_path):
+def test_a_folder_that_has_run_shares_an_archive_only_once_its_identity_file_is_made(tmp_path):
     archive, home, copy = folders = [tmp_path / name for name in ("archive", "home", "copy")]
     for folder in folders:
         folder.mkdir()
@@ -21,7 +22,8 @@ def test_a_first_archive_may_be_beside_another_cluster_s_unless_the_folder_is_a_
     with Ports() as ports:
         previous = lay_out(home, LocalPlan(), None, ports)
         same, copied = (lay_out(each, LocalPlan(archive_dir=archive), None, ports) for each in (home, copy))
-    refuse_to_share(same, previous)
-    for config, before in ((copied, previous), (same, same)):
+    for config, before in ((copied, previous), (same, same), (same, previous)):  # The last may be a restarted copy.
         with pytest.raises(Problem, match="belongs to elsewhere"):
             refuse_to_share(config, before)
+    (archive / archive_identity(same.secret)).touch()
+    refuse_to_share(same, previous)

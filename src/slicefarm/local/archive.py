@@ -83,8 +83,6 @@ def refuse_to_share(config: ClusterConfig, previous: ClusterConfig) -> None:
     is_copy = exists(Folder(home).config_file) and not _same_folder(home, _home(config))
     if is_unowned and is_copy and _same_folder(archive, Path(previous.archive_dir or "")):
         raise belongs_to(str(home), identity)
-    if not (previous.archive_dir or is_copy or exists(identity)):
-        return  # Its first archive, in a folder that unrelated clusters may use too.
     check = claim_archive if exists(identity) else refuse_second_identity
     try:
         check(identity, archive, LedgerPlaces(config.ledgers).current(), archive.is_relative_to(_home(config)))

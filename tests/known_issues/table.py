@@ -11,6 +11,9 @@ OPEN_BUGS = {
         Plain("test_archive.py::test_a_copy_that_is_upgraded_first_erases_nothing_in_the_originals_archive"),
         Plain("test_archive.py::test_a_clone_with_the_same_host_name_and_path_does_not_pass_for_the_archives_owner"),
     ],
+    "A stale ledger disk can win at the upgrade": [
+        Plain("test_upgrade.py::test_a_stale_copy_that_names_two_voters_does_not_win_while_the_third_is_silent"),
+    ],
     "A ledger that has gone back is served for a moment": [
         Plain("test_answers.py::test_a_ledger_that_has_lost_a_write_serves_nobody"),
     ],
@@ -18,6 +21,7 @@ OPEN_BUGS = {
         Plain("test_coordinator.py::test_a_takeover_does_not_restart_the_wait_for_a_silent_store"),
     ],
     "A bridge can mistake unlabelled frames": [
+        Plain("test_bridge.py::test_a_dectris_image_that_is_marked_invalid_is_told_from_an_unmarked_projection"),
         Plain("test_bridge.py::test_live_view_after_an_aborted_step_scan_does_not_complete_it"),
         Plain("test_bridge.py::test_live_view_that_starts_in_step_does_not_stay_in_a_fast_tomoscan_scan"),
         Plain("test_bridge.py::test_unmarked_dectris_flats_that_are_taken_again_do_not_become_darks"),

@@ -1,5 +1,6 @@
 """Frames that a detector does not label pass for others, or are set aside although they are sound."""
 
+from slicefarm.bridges.dectris.messages import marker
 from slicefarm.bridges.pva.timeline import Timeline
 from tests.bridges.test_sequence import ANGLES, Beamline, after_a_reset, projections, with_tomoscan
 from tests.bridges.test_series import Detector
@@ -111,3 +112,10 @@ def test_a_step_that_is_written_back_late_refuses_no_scan_of_a_camera_whose_cloc
     first_projection = plan(timeline, 14.5)
     with the_bug():
         assert first_projection.refusal is None
+
+
+@open_bug
+def test_a_dectris_image_that_is_marked_invalid_is_told_from_an_unmarked_projection():
+    invalid, unmarked = marker({"image_key": 3}), marker({})
+    with the_bug():
+        assert invalid != unmarked

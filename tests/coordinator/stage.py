@@ -85,6 +85,8 @@ class Stage:
         self.farm = take_over(self.config, self.ledger, "first")
         self.workers = {f"w{n}": {} for n in range(workers)}
         """Those that keep reporting, each with the fields of its report that differ from the usual."""
+        self.names = {}
+        """By boot, where that is not the worker's name too."""
         self.progress, self.stores = {}, {}
         """The second has the fields of the stores' reports that differ from the usual."""
         link = None if self.config.link_mb_s else 1e12
@@ -110,7 +112,7 @@ class Stage:
             self.farm.store_reported(StoreReport(name=store.name, boot="1", **fields))
 
     def report(self, name, tasks):
-        report = worker_report(name, tasks=tasks, **self.workers.get(name, {}))
+        report = worker_report(self.names.get(name, name), tasks=tasks, **{"boot": name} | self.workers.get(name, {}))
         return self.farm.orders_for(self.farm.worker_reported(report))
 
     def tasks(self, name):

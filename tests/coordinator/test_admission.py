@@ -1,5 +1,6 @@
 import pytest
 
+from slicefarm.coordinator.core.admitting.outlook import Outlook
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import Sweep
 from tests.coordinator.busy_stage import BusyStage
@@ -176,3 +177,12 @@ def test_a_sweep_of_the_tilt_is_forecast_with_a_search_for_each_value():
     assert raised.value.status == 429
     stage.rerun("g/given", source, sweep=sweep, deadline_s=20, center=128)
     stage.rerun("g/patient", source, sweep=sweep, deadline_s=300)
+
+
+def test_no_scan_is_accepted_without_a_forecast(monkeypatch):
+    stage = Stage(workers=2)
+    with monkeypatch.context() as patched, pytest.raises(Problem, match="No forecast") as raised:
+        patched.setattr(Outlook, "late_s", lambda *_: 1 / 0)
+        stage.accept("g/a", settings())
+    assert (raised.value.status, stage.farm.notes.errors, stage.farm.catalog.entry("g/a")) == (503, 1, None)
+    assert stage.accept("g/a", settings())

@@ -129,3 +129,74 @@ def test_workers_that_are_killed_for_memory_together_count_once():
             stage.farm.worker_reported(worker_report(name, failures=[killed]))
         stage.wait(31)
     assert scan.state == "failed"
+
+
+def replace_workers(stage, times, dies=lambda name: True, same_name=False):
+    """Each whole container dies, and another starts."""
+    for _ in range(times):
+        stage.wait(5)
+        for boot in [boot for boot in stage.workers if dies(boot)]:
+            name, new = stage.farm.fleet.workers[boot].report.name, f"new{next(_ids)}"
+            del stage.workers[boot]
+            stage.workers[new] = {}
+            if same_name:
+                stage.names[new] = name
+
+
+@pytest.mark.parametrize("same_name", [False, True])
+def test_a_scan_fails_if_its_rows_kill_one_worker_after_another_with_their_witnesses(same_name):
+    stage = Stage(workers=1)
+    stage.save(scan := stage.accept("g/a", settings()))
+    replace_workers(stage, 7, same_name=same_name)
+    stage.wait(3)
+    assert scan.state == "reconstructing"
+    replace_workers(stage, 2, same_name=same_name)
+    assert scan.state == "failed" and "Workers died 8 times" in scan.status().warnings[0]
+
+
+@pytest.mark.parametrize("is_live", [False, True])
+def test_a_scan_that_shares_workers_with_a_deadly_one_does_not_fail(is_live):
+    stage = Stage(workers=1, stall_after_s=600)
+    sound, deadly = stage.accept("g/sound", settings(rows=2)), stage.accept("g/deadly", settings(rows=2))
+    stage.save(deadly)
+    stage.save(sound, [] if is_live else None)
+
+    def dies(boot):
+        held = {task.scan_id for task in stage.tasks(boot)}
+        if held == {sound.id} and not is_live:
+            stage.result(boot, sound, min(sound.unpublished))
+        return deadly.id in held
+
+    replace_workers(stage, 30, dies)
+    assert (sound.state, deadly.state) == ("acquiring" if is_live else "complete", "failed")
+
+
+def test_workers_that_die_between_slices_fail_no_scan():
+    stage = Stage(workers=1)
+    stage.save(scan := stage.accept("g/a", settings()))
+    for row in range(5):
+        replace_workers(stage, 5)
+        stage.result("w0", scan, row)
+    assert scan.state == "reconstructing"
+
+
+def test_workers_that_are_paused_in_turn_or_cut_off_together_fail_no_scan():
+    stage = Stage(workers=12)
+    stage.save(scan := stage.accept("g/a", settings(rows=1)))
+    names = list(stage.workers)
+    for _ in range(12):
+        stage.workers = {name: {} for name in names if not stage.rows(name)}
+        stage.wait(4)
+    for name in list(stage.workers):
+        del stage.workers[name]
+        stage.wait(0.1)
+    stage.wait(10)
+    assert scan.state == "reconstructing"
+
+
+def test_one_machine_that_keeps_dying_fails_no_scan():
+    stage = Stage(workers=2)
+    stage.save(scan := stage.accept("g/a", settings()))
+    replace_workers(stage, 12, lambda boot: boot != "w1", same_name=True)
+    stage.wait(1)
+    assert scan.state == "reconstructing" and [boot for boot in stage.workers if stage.rows(boot)] == ["w1"]

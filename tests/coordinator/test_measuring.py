@@ -207,3 +207,12 @@ def test_workers_that_keep_up_with_a_detector_say_nothing_about_the_link():
         stage.workers = dict.fromkeys(stage.workers, report)
         stage.wait(0.1)
     assert stage.farm.fleet.link_bytes_per_s() == 1e9
+
+
+def test_the_stores_are_not_called_the_limit_while_a_scan_waits_for_workers():
+    stage = Stage(workers=1)
+    stage.save(scan := stage.accept("g/a", settings()))
+    stage.workers = {}
+    stores_work(stage, 20, cpu_s=0.04)
+    assert stage.farm.status(scan).waiting_for_workers
+    assert stage.farm.cluster_status("leader").limit == "compute"

@@ -73,7 +73,6 @@ OPEN_BUGS = {
         Script("control/report_depends_on_when_task_began", timed=True),
     ],
     "Some work never ends": [
-        Plain("test_coordinator.py::test_a_scan_fails_if_its_rows_kill_one_worker_after_another_with_their_witnesses"),
         Plain("test_answers.py::test_a_drain_ends_although_a_frame_has_no_sound_copy"),
     ],
     "One group can use up a node": [
@@ -96,7 +95,6 @@ OPEN_BUGS = {
         Script("overload/worker_lost_late_in_scan", timed=True),  # The slack for one lost machine does not hold
         Script("overload/frame_resent_last", timed=True),
         Plain("test_coordinator.py::test_a_scan_that_stalls_and_resumes_keeps_its_deadline"),
-        Plain("test_coordinator.py::test_no_scan_is_accepted_without_a_forecast"),
         Plain("test_moments.py::test_the_first_of_eight_scans_of_small_frames_gets_more_than_an_eighth_of_a_slow_disk"),
         Script("stores/restarted_store_demotes_punctual_scan", timed=True, needs=["root", "ip", "tc"]),
     ],
@@ -120,7 +118,6 @@ OPEN_BUGS = {
         Plain("test_answers.py::test_an_invalid_request_does_not_end_the_warning_of_overload"),
         Plain("test_answers.py::test_another_groups_invalid_requests_do_not_hide_a_refusal_for_overload"),
         Plain("test_answers.py::test_a_conflict_leaves_the_list_once_the_right_request_has_passed"),
-        Plain("test_coordinator.py::test_the_stores_are_not_called_the_limit_while_a_scan_waits_for_workers"),
         Script("access/undocumented_answers"),
     ],
     "The web page can mislead": [

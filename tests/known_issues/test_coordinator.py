@@ -1,13 +1,6 @@
 """Open bugs of the coordinator's pure core."""
 
-import contextlib
-
-import pytest
-
-from slicefarm.coordinator.core.admitting.admission import Outlook
 from slicefarm.coordinator.core.health.verdict import judge
-from slicefarm.coordinator.core.measuring.usage import limit_among, resource_statuses
-from slicefarm.model.errors import Problem
 from tests.coordinator.busy_stage import BusyStage
 from tests.coordinator.stage import Stage, settings
 from tests.coordinator.test_repair import BLOB, plan
@@ -53,32 +46,6 @@ def test_a_new_leader_calls_no_node_down_before_it_could_have_reported():
 
 
 @open_bug
-def test_no_scan_is_accepted_without_a_forecast(monkeypatch):
-    stage, too_heavy = Stage(workers=2), settings(rows=2048, angles=3000, fps=1000)
-    with pytest.raises(Problem, match="would miss"):
-        stage.accept("g/a", too_heavy)
-    monkeypatch.setattr(Outlook, "late_s", lambda *_: 1 / 0)
-    with contextlib.suppress(Problem, ZeroDivisionError):
-        stage.accept("g/b", too_heavy)
-    with the_bug():
-        assert not stage.farm.catalog.entry("g/b")
-
-
-@open_bug
-def test_the_stores_are_not_called_the_limit_while_a_scan_waits_for_workers():
-    stage = Stage(workers=1)
-    stage.save(scan := stage.accept("g/a", settings()))
-    stage.workers = {}
-    for tick in range(200):
-        stage.stores = {"cpu_s": 0.004 * tick}
-        stage.wait(0.1)
-    assert stage.farm.status(scan).waiting_for_workers
-    limit = limit_among(resource_statuses(stage.farm.fleet, stage.farm.catalog.leasable))
-    with the_bug():
-        assert limit != "stores"
-
-
-@open_bug
 def test_a_slice_is_not_called_lost_while_a_silent_store_has_an_unrecorded_copy():
     disks = {"a": [], "b": [], "c": [BLOB]}  # Repair made the last copy, but the record still names the first two.
     assert plan(("a", "b"), disks).lost == []
@@ -86,15 +53,3 @@ def test_a_slice_is_not_called_lost_while_a_silent_store_has_an_unrecorded_copy(
     repairs = plan(("a", "b"), disks)
     with the_bug():
         assert repairs.lost == []
-
-
-@open_bug
-def test_a_scan_fails_if_its_rows_kill_one_worker_after_another_with_their_witnesses():
-    stage = Stage(workers=1)
-    stage.save(scan := stage.accept("g/a", settings()))
-    for number in range(1, 20):
-        stage.wait(5)
-        assert scan.state == "failed" or 0 in stage.rows(f"w{number - 1}")
-        stage.workers = {f"w{number}": {}}  # The whole container dies, and another starts.
-    with the_bug():
-        assert scan.state == "failed"

@@ -381,6 +381,7 @@ class Farm:
                 self._end_tail(scan)
             self.catalog.publish(scan, result.row, result.record)
             scan.publishers[result.row] = result.boot
+            scan.failures.deaths.slice_published()
             self.changed.add((scan.id, result.row))
             if not all(self._keeps_copies(store) for store in result.record.holders):
                 self.audits.add(scan.id, repair=True)  # The audit that followed its loss did not know of this slice.

@@ -54,6 +54,11 @@ class Scan(ScanRecords):
         return self.blockage.holds(len(self.publications))
 
     @property
+    def is_suspect(self) -> bool:
+        """Its work may be killing workers, so it shares none with other scans."""
+        return self.failures.deaths.is_suspect and not self.blocked
+
+    @property
     def can_be_sketched(self) -> bool:
         """A worker can preview its rows without their running sums."""
         return self.saved_projections > 1 and not self.reads_archive and not (self.origin and self.origin.asked.sweep)

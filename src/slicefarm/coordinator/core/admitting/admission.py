@@ -15,7 +15,7 @@ from slicefarm.coordinator.core.notes import Notes
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.engine import check_geometry
 from slicefarm.model.config import ClusterConfig
-from slicefarm.model.errors import Problem
+from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.messages import WorkerReport
 from slicefarm.model.recipe import detector_of
 from slicefarm.model.scan import USUAL_DEADLINE_S, group_of
@@ -111,7 +111,7 @@ class Admission:
             if self._config.group_share < 1:
                 self._check_shares(scan, queue, place, usual, stored_bytes, spare_bytes)
             return place
-        return Place(queue, [])
+        raise unavailable("No forecast can be made, for an error in slicefarm. See the leader's log, and report it.")
 
     def _find_place(self, scan: Scan, queue: list[Scan], outlooks: tuple[Outlook, Outlook], unix_s: float) -> Place:
         """The first place at which it is quick, or else the first at which it meets its deadline."""

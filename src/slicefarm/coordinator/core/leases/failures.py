@@ -1,7 +1,7 @@
 """Telling a scan that no worker can reconstruct from a worker that had bad luck.
 
 A worker reports an error after it has checked itself, and its witness reports a death that a scan's work caused.
-One that is lost, restarted, paused or slow reports nothing.
+One that is lost, restarted, paused or slow reports nothing. `Deaths` judges those that never come back.
 """
 
 import math
@@ -9,6 +9,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Set
 from typing import TypeVar
 
+from slicefarm.coordinator.core.leases.deaths import Deaths
 from slicefarm.model.messages import Failure
 
 T = TypeVar("T")
@@ -31,6 +32,7 @@ class Failures:
         self._shortage_until_s = -math.inf
         self._by_worker = Counter[str]()
         self._rests_until_s: dict[str, float] = {}
+        self.deaths = Deaths()
         self.verdict: str | None = None
         """Why the scan cannot be finished."""
 
@@ -61,8 +63,9 @@ class Failures:
     def least_failed(self, workers: Iterable[T], name: Callable[[T], str], now_s: float) -> list[T]:
         """Only these get more of the scan's work, so that each try is on another worker."""
         workers = list(workers)
-        if not self._seen:
+        if not self._seen and not self.deaths.is_suspect:
             return workers
-        fewest = min((self._by_worker[name(worker)] for worker in workers), default=0)
-        least = (worker for worker in workers if self._by_worker[name(worker)] == fewest)
+        tries = {each: self._by_worker[each] + self.deaths.count(each) for each in map(name, workers)}
+        fewest = min(tries.values(), default=0)
+        least = (worker for worker in workers if tries[name(worker)] == fewest)
         return [worker for worker in least if self._rests_until_s.get(name(worker), 0) <= now_s]

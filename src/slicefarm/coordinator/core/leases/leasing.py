@@ -58,13 +58,14 @@ class Leasing:
                 self._notes.add(
                     "leases_expired", f"Worker {name!r} has gone silent, and loses its leases.", worker=name
                 )
+                self._note_death(worker, list(worker.leases.values()))
                 worker.leases.clear()
             for task in [task for task in worker.leases if not self._catalog.leasable[task.scan_id].needs(task)]:
                 del worker.leases[task]
 
     def renew(self, report: WorkerReport, set_aside: bool) -> Worker:
         """Renews the worker's leases, and adopts any running task that is worth keeping."""
-        worker = self._fleet.worker_reported(report)
+        worker = self._hear(report)
         worker.set_aside |= set_aside
         for failure in report.failures:
             self._take_back(worker, failure)
@@ -82,6 +83,35 @@ class Leasing:
                 self._adopt(worker, scan, Lease(progress, report))
         return worker
 
+    def _hear(self, report: WorkerReport) -> Worker:
+        """A new start under a name shows that the last one has died, and a report that a silent one has not."""
+        fleet, known = self._fleet, self._fleet.workers.get(report.boot)
+        if not (known and fleet.is_running(known)):
+            for scan in self._catalog.leasable.values():
+                scan.failures.deaths.worker_returned(report.boot)
+        namesakes = () if known else (w for w in fleet.workers.values() if w.report.name == report.name)
+        held = {earlier: list(earlier.leases.values()) for earlier in namesakes}
+        worker = fleet.worker_reported(report)
+        for earlier in (earlier for earlier in held if earlier.gone):
+            self._note_death(earlier, held[earlier])
+        return worker
+
+    def _note_death(self, worker: Worker, leases: list[Lease]) -> None:
+        """It counts against the scans that it could have finished."""
+        boot, name, scan_ids = worker.report.boot, worker.report.name, {lease.task.scan_id for lease in leases}
+        for scan in (self._catalog.leasable[scan_id] for scan_id in scan_ids):
+            own, failures = [lease for lease in leases if lease.task.scan_id == scan.id], scan.failures
+            if scan.waits or scan.blocked or failures.verdict or any(lease.progress.failing_s for lease in own):
+                continue
+            rows = scan.unpublished & {row for lease in own for row in lease.rows}
+            alone = len(scan_ids) == 1
+            failures.verdict = failures.deaths.add(boot, name, rows, alone, self._able_names(scan), self._fleet.now_s)
+
+    def _able_names(self, scan: Scan) -> set[str]:
+        """Those that are silent just now may return."""
+        present = (other for other in self._fleet.workers.values() if not other.gone and not other.set_aside)
+        return {other.report.name for other in able_to_take(scan, present)} - self._fleet.draining
+
     def grant(self) -> None:
         scans = [scan for scan in self._catalog.active() if scan.id not in self._catalog.unsettled_reruns]
         for scan in (scan for scan in scans if not scan.failures.verdict):
@@ -92,9 +122,8 @@ class Leasing:
                     self.revoke(scan, sparing=lambda lease: lease.projections)
         scans = [scan for scan in scans if not scan.failures.verdict]
         stand_ins = [scan for scan in self._catalog.restoring.values() if not scan.failures.verdict]
-        grants = first_come(
-            queue := sorted(scans + stand_ins, key=lambda scan: scan.blocked), self._fleet, self._containing
-        )
+        queue = sorted(scans + stand_ins, key=lambda scan: (scan.blocked, not scan.is_suspect))
+        grants = first_come(queue, self._fleet, self._containing)
         before, self._fleet.windows = self._fleet.windows, {}
         with self._notes.surviving("scheduling"):
             self._fleet.windows = grant_windows(queue, self._fleet)
@@ -139,9 +168,8 @@ class Leasing:
         if not (scan := self._catalog.leasable.get(failure.task.scan_id)):
             return
         scan.searchers.pop(worker.report.boot, None)
-        present = (other for other in self._fleet.workers.values() if not other.gone and not other.set_aside)
-        able = {other.report.name for other in able_to_take(scan, present)} - self._fleet.draining
-        if scan.failures.add(name := worker.report.name, failure, scan.unpublished, able, self._fleet.now_s):
+        name = worker.report.name
+        if scan.failures.add(name, failure, scan.unpublished, self._able_names(scan), self._fleet.now_s):
             self._counters["failed_tasks"] += 1
             text = f"{failure.task} of {scan.name!r} failed on {name!r}: {failure.error}"
             self._notes.add("task_failed", text, logging.WARNING, scan=scan.name, worker=name)

@@ -62,7 +62,7 @@ def schedule(scans: list[Scan], fleet: Fleet, task_rows: int | None) -> list[Gra
     waiting = {scan: rows for scan in scans if (rows := WaitingRows(scan, held[scan.id]))}
     by_id = {scan.id: scan for scan in scans}
     loads = {worker: Load(worker, by_id) for worker in fleet.healthy_workers()} if waiting else {}
-    grants = list[Grant]()
+    grants, set_apart = list[Grant](), set[Worker]()
     speeds = [load.worker.report.speed for load in loads.values()] or [Speed(math.inf)]
     backlog_s = {
         s: speeds[0].adding_s(s.settings, len(rows), s.ready_angles) / len(speeds) for s, rows in waiting.items()
@@ -71,9 +71,11 @@ def schedule(scans: list[Scan], fleet: Fleet, task_rows: int | None) -> list[Gra
         backlog_s.pop(scan, None)
         deal = _Deal(scan, [(loads[worker], lease) for worker, lease in held[scan.id]], fleet.link_bytes_per_s())
         if scan in waiting and any(load.ready_s < scan.arrival.left_s + LOOKAHEAD_S for load in loads.values()):
-            takers = [loads[worker] for worker in _takers(scan, fleet, waiting[scan], held[scan.id])]
+            takers = [loads[w] for w in _takers(scan, fleet, waiting[scan], held[scan.id]) if w not in set_apart]
             grants += deal.share_out(waiting[scan], takers, task_rows, sum(backlog_s.values()))
         deal.add_to_loads()
+        if scan.is_suspect:
+            set_apart.update((w for w, _ in held[scan.id]), (g.worker for g in grants if g.task.scan_id == scan.id))
     return grants
 
 

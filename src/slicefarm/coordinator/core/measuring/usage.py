@@ -2,6 +2,8 @@
 
 from collections.abc import Mapping
 
+from msgspec.structs import replace
+
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.engine import sum_bytes
@@ -19,8 +21,10 @@ def resource_statuses(fleet: Fleet, scans: Mapping[str, Scan]) -> dict[Resource,
         zip(meters.link_flows(), (meters.fetching, meters.returning), strict=True), key=lambda way: way[0] / way[1].rate
     )
     disk_flow, disk, store = meters.stores["disk_bytes"], meters.disk, meters.store_cores
+    compute = _status(meters.workers["compute_s"] * cores / max(1, len(workers)), cores, "cores")
+    lacks_workers = not workers and any(scan.header.phase == "active" for scan in scans.values())
     return {
-        "compute": _status(meters.workers["compute_s"] * cores / max(1, len(workers)), cores, "cores"),
+        "compute": replace(compute, share=1) if lacks_workers else compute,
         "memory": _status(held_bytes / 1e9, sum(worker.report.memory_bytes for worker in workers) / 1e9, "GB"),
         "link": _status(link_flow / 1e6, link.rate / 1e6, "MB/s", link.measured),
         "disk": _status(disk_flow / 1e6, stores * disk.rate / 1e6, "MB/s", disk.measured),

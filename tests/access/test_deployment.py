@@ -26,6 +26,12 @@ def test_systemd_finds_no_fault_with_the_unit(tmp_path):
     assert (verdict.returncode, "slicefarm" in verdict.stderr) == (0, False), verdict.stderr
 
 
+def test_the_units_keep_each_role_out_of_the_others_accounts():
+    (user,) = re.findall(r"(?m)^User=(.*)", (DEPLOY / "slicefarm-ROLE@.service").read_text())
+    assert len({user.replace("%j", role) for role in ("ledger", "coordinator", "store", "worker")}) == 4
+    assert f"--user-group {user.replace('%j', '$role')}" in (DEPLOY.parent / "docs/deployment.md").read_text()
+
+
 def test_the_example_is_refused_until_it_has_a_secret():
     assert "openssl rand" in refusal("check", "--config", DEPLOY / "cluster.toml")
 
@@ -43,7 +49,7 @@ def test_check_names_what_this_machine_lacks(farm, tmp_path):
 def test_ready_names_a_silent_store_even_while_the_ledger_is_down(farm, tmp_path):
     with Ports() as ports:
         text = farm.file.with_name("config.toml").read_text()
-        text = re.sub(r"(?m)^port = \d+$", lambda _: f"port = {ports.claim_any()}", text)
+        text = re.sub(r"\bport = \d+", lambda _: f"port = {ports.claim_any()}", text)
         (file := tmp_path / "c.toml").write_text(text)
         line = refusal("ready", "--config", file, "--patience-s", "0")
     assert "waits for ledger-0" in line

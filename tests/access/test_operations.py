@@ -1,6 +1,7 @@
 """What an operator sees: metrics, logs and format stamps."""
 
 import json
+import logging
 import re
 import socket
 from urllib.parse import urlsplit
@@ -8,9 +9,12 @@ from urllib.parse import urlsplit
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
+from slicefarm.access.tokens import Holder, seal
+from slicefarm.cli.logs import _Discreet
 from slicefarm.ledger.files import read_file, write_file
 from slicefarm.ledger.formats import FOLDER_FORMAT, STAMP_FILE, stamp_folder
 from slicefarm.model.config import load_config
+from slicefarm.model.credentials import Credentials
 from tests.system.commands import refusal
 from tests.system.scans import random_scan
 from tests.waiting import eventually
@@ -61,6 +65,13 @@ def test_logs_are_json_lines_without_tokens(farm):
     assert {(line["node"], line["role"]) for line in lines} == {("coordinator-0", "coordinator")}
     assert all(line["time"] and line["level"] and line["event"] and line["message"] for line in lines)
     assert ("token_issued", "logged", "one") in [(li["event"], li.get("group"), li.get("token_id")) for li in lines]
+
+
+@pytest.mark.parametrize("quoted", [str, str.upper, lambda token: token[:-20]])
+def test_a_token_is_hidden_however_a_message_quotes_it(quoted):
+    token = seal(Credentials("s" * 32), Holder("g01", "one", "5a17" * 4))
+    record = logging.makeLogRecord({"msg": f"Scan {'ab' * 8}: {quoted(token)}?"})
+    assert _Discreet(logging.Formatter(), "").format(record).lower() == f"scan {'ab' * 8}: sf.zzax.one.[hidden]?"
 
 
 @pytest.mark.parametrize("role", ["ledger", "coordinator", "store"])

@@ -103,13 +103,13 @@ def link(data):
     assert Link.from_text(signed) == made and signature == CREDENTIALS.links.sign(signed)
 
 
-TOKEN = tokens.seal(CREDENTIALS, tokens.Holder("größe", "t1"))
+TOKEN = tokens.seal(CREDENTIALS, tokens.Holder("größe", "t1", "5a"))
 
 
 @target(TOKEN)
 def token(data):
     text = data.decode(errors="surrogateescape")  # As aiohttp decodes a header.
-    assert tokens.unseal(CREDENTIALS, text) == (("größe", "t1") if text == TOKEN else None)
+    assert tokens.unseal(CREDENTIALS, text) == (("größe", "t1", "5a") if text == TOKEN else None)
     assert tokens.unseal(CREDENTIALS, text, "link a") is None
 
 

@@ -53,12 +53,6 @@ OPEN_BUGS = {
         Plain("test_answers.py::test_a_second_export_does_not_vouch_for_pixels_that_never_reached_the_disk"),
         Script("clients/rows_export_turns_dark_frames_blank"),
     ],
-    "Access can outlast its end, or reach too far": [
-        Plain("test_moments.py::test_a_leader_that_was_frozen_with_its_clocks_serves_no_slice_of_a_deleted_scan"),
-        Plain("test_answers.py::test_a_revoked_token_stays_dead_when_its_id_is_used_again_after_a_loss"),
-        Plain("test_answers.py::test_a_link_to_a_deleted_scans_slice_no_longer_works"),
-        Plain("test_access.py::test_the_units_keep_a_worker_out_of_the_account_that_reads_the_secret"),
-    ],
     "The report can mislead": [
         Script("science/dense_sample_refused_for_its_angles"),
         Script("science/regular_array_refused_for_its_angles"),
@@ -79,7 +73,6 @@ OPEN_BUGS = {
         Script("access/idle_connections_shut_store", timed=True, needs=["prlimit"]),
         Script("access/unread_lists_bloat_coordinator", timed=True),
         Script("access/store_allowance_is_per_process", timed=True),
-        Plain("test_access.py::test_a_store_does_not_ask_the_ledger_again_about_the_same_false_token"),
     ],
     "Accepted scans can be late": [
         Plain("test_long_runs.py::test_stores_with_far_less_than_a_core_make_no_scan_late"),

@@ -1,15 +1,12 @@
 """What a small cluster says is untrue, or stays true for too long."""
 
-import shutil
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import numpy as np
 import pytest
 
-from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, MARK_FILE
 from slicefarm.model.errors import Problem
 from tests.known_issues.expecting import by_chance, open_bug, the_bug
 from tests.ledger.rig import everything, running_rig, write_records
@@ -107,45 +104,6 @@ def test_a_second_export_does_not_vouch_for_pixels_that_never_reached_the_disk(f
     again = slicefarm(*command)
     with the_bug():
         assert again.returncode or np.array_equal(np.load(out), scan.reference)
-
-
-@open_bug
-def test_a_link_to_a_deleted_scans_slice_no_longer_works(start_farm):
-    settled(farm := start_farm(stores=2), scan := random_scan())
-    link = farm.ask("GET", f"{scan_path(scan.name)}/slices/0", allow_redirects=False).headers["Location"]
-    for store in ("store-0", "store-1"):
-        farm.kill(store)
-    assert farm.ask("DELETE", scan_path(scan.name)).ok
-    farm.kill("coordinator-0")  # It has had no time to tell the stores.
-    for store in ("store-0", "store-1"):
-        farm.restart(store)
-    reply = farm.ask("GET", "", [link])
-    with the_bug():
-        assert not reply.ok
-
-
-@open_bug
-def test_a_revoked_token_stays_dead_when_its_id_is_used_again_after_a_loss(start_farm, tmp_path):
-    farm = start_farm(workers=1, stores=2)
-    ledger, path = Path(farm.nodes["ledger-0"]["data_dir"]), "/v1/tokens/g01/beamline"
-    farm.kill("ledger-0")
-    shutil.copytree(ledger, backup := tmp_path / "backup")
-    farm.restart("ledger-0")
-    revoked = {"Authorization": f"Bearer {farm.ask('PUT', path).json()['token']}"}
-    assert farm.ask("DELETE", path).ok
-    assert farm.ask("GET", "/v1/scans/g01", headers=revoked).status_code == 401
-    for name in farm.nodes:
-        farm.kill(name)
-    for mark in farm.file.parent.rglob(MARK_FILE):
-        mark.unlink()
-    shutil.rmtree(ledger)
-    (backup.rename(ledger) / ACCEPT_LOSS_FILE).touch()
-    for name in farm.nodes:
-        farm.restart(name)
-    farm.ask("PUT", path)
-    reply = farm.ask("GET", "/v1/scans/g01", headers=revoked)
-    with the_bug():
-        assert reply.status_code == 401
 
 
 @open_bug

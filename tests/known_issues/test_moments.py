@@ -1,21 +1,9 @@
-"""A deposed leader, and a store's gate, on made-up clocks."""
+"""A store's gate, on a made-up clock."""
 
 import asyncio
 
-from slicefarm.model.records import LEADER_KEY
-from tests.coordinator.test_read_lease import clock, leader  # noqa: F401
 from tests.known_issues.expecting import open_bug, the_bug
 from tests.store.test_gate import STEP_S, Bottleneck
-
-
-@open_bug
-async def test_a_leader_that_was_frozen_with_its_clocks_serves_no_slice_of_a_deleted_scan(leader):  # noqa: F811
-    assert await leader.status("0") == 307
-    leader.ledger.values.clear()  # Meanwhile another has taken over, and has deleted the scan.
-    leader.ledger.values[LEADER_KEY] = b"another"
-    status = await leader.status("0")
-    with the_bug():
-        assert status != 307
 
 
 @open_bug

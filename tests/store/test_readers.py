@@ -55,7 +55,7 @@ async def read(disk, tmp_path):
     with ThreadPoolExecutor(2) as pool:
         app = web.Application()
         archive = ArchiveSource(tmp_path / "archive", lambda _: None)
-        app.add_routes(ReaderService(CONFIG, disk, Previews(), pool, archive).routes())
+        app.add_routes(ReaderService(CONFIG, disk, Previews(), pool, AsyncMock(), archive).routes())
         async with TestClient(TestServer(app)) as client:
             yield read
 
@@ -129,7 +129,7 @@ async def test_a_reader_who_leaves_closes_no_descriptor_under_a_thread(disk, mon
     link = Link(SCAN, BLOB, ["here"], {}, packed_with=[]).path(Credentials(CONFIG.secret).links).split("/")[2]
     with ThreadPoolExecutor(1) as pool:
         request = make_mocked_request("GET", "/", match_info={"link": link})
-        handler = asyncio.create_task(ReaderService(CONFIG, disk, Previews(), pool)._get(request))
+        handler = asyncio.create_task(ReaderService(CONFIG, disk, Previews(), pool, AsyncMock())._get(request))
         await asyncio.to_thread(reading.wait, 10)
         for _ in range(cancellations):
             handler.cancel()
@@ -144,5 +144,5 @@ async def test_a_failure_of_the_readers_connection_is_no_damage(disk, monkeypatc
     link = Link(SCAN, BLOB, ["here"], {}).path(Credentials(CONFIG.secret).links).split("/")[2]
     with ThreadPoolExecutor(1) as pool, pytest.raises(OSError, match="On the wire"):
         request = make_mocked_request("GET", "/", match_info={"link": link})
-        await ReaderService(CONFIG, disk, Previews(), pool)._get(request)
+        await ReaderService(CONFIG, disk, Previews(), pool, AsyncMock())._get(request)
     assert disk.listing(SCAN).sound == {BLOB}

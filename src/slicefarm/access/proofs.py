@@ -7,7 +7,9 @@ import asyncio
 import hmac
 import itertools
 import logging
+import time
 
+from slicefarm.access.register import holder_in
 from slicefarm.access.tokens import TOKENS_PREFIX, Holder, named_in, seal
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.credentials import Credentials, LinkKey
@@ -18,6 +20,8 @@ log = logging.getLogger(__name__)
 _PREFIX = "proofs/"
 _MOST_LOOK_UPS = 8
 """Strangers can cause them, and must not crowd out the store's other calls to the ledger."""
+_MOST_FALSE, _FALSE_FOR_S = 10_000, 10.0
+"""Nobody has a token before its proof is in the ledger, so remembering a false one delays no true one."""
 _PROOFS_A_WRITE = 1000
 _RETRY_S = 0.2
 _COMPLAIN_EVERY = 50
@@ -27,6 +31,7 @@ class Proofs:
     def __init__(self, ledger: Ledger, links: LinkKey) -> None:
         self._ledger, self._links = ledger, links
         self._proven: dict[Holder, bytes] = {}
+        self._false_until: dict[bytes, float] = {}
         self._look_ups = asyncio.Semaphore(_MOST_LOOK_UPS)
 
     async def holder_of(self, token: str) -> Holder | None:
@@ -34,11 +39,22 @@ class Proofs:
         if not (holder := named_in(token)):
             return None
         shown = _proof(self._links, token)
-        if holder not in self._proven:
+        if self._is_in_doubt(holder, shown):
             async with self._look_ups:
-                if holder not in self._proven and hmac.compare_digest(shown, await self._read(holder)):
-                    self._proven[holder] = shown
+                if self._is_in_doubt(holder, shown):
+                    await self._look_up(holder, shown)
         return holder if hmac.compare_digest(shown, self._proven.get(holder, b"")) else None
+
+    def _is_in_doubt(self, holder: Holder, shown: bytes) -> bool:
+        return holder not in self._proven and self._false_until.get(shown, 0) <= time.monotonic()
+
+    async def _look_up(self, holder: Holder, shown: bytes) -> None:
+        if hmac.compare_digest(shown, await self._read(holder)):
+            self._proven[holder] = shown
+            return
+        if len(self._false_until) >= _MOST_FALSE:
+            self._false_until.clear()
+        self._false_until[shown] = time.monotonic() + _FALSE_FOR_S
 
     async def _read(self, holder: Holder) -> bytes:
         found = (await self._ledger.transact(read=[_key(holder), holder.key])).values
@@ -56,7 +72,7 @@ async def publish_missing(ledger: Ledger, credentials: Credentials) -> None:
     for attempt in itertools.count(1):
         try:
             tokens, published = await ledger.read_prefix(TOKENS_PREFIX), await ledger.read_prefix(_PREFIX)
-            holders = (Holder(*key.split("/")[1:]) for key in tokens)
+            holders = map(holder_in, tokens.values())
             missing = [(_key(each), _proof_for(credentials, each)) for each in holders if _key(each) not in published]
             for start in range(0, len(missing), _PROOFS_A_WRITE):
                 await ledger.transact(put=dict(missing[start : start + _PROOFS_A_WRITE]))

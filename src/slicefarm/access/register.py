@@ -26,8 +26,11 @@ _CLOCK_SLACK = 1.01
 
 
 class _Issue(msgspec.Struct):
+    """It is stored beside the fields of the record."""
+
     after_loss: bytes = b""
-    """The value of `LOSS_KEY` when the token was issued. It is stored beside the fields of the record."""
+    """The value of `LOSS_KEY` when the token was issued."""
+    salt: str = ""
 
 
 @dataclass
@@ -55,16 +58,17 @@ class Register:
                 raise unavailable(f"Cannot tell whether the token was revoked. {failure}")
         return reading.in_force
 
-    async def issue(self, holder: Holder, label: str) -> tuple[TokenRecord, bool]:
-        """The token's lasting record, and whether this call wrote it."""
-        record, loss = TokenRecord(*holder, label, time.time()), await self._loss()
-        put = {holder.key: msgspec.msgpack.encode(asdict(record) | asdict(_Issue(loss)))}
+    async def issue(self, holder: Holder, label: str) -> tuple[TokenRecord, Holder]:
+        """The lasting record of that group and id, and its holder. That has another salt if it was issued before."""
+        record, loss = TokenRecord(holder.group, holder.id, label, time.time()), await self._loss()
+        put = {holder.key: msgspec.msgpack.encode(asdict(record) | asdict(_Issue(loss, holder.salt)))}
         found = (await self._ledger.transact(expect={holder.key: None}, put=put, read=[holder.key])).values
-        return _decode(found[holder.key], loss), found == put
+        return _decode(found[holder.key], loss), holder_in(found[holder.key])
 
     async def revoke(self, holder: Holder) -> TokenRecord:
         """Returns once no node accepts the token."""
-        if not (record := await self._read(holder)):
+        record, _ = await self._read(holder)
+        if not record:
             raise Problem(404, "unknown_token", f"Group {holder.group!r} has no token {holder.id!r}.")
         if record.revoked_at is None:
             record = replace(record, revoked_at=time.time())
@@ -89,22 +93,29 @@ class Register:
         async def renew() -> Problem | None:
             asked_at = time.monotonic()
             try:
-                record = await self._read(holder)
+                record, issued = await self._read(holder)
             except Problem as problem:
                 return problem
-            reading.asked_at, reading.in_force = asked_at, record is not None and record.revoked_at is None
+            reading.asked_at = asked_at
+            reading.in_force = record is not None and record.revoked_at is None and issued == holder
             return None
 
         if reading.renewal is None or reading.renewal.done():
             reading.renewal = asyncio.create_task(renew())
         return reading.renewal
 
-    async def _read(self, holder: Holder) -> TokenRecord | None:
+    async def _read(self, holder: Holder) -> tuple[TokenRecord, Holder] | tuple[None, None]:
         found = (await self._ledger.transact(read=[holder.key, LOSS_KEY])).values
-        return _decode(found[holder.key], found.get(LOSS_KEY, b"")) if holder.key in found else None
+        value = found.get(holder.key)
+        return (_decode(value, found.get(LOSS_KEY, b"")), holder_in(value)) if value else (None, None)
 
     async def _loss(self) -> bytes:
         return (await self._ledger.transact(read=[LOSS_KEY])).values.get(LOSS_KEY, b"")
+
+
+def holder_in(value: bytes) -> Holder:
+    record = msgspec.msgpack.decode(value, type=TokenRecord)
+    return Holder(record.group, record.id, msgspec.msgpack.decode(value, type=_Issue).salt)
 
 
 def _decode(value: bytes, loss: bytes) -> TokenRecord:

@@ -1,6 +1,7 @@
 """Issuing, listing and revoking tokens. They go straight to the ledger, so a standby answers as well as the leader."""
 
 import logging
+import secrets
 
 import msgspec
 from aiohttp import web
@@ -21,15 +22,15 @@ _GROUP_PATH = "/v1/tokens/{group:[^/]+}"
 
 def token_routes(credentials: Credentials, register: Register, ledger: Ledger) -> list[web.RouteDef]:
     async def put_token(request: web.Request) -> web.Response:
-        holder = _requested_holder(request)
+        fresh = _requested_holder(request)._replace(salt=secrets.token_hex(8))
         asked = await read_json(request, TokenRequest) if request.get(BODY) else TokenRequest()
-        record, new = await register.issue(holder, asked.label)
+        record, holder = await register.issue(fresh, asked.label)
         if record.revoked_at is not None:
             raise Problem(410, "revoked", f"Token {holder.id!r} was revoked, and its id cannot be used again.")
         if record.label != asked.label:
             raise Problem(409, "conflict", f"Token {holder.id!r} exists with another label. Choose another id.")
         await publish(ledger, credentials, holder)
-        if new:
+        if new := holder == fresh:
             _log_change("issued", holder)
         issued = IssuedToken(**msgspec.structs.asdict(record), token=seal(credentials, holder))
         return json_response(issued, 201 if new else 200)

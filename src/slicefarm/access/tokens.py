@@ -15,6 +15,7 @@ from slicefarm.model.credentials import Key
 TRUST_S = 2.0
 """For how long a node goes by what the ledger said about a token. A revocation is answered only after this long."""
 TOKENS_PREFIX = "tokens/"
+_SIGNATURE_DIGITS = 64
 
 TokenId = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_-]{0,39}\Z")]
 
@@ -24,6 +25,8 @@ class Holder(NamedTuple):
 
     group: str
     id: str
+    salt: str = ""
+    """Random, so that an id which the ledger has forgotten gives another token. Those of 0.7.0 have none."""
 
     @property
     def key(self) -> str:
@@ -56,7 +59,8 @@ def seal(key: Key, holder: Holder, purpose: str = "token") -> str:
     """Text that proves `holder` for this purpose alone. It is safe in a header, a URL and a shell."""
     group = base64.urlsafe_b64encode(holder.group.encode()).decode().rstrip("=")
     named = f"sf.{group}.{holder.id}"
-    return f"{named}.{key.derive(f'holder {named} {purpose}').hex()}"
+    signed = f"{named}.{holder.salt}" if holder.salt else named
+    return f"{named}.{holder.salt}{key.derive(f'holder {signed} {purpose}').hex()}"
 
 
 def unseal(key: Key, text: str, purpose: str = "token") -> Holder | None:
@@ -68,7 +72,8 @@ def unseal(key: Key, text: str, purpose: str = "token") -> Holder | None:
 def named_in(text: str) -> Holder | None:
     """Whose the text claims to be. That proves nothing."""
     try:
-        _, group, token_id, _ = text.split(".")
-        return Holder(base64.urlsafe_b64decode(group + "==").decode(), token_id) if text.isascii() else None
+        _, group, token_id, end = text.split(".")
+        holder = Holder(base64.urlsafe_b64decode(group + "==").decode(), token_id, end[:-_SIGNATURE_DIGITS])
+        return holder if text.isascii() else None
     except ValueError:
         return None

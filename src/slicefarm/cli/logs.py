@@ -9,8 +9,8 @@ from typing import Any
 from pythonjsonlogger.json import JsonFormatter
 
 _TEXT = "%(asctime)s %(levelname)s %(name)s: %(message)s"
-_SIGNATURE = "[0-9a-f]{64}"
-"""Every key, token and signed link ends in one. Digests and ids are shorter."""
+_SIGNATURE = "[0-9a-f]{33,}"
+"""Every key, token and signed link ends in 64 such digits, which may be quoted in part. Digests and ids are shorter."""
 
 
 class _JsonLines(JsonFormatter):
@@ -26,10 +26,11 @@ class _JsonLines(JsonFormatter):
 
 
 class _Discreet(logging.Formatter):
-    """Libraries quote malformed requests, headers and all."""
+    """A caller can put a token wherever a message quotes a request."""
 
     def __init__(self, inner: logging.Formatter, secret: str) -> None:
-        self._inner, self._hidden = inner, re.compile(f"{re.escape(secret)}|{_SIGNATURE}" if secret else _SIGNATURE)
+        self._inner = inner
+        self._hidden = re.compile(f"{re.escape(secret)}|{_SIGNATURE}" if secret else _SIGNATURE, re.IGNORECASE)
 
     def format(self, record: logging.LogRecord) -> str:
         return self._hidden.sub("[hidden]", self._inner.format(record))

@@ -45,7 +45,7 @@ class RollCaller:
         self, config: ClusterConfig, name: str, session: aiohttp.ClientSession, ledger_heard_at: Callable[[], float]
     ) -> None:
         self._config, self._name, self._session, self._ledger_heard_at = config, name, session, ledger_heard_at
-        self.latest, self._expiry = RollCall(), Expiry(node_named(config.coordinators, name))
+        self.latest, self._expiry = RollCall(), Expiry(node_named(config.coordinators, name), config.authority)
 
     def route(self) -> web.RouteDef:
         async def could_lead(_: web.Request) -> web.Response:

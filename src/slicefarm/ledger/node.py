@@ -26,7 +26,7 @@ async def run_ledger(config: ClusterConfig, name: str) -> None:
     """Runs until cancelled."""
     node = node_named(config.ledgers, name)
     back_end = Launcher(config, node) if config.uses_etcd else SqliteLedger(Path(node.data_dir))
-    expiry = Expiry(node)
+    expiry = Expiry(node, config.authority)
     marks, places = MarkJudge(config, back_end), set[str]()
 
     async def apply(caller: Role, request: Request) -> Reply:

@@ -28,6 +28,7 @@ from slicefarm.store.archive_source import ArchiveSource
 from slicefarm.store.bands import BAND_THREADS, BandService
 from slicefarm.store.commits import Committer
 from slicefarm.store.copies import CopyWriter
+from slicefarm.store.deletions import Deletions
 from slicefarm.store.disk import Disk
 from slicefarm.store.heartbeat import Outbox, keep_reporting
 from slicefarm.store.housekeeping import keep_measuring, keep_scrubbing
@@ -84,7 +85,8 @@ async def _serve(
             writer = CopyWriter(node, disk, stores, write_pool, recent)
             intake = Intake(config, node, stores, ledger, writer, committer.commit, Meter(free))
             layers = LayerService(node.name, disk, writer, intake.receiver, stores)
-            readers = ReaderService(config, disk, previews, read_pool, archived, layers)
+            deletions = Deletions(ledger)
+            readers = ReaderService(config, disk, previews, read_pool, deletions.require_kept, archived, layers)
             bands = BandService(recent, disk, band_pool, intake.urgency, intake.tally, archived).routes()
             routes = [
                 *PeerService(disk, intake.receiver, previews, stores).routes(),
@@ -106,9 +108,10 @@ async def _serve(
                             )
                         ),
                         *([places.keep_following(session, archive)] if archive else []),
-                        Expiry(node, outbox.complaints).keep_complaining(),
+                        Expiry(node, config.authority, outbox.complaints).keep_complaining(),
                         intake.run(),
                         committer.run(),
+                        deletions.run(),
                         helpers.run(),
                         keep_measuring(disk),
                         disk.pulse.run(),

@@ -12,7 +12,7 @@ import io
 import itertools
 import time
 from collections import OrderedDict
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple, Protocol, TypeVar
 
@@ -29,7 +29,7 @@ from slicefarm.blobs.protocol import Link
 from slicefarm.blobs.strips import NPY_HEADER_BYTES, STRIP_PIXELS
 from slicefarm.model.config import ClusterConfig, node_named
 from slicefarm.model.credentials import Credentials, LinkKey
-from slicefarm.model.errors import unavailable
+from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.allowance import Allowance
 from slicefarm.net.server import GROUP, LINK_PATH
 from slicefarm.store.archive_source import ArchiveSource
@@ -99,10 +99,11 @@ class ReaderService:
         disk: Disk,
         previews: Previews,
         pool: ThreadPoolExecutor,
+        require_kept: Callable[[str], Awaitable[None]],
         archive: ArchiveSource | None = None,
         layers: LayerService | None = None,
     ) -> None:
-        self._archive, self._layers = archive, layers
+        self._archive, self._layers, self._require_kept = archive, layers, require_kept
         self._config, self._disk, self._previews, self._pool = config, disk, previews, pool
         self._links = LinkKey(config.keys.link_key) if config.keys else Credentials(config.secret).links
         self._allowance = Allowance()
@@ -119,6 +120,12 @@ class ReaderService:
 
     async def _get(self, request: web.Request) -> web.StreamResponse:
         link = Link.from_text(request.match_info["link"])
+        try:
+            await self._require_kept(link.scan_id)
+        except Problem as problem:
+            if problem.code != "unavailable":
+                raise
+            return self._send_elsewhere(link, f" {problem}")
         owner = request.get(GROUP) or link.scan_id  # The operator reads for every group.
         size_bytes = _STRIP_BYTES if link.packed_with is None else 2 * _PIECE_BYTES + READ_BYTES
         size_bytes = max(size_bytes, 4 * (link.size or 0) ** 2)  # A reduced picture is held whole.

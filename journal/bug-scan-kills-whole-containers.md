@@ -9,14 +9,14 @@ ordinary kills would fail a sound scan. Each of these conditions rules out one o
 
 | Condition | Rules out |
 |---|---|
-| Eight deaths on one row, with no slice in between | Kills at random, between which the scan gets on |
+| Twelve deaths on one row, with no slice in between | Kills at random, between which the scan gets on |
 | Deaths within 3 s count once | A rack, or the leader's own network |
 | A worker that reports again is struck off | Pauses and cuts |
 | Three names, or all that there are | One bad machine |
 | The worker held no other scan. After three deaths the scan gets its workers to itself | Another scan's deadly rows |
 | Its transfers were not failing | A scan that could not have got on anyway |
 
-**Cost.** Such a scan still kills workers while it acquires, and eight or more afterwards. A takeover forgets the count.
-A sound scan fails if every worker that takes one of its rows is killed, eight times running. It keeps its frames.
+**Cost.** Such a scan still kills workers while it acquires, and twelve or more afterwards. A takeover forgets the count.
+A sound scan fails if every worker that takes one of its rows is killed, twelve times running. It keeps its frames.
 
 **Tests.** The last five in `tests/coordinator/test_failures.py`.

@@ -147,11 +147,11 @@ def replace_workers(stage, times, dies=lambda name: True, same_name=False):
 def test_a_scan_fails_if_its_rows_kill_one_worker_after_another_with_their_witnesses(same_name):
     stage = Stage(workers=1)
     stage.save(scan := stage.accept("g/a", settings()))
-    replace_workers(stage, 7, same_name=same_name)
+    replace_workers(stage, 11, same_name=same_name)
     stage.wait(3)
     assert scan.state == "reconstructing"
     replace_workers(stage, 2, same_name=same_name)
-    assert scan.state == "failed" and "Workers died 8 times" in scan.status().warnings[0]
+    assert scan.state == "failed" and "Workers died 12 times" in scan.status().warnings[0]
 
 
 @pytest.mark.parametrize("is_live", [False, True])
@@ -167,7 +167,7 @@ def test_a_scan_that_shares_workers_with_a_deadly_one_does_not_fail(is_live):
             stage.result(boot, sound, min(sound.unpublished))
         return deadly.id in held
 
-    replace_workers(stage, 30, dies)
+    replace_workers(stage, 40, dies)
     assert (sound.state, deadly.state) == ("acquiring" if is_live else "complete", "failed")
 
 
@@ -181,10 +181,10 @@ def test_workers_that_die_between_slices_fail_no_scan():
 
 
 def test_workers_that_are_paused_in_turn_or_cut_off_together_fail_no_scan():
-    stage = Stage(workers=12)
+    stage = Stage(workers=20)
     stage.save(scan := stage.accept("g/a", settings(rows=1)))
     names = list(stage.workers)
-    for _ in range(12):
+    for _ in range(20):
         stage.workers = {name: {} for name in names if not stage.rows(name)}
         stage.wait(4)
     for name in list(stage.workers):
@@ -197,6 +197,6 @@ def test_workers_that_are_paused_in_turn_or_cut_off_together_fail_no_scan():
 def test_one_machine_that_keeps_dying_fails_no_scan():
     stage = Stage(workers=2)
     stage.save(scan := stage.accept("g/a", settings()))
-    replace_workers(stage, 12, lambda boot: boot != "w1", same_name=True)
+    replace_workers(stage, 20, lambda boot: boot != "w1", same_name=True)
     stage.wait(1)
     assert scan.state == "reconstructing" and [boot for boot in stage.workers if stage.rows(boot)] == ["w1"]

@@ -75,3 +75,34 @@ def test_a_scan_that_crashes_its_workers_fails_but_one_whose_workers_are_killed_
         farm.run(random_scan())
     else:
         assert (farm.status(bad)["state"], farm.cluster()["counters"].get("failed_tasks", 0)) == ("reconstructing", 0)
+
+
+FORGETFUL = """
+from slicefarm.net.leader import LeaderClient
+
+call, lost = LeaderClient.call, []
+
+
+async def lose_the_first_results(self, path, *arguments):
+    if path == "/results" and not lost:
+        lost.append(arguments)
+        return []
+    return await call(self, path, *arguments)
+
+
+LeaderClient.call = lose_the_first_results
+"""
+
+
+def test_results_that_a_leader_answered_but_did_not_keep_are_told_again(start_farm, tmp_path):
+    (tmp_path / "sitecustomize.py").write_text(FORGETFUL)
+    farm = start_farm(workers=1)
+    (name,) = farm.workers()
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+        patch.setenv("OPENBLAS_NUM_THREADS", "1")
+        farm.kill(name)
+        eventually(lambda: not farm.workers()[name]["healthy"])
+        farm.restart(name)
+    eventually(lambda: farm.workers()[name]["healthy"])
+    farm.run(random_scan())

@@ -217,3 +217,16 @@ def test_an_error_in_one_scans_news_fails_its_tasks_and_no_others():
     news = [ScanNews("bad", SETTINGS, [(0, None)], 0, [], [], []), ScanNews("good", SETTINGS, [], 0, [], [], [])]
     assert list(conveyor.orders_received(WorkerOrders("term", tasks, news, []))) == tasks[:1]
     assert list(conveyor.jobs) == tasks[1:]
+
+
+def test_a_row_is_returned_again_if_its_result_was_answered_and_it_is_still_wanted():
+    conveyor = summed("a")
+    while batch := pack(conveyor):
+        conveyor.returned(batch)
+    job = conveyor.jobs[task := Task("a", 0, 16)]
+    job.told_rows |= {1, 2}
+    answered = conveyor.told_rows()
+    job.told_rows.add(3)
+    conveyor.orders_received(WorkerOrders("next", [task], [ScanNews("a", None, [], 0, [1], [], [])], []))
+    conveyor.return_lost_rows(answered)
+    assert pack(conveyor).rows == [2] and pack(conveyor) is None

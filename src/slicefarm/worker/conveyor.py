@@ -146,6 +146,8 @@ class Job(Generic[Pixels]):
     transferred_at_s: float = float("-inf")
     started_rows: set[int] = field(default_factory=set)
     """Rows whose return has begun."""
+    told_rows: set[int] = field(default_factory=set)
+    """Those of them whose results are ready for the coordinator, or have gone to it."""
     cut_rows: set[int] = field(default_factory=set)
     cutting: set[int] = field(default_factory=set)
     """Rows whose early layer was begun, and those of them whose layer is not on the stores yet."""
@@ -388,6 +390,16 @@ class Conveyor(Generic[Pixels]):
 
     def returned(self, done: Return[Pixels]) -> None:
         self.returns = [each for each in self.returns if each is not done]
+
+    def told_rows(self) -> dict[Task, set[int]]:
+        return {task: job.told_rows - job.scan.published for task, job in self.jobs.items()}
+
+    def return_lost_rows(self, answered: Mapping[Task, set[int]]) -> None:
+        """Their results were answered before the latest orders were asked for. Any that those still want were lost."""
+        for task, job in self.jobs.items():
+            lost = (answered.get(task, set()) & job.told_rows) - job.scan.published
+            job.told_rows -= lost
+            job.started_rows -= lost
 
     def next_cut(self, cores: int) -> tuple[Job[Pixels], int] | None:
         """A row for an early layer. A later cut leaves less to send, so each waits while the rest can still follow.

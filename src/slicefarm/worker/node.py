@@ -115,6 +115,8 @@ class _Worker:
         self._previewer = Previewer(*parts, leader, self._cores, self._memory.previews_bytes)
         self._results: list[msgspec.Raw] = []
         """Encoded, which takes a twentieth of the memory if they name thousands of left-out frames."""
+        self._unanswered = 0
+        """How many results are waiting, on their way or put off."""
         self._layers: list[Layer] = []
         self._complaints = Complaints(log)
         self._failures: list[Failure] = []
@@ -159,7 +161,7 @@ class _Worker:
 
     async def _keep_in_touch(self) -> None:
         while True:
-            report = self._report()
+            report, answered = self._report(), {} if self._unanswered else self._conveyor.told_rows()
             orders = await self._leader.call("/workers", report, WorkerOrders)
             for failure in report.failures:
                 self._failures.remove(failure)
@@ -168,6 +170,7 @@ class _Worker:
             self._stores.crowded = orders.crowding
             for task, error in self._conveyor.orders_received(orders).items():
                 self._report_failure(task, self._drop(task, error))
+            self._conveyor.return_lost_rows(answered)
             self._probe = orders.probe if orders.probe and self._boot in orders.probe.stores else None
             self._news.ring()
 
@@ -245,6 +248,8 @@ class _Worker:
             check = await self._checker.last_answer(job, row)
             result = Result(self._boot, scan.id, row, scan.inputs, self._engine, noted, check)
             self._results.append(msgspec.Raw(msgspec.msgpack.encode(result)))
+            self._unanswered += 1
+            job.told_rows.add(row)
 
     async def _store(self, batch: Return[Pixels], priority: Priority) -> list[Record]:
         if batch.holders:
@@ -258,6 +263,7 @@ class _Worker:
         has_backlog = bool(self._results)
         if put_off := [results[place] for place in await self._leader.call("/results", results, list[int])]:
             asyncio.get_running_loop().call_later(_PUT_OFF_S, self._report_again, put_off)
+        self._unanswered -= len(results) - len(put_off)
         await asyncio.sleep(0 if has_backlog else results_gap_s(self._leader.hold_s))
 
     def _report_again(self, results: list[msgspec.Raw]) -> None:

@@ -8,7 +8,7 @@ import math
 from collections.abc import Set
 from typing import NamedTuple
 
-_TO_SUSPECT, _TO_CONVICT, _NAMES = 3, 8, 3
+_TO_SUSPECT, _TO_CONVICT, _NAMES = 3, 12, 3
 _ONE_LOSS_S = 3.0
 """Workers that go silent within this time count once, since a rack or the leader's own network may have failed."""
 

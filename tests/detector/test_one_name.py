@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import functools
+import time
 import uuid
 
 import pytest
@@ -10,7 +12,8 @@ from msgspec.structs import replace
 from slicefarm import AsyncClient, Problem
 from slicefarm.client.reuse import Reuse
 from slicefarm.detector import submission
-from slicefarm.detector.schedule import frames_of
+from slicefarm.detector.schedule import Share, frames_of, schedule
+from slicefarm.detector.simulation import open_and_stream
 from slicefarm.detector.submission import send_file
 from slicefarm.model.scan import MAX_DEADLINE_S
 from slicefarm.sources.source import read_frame
@@ -146,3 +149,16 @@ async def test_a_simulation_of_another_seed_adds_nothing(client, cluster_file, s
     assert await held(client, scan) == File().pixels(saved)
     await asyncio.to_thread(succeeds, *command)
     assert await held(client, scan) == File().pixels()
+
+
+async def test_of_two_seeds_that_start_at_once_one_adds_nothing(client, scan):
+    async def send(seed):
+        read, share = functools.partial(read_frame, SyntheticScan(SETTINGS, seed)), schedule(SETTINGS, Share(seed, 2))
+        await open_and_stream(client, scan, SETTINGS, share, read, start_at, read, FRAMES[0])
+
+    start_at = time.time() + 1
+    outcomes = await asyncio.gather(send(0), send(1), return_exceptions=True)
+    assert outcomes.count(None) == 1 and "Other pixels" in str(outcomes[0] or outcomes[1])
+    winner = SyntheticScan(SETTINGS, outcomes.index(None))
+    saved = await held(client, scan)
+    assert saved == {frame: read_frame(winner, *frame).tobytes() for frame in saved} != {}

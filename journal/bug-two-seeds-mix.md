@@ -1,0 +1,13 @@
+# Two `simulate`s with other seeds could complete a scan as a mixture
+
+Known W10, admitted in the manual. It had no script.
+
+**Cause.** A sender that joins a scan resends one saved frame to compare seeds. Senders that start together find none saved, and if their
+shares do not overlap, no slot ever gets two contents.
+
+**Fix.** Every sender begins with the scan's first frame, when that is due. One seed wins the slot, and the other is refused having added
+nothing. The next frames wait for that one acknowledgement, though their clock does not.
+
+Two `submit`s that resume together never complete a mixture: both are refused, and the files still exist. `docs/files.md` says so.
+
+**Test.** The last of `tests/detector/test_one_name.py`.

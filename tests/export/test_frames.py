@@ -49,6 +49,19 @@ def test_a_rerun_gives_its_own_rows_and_settings(finished, client, tmp_path):
     assert_reconstructs_as(tmp_path / "raw.h5", client, part)
 
 
+def test_frames_that_are_zeros_in_a_reruns_rows_alone_are_no_blanks_on_any_route(farm, client, tmp_path):
+    farm.open(scan := random_scan(angles=90, angles_deg=list(range(0, 360, 4))))
+    scan.frames["projections"][30:34, 4:8], scan.frames["projections"][50:53], scan.frames["flats"][1, 4:8] = 0, 0, 0
+    farm.send(scan, scan.slots)
+    farm.wait(scan)
+    part = client.rerun(scan.name, f"{scan.name}-part", Rerun(row_range=(4, 8))).name
+    export_frames(client, part, file := tmp_path / "raw.h5")
+    assert_reconstructs_as(file, client, part)
+    succeeds("submit", file, "--scan", again := f"{scan.name}-again", "--trust-angles", "--cluster", farm.file)
+    assert_reconstructs_as(file, client, again)
+    assert_reconstructs_as(file, client, client.rerun(again, f"{again}-same", Rerun()).name)
+
+
 def test_a_cancelled_scan_gives_the_frames_that_it_has(farm, client, tmp_path):
     farm.open(scan := random_scan())
     farm.send(scan, [slot for slot in scan.slots if slot not in [("flats", 0), ("projections", 4)]])

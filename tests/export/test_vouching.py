@@ -1,16 +1,19 @@
 """An output and its recipe belong together, and an export has what the cluster has acknowledged."""
 
 import contextlib
+import errno
+import fcntl
 import json
 import os
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
-from slicefarm import Client
+from slicefarm import Client, Problem
 from slicefarm.cli import app
 from slicefarm.export import export_frames, export_slices
-from slicefarm.model.recipe import Rerun
+from slicefarm.model.recipe import Rerun, pretty_json
 from tests.export.readers import snapshot
 from tests.sources.scan_files import dxchange
 from tests.system.commands import refusal, succeeds
@@ -29,7 +32,43 @@ def test_binned_tiffs_under_the_names_of_0_7_are_still_a_whole_export(finished, 
     record = export_slices(client, scan.name, out)
     for number, file in enumerate(sorted(out.glob("*.tiff"))):
         file.rename(out / f"recon_{number:05}.tiff")
+    (out / "recipe/slicefarm.json").write_bytes(pretty_json(record := replace(record, checksum=None)))
     assert export_slices(client, scan.name, out) == record
+
+
+@pytest.mark.parametrize(
+    ("export", "name", "part"),
+    [
+        (export_slices, "out.npy", "out.npy"),
+        (export_slices, "out.h5", "out.h5"),
+        (export_slices, "out", "out/recon_00005.tiff"),
+        (export_slices, "out.zarr", "out.zarr/0/0/0/0"),
+        (export_frames, "raw.h5", "raw.h5"),
+    ],
+)
+def test_a_second_export_does_not_vouch_for_changed_pixels(finished, client, tmp_path, export, name, part):
+    scan, out = finished(columns=96), tmp_path / name
+    assert export(client, scan.name, out) == export(client, scan.name, out)
+    content = bytearray((tmp_path / part).read_bytes())
+    some = scan.frames["projections"][3].tobytes() if export is export_frames else scan.reference[5].tobytes()
+    content[len(content) // 2 if name.endswith(".zarr") else content.index(some)] ^= 1
+    (tmp_path / part).write_bytes(content)
+    before = snapshot(tmp_path)
+    with pytest.raises(Problem, match="no longer holds the pixels"):
+        export(client, scan.name, out)
+    assert snapshot(tmp_path) == before
+
+
+def test_a_write_back_error_that_only_the_writer_hears_of_fails_the_export(finished, client, tmp_path, monkeypatch):
+    def failing(descriptor):
+        if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE == os.O_WRONLY:
+            raise OSError(errno.EIO, "Input/output error")
+
+    scan, out = finished(), tmp_path / "out.npy"
+    with monkeypatch.context() as patched, pytest.raises(Problem, match="Input/output error"):
+        patched.setattr(os, "fdatasync", failing)
+        export_slices(client, scan.name, out)
+    assert not out.exists()
 
 
 def test_reconstruct_replaces_no_pipe(tmp_path):

@@ -44,14 +44,7 @@ OPEN_BUGS = {
         Plain("test_science.py::test_many_flats_among_the_first_projections_are_left_out"),
         Plain("test_science.py::test_a_ring_strength_leaves_a_small_tube_of_grains_alone"),
         Script("science/turn_joins_time_steps_after_a_pause"),
-        Plain(
-            "test_answers.py::test_two_samples_that_are_simulated_at_once_under_one_name_do_not_complete_as_a_mixture"
-        ),
         Plain("test_answers.py::test_a_faulty_workers_slice_is_not_published"),
-    ],
-    "An export can be incomplete": [
-        Plain("test_answers.py::test_a_second_export_does_not_vouch_for_pixels_that_never_reached_the_disk"),
-        Script("clients/rows_export_turns_dark_frames_blank"),
     ],
     "The report can mislead": [
         Script("science/dense_sample_refused_for_its_angles"),

@@ -2,16 +2,13 @@
 
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
-import pytest
 
 from slicefarm.model.errors import Problem
-from tests.known_issues.expecting import by_chance, open_bug, the_bug
+from tests.known_issues.expecting import open_bug, the_bug
 from tests.ledger.rig import everything, running_rig, write_records
 from tests.ledger.test_rollback import restart
-from tests.system.commands import slicefarm, succeeds
 from tests.system.farm import scan_path
 from tests.system.scans import random_scan
 from tests.system.test_loss import copies_of, flip, settled
@@ -65,19 +62,6 @@ async def test_a_ledger_that_has_lost_a_write_serves_nobody(tmp_path):
         assert written.items() <= served.items()
 
 
-@by_chance
-@pytest.mark.timed
-def test_two_samples_that_are_simulated_at_once_under_one_name_do_not_complete_as_a_mixture(farm):
-    scan = random_scan()
-    command = ["simulate", "--scan", scan.name, "--cluster", farm.file, "--rows", 4, "--columns", 32, "--angles", 20]
-    command += ["--no-wait", "--senders", 2, "--start-at", time.time() + 10]
-    with ThreadPoolExecutor() as pool:
-        list(pool.map(lambda number: slicefarm(*command, "--seed", number, "--sender", number), range(2)))
-    status = farm.status(scan)
-    with the_bug():
-        assert status["saved_frames"] < status["frames"]
-
-
 @open_bug
 def test_a_faulty_workers_slice_is_not_published(start_farm):
     farm = start_farm(workers=1)
@@ -93,17 +77,6 @@ def test_a_faulty_workers_slice_is_not_published(start_farm):
     reply = farm.ask("GET", f"{scan_path(scan.name)}/slices/0")
     with the_bug():
         assert not reply.ok or np.array_equal(farm.slice(scan.name, 0), scan.reference[0])
-
-
-@open_bug
-def test_a_second_export_does_not_vouch_for_pixels_that_never_reached_the_disk(farm, tmp_path):
-    farm.run(scan := random_scan())
-    command = ["export", scan.name, out := tmp_path / "out.npy", "--cluster", farm.file]
-    succeeds(*command)
-    np.load(out, mmap_mode="r+")[5] = 0  # As after a write-back error that the export's sync did not hear of.
-    again = slicefarm(*command)
-    with the_bug():
-        assert again.returncode or np.array_equal(np.load(out), scan.reference)
 
 
 @open_bug

@@ -9,6 +9,7 @@ The folder is used only by an equal request. Only files in it that an export wri
 
 import contextlib
 import errno
+import functools
 import os
 import re
 import shutil
@@ -21,7 +22,7 @@ import msgspec
 from slicefarm.export.formats.tiff import METADATA_FOLDER
 from slicefarm.export.formats.volume import Volume
 from slicefarm.export.metadata import GreyRange, Metadata, Request
-from slicefarm.export.pieces import Receipt
+from slicefarm.export.pieces import Receipt, checksum_of, read_back
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.paths import exists, is_dir, locked
 from slicefarm.model.recipe import SOFTWARE
@@ -207,6 +208,17 @@ def _finished(out: Path, request: Request, kind: type[Volume]) -> Metadata | Non
         raise in_the_way(out, "holds something other than a whole export") from error
     if metadata.request != request:
         raise in_the_way(out, f"is an export {metadata.request.unlike(request)}")
+    return metadata
+
+
+def unchanged(out: Path, metadata: Metadata, kind: type[Volume]) -> Metadata:
+    """Reads back the pixels of an export that was found finished."""
+    if metadata.checksum:
+        out = out.expanduser().resolve()
+        places = kind(metadata.request, metadata.recipe, metadata.grey_range).places(out)
+        with ThreadPoolExecutor(_SYNCS) as pool:
+            if checksum_of(pool.map(functools.partial(read_back, out), places)) != metadata.checksum:
+                raise in_the_way(out, "no longer holds the pixels that were exported")
     return metadata
 
 

@@ -14,12 +14,12 @@ from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.format import Bytes
 from slicefarm.client import AsyncClient
 from slicefarm.client.volumes import POLL_S
-from slicefarm.export.draft import Draft, drafting
+from slicefarm.export.draft import Draft, drafting, unchanged
 from slicefarm.export.feed import fresh_status
 from slicefarm.export.formats import format_of
 from slicefarm.export.formats.hdf5 import Hdf5, write_metadata
 from slicefarm.export.metadata import INCOMPLETE, Metadata, OnProgress, Request, metadata_of, unwatched
-from slicefarm.export.pieces import Piece, write_piece
+from slicefarm.export.pieces import Piece, Receipt, write_piece
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.scan import FRAME_KINDS, MAX_NOTES, FrameKind, ScanSettings
 from slicefarm.sources.dxchange import FLAT_VALUE, lay_out_dxchange
@@ -59,26 +59,29 @@ async def export_frames_async(
     lost = recipe.settings.lost_frames + never_came
     request = Request(scan=scan, scan_id=recipe.id, content="frames", missing_frames=lost)
     marks = [f"{INCOMPLETE}: {never_came:,} of the scan's frames never came."] if never_came else []
-    metadata = metadata_of(request, recipe, warnings=marks)
     settings = recipe.settings if origin else _as_saved(recipe.settings, missing)
     settings = replace(
         settings,
         lost_frames=lost,
         notes=tuple(dict.fromkeys([*marks, *recipe.center_doubts, *settings.notes]))[:MAX_NOTES],
     )
+    if origin and settings.rows < origin.rows:
+        settings = replace(settings, keep_blanks=True)
     rows = slice(first := recipe.first_slice * settings.bin, first + settings.rows)
     done = itertools.count(1)
+    receipts: list[Receipt] = []
     with drafting(Path(out), request, Hdf5) as draft, ThreadPoolExecutor(1) as thread:
         if isinstance(draft, Metadata):
-            return draft
-        laying_out = thread.submit(_lay_out, draft, settings, metadata, bool(whole.flats and not saved["flats"]))
+            return await asyncio.to_thread(unchanged, Path(out), draft, Hdf5)
+        laying_out = thread.submit(_lay_out, draft, settings, bool(whole.flats and not saved["flats"]))
         for kind, start in (await asyncio.wrap_future(laying_out)).items():
             offsets = {index: start + place * settings.frame_bytes for place, index in enumerate(saved[kind])}
             holder = lender if lender and kind != "projections" else owner
             with contextlib.closing(client.fetcher(holder, kind, whole.frame_bytes)) as fetcher:
-                write = functools.partial(_write, draft.root, whole, rows, offsets)
+                write = functools.partial(_write, draft.root, whole, rows, offsets, receipts)
                 await fetcher.fetch(offsets, write, lambda: on_progress(next(done), settings.frames))
-        await asyncio.wrap_future(thread.submit(draft.finish))
+        metadata = metadata_of(request, recipe, receipts, warnings=marks)
+        await asyncio.wrap_future(thread.submit(_finish, draft, metadata))
     return metadata
 
 
@@ -96,21 +99,34 @@ def _as_saved(settings: ScanSettings, missing: dict[FrameKind, list[int]]) -> Sc
     return settings.without(missing)
 
 
-def _lay_out(draft: Draft, settings: ScanSettings, metadata: Metadata, lacks_flats: bool) -> dict[FrameKind, int]:
-    """Writes all but the pixels, and gives where each kind's start. Whatever an earlier run left is removed."""
+def _lay_out(draft: Draft, settings: ScanSettings, lacks_flats: bool) -> dict[FrameKind, int]:
+    """Writes all but the pixels and the metadata, and gives where each kind's start. What an earlier run left goes."""
     draft.clear()
     draft.require_room(settings.frames * settings.frame_bytes)
     with draft.root.open("w+b") as stream, hdf5_in(stream, "w") as file:
-        write_metadata(file, metadata)
         offsets = {kind: frames.id.get_offset() for kind, frames in lay_out_dxchange(file, settings).items()}
         if lacks_flats:  # So whoever reconstructs it is asked for some.
             del file[FLAT_VALUE]
         return offsets
 
 
+def _finish(draft: Draft, metadata: Metadata) -> None:
+    with draft.root.open("r+b") as stream, hdf5_in(stream, "r+") as file:
+        write_metadata(file, metadata)
+    draft.finish()
+
+
 def _write(
-    file: Path, whole: ScanSettings, rows: slice, offsets: dict[int, int], index: int, name: str, blob: Bytes
+    file: Path,
+    whole: ScanSettings,
+    rows: slice,
+    offsets: dict[int, int],
+    receipts: list[Receipt],
+    index: int,
+    name: str,
+    blob: Bytes,
 ) -> None:
     read_at, row_bytes = blob_format.in_memory(blob), whole.frame_bytes // whole.rows
     pixels = memoryview(b"".join(blob_format.unpack(name, read_at, blob_format.read_index(name, read_at))))
-    write_piece(file, Piece("", [pixels[rows.start * row_bytes : rows.stop * row_bytes]], offsets[index]))
+    band = pixels[rows.start * row_bytes : rows.stop * row_bytes]
+    receipts.append(write_piece(file, Piece("", [band], offsets[index])))

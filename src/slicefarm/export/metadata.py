@@ -1,10 +1,11 @@
 """What an export says about itself."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Literal
 
 import msgspec
 
+from slicefarm.export.pieces import Receipt, checksum_of
 from slicefarm.export.region import Region
 from slicefarm.model.recipe import INCOMPLETE as INCOMPLETE
 from slicefarm.model.recipe import Recipe, incomplete_first
@@ -61,11 +62,14 @@ class Metadata(msgspec.Struct, frozen=True, kw_only=True):
     """The least and the greatest attenuation in the slices."""
     request: Request
     recipe: Recipe
+    checksum: str | None = None
+    """Of the stored pixels. The exports of 0.7.0 and earlier have none."""
 
 
 def metadata_of(
     request: Request,
     recipe: Recipe,
+    receipts: Iterable[Receipt],
     grey_range: GreyRange | None = None,
     value_range: tuple[float, float] | None = None,
     warnings: Sequence[str] = (),
@@ -79,4 +83,5 @@ def metadata_of(
         value_range=value_range,
         request=request,
         recipe=recipe,
+        checksum=checksum_of(receipts),
     )

@@ -1,7 +1,7 @@
 """Bytes at their place in an export, and the receipts by which a later run knows that they are still there.
 
-Nothing is synced until the end. A receipt is believed only once its bytes have been read back, so it does not matter
-in which order a crash let writes reach the disk.
+Each piece is synced through the descriptor that wrote it, since a later one may not hear of a failed write-back.
+A later run believes a receipt only once it has read the bytes back.
 """
 
 import contextlib
@@ -15,7 +15,6 @@ from typing import NamedTuple
 import msgspec
 import xxhash
 
-_LEAST_WRITE_BACK_BYTES = 1 << 18
 _RUN_BYTES = 1 << 22
 """What goes to the disk, or comes from it, at a time: enough to be worth a seek."""
 
@@ -29,6 +28,12 @@ class Piece(NamedTuple):
     """Without one, the piece is a whole file."""
     direct: bool = False
     """Its parts are whole pages, in memory and in the file, so they need not pass through the file cache."""
+
+
+class Place(NamedTuple):
+    name: str
+    offset: int
+    size: int
 
 
 class Receipt(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -51,23 +56,32 @@ def write_piece(root: Path, piece: Piece) -> Receipt:
             while part:
                 written = _write(descriptor, part, end)
                 part, end = part[written:], end + written
-            unsent = _write_back(descriptor, unsent, end, _RUN_BYTES)
-        _write_back(descriptor, unsent, end, _LEAST_WRITE_BACK_BYTES)
+            unsent = _write_back(descriptor, unsent, end)
+        os.fdatasync(descriptor)
     finally:
         os.close(descriptor)
     return Receipt(piece.name, start, end - start, checksum.intdigest())
 
 
-def is_intact(root: Path, receipt: Receipt) -> bool:
+def read_back(root: Path, place: Place) -> Receipt:
     checksum = xxhash.xxh3_64()
+    with (root / place.name).open("rb") as file:
+        file.seek(place.offset)
+        for start in range(0, place.size, _RUN_BYTES):
+            checksum.update(file.read(min(_RUN_BYTES, place.size - start)))
+    return Receipt(*place, checksum.intdigest())
+
+
+def is_intact(root: Path, receipt: Receipt) -> bool:
     try:
-        with (root / receipt.name).open("rb") as file:
-            file.seek(receipt.offset)
-            for start in range(0, receipt.size, _RUN_BYTES):
-                checksum.update(file.read(min(_RUN_BYTES, receipt.size - start)))
+        return read_back(root, Place(receipt.name, receipt.offset, receipt.size)) == receipt
     except FileNotFoundError:
         return False
-    return checksum.intdigest() == receipt.checksum
+
+
+def checksum_of(receipts: Iterable[Receipt]) -> str:
+    """Of a whole export, whatever the order of its pieces."""
+    return xxhash.xxh3_64_hexdigest(msgspec.json.encode(sorted(map(msgspec.structs.astuple, set(receipts)))))
 
 
 def _opened(root: Path, piece: Piece) -> int:
@@ -91,9 +105,9 @@ def _write(descriptor: int, part: memoryview, offset: int) -> int:
     return os.pwrite(descriptor, part, offset)
 
 
-def _write_back(descriptor: int, start: int, end: int, least_bytes: int) -> int:
-    """Sets the disk to work now, rather than at the final sync, if there is enough to do. Gives the next start."""
-    if end - start < least_bytes:
+def _write_back(descriptor: int, start: int, end: int) -> int:
+    """Sets the disk to work now, rather than at the sync, if there is enough to do. Gives the next start."""
+    if end - start < _RUN_BYTES:
         return start
     os.posix_fadvise(descriptor, start, end - start, os.POSIX_FADV_DONTNEED)
     return end

@@ -13,12 +13,12 @@ from slicefarm.blobs.strips import Image
 from slicefarm.client import AsyncClient
 from slicefarm.client.tasks import all_of
 from slicefarm.export import grey
-from slicefarm.export.draft import Draft, Slab, drafting, sync_tree, writing_to
+from slicefarm.export.draft import Draft, Slab, drafting, sync_tree, unchanged, writing_to
 from slicefarm.export.feed import Feed, sized_recipe
 from slicefarm.export.formats import format_of
 from slicefarm.export.formats.volume import Band, Volume
 from slicefarm.export.metadata import GreyRange, Metadata, OnProgress, Request, metadata_of, unwatched
-from slicefarm.export.pieces import is_intact, write_piece
+from slicefarm.export.pieces import Receipt, is_intact, write_piece
 from slicefarm.export.region import Unit, region_of
 from slicefarm.model.errors import invalid
 from slicefarm.model.paths import exists
@@ -65,7 +65,7 @@ async def export_slices_async(
     feed = Feed(client, scan, recipe, kind(request, recipe, None).slab_rows, request.region)
     with drafting(Path(out), request, kind) as draft, ThreadPoolExecutor(_THREADS) as threads, contextlib.closing(feed):
         if isinstance(draft, Metadata):
-            return draft
+            return await asyncio.to_thread(unchanged, Path(out), draft, kind)
         return await _Export(client, request, recipe, kind, draft, feed, threads, on_progress).run()
 
 
@@ -75,15 +75,14 @@ def convert(slices: Image, recipe: Recipe, name: str, out: Path) -> None:
     request = Request(scan=name, scan_id=recipe.id, content="slices", missing_frames=lost, bits=32)
     volume = format_of(out)(request, recipe, None)
 
-    def write(rows: range) -> tuple[float, float]:
-        for piece in volume.pieces(rows, volume.bands(slab := slices[rows.start : rows.stop])):
-            write_piece(out, piece)
-        return _extremes(slab)
+    def write(rows: range) -> Slab:
+        pieces = volume.pieces(rows, volume.bands(pixels := slices[rows.start : rows.stop]))
+        return Slab(rows.start, *_extremes(pixels), 0, [write_piece(out, piece) for piece in pieces])
 
     with writing_to(out), ThreadPoolExecutor(_THREADS) as threads:
         volume.prepare(out)
-        lows, highs = zip(*threads.map(write, volume.slabs()), strict=True)
-        volume.describe(out, metadata_of(request, recipe, None, (min(lows), max(highs))))
+        slabs = list(threads.map(write, volume.slabs()))
+        volume.describe(out, metadata_of(request, recipe, _receipts(slabs), None, _value_range(slabs)))
         sync_tree(out)
 
 
@@ -106,7 +105,9 @@ class _Export:
         if clipped := sum(slab.clipped for slab in slabs):
             warnings.append(f"{clipped:,} voxels lie outside the grey range, and were clipped to its ends.")
         final_recipe = await self.client.recipe(self.request.scan)  # The centre and the flaws come late.
-        metadata = metadata_of(self.request, final_recipe, self.draft.grey_range, _value_range(slabs), warnings)
+        metadata = metadata_of(
+            self.request, final_recipe, _receipts(slabs), self.draft.grey_range, _value_range(slabs), warnings
+        )
         await self._in_thread(self._volume().describe, self.draft.root, metadata)
         await self._in_thread(self.draft.finish)
         return metadata
@@ -177,3 +178,7 @@ def _extremes(band: Band) -> tuple[float, float]:
 
 def _value_range(slabs: list[Slab]) -> tuple[float, float]:
     return min(slab.low for slab in slabs), max(slab.high for slab in slabs)
+
+
+def _receipts(slabs: list[Slab]) -> list[Receipt]:
+    return [receipt for slab in slabs for receipt in slab.receipts]

@@ -32,7 +32,7 @@ def blank_digest(rows: int, row_bytes: int) -> str:
 
 def skipping_blanks(settings: ScanSettings, positions: Collection[int], lone_too: bool = False) -> ScanSettings:
     """The frames at these positions are blank. If a kind cannot do without them, the engine warns of no beam."""
-    for kind in SKIPPED_KINDS:
+    for kind in () if settings.keep_blanks else SKIPPED_KINDS:
         first, field = settings.position(kind, 0), f"skip_{kind}"
         blank = {position - first for position in positions if 0 <= position - first < settings.count(kind)}
         is_judged = (
@@ -52,6 +52,8 @@ def skipping_blanks(settings: ScanSettings, positions: Collection[int], lone_too
 
 def as_chosen(settings: ScanSettings, positions: Collection[int]) -> ScanSettings:
     """Undoes that for the projections, since a file's reader declares them with their blanks skipped already."""
+    if settings.keep_blanks:
+        return settings
     first = settings.position("projections", 0)
     added = {index for index in settings.blank_projections or () if first + index in positions}
     notes = [note for note in settings.notes if not (added and note.startswith(_NOTE.format("projections")))]

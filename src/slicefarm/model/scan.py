@@ -68,6 +68,8 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
     """What the sender assumed or reused. These two are only recorded with the result."""
     blank_projections: Numbers | UnsetType = UNSET
     """Those of `skip_projections` that nobody chose, and that were added for holding only zeros."""
+    keep_blanks: bool | UnsetType = UNSET
+    """The frames are cut from taller ones, whose blanks are skipped already. Zeros in these rows make no blank."""
 
     def __post_init__(self) -> None:
         self._take_python_values()

@@ -32,6 +32,7 @@ class Recorded(Processing, frozen=True, kw_only=True):
     lost_frames: int = 0
     blank_projections: Numbers | UnsetType = UNSET
     """Only the files of 0.7.0 and earlier lack it."""
+    keep_blanks: bool | UnsetType = UNSET
 
 
 def is_simulated(path: Path) -> bool:

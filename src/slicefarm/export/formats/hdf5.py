@@ -15,6 +15,7 @@ import msgspec
 from slicefarm.export import grey
 from slicefarm.export.formats.volume import OneFile
 from slicefarm.export.metadata import Metadata
+from slicefarm.export.pieces import Place
 from slicefarm.model.processing import given
 from slicefarm.model.recipe import pretty_json
 from slicefarm.sources.dxchange import EXPORTED, FRAMES, RECORDED, THETA
@@ -54,6 +55,15 @@ class Hdf5(OneFile):
             if not (_has_frames if metadata.request.content == "frames" else _has_slices)(file, metadata):
                 raise LookupError("A dataset is missing, or has another shape.")
         return metadata
+
+    def places(self, root: Path) -> list[Place]:
+        if self.request.content == "slices":
+            return super().places(root)
+        size = self.settings.frame_bytes
+        with h5py.File(root, "r", locking=False) as file:
+            stacks = [file[name] for name in FRAMES.values() if name in file]
+            # A dataset that was rewritten in chunks has no offset.
+            return [Place("", (one.id.get_offset() or 0) + k * size, size) for one in stacks for k in range(len(one))]
 
     def offset(self, row: int) -> int:
         """It needs no header, so that `prepare` meets a disk that is too small before HDF5 does."""

@@ -44,7 +44,8 @@ class _Grid(msgspec.Struct):
 
 class OmeZarr(Volume):
     has_independent_pieces = True
-    own_files = r"\.zattrs|\.zgroup|\d+/\.zarray|\d+/\d+/\d+/\d+"
+    pixel_files = r"\d+/\d+/\d+/\d+"
+    own_files = rf"\.zattrs|\.zgroup|\d+/\.zarray|{pixel_files}"
 
     @functools.cached_property
     def slab_rows(self) -> int:

@@ -5,6 +5,7 @@ A *slab* is a run of consecutive slices that is written, and resumed, as one. It
 
 import abc
 import mmap
+import re
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, ClassVar
@@ -13,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from slicefarm.export.metadata import GreyRange, Metadata, Request
-from slicefarm.export.pieces import Piece
+from slicefarm.export.pieces import Piece, Place
 from slicefarm.export.region import Region
 from slicefarm.model.recipe import Recipe
 
@@ -32,6 +33,8 @@ class Volume(abc.ABC):
     """Otherwise each piece of a slab must be written before the next is taken."""
     own_files: ClassVar[str] = ""
     """For a folder, a regular expression for the paths of the files that an export writes in it."""
+    pixel_files: ClassVar[str] = ""
+    """Those of them that are pieces."""
 
     def __init__(self, request: Request, recipe: Recipe, grey: GreyRange | None) -> None:
         self.request, self.recipe, self.settings, self.grey = request, recipe, recipe.settings, grey
@@ -71,6 +74,11 @@ class Volume(abc.ABC):
     def pieces(self, slab: range, bands: Bands) -> Iterator[Piece]:
         """Touches no file, and may run in many threads at once."""
 
+    def places(self, root: Path) -> list[Place]:
+        """Where the pieces of a whole export are."""
+        names = (str(path.relative_to(root)) for path in root.rglob("*"))
+        return [Place(name, 0, (root / name).stat().st_size) for name in names if re.fullmatch(self.pixel_files, name)]
+
     @abc.abstractmethod
     def describe(self, root: Path, metadata: Metadata) -> None:
         """Adds the metadata, once every piece is there."""
@@ -106,6 +114,9 @@ class OneFile(Volume):
         # Writes to one file through the cache take turns, so slices that are whole pages bypass it.
         direct = not (self.grey or self.slice_bytes % mmap.PAGESIZE or self.offset(0) % mmap.PAGESIZE)
         yield Piece("", bytes_of(bands), self.offset(slab.start), direct)
+
+    def places(self, root: Path) -> list[Place]:
+        return [Place("", self.offset(slab.start), len(slab) * self.slice_bytes) for slab in self.slabs()]
 
 
 def bytes_of(bands: Bands) -> Iterator[memoryview]:

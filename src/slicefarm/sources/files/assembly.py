@@ -155,6 +155,7 @@ def assemble(
         settings,
         angles_deg=tuple(reading.degrees[as_taken].tolist()),
         lost_frames=own.lost_frames + len(lost),
+        keep_blanks=own.keep_blanks,
         notes=tuple(dict.fromkeys(map(_printable, notes)))[:MAX_NOTES],
     )
     of_others = {name for kind in _REFERENCES if getattr(choices, kind) or not frames[kind] for name in COUNTING[kind]}

@@ -8,4 +8,5 @@ A model that listed the manual's admitted misses found it, and a test on the lea
 
 **Cost.** If one running scan makes every forecast fail, no scan is accepted until it ends or is cancelled.
 
-**Test.** `test_no_scan_is_accepted_without_a_forecast` in `tests/coordinator/test_admission.py`.
+**Test.** `test_no_scan_is_accepted_without_a_forecast` in `tests/coordinator/test_admission.py`. The test of a failing scheduler and forecast in
+`test_any_traffic.py` now breaks the forecast after its scans are accepted.

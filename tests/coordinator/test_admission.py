@@ -126,9 +126,10 @@ def test_a_scan_is_not_accepted_if_its_detector_would_have_to_hold_its_frames_fo
     assert stage.accept("g/a", settings(**burst, deadline_s=600))
 
 
-def test_a_slow_detectors_sums_do_not_keep_a_small_scan_out():
+@pytest.mark.parametrize("cold", [{}, {"center": None}, {"flats_last": True}], ids=str)
+def test_a_slow_detectors_sums_do_not_keep_a_small_scan_out(cold):
     stage = BusyStage(2, gups=50, memory_gb=0.3)
-    stage.stream("g/slow", settings(rows=128, columns=1024, angles=200), fps=2)
+    stage.stream("g/slow", settings(128, 1024, 200, **cold), fps=2, flats_last="flats_last" in cold)
     stage.run(10)
     stage.stream("other/quick", settings(rows=8, columns=1024, angles=60))
     stage.run(10)

@@ -58,10 +58,11 @@ def test_every_accepted_scan_ends_and_no_worker_gets_more_than_its_memory(seed):
 
 def test_a_leader_whose_scheduler_and_forecast_fail_raises_an_alarm_and_serves_scans_in_turn(monkeypatch):
     monkeypatch.setattr(leasing, "schedule", lambda *_: 1 / 0)
-    monkeypatch.setattr(Forecast, "then", lambda *_: 1 / 0)
     monkeypatch.setattr(Stage, "tick", lambda stage, seconds: stage.farm.time_passed(seconds))
     stage = BusyStage(3, gups=50)
     scans = [stage.stream(f"g/{n}", settings(rows=50)) for n in range(2)]
+    monkeypatch.setattr(Forecast, "then", lambda *_: 1 / 0)
+    stage.wait(0.1)
     assert stage.farm.status(scans[0]).time_left_s is None
     stage.run(30)
     assert stage.tails_s["g/0"] < stage.tails_s["g/1"]

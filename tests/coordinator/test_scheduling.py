@@ -239,3 +239,33 @@ def test_a_worker_that_says_it_is_leaving_gives_up_its_rows_and_gets_no_more():
     stage.accept("g/b", settings())
     assert not stage.rows("w0") and len(stage.rows("w1")) == 128
     assert stage.farm.counters["expired_leases"] == 0
+
+
+def test_a_later_live_scan_does_not_keep_the_memory_of_one_that_waited_its_turn():
+    def tail_s(with_later):
+        stage = BusyStage(3, gups=0.02, memory_gb=0.03)
+        stage.stream("g/backlog", settings(36, 256, 200, fps=200))
+        stage.stream("g/wide", settings(6, 1536, 28, deadline_s=30))
+        stage.run(1.5)
+        if with_later:
+            stage.stream("h/later", settings(900, 128, 18, fps=0.5))
+        stage.run(120)
+        assert not stage.farm.catalog.active() and stage.tails_s.get("h/later", 0) < 60
+        return stage.tails_s["g/wide"]
+
+    assert tail_s(True) < tail_s(False) + 1
+
+
+def test_a_lost_workers_rows_take_the_memory_of_a_later_scan():
+    stage = BusyStage(3, gups=50, memory_gb=0.4)
+    first = stage.stream("g/first", settings(24, 2048, 3000, deadline_s=20))
+    stage.stream("h/later", settings(4000, 256, 3000, fps=30))
+    stage.run(20)
+    del stage.workers[next(name for name in stage.workers if name in team(stage, first))]
+    stage.run(8)
+    held = {
+        row for name in stage.workers for task in stage.tasks(name) for row in task.rows if task.scan_id == first.id
+    }
+    assert len(held) == 24
+    stage.run(200)
+    assert stage.tails_s["g/first"] < 3 and stage.tails_s["h/later"] < 60

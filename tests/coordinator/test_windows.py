@@ -51,3 +51,16 @@ def test_the_first_worker_of_a_team_to_have_slices_gets_only_its_own_part_of_the
     stage.workers = {name: {"waiting_bytes": {scan.id: (0, 1e9 * (name == "w0"))}} for name in stage.workers}
     stage.wait(0.3)
     assert stage.farm.fleet.windows_of(scan).returning == pytest.approx(BUDGET_MB * 1e6 / 4)
+
+
+def test_a_link_that_is_full_of_long_transfers_is_not_taken_for_an_empty_one():
+    stage = Stage(workers=6, link_mb_s=15)
+    first, second = (stage.accept(f"g/{n}", settings(rows=6, deadline_s=600)) for n in range(2))
+    waiting = dict.fromkeys([first.id, second.id], (0, size_bytes := first.settings.packed_slice_bytes))
+    stage.workers = {name: {"waiting_bytes": waiting} for name in stage.workers}
+    crossing_s = sum(bool(stage.rows(name)) for name in stage.workers) * size_bytes / 15e6
+    for _ in range(int(crossing_s * 10)):
+        stage.wait(0.1)
+        assert stage.farm.fleet.windows_of(second).returning == 0
+    stage.wait(crossing_s)
+    assert stage.farm.fleet.windows_of(second).returning > 0, "By now the first one's are known to be stuck."

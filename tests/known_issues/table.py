@@ -72,8 +72,6 @@ OPEN_BUGS = {
         Plain(
             "test_long_runs.py::test_slow_stores_acknowledge_an_accepted_scans_frames_before_the_detectors_buffer_is_full"
         ),
-        Script("overload/rush_behind_full_link", timed=True),  # The known miss of a burst that fills the link
-        Script("overload/later_scan_takes_memory", timed=True),
         Script("overload/fast_sender_delays_others", timed=True),
         Script("overload/slow_worker_never_backed_up", timed=True),  # A machine under three times slower gets no backup
         Script("overload/slow_uplink_hidden_by_next_scan", timed=True),
@@ -85,9 +83,7 @@ OPEN_BUGS = {
         Script("stores/restarted_store_demotes_punctual_scan", timed=True, needs=["root", "ip", "tc"]),
     ],
     "Scans that would fit can be refused": [
-        Script("overload/slow_scan_without_centre_locks_cluster", timed=True),
         Script("overload/readers_lower_stores_for_ever", timed=True),
-        Script("overload/slow_scan_freezes_low_speed", timed=True),
         Plain("test_long_runs.py::test_no_scan_that_would_fit_is_refused"),
         Script("overload/admission_storm", timed=True, needs=["etcd"]),
     ],

@@ -230,3 +230,10 @@ def test_a_row_is_returned_again_if_its_result_was_answered_and_it_is_still_want
     conveyor.orders_received(WorkerOrders("next", [task], [ScanNews("a", None, [], 0, [1], [], [])], []))
     conveyor.return_lost_rows(answered)
     assert pack(conveyor).rows == [2] and pack(conveyor) is None
+
+
+def test_a_worker_that_holds_only_a_slow_scans_rows_measures_its_speed_again():
+    conveyor = conveyor_with({"a": range(3)})
+    assert not conveyor.may_calibrate(busy_share=0.01), "The last frame is about to come."
+    conveyor.scans["a"].settings = replace(SETTINGS, fps=1)
+    assert conveyor.may_calibrate(busy_share=0.01) and not conveyor.may_calibrate(busy_share=0.5)

@@ -39,6 +39,7 @@ _LEAST_BANDS_A_STORE = 4
 """A chunk takes a request to most stores. So if a small window made it any smaller, it would add to their work."""
 _LONGEST_STEP_S = 0.15
 """A more urgent job waits for at most two such steps: the one that runs, and the one queued behind it."""
+_NEARLY_IDLE, _CALIBRATING_S = 0.1, 2.0
 _CUTS_END_S = 0.9
 """So long before the last frame, the last early layer should set out. Then it is out of that frame's way."""
 _CUTTING_PACE = 0.68
@@ -355,6 +356,11 @@ class Conveyor(Generic[Pixels]):
         """There is nothing to compute, and some job's next frame is on its way here."""
         busy = any(job.position in job.staged and job.computable for job in self.jobs.values())
         return not busy and any(job.position in job.fetching for job in self.jobs.values())
+
+    def may_calibrate(self, busy_share: float) -> bool:
+        """A slow detector's steps are too short to show the speed, and its scan may last for hours."""
+        is_far = all(job.scan.left_s > _CALIBRATING_S and not job.is_behind for job in self.jobs.values())
+        return not self.jobs or (is_far and busy_share < _NEARLY_IDLE)
 
     def next_return(self, most_unsent: int) -> Return[Pixels] | None:
         """Rows to pack: those that readers wait for, and then the earliest scan's, from the middle outward.

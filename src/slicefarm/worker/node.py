@@ -66,6 +66,8 @@ _COMPUTE_LANES = 2
 _PUT_OFF_S = 1.0
 _LEAVE_TAKING_S = 0.5
 _FIRST_CALIBRATIONS_S, _CALIBRATE_EVERY_S = (1, 2, 4, 8), 30
+_CALIBRATION_BYTES = 100e6
+"""Beside a scan's sums, it takes this from what is set aside for returning."""
 _MOST_ERROR_LENGTH = 300
 
 
@@ -302,8 +304,10 @@ class _Worker:
     async def _reserve_and_keep_calibrating(self) -> None:
         await self._computer.reserve(self._reserve_bytes)
         for rest_s in itertools.chain(_FIRST_CALIBRATIONS_S, itertools.repeat(_CALIBRATE_EVERY_S)):
+            computed_s = self._usage.compute_s
             await asyncio.sleep(rest_s)
-            if not self._conveyor.jobs:
+            has_room = not self._conveyor.jobs or self._memory.returning_bytes > _CALIBRATION_BYTES
+            if has_room and self._conveyor.may_calibrate((self._usage.compute_s - computed_s) / rest_s):
                 await self._computer.calibrate()
 
     async def _while_held(self, job: Job[Pixels], transfer: Coroutine[Any, Any, None]) -> None:

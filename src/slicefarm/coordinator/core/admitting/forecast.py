@@ -114,7 +114,7 @@ class Forecast:
         return Forecast(
             supplies_s=flow.supplies_s,
             free_memory=self.free_memory - demand.sums * (1 - returned),
-            lends_until_s=max(self.lends_until_s, (demand.acquiring_s - 2 * alone_s) * (demand.early > 0)),
+            lends_until_s=max(self.lends_until_s, demand.acquiring_s - 2 * alone_s),
             tail_s=tail_s,
             finish_s=demand.acquiring_s + tail_s,
             waits_s=flow.waits_s,

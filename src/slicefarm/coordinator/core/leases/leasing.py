@@ -11,7 +11,7 @@ from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
 from slicefarm.coordinator.core.leases.lateness import Lateness
 from slicefarm.coordinator.core.leases.scheduling import first_come, schedule
 from slicefarm.coordinator.core.leases.searches import next_searcher
-from slicefarm.coordinator.core.leases.windows import grant_windows
+from slicefarm.coordinator.core.leases.windows import Slack, grant_windows
 from slicefarm.coordinator.core.notes import Notes, Topic
 from slicefarm.coordinator.core.scan import Containing, Scan
 from slicefarm.model.config import ClusterConfig
@@ -31,6 +31,7 @@ class Leasing:
     ) -> None:
         self._catalog, self._fleet, self._task_rows = catalog, fleet, config.task_rows
         self._changed, self._notes, self._counters, self._containing = changed, notes, counters, containing
+        self._slack = Slack()
         self.lateness = Lateness(fleet, lambda scan_id: catalog.leasable[scan_id])
 
     def time_passed(self, elapsed_s: float) -> None:
@@ -126,7 +127,7 @@ class Leasing:
         grants = first_come(queue, self._fleet, self._containing)
         before, self._fleet.windows = self._fleet.windows, {}
         with self._notes.surviving("scheduling"):
-            self._fleet.windows = grant_windows(queue, self._fleet)
+            self._fleet.windows = grant_windows(queue, self._fleet, self._slack)
             grants = iter(schedule(queue, self._fleet, self._task_rows))
         for scan in queue:
             if (old := before.get(scan.id)) and self._fleet.windows_of(scan).opens_after(old):

@@ -1,6 +1,6 @@
 """A worker's load in one round of scheduling. Its time counts only the scans so far, which later ones never delay."""
 
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 
 from slicefarm.coordinator.core.costs import LOOKAHEAD_S, Costs, task_bytes
 from slicefarm.coordinator.core.fleet import Lease, Worker
@@ -58,6 +58,9 @@ class Load:
             return scan.arrival.left_s > 2 * (wait_s + LOOKAHEAD_S + redo_s)
 
         return [lease for lease in self._leases if has_time(lease, self._scans[lease.task.scan_id])]
+
+    def of_scans(self, scans: Container[Scan]) -> list[Lease]:
+        return [lease for lease in self._leases if self._scans[lease.task.scan_id] in scans]
 
     def make_room(self, needed_bytes: int, lenders: list[Lease]) -> tuple[Task, ...]:
         """Takes the memory, and returns the tasks that must go for it. Those that have done least go first."""

@@ -67,12 +67,12 @@ def schedule(scans: list[Scan], fleet: Fleet, task_rows: int | None) -> list[Gra
     backlog_s = {
         s: speeds[0].adding_s(s.settings, len(rows), s.ready_angles) / len(speeds) for s, rows in waiting.items()
     }
-    for scan in itertools.takewhile(lambda _: backlog_s, scans):
+    for place, scan in enumerate(itertools.takewhile(lambda _: backlog_s, scans)):
         backlog_s.pop(scan, None)
         deal = _Deal(scan, [(loads[worker], lease) for worker, lease in held[scan.id]], fleet.link_bytes_per_s())
         if scan in waiting and any(load.ready_s < scan.arrival.left_s + LOOKAHEAD_S for load in loads.values()):
             takers = [loads[w] for w in _takers(scan, fleet, waiting[scan], held[scan.id]) if w not in set_apart]
-            grants += deal.share_out(waiting[scan], takers, task_rows, sum(backlog_s.values()))
+            grants += deal.share_out(waiting[scan], takers, task_rows, sum(backlog_s.values()), scans[place + 1 :])
         deal.add_to_loads()
         if scan.is_suspect:
             set_apart.update((w for w, _ in held[scan.id]), (g.worker for g in grants if g.task.scan_id == scan.id))
@@ -116,6 +116,7 @@ class _Deal:
         self._own_s, self._ready_s = defaultdict[Load, float](float), defaultdict[Load, float](float)
         self._own_rows = defaultdict[Load, int](int)
         """These three are each worker's part of this scan."""
+        self._yielding = set[Scan]()
         for load, lease in leases:
             self._count(load, len(scan.unpublished.intersection(lease.rows)), lease.projections)
 
@@ -125,10 +126,11 @@ class _Deal:
             load.add(self._scan, self._ready_s[load], work_s - self._ready_s[load])
 
     def share_out(
-        self, rows: WaitingRows, takers: list[Load], fixed_rows: int | None, later_s: float
+        self, rows: WaitingRows, takers: list[Load], fixed_rows: int | None, later_s: float, later: list[Scan]
     ) -> Iterator[Grant]:
         """`later_s` is each worker's part of the later scans' backlog. Tasks shrink as the whole queue runs out."""
         scan, settings, least_bytes = self._scan, self._settings, task_bytes(self._scan, 1)
+        self._yielding = self._must_yield(later, takers, len(rows))
         takers = [load for load in takers if self._room_bytes(load) >= least_bytes]
         if not takers:
             return
@@ -229,15 +231,32 @@ class _Deal:
         costs = (Costs.of(self._settings, load.worker.report, share) for load in team)
         return np.array([max(cost.returning_s, 2 * cost.finishing_s) for cost in costs])
 
+    def _must_yield(self, later: list[Scan], takers: list[Load], rows: int) -> set[Scan]:
+        """The later scans whose memory it may take. While it acquires, those are the ones that it cannot wait for."""
+        if not self._scan.waits or not takers:
+            return set(later)
+        summing_s = self._costs(takers[0]).summing_s(math.ceil(rows / len(takers)), self._settings.angles)
+        spare_s = self._left_s / 2 - LOOKAHEAD_S - summing_s
+        is_due = self._scan.unsaved and self._scan.arrival.flowing
+        return {scan for scan in later if is_due and scan.waits and scan.arrival.left_s > spare_s}
+
     def _lenders(self, load: Load) -> list[Lease]:
-        """A slow detector's sums can be made again in good time, so they must not keep a ready scan out of memory."""
+        """Memory goes in the queue's order, but a slow detector's sums can be made again in good time.
+
+        A scan with all its frames needs only one task on a worker to get on, and a live one needs all its rows.
+        """
         if self._scan.blocked:
             return []
-        if self._scan.waits or self._free_bytes(load) >= task_bytes(self._scan, 1):
+        if self._free_bytes(load) >= task_bytes(self._scan, 1):
             return load.blocked
-        if any(holder is load for holder, _ in self._leases):
-            return load.blocked
-        return load.blocked + load.can_wait(load.worker.report.speed.whole_scan_s(self._settings), self._share)
+        if self._scan.waits:
+            lenders = load.of_scans(self._yielding)
+        elif any(holder is load for holder, _ in self._leases):
+            lenders = []
+        else:
+            wait_s = load.worker.report.speed.whole_scan_s(self._settings)
+            lenders = load.of_scans(self._yielding) + load.can_wait(wait_s, self._share)
+        return list({lease.task: lease for lease in load.blocked + lenders}.values())
 
     def _free_bytes(self, load: Load) -> float:
         """A blocked scan keeps its sums only while no other needs their memory."""

@@ -21,9 +21,45 @@ from slicefarm.model.speed import CORE_BYTES_PER_S
 _FULL = 0.8
 """Below this share of its rate something else is slow, and later scans may each keep one transfer a worker going."""
 _CUTTING_LEAD = 1.25
+_LEAST_CHUNK_ANGLES = 16
 
 
-def grant_windows(scans: Sequence[Scan], fleet: Fleet) -> dict[str, Windows]:
+class Slack:
+    """What each direction could lately have carried, beyond the transfers that have ended.
+
+    A transfer counts only when it ends. So a link is known to have room only once that is more than can be under way.
+    """
+
+    def __init__(self) -> None:
+        self._bytes, self._at_s = [0.0, 0.0], 0.0
+
+    def has_room(self, scans: Sequence[Scan], fleet: Fleet) -> list[bool]:
+        elapsed_s, self._at_s = fleet.now_s - self._at_s, fleet.now_s
+        ways = zip(fleet.transfer_rates(), fleet.meters.link_flows(lately=True), _one_each(scans, fleet), strict=True)
+        has_room = []
+        for way, (rate, flow, under_way_bytes) in enumerate(ways):
+            spare_bytes = self._bytes[way] + elapsed_s * (_FULL * rate - flow) if rate < math.inf else 0
+            self._bytes[way] = min(max(0, spare_bytes), under_way_bytes)
+            has_room.append(flow < _FULL * rate and self._bytes[way] >= under_way_bytes)
+        return has_room
+
+
+def _one_each(scans: Sequence[Scan], fleet: Fleet) -> tuple[float, float]:
+    """The bytes of one transfer on each worker that has any, each way. However small its window, it may have that."""
+    by_id, fetching, returning = {scan.id: scan.settings for scan in scans}, 0.0, 0.0
+    for worker in (worker for worker in fleet.healthy_workers() if worker.report.behind_link):
+        chunk_bytes = slice_bytes = 0.0
+        for task in worker.leases:
+            sizes = worker.report.waiting_bytes.get(task.scan_id, (0, 0))
+            if any(sizes) and (settings := by_id.get(task.scan_id)):
+                band_bytes = settings.band_rows(len(task.rows)) * settings.row_bytes
+                chunk_bytes = max(chunk_bytes, min(sizes[0], _LEAST_CHUNK_ANGLES * band_bytes))
+                slice_bytes = max(slice_bytes, min(sizes[1], settings.packed_slice_bytes))
+        fetching, returning = fetching + chunk_bytes, returning + slice_bytes
+    return (fetching + returning, fetching + returning) if fleet.meters.link_is_shared else (fetching, returning)
+
+
+def grant_windows(scans: Sequence[Scan], fleet: Fleet, slack: Slack) -> dict[str, Windows]:
     """By the scan's id. `scans` are in the order of the queue."""
     waiting = defaultdict[tuple[str, int], list[float]](list)
     for worker in (worker for worker in fleet.healthy_workers() if worker.report.behind_link and not worker.late):
@@ -31,14 +67,14 @@ def grant_windows(scans: Sequence[Scan], fleet: Fleet) -> dict[str, Windows]:
         for scan_id, sizes in worker.report.waiting_bytes.items():
             for way, size_bytes in enumerate(sizes):
                 waiting[scan_id, way].append(min(size_bytes, most_bytes))
-    rates, flows = fleet.transfer_rates(), fleet.meters.link_flows(lately=True)
+    rates, has_room = fleet.transfer_rates(), slack.has_room(scans, fleet)
     left_bytes = [WINDOW_S * rate for rate in rates]
 
     def window_bytes(scan: Scan, way: int) -> float:
         sizes, budget = waiting[scan.id, way], 0 if fleet.meters.link_is_shared else way
         # A team's sums end together, and the first few to say so must not set the window of all.
         workers = (not way and sum(map(bool, sizes))) or len(sizes) or 1
-        granted = max(left_bytes[budget] / workers, float(flows[way] < _FULL * rates[way]))
+        granted = max(left_bytes[budget] / workers, float(has_room[way]))
         left_bytes[budget] = max(0, left_bytes[budget] - math.fsum(sizes))
         return granted
 

@@ -163,3 +163,42 @@ def test_two_workers_that_cannot_return_do_not_excuse_each_other(calm_s):
     stage.returning = {"w1": 0, "w2": 0}
     stage.run(120)
     assert stage.tails_s["g/a"] < calm_s + 3
+
+
+@pytest.mark.parametrize(("workers", "slow"), [(3, 1), (12, 4)])
+def test_workers_that_turn_only_twice_as_slow_are_backed_up_if_their_scan_would_be_late(workers, slow):
+    stage = BusyStage(workers, gups=0.02)
+    stage.stream("g/a", settings(13 * workers, 256, 300, fps=40, deadline_s=15))
+    stage.run(0.5)
+    for name in list(stage.workers)[:slow]:
+        stage.workers[name]["gups"] /= 2.2
+    stage.run(60)
+    assert stage.backups and stage.tails_s["g/a"] < 15
+
+
+def test_a_slow_worker_is_left_alone_if_its_scan_has_time():
+    stage = BusyStage(3, gups=0.02)
+    stage.stream("g/a", settings(39, 256, 300, fps=40))
+    stage.run(0.5)
+    stage.workers["w0"]["gups"] /= 2.2
+    stage.run(60)
+    assert not stage.backups and stage.tails_s["g/a"] < 30
+
+
+def test_a_worker_that_cannot_return_is_backed_up_while_it_adds_a_later_scans_frames():
+    stage = BusyStage(3, gups=0.02)
+    stage.stream("g/a", settings(24, 256, 60, fps=20, deadline_s=20))
+    stage.stream("h/b", settings(36, 256, 900, fps=15))
+    stage.returning["w0"] = 0
+    stage.run(30)
+    assert stage.tails_s["g/a"] < 5
+
+
+def test_a_narrow_scan_is_not_given_to_a_worker_that_is_known_to_be_far_slower():
+    stage = BusyStage(3, gups=0.5)
+    stage.workers["w0"]["gups"] = 0.01
+    stage.wait(0.2)
+    for number in range(3):
+        stage.stream(f"g{number}/row", settings(1, 1024, 300, deadline_s=10))
+    stage.run(60)
+    assert not stage.backups and max(stage.tails_s.values()) < 2

@@ -73,9 +73,6 @@ OPEN_BUGS = {
             "test_long_runs.py::test_slow_stores_acknowledge_an_accepted_scans_frames_before_the_detectors_buffer_is_full"
         ),
         Script("overload/fast_sender_delays_others", timed=True),
-        Script("overload/slow_worker_never_backed_up", timed=True),  # A machine under three times slower gets no backup
-        Script("overload/slow_uplink_hidden_by_next_scan", timed=True),
-        Script("overload/scan_given_to_slowest_worker", timed=True),
         Script("overload/worker_lost_late_in_scan", timed=True),  # The slack for one lost machine does not hold
         Script("overload/frame_resent_last", timed=True),
         Plain("test_coordinator.py::test_a_scan_that_stalls_and_resumes_keeps_its_deadline"),

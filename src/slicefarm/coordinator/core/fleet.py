@@ -37,6 +37,8 @@ class Lease:
     """The worker's, when it got the lease."""
     stuck: bool = False
     """Its transfers fail, although the stores seem well. `Lateness` keeps this."""
+    overdue: bool = False
+    """It would make its scan late. `Relief` sets this."""
     rows: range = field(init=False)
     """The task's, kept because every tick needs them."""
 

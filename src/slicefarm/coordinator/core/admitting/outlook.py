@@ -101,7 +101,7 @@ class Outlook:
         cold = scan.is_cold or (self.bad_data and scan.may_turn_cold)
         tasks, read, crowding = self._tasks(scan, computing_s)
         fetched_bytes = frames_bytes * read
-        leases = (lease for worker, lease in self._leases[scan.id] if not worker.late)
+        leases = (lease for worker, lease in self._leases[scan.id] if not (worker.late or lease.overdue))
         added = sum(len(scan.unpublished.intersection(lease.rows)) * lease.projections for lease in leases)
         returned = len(scan.publications) / settings.slices
         # Frames that busy stores keep waiting look like a slow detector's, but will come as soon as they can.

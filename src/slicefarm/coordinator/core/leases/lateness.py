@@ -1,4 +1,4 @@
-"""The one judge of slow workers, whether they are slow at fetching, computing or returning, or have stopped.
+"""The judge of workers that are far too slow, whether at fetching, computing or returning, or have stopped.
 
 A worker falls behind by every second for which it has work and a window for it. It catches up by what it gets done,
 with a wide margin. It is late once it is further behind than its peers on that scan by more than a few transfers take.
@@ -10,6 +10,7 @@ A lease whose transfers keep failing is stuck, whatever its peers do: they may a
 
 import statistics
 from collections.abc import Callable
+from typing import NamedTuple
 
 from slicefarm.coordinator.core.costs import Costs
 from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
@@ -28,17 +29,31 @@ _WORKERS_A_LATE_ONE = 16
 _STUCK_S = 4.0
 
 
+class _Due(NamedTuple):
+    """What a worker should be getting on with first."""
+
+    scan: Scan
+    returning: bool
+    patience_s: float
+    """For how long it may show no progress."""
+
+    def is_excused_by(self, added: Scan) -> bool:
+        """Only an earlier scan takes the cores from it, and none takes the way back."""
+        return added is self.scan or (not self.returning and added.header.order < self.scan.header.order)
+
+
 class Lateness:
     def __init__(self, fleet: Fleet, scan_of: Callable[[str], Scan]) -> None:
         self._fleet, self._scan_of = fleet, scan_of
         self._peers: dict[str, set[Worker]] = {}
         """By the scan's id: all who have worked on it."""
+        self._owed: dict[Worker, _Due] = {}
 
     def progress_made(self, worker: Worker, lease: Lease, progress: Progress) -> None:
         """A dark or flat that has come counts like a projection that is added."""
         references = (scan := self._scan_of(lease.task.scan_id)).settings.position("projections", 0)
         before, now = (each.projections + min(references, each.fetched) for each in (lease.progress, progress))
-        if now > before:
+        if now > before and (worker not in self._owed or self._owed[worker].is_excused_by(scan)):
             costs = self._costs(worker, lease, scan, returning=False)
             worker.behind_s = max(0, worker.behind_s - _MARGIN * costs.summing_s(len(lease.rows), now - before))
 
@@ -48,7 +63,7 @@ class Lateness:
     def time_passed(self, elapsed_s: float) -> None:
         workers, leases = self._fleet.healthy_workers(), self._fleet.leases_by_scan()
         self._peers = {scan: {*self._peers.get(scan, ()), *(w for w, _ in held)} for scan, held in leases.items()}
-        due = {worker: found for worker in workers if (found := self._due(worker))}
+        self._owed = due = {worker: found for worker in workers if (found := self._due(worker))}
         silences_s = (self._fleet.now_s - store.heard_s for store in self._fleet.tier_in_use())
         held_up = self._fleet.meters.stores_are_busy or max(silences_s, default=0) > 2 * HEARTBEAT_S
         falling = _WHILE_STORES_ARE_BUSY if held_up else 1
@@ -62,7 +77,7 @@ class Lateness:
         overall_s = statistics.median_low(worker.behind_s for worker in due) if len(due) > 2 else 0
         behind = list[Worker]()
         for worker in (worker for worker in workers if worker.behind_s or worker.late):
-            scan_id, own_s = due.get(worker, ("", _TIMEOUT_S))
+            scan_id, own_s = (due[worker].scan.id, due[worker].patience_s) if worker in due else ("", _TIMEOUT_S)
             usual_s = usual.get(scan_id, overall_s if scan_id else 0)
             # What all have lost is forgotten, and so is more than it takes to be late.
             worker.behind_s, worker.late = min(max(0, worker.behind_s - max(0, usual_s - own_s)), 4 * own_s), False
@@ -70,8 +85,7 @@ class Lateness:
         for worker in sorted(behind, key=lambda worker: -worker.behind_s)[: 1 + len(workers) // _WORKERS_A_LATE_ONE]:
             worker.late = True
 
-    def _due(self, worker: Worker) -> tuple[str, float] | None:
-        """The id of the first scan that it should be getting on with, and for how long it may show no progress."""
+    def _due(self, worker: Worker) -> _Due | None:
         for lease in worker.leases.values():
             windows = self._fleet.windows_of(scan := self._scan_of(lease.task.scan_id), worker)
             if scan.blocked:
@@ -82,7 +96,7 @@ class Lateness:
                 step_s = self._costs(worker, lease, scan, returning=False).summing_s(len(lease.rows), 1)
             else:
                 continue
-            return scan.id, _TIMEOUT_S + _STEPS_UNDER_WAY * step_s
+            return _Due(scan, lease.is_summed(scan), _TIMEOUT_S + _STEPS_UNDER_WAY * step_s)
         return None
 
     def _costs(self, worker: Worker, lease: Lease | None, scan: Scan, returning: bool) -> Costs:

@@ -9,6 +9,7 @@ from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.costs import able_to_take
 from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
 from slicefarm.coordinator.core.leases.lateness import Lateness
+from slicefarm.coordinator.core.leases.relief import Relief
 from slicefarm.coordinator.core.leases.scheduling import first_come, schedule
 from slicefarm.coordinator.core.leases.searches import next_searcher
 from slicefarm.coordinator.core.leases.windows import Slack, grant_windows
@@ -31,7 +32,7 @@ class Leasing:
     ) -> None:
         self._catalog, self._fleet, self._task_rows = catalog, fleet, config.task_rows
         self._changed, self._notes, self._counters, self._containing = changed, notes, counters, containing
-        self._slack = Slack()
+        self._slack, self._relief = Slack(), Relief(fleet)
         self.lateness = Lateness(fleet, lambda scan_id: catalog.leasable[scan_id])
 
     def time_passed(self, elapsed_s: float) -> None:
@@ -126,6 +127,8 @@ class Leasing:
         queue = sorted(scans + stand_ins, key=lambda scan: (scan.blocked, not scan.is_suspect))
         grants = first_come(queue, self._fleet, self._containing)
         before, self._fleet.windows = self._fleet.windows, {}
+        with self._notes.surviving("judging leases"):
+            self._relief.look(queue)
         with self._notes.surviving("scheduling"):
             self._fleet.windows = grant_windows(queue, self._fleet, self._slack)
             grants = iter(schedule(queue, self._fleet, self._task_rows))

@@ -13,11 +13,13 @@ _HOPELESS_S = 30.0
 
 
 class WaitingRows:
-    """Those that no worker holds, or only late or stuck ones. Every run and every task begins and ends with one."""
+    """Those that no worker holds, or only late, stuck or overdue ones. Runs and tasks begin and end with one."""
 
     def __init__(self, scan: Scan, leases: list[tuple[Worker, Lease]]) -> None:
-        late = [lease for worker, lease in leases if worker.late or lease.stuck]
-        rows = scan.unpublished.difference(*(lease.rows for w, lease in leases if not (w.late or lease.stuck)))
+        late, sound = list[Lease](), list[Lease]()
+        for worker, lease in leases:
+            (late if worker.late or lease.stuck or lease.overdue else sound).append(lease)
+        rows = scan.unpublished.difference(*(lease.rows for lease in sound))
         hopeful = (each for each in late if not each.stuck or (each.fetched and each.progress.failing_s < _HOPELESS_S))
         tries = Counter(row for lease in hopeful for row in lease.rows)
         rows.difference_update(row for row, count in tries.items() if count >= _MOST_LEASES_A_ROW)

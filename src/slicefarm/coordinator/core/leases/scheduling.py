@@ -41,6 +41,7 @@ _TASK_S = 0.5
 """Saved frames are cut into tasks of about this long, so that a worker returns one while the next runs."""
 _LONGEST_TASK = 0.1
 """Of the deadline. Thin bands cost the stores more, but a task cannot be shared out again if the plan changes."""
+_CLEARLY_SLOWER = 2
 _UNITS_A_SHARE = 8
 _GROUP_ROWS = 8
 """The engine adds this many rows together for less than they would cost apart."""
@@ -95,8 +96,8 @@ def first_come(scans: list[Scan], fleet: Fleet, containing: Containing) -> Itera
 
 
 def _takers(scan: Scan, fleet: Fleet, rows: WaitingRows, leases: list[tuple[Worker, Lease]]) -> list[Worker]:
-    """One whose transfers for the scan fail takes no more of its rows."""
-    failing = {worker for worker, lease in leases if lease.progress.failing_s}
+    """One whose transfers for the scan fail, or that is too slow for it, takes no more of its rows."""
+    failing = {worker for worker, lease in leases if lease.progress.failing_s or lease.overdue}
     able = (worker for worker in able_to_take(scan, fleet.workers_in_use()) if worker not in failing)
     trusted = scan.failures.least_failed(able, lambda worker: worker.report.name, fleet.now_s)
     return [worker for worker in trusted if not worker.late] or ([] if rows.held_by_late else trusted)
@@ -178,11 +179,13 @@ class _Deal:
 
         A scan that needs much of the link also gets every worker that is not behind it.
         """
-        behind = [(load, lease) for load, lease in self._leases if lease.is_behind(self._scan) and not load.worker.late]
+        sound = ((load, lease) for load, lease in self._leases if not (load.worker.late or lease.overdue))
+        behind = [(load, lease) for load, lease in sound if lease.is_behind(self._scan)]
         members, rows = {load for load, _ in behind}, waiting_rows + sum(len(lease.rows) for _, lease in behind)
         fills_link = rows * self._settings.packed_slice_bytes > self._link * _TASK_S
         first = members | {load for load in ahead_s if fills_link and not load.worker.report.behind_link}
-        loads = sorted(ahead_s, key=lambda load: (load not in first, ahead_s[load], load.held_bytes))
+        slower_s = self._slower_s(list(ahead_s), math.ceil(rows / len(ahead_s)))
+        loads = sorted(ahead_s, key=lambda load: (load not in first, ahead_s[load] + slower_s[load], load.held_bytes))
         usual = sorted((load.worker.report for load in loads), key=lambda report: report.speed.gups(2048))
         free_bytes = statistics.median_high(map(self._free_bytes, loads))
         most_rows = fitting_rows(self._scan, max(free_bytes, usual[len(usual) // 2].memory_bytes / 4))
@@ -190,6 +193,12 @@ class _Deal:
         link = self._link * max(0.25, rows / (waiting_rows + summing))  # Those that keep up need their part.
         shares = fewest_shares(self._scan, rows, most_rows, usual[len(usual) // 2], [ahead_s[x] for x in loads], link)
         return loads[: max(shares + len(first - members), len(first))], math.ceil(rows / shares)
+
+    def _slower_s(self, loads: list[Load], rows: int) -> dict[Load, float]:
+        """What these rows would take each beyond the fastest one's time, with a margin so that noise moves none."""
+        times_s = {x: x.worker.report.speed.adding_s(self._settings, rows, self._settings.angles) for x in loads}
+        usual_s = _CLEARLY_SLOWER * min(times_s.values())
+        return {load: max(0, time_s - usual_s) for load, time_s in times_s.items()}
 
     def _task_sizes(self, height: int, usual: Costs) -> tuple[int, int]:
         """The unit in which rows are shared out, and the most rows in a task."""

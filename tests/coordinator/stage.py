@@ -146,6 +146,7 @@ class Stage:
     def settle(self):
         while self.farm.catalog.writes:
             apply(self.ledger, take_batch(self.farm.catalog.writes))
+        self.farm.ending.clear()
         self.farm.reruns_settled(self.farm.catalog.unsettled_reruns.copy())
 
     def fail_over(self):

@@ -11,6 +11,7 @@ from slicefarm.coordinator.core.health.logbook import KEPT_S
 from slicefarm.coordinator.core.health.verdict import RollCall, judge
 from slicefarm.model.config import LedgerNode
 from slicefarm.model.errors import Problem
+from slicefarm.model.messages import StoreReport
 from slicefarm.model.records import INCIDENTS_KEY, ROSTER_KEY
 from tests.coordinator.stage import Stage, config, settings, worker_report
 
@@ -178,3 +179,55 @@ def test_no_store_can_be_lost_just_after_a_draining_one_has_fallen_silent():
     assert (stage.codes(), stage.margins()["store"]) == ([], 1)
     stage.farm.fleet.stores["s0"].heard_s -= 2
     assert stage.margins()["store"] == 0
+
+
+def test_a_new_leader_calls_no_node_down_before_it_could_have_reported():
+    stage = Stage()
+    stage.settle()
+    stage.fail_over()
+    health = judge(stage.farm, "coordinator")
+    assert [name for role in health.roles if role.role in ("store", "worker") for name in role.down] == []
+
+
+def test_a_new_leader_misses_no_standby_before_it_has_asked_them():
+    stage = Watched()
+    stage.wait(3)
+    stage.farm.roll_called(RollCall("coordinator", [], ["ledger"], 1, asked_standbys=False))
+    health = judge(stage.farm, "coordinator")
+    assert ([alarm.code for alarm in health.alarms], health.roles[0].down) == (["taking_over"], [])
+
+
+def test_a_groups_own_invalid_requests_do_not_push_out_its_refusal_for_overload():
+    stage = Watched()
+    stage.farm.logbook.add("refused", "g/first", "The link is full.", "overloaded", {"waiting_may_help": True})
+    for number in range(300):
+        stage.farm.logbook.add("refused", f"g/{number}", "Bad angles.", "invalid")
+    assert stage.codes() == ["overloaded"]
+
+
+def test_a_worker_that_is_away_can_be_drained_after_a_takeover():
+    stage = Watched()
+    stage.wait(2)
+    stage.fail_over()
+    stage.farm.draining_requested("w1", True)
+    assert stage.farm.fleet.draining == {"w1"}
+
+
+def test_a_drain_that_is_asked_for_anew_does_not_go_by_the_last_ones_count():
+    stage = Watched()
+    stage.farm.draining_requested("s0", True)
+    stage.farm.fleet.stores["s0"].scans_to_move = []
+    counts = []
+    for draining in (True, False, True):
+        stage.farm.draining_requested("s0", draining)
+        counts.append(stage.farm.cluster_status("coordinator").stores[0].scans_to_move)
+    assert counts == [0, None, None]
+
+
+def test_the_drain_of_a_running_store_that_the_leader_does_not_know_yet_is_not_refused_for_good():
+    stage = Watched()
+    with pytest.raises(Problem):
+        stage.farm.store_reported(StoreReport(name="new", boot="1", free_bytes=1))
+    with pytest.raises(Problem) as raised:
+        stage.farm.draining_requested("new", True)
+    assert raised.value.status == 503

@@ -3,7 +3,10 @@
 import pytest
 
 from slicefarm.model.errors import Problem
-from tests.coordinator.stage import Stage, kestrel, settings
+from slicefarm.model.messages import StoreReport
+from slicefarm.model.records import Record
+from tests.coordinator.stage import HOLDERS, Stage, kestrel, settings
+from tests.coordinator.terms import listed, next_term
 
 
 def events(stage, name):
@@ -36,6 +39,65 @@ def test_a_tail_includes_a_takeover_and_lasts_through_the_next():
     stage.fail_over()
     status = stage.farm.status(stage.farm.catalog.in_memory(scan.id))
     assert (status.tail_s, status.missed_deadline) == (6, True)
+
+
+@pytest.mark.parametrize(("before_s", "write_s", "tail_s"), [(1, 0.05, 1), (1, 2, 3), (1, 15, 16), (6, 15, 21)])
+def test_a_tail_runs_until_the_last_slice_is_in_the_ledger(before_s, write_s, tail_s):
+    stage = Stage()
+    stage.save(scan := stage.accept("g/a", settings(rows=2, deadline_s=5)))
+    stage.wait(before_s)
+    stage.finish(scan)
+    stage.farm.clock_advanced(write_s)
+    stage.farm.endings_settled(stage.farm.ending.copy())
+    counters = stage.farm.counters
+    assert (counters["completed_scans"], counters["missed_deadlines"], stage.farm.tails_s) == (1, tail_s > 5, tail_s)
+    stage.settle()
+    stage.fail_over()
+    status = stage.farm.status(stage.farm.catalog.in_memory(scan.id))
+    assert (status.tail_s, status.missed_deadline) == (tail_s, tail_s > 5)
+
+
+async def test_no_reader_gets_the_tail_from_before_a_slow_last_write():
+    stage = Stage()
+    stage.accept("g/a", settings(rows=2))
+    stage.settle()
+    async with next_term(stage) as term:
+        commit = term.fence.commit
+
+        async def slow_commit(write):
+            term.fence.commit = commit
+            stage.farm.clock_advanced(15)
+            await commit(write)
+
+        stage.finish(await term.scan("g/a"))
+        term.fence.commit = slow_commit
+        assert (await term.status("g/a")).tail_s >= 15
+        assert (await listed(term))["g/a"]["tail_s"] >= 15
+
+
+@pytest.mark.parametrize("before_the_report", ["nothing", "save", "finish"])
+@pytest.mark.parametrize(
+    ("pause_s", "stores_clock_s", "tail_s"), [(15, 2, 14), (15, -1000, 16), (15, 1000, 1), (0.3, -1000, 1)]
+)
+def test_a_tail_starts_while_the_leader_is_paused(before_the_report, pause_s, stores_clock_s, tail_s):
+    stage = Stage()
+    scan = stage.accept("g/a", settings(rows=2))
+    *earlier, last = scan.unsaved
+    stage.save(scan, earlier)
+    saved = {
+        "saved": [(scan.id, last, Record("00", HOLDERS))],
+        "saved_at": {scan.id: stage.farm.unix_s + stores_clock_s},
+    }
+    stage.farm.clock_advanced(pause_s)
+    if before_the_report != "nothing":
+        stage.save(scan)  # A look at the ledger finds the frame.
+    if before_the_report == "finish":
+        stage.wait(1)
+        stage.finish(scan)
+    stage.farm.store_reported(StoreReport(name="s0", boot="1", free_bytes=10**12, **saved))
+    stage.wait(1)
+    stage.finish(scan)
+    assert scan.header.tail_s == tail_s
 
 
 def test_a_reruns_tail_runs_from_its_acceptance():

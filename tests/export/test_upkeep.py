@@ -30,7 +30,7 @@ def test_a_drained_node_can_be_stopped(start_farm):
     assert "back in use" in says(farm, "drain", "worker-0", "--undo")
     assert "drain" not in line_about(farm, "worker-0")
     assert "Add a store first" in refusal("drain", "store-1", "--cluster", farm.file)
-    assert "No store or running worker" in refusal("drain", "store-9", "--cluster", farm.file)
+    assert "No store or worker" in refusal("drain", "store-9", "--cluster", farm.file)
     farm.kill("store-0")
     farm.kill("store-1")
     farm.check(scan)

@@ -16,6 +16,6 @@ class Script:
 
 @dataclass(frozen=True)
 class Plain:
-    """A test in this folder with an xfail mark of its own, named as "test_pages.py::test_name"."""
+    """A test in this folder with an xfail mark of its own, named as "test_answers.py::test_name"."""
 
     name: str

@@ -1,7 +1,6 @@
 """What a small cluster says is untrue, or stays true for too long."""
 
 import sys
-import time
 
 import numpy as np
 
@@ -13,7 +12,6 @@ from tests.system.farm import scan_path
 from tests.system.scans import random_scan
 from tests.system.test_loss import copies_of, flip, settled
 from tests.waiting import eventually
-from tests.web.test_list import HUGE
 
 FAULTY_WORKER = """
 import runpy
@@ -25,20 +23,6 @@ def faulty(*arguments, **options):
 RunningSum._invert = faulty
 runpy.run_module("slicefarm", run_name="__main__")
 """
-
-
-def alarms(farm):
-    return [alarm["code"] for alarm in farm.cluster()["health"]["alarms"]]
-
-
-def refused_for_lack_of_workers(farm):
-    """The name of the first scan that is refused once the only worker is dead, and the answer."""
-    farm.kill("worker-0")
-    eventually(lambda: "no_workers" in alarms(farm))
-    while (reply := farm.declare(scan := random_scan())).ok:  # A worker that has just gone is still counted on.
-        time.sleep(0.5)
-    assert (reply.status_code, reply.json()["waiting_may_help"]) == (429, True)
-    return scan.name, reply.json()
 
 
 @open_bug
@@ -93,45 +77,3 @@ def test_a_drain_ends_although_a_frame_has_no_sound_copy(start_farm):
 
     with the_bug():
         eventually(is_drained, patience_s=10)
-
-
-@open_bug
-def test_a_scan_that_could_never_fit_raises_no_alarm_on_an_idle_cluster(start_farm):
-    farm, scan = start_farm(), random_scan()
-    scan.settings |= HUGE
-    assert farm.declare(scan).status_code == 429
-    time.sleep(2)
-    found = alarms(farm)
-    with the_bug():
-        assert "overloaded" not in found
-
-
-@open_bug
-def test_an_invalid_request_does_not_end_the_warning_of_overload(start_farm):
-    name, _ = refused_for_lack_of_workers(farm := start_farm(workers=1))
-    eventually(lambda: "overloaded" in alarms(farm))
-    assert farm.ask("PUT", scan_path(name), json={}).status_code == 422
-    time.sleep(2)
-    found = alarms(farm)
-    with the_bug():
-        assert "overloaded" in found
-
-
-@open_bug
-def test_another_groups_invalid_requests_do_not_hide_a_refusal_for_overload(start_farm):
-    name, _ = refused_for_lack_of_workers(farm := start_farm(workers=1))
-    for number in range(22):
-        assert farm.ask("PUT", scan_path(f"other/{number}"), json={}).status_code == 422
-    listed = farm.get("/v1/scans").json()
-    with the_bug():
-        assert listed["more"] or name in [refusal["name"] for refusal in listed["refusals"]]
-
-
-@open_bug
-def test_a_conflict_leaves_the_list_once_the_right_request_has_passed(farm):
-    farm.run(scan := random_scan())
-    assert farm.ask("PUT", scan_path(scan.name), json=scan.settings | {"center": 7}).status_code == 409
-    assert farm.declare(scan).status_code == 200
-    refusals = farm.get(f"/v1/scans?match={scan.name}").json()["refusals"]
-    with the_bug():
-        assert refusals == []

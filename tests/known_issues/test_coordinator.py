@@ -1,6 +1,5 @@
 """Open bugs of the coordinator's pure core."""
 
-from slicefarm.coordinator.core.health.verdict import judge
 from tests.coordinator.busy_stage import BusyStage
 from tests.coordinator.stage import Stage, settings
 from tests.coordinator.test_repair import BLOB, plan
@@ -33,16 +32,6 @@ def test_a_scan_that_stalls_and_resumes_keeps_its_deadline():
     stage.run(each.deadline_s)
     with the_bug():
         assert first.state == "complete"
-
-
-@open_bug
-def test_a_new_leader_calls_no_node_down_before_it_could_have_reported():
-    stage = Stage()
-    stage.settle()
-    stage.fail_over()
-    health = judge(stage.farm, "coordinator")
-    with the_bug():
-        assert [name for role in health.roles if role.role in ("store", "worker") for name in role.down] == []
 
 
 @open_bug

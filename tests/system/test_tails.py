@@ -1,3 +1,4 @@
+import signal
 import time
 
 import h5py
@@ -10,6 +11,7 @@ from slicefarm.model.scan import ScanSettings
 from tests.system.commands import slicefarm
 from tests.system.farm import problem_code, scan_path
 from tests.system.scans import random_scan
+from tests.waiting import eventually
 
 
 def test_a_dry_run_gets_the_answer_of_the_real_request_and_creates_nothing(farm):
@@ -40,6 +42,20 @@ def test_the_tail_is_in_the_status_the_list_and_the_metrics(farm):
     metrics = "".join(farm.ask("GET", "/metrics", [url]).text for url in farm.endpoints)
     assert "slicefarm_tail_seconds_sum" in metrics and 'event="missed_deadlines"' in metrics
     assert "with a tail of" in slicefarm("status", scan.name, "--cluster", farm.file).stdout
+
+
+def test_the_tail_counts_the_time_for_which_the_coordinator_was_paused(start_farm):
+    farm = start_farm()
+    farm.open(scan := random_scan(fps=0.01))
+    farm.send(scan, scan.slots[:-1])
+    farm.signal("coordinator-0", signal.SIGSTOP)
+    try:
+        farm.send(scan, scan.slots[-1:])
+        time.sleep(4)
+    finally:
+        farm.signal("coordinator-0", signal.SIGCONT)
+    farm.wait(scan)
+    eventually(lambda: farm.status(scan)["tail_s"] > 3)
 
 
 def test_submit_sends_nothing_in_a_dry_run(farm, tmp_path):

@@ -53,5 +53,7 @@ def site(module_farm):
     for name, node in module_farm.nodes.items():
         if not psutil.pid_exists(node["pid"]):
             module_farm.restart(name)
-    eventually(lambda: not any(role["down"] for role in module_farm.cluster()["health"]["roles"]), patience_s=60)
+    eventually(
+        lambda: all(role["up"] == role["total"] for role in module_farm.cluster()["health"]["roles"]), patience_s=60
+    )
     return module_farm

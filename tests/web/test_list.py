@@ -9,8 +9,7 @@ from playwright.sync_api import expect
 
 from tests.system.farm import scan_path
 from tests.system.scans import random_scan
-
-HUGE = {"rows": 8192, "columns": 8192, "center": 4096, "deadline_s": 1}
+from tests.system.test_refusals import HUGE
 
 
 def issue_token(farm):

@@ -7,7 +7,8 @@ from playwright.sync_api import expect
 
 from tests.system.farm import scan_path
 from tests.system.scans import random_scan
-from tests.web.test_list import HUGE, issue_token
+from tests.system.test_refusals import HUGE
+from tests.web.test_list import issue_token
 from tests.web.visitor import IN_BOTH_RIGS
 
 pytestmark = IN_BOTH_RIGS

@@ -272,7 +272,8 @@ def test_previews_are_rationed_and_a_hidden_tab_asks_for_nothing(farm, visitor):
     page.evaluate(hide, False)
     expect(page.get_by_label("Health")).not_to_contain_text("does not say")
     expect(visitor.part("state")).to_have_text("cancelled")
-    expect(page.get_by_role("heading", name="Row 2, partial")).to_be_visible()
+    expect(page.get_by_text("the scan is cancelled. Here is projection 65")).to_be_visible()
+    expect(visitor.part("sliceTitle")).to_have_text("Row 2")
 
 
 def test_a_scan_without_a_centre_shows_the_one_used_and_stays_on_show_in_the_archive(start_farm, visitor, tmp_path):

@@ -43,6 +43,8 @@ def scan_table(listed: ScanList) -> str:
         lines.append("There are older scans. See them with --skip or --limit.")
     if listed.refusals:
         lines += ["", *map(refusal_line, listed.refusals)]
+    if listed.more_refusals:
+        lines.append(f"Refusals that are not shown: {listed.more_refusals:,}. Find them with --match.")
     return "\n".join(lines)
 
 
@@ -121,7 +123,7 @@ def node_tables(cluster: ClusterStatus) -> str:
             [printable(worker.name), state, f"{worker.cores}", f"{worker.gups:,.1f}", f"{worker.leased_rows}"]
         )
     for store in cluster.stores:
-        state = _health(store.healthy, store.draining, store.scans_to_move == 0)
+        state = _health(store.healthy, store.draining, store.scans_to_move == 0, store.trouble)
         stores.append([store.name, state, f"{store.free_bytes / 1e9:,.1f}", f"{store.total_bytes / 1e9:,.1f}"])
     leader = f"{cluster.leader} leads{'' if cluster.admitting else ', and admits no scans yet'}."
     repairs = f"Scans that wait for a second copy: {cluster.repairs_pending:,}."
@@ -162,8 +164,8 @@ def _state(status: ScanStatus) -> str:
     return state + ", waiting for workers" * status.waiting_for_workers + ", INCOMPLETE" * status.incomplete + archive
 
 
-def _health(healthy: bool, draining: bool, empty: bool) -> str:
-    return ("up" if healthy else "DOWN") + (", drained" if empty else ", draining") * draining
+def _health(healthy: bool, draining: bool, empty: bool, trouble: str = "") -> str:
+    return ("FAILING" if trouble else "up" if healthy else "DOWN") + (", drained" if empty else ", draining") * draining
 
 
 def _center(recipe: Recipe) -> str:

@@ -73,7 +73,9 @@ async def retire(
     workers: Annotated[list[str], typer.Argument(metavar="WORKER...", help="Workers that are down.")],
 ) -> None:
     """Stop missing workers that are gone for good. One that reports again is back in use."""
-    if unknown := set(workers) - {worker.name for worker in (await client.cluster()).workers}:
+    while _is_taking_over(found := await client.cluster()):
+        await asyncio.sleep(_POLL_S)
+    if unknown := set(workers) - {worker.name for worker in found.workers}:
         raise Problem(404, "unknown_node", f"No worker is named {min(unknown)!r}. See `slicefarm nodes`.")
     await client.retire(workers)
     typer.echo(f"Retired {', '.join(workers)}.")
@@ -122,4 +124,13 @@ def _left_to_drain(cluster: ClusterStatus, node: str) -> str | None:
         return f"still holds copies of {store.scans_to_move:,} scan{'s' * (store.scans_to_move > 1)}: {names}"
     if worker and worker.leased_rows:
         return "is finishing its rows"
-    return None if cluster.admitting else "is waiting for a new leader to hear from every node"
+    if not cluster.admitting or (not found and _is_taking_over(cluster)):
+        return "is waiting for a new leader to hear from every node"
+    if not found:
+        raise Problem(404, "unknown_node", f"{cluster.leader} now leads, and knows no node named {node!r}.")
+    return None
+
+
+def _is_taking_over(cluster: ClusterStatus) -> bool:
+    """Until that is over, workers that are down are not listed."""
+    return any(alarm.code == "taking_over" for alarm in cluster.health.alarms)

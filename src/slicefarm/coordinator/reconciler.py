@@ -181,13 +181,15 @@ class Reconciler:
         audits, moving = self._farm.audits, dict[str, dict[str, Header]]()
         while True:
             for name, store in self._farm.fleet.stores.items():
-                held = None
+                held, drain_changes = None, store.drain_changes
                 if name in self._farm.fleet.draining and self._farm.fleet.is_up(name):
                     with self._complaints.noting(f"Cannot see what {name} still holds"):
                         held = await self._scans_to_move(name)
                 unsettled = {scan: h for scan, h in moving.get(name, {}).items() if audits.is_pending(h.id)}
                 remaining = unsettled | (held or {})
-                store.scans_to_move = None if held is None else sorted(remaining)
+                store.scans_to_move = (
+                    None if held is None or store.drain_changes != drain_changes else sorted(remaining)
+                )
                 moving[name] = {
                     scan: header for scan, header in remaining.items() if header.on_stores and not header.archive
                 }

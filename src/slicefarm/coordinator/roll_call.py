@@ -57,7 +57,8 @@ class RollCaller:
     async def keep_calling(self, leading: Callable[[], Farm | None]) -> NoReturn:
         config = self._config
         while True:
-            others = [node for node in config.coordinators if node.name != self._name and leading()]
+            leads = leading() is not None
+            others = [node for node in config.coordinators if node.name != self._name and leads]
             standbys, members = await asyncio.gather(self._ask(others, _Candidacy), self._ask(config.ledgers, Status))
             serving = fit_members(members, config.uses_etcd)
             voters = max((sum(seat.votes for seat in it.seats) for it in members.values()), default=0)
@@ -66,7 +67,7 @@ class RollCaller:
             needed = _described([*(it for it in config.stores if farm and farm.fleet.is_up(it.name)), *config.ledgers])
             coordinators = [] if self._expiry.has_passed() else [self._name]
             coordinators += [name for name, it in standbys.items() if it.could_lead and it.nodes >= needed]
-            self.latest = RollCall(self._name, coordinators, serving, voters or len(config.ledgers))
+            self.latest = RollCall(self._name, coordinators, serving, voters or len(config.ledgers), leads)
             if farm:
                 farm.roll_called(self.latest)
             await asyncio.sleep(_EVERY_S)

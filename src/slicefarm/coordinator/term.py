@@ -62,6 +62,7 @@ class Term:
         self._complaints = Complaints(log)
         self._over = False
         farm.clock_advanced(time.time())
+        self._clock_read_at = time.monotonic()
         self._write_due = asyncio.Event()
         self._change_due = asyncio.Event()
         self._settling = 0
@@ -75,6 +76,11 @@ class Term:
         self._builders = asyncio.Semaphore(_BUILDS_AT_ONCE)
         self._looking: dict[Scan, asyncio.Event] = {}
         self._looked_at: WeakKeyDictionary[Scan, float] = WeakKeyDictionary()
+
+    def read_clock(self) -> None:
+        """Before an event that starts or ends a tail, since after a pause that may come before the next tick."""
+        before, self._clock_read_at = self._clock_read_at, time.monotonic()
+        self.farm.clock_advanced(self._clock_read_at - before)
 
     def act(self) -> None:
         """Carries out what the farm's last events asked for."""
@@ -206,6 +212,12 @@ class Term:
                 raise
             return None, None
 
+    async def status(self, name: str, listing_frames: bool = True) -> ScanStatus:
+        """It waits for the tail of a scan that has just completed."""
+        while (scan := await self.scan(name)) in self.farm.ending:
+            await self.settle()
+        return self.farm.status(scan, listing_frames)
+
     async def with_sources(self, *statuses: ScanStatus) -> list[ScanStatus]:
         """Each re-run's status then says what has become of its frames."""
         sources = await self.history.headers([name for s in statuses for name in (s.rerun_of, s.flats_from) if name])
@@ -235,6 +247,7 @@ class Term:
                     values = await self._ledger.read_prefix(keys.records)
             finally:
                 self._looking.pop(scan).set()
+            self.read_clock()
             self.farm.frames_seen(scan, keys.records_in(values, only=scan.unsaved))
             self._looked_at[scan] = began
             self.act()
@@ -249,13 +262,15 @@ class Term:
             gap_s, self._settling = min(_GAP_S_A_POLL * (self._settling - 1), _LONGEST_POLL_GAP_S), 0
             written, self._next_write = self._next_write, asyncio.Event()
             pending, reruns = writes.copy(), self.farm.catalog.unsettled_reruns.copy()
-            self._being_written = list(writes)
+            self._being_written, ending = list(writes), self.farm.ending.copy()
             writes.clear()
             await self.fence.commit(take_batch(pending))
             while pending:
                 await self.fence.commit(take_batch(pending))
             self._being_written = []
             written.set()
+            self.read_clock()
+            self.farm.endings_settled(ending)
             self.farm.reruns_settled(reruns)
             self.act()
             await asyncio.sleep(_LEAST_WRITE_GAP_S)
@@ -268,7 +283,7 @@ class Term:
         while True:
             await asyncio.sleep(tick_s := _TICK_HOLDS * fleet.hold_s)
             elapsed_s, last = time.monotonic() - last, time.monotonic()
-            self.farm.clock_advanced(elapsed_s)
+            self.read_clock()
             if self.fence.probably_leads:
                 self.farm.time_passed(min(elapsed_s, tick_s + _LONGEST_DELAY_S))
                 self.act()

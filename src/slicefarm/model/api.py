@@ -80,6 +80,9 @@ class Refusal(msgspec.Struct, frozen=True):
     at: float
     detail: str
     code: str = "overloaded"
+    waiting_may_help: bool | None = None
+    retry_after_s: int | None = None
+    """Both are as in the 429, and None for other refusals."""
 
 
 class ScanList(msgspec.Struct, frozen=True):
@@ -92,6 +95,8 @@ class ScanList(msgspec.Struct, frozen=True):
     """Scans that were refused in the last hour and not accepted since, the latest first."""
     size_bytes: dict[str, int] = {}
     """By name, what each scan counts against its group's share."""
+    more_refusals: int = 0
+    """How many were left out. Those for overload are the last to be."""
 
 
 class Publication(msgspec.Struct, frozen=True):
@@ -177,6 +182,8 @@ class StoreStatus(msgspec.Struct, frozen=True):
     total_bytes: int = 0
     some_to_move: list[str] = []
     """The names of up to three of those scans."""
+    trouble: str = ""
+    """How it fails at its work, although it reports."""
 
 
 class ResourceStatus(msgspec.Struct, frozen=True):

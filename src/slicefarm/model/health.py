@@ -27,6 +27,7 @@ class RoleHealth(msgspec.Struct, frozen=True):
     can_lose: int
     """How many more may fail at once before scans stop, or data is out of reach. Stores count by machine."""
     down: list[str] = []
+    """Empty while a new leader is `taking_over`."""
 
 
 class Health(msgspec.Struct, frozen=True):

@@ -232,6 +232,8 @@ class Preview(msgspec.Struct, frozen=True):
     digest: str
     store: str
     size: int
+    columns: int
+    """The side of the slice before it was reduced. It can depend on a centre that was assumed."""
     assumed: list[str] = []
 
 
@@ -270,6 +272,8 @@ class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     rates: Rates | None = None
     saved: list[tuple[str, str, Record]] = []
     """Scan id, slot and record of frames just seen in the ledger."""
+    saved_at: dict[str, float] = {}
+    """By the scan's id, the Unix time of the last of those."""
     takes_writes: bool = True
     """Its disk's latest write has neither failed nor hung."""
     trouble: str = ""

@@ -24,6 +24,7 @@ _QUIET_S = 2.0
 class Outbox:
     def __init__(self) -> None:
         self.saved: deque[tuple[str, str, Record]] = deque(maxlen=10_000)
+        self.saved_at: dict[str, float] = {}
         self.to_repair: set[str] = set()
         self._written_at: dict[str, float] = {}
         self.has_news, self.unhurried = asyncio.Event(), frozenset[str]()
@@ -31,6 +32,7 @@ class Outbox:
 
     def frames_saved(self, scan_id: str, records: Mapping[str, Record]) -> None:
         self.saved.extend((scan_id, slot, record) for slot, record in records.items())
+        self.saved_at[scan_id] = time.time()
         if scan_id not in self.unhurried:
             self.has_news.set()
 
@@ -79,6 +81,7 @@ async def keep_reporting(
             takes_writes=not disk.pulse.trouble,
             trouble=disk.pulse.trouble or disk.complaints.recent or outbox.complaints.recent,
             saved=[outbox.saved.popleft() for _ in range(len(outbox.saved))],
+            saved_at=dict(outbox.saved_at.popitem() for _ in range(len(outbox.saved_at))),
             to_repair=[outbox.to_repair.pop() for _ in range(len(outbox.to_repair))],
             to_tidy=outbox.take_quiet_scans(),
         )

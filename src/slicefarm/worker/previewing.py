@@ -67,6 +67,8 @@ class _Order:
     saved: dict[FrameKind, list[int]]
     assumed: list[str] = field(default_factory=list)
     """What it makes do with."""
+    columns: int | None = None
+    """The slice's side, if the centre is among that."""
 
     @property
     def task(self) -> Task:
@@ -178,7 +180,8 @@ class Previewer:
         if made:
             packed, projections = made
             store = await self._returner.store_preview(scan.id, packed)
-            preview = Preview(scan.id, row, projections, packed.digest, store, size, order.assumed)
+            columns = order.columns or scan.settings.slice_columns
+            preview = Preview(scan.id, row, projections, packed.digest, store, size, columns, order.assumed)
             await self._leader.call("/previews", preview, type(None))
 
     async def _compute(self, order: _Order, make: _Work | None) -> tuple[Packed, int] | None:
@@ -231,6 +234,7 @@ class Previewer:
             assumed.append(f"It is made from {len(made_from):,} of the {len(come):,} projections so far.")
         if settings.center is None:
             settings = replace(settings, center=stand_ins.center)
+            order.columns = settings.slice_columns
             assumed.append(f"The centre, {stand_ins.center:g}, is {stand_ins.center_source}.")
         references = {kind: await self._references(scan, kind, saved[kind], band, assumed) for kind in FRAME_KINDS[:2]}
         first, skipped_rows = settings.position("projections", 0), band.start - job.band.start if job else 0

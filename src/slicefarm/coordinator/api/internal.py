@@ -9,6 +9,7 @@ from slicefarm.model.report import RowCheck
 
 
 async def hear_store(term: Term, report: StoreReport) -> StoreOrders:
+    term.read_clock()
     term.farm.store_reported(report)
     term.act()
     return term.farm.store_orders()

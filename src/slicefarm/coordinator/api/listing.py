@@ -3,6 +3,7 @@
 import asyncio
 
 from aiohttp import web
+from msgspec.structs import asdict
 
 from slicefarm.coordinator.api.requests import count
 from slicefarm.coordinator.core.catalog import UNLOADABLE
@@ -30,8 +31,10 @@ async def list_scans(term: Term, request: web.Request) -> web.Response:
     names = await term.history.names(group, text, skip, limit + 1)
     statuses = await _statuses(term, headers := await term.history.headers(names[:limit]))
     sizes = {status.name: round(headers[status.name].size_bytes) for status in statuses}
-    refusals = [Refusal(r.name, r.at, r.detail, r.code) for r in term.farm.logbook.recent("refused") if wanted(r.name)]
-    return json_response(ScanList(statuses, len(names) > limit, refusals[:_REFUSALS], sizes))
+    refused = [each for each in term.farm.logbook.recent("refused") if wanted(each.name)]
+    chosen = set(sorted(refused, key=lambda each: not each.is_overload)[:_REFUSALS])
+    refusals = [Refusal(**asdict(each)) for each in refused if each in chosen]
+    return json_response(ScanList(statuses, len(names) > limit, refusals, sizes, len(refused) - len(refusals)))
 
 
 async def _statuses(term: Term, headers: dict[str, Header]) -> list[ScanStatus]:
@@ -41,7 +44,7 @@ async def _statuses(term: Term, headers: dict[str, Header]) -> list[ScanStatus]:
             statuses.append(shortened(status))
         else:
             try:
-                statuses.append(shortened(term.farm.status(await term.scan(name), listing_frames=False)))
+                statuses.append(shortened(await term.status(name, listing_frames=False)))
             except Problem as problem:
                 if problem.code == UNLOADABLE:
                     statuses.append(_bare_status(name, header, problem.detail))

@@ -33,8 +33,9 @@ async def get_preview(term: Term, request: web.Request) -> web.Response:
     scan = await scan_of(term, request)
     if not (found := _best(term, scan, row, size)):
         raise Problem(409, "no_preview", f"Slice {row} has no preview: {_why_none(term, scan)}.")
-    place, record, projections, assumed = found
+    place, record, projections, assumed, columns = found
     marks = {"Slicefarm-Partial": str(not record.seq).lower(), "Slicefarm-Projections": str(projections)}
+    marks |= {"Slicefarm-Columns": str(columns)}
     marks |= {"Slicefarm-Assumed": json.dumps(assumed)} if assumed else {}
     packed = parse(request.query.get("packed", "false"), bool, "packed") and not size
     return redirect(term, scan, place, record, marks, size=size, packed_with={} if packed else None)
@@ -55,7 +56,7 @@ async def get_overview(term: Term, request: web.Request) -> web.Response:
     for row in rows:
         try:
             if found := _best(term, scan, row, size):
-                place, record, projections, assumed = found
+                place, record, projections, assumed, _ = found
                 url = bound_link(request, redirect(term, scan, place, record, size=size).headers["Location"])
                 pictures.append(OverviewRow(row, not record.seq, projections, url))
                 all_assumed += assumed
@@ -84,6 +85,8 @@ async def _have_made(term: Term, scan: Scan, rows: Sequence[int], size: int | No
 def _fitting(term: Term, scan: Scan, row: int, side: int, since_s: float) -> Preview | None:
     """One that was made larger will do, unless reducing it twice gives another shape than reducing it once."""
     preview, whole = term.farm.preview(scan, row, side, since_s), scan.settings.slice_columns
+    if preview and scan.settings.knows_slice_columns and preview.columns != whole:
+        return None  # It is from before the centre was found.
     return preview if preview and _side(_side(whole, preview.size), side) == _side(whole, side) else None
 
 
@@ -91,12 +94,13 @@ def _side(columns: int, most: int) -> int:
     return math.ceil(columns / math.ceil(columns / most))
 
 
-def _best(term: Term, scan: Scan, row: int, size: int | None) -> tuple[str, Record, int, list[str]] | None:
-    """The picture's slot and record, its number of projections, and what was assumed for it."""
+def _best(term: Term, scan: Scan, row: int, size: int | None) -> tuple[str, Record, int, list[str], int] | None:
+    """The picture's slot and record, its number of projections, what was assumed for it, and its unreduced side."""
     if record := scan.published(row):
-        return slot("slices", row), record, scan.settings.angles, []
+        return slot("slices", row), record, scan.settings.angles, [], scan.settings.slice_columns
     if preview := _fitting(term, scan, row, size or scan.settings.slice_columns, term.farm.fleet.now_s - KEPT_S):
-        return slot("previews", row), Record(preview.digest, (preview.store,)), preview.projections, preview.assumed
+        record = Record(preview.digest, (preview.store,))
+        return slot("previews", row), record, preview.projections, preview.assumed, preview.columns
     return None
 
 

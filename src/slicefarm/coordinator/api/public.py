@@ -31,16 +31,19 @@ _REFUSING_EVERY_S = 0.1
 
 def _listing_refusals(handler: TermHandler) -> TermHandler:
     async def handle(term: Term, request: web.Request) -> web.Response:
+        asked = request.match_info
+        name = f"{asked['group']}/{asked.get('rerun', asked['name'])}"
         try:
-            return await handler(term, request)
+            response = await handler(term, request)
         except Problem as problem:
             if problem.status < 500 and not _is_dry_run(request):
-                asked = request.match_info
-                name = f"{asked['group']}/{asked.get('rerun', asked['name'])}"
-                term.farm.logbook.add("refused", name, problem.detail, problem.code)
+                term.farm.logbook.add("refused", name, problem.detail, problem.code, problem.extra)
                 if term.farm.logbook.is_in_a_burst:  # Its answers leave together, so that one write settles many.
                     await asyncio.sleep(-time.monotonic() % _REFUSING_EVERY_S)
             raise
+        if not _is_dry_run(request):
+            term.farm.logbook.scan_accepted(name)
+        return response
 
     return handle
 
@@ -62,7 +65,7 @@ async def put_scan(term: Term, request: web.Request) -> web.Response:
 
 @_listing_refusals
 async def put_rerun(term: Term, request: web.Request) -> web.Response:
-    farm, name = term.farm, scan_name(request.match_info["group"], request.match_info["rerun"])
+    name = scan_name(request.match_info["group"], request.match_info["rerun"])
     if _is_dry_run(request):
         raise invalid("A re-run has no dry run.")
     asked = await read_json(request, Rerun)
@@ -75,7 +78,7 @@ async def put_rerun(term: Term, request: web.Request) -> web.Response:
     scan = await term.scan(name)
     if not scan.origin or (scan.origin.scan_id, scan.origin.asked) != (source_id, asked):
         raise _name_taken(name)
-    (status,) = await term.with_sources(farm.status(scan))
+    (status,) = await term.with_sources(await term.status(name))
     return json_response(status, 201 if new else 200)
 
 
@@ -175,7 +178,7 @@ async def retire_workers(term: Term, request: web.Request) -> web.Response:
 
 async def _status(term: Term, request: web.Request, frames_lag_s: float = STATUS_LAG_S) -> web.Response:
     await term.look_for_frames(await scan_of(term, request), frames_lag_s)
-    (status,) = await term.with_sources(term.farm.status(await scan_of(term, request)))
+    (status,) = await term.with_sources(await term.status(requested_scan(request)))
     return json_response(status)
 
 

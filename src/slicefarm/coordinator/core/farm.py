@@ -57,6 +57,7 @@ GRACE_S = 0.8
 _READER_RETURNS_S, _ENDING_S = 1.0, 1.5
 _GATHER_REPAIRS_S = 0.5
 """A store that is cut off from the leader alone goes on taking frames."""
+_TAIL_SLACK_S, _PAUSE_S, _CATCHING_UP_S = 0.1, 0.5, 3.0
 _BUSY_STORES_FACTOR = 4
 """They may be holding a scan's frames back. If it stalled, its work would drop out of the forecast."""
 
@@ -77,6 +78,9 @@ class Farm:
         """The sum of those of the completed scans."""
         self.unix_s = 0.0
         """It advances through pauses too, so that tails can be timed across takeovers."""
+        self._paused_at = self._resumed_at = -math.inf
+        self.ending: set[Scan] = set()
+        """They are complete, but their tails run on until that is in the ledger."""
         self.logbook, self.roll_call = Logbook(catalog, lambda: self.unix_s), RollCall()
         self._errors_logged, self._previews = 0, Allowance()
         self._leasing = Leasing(catalog, self.fleet, config, self.changed, self.notes, self.counters, self.containing)
@@ -98,6 +102,10 @@ class Farm:
     def repairs_pending(self) -> int:
         return max(self.audits.repairs_pending, self.losses.recomputing) + self.audits.awaits_a_store
 
+    @property
+    def _is_catching_up(self) -> bool:
+        return self.unix_s - self._resumed_at < _CATCHING_UP_S
+
     def overdue_scans(self) -> list[str]:
         """Those that are past their deadlines, and still run."""
         running = ((scan, scan.header.saved_at) for scan in self.catalog.open.values())
@@ -105,6 +113,9 @@ class Farm:
 
     def clock_advanced(self, by_s: float) -> None:
         """Unlike `time_passed`, this counts the time for which the leader was paused. It starts from the Unix epoch."""
+        if self.unix_s and by_s > _PAUSE_S:
+            self._paused_at = self._paused_at if self._is_catching_up else self.unix_s
+            self._resumed_at = self.unix_s + by_s
         self.unix_s += by_s
 
     def time_passed(self, elapsed_s: float) -> None:
@@ -174,6 +185,14 @@ class Farm:
             self.catalog.unsettled_reruns -= scan_ids
             self._grant()
 
+    def endings_settled(self, scans: set[Scan]) -> None:
+        """They were among `ending` before the writes that have now landed were taken."""
+        self.ending -= scans
+        for scan in scans:
+            if (tail_s := self._tail_s(scan)) > (scan.header.tail_s or 0) + _TAIL_SLACK_S:
+                self._lengthen_tail(scan, tail_s)
+                self.catalog.change_header(scan)
+
     def scan_cancelled(self, scan: Scan) -> None:
         if not scan.header.ended:
             self.catalog.change_phase(scan, "cancelled")
@@ -226,8 +245,12 @@ class Farm:
 
     def draining_requested(self, node: str, draining: bool) -> None:
         """A worker finishes what it holds. A store's copies move to others. Neither gets anything new."""
+        if draining and node in self._unknown_stores:
+            raise unavailable(f"The leader's configuration has no store named {node!r} yet.")
         if draining and node not in self.fleet.draining:
-            check_drain(node, self.fleet)
+            check_drain(node, self.fleet, self.logbook.workers)
+        if (store := self.fleet.stores.get(node)) and draining != (node in self.fleet.draining):
+            store.scans_to_move, store.drain_changes = None, store.drain_changes + 1
         self.catalog.change_draining(node, draining)
         self.notes.add("draining", f"{node!r} is {'being drained' if draining else 'in use again'}.")
 
@@ -279,6 +302,10 @@ class Farm:
                 record.holders
             ):  # Its copies may have moved before it was committed.
                 self.audits.add(scan.id)
+        if self._is_catching_up:
+            scan.heard_late.update(dict.fromkeys(new, self.unix_s))
+        elif new:
+            scan.heard_late.clear()
         if new and scan.header.phase == "stalled":
             self.catalog.change_phase(scan, "active")
         if new and not scan.unsaved:
@@ -322,6 +349,9 @@ class Farm:
                 self.frames_seen(scan, {slot: record})
             else:
                 self.catalog.to_load.add(scan_id)
+        for scan_id, at in report.saved_at.items():
+            if (scan := self.catalog.in_memory(scan_id)) and scan.heard_late:
+                self._backdate(scan, [slot for its_id, slot, _ in report.saved if its_id == scan_id], at)
 
     def worker_reported(self, report: WorkerReport) -> Worker:
         self.logbook.worker_reported(report.name)
@@ -503,14 +533,32 @@ class Farm:
         if not scan.unsaved and scan.header.saved_at is None and not scan.header.ended:
             self.catalog.change_header(scan, saved_at=self.unix_s)
 
+    def _backdate(self, scan: Scan, slots: list[str], saved_at: float) -> None:
+        """A store's clock may be wrong, so it only places these frames within the leader's pause."""
+        for slot in scan.heard_late.keys() & slots:
+            scan.heard_late[slot] = min(scan.heard_late[slot], max(saved_at, self._paused_at))
+        last_at, header = max(scan.heard_late.values()), scan.header
+        if header.saved_at and (sooner_s := header.saved_at - last_at) > _TAIL_SLACK_S:
+            if header.tail_s is not None:
+                self._lengthen_tail(scan, round(header.tail_s + sooner_s, 2))
+            self.catalog.change_header(scan, saved_at=last_at)
+
     def _end_tail(self, scan: Scan) -> None:
-        """The header is saved with the last slice."""
+        """The header is saved with the last slice, and again if that write is slow."""
         self._start_tail(scan)
-        tail_s = round(max(0, self.unix_s - (scan.header.saved_at or 0)), 2)
-        scan.header, deadline_s = replace(scan.header, tail_s=tail_s), scan.settings.deadline_s
-        self.tails_s += tail_s
-        self.counters.update(completed_scans=1, missed_deadlines=tail_s > deadline_s)
-        if tail_s > deadline_s:
+        self._lengthen_tail(scan, self._tail_s(scan))
+        self.counters["completed_scans"] += 1
+        self.ending.add(scan)
+
+    def _tail_s(self, scan: Scan) -> float:
+        return round(max(0, self.unix_s - (scan.header.saved_at or 0)), 2)
+
+    def _lengthen_tail(self, scan: Scan, tail_s: float) -> None:
+        counted_s, deadline_s = scan.header.tail_s or 0, scan.settings.deadline_s
+        scan.header = replace(scan.header, tail_s=tail_s)
+        self.tails_s += tail_s - counted_s
+        if tail_s > deadline_s >= counted_s:
+            self.counters["missed_deadlines"] += 1
             text = f"Scan {scan.name!r} missed its {deadline_s:g} s deadline, with a tail of {tail_s:g} s."
             self.notes.add("deadline_missed", text, logging.WARNING, scan=scan.name, tail_s=tail_s)
             self.logbook.add("missed_deadline", scan.name)

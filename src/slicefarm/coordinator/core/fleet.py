@@ -95,6 +95,8 @@ class Store:
     heard_s: float = 0
     lost: bool = False
     scans_to_move: list[str] | None = None
+    drain_changes: int = 0
+    """What it held before the last one says nothing of now."""
     under_way_bytes: float = 0
     """Averaged over about `_CROWDING_S`."""
 
@@ -253,6 +255,7 @@ class Fleet:
                 scans_to_move=None if s.scans_to_move is None else len(s.scans_to_move),
                 some_to_move=(s.scans_to_move or [])[:3],
                 total_bytes=s.report.total_bytes if s.report else 0,
+                trouble=s.report.trouble if s.report and self.is_up(n) else "",
             )
             for n, s in self.stores.items()
         ]

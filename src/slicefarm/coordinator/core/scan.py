@@ -31,6 +31,8 @@ class Scan(ScanRecords):
         self.searchers: dict[str, float] = {}
         """When each worker, by its boot, was asked to find the centre."""
         self.last_frame_s = 0.0
+        self.heard_late: dict[str, float] = {}
+        """Its latest frames, if they were heard of just after a pause, with the Unix time by which each was saved."""
         self.blockage = Blockage()
         self.leased_as_cold = False
         self.awaited: dict[int, float] = {}

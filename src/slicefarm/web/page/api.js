@@ -4,7 +4,7 @@ import { parseNpy } from "./picture.js";
 
 const ANSWER_MS = 4000;
 const PICTURE_ANSWER_MS = 8000;
-const BODY_MS = 120_000;
+const SILENT_MS = 5000;
 const TAKEOVER_MS = 5000;
 const RETRY_MS = 250;
 
@@ -18,11 +18,12 @@ export class Problem extends Error {
   }
 }
 
+const noAnswer = () => new Problem({ status: 503, code: "no_answer", detail: "No coordinator is answering." });
 const escaped = (scan) => scan.split("/").map(encodeURIComponent).join("/");
 export const scanPath = (scan) => `/v1/scans/${escaped(scan)}`;
 export const scanLink = (scan) => `#/scans/${escaped(scan)}`;
 
-/** Sends the events "answered", "silent" (with the last problem) and "unauthorized". */
+/** Sends the events "answered" and "silent", with the request's signal and any problem, and "unauthorized". */
 export class Api extends EventTarget {
   #token;
   #endpoints;
@@ -34,23 +35,32 @@ export class Api extends EventTarget {
   }
 
   /** Asks each coordinator in turn until one answers, and stays with that one. Every request here may be repeated. */
-  async ask(path, signal, { method = "GET", body } = {}) {
+  async ask(path, signal, options) {
+    const timer = setTimeout(() => this.#tell("silent", signal, noAnswer()), SILENT_MS); // Asking them all may take long.
+    try {
+      return await this.#askEach(path, signal, options);
+    } finally {
+      clearTimeout(timer);
+    }
+  }
+
+  async #askEach(path, signal, { method = "GET", body } = {}) {
     let silence;
     for (const endpoint of this.#endpoints) {
       try {
         const options = { method, body: JSON.stringify(body) };
         const answer = await this.#fetch(endpoint + path, options, signal, ANSWER_MS, (reply) => reply.json());
-        this.#answeredBy(endpoint);
+        this.#answeredBy(endpoint, signal);
         return answer;
       } catch (problem) {
         if (problem.status !== 503) {
-          if (problem instanceof Problem) this.#answeredBy(endpoint);
+          if (problem instanceof Problem) this.#answeredBy(endpoint, signal);
           throw problem;
         }
         if (!silence?.extra.stopped) silence = problem; // That one says the most.
       }
     }
-    this.dispatchEvent(new CustomEvent("silent", { detail: silence }));
+    this.#tell("silent", signal, silence);
     throw silence;
   }
 
@@ -70,6 +80,7 @@ export class Api extends EventTarget {
     return this.#fetch(this.#endpoints[0] + path, {}, signal, PICTURE_ANSWER_MS, async (reply) => ({
       ...parseNpy(await reply.arrayBuffer()),
       projections: Number(reply.headers.get("Slicefarm-Projections")),
+      side: Number(reply.headers.get("Slicefarm-Columns")),
       assumed: JSON.parse(reply.headers.get("Slicefarm-Assumed") ?? "[]"),
       // Only an explicit word makes a preview final.
       partial: path.split("/").at(-2) === "previews" && reply.headers.get("Slicefarm-Partial") !== "false",
@@ -86,15 +97,29 @@ export class Api extends EventTarget {
     return this.#fetch(this.#endpoints[0] + path, {}, signal, PICTURE_ANSWER_MS, (reply) => reply.arrayBuffer());
   }
 
-  #answeredBy(endpoint) {
+  #answeredBy(endpoint, signal) {
     this.#endpoints = [endpoint, ...this.#endpoints.filter((other) => other !== endpoint)];
-    this.dispatchEvent(new Event("answered"));
+    this.#tell("answered", signal);
   }
 
+  #tell(type, signal, problem) {
+    if (!signal.aborted) this.dispatchEvent(new CustomEvent(type, { detail: { signal, problem } }));
+  }
+
+  /** An answer may take as long as it likes, but may not stand still for `answerMs`. */
   async #fetch(url, options, signal, answerMs, read) {
     const timeout = new AbortController();
-    let timer = setTimeout(() => timeout.abort(), answerMs);
+    let timer;
+    function waitAnew() {
+      clearTimeout(timer);
+      timer = setTimeout(() => timeout.abort(), answerMs);
+    }
+    function transform(chunk, stream) {
+      waitAnew();
+      stream.enqueue(chunk);
+    }
     try {
+      waitAnew();
       const reply = await fetch(url, {
         headers: { Authorization: `Bearer ${this.#token}` },
         ...options,
@@ -102,9 +127,8 @@ export class Api extends EventTarget {
         credentials: "omit",
         signal: AbortSignal.any([signal, timeout.signal]),
       });
-      clearTimeout(timer);
-      timer = setTimeout(() => timeout.abort(), BODY_MS);
-      if (reply.ok) return await read(reply);
+      waitAnew();
+      if (reply.ok) return await read(new Response(reply.body.pipeThrough(new TransformStream({ transform })), reply));
       if (reply.status === 401 && !reply.redirected && !options.headers) this.dispatchEvent(new Event("unauthorized"));
       if (reply.headers.get("Content-Type")?.includes("problem+json")) throw new Problem(await reply.json());
       const detail = `The answer was an error (${reply.status}). The coordinator's log may say why.`;
@@ -112,7 +136,7 @@ export class Api extends EventTarget {
     } catch (error) {
       signal.throwIfAborted();
       if (error instanceof Problem) throw error;
-      throw new Problem({ status: 503, code: "no_answer", detail: "No coordinator is answering." });
+      throw noAnswer();
     } finally {
       clearTimeout(timer);
     }

@@ -66,7 +66,8 @@ function draw(ui, cluster, now) {
 
   const { repairs_pending: repairs, audits_pending: audits } = cluster;
   setText(ui.repairs, `${counted(repairs, "repair")} and ${counted(audits, "audit")} pending`);
-  syncList(ui.stores, "store", cluster.stores, (store) => store.name, fillStore);
+  const isEarly = cluster.health.alarms.some(({ code }) => code === "taking_over");
+  syncList(ui.stores, "store", cluster.stores, (store) => store.name, (row, store) => fillStore(row, store, isEarly));
 
   const matching = cluster.workers.filter((worker) => worker.name.includes(ui.match.value.trim()));
   matching.sort((a, b) => a.healthy - b.healthy || a.name.localeCompare(b.name, "en", { numeric: true }));
@@ -93,9 +94,11 @@ function showHealth(ui, node, ailment, isEmpty) {
   else setPill(ui.state, "healthy", "good");
 }
 
-function fillStore(ui, store) {
+function fillStore(ui, store, isEarly) {
   setText(ui.name, store.name);
-  showHealth(ui, store, "silent", store.scans_to_move === 0);
+  if (store.trouble && !store.draining) setPill(ui.state, "failing", "bad");
+  else if (isEarly && !store.healthy) setPill(ui.state, "awaited", "plain");
+  else showHealth(ui, store, "silent", store.scans_to_move === 0);
   const size = store.total_bytes;
   const toMove = store.scans_to_move ? ` · ${counted(store.scans_to_move, "scan")} to move` : "";
   setText(ui.space, store.healthy ? `${bytes(store.free_bytes)} free of ${bytes(size)}${toMove}` : "No report");

@@ -10,9 +10,13 @@ export class Contrast extends EventTarget {
   #ui;
   #sample = new Float32Array();
 
-  constructor(ui) {
+  constructor(ui, earlier) {
     super();
     this.#ui = ui;
+    if (earlier && !earlier.#ui.auto.checked) {
+      [this.range, ui.auto.checked] = [earlier.range, false];
+      this.#showRange();
+    }
     ui.auto.addEventListener("change", () => this.#userChanged());
     for (const field of [ui.black, ui.white]) {
       field.addEventListener("input", () => {
@@ -21,7 +25,7 @@ export class Contrast extends EventTarget {
         if (Number.isFinite(white - black) && white !== black) this.range = { black, white };
         this.#userChanged();
       });
-      field.addEventListener("blur", () => this.#showRange()); // Whatever could not be used gives way to what is.
+      field.addEventListener("blur", () => this.#showRange([field.dataset.ref])); // Whatever could not be used gives way to what is.
     }
   }
 
@@ -52,9 +56,9 @@ export class Contrast extends EventTarget {
     this.#drawHistogram(automatic);
   }
 
-  #showRange() {
+  #showRange(ends = ["black", "white"]) {
     const digits = this.#ui.auto.checked ? 3 : 15;
-    for (const end of ["black", "white"]) {
+    for (const end of ends) {
       if (document.activeElement !== this.#ui[end]) this.#ui[end].value = significant(this.range[end], digits);
     }
   }

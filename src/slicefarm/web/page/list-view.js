@@ -3,7 +3,7 @@
 import { scanLink } from "./api.js";
 import { fromTemplate, setMessage, setText, syncList } from "./dom.js";
 import { Loop } from "./loop.js";
-import { count, counted, moment } from "./numbers.js";
+import { count, counted, duration, moment } from "./numbers.js";
 import { showProgress } from "./progress.js";
 
 const PAGE_SCANS = 50;
@@ -28,6 +28,7 @@ export function showList({ api, main, signal, query }) {
     first = scans[0]?.name;
     syncList(ui.rows, "list-row", scans, (scan) => scan.name, fillScan);
     syncList(ui.refusals, "refusal", listed.refusals, (refusal) => refusal.name, fillRefusal);
+    setMessage(ui.moreRefusals, listed.more_refusals ? `And ${counted(listed.more_refusals, "more refusal")}. Find them by name.` : "");
     ui.table.hidden = !scans.length;
     setMessage(ui.empty, scans.length ? "" : whyEmpty(match, skip));
     ui.newer.hidden = !skip;
@@ -74,8 +75,9 @@ function fillScan(ui, scan) {
   setText(ui.accepted, scan.accepted_at ? moment(scan.accepted_at) : "–");
 }
 
-function fillRefusal(ui, { name, at, detail }) {
+function fillRefusal(ui, { name, at, detail, waiting_may_help, retry_after_s }) {
   setText(ui.name, name);
   setText(ui.at, moment(at));
-  setText(ui.detail, detail);
+  const advice = { true: ` Waiting may help: try again ${duration(retry_after_s ?? 0)} after that time.`, false: " Waiting will not help." };
+  setText(ui.detail, detail + (advice[waiting_may_help] ?? ""));
 }

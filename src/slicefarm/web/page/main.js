@@ -17,20 +17,22 @@ const endpoints = await (await fetch("page/endpoints.json")).json();
 let api = null;
 let session = new AbortController();
 let view = new AbortController();
+/** What became of the view's own requests. An answer about something else makes the view no newer. */
+let heard = {};
 
 function startSession(token) {
   sessionStorage.setItem(TOKEN_KEY, token);
   session = new AbortController();
   api = new Api(token, endpoints);
   const { signal } = session;
-  let answeredAt = null;
   api.addEventListener("unauthorized", () => signOut("Your token no longer works. Ask for a new one."), { signal });
-  api.addEventListener("answered", () => {
-    answeredAt = Date.now() / 1000;
-    setMessage(page.offline, "");
+  api.addEventListener("answered", ({ detail }) => {
+    if (detail.signal !== signal) heard = { at: Date.now() / 1000 };
+    if (!heard.isSilent) setMessage(page.offline, "");
   }, { signal });
-  api.addEventListener("silent", ({ detail: problem }) => {
-    const age = answeredAt ? ` What you see is from ${moment(answeredAt)}.` : "";
+  api.addEventListener("silent", ({ detail: { problem, signal: asker } }) => {
+    heard.isSilent ||= asker !== signal;
+    const age = heard.at && page.main.childElementCount ? ` What you see is from ${moment(heard.at)}.` : "";
     const trouble = problem.code === "unavailable" ? "The cluster cannot answer just now." : problem.message;
     setMessage(page.offline, `${trouble} The page keeps trying.${age}`);
   }, { signal });
@@ -48,6 +50,7 @@ function signOut(reason = "") {
   sessionStorage.removeItem(TOKEN_KEY);
   session.abort();
   api = null;
+  history.replaceState(null, ""); // The next to sign in has another list.
   page.clusterLink.hidden = true;
   setText(page.who, "");
   setMessage(page.offline, "");
@@ -75,6 +78,7 @@ function showSignIn(signal, reason) {
 function route(reason = "") {
   view.abort();
   view = new AbortController();
+  heard = {};
   document.title = "slicefarm";
   page.nav.hidden = page.signOut.hidden = !api;
   if (!api) return showSignIn(view.signal, reason);

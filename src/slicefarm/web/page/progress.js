@@ -16,11 +16,14 @@ export function showName(ui, scan) {
 export function showProgress(ui, status) {
   showName(ui, status.name);
   if (status.waiting_for_workers) setPill(ui.state, `${status.state === "acquiring" ? "acquiring, " : ""}waiting for workers`, "bad");
+  else if (status.lost) setPill(ui.state, `${status.state}, with losses`, "bad");
+  else if (status.unreachable) setPill(ui.state, `${status.state}, out of reach`, "bad");
   else setPill(ui.state, status.state, TONES[status.state]);
   ui.incomplete.hidden = !status.incomplete;
   setMessage(ui.archive, { asked: "archiving", done: "archived" }[status.archive] ?? "");
-  showCount(ui.frames, ui.framesBar, status.saved_frames, status.frames);
-  showCount(ui.slices, ui.slicesBar, status.final_slices, status.rows);
+  const { frames: lostFrames = 0, slices: lostSlices = 0 } = status.lost ?? {};
+  showCount(ui.frames, ui.framesBar, status.saved_frames - lostFrames, status.frames);
+  showCount(ui.slices, ui.slicesBar, status.final_slices - lostSlices, status.rows);
   setText(ui.left, isRunning(status) && status.time_left_s != null ? duration(status.time_left_s) : "–");
 }
 

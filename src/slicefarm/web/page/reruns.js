@@ -13,6 +13,16 @@ const MOST_NAME_LENGTH = 100;
 const ownName = (scan) => scan.split("/")[1];
 const withSuffix = (name, suffix) => [...name].slice(0, MOST_NAME_LENGTH - suffix.length).join("") + suffix;
 
+/** The server lets either setting replace the other, so the form shows that. Emptying the one brings the other back. */
+function makeRivals(holder, ...names) {
+  const fields = names.map((name) => holder.querySelector(`[data-setting=${name}]`));
+  if (fields.includes(null)) return; // It is being swept.
+  for (const [field, rival] of [fields, fields.toReversed()]) {
+    const { value, required } = rival;
+    field.addEventListener("input", () => Object.assign(rival, field.value ? { value: "", required: false } : { value, required }));
+  }
+}
+
 export class Reruns {
   #ui;
   #watch;
@@ -31,6 +41,7 @@ export class Reruns {
     const { settings, origin } = watch.recipe;
     ui.sweepMiddle.max = ui.rerunCenter.max = settings.columns - 1;
     this.#changedSettings = addFields(ui.rerunSettings, asChosen(watch.recipe), origin?.asked.sweep?.setting);
+    makeRivals(ui.rerunSettings, "turn", "pick_projections");
     ui.rowButton.addEventListener("click", () => this.#send(() => this.#oneRow(), ui.rowError));
     if (watch.status.is_sweep) {
       ui.sweepForm.before(ui.rerunForm);
@@ -67,10 +78,12 @@ export class Reruns {
     ui.rerunCenter.placeholder = center === "" ? "to be found" : "";
     const isMoved = ui.rerunCenter.value && ("center" in this.#slice.swept || ui.rerunCenter.valueAsNumber !== center);
     this.#suggest(ui.rerunName, this.#freeName(isMoved ? `-c${ui.rerunCenter.value}` : "-rerun"));
-    ui.sweepFields.disabled = ui.rerunFields.disabled = status.state === "acquiring";
+    const isBereft = Boolean(status.rerun_of) && !status.saved_frames;
+    const obstacle = isBereft ? "not possible, since its frames were deleted" : status.state === "acquiring" && "once every frame is saved";
+    ui.sweepFields.disabled = ui.rerunFields.disabled = ui.rowButton.disabled = Boolean(obstacle);
     const lacking = status.saved_frames < status.frames ? "without the missing frames" : "";
     const hint = status.is_sweep ? "every row, as on show" : lacking;
-    setText(ui.rerunHint, status.state === "acquiring" ? "once every frame is saved" : hint);
+    setText(ui.rerunHint, obstacle || hint);
     setText(ui.sweepButton, `Sweep row ${this.#detectorRow}`);
     setText(ui.rowButton, `Reconstruct row ${this.#detectorRow} from the saved frames`);
   }

@@ -18,34 +18,35 @@ export function showScan(context, scan) {
   const { api, main, signal } = context;
   const watch = new Watch(api, scan, signal);
   let panels = new AbortController();
-  let redraw = null;
+  let built = null;
   let goneCode = null;
   let side = null;
   document.title = `${scan} · slicefarm`;
   main.replaceChildren();
   watch.addEventListener("change", () => {
     goneCode = null;
-    if (watch.side !== side) {
+    if (!built || watch.side !== side) {
       panels.abort(); // A half acquisition's slices widen once its centre is found.
-      [panels, redraw, side] = [new AbortController(), null, watch.side];
+      [panels, side] = [new AbortController(), watch.side];
+      built = build(watch, { ...context, signal: AbortSignal.any([signal, panels.signal]) }, built);
     }
-    redraw ??= build(watch, { ...context, signal: AbortSignal.any([signal, panels.signal]) });
-    redraw();
+    built.redraw();
   });
   watch.addEventListener("gone", ({ detail: problem }) => {
     if (problem.code === goneCode) return;
     panels.abort();
-    [panels, redraw, goneCode] = [new AbortController(), null, problem.code];
+    [built, goneCode] = [null, problem.code];
     showNotice(main, GONE[problem.status] ?? "This scan cannot be shown", problem.message);
   });
 }
 
-/** Puts the view on the page, and returns the function that brings it up to date. */
-function build(watch, context) {
+/** Puts the view on the page, with the row and contrast of an `earlier` one. Its `redraw` brings it up to date. */
+function build(watch, context, earlier) {
   const ui = fromTemplate("scan");
   context.main.replaceChildren(ui.root);
-  const contrast = new Contrast(ui);
+  const contrast = new Contrast(ui, earlier?.contrast);
   const slice = new SlicePanel(ui, watch, contrast, context);
+  if (earlier && earlier.slice.row !== slice.row) slice.turnTo(earlier.slice.row);
   const panels = [slice, new Reruns(ui, watch, slice, context)];
   if (watch.status.is_sweep || watch.status.rows < 2) ui.cutsPanel.remove();
   else panels.push(new Cuts(ui, watch, contrast, slice, context.signal));
@@ -76,7 +77,7 @@ function build(watch, context) {
     showFacts(ui.facts, facts(status, recipe));
     for (const panel of panels) panel.scanChanged();
   }
-  return redraw;
+  return { redraw, slice, contrast };
 }
 
 function stateNote(status) {
@@ -96,6 +97,7 @@ function facts(status, { settings, search, origin, software }) {
   const angles = settings.angles_deg;
   const [least, most] = [Math.min(...angles), Math.max(...angles)].map((angle) => significant(angle, 4));
   const { row_range: range, sweep } = origin?.asked ?? {};
+  const firstRow = range && range[0] - (range[0] % settings.bin);
   const spread = search?.spread ? ` ± ${significant(search.spread, 2)}` : "";
   const found = search && (search.doubt ? ", a guess" : `, found${spread}`);
   return [
@@ -103,7 +105,7 @@ function facts(status, { settings, search, origin, software }) {
     ["Projections", `${count(angles.length)}, ${least}° to ${most}°`],
     ["Flats, darks", `${settings.flats}, ${settings.darks}`],
     ["Slices", status.slice_columns && `${count(status.slice_columns)} × ${count(status.slice_columns)}`],
-    ["Detector rows", range && `${range[0]} to ${range[1] - 1}`],
+    ["Detector rows", range && !sweep && `${firstRow} to ${firstRow + status.rows * settings.bin - 1}`],
     ["Filter", settings.filter],
     ...unusual(asChosen({ settings, origin }), sweep?.setting).filter(([term]) => term !== "Filter"),
     ["Tail", status.tail_s != null && `${significant(status.tail_s)} s${status.missed_deadline ? ", over the deadline" : ""}`],

@@ -50,6 +50,7 @@ function addField(holder, { name, type, choices, within, help }, value) {
   const { root, label, field } = fromTemplate(choices ? "setting-choice" : "setting");
   setText(label, sentence(name));
   root.title = help;
+  field.dataset.setting = name;
   holder.append(root);
   if (choices) field.append(...choices.map((choice) => new Option(choice)));
   else field.type = { boolean: "checkbox", number: "number", integer: "number" }[type] ?? "text";
@@ -62,6 +63,7 @@ function addField(holder, { name, type, choices, within, help }, value) {
   field[type === "boolean" ? "checked" : "value"] = type === "boolean" ? value : shown(value);
   return () => {
     if ((type === "boolean" ? shown(field.checked) : field.value) === shown(value)) return {};
+    if (field.type === "number" && !field.value) return {};
     if (type === "array") return { [name]: parseRuns(sentence(name), field.value) };
     return { [name]: type === "boolean" ? field.checked : ["number", "integer"].includes(type) ? Number(field.value) : field.value };
   };

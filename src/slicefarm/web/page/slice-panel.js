@@ -147,6 +147,7 @@ export class SlicePanel extends EventTarget {
   async #loadFrame(row) {
     const { state, saved_frames } = this.#watch.status;
     const why = `This slice is not final, and the scan is ${state}.`;
+    if (this.#shown && state !== "stalled") this.#show(null, row); // That partial slice will never grow.
     if (this.#frame?.of !== saved_frames) {
       this.#showNothingNew(row, why);
       const picture = await this.#watch.lastProjection();

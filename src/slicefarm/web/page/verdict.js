@@ -46,5 +46,5 @@ function fillRole(ui, { role, up, total, can_lose, down }) {
   setText(ui.up, `${count(up)} of ${count(total)} up`);
   setText(ui.margin, can_lose ? `${count(can_lose)} more may fail` : "None to spare");
   setMessage(ui.down, down.length ? `Down: ${down.slice(0, MOST_NAMED).join(", ")}${down.length > MOST_NAMED ? ", …" : ""}` : "");
-  ui.root.dataset.tone = down.length || !up ? "bad" : "good";
+  ui.root.dataset.tone = down.length || !total ? "bad" : up < total ? "plain" : "good";
 }

@@ -35,6 +35,7 @@ export class Watch extends EventTarget {
   #reportFor = "";
   #isBehind = false;
   #finals = new Map();
+  #previewSide = null;
 
   constructor(api, scan, signal) {
     super();
@@ -48,9 +49,9 @@ export class Watch extends EventTarget {
     return this.status.state === "complete" || this.#finalRows.has(row);
   }
 
-  /** Of a slice. The detector's width stands in while a full turn's centre is still to be found. */
+  /** Of a slice. While a full turn's centre is still to be found, it is that of the previews, which assume one. */
   get side() {
-    return this.status.slice_columns ?? this.status.columns;
+    return this.status.slice_columns ?? this.#previewSide ?? Math.floor(this.status.columns / this.recipe.settings.bin);
   }
 
   /** The scan that has the frames. */
@@ -74,13 +75,17 @@ export class Watch extends EventTarget {
     return Math.max(PREVIEW_GAP_MS, (4 * size ** 2) / PREVIEW_BYTES_PER_MS) * (this.isBusy ? BUSY_GAP_FACTOR : 1);
   }
 
-  /** The running sum, or null if no worker has one. */
+  /** The running sum, or null if no worker has one of the side that the view is built for. */
   async preview(row, size) {
     const saved = this.projectionsSaved;
     try {
       const picture = await this.#picture("previews", row, size);
       this.#isBehind = saved - picture.projections > Math.max(BEHIND_FRAMES, BEHIND_S * this.recipe.settings.fps);
-      return picture;
+      if (!picture.side || picture.side === this.side) return picture;
+      this.#previewSide = picture.side;
+      this.#loop.nudge();
+      this.dispatchEvent(new Event("change"));
+      return null;
     } catch (problem) {
       if (problem.code === "no_preview") return null;
       throw problem;

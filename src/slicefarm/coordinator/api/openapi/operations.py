@@ -168,7 +168,7 @@ OPERATIONS = [
     Operation(
         "get_preview",
         f"GET {_S}/previews/{{row}}",
-        "The slice so far, as a .npy file, with the headers Slicefarm-Partial, -Projections and -Assumed",
+        "The slice so far, as a .npy file, with the headers Slicefarm-Partial, -Projections, -Columns and -Assumed",
         bytes,
         f"{_GONE} no_preview",
         query="size",

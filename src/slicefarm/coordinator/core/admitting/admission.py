@@ -26,6 +26,7 @@ MAX_STALLED_SCANS = 1000
 _REFUSALS_KEPT = 200
 _WAITING_S = 120.0
 """A group counts as waiting for this long after it was refused for lack of room."""
+_IN_WORDS = {"disk": "disk speed"}
 _KEPT_S_A_SCAN, _KEPT_S_A_WORKER = 0.02, 0.001
 """Outlooks are reused for longer the more they cost, so that forecasting takes a small share of the leader's time."""
 _PROBE_WAIT_S = 5
@@ -132,10 +133,11 @@ class Admission:
         if not (outlook := next((outlook for outlook in outlooks if outlook.late_s([scan]) > 0), None)):
             outlook = next(outlook for outlook in outlooks if outlook.late_s(scans) > 0)
             resource, short = outlook.scarcest(scans)
-            detail = f"Behind the scans already accepted, this one {missing} {resource}."
+            detail = f"Behind the scans already accepted, this one {missing} {_IN_WORDS.get(resource, resource)}."
             return _refusal(resource, detail, short, wait_s=min(outlook.late_s(scans), 30))
         resource, short = outlook.scarcest([scan])
-        detail = f"Even alone, this scan {missing} {resource}. Lower fps, raise deadline_s or add machines."
+        detail = f"Even alone, this scan {missing} {_IN_WORDS.get(resource, resource)}."
+        detail += " Lower fps, raise deadline_s or add machines."
         if outlook.bad_data and scan.may_turn_cold and not scan.is_cold:
             detail += " If all its flats come before its projections, declare flats_last: false."
         if not scan.settings.knows_slice_columns:
@@ -152,6 +154,9 @@ class Admission:
         if (needed_bytes := sum(map(unwritten_bytes, scans))) > free_bytes:
             detail = f"The stores have room for {_size(free_bytes)}, and {_size(needed_bytes)} are needed."
             short = needed_bytes / 1e9, free_bytes / 1e9, "GB"
+            sizes = [store.report.total_bytes if store.report else 0 for store in self._fleet.stores.values()]
+            if all(sizes) and 2 * unwritten_bytes(scans[-1]) > sum(sizes):
+                raise _refusal("disk", f"{detail} Even empty, they are too small. Add stores.", short, idle=False)
             raise _refusal("disk", f"{detail} {self._to_free_space()}, or add stores.", short, wait_s=30)
         return free_bytes - needed_bytes
 

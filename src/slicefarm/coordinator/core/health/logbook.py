@@ -7,8 +7,8 @@ second is as durable as any other, and in a storm a takeover forgets at most the
 import math
 import zlib
 from collections import Counter
-from collections.abc import Callable, Iterable
-from typing import Literal, TypeVar
+from collections.abc import Callable, Iterable, Mapping
+from typing import Any, Literal, TypeVar
 
 import msgspec
 
@@ -29,6 +29,13 @@ class Incident(msgspec.Struct, frozen=True, array_like=True):
     at: float
     detail: str
     code: str
+    waiting_may_help: bool | None = None
+    retry_after_s: int | None = None
+
+    @property
+    def is_overload(self) -> bool:
+        """A scan that not even an idle cluster could take says nothing about its load."""
+        return self.code == "overloaded" and self.waiting_may_help is not False
 
 
 class Logbook:
@@ -53,15 +60,24 @@ class Logbook:
         kept = reversed(self._incidents.get(kind, {}).values())
         return [incident for incident in kept if abs(self._unix_s() - incident.at) < KEPT_S]
 
-    def add(self, kind: Kind, name: str, detail: str = "", code: str = "") -> None:
-        """When there are too many, the group with the most gives way, so that its storm hides nobody else's."""
+    def add(self, kind: Kind, name: str, detail: str = "", code: str = "", extra: Mapping[str, Any] = {}) -> None:
+        """When there are too many, the group with the most gives way, so that its storm hides nobody else's.
+
+        A refusal for overload gives way to no other kind.
+        """
         kept, name = self._incidents.setdefault(kind, {}), _storable(name)
+        advice = extra.get("waiting_may_help"), extra.get("retry_after_s")
+        new = Incident(name, self._unix_s(), _storable(detail), code, *advice)
+        if (old := kept.get(name)) and old.is_overload and not new.is_overload and new.at - old.at < KEPT_S:
+            return
         kept.pop(name, None)
-        kept[name] = Incident(name, self._unix_s(), _storable(detail), code)
+        kept[name] = new
         if len(kept) > _MOST_OF_A_KIND:
-            names, groups = list(kept), list(map(group_of, kept))
-            has_expired = self._unix_s() - kept[names[0]].at >= KEPT_S
-            del kept[names[0 if has_expired else groups.index(Counter(groups).most_common(1)[0][0])]]
+            if new.at - (gone := next(iter(kept.values()))).at < KEPT_S:
+                loudest = Counter(groups := list(map(group_of, kept))).most_common(1)[0][0]
+                its_own = (each for each, group in zip(kept.values(), groups, strict=True) if group == loudest)
+                gone = min(its_own, key=lambda each: each.is_overload)
+            del kept[gone.name]
         self._save(INCIDENTS_KEY)
 
     def set_aside(self, name: str, boot: str) -> None:

@@ -5,6 +5,8 @@ from collections.abc import Collection
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
+
 from slicefarm.coordinator.core.fleet import LEASE_S
 from slicefarm.coordinator.core.health.alarms import Names, alarms_for
 from slicefarm.coordinator.core.health.logbook import Kind
@@ -31,6 +33,8 @@ class RollCall:
     """Those that serve and vote."""
     voters: int = 0
     """The ledger's members that count towards a majority, whether or not they run."""
+    asked_standbys: bool = True
+    """Only a leader does."""
 
     def roles(self, config: ClusterConfig) -> tuple[RoleHealth, RoleHealth]:
         coordinators, ledgers = (
@@ -47,7 +51,10 @@ class RollCall:
         """Why no coordinator can lead, if this one can tell."""
         if self.caller and len(self.ledgers) <= self.voters // 2:
             down = Names(self.roles(config)[1].down)
-            return f"The cluster has stopped, because the ledger lacks {down['member']}. Start {down['them']} again."
+            return (
+                f"The cluster has stopped, because the ledger lacks {down['member']}, unless only {self.caller} is "
+                f"cut off from {down['them']}. Start {down['them']} again, or ask another coordinator."
+            )
         return None
 
 
@@ -81,7 +88,7 @@ def judge(farm: "Farm", leader: str) -> Health:
         "store_trouble": troubles,
         "store_full": [name for name in up if up[name].free_bytes < _NEARLY_FULL * up[name].total_bytes],
         "archiving_held_up": list(farm.archive_troubles.values())[:1],
-        "overloaded": [refusal.name for refusal in farm.logbook.recent("refused") if refusal.code == "overloaded"],
+        "overloaded": [refusal.name for refusal in farm.logbook.recent("refused") if refusal.is_overload],
         "other_version": sorted(working - able),
         "shared_name": [name for name, count in boots.items() if count > 1],
     }
@@ -89,8 +96,10 @@ def judge(farm: "Farm", leader: str) -> Health:
     found |= {kind: [incident.name for incident in farm.logbook.recent(kind)] for kind in kinds}
     found["missed_deadline"] = list(dict.fromkeys([*farm.overdue_scans(), *found["missed_deadline"]]))
     found["wrong_result"] = {*found["wrong_result"], *(worker.report.name for worker in running if worker.set_aside)}
-    if fleet.now_s <= LEASE_S or not called.caller:  # Nobody has been silent for long enough to be missed.
+    roles = [coordinators, ledgers, stores, workers]
+    if fleet.now_s <= LEASE_S or not (called.caller and called.asked_standbys):  # Nobody can be missed yet.
         found["taking_over"] = [leader]
+        roles = [replace(role, down=[]) for role in roles]
     else:
         found |= {
             "cannot_save": [leader] * (machines < 2),
@@ -101,7 +110,7 @@ def judge(farm: "Farm", leader: str) -> Health:
             "standby_down": coordinators.down,
             "worker_down": [name for name in workers.down if name not in boots],
         }
-    return _health(alarms_for(found), [coordinators, ledgers, stores, workers])
+    return _health(alarms_for(found), roles)
 
 
 def _health(alarms: list[Alarm], roles: list[RoleHealth]) -> Health:

@@ -15,7 +15,7 @@ PIECE = bytes(1 << 16)
 
 
 @contextlib.asynccontextmanager
-async def link_to(serve):
+async def link_to(serve, send_buffer_bytes=1 << 16):
     """A pool and the URL of a server, with little room between them."""
     listener = socket.create_server(("127.0.0.1", 0))
     listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, len(PIECE))
@@ -24,7 +24,7 @@ async def link_to(serve):
         with contextlib.closing(writer), contextlib.suppress(ConnectionError, EOFError):
             await serve(await reader.readuntil(b"\r\n\r\n"), reader, writer)
 
-    pool = Pool(lambda _: "t", send_buffer_bytes=len(PIECE))
+    pool = Pool(lambda _: "t", send_buffer_bytes=send_buffer_bytes)
     async with await asyncio.start_server(call, sock=listener), contextlib.aclosing(pool):
         yield pool, f"http://127.0.0.1:{listener.getsockname()[1]}"
 
@@ -50,6 +50,28 @@ async def test_a_frame_may_take_longer_than_its_limit_only_while_it_moves(monkey
         ingest = Ingest(pool, Retrier(1))
         with contextlib.nullcontext() if reads else pytest.raises(Problem, match="Gave up"):
             await ingest.put([url], "/projections/0", frame, {}, len(frame))
+        await ingest.close()
+    assert len(puts) == 1
+
+
+async def test_a_frame_that_the_kernel_took_at_once_may_take_longer_than_its_limit_to_arrive(monkeypatch):
+    monkeypatch.setattr("slicefarm.client.ingest._ATTEMPT_TIMEOUT_S", 5)
+    monkeypatch.setattr("slicefarm.client.ingest._SLOWEST_BYTES_PER_S", 1e12)
+    frame, puts = memoryview(PIECE * 32), []
+
+    async def store(head, reader, writer):
+        if head.startswith(b"PUT"):
+            puts.append(head)
+            writer.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+            for _ in range(64):
+                await reader.readexactly(len(PIECE) // 2)
+                writer.write(b"HTTP/1.1 102 Processing\r\n\r\n")
+                await asyncio.sleep(0.15)
+        writer.write(b"HTTP/1.1 201 Created\r\nContent-Length: 0\r\n\r\n")
+
+    async with link_to(store, send_buffer_bytes=None) as (pool, url):
+        ingest = Ingest(pool, Retrier(1))
+        await ingest.put([url], "/projections/0", frame, {}, len(frame))
         await ingest.close()
     assert len(puts) == 1
 

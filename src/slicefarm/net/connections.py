@@ -4,8 +4,11 @@ aiohttp does this too, at several times the cost for each request and with two m
 """
 
 import asyncio
+import contextlib
+import fcntl
 import math
 import socket
+import termios
 from collections.abc import Awaitable, Callable
 from typing import cast
 
@@ -54,6 +57,7 @@ class Connections:
         self._timer = asyncio.get_running_loop().call_later(TICK_S, self._tick) if self.open else None
         for connection in self.open:
             connection.silent_s += TICK_S
+            connection.look_at_upload()
             connection.sleep_until(1)  # Or a slow body would pass for silence.
             if connection.silent_s > _CLOSING_S and connection.transport.is_closing():
                 connection.transport.abort()  # Its peer has stopped reading, so its last bytes would stay for ever.
@@ -76,6 +80,9 @@ class Connection(asyncio.BufferedProtocol):
         """The part of a body that has yet to come."""
         self._waiter: asyncio.Future[None] | None = None
         self._wake_bytes = 1
+        self.on_upload: Callable[[], None] | None = None
+        """If set, it is told whenever the peer has taken more of what the kernel holds for it."""
+        self._queued = bytes(4)
 
     async def connect(self, connecting: Awaitable[object]) -> None:
         """If that is cancelled just as it succeeds, uvloop closes the socket and never calls `connection_lost`."""
@@ -119,6 +126,15 @@ class Connection(asyncio.BufferedProtocol):
         if count != self._wake_bytes and self._socket and self._socket.fileno() >= 0:
             self._wake_bytes = count
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, count)
+
+    def look_at_upload(self) -> None:
+        """The kernel takes megabytes at once, which a slow link needs minutes to carry."""
+        if self.on_upload and self._socket and self._socket.fileno() >= 0:
+            with contextlib.suppress(OSError):  # Only Linux tells.
+                before, self._queued = self._queued, fcntl.ioctl(self._socket.fileno(), termios.TIOCOUTQ, bytes(4))
+                if self._queued != before and any(before):
+                    self.silent_s = 0
+                    self.on_upload()
 
     def pause_writing(self) -> None:
         self._is_writing_paused = True

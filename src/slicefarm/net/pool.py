@@ -82,7 +82,7 @@ class Pool:
         """Raises a 503 after `timeout_s`, or `silence_s` of silence. Before its head, an answer has `held_s` more.
 
         With `awaits_turn`, the body is sent and `timeout_s` begins only once the server asks for it. With
-        `may_trickle`, it begins anew whenever a piece of the body has left.
+        `may_trickle`, it begins anew whenever more of the body has left.
         """
         url, fields = urlsplit(server), {"Authorization": f"Bearer {self._token_for(server)}", **headers}
         lines = "".join([f"{name}: {value}\r\n" for name, value in fields.items() if value])
@@ -98,9 +98,11 @@ class Pool:
             async with asyncio.timeout(timeout_s) as limit:
                 if not awaits_turn or answer.status == 100:
                     flow = _Flow(limit if may_trickle else None, timeout_s)
+                    connection.on_upload = flow.moved if may_trickle else None
                     with contextlib.suppress(ConnectionError):  # It may have answered before it hung up.
                         await connection.send(head, body, flow.moved)
                     answer = await _read_head(connection)
+                connection.on_upload = None
                 began_at, found = time.monotonic(), answer.headers
                 connection.allow(silence_s)
                 flow = _Flow(is_incoming=True)
@@ -122,6 +124,7 @@ class Pool:
             raise problem from error
         finally:
             if connection:
+                connection.on_upload = None
                 connection.transport.abort()
         return Answer(answer.status, found, content, began_at)
 

@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.scenes import Scene
-from slicefarm.engine import find_center
+from slicefarm.engine import check_geometry, find_center
 from slicefarm.model.errors import Problem
 from slicefarm.model.selection import numbers_in, runs, turns
 from tests.engine.scans import frames_of, noisy_scan, reader, slices_of
@@ -43,6 +43,10 @@ def test_the_centre_is_found_from_the_chosen_turn_alone():
         pytest.param(np.r_[0:180, 179:-1:-1, 0:180], [180] * 3, id="to and fro"),
         pytest.param(np.arange(361), [361], id="both ends"),
         pytest.param([17], [1], id="one"),
+        pytest.param(np.r_[0:180, 540:720, 1080:1260], [180] * 3, id="pauses of a turn"),
+        pytest.param(-np.r_[0:181, 900:1081, 1800:1981], [181] * 3, id="longer pauses, backwards"),
+        pytest.param(np.r_[0:720, 1170:1530], [360] * 3, id="two turns and a pause"),
+        pytest.param(np.r_[0, 359.99, 1:360, 0:360], [361, 360], id="jitter where they wrap"),
     ],
 )
 def test_a_time_series_splits_into_turns(angles, lengths):
@@ -64,6 +68,23 @@ def test_a_time_series_splits_into_turns(angles, lengths):
 def test_a_choice_that_the_scan_cannot_meet_is_refused(changes, complaint):
     with pytest.raises(Problem, match=complaint):
         noisy_scan(**changes)
+
+
+@pytest.mark.parametrize("turn", range(3))
+def test_a_turn_after_a_pause_is_its_time_step(turn):
+    series = replace(Scene().settings, angles_deg=tuple(np.r_[0.0:180, 540:720, 1080:1260].tolist()))
+    chosen = series.changed({"turn": turn})
+    assert list(chosen.used("projections")) == list(range(180 * turn, 180 * turn + 180))
+    check_geometry(chosen)
+    with pytest.raises(Problem, match=f"pick_projections {180 * turn} to {180 * turn + 179}"):
+        check_geometry(replace(series, turn=turn))
+    with pytest.raises(Problem, match="numbered from 0 to 2"):
+        series.changed({"turn": 3})
+
+
+def test_a_stored_turn_keeps_its_projections():
+    stored = replace(Scene().settings, angles_deg=tuple(np.r_[0.0:180, 540:720, 1080:1260].tolist()), turn=1)
+    assert stored.used("projections") == stored.changed({"center": 9.0}).used("projections") == range(360, 540)
 
 
 def test_a_warnings_numbers_can_be_given_to_a_flag():

@@ -66,6 +66,8 @@ def test_lists_as_people_save_them(text, units):
         ("1 0\n2 1\n3 2\n", [0, 1, 2]),
         ("0 a.tif\n3 b.tif\n6 c.tif\n", [0, 3, 6]),
         ("Number of angles: 3\na.tif 1 7 0.5\nb.tif 2 7 2.5\nc.tif 3 7 4.5\n", [0.5, 2.5, 4.5]),
+        ("- 0.0\n- 1.5\n- 3.0\n", [0, 1.5, 3]),
+        ("- -1.5\n- 1.5\n- 4.5\n", [-1.5, 1.5, 4.5]),
         ("a.tif 0\nb.tif 1\nc.tif 2\n", [0, 1, 2]),
     ],
 )
@@ -97,6 +99,9 @@ def test_whole_numbers_beside_commas_and_counters(text, angles):
         ("n,file,angle\n0,a,about 0\n1,b,2\n2,c,4\n3,d,6\n", "Line 2"),
         ("index\ttheta\n0\t\n1\t\n2\t\n", "Line 2"),
         ("n;angle\n1;0\n2;5\n3;10\nTotal;15\n", "Line 5"),
+        ("- 3.0\n- 1.5\n0.0\n1.5\n3.0\n", "Line 1 of a.txt has '- 3.0'"),
+        ("- 3.0\n- 1.5\n+ 0.0\n+ 1.5\n+ 3.0\n", "minus sign"),
+        ("- 1.5\n- 3.0\n- 4.5\n", "minus sign"),
         ("0 deg\n1 rad\n", "both deg and rad"),
         ("0\x00\n\x001\x00", "UTF-8"),
     ],

@@ -170,3 +170,14 @@ def test_bands_unpack_each_frame_once_if_there_is_room(h5, tmp_path, spare_bytes
             assert list(tmp_path.iterdir()) == [h5]
     assert np.array_equal(np.concatenate(bands, axis=1), PROJECTIONS[:, 1:])
     assert counts == dict.fromkeys(range(12), reads)
+
+
+@pytest.mark.parametrize("name", ["data", "data_white", "theta"])
+def test_a_raw_file_that_is_cut_short_is_not_read_as_zeros(h5, tmp_path, name):
+    values = {"data": PROJECTIONS, "data_white": FLATS, "theta": np.arange(12) * 15.0}[name]
+    first, last = tmp_path / "first.raw", tmp_path / "last.raw"
+    pieces = [(str(first), 0, 40), (str(last), 8, h5py.h5f.UNLIMITED)]
+    assert Read(dxchange(h5, **{name: {"data": values, "external": pieces}})).is_the_scan()
+    last.write_bytes(last.read_bytes()[:-2])
+    with pytest.raises(Problem, match=r"last\.raw, which is missing or cut short"):
+        Read(h5)

@@ -128,3 +128,34 @@ def test_a_counter_is_not_taken_when_the_angles_have_another_label(h5, tmp_path,
 def test_millidegrees_are_refused(h5):
     with pytest.raises(Problem, match="in steps of 1500"):
         read(h5, HALF_TURN, HALF_TURN * 1000)
+
+
+@pytest.mark.parametrize("columns", [(0, 1), (1, 0)])
+def test_two_columns_that_both_count_are_refused(h5, tmp_path, columns):
+    np.savetxt(log := tmp_path / "log.txt", np.arange(180)[:, None] + columns, "%d")
+    with pytest.raises(Problem, match=r"which column of log\.txt"):
+        read(h5, np.arange(180), None, angles=str(log))
+
+
+@pytest.mark.parametrize(("count", "step_deg"), [(240, 67.123), (300, 57.49), (500, 22.965)])
+def test_radians_whose_range_is_nearly_round_are_not_taken_for_degrees(h5, count, step_deg):
+    degrees = np.arange(count) * step_deg
+    with pytest.raises(Problem, match="--angle-units"):
+        read(h5, degrees, np.radians(degrees), views(degrees, [(0, 0, 20)]))
+
+
+@pytest.mark.parametrize(
+    ("header", "line"),
+    [
+        ("", "pos={angle} tilt={other}"),
+        ("pos,tilt\n", "{angle},{other}"),
+        ("", "{angle} tilt=0.5"),
+        ("", "tilt={angle}"),
+        ("", "{k} tilt={angle}"),
+        ("tilt,time\n", "{angle},{other}"),
+    ],
+)
+def test_a_tilt_may_be_the_rotation_or_another_motor(h5, tmp_path, header, line):
+    rows = [line.format(k=k, angle=angle, other=f"{k / 10:.1f}") for k, angle in enumerate(HALF_TURN)]
+    (log := tmp_path / "log.txt").write_text(header + "\n".join(rows))
+    np.testing.assert_allclose(read(h5, HALF_TURN, None, angles=str(log)).settings.angles_deg, HALF_TURN)

@@ -21,6 +21,7 @@ HARMLESS_GAP_DEG, HARMLESS_GAP_STEPS = 5, 4
 def check_geometry(settings: ScanSettings) -> None:
     """Refuses a scan that could only be reconstructed wrongly."""
     check_optics(settings, settings.columns)
+    settings.require_plain_turn()
     if settings.center is not None:
         check_axis(settings, settings.center)
 

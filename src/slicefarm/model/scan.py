@@ -18,7 +18,7 @@ from slicefarm.model.output import MAX_SIDE as MAX_SIDE
 from slicefarm.model.output import OutputGeometry
 from slicefarm.model.phase import decay_pixels, phase_margin
 from slicefarm.model.processing import Numbers, Processing, drop_repeats, merged, require_within
-from slicefarm.model.selection import turns
+from slicefarm.model.selection import runs, turns, turns_across_pauses
 from slicefarm.model.wedges import arc_deg, missing_wedges
 
 FrameKind = Literal["darks", "flats", "projections"]
@@ -131,8 +131,8 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
         if self.turn is not None:
             if self.pick_projections:
                 raise invalid("Give only one of turn and pick_projections.")
-            if self.turn not in range(count := len(turns(self.angles_deg))):
-                raise invalid(f"turn is {self.turn}, but the scan's turns are numbered from 0 to {count - 1}.")
+            if self.turn not in range(len(turns_across_pauses(self.angles_deg))):
+                self.require_plain_turn()
         for kind in ("flats", "projections"):
             if self.count(kind) and not self.used(kind):
                 raise invalid(f"All the scan's {kind} are skipped, so nothing can be made of it.")
@@ -146,7 +146,7 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
 
     def _picked(self, kind: FrameKind) -> Sequence[int]:
         if kind == "projections" and self.turn is not None:
-            return turns(self.angles_deg)[self.turn]
+            return turns_across_pauses(self.angles_deg)[self.turn]
         if kind == "projections" and self.pick_projections:
             return sorted(set(self.pick_projections))
         return range(self.count(kind))
@@ -178,7 +178,7 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
             raise invalid("None of the projections that are picked is there, so nothing can be made of the scan.")
         skips = {f"skip_{kind}": moved_up(getattr(self, f"skip_{kind}"), kind) for kind in FRAME_KINDS}
         is_all = len(picked) == len(angles)
-        is_turn = not is_all and self.turn is not None and tuple(*turns(angles)[self.turn :][:1]) == picked
+        is_turn = not is_all and self.turn is not None and _plain_turn(angles, self.turn) == picked
         return replace(
             self,
             angles_deg=angles,
@@ -193,7 +193,17 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
 
     def changed(self, recipe: Mapping[str, Any]) -> "ScanSettings":
         earlier = {"blank_projections": UNSET} if "skip_projections" in recipe else {}
-        return replace(self, **merged(earlier, recipe))
+        changes, angles = merged(earlier, recipe), recipe.get("angles_deg", self.angles_deg)
+        turn = None if changes.get("pick_projections") else changes.get("turn")
+        if turn is not None and not _plain_turn(angles, turn):
+            changes |= {"turn": None, "pick_projections": tuple(_turn(turns(angles), turn))}
+        return replace(self, **changes)
+
+    def require_plain_turn(self) -> None:
+        """Of a new scan. `changed` picks the projections of a turn that a pause would confuse."""
+        if self.turn is not None and not _plain_turn(self.angles_deg, self.turn):
+            meant = runs(_turn(turns(self.angles_deg), self.turn))
+            raise invalid(f"The angles skip over half a turn. For turn {self.turn}, give pick_projections {meant}.")
 
     def lending(self, kind: FrameKind) -> dict[str, Any]:
         """The changes to a scan that takes these flats or darks. It skips what this one skips, and follows no beam."""
@@ -287,6 +297,18 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
 
     def position(self, kind: FrameKind, index: int) -> int:
         return index + {"darks": 0, "flats": self.darks, "projections": self.darks + self.flats}[kind]
+
+
+def _turn(every: list[range], turn: int) -> range:
+    if turn not in range(len(every)):
+        raise invalid(f"turn is {turn}, but the scan's turns are numbered from 0 to {len(every) - 1}.")
+    return every[turn]
+
+
+def _plain_turn(angles_deg: Sequence[float], turn: int) -> Numbers:
+    """Its projections, or none if there is no such turn, or if they depend on whether pauses count."""
+    own, stored = (every[turn:][: turn >= 0] for every in (turns(angles_deg), turns_across_pauses(angles_deg)))
+    return tuple(*own) if own == stored else ()
 
 
 def slot(kind: FrameKind | Literal["slices", "previews", "layers"], index: int) -> str:

@@ -47,8 +47,23 @@ def numbers_in(text: str, what: str) -> tuple[int, ...]:
 def turns(angles_deg: Sequence[float]) -> list[range]:
     """The projections of each turn. A turn ends once the stage has gone round by 360 degrees, or where it turns back.
 
-    So a series of half turns that each start from 0, or that go to and fro, is split too.
+    So a series of half turns that each start from 0, or that go to and fro, is split too. So is one with pauses, in
+    which the stage goes on by over half a turn. Those show only in angles that do not wrap.
     """
+    steps = [after - before for before, after in itertools.pairwise(angles_deg)]
+    if not steps or max(angles_deg) - min(angles_deg) <= 360 + _TURNING_BACK_DEG:
+        return turns_across_pauses(angles_deg)
+    usual = statistics.median_low(steps)
+    pauses = [k for k, step in enumerate(steps, 1) if abs(step) > 180 > 2 * abs(usual) and step * usual >= 0]
+    return [
+        range(first + turn.start, first + turn.stop)
+        for first, stop in itertools.pairwise([0, *pauses, len(angles_deg)])
+        for turn in _turns(tuple(angles_deg[first:stop]))
+    ]
+
+
+def turns_across_pauses(angles_deg: Sequence[float]) -> list[range]:
+    """What the setting `turn` counts. Stored scans have it, so it cannot come to mean other projections."""
     return list(_turns(tuple(angles_deg)))
 
 

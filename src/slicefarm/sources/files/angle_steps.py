@@ -13,7 +13,7 @@ TURN_RAD = 6.6
 """A turn and a little more."""
 _STILL = 0.05
 """A stage that moves by less than this share of a step stands still."""
-_ENCODER_DEG = 0.1
+_ENCODER_DEG, _JITTERS, _FLOAT32 = 0.1, 4, 1e-6
 _GOLDEN_STEPS_DEG = np.outer([180, 360], ((math.sqrt(5) - 1) / 2) ** np.array([1, 2]))
 
 
@@ -35,11 +35,18 @@ def may_be_radians(values: Degrees) -> bool:
         return bool(len(values) >= 8 and span < TURN_RAD)
     step = span / (len(values) - 1)
     arcs = span + np.array([0, step])  # With the last end point, and without it.
-    is_round = np.abs(np.mod(arcs + 5, 10) - 5).min() < min(_ENCODER_DEG, step / 10)
+    slack = min(_ENCODER_DEG, step / 10)
+    jitter = _JITTERS * np.median(np.abs(np.diff(values, 2))) + _FLOAT32 * np.abs(values).max()
+    # Many a range in radians is near a multiple of ten by chance, but hardly within the list's own precision.
+    is_round = _misses(arcs, 180) < slack or _misses(arcs, 10) < min(slack, jitter)
     is_golden = np.abs(np.abs(np.diff(values)).mean() - _GOLDEN_STEPS_DEG).min() < 1e-3
     return bool(
         span < 45 or not (is_golden or is_round or _divides_a_turn(values)) or _has_round_steps(np.degrees(values))
     )
+
+
+def _misses(arcs: Degrees, unit: float) -> float:
+    return float(np.abs(np.mod(arcs + unit / 2, unit) - unit / 2).min())
 
 
 def while_moving(values: Degrees) -> Indexes:

@@ -1,5 +1,6 @@
 """Lists of angles as people type and save them: a column, a row, a table, or a log with `angle: 0.75` on each line."""
 
+import contextlib
 import csv
 import itertools
 import re
@@ -11,7 +12,7 @@ from pathlib import Path, PurePath
 
 import numpy as np
 
-from slicefarm.model.errors import invalid
+from slicefarm.model.errors import Problem, invalid
 from slicefarm.sources.files import names
 from slicefarm.sources.files.contents import AngleList, reading
 
@@ -54,9 +55,20 @@ def parse_angles(text: str, name: str) -> AngleList:
         found = [_parsed(column, name) for column in _columns(lines, comments, name)]
     first, *others = [angles for angles in found if len(set(angles.values)) > 1] or found[:1]
     doubt = f"Cannot tell which column of {name} has the angles. Add a header line that calls just one 'angle'."
-    if others and _counts(first.values) and (first.values[0] in (0, 1) or not _counts(others[0].values)):
+    if others and all(_counts(one.values) and one.values[0] in (0, 1) for one in (first, others[0])):
+        first, others[0] = sorted((first, others[0]), key=lambda one: one.values[0])  # Either may be the counter.
+    elif others and _may_count(first) and (first.values[0] in (0, 1) or not _counts(others[0].values)):
         return replace(others[0], rivals=(*others[1:], first), doubt=doubt if others[1:] else "")
     return replace(first, rivals=tuple(others), doubt=doubt if others else "")
+
+
+def _may_count(column: AngleList) -> bool:
+    return _counts(column.values) and not _is_tilt(column.column.removesuffix(column.name))
+
+
+def _is_tilt(title: str) -> bool:
+    """Some call the rotation so, and others another motor. So it does not rule the other columns out."""
+    return "tilt" in title.lower()
 
 
 def _lines(text: str) -> tuple[_Lines, _Lines]:
@@ -75,13 +87,16 @@ def _lines(text: str) -> tuple[_Lines, _Lines]:
 def _columns(lines: _Lines, comments: _Lines, name: str) -> list[_Column]:
     """Those that are labelled as angles. Or else the table's, and any other labelled numbers."""
     labelled = [column for column in _labelled(lines) if not _COUNTING.search(column[0])]
-    if angles := [column for column in labelled if _ANGLE.search(column[0])]:
+    angles, table = [column for column in labelled if _ANGLE.search(column[0])], []
+    if not all(_is_tilt(title) for title, _, _ in angles):
         return angles
-    table = _table(lines, comments, name)
+    with contextlib.suppress(*[Problem] * bool(angles)):
+        table = _table(lines, comments, name)
     if any(_ANGLE.search(title) for title, _, _ in table):
         return table
     others = [one for one in labelled if one[0][0].isalpha() and all(_NUMBER.fullmatch(cell) for _, cell in one[2])]
-    return table + [one for one in others if all(one[2] != cells for _, _, cells in table)]
+    known = [cells for _, _, cells in angles + table]
+    return angles + table + [one for one in others if one[2] not in known]
 
 
 def _labelled(lines: _Lines) -> list[_Column]:
@@ -102,6 +117,7 @@ def _table(lines: _Lines, comments: _Lines, name: str) -> list[_Column]:
     separator = _separator(every, later, name)
     rows = {k: _cells(line, separator) for k, line in every.items()}
     usual = Counter(_look(rows[k]) for k in later).most_common(1)[0][0]
+    _refuse_loose_signs({k: rows[k] for k in lines}, usual, name)
     start = next(k for k in lines if _is_like(_look(rows[k]), usual))
     above = [k for k in rows if k < start]
     while above and above[-1] in lines and _is_slip(rows[above[-1]], usual, separator):
@@ -121,6 +137,8 @@ def _table(lines: _Lines, comments: _Lines, name: str) -> list[_Column]:
     named = [c for c, title in enumerate(header) if _ANGLE.search(title)]
     named = named or [c for c, title in enumerate(header) if _UNIT.search(title)]
     chosen = [c for c in named if c in numeric] or named or numeric
+    if named and all(_is_tilt(header[c]) for c in chosen):
+        chosen += [c for c in numeric if c not in chosen]
     leading = [row[0] for row in body.values() if row and row[0].isdecimal()]
     if not chosen or (chosen == [0] and not named and len(leading) == len(body) and _counts(leading)):
         raise invalid(f"{name} seems to have a counter and no angles. Add a header line that calls them 'angle'.")
@@ -129,6 +147,24 @@ def _table(lines: _Lines, comments: _Lines, name: str) -> list[_Column]:
         (header[c] or f"column {c + 1}", header[c] or about, [(k, "".join(row[c : c + 1])) for k, row in body.items()])
         for c in chosen
     ]
+
+
+def _refuse_loose_signs(rows: dict[int, list[str]], usual: tuple[bool, ...], name: str) -> None:
+    """In `- 90`, the dash may be a sign, or a bullet as in YAML. Bullets are on every line, also before 0 or -90."""
+    data = {k: row for k, row in rows.items() if len(row) <= len(usual) + 1 and sum(_look(row)) == sum(usual)}
+    loose = {
+        k: (sign, cell)
+        for k, row in data.items()
+        for sign, cell in itertools.pairwise(row)
+        if sign in ("-", "+") and _NUMBER.fullmatch(cell)
+    }
+    dashed = [k for k, (sign, _) in loose.items() if sign == "-"]
+    are_bullets = dashed and len(dashed) == sum(k >= dashed[0] or _look(row) == usual for k, row in data.items())
+    if dashed and not (are_bullets and any(re.fullmatch(r"-.+|[0.,]+", cell) for _, cell in loose.values())):
+        raise invalid(
+            f"Line {dashed[0]} of {name} has {' '.join(loose[dashed[0]])[:40]!r}. If the dash is a minus sign, take "
+            "out the space after it. If not, take out the dash."
+        )
 
 
 def _by_frame(body: dict[int, list[str]], header: list[str], usual: tuple[bool, ...]) -> dict[int, list[str]]:

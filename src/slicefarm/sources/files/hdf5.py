@@ -134,6 +134,16 @@ def source_file(name: str, dataset: h5py.Dataset) -> Path | None:
     return next(filter(is_file, places), None)
 
 
+def require_whole(dataset: h5py.Dataset) -> None:
+    """A dataset may be kept in raw files. HDF5 reads zeros, with no error, past the end of one."""
+    left = dataset.nbytes
+    for name, offset, size in dataset.external or ():
+        path, used = Path(os.fsdecode(dataset.id.get_access_plist().get_efile_prefix()), name), min(size, left)
+        if used and not (is_file(path) and path.stat().st_size >= offset + used):
+            raise invalid(f"{dataset.name} is kept in {path}, which is missing or cut short. Put the whole file back.")
+        left -= used
+
+
 def text(value: object) -> str:
     """Strings come as text, as bytes or as arrays of one element."""
     if isinstance(value, h5py.Dataset):
@@ -148,6 +158,7 @@ def values(dataset: h5py.Dataset) -> np.ndarray:
     """A list with one value for each frame."""
     if dataset.size > _MAX_LIST or sum(side > 1 for side in dataset.shape) > 1:
         raise invalid(f"{dataset.name} has the shape {dataset.shape}, but must be a list with one value a frame.")
+    require_whole(dataset)
     return np.ravel(dataset[()])
 
 

@@ -34,6 +34,7 @@ class DatasetStack:
     def __init__(self, dataset: h5py.Dataset, files: hdf5.Hdf5Files) -> None:
         if dataset.ndim not in (2, 3) or dataset.dtype.kind == "b":
             raise invalid(f"{dataset.name} has the shape {dataset.shape}, but must be counts, as (frame, row, column).")
+        hdf5.require_whole(dataset)
         self._dataset, self.path = dataset, Path(dataset.file.filename)
         self._axes, self._files = _axes(dataset), files
         self.name, self.dtype = dataset.name, dataset.dtype
@@ -135,6 +136,7 @@ def _virtual_frames(
         if (path := hdf5.source_file(file_name, dataset)) is None:
             raise invalid(f"{dataset.name} takes frames from {file_name}, which is missing. Put that file back.")
         source = hdf5.require(files.open(path), name)
+        hdf5.require_whole(source)
         numbers = _selected(source_space, source.shape[0]) if source.ndim == 3 else [0]
         if _axes(dataset) != (0, 1, 2) or source.ndim not in (2, 3) or len(numbers) > len(places):
             pairs, whole = [(place, Frame(stack, place)) for place in places], False

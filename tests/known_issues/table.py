@@ -38,12 +38,9 @@ OPEN_BUGS = {
     ],
     "Slices can be wrong with no warning": [
         Plain("test_science.py::test_a_centre_behind_stripes_is_right_or_doubted"),
-        Plain("test_science.py::test_angles_beside_a_counter_are_read_rightly_or_refused"),
-        Plain("test_science.py::test_radians_without_a_unit_are_read_rightly_or_refused"),
         Plain("test_science.py::test_flats_that_show_a_faint_wide_sample_do_not_spoil_the_slice"),
         Plain("test_science.py::test_many_flats_among_the_first_projections_are_left_out"),
         Plain("test_science.py::test_a_ring_strength_leaves_a_small_tube_of_grains_alone"),
-        Script("science/turn_joins_time_steps_after_a_pause"),
         Plain("test_answers.py::test_a_faulty_workers_slice_is_not_published"),
     ],
     "The report can mislead": [

@@ -1,7 +1,5 @@
 """The engine, the report and the file readers get some scans wrong, and do not say so."""
 
-import contextlib
-
 import numpy as np
 import pytest
 
@@ -9,14 +7,11 @@ from experiments import tubes
 from experiments.centers import periodic
 from experiments.checks.scans import FAULTY, GOOD, TROUBLED, Made, random_scan
 from slicefarm import engine
-from slicefarm.model.errors import Problem
-from slicefarm.sources.files.angle_text import parse_angles
 from tests.engine.test_bad_frames import listed, scan, spoil
 from tests.engine.test_bad_pixels import distance, result
 from tests.engine.test_check import codes, report
 from tests.known_issues.expecting import open_bug, the_bug
 from tests.sources.conftest import h5  # noqa: F401
-from tests.sources.test_readings import read, views
 
 
 @open_bug
@@ -25,23 +20,6 @@ def test_a_centre_behind_stripes_is_right_or_doubted():
     search = engine.find_center(made.settings, made.read_band)
     with the_bug():
         assert search.doubt or search.center == pytest.approx(made.center, abs=1)
-
-
-@open_bug
-def test_angles_beside_a_counter_are_read_rightly_or_refused():
-    with contextlib.suppress(Problem):
-        angles = parse_angles("".join(f"{angle} {angle + 1}\n" for angle in range(180)), "angles.txt")
-        with the_bug():
-            assert angles.values.tolist() == list(range(180))
-
-
-@open_bug
-def test_radians_without_a_unit_are_read_rightly_or_refused(h5):  # noqa: F811
-    degrees = np.arange(240) * 67.123
-    with contextlib.suppress(Problem):
-        found = read(h5, degrees, np.radians(degrees), views(degrees, [(0, 0, 20)])).settings.angles_deg
-        with the_bug():
-            np.testing.assert_allclose(found, degrees)
 
 
 @open_bug

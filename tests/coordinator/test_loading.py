@@ -113,6 +113,7 @@ async def test_a_scan_leaves_memory_only_once_its_writes_have_landed(takeover, m
     assert not takeover.ledger.history[calls]["put"]
     farm.catalog.compact(scan)
     del scan
+    await asyncio.get_running_loop().shutdown_default_executor()  # The thread that built it may not have let go yet.
     assert farm.catalog.in_memory(takeover.scan.id).compacted
     await term.settle()
     assert not farm.catalog.in_memory(takeover.scan.id)

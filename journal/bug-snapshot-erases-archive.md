@@ -17,7 +17,7 @@ a snapshot in while the original is unmounted. Tying the archive to the ledger's
 
 **Costs.** These now need the identity file emptied once: a new host name or mount point for a cluster on one machine, a move of both
 cluster and archive, and a move of the folder between the last start under 0.7.0 and the first under 0.8.0. An archive inside the folder of `up`
-needs nothing. A second, unrelated cluster in one archive folder needs its file created by hand. A clone with the same host names and paths still passes for its original.
+needs nothing. A second, unrelated cluster in one archive folder needs its file created by hand. For a clone with the same host names and paths, see [the first claim](bug-archive-claimed-on-trust.md).
 
 **Tests.** `tests/ledger/test_archive_owner.py` and `tests/system/test_up_folder.py`.
 

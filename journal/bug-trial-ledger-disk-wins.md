@@ -24,6 +24,10 @@ Treating an unnamed copy as foreign: an ordinary upgrade with such copies would 
 - Two members that are restored from backups also outvote a third if one of them had no vote at the time of its backup.
 - At the upgrade, a salvaged copy of 0.7.0 leaves folders in `set-aside/` although nothing was wrong. If it is ahead of two others that differ, the ledger waits.
 
-**Limits.** At the upgrade, a stale unnamed copy that names only two voters can win while the third member is silent. The right copy is then in `set-aside/`.
+**A second hole.** A stale unnamed copy that named only two voters still won while the third member was silent, since nobody waited for a member without a vote.
+Silent members now count among those that could outvote it, so the ledger waits. That also holds up a true pair of voters at the upgrade, if one has such a copy and is ahead.
+
+**Three right disks can wait too,** if the newest is unnamed and the other two end at different writes. That cannot be helped. The same three reports come from a stale disk beside two right ones,
+and from a right disk beside an old and a lagging one. The first needs the copy outvoted, and the second needs it to win.
 
 **Tests.** `tests/ledger/test_{lineage,etcd_voters,released}.py`.

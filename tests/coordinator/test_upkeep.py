@@ -9,7 +9,15 @@ from msgspec.structs import replace
 
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.manifests import pack_manifest
-from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, NO_COPY, TARGET_FAILED, UNREADABLE, Listing, summary_of
+from slicefarm.blobs.protocol import (
+    ARCHIVE_DESCRIPTION,
+    NO_COPY,
+    TARGET_FAILED,
+    UNREADABLE,
+    ArchiveErasure,
+    Listing,
+    summary_of,
+)
 from slicefarm.coordinator.auditor import Auditor
 from slicefarm.coordinator.copier import Copier
 from slicefarm.coordinator.core.catalog import compacted_values
@@ -266,7 +274,7 @@ async def test_a_deleted_scan_that_turns_up_in_the_archive_later_is_erased_whate
     with pytest.raises(StopAsyncIteration):
         await stage.auditor._reconciler._keep_searching_archive()
     await stage.audit(asked=False)
-    stage.disks.erase_from_archive.assert_awaited_once_with("s0", stage.scan.id)
+    stage.disks.erase_from_archive.assert_awaited_once_with("s0", ArchiveErasure(stage.scan.id, False))
 
 
 async def test_a_scan_that_the_ledger_has_forgotten_is_kept_and_named_once(caplog):

@@ -6,13 +6,8 @@ The names of plain tests say what should hold, and does not.
 from tests.known_issues.rows import Plain, Script
 
 OPEN_BUGS = {
-    "An archive's first claim is taken on trust": [
+    "A bare mount point can pass for a new archive": [
         Plain("test_archive.py::test_no_scan_moves_to_a_mount_point_that_was_bare_at_the_first_start"),
-        Plain("test_archive.py::test_a_copy_that_is_upgraded_first_erases_nothing_in_the_originals_archive"),
-        Plain("test_archive.py::test_a_clone_with_the_same_host_name_and_path_does_not_pass_for_the_archives_owner"),
-    ],
-    "A stale ledger disk can win at the upgrade": [
-        Plain("test_upgrade.py::test_a_stale_copy_that_names_two_voters_does_not_win_while_the_third_is_silent"),
     ],
     "A ledger that has gone back is served for a moment": [
         Plain("test_answers.py::test_a_ledger_that_has_lost_a_write_serves_nobody"),
@@ -81,8 +76,7 @@ OPEN_BUGS = {
         Plain("test_long_runs.py::test_no_scan_that_would_fit_is_refused"),
         Script("overload/admission_storm", timed=True, needs=["etcd"]),
     ],
-    "Space and memory can leak": [
-        Script("operator/forgotten_scans_stay_for_ever", timed=True),
+    "Memory can leak": [
         Plain("test_long_runs.py::test_memory_open_files_and_tails_stay_level_through_a_long_day"),
     ],
     "Some answers are untrue": [

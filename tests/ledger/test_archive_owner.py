@@ -6,7 +6,7 @@ import shutil
 import msgspec
 import pytest
 
-from slicefarm.ledger.archive_owner import claim_archive, owner_of, refuse_second_identity
+from slicefarm.ledger.archive_owner import Places, claim_archive, owner_of, refuse_second_identity, why_not_to_erase
 from slicefarm.ledger.places import LedgerPlaces, places_of
 from slicefarm.model.config import LedgerNode
 from slicefarm.model.errors import Problem
@@ -23,7 +23,7 @@ def archive(tmp_path):
 
 
 def claim(archive, *places, **options):
-    claim_archive(archive / "identity-0", archive, set(places), **options)
+    claim_archive(archive / "identity-0", archive, Places(set(places)), **options)
 
 
 def assert_refused(archive, *places):
@@ -33,7 +33,7 @@ def assert_refused(archive, *places):
 
 def test_a_folder_keeps_a_place_when_it_moves_but_not_as_a_snapshot_or_on_another_host(tmp_path, monkeypatch):
     def places(folder):
-        return places_of(LedgerNode(name="ledger", port=1, data_dir=str(folder)))
+        return places_of(LedgerNode(name="ledger", port=1, data_dir=str(folder))).paths
 
     (folder := tmp_path / "disk" / "ledger").mkdir(parents=True)
     before = places(folder)
@@ -75,15 +75,66 @@ def test_a_damaged_identity_file_is_nobody_s_to_take(archive):
 
 
 def test_a_copy_with_another_secret_gets_no_identity_of_its_own(archive):
-    refuse_second_identity(archive / "identity-1", archive, {"original"})
+    refuse_second_identity(archive / "identity-1", archive, Places({"original"}))
     with pytest.raises(Problem, match="belongs to original"):
-        refuse_second_identity(archive / "identity-1", archive, {"trial"})
+        refuse_second_identity(archive / "identity-1", archive, Places({"trial"}))
+
+
+def may_erase(archive, ledger, is_of_earlier_release=False):
+    places = places_of(LedgerNode(name="ledger", port=1, data_dir=str(ledger)))
+    claim_archive(archive / "identity-0", archive, places)
+    return not why_not_to_erase(archive / "identity-0", archive, places, is_of_earlier_release)
+
+
+@pytest.fixture
+def ledger(archive, tmp_path):
+    (folder := tmp_path / "ledger").mkdir()
+    (archive / "identity-0").write_bytes(b"")
+    assert may_erase(archive, folder)
+    return folder
+
+
+def test_a_clone_with_the_same_host_name_and_path_erases_nothing_and_leaves_the_owner_its_right(archive, ledger):
+    shutil.copytree(original := ledger.rename(ledger.with_name("on the first machine")), ledger)
+    assert not may_erase(archive, ledger)
+    ledger.rmdir()
+    assert may_erase(archive, original.rename(ledger))
+
+
+def test_a_clone_of_the_whole_disk_is_known_by_its_network_cards(archive, ledger, tmp_path, monkeypatch):
+    def machine(*cards):
+        monkeypatch.setattr("slicefarm.ledger.places._NETWORK", network := tmp_path / "".join(cards))
+        for card in cards:
+            (network / card / "device").mkdir(parents=True)
+            (network / card / "address").write_text(card)
+            (network / card / "addr_assign_type").write_text("0\n")
+
+    (archive / "identity-0").write_bytes(b"")
+    for cards, is_owner in (("ab", True), ("x", False), ("bc", True)):
+        machine(*cards)
+        assert may_erase(archive, ledger) == is_owner
+
+
+def test_the_operators_word_counts_once(archive, ledger):
+    assert not may_erase(archive, ledger, is_of_earlier_release=True)
+    shutil.copytree(ledger.rename(ledger.with_name("before the restore")), ledger)
+    (archive / "sole-owner").touch()
+    assert may_erase(archive, ledger, is_of_earlier_release=True)
+    assert [file.name for file in archive.iterdir()] == ["identity-0"]
+    shutil.copytree(ledger.rename(ledger.with_name("on the first machine")), ledger)
+    assert not may_erase(archive, ledger)
+
+
+def test_an_archive_that_release_0_7_claimed_needs_no_word(archive, ledger):
+    noted = {"archive": [str(archive)], "ledgers": sorted(owner_of(archive / "identity-0").ledgers)}
+    (archive / "identity-0").write_bytes(msgspec.msgpack.encode(noted))
+    assert may_erase(archive, ledger, is_of_earlier_release=True)
 
 
 async def test_a_store_on_its_old_configuration_follows_the_members_as_they_move(etcd, archive):
     places, members = LedgerPlaces(etcd.config.ledgers), list(etcd.config.ledgers)
     (archive / "identity-0").write_bytes(b"")
-    claim(archive, *places.current())
+    claim(archive, *places.current().paths)
     async with node_session(etcd.config) as session, asyncio.TaskGroup() as tasks, asyncio.timeout(TIMEOUT_S):
         following = tasks.create_task(places.keep_following(session, archive))
         for member in ALL:
@@ -92,7 +143,7 @@ async def test_a_store_on_its_old_configuration_follows_the_members_as_they_move
             etcd.misconfigure(member, members)
             etcd.start(member)
             await etcd.serving()
-            while not places_of(members[member]) <= owner_of(archive / "identity-0").ledgers:
+            while not places_of(members[member]).paths <= owner_of(archive / "identity-0").ledgers:
                 await asyncio.sleep(0.05)
         following.cancel()
-    assert_refused(archive, *LedgerPlaces(etcd.config.ledgers).current())
+    assert_refused(archive, *LedgerPlaces(etcd.config.ledgers).current().paths)

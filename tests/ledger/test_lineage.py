@@ -108,6 +108,14 @@ def test_a_count_alone_does_not_beat_most_members(own, theirs):
     assert not rules.is_worth_keeping("a", copy("~1", 5), copy("~1", 9), serves=False)
 
 
+def test_a_stale_copy_that_names_two_voters_does_not_win_while_the_third_is_silent():
+    ahead, other = copy("~", 9, voters="ab"), copy("~1", 5)
+    assert "Start c, which may settle it" in plan(ahead, other).reason
+    assert plan(ahead, other, other) == Outvoted(["a"])
+    assert plan(msgspec.structs.replace(ahead, written_off=["c"]), other).source == "a"
+    assert isinstance(plan(ahead, copy("~1", 9, voters="ab")), Found)
+
+
 def test_a_trial_that_was_never_used_is_passed_over():
     unused = DiskReport(Rank(1, 99), lineage=Lineage("trial"))
     assert plan(unused, BACKUP, BACKUP).source == "b"

@@ -94,7 +94,7 @@ def test_a_first_start_that_was_cut_short_goes_on():
 
 
 def of(voters, writes, **more):
-    return DiskReport(Rank(1, writes), keys=1, voters=list(voters), **more)
+    return DiskReport(Rank(1, writes), keys=1, voters=list(voters), lineage=Lineage("~1"), **more)
 
 
 def test_a_member_that_had_no_vote_is_neither_waited_for_nor_invited():

@@ -3,7 +3,7 @@
 import pytest
 
 from slicefarm.blobs.protocol import archive_identity
-from slicefarm.ledger.archive_owner import claim_archive
+from slicefarm.ledger.archive_owner import Places, claim_archive
 from slicefarm.local.archive import refuse_to_share
 from slicefarm.local.folder import Folder
 from slicefarm.local.layout import lay_out
@@ -17,7 +17,7 @@ def test_a_folder_that_has_run_shares_an_archive_only_once_its_identity_file_is_
     for folder in folders:
         folder.mkdir()
     (identity := archive / "identity-other").touch()
-    claim_archive(identity, archive, {"elsewhere"})
+    claim_archive(identity, archive, Places({"elsewhere"}))
     Folder(home).config_file.touch()
     with Ports() as ports:
         previous = lay_out(home, LocalPlan(), None, ports)

@@ -15,6 +15,7 @@ from slicefarm.blobs.probing import noise
 from slicefarm.blobs.protocol import (
     PRIORITY_HEADER,
     ArchiveCheck,
+    ArchiveErasure,
     ArchiveRequest,
     BandRequest,
     BlobRequest,
@@ -151,8 +152,8 @@ class Stores:
     async def list_archived_blobs(self, store: str, scan_id: str) -> set[str]:
         return await self._call_archive(store, "listings", ScanRequest(scan_id), set[str])
 
-    async def erase_from_archive(self, store: str, scan_id: str) -> None:
-        await self._call_archive(store, "erasures", ScanRequest(scan_id), type(None))
+    async def erase_from_archive(self, store: str, request: ArchiveErasure) -> None:
+        await self._call_archive(store, "erasures", request, type(None))
 
     async def _call_archive(self, store: str, action: str, message: object, answer: type[T]) -> T:
         return await self._call(

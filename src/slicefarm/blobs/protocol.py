@@ -128,6 +128,16 @@ def archive_identity(secret: str) -> str:
     return "identity-" + hashlib.sha256(f"archive {secret}".encode()).hexdigest()[:16]
 
 
+NOT_SOLE_OWNER = "not_sole_owner"
+
+
+class ArchiveErasure(msgspec.Struct, frozen=True):
+    """It gets a 409 with that code if a copy of this cluster may need the scan."""
+
+    scan_id: ScanId
+    is_of_earlier_release: bool
+
+
 class ArchiveRequest(msgspec.Struct, frozen=True):
     scan_id: ScanId
     blobs: list[BlobName]

@@ -17,7 +17,14 @@ from msgspec.structs import replace
 
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.manifests import MANIFEST_MISSING
-from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, DropRequest, Listing, summary_of
+from slicefarm.blobs.protocol import (
+    ARCHIVE_DESCRIPTION,
+    NOT_SOLE_OWNER,
+    ArchiveErasure,
+    DropRequest,
+    Listing,
+    summary_of,
+)
 from slicefarm.coordinator.archiver import Archiver
 from slicefarm.coordinator.broadcast import Broadcast
 from slicefarm.coordinator.copier import Copier
@@ -171,12 +178,24 @@ class Auditor:
                 self._deletions_first_until = time.monotonic() + _DELETIONS_FIRST_S
                 return Outcome(_RETRY_S)
             async with self._archiving:
-                await self._stores.erase_from_archive(self._term.running_tier()[0], header.id)
+                await self._erase_from_archive(header)
             self._reconciler.left_in_archive.discard(header.id)
             self._gone_from_archive.add(header.id)
         if all_erased:
             self._gone_from_archive.discard(header.id)
         return Outcome(None if all_erased else _RETRY_S)
+
+    async def _erase_from_archive(self, header: Header) -> None:
+        """If it must stay, the next search of the archive brings it up again."""
+        erasure, kept = ArchiveErasure(header.id, header.skips_keep_width), self._farm.audits.kept_in_archive
+        try:
+            await self._stores.erase_from_archive(self._term.running_tier()[0], erasure)
+            kept.pop(header.id, None)
+        except Problem as problem:
+            if problem.code != NOT_SOLE_OWNER:
+                raise
+            self._complaints.add("A deleted scan stays in the archive", problem)
+            kept[header.id] = problem.detail
 
     def _archive_is_taken(self) -> bool:
         """Archiving takes round after round, so it gives way to a deletion that was turned back."""

@@ -38,7 +38,6 @@ class Reconciler:
         self._term, self._farm, self._stores = term, term.farm, stores
         self._complaints, self._broadcast = Complaints(log), Broadcast(term.farm.fleet)
         self._failed_last_time, self._all_told, self._leftovers_due_at = False, True, 0.0
-        self._unknown: set[str] = set()
         self.left_in_archive: set[str] = set()
         """The ids of deleted scans that were seen there, whatever their headers say."""
         self.ended_in_archive: set[str] = set()
@@ -164,7 +163,12 @@ class Reconciler:
     async def _search_archive(self) -> None:
         if self._farm.config.archive_dir:
             scan_ids = await self._stores.list_archive(self._term.running_tier()[0])
-            for header in (await self._named(scan_ids, "the archive")).values():
+            for gone in self._farm.audits.kept_in_archive.keys() - scan_ids:
+                del self._farm.audits.kept_in_archive[gone]
+            is_shared = sum(name.startswith("identity-") for name in scan_ids) > 1  # With an unrelated cluster.
+            headers = await self._term.history.named(scan_ids)
+            self._note_unknown(() if is_shared else scan_ids, headers, "the archive")
+            for header in headers.values():
                 if header.phase == "deleted":
                     self.left_in_archive.add(header.id)
                     self._farm.audits.add(header.id)
@@ -219,14 +223,15 @@ class Reconciler:
         """The scans that any store has files of, by name."""
         answers, all_told = await self._broadcast.ask("list its scans", self._stores.list_scans)
         self._all_told &= all_told
-        return await self._named(set[str]().union(*answers.values()), "the stores")
-
-    async def _named(self, folders: Collection[str], place: str) -> dict[str, Header]:
-        """A scan that the ledger lacks is never erased, since these may be its only copies. The log names it once."""
-        headers = await self._term.history.named(folders)
-        others = set(folders) - {header.id for header in headers.values()} - self._unknown
-        if unknown := sorted(folder for folder in others if re.fullmatch(SCAN_ID_PATTERN, folder)):
-            self._unknown.update(unknown)
-            text = "The ledger knows no scan for these folders in %s, so they stay until you remove them: %s"
-            log.warning(text, place, " ".join(unknown), extra={"event": "unknown_scans"})
+        headers = await self._term.history.named(folders := set[str]().union(*answers.values()))
+        self._note_unknown(folders, headers, "the stores")
         return headers
+
+    def _note_unknown(self, folders: Collection[str], headers: dict[str, Header], place: str) -> None:
+        """A scan that the ledger lacks is never erased, since these may be its only copies. Health names it."""
+        others = set(folders) - {header.id for header in headers.values()}
+        unknown = {folder for folder in others if re.fullmatch(SCAN_ID_PATTERN, folder)}
+        if news := sorted(unknown.difference(self._farm.audits.unknown_scans.get(place, ()))):
+            text = "The ledger knows no scan for these folders in %s, so they stay until you remove them: %s"
+            log.warning(text, place, " ".join(news), extra={"event": "unknown_scans"})
+        self._farm.audits.unknown_scans[place] = unknown

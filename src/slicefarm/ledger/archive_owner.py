@@ -3,6 +3,9 @@
 A copy of a cluster's data names the same folders in the archive as its original, so deleting a scan in one would erase
 it for both. The copy's ledger is in other places, though. The first cluster to use the file notes its places there.
 Another may take the file over only in what is shown to be a copy of the archive.
+
+That is enough to read and to add. Erasing takes more: a clone has the same places, and an archive that named no ledger
+may have been claimed by the copy. Where the *seals* do not rule those out, it waits for the operator's word.
 """
 
 import contextlib
@@ -10,7 +13,6 @@ import errno
 import re
 import secrets
 import tempfile
-from collections.abc import Set
 from pathlib import Path
 
 import msgspec
@@ -20,12 +22,25 @@ from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.paths import exists
 
 _IDENTITIES = "identity-*"
+SOLE_OWNER_FILE = "sole-owner"
+"""An operator creates it in the archive to say that no copy of this cluster needs the scans there."""
+
+
+class Places(msgspec.Struct):
+    """Where the ledger's members are."""
+
+    paths: set[str]
+    seals: set[str] = set()
+    """Each stands for a member's very folder on its very machine. A restored or cloned one has others."""
 
 
 class Owner(msgspec.Struct):
     archive: set[str]
     """The path by which it knows the archive. 0.7.0 also noted an inode."""
     ledgers: set[str]
+    seals: set[str] = set()
+    is_inherited: bool = False
+    """The archive was there before it named a ledger, so it may hold another cluster's scans."""
 
 
 def owner_of(identity: Path) -> Owner | None:
@@ -38,17 +53,46 @@ def owner_of(identity: Path) -> Owner | None:
         return Owner(set(), {"a cluster that its damaged identity file no longer names"})
 
 
-def claim_archive(identity: Path, archive: Path, places: Set[str], is_in_own_folder: bool = False) -> None:
+def claim_archive(identity: Path, archive: Path, places: Places, is_in_own_folder: bool = False) -> None:
     """Raises a 503 if it is another ledger's. One place in common is enough, so members can be moved one at a time.
 
     An archive inside a cluster's own folder came with it, even if the original is out of sight.
     """
     if rival := _rival(identity, places, is_in_own_folder):
         raise belongs_to(rival, archive / identity.name)
-    _note(identity, archive, places)
+    word = identity.with_name(SOLE_OWNER_FILE)
+    is_confirmed = bool(places.seals) and exists(word)
+    if _note(identity, archive, places, is_proven=is_in_own_folder or is_confirmed) and is_confirmed:
+        with contextlib.suppress(OSError):  # Another store has removed it, or the archive is read-only.
+            word.unlink()  # It must not speak for a later clone.
 
 
-def refuse_second_identity(identity: Path, archive: Path, places: Set[str], is_in_own_folder: bool = False) -> None:
+def create_identity(identity: Path, archive: Path, places: Places) -> None:
+    """In a folder with no scans, there are none to inherit."""
+    is_new = not any(re.fullmatch("[0-9a-f]+", each.name) for each in identity.parent.iterdir())
+    write_synced(identity, b"")
+    sync_directory(identity.parent)
+    if is_new:
+        _note(identity, archive, places, is_proven=True)
+
+
+def why_not_to_erase(identity: Path, archive: Path, places: Places, is_of_earlier_release: bool) -> str | None:
+    """For the cluster that has just claimed the archive."""
+    if exists(identity.with_name(SOLE_OWNER_FILE)):  # A full archive cannot note it.
+        return None
+    owner = owner_of(identity)
+    if is_of_earlier_release and (not owner or owner.is_inherited):
+        doubt = "This cluster found the archive with no owner noted, and may be a copy of the one that filled it."
+    elif owner and owner.seals and owner.seals.isdisjoint(places.seals):
+        if not places.seals:
+            raise unavailable("No ledger member has said where it is yet.")
+        doubt = "The ledger is on other disks or machines than the archive has noted, as after a restore or in a clone."
+    else:
+        return None
+    return f"{doubt} If no other cluster needs these scans, create the empty file {archive / SOLE_OWNER_FILE}."
+
+
+def refuse_second_identity(identity: Path, archive: Path, places: Places, is_in_own_folder: bool = False) -> None:
     """The file is named after the secret, so a copy with another one would get a file beside the original's."""
     for other in identity.parent.glob(_IDENTITIES):
         if rival := _rival(other, places, is_in_own_folder):
@@ -59,10 +103,10 @@ def refuse_second_identity(identity: Path, archive: Path, places: Set[str], is_i
             )
 
 
-def follow_move(archive: Path, places: Set[str]) -> None:
+def follow_move(archive: Path, places: Places) -> None:
     """Notes the ledger's present places, if the archive is already its own."""
     for identity in archive.glob(_IDENTITIES):
-        if (owner := owner_of(identity)) and not owner.ledgers.isdisjoint(places):
+        if (owner := owner_of(identity)) and not owner.ledgers.isdisjoint(places.paths):
             _note(identity, archive, places)
 
 
@@ -74,9 +118,9 @@ def belongs_to(original: str, identity: Path) -> Problem:
     )
 
 
-def _rival(identity: Path, places: Set[str], is_in_own_folder: bool) -> str | None:
+def _rival(identity: Path, places: Places, is_in_own_folder: bool) -> str | None:
     owner = owner_of(identity)
-    if not owner or not owner.ledgers.isdisjoint(places):
+    if not owner or not owner.ledgers.isdisjoint(places.paths):
         return None
     originals = [Path(path) for path in owner.archive if exists(Path(path) / identity.name)]
     is_copy = all(_are_apart(identity.parent, each) for each in originals) if originals else is_in_own_folder
@@ -96,18 +140,33 @@ def _are_apart(folder: Path, other: Path) -> bool:
         return True  # Nothing can be erased from it.
 
 
-def _note(identity: Path, archive: Path, places: Set[str]) -> None:
-    owner, path = owner_of(identity), str(archive.absolute())
-    if owner and owner.ledgers >= places and owner.archive == {path}:
-        return
+def _noted(owner: Owner | None, archive: Path, places: Places, is_proven: bool) -> Owner:
+    """Places that it has already stay, since a store may not have heard from every member."""
+    new = Owner({str(archive.absolute())}, places.paths, places.seals, is_inherited=not (owner or is_proven))
+    if not owner or owner.ledgers.isdisjoint(places.paths):  # The second is a copy of the archive.
+        return new
+    if owner.ledgers >= new.ledgers:
+        new.ledgers = owner.ledgers
+    if owner.seals >= new.seals or (owner.seals and owner.seals.isdisjoint(new.seals) and not is_proven):
+        new.seals = owner.seals
+    new.is_inherited = owner.is_inherited and not is_proven
+    return new
+
+
+def _note(identity: Path, archive: Path, places: Places, is_proven: bool = False) -> bool:
+    """Returns whether the file is up to date."""
+    if (noted := _noted(owner := owner_of(identity), archive, places, is_proven)) == owner:
+        return True
     draft = identity.with_name(f".draft-{secrets.token_hex(8)}")
     try:
-        write_synced(draft, msgspec.msgpack.encode(Owner({path}, set(places))))
+        write_synced(draft, msgspec.msgpack.encode(noted))
         draft.replace(identity)
         sync_directory(identity.parent)
     except OSError as error:
         with contextlib.suppress(OSError):
             draft.unlink()
         # Its owner must be able to make room in a full archive. Nothing can be erased from a read-only one.
-        if error.errno != errno.EROFS and owner and owner.ledgers.isdisjoint(places):
+        if error.errno != errno.EROFS and owner and owner.ledgers.isdisjoint(places.paths):
             raise
+        return False
+    return True

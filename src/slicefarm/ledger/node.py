@@ -6,6 +6,7 @@ from pathlib import Path
 import msgspec
 from aiohttp import web
 
+from slicefarm.ledger.archive_owner import Places
 from slicefarm.ledger.etcd.launcher import Launcher
 from slicefarm.ledger.formats import claim_folder
 from slicefarm.ledger.marks import MarkJudge
@@ -27,7 +28,7 @@ async def run_ledger(config: ClusterConfig, name: str) -> None:
     node = node_named(config.ledgers, name)
     back_end = Launcher(config, node) if config.uses_etcd else SqliteLedger(Path(node.data_dir))
     expiry = Expiry(node, config.authority)
-    marks, places = MarkJudge(config, back_end), set[str]()
+    marks, places = MarkJudge(config, back_end), Places(set())
 
     async def apply(caller: Role, request: Request) -> Reply:
         require_permitted(caller, request.txn)
@@ -36,7 +37,7 @@ async def run_ledger(config: ClusterConfig, name: str) -> None:
             raise unavailable(f"The configuration of {name} lists one ledger, and that of {request.caller} several.")
         return await back_end.apply(await marks.vetted(request))
 
-    async def answer(caller: Role, path: str, message: msgspec.Raw) -> Reply | set[str] | None:
+    async def answer(caller: Role, path: str, message: msgspec.Raw) -> Reply | Places | None:
         if path == PLACES_CALL:
             back_end.lineage()  # Only a member that serves has a place.
             return places
@@ -55,5 +56,5 @@ async def run_ledger(config: ClusterConfig, name: str) -> None:
     # The port is taken first, so that a second copy of this node stops before it touches the disk.
     async with serving(node, keys_of(config, node), routes, 2 * MAX_BYTES):
         with claim_folder(Path(node.data_dir)):
-            places |= places_of(node)
+            places = places_of(node)
             await back_end.run()

@@ -11,7 +11,7 @@ from typing import NoReturn
 
 import aiohttp
 
-from slicefarm.ledger.archive_owner import follow_move
+from slicefarm.ledger.archive_owner import Places, follow_move
 from slicefarm.model.config import LedgerNode, is_loopback
 from slicefarm.model.errors import Problem
 from slicefarm.net.complaints import Complaints
@@ -19,9 +19,32 @@ from slicefarm.net.rpc import RpcConnection
 
 PLACES_CALL = "/places"
 _ASK_EVERY_S = _ANSWER_S = 1.0
+_NETWORK = Path("/sys/class/net")
 
 
-def places_of(node: LedgerNode) -> set[str]:
+def places_of(node: LedgerNode) -> Places:
+    """As its own machine knows them."""
+    return Places(_paths_of(node), _seals_of(Path(node.data_dir)))
+
+
+def _seals_of(folder: Path) -> set[str]:
+    """A copy of the files has another inode, and a clone of the machine other network cards. One card may change."""
+    with contextlib.suppress(OSError):  # It may not exist yet.
+        return {f"inode {folder.stat().st_ino} with {card}" for card in _network_cards() or ["no card"]}
+    return set()
+
+
+def _network_cards() -> list[str]:
+    """The addresses that are built in. A container has none."""
+    cards = []
+    for device in _NETWORK.glob("*/device"):
+        with contextlib.suppress(OSError):  # It has just been removed.
+            if device.with_name("addr_assign_type").read_text().strip() == "0":
+                cards.append(device.with_name("address").read_text().strip())
+    return cards
+
+
+def _paths_of(node: LedgerNode) -> set[str]:
     """On one machine, a folder that moves keeps its inode. So does a snapshot, but that is mounted elsewhere."""
     if not is_loopback(node.host):
         return {f"{node.data_dir} on {node.host}"}
@@ -38,10 +61,14 @@ class LedgerPlaces:
     """As the members themselves last said, since they can be moved while a store runs on its old configuration."""
 
     def __init__(self, members: Iterable[LedgerNode]) -> None:
-        self._told: dict[LedgerNode, set[str] | None] = dict.fromkeys(members)
+        self._told: dict[LedgerNode, Places | None] = dict.fromkeys(members)
 
-    def current(self) -> set[str]:
-        return {place for member, told in self._told.items() for place in told or places_of(member)}
+    def current(self) -> Places:
+        known = [
+            told or (places_of(member) if is_loopback(member.host) else Places(_paths_of(member)))
+            for member, told in self._told.items()
+        ]
+        return Places({path for each in known for path in each.paths}, {seal for each in known for seal in each.seals})
 
     async def keep_following(self, session: aiohttp.ClientSession, archive: Path) -> NoReturn:
         """Notes each move in the archive, so that it always shares a place with the ledger."""
@@ -51,7 +78,7 @@ class LedgerPlaces:
             while True:
                 for member, connection in connections.items():
                     with contextlib.suppress(Problem):
-                        self._told[member] = await connection.call(PLACES_CALL, None, set[str], _ANSWER_S)
+                        self._told[member] = await connection.call(PLACES_CALL, None, Places, _ANSWER_S)
                 with complaints.noting(f"Cannot note the ledger's places in {archive}", OSError):
                     if (told := list(self._told.values())) != noted:
                         await asyncio.to_thread(lambda: follow_move(archive, self.current()))

@@ -8,8 +8,15 @@ from pathlib import Path
 import msgspec
 
 from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, archive_identity
-from slicefarm.ledger.archive_owner import belongs_to, claim_archive, owner_of, refuse_second_identity
-from slicefarm.ledger.files import sync_directory, write_synced
+from slicefarm.ledger.archive_owner import (
+    SOLE_OWNER_FILE,
+    belongs_to,
+    claim_archive,
+    create_identity,
+    owner_of,
+    refuse_second_identity,
+)
+from slicefarm.ledger.mounts import why_unmounted
 from slicefarm.ledger.places import LedgerPlaces
 from slicefarm.local.folder import Folder
 from slicefarm.model.config import ClusterConfig
@@ -28,12 +35,17 @@ def choose_archive(directory: Path, asked: Path | str | None, previous: ClusterC
     return str(archive) if archive else None
 
 
-def create_archive(archive: Path, identity_name: str) -> None:
+def create_archive(config: ClusterConfig, identity_name: str) -> None:
+    archive = Path(config.archive_dir or "")
     try:
-        archive.mkdir(parents=True, exist_ok=True)
         if not exists(identity := archive / identity_name):
-            write_synced(identity, b"")
-            sync_directory(archive)
+            if doubt := why_unmounted(archive, _home(config)):
+                raise invalid(
+                    f"Is the archive {archive} mounted? {doubt} If this folder really is to be the archive, "
+                    f"create the empty file {identity}."
+                )
+            archive.mkdir(parents=True, exist_ok=True)
+            create_identity(identity, archive, LedgerPlaces(config.ledgers).current())
     except OSError as error:
         raise invalid(f"Cannot keep an archive in {archive}: {error.strerror}. Choose another folder.") from error
 
@@ -85,7 +97,11 @@ def refuse_to_share(config: ClusterConfig, previous: ClusterConfig) -> None:
         raise belongs_to(str(home), identity)
     check = claim_archive if exists(identity) else refuse_second_identity
     try:
-        check(identity, archive, LedgerPlaces(config.ledgers).current(), archive.is_relative_to(_home(config)))
+        is_inside = is_dir(archive) and archive.is_relative_to(_home(config))
+        is_own = is_inside and archive.stat().st_dev == _home(config).stat().st_dev  # A mount did not come with it.
+        check(identity, archive, LedgerPlaces(config.ledgers).current(), is_own)
+        if is_own and not exists(identity) and any(archive.iterdir()):  # A store makes it, once it finds the scans.
+            (archive / SOLE_OWNER_FILE).touch()
     except OSError as error:
         raise invalid(f"Cannot tell whose archive {archive} is: {error.strerror}.") from error
 

@@ -67,7 +67,7 @@ def _configure(folder: Folder, plan: LocalPlan, ports: Ports) -> ClusterConfig:
         refuse_to_strand(archived.scans, Path(previous.archive_dir), Path(config.archive_dir))
         identity = archived.identity or identity
     if config.archive_dir and config.archive_dir != (previous and previous.archive_dir):
-        create_archive(Path(config.archive_dir), identity)
+        create_archive(config, identity)
     # The secret is saved first. All nodes are on one host, so each role has one file.
     for node in (config.coordinators[0], config.ledgers[0], config.stores[0]):
         write_private(folder.role_file(node.role), msgspec.toml.encode(for_role(config, node.role, node.host)))

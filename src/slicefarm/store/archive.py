@@ -28,15 +28,18 @@ from slicefarm.blobs.format import Bytes, DamagedError
 from slicefarm.blobs.protocol import (
     ARCHIVE_DESCRIPTION,
     ARCHIVE_SECOND_COPIES,
+    NOT_SOLE_OWNER,
     ArchiveCheck,
+    ArchiveErasure,
     ArchiveRequest,
     ScanRequest,
     SummaryRequest,
 )
-from slicefarm.ledger.archive_owner import claim_archive, refuse_second_identity
+from slicefarm.ledger.archive_owner import claim_archive, create_identity, refuse_second_identity, why_not_to_erase
 from slicefarm.ledger.files import sync_directory, write_synced
+from slicefarm.ledger.mounts import why_unmounted
 from slicefarm.ledger.places import LedgerPlaces
-from slicefarm.model.errors import unavailable
+from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.paths import exists
 from slicefarm.model.records import MANIFEST_SLOT, blob_slot
 from slicefarm.net.server import message_response, read_message
@@ -65,7 +68,7 @@ class ArchiveService:
             self._route("checks", ArchiveRequest, self._check),
             self._route("scans", type(None), _list_scans),
             self._route("listings", ScanRequest, _list_blobs),
-            self._route("erasures", ScanRequest, _erase),
+            self._route("erasures", ArchiveErasure, _erase),
         ]
 
     def _route(self, action: str, kind: type[T], work: Callable[[Path, T], object]) -> web.RouteDef:
@@ -74,15 +77,9 @@ class ArchiveService:
             descriptor = os.open(self._folder, os.O_RDONLY | os.O_DIRECTORY)
             try:
                 root = Path(f"/proc/self/fd/{descriptor}")
-                if action == "claims" and not exists(root / identity) and _holds_most(root, asked.scan_ids):
-                    refuse_second_identity(root / identity, self._folder, self._ledgers.current())
-                    write_synced(root / identity, b"")
-                if not exists(root / identity):
-                    raise unavailable(
-                        f"The archive {self._folder} lacks this cluster's file {identity}. Is it mounted? "
-                        "If this folder really is to be the archive, create that file, which may be empty."
-                    )
-                claim_archive(root / identity, self._folder, self._ledgers.current())
+                self._require_own(root / identity, asked.scan_ids if action == "claims" else None)
+                if action == "erasures":
+                    self._require_sole_owner(root / identity, asked)
                 return work(root, asked)
             finally:
                 os.close(descriptor)
@@ -95,6 +92,27 @@ class ArchiveService:
                 raise unavailable(f"The archive {self._folder} cannot be used: {error.strerror}.") from error
 
         return web.post(f"/archive/{{identity:identity-[0-9a-f]+}}/{action}", answer)
+
+    def _require_own(self, identity: Path, archived_ids: list[str] | None) -> None:
+        """Only a first claim has `archived_ids`."""
+        places = self._ledgers.current()
+        if not exists(identity):
+            doubt = why_unmounted(self._folder, self._disk.folder)
+            if doubt or archived_ids is None or not _holds_most(identity.parent, archived_ids):
+                raise unavailable(
+                    f"The archive {self._folder} lacks this cluster's file {identity.name}. Is it mounted? "
+                    f"{doubt or 'If it was mounted only after the first start, look for scans beneath the mount.'} "
+                    "If this folder really is to be the archive, create that file, which may be empty."
+                )
+            refuse_second_identity(identity, self._folder, places)
+            create_identity(identity, self._folder, places)
+        claim_archive(identity, self._folder, places)
+
+    def _require_sole_owner(self, identity: Path, asked: ArchiveErasure) -> None:
+        if any(map(exists, _folders(identity.parent, asked.scan_id))) and (
+            doubt := why_not_to_erase(identity, self._folder, self._ledgers.current(), asked.is_of_earlier_release)
+        ):
+            raise Problem(409, NOT_SOLE_OWNER, doubt)
 
     def _write(self, root: Path, asked: ArchiveRequest) -> None:
         first = root / asked.scan_id
@@ -161,7 +179,7 @@ def _names_in(folder: Path) -> list[str]:
         return []
 
 
-def _erase(root: Path, asked: ScanRequest) -> None:
+def _erase(root: Path, asked: ArchiveErasure) -> None:
     for folder in reversed(_folders(root, asked.scan_id)):
         remove_folder(folder)
     with contextlib.suppress(OSError):  # It goes with its last scan, unless it is a mount point.

@@ -45,7 +45,7 @@ class Disk(BlobSource):
     def __init__(self, folder: Path, on_write: Callable[[str], None], on_bad_copy: Callable[[str], None]) -> None:
         """The callbacks get the scan's id after each write, and whenever a read finds a copy missing or damaged."""
         super().__init__(folder / "blobs", on_bad_copy)
-        self._on_write, self.written_bytes = on_write, 0
+        self.folder, self._on_write, self.written_bytes = folder, on_write, 0
         self.pulse = Pulse(self._blobs)
         self._slowness = 0.0
         """Above 1, large blobs go through the page cache too, since reading them back would cost more than CPU."""

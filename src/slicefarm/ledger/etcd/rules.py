@@ -130,14 +130,17 @@ def _doubt_counts(source: str, names: list[str], disks: Mapping[str, DiskReport]
     """A copy that is alone ahead of most members, by nothing but its count, may be of another cluster.
 
     If they all end at one write, it is that or has only writes that nobody acknowledged. Otherwise one may be old.
+    A silent member may be one of them, whichever voters the doubted copy names.
     """
     newest = disks[source]
     others = [disk for name, disk in disks.items() if name != source and not _is_unused(disk)]
     guessed = [disk.rank for disk in others if is_guess(newest, disk)]
     is_backed = any(disk.rank == newest.rank or (disk.rank and not is_guess(newest, disk)) for disk in others)
-    if is_backed or newest.lineage.ancestors or 2 * len(guessed) <= len(names):
+    silent = len(names) - len(disks)
+    if is_backed or newest.lineage.ancestors or not guessed or 2 * (len(guessed) + silent) <= len(names):
         return None
-    return Outvoted([source]) if len({*guessed}) == 1 else _wait_between_histories(names, disks)
+    is_outvoted = 2 * len(guessed) > len(names) and len({*guessed}) == 1
+    return Outvoted([source]) if is_outvoted else _wait_between_histories(names, disks)
 
 
 def _settle_fork(names: list[str], disks: Mapping[str, DiskReport]) -> Outvoted | Wait:

@@ -58,6 +58,11 @@ _WARNINGS = {
         "Archiving is held up. {names}",
         "See that every store of the tier has the archive mounted, with room.",
     ),
+    "deletions_held_up": ("Deleted scans stay in the archive. {names}", "Until then they take room there."),
+    "unknown_scans": (
+        "The ledger knows no scan for {folder} in the archive or the stores' blobs/, as after it was restored.",
+        "That may be the only copy of someone's data. Put the newer ledger back, or move or remove {them}.",
+    ),
     "scan_failed": ("Reconstruction failed for {scan} in the last hour.", "A scan's status says why."),
     "overloaded": (
         "For lack of capacity, {scan} could not be accepted in the last hour.",

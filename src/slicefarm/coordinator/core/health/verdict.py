@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Collection
 from dataclasses import dataclass
+from itertools import islice
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
@@ -88,6 +89,8 @@ def judge(farm: "Farm", leader: str) -> Health:
         "store_trouble": troubles,
         "store_full": [name for name in up if up[name].free_bytes < _NEARLY_FULL * up[name].total_bytes],
         "archiving_held_up": list(farm.archive_troubles.values())[:1],
+        "deletions_held_up": list(islice(farm.audits.kept_in_archive.values(), 1)),
+        "unknown_scans": sorted(set[str]().union(*farm.audits.unknown_scans.values())),
         "overloaded": [refusal.name for refusal in farm.logbook.recent("refused") if refusal.is_overload],
         "other_version": sorted(working - able),
         "shared_name": [name for name, count in boots.items() if count > 1],

@@ -42,6 +42,10 @@ class Audits:
 
         Only the next reconciliation ends that, so no repair goes uncounted between the grace's end and its turn.
         """
+        self.kept_in_archive: dict[str, str] = {}
+        """Why a deleted scan is not erased there, by its id."""
+        self.unknown_scans: dict[str, set[str]] = {}
+        """The ids that the ledger lacks, by the place that has their folders."""
         self._turns_taken = 0
         self._waiting: dict[str, _Turn] = {}
         self._queues: dict[tuple[bool, bool], OrderedDict[str, _Turn]] = {kind: OrderedDict() for kind in _KINDS}

@@ -1,0 +1,28 @@
+# An archive's first claim was taken on trust
+
+**Found by** the authors of 0.7.0, who listed it as a limit, and by a model that wrote a failing test for each known issue.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A copy that was upgraded before its original erased the original's archived scans | Up to 0.6.0 an archive named no ledger, so the first to come owned it | Such an archive is noted as inherited. It is read and added to, but no scan of an earlier release is erased from it |
+| A clone with the same host names and paths did the same | It has the same places | Each member also has seals: its folder's inode with each built-in network card. Erasing needs one in common with the note |
+| Scans moved to a mount point that was bare at the first start | Any folder got the identity file | Not one that `/etc/fstab` says is unmounted, nor an empty one on the root file system while the stores are on another |
+
+In the first two cases health says `deletions_held_up`, and the operator's file `sole-owner` settles it. The file is removed once it is noted, or it would speak for a later clone.
+
+**Dropped.**
+
+- Refusing a clone the whole archive. A ledger that is restored in place looks the same, and its scans would be unreachable just when they are needed.
+- `/etc/machine-id`: clones often keep it. The boot id changes at every boot.
+- Emptying the identity file as the operator's word: 0.6.0 left it empty too.
+- Refusing every empty folder that is no mount point. `mkdir archive` is the manual's own way to begin one.
+- Hard links from the stores to an archive on their own file system. They would survive a later mount, but keep the room of an archive that was moved away.
+
+**What cannot be fixed.** On one machine, a mount point that is listed nowhere and lies on the stores' own file system is, to every system call, the manual's plain folder.
+Scans that go there stay on the same disk, and reappear when it is unmounted. The warning now says to look there. A block-for-block clone with the same network
+addresses, or with no card of its own as in a container, is likewise the same as its original.
+
+**Costs.** After every ledger member's folder or machine was replaced at once, as in a restore of SQLite, deletions from the archive wait for one `touch`. So do those of old scans
+after an upgrade from 0.6.0 or earlier, or after the identity file was emptied. An archive on the root file system of a machine with a data disk needs its identity file made by hand, if its folder is there and empty.
+
+**Tests.** `tests/ledger/test_{archive_owner,mounts}.py`, `tests/store/test_archive.py` and `tests/system/test_kept_data.py`.

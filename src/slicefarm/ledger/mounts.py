@@ -1,0 +1,32 @@
+"""What this machine shows of whether a folder lacks the file system that belongs there."""
+
+import contextlib
+import os
+from pathlib import Path
+
+from slicefarm.model.paths import exists
+
+_FSTAB, _ROOT = Path("/etc/fstab"), Path("/")
+
+
+def why_unmounted(archive: Path, data_dir: Path) -> str | None:
+    """For a new archive. Its scans would be hidden by the mount, or go with a container's own files."""
+    for folder in (real := archive.resolve(), *real.parents):
+        if folder in _listed_mount_points() and not os.path.ismount(folder):
+            return f"{_FSTAB} lists {folder}, and nothing is mounted there."
+    folder, disk = _nearest(real), _nearest(data_dir.resolve())
+    is_on_root = folder.stat().st_dev == _ROOT.stat().st_dev != disk.stat().st_dev
+    if is_on_root and not os.path.ismount(folder) and not any(folder.iterdir()):
+        return f"{folder} looks like a bare mount point: it is empty, and on the root file system, unlike the stores."
+    return None
+
+
+def _nearest(path: Path) -> Path:
+    return next(filter(exists, (path, *path.parents)))
+
+
+def _listed_mount_points() -> set[Path]:
+    with contextlib.suppress(FileNotFoundError):
+        lines = (line.partition("#")[0].split() for line in os.fsdecode(_FSTAB.read_bytes()).splitlines())
+        return {Path(fields[1].replace(r"\040", " ")) for fields in lines if len(fields) > 1}
+    return set()

@@ -1,0 +1,67 @@
+"""What may be another cluster's, or another ledger's, is kept, and health names it."""
+
+import contextlib
+import shutil
+from pathlib import Path
+
+from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, MARK_FILE
+from slicefarm.local.cluster import LocalPlan, local_cluster
+from tests.system.farm import Farm, scan_path
+from tests.system.scans import random_scan
+from tests.upgrade.test_released_data import reopened
+from tests.waiting import eventually
+
+
+@contextlib.contextmanager
+def running(folder, archive):
+    plan = LocalPlan(workers=1, worker_cores=1, stores=2, archive_dir=archive)
+    with local_cluster(folder, plan) as file, contextlib.closing(Farm(file)) as farm:
+        yield farm
+
+
+def warning(farm, code):
+    return "".join(alarm["detail"] for alarm in farm.cluster()["health"]["alarms"] if alarm["code"] == code)
+
+
+def test_a_copy_that_is_upgraded_first_erases_nothing_in_the_originals_archive(tmp_path):
+    for home in (original := tmp_path / "original", copy := tmp_path / "copy"):
+        shutil.unpack_archive(Path(__file__).parents[1] / "upgrade/kinds-0.5.0.zip", home)
+    shutil.rmtree(copy / "archive")
+    with reopened(tmp_path / "other"):  # It lends a configuration, which names the original's archive.
+        config = (tmp_path / "other/config.toml").read_text()
+    config = config.replace(str(tmp_path / "other/archive"), str(archive := original / "archive"))
+    (copy / "config.toml").write_text(config.replace(str(tmp_path / "other"), str(copy)))
+    frames = list(archive.rglob("projections.*"))
+    assert frames
+    with running(copy, archive) as farm:
+        for status in farm.get("/v1/scans").json()["scans"]:
+            farm.ask("DELETE", scan_path(status["name"]))
+        eventually(lambda: str(archive / "sole-owner") in warning(farm, "deletions_held_up"))
+        eventually(lambda: not farm.cluster()["audits_pending"])
+        assert all(frame.exists() for frame in frames)
+        (archive / "sole-owner").touch()
+        eventually(lambda: not any(frame.exists() for frame in frames) and not warning(farm, "deletions_held_up"))
+
+
+def test_scans_that_a_restored_ledger_has_forgotten_are_named_until_they_are_removed(tmp_path):
+    folder, archive = tmp_path / "farm", tmp_path / "archive"
+    with running(folder, archive) as farm:
+        farm.run(random_scan())
+    shutil.copytree(folder / "ledger-0", tmp_path / "backup")
+    before = set(folder.glob("store-*/blobs/*"))
+    with running(folder, archive) as farm:
+        farm.run(moved := random_scan())
+        assert farm.ask("POST", f"{scan_path(moved.name)}/archive").ok
+        eventually(lambda: set(folder.glob("store-*/blobs/*")) == before and not farm.cluster()["audits_pending"])
+        farm.run(random_scan())
+    shutil.rmtree(folder / "ledger-0")
+    ((tmp_path / "backup").rename(folder / "ledger-0") / ACCEPT_LOSS_FILE).touch()
+    for mark in folder.glob(f"*/{MARK_FILE}"):
+        mark.unlink()
+    forgotten = {*folder.glob("store-*/blobs/*"), *(file.parent for file in archive.rglob("scan.json"))} - before
+    assert len({each.name for each in forgotten}) == 2
+    with running(folder, archive) as farm:
+        eventually(lambda: all(each.name in warning(farm, "unknown_scans") for each in forgotten))
+        for each in forgotten:
+            shutil.rmtree(each)
+        eventually(lambda: not warning(farm, "unknown_scans"))

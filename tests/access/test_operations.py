@@ -54,13 +54,20 @@ def test_metrics_count_what_happened_and_only_the_leader_speaks_for_the_cluster(
 def test_logs_are_json_lines_without_tokens(farm):
     token, endpoint = json.loads(farm.file.read_text())["token"], urlsplit(farm.endpoints[0])
     issued = farm.ask("PUT", "/v1/tokens/logged/one").json()["token"]
-    with socket.create_connection((endpoint.hostname, endpoint.port)) as connection:
-        connection.sendall(f"GET /v1/scans HTTP/1.1\r\nAuthorization Bearer {token}\r\n\r\n".encode())
-        assert b"400" in connection.recv(100)
+    for line in (
+        f"/v1/scans HTTP/1.1\r\nAuthorization Bearer {token}",
+        f"/{issued.upper()}\xe9 HTTP/1.1",
+        f"/v1/scans?{'x' * 20}{issued}{'x' * 9000} HTTP/1.1",
+    ):
+        with socket.create_connection((endpoint.hostname, endpoint.port)) as connection:
+            connection.sendall(f"GET {line}\r\n\r\n".encode())
+            assert b"422" in connection.recv(100)
+    farm.open(random_scan(f"logged/{token[-64:].upper()}"))
+    assert farm.ask("DELETE", f"/v1/scans/logged/{token[-64:].upper()}").ok
     log = farm.file.parent / "logs" / "coordinator-0.log"
-    eventually(lambda: "Bearer [hidden]" in log.read_text())
-    assert token not in log.read_text()
-    assert issued not in log.read_text()
+    eventually(lambda: "logged/[hidden]" in log.read_text())
+    for text in (token, issued):
+        assert not [start for start in range(len(text) - 16) if text[start : start + 16] in log.read_text().lower()]
     lines = [json.loads(line) for line in log.read_text().splitlines()]
     assert {(line["node"], line["role"]) for line in lines} == {("coordinator-0", "coordinator")}
     assert all(line["time"] and line["level"] and line["event"] and line["message"] for line in lines)

@@ -54,11 +54,6 @@ OPEN_BUGS = {
     "Some work never ends": [
         Plain("test_answers.py::test_a_drain_ends_although_a_frame_has_no_sound_copy"),
     ],
-    "One group can use up a node": [
-        Script("access/idle_connections_shut_store", timed=True, needs=["prlimit"]),
-        Script("access/unread_lists_bloat_coordinator", timed=True),
-        Script("access/store_allowance_is_per_process", timed=True),
-    ],
     "Accepted scans can be late": [
         Plain("test_long_runs.py::test_stores_with_far_less_than_a_core_make_no_scan_late"),
         Plain(
@@ -82,6 +77,5 @@ OPEN_BUGS = {
     "Some answers are untrue": [
         Script("control/hung_archive_blocks_late", timed=True),
         Plain("test_coordinator.py::test_a_slice_is_not_called_lost_while_a_silent_store_has_an_unrecorded_copy"),
-        Script("access/undocumented_answers"),
     ],
 }

@@ -17,7 +17,7 @@ from slicefarm.net.tls import trusting
 @pytest.fixture
 async def dial(monkeypatch):
     """Connects and sends without letting the server run. `dial.served` has what it then hears, in order."""
-    monkeypatch.setattr(accepting, "_MOST_CLIENTS", 24)
+    monkeypatch.setattr(accepting, "MOST_CLIENTS", 24)
     transports = []
 
     class Listener(asyncio.Protocol):
@@ -38,7 +38,8 @@ async def dial(monkeypatch):
 
     dial.served, dial.until_served = [], until_served
     with Ports() as ports, contextlib.ExitStack() as closing:
-        with accepting.accepting_in_turn(node := Node(name="n", port=ports.claim_any(), data_dir=""), Listener, None):
+        node = Node(name="n", port=ports.claim_any(), data_dir="")
+        with accepting.accepting_in_turn(node, lambda _: Listener(), None):
             yield dial
         for transport in transports:
             transport.close()

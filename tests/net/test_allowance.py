@@ -1,4 +1,6 @@
+import asyncio
 import contextlib
+import os
 
 import pytest
 from hypothesis import given
@@ -50,3 +52,55 @@ def test_a_small_container_lowers_the_limit(monkeypatch):
     monkeypatch.setattr("slicefarm.net.allowance.allowed_bytes", lambda: 800e6)
     with (allowance := Allowance()).holding("a", 40_000_000):
         assert allowance.admits("a", 1_000_000) and not allowance.admits("a", 40_000_000)
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_a_forked_process_draws_on_the_same_allowance():
+    allowance = Allowance(3600, across_forks=True)
+    if not (pid := os.fork()):
+        try:
+            take_all(stack := contextlib.ExitStack(), allowance, "a")
+        finally:
+            os._exit(0)
+    os.waitpid(pid, 0)
+    with contextlib.ExitStack() as stack:
+        assert [take_all(stack, allowance, owner) for owner in "ab"] == [0, 600]
+
+
+@pytest.fixture
+async def crawl(monkeypatch):
+    """Takes all that an owner can get, for requests that never end. Returns how much it then holds."""
+    for name, value in {"_CRAWLING_S": 0, "_LOOK_EVERY_S": 0, "_STARVED_FOR_S": 3600}.items():
+        monkeypatch.setattr(f"slicefarm.net.allowance.{name}", value)
+    allowance, tasks = Allowance(3600), {}
+
+    async def request(owner):
+        with contextlib.suppress(Problem), allowance.holding(owner, 10) as hold:
+            async with allowance.giving_way(hold):
+                await asyncio.Event().wait()
+
+    async def crawl(owner):
+        tasks.setdefault(owner, []).extend(asyncio.create_task(request(owner)) for _ in range(200))
+        for _ in range(10):
+            await asyncio.sleep(0)
+        return crawl.held(owner)
+
+    crawl.held = lambda owner: 10 * sum(not task.done() for task in tasks[owner])
+    yield crawl
+    for each in tasks.values():
+        for task in each:
+            task.cancel()
+        await asyncio.wait(each)
+
+
+async def test_crawling_requests_are_left_alone_while_nobody_is_starved(crawl):
+    assert [await crawl("a"), await crawl("b"), await crawl("b"), crawl.held("a")] == [1800, 600, 600, 1800]
+
+
+async def test_five_greedy_owners_give_way_to_a_sixth_and_the_greediest_first(crawl):
+    for owner in "abcde":
+        await crawl(owner)
+    held = {owner: crawl.held(owner) for owner in "bcde"}
+    assert [await crawl("f") for _ in range(3)][-1] >= 3600 / 16
+    assert {owner: crawl.held(owner) for owner in "bcde"} == held
+    assert crawl.held("a") > 600

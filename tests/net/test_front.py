@@ -32,6 +32,7 @@ class Server:
     async def echo(self, request):
         if request.match_info["word"] == "refuse":
             raise unavailable("Busy.")
+        assert request.match_info["word"] != "crash"
         if request.match_info["word"] == "left":
             return web.Response(status=CALLER_LEFT)
         try:
@@ -143,15 +144,22 @@ async def test_the_server_hangs_up_first_on_a_caller_who_reads_to_the_end(server
     [
         (PUT + b"Content-Length: 2\r\n\r\nxy" + PUT + b"Content-Length: 1\r\n\r\nz", [200, 200], b"az"),
         (PUT + b"Transfer-Encoding: chunked\r\n\r\n2\r\nxy\r\n1\r\nz\r\n0\r\n\r\n", [200], b"axyz"),
+        (
+            (PUT + b"Transfer-Encoding: chunked\r\n\r\n2\r\nxy\r\n0\r\n\r\n") * 2,
+            [200],
+            b"close\r\nContent-Length: 3\r\n\r\naxy",
+        ),
+        (b"PUT /echo/\xe9 HTTP/1.1\r\n\r\n", [422], b"}"),
+        (b"PUT /echo/crash HTTP/1.1\r\n\r\n", [503], b"}"),
         (PUT + b"Transfer-Encoding: chunked\r\n\r\nno size\r\n", [422], b"}"),
         (PUT + b"Connection: Upgrade\r\nUpgrade: h2c\r\nContent-Length: 1\r\n\r\nz", [200], b"az"),
         (PUT + b"Expect: 100-continue\r\nContent-Length: 1\r\n\r\nz", [100, 200], b"az"),
-        (PUT + b"Content-Length: 1\r\nContent-Length: 2\r\n\r\nz" + PUT + b"\r\n", [400], b"}"),
-        (PUT + b"Content-Length: 1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n", [400], b"}"),
-        (PUT + b"Content-Length: -1\r\n\r\n", [400], b"}"),
+        (PUT + b"Content-Length: 1\r\nContent-Length: 2\r\n\r\nz" + PUT + b"\r\n", [422], b"}"),
+        (PUT + b"Content-Length: 1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n", [422], b"}"),
+        (PUT + b"Content-Length: -1\r\n\r\n", [422], b"}"),
         (PUT + b"Content-Encoding: gzip\r\nContent-Length: 1\r\n\r\nz" + PUT + b"\r\n", [422, 200], b"a"),
-        (PUT + b"Long: " + b"x" * 200_000, [431], b"}"),
-        (b"\r\n\r\n", [400], b"}"),
+        (PUT + b"Long: " + b"x" * 200_000, [422], b"}"),
+        (b"\r\n\r\n", [422], b"}"),
         (
             b"PUT /echo/refuse HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 24\r\n\r\n" + PUT + b"\r\n",
             [503],

@@ -18,7 +18,7 @@ from slicefarm.access.register import Register
 from slicefarm.access.tokens import Holder, seal, unseal
 from slicefarm.model.credentials import Keys, LinkKey
 from slicefarm.model.errors import Problem
-from slicefarm.net.server import BIND, GROUP, RECHECK, admit_node, bearer_token, matches, unauthorized
+from slicefarm.net.server import BIND, GROUP, RECHECK, admit_node, bearer_token, is_public, matches, unauthorized
 
 GUARD = web.RequestKey["Guard"]("guard")
 HOLDER = web.RequestKey[Holder | None]("holder")
@@ -78,7 +78,7 @@ class Guard:
             if is_operator:
                 return None
         else:
-            if path != "/" and not path.startswith("/page/"):
+            if not is_public(path):
                 admit_node(request, self._keys)
             return None
         if not holder:

@@ -1,4 +1,4 @@
-"""Taking connections. A coordinator takes nodes' at once, and clients' one at a time, the newest first.
+"""Taking connections. A coordinator or ledger takes nodes' at once, and clients' in turn, the newest first.
 
 A TLS handshake can cost as much as ten polls. After a stall, a server that shook hands with all who wait would be slow
 enough for them to give up and dial again, for ever. Here those who are connected go first, and nothing is spent on a
@@ -8,6 +8,7 @@ caller who has left.
 import asyncio
 import contextlib
 import logging
+import math
 import resource
 import select
 import socket
@@ -18,6 +19,7 @@ from typing import NoReturn
 
 from slicefarm.model.config import Node
 from slicefarm.net.calls import NODE_MARK
+from slicefarm.net.crowd import MOST_CLIENTS, STRANGERS, Caller, Crowd
 
 log = logging.getLogger(__name__)
 
@@ -25,7 +27,12 @@ _BACKLOG = 4096
 _TURNS_A_HANDSHAKE = 2
 _HANDSHAKE_S = 10
 _FIRST_BYTES = 2048
-_MOST_CLIENTS = 10_000
+_FILES_A_TURN = 1 / 32
+"""Of those that may be open. Connections that are closed to make room take a few turns of the loop to go."""
+
+
+def most_open_files() -> int:
+    return resource.getrlimit(resource.RLIMIT_NOFILE)[0]
 
 
 @contextlib.contextmanager
@@ -34,11 +41,11 @@ def accepting(node: Node, take: Callable[[socket.socket], None], once_heard: boo
 
     With `once_heard`, a connection is taken only when its first bytes are here.
     """
-    loop = asyncio.get_running_loop()
+    loop, at_once = asyncio.get_running_loop(), min(_BACKLOG, math.ceil(_FILES_A_TURN * most_open_files()))
 
     def accept(listener: socket.socket) -> None:
         try:
-            for _ in range(_BACKLOG):
+            for _ in range(at_once):
                 take(listener.accept()[0])
         except (BlockingIOError, ConnectionError):
             pass
@@ -61,26 +68,26 @@ def accepting(node: Node, take: Callable[[socket.socket], None], once_heard: boo
 
 @contextlib.contextmanager
 def accepting_in_turn(
-    node: Node, protocol: Callable[[], asyncio.Protocol], context: ssl.SSLContext | None
+    node: Node, protocol: Callable[[Caller], asyncio.Protocol], context: ssl.SSLContext | None
 ) -> Iterator[None]:
     with contextlib.closing(queue := _Queue(protocol, context)), accepting(node, queue.take, once_heard=True):
         yield
 
 
 class _Queue:
-    """Clients get at most half of the process's open files. Beyond that their oldest connections are closed."""
+    """Clients get at most half of the process's open files."""
 
-    def __init__(self, protocol: Callable[[], asyncio.Protocol], context: ssl.SSLContext | None) -> None:
+    def __init__(self, protocol: Callable[[Caller], asyncio.Protocol], context: ssl.SSLContext | None) -> None:
         self._protocol, self._context = protocol, context
-        self._most_clients = min(_MOST_CLIENTS, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2)
+        self._most_clients = min(MOST_CLIENTS, most_open_files() // 2)
         self._waiting: deque[socket.socket] = deque()
-        self._clients: deque[socket.socket] = deque()
+        self._crowd = Crowd(self._most_clients * 3 // 4)
         self._tasks: set[asyncio.Task[None]] = {asyncio.create_task(self._keep_letting_in())}
         self._someone_waits = asyncio.Event()
 
     def take(self, caller: socket.socket) -> None:
         if _is_a_node(caller):
-            self._open(caller)
+            self._open(Caller(caller, None))
         else:
             self._waiting.append(caller)
             self._someone_waits.set()
@@ -99,33 +106,27 @@ class _Queue:
             await self._someone_waits.wait()
             self._someone_waits.clear()
             while self._waiting:
-                if self._open(caller := self._waiting.pop()):
-                    self._clients.append(caller)
-                    self._close_the_oldest()
+                if self._open(Caller(self._waiting.pop(), STRANGERS)):
                     for _ in range(_TURNS_A_HANDSHAKE if self._context else 1):
                         await asyncio.sleep(0)
 
-    def _close_the_oldest(self) -> None:
-        if len(self._clients) > self._most_clients * 3 // 4:
-            self._clients = deque(client for client in self._clients if client.fileno() >= 0)
-            while len(self._clients) > self._most_clients * 2 // 3:
-                with contextlib.suppress(OSError):
-                    self._clients.popleft().shutdown(socket.SHUT_RDWR)
-
-    def _open(self, caller: socket.socket) -> bool:
+    def _open(self, caller: Caller) -> bool:
         """Unless the caller has hung up."""
-        (watch := select.poll()).register(caller, select.POLLRDHUP)
+        (watch := select.poll()).register(caller.socket, select.POLLRDHUP)
         if watch.poll(0):
-            caller.close()
+            caller.socket.close()
             return False
+        self._crowd.add(caller)
         self._tasks.add(opening := asyncio.create_task(self._shake_hands(caller)))
         opening.add_done_callback(self._tasks.discard)
         return True
 
-    async def _shake_hands(self, caller: socket.socket) -> None:
+    async def _shake_hands(self, caller: Caller) -> None:
         loop, limit_s = asyncio.get_running_loop(), _HANDSHAKE_S if self._context else None
         with contextlib.suppress(OSError):
-            await loop.connect_accepted_socket(self._protocol, caller, ssl=self._context, ssl_handshake_timeout=limit_s)
+            await loop.connect_accepted_socket(
+                lambda: self._protocol(caller), caller.socket, ssl=self._context, ssl_handshake_timeout=limit_s
+            )
 
 
 def _is_a_node(caller: socket.socket) -> bool:

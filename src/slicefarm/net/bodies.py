@@ -7,7 +7,7 @@ from aiohttp.typedefs import Handler
 
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.net.allowance import Allowance
-from slicefarm.net.server import BODY, GROUP, require_still_in_force
+from slicefarm.net.server import BODY, charged_to, require_still_in_force
 
 MAX_JSON_BYTES = 4_000_000
 _MOST_VALUES = 150_000
@@ -24,8 +24,7 @@ class Bodies:
         """Goes inside the guard. The whole body is in `request[BODY]` for as long as the handler runs."""
         if not request.body_exists:
             return await handler(request)
-        owner = f"group {request[GROUP]!r}" if request[GROUP] else "the operator"
-        with self._allowance.holding(owner, _checked(request.content_length or MAX_JSON_BYTES)):
+        with self._allowance.holding(charged_to(request), _checked(request.content_length or MAX_JSON_BYTES)):
             try:
                 request[BODY] = await _read(request)
                 await require_still_in_force(request)

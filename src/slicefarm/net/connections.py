@@ -15,7 +15,7 @@ from typing import cast
 import httptools
 import numpy as np
 
-from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.errors import invalid
 from slicefarm.net.tls import TLS_PIECE_BYTES
 
 Bytes = bytes | bytearray | memoryview
@@ -154,7 +154,7 @@ class Connection(asyncio.BufferedProtocol):
         searched = 0
         while (end := self.unread.find(b"\r\n\r\n", searched)) < 0:
             if len(self.unread) > _UNREAD_BYTES:
-                raise Problem(431, "invalid", f"The headers may have at most {_UNREAD_BYTES} bytes.")
+                raise invalid(f"The headers may have at most {_UNREAD_BYTES} bytes.")
             searched = max(0, len(self.unread) - 3)
             await self._receive()
         return self._take(end + 4)
@@ -178,16 +178,18 @@ class Connection(asyncio.BufferedProtocol):
             self.sleep_until(1)
         return body
 
-    async def read_chunks(self, most_bytes: int) -> Bytes:
-        """It stops once it has over `most_bytes`."""
+    async def read_chunks(self, most_bytes: int) -> tuple[Bytes, bool]:
+        """It stops once it has over `most_bytes`. Also whether it has taken some of what follows the body."""
         parser = httptools.HttpRequestParser(chunks := _Chunks())
         parser.feed_data(b"PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n")
         while not chunks.ended and len(chunks.body) <= most_bytes:
             try:
                 parser.feed_data(await self.read_some())
             except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
+                if chunks.ended:
+                    return chunks.body, True
                 raise invalid("The body is not encoded as its headers say.") from error
-        return chunks.body
+        return chunks.body, False
 
     async def send(self, head: bytes, body: Bytes = b"", after_piece: Callable[[], None] = lambda: None) -> None:
         """A large body goes in pieces, without copies, so that a cancelled request stops using the network."""
@@ -233,7 +235,7 @@ class _Chunks:
 
     def on_message_begin(self) -> None:
         if self.ended:
-            raise ValueError("No request may be sent before a chunked one is answered")
+            raise ValueError("This stops the parser")
 
     def on_body(self, piece: bytes) -> None:
         self.body += piece

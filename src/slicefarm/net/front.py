@@ -24,8 +24,9 @@ from yarl import URL
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.net.browsers import allow_origin, preflight_answer
 from slicefarm.net.connections import PROCESSING, Bytes, Connection, Connections
+from slicefarm.net.crowd import Caller, Crowd
 from slicefarm.net.loops import run_together
-from slicefarm.net.server import CALLER_LEFT, Wrapper, problem_response
+from slicefarm.net.server import CALLER, CALLER_LEFT, Wrapper, own_fault, problem_response
 
 log = logging.getLogger(__name__)
 
@@ -35,6 +36,8 @@ _SHED_SHARE = 0.2
 _MOST_SHED_BYTES = 1 << 17
 """What was read moves with a connection, and would grow with each move."""
 _REMEMBERED_BYTES = 1024
+_CARRIED = "callers whom another process serves"
+"""It knows whose they are, and ends them as it sees fit."""
 _REQUEST_LINE = re.compile(rb"(?:\r\n)?([A-Z]+) ([^\0- \x7f]+) HTTP/1\.([01])\r\n")
 _STATUS_LINES = {status.value: f"HTTP/1.1 {status.value} {status.phrase}\r\n" for status in HTTPStatus}
 _STATUS_LINES[CALLER_LEFT] = f"HTTP/1.1 {CALLER_LEFT} Client Closed Request\r\n"
@@ -55,7 +58,7 @@ class _Fields:
         except httptools.HttpParserUpgrade:
             pass  # A server may ignore that wish.
         except httptools.HttpParserError as error:
-            raise Problem(400, "invalid", f"The headers are not valid: {error}.") from error
+            raise invalid(f"The headers are not valid: {error}.") from error
         self.headers = headers = CIMultiDictProxy(self._found)
         self.content_length = None if "Transfer-Encoding" in headers else int(headers.get("Content-Length", 0))
         self.awaits_continue = self.content_length != 0 and headers.get("Expect", "").lower() == "100-continue"
@@ -89,11 +92,14 @@ class Request(_Base):
 
     def __init__(self, connection: Connection, head: bytearray) -> None:
         if not (line := _REQUEST_LINE.match(head)):
-            raise Problem(400, "invalid", "This is no HTTP/1 request.")
+            raise invalid("This is no HTTP/1 request.")
         rest = bytes(head[line.end() :])
         fields = _remembered_fields(rest) if len(rest) < _REMEMBERED_BYTES else _Fields(rest)
         self.connection, self.transport, self.headers = connection, connection.transport, fields.headers
-        self.method, self.target = line[1].decode(), line[2].decode(errors="surrogateescape")
+        try:
+            self.method, self.target = line[1].decode(), line[2].decode()
+        except UnicodeError as error:
+            raise invalid("The URL is not UTF-8.") from error
         self.content_length, self.is_chunked = fields.content_length, fields.content_length is None
         self.body_exists = self.has_unread_body = fields.content_length != 0
         self.awaits_continue, self.wants_interims = fields.awaits_continue, fields.wants_interims
@@ -130,15 +136,17 @@ class Request(_Base):
         if self.awaits_continue:
             self.awaits_continue = False
             await connection.send(b"HTTP/1.1 100 Continue\r\n\r\n")
+        keep_alive, self.keep_alive = self.keep_alive, False  # After half a body, no request can be found.
         try:
             if self.is_chunked:
-                self.content_length = len(body := await connection.read_chunks(size_bytes))
+                body, has_overrun = await connection.read_chunks(size_bytes)
+                self.content_length, keep_alive = len(body), keep_alive and not has_overrun
                 self.check_size(size_bytes, exactly)
             else:
                 body = await connection.read_exactly(self.content_length)
         except TimeoutError as error:
-            self.keep_alive = False
             raise unavailable("The body stopped arriving.") from error
+        self.keep_alive = keep_alive
         self.has_unread_body, self.total_bytes = False, len(body)
         return body
 
@@ -181,14 +189,18 @@ class _Match(dict[str, str]):
 
 class Front:
     def __init__(
-        self, routes: Iterable[web.RouteDef], wrappers: Sequence[Wrapper], pass_on: PassOn | None = None
+        self,
+        routes: Iterable[web.RouteDef],
+        wrappers: Sequence[Wrapper],
+        pass_on: PassOn | None = None,
+        crowd: Crowd | None = None,
     ) -> None:
         """A request passes each of `wrappers` in turn. A route's first part must be fixed.
 
         `pass_on` gets each connection whose request begins like none of the routes, and the bytes that were read.
         """
         self._takers: list[PassOn] = []
-        self._pass_on = pass_on
+        self._pass_on, self._crowd = pass_on, crowd
         self._routes: dict[str, list[tuple[Any, Any, web.RouteDef]]] = {}
         for each in routes:
             resource = web.UrlDispatcher().add_resource(each.path)
@@ -201,7 +213,7 @@ class Front:
         self._handle: Any = lambda request: request.match_info.handler(request)
         for wrapper in reversed(wrappers):
             self._handle = functools.partial(wrapper, handler=self._handle)  # type: ignore[call-arg]
-        self._connections = Connections(self._send_interims)
+        self._connections = Connections(self._tick)
         self._handled: dict[Connection, Request] = {}
         self._tasks: set[asyncio.Task[None]] = set()
 
@@ -211,8 +223,11 @@ class Front:
 
     def adopt(self, accepted: socket.socket, context: ssl.SSLContext | None, unread: bytes = b"") -> None:
         """A connection that comes with `unread` bytes was in use elsewhere, and is plain."""
-        self._tasks.add(task := asyncio.create_task(self._serve(accepted, None if unread else context, unread)))
+        caller = Caller(accepted)
+        self._tasks.add(task := asyncio.create_task(self._serve(caller, None if unread else context, unread)))
         task.add_done_callback(self._tasks.discard)
+        if self._crowd:
+            self._crowd.add(caller)
 
     def shed(self, taker: PassOn | None) -> None:
         """Gives it a share of the connections in use, at their next requests. Those with TLS are closed instead."""
@@ -224,20 +239,20 @@ class Front:
         await asyncio.gather(*self._tasks, return_exceptions=True)
         await self._connections.aclose()
 
-    async def _serve(self, accepted: socket.socket, context: ssl.SSLContext | None, unread: bytes) -> None:
+    async def _serve(self, caller: Caller, context: ssl.SSLContext | None, unread: bytes) -> None:
         connection = _Served(self._connections, self._handled)
         connection.unread += unread
         with contextlib.suppress(OSError):
             loop = asyncio.get_running_loop()
-            await connection.connect(loop.connect_accepted_socket(lambda: connection, accepted, ssl=context))
+            await connection.connect(loop.connect_accepted_socket(lambda: connection, caller.socket, ssl=context))
             with contextlib.closing(connection.transport):
-                while await self._answer(connection):
+                while await self._answer(connection, caller):
                     pass
                 if connection.transport.can_write_eof() and not connection.transport.is_closing():
                     connection.transport.write_eof()
                 await _discard(connection, 1 << 62)  # Or a sender would get a reset in place of the answer.
 
-    async def _answer(self, connection: Connection) -> bool:
+    async def _answer(self, connection: Connection, caller: Caller) -> bool:
         """Returns whether another request may follow, or raises if the connection can be closed at once."""
         connection.allow(_IDLE_S)
         try:
@@ -248,23 +263,25 @@ class Front:
             await _send(request, problem_response(problem))
             return False
         if self._pass_on and request.path[1:].partition("/")[0] not in self._routes:
-            await self._hand_over(connection, head, self._pass_on)
+            await self._hand_over(connection, caller, head, self._pass_on)
         if self._takers and len(head) + len(connection.unread) <= _MOST_SHED_BYTES:
             taker = self._takers.pop()
             if connection.is_secure:
                 request.keep_alive = False
             else:
-                await self._hand_over(connection, head, taker)
-        self._handled[connection] = request
+                await self._hand_over(connection, caller, head, taker)
+        self._handled[connection], request[CALLER] = request, caller
+        caller.begin()
         try:
             response = preflight_answer(request) or await self._handle(request)
         except Exception:
             log.exception("Cannot answer %s %s", request.method, request.path)
             if request.is_answered:
                 raise ConnectionAbortedError from None
-            response, request.keep_alive = web.Response(status=500), False
+            response, request.keep_alive = problem_response(own_fault()), False
         finally:
             del self._handled[connection]
+            caller.end()
         if response.prepared:
             if not response.keep_alive:
                 raise ConnectionAbortedError
@@ -279,15 +296,20 @@ class Front:
             raise ConnectionAbortedError
         return bool(request.keep_alive)
 
-    async def _hand_over(self, connection: Connection, head: bytearray, pass_on: PassOn) -> NoReturn:
+    async def _hand_over(self, connection: Connection, caller: Caller, head: bytearray, pass_on: PassOn) -> NoReturn:
         """The state of TLS cannot move to another process, so this one goes on decrypting for it."""
 
         async def carry(source: Connection, target: Connection) -> None:
             while True:
-                await target.send(b"", await source.read_some())
+                piece = await source.read_some()
+                caller.end()
+                target.allow(_READER_SILENCE_S)
+                await target.send(b"", piece)
+                target.allow(_IDLE_S)
 
         connection.unread[:0] = head
         if connection.is_secure:
+            caller.owner = _CARRIED
             (near, far), onward = socket.socketpair(), Connection(self._connections)
             with far:
                 await onward.connect(asyncio.get_running_loop().create_unix_connection(lambda: onward, sock=near))
@@ -304,7 +326,7 @@ class Front:
             try:
                 url = URL(request.target, encoded=True)
             except ValueError as error:
-                raise Problem(400, "invalid", f"This is no URL: {error}.") from error
+                raise invalid(f"This is no URL: {error}.") from error
             request.path, path = url.path, url.path_safe
         request.match_info = match = _Match()
         allowed = []
@@ -319,6 +341,11 @@ class Front:
                 allowed.append(each.method)
         match.http_exception = web.HTTPMethodNotAllowed(request.method, allowed) if allowed else web.HTTPNotFound()
         match.handler = _refuse
+
+    def _tick(self) -> None:
+        self._send_interims()
+        if self._crowd:
+            self._crowd.thin()
 
     def _send_interims(self) -> None:
         """They tell a caller that waiting is not in vain, so it need not send its bytes elsewhere."""

@@ -109,7 +109,7 @@ class Pool:
                 if method == "HEAD":
                     content: Bytes = b""
                 elif "Transfer-Encoding" in found:
-                    content = await connection.read_chunks(_MOST_CHUNKED_BYTES)
+                    content, _ = await connection.read_chunks(_MOST_CHUNKED_BYTES)
                 else:
                     content = await connection.read_exactly(int(found.get("Content-Length", 0)))
             if answer.keeps_alive:

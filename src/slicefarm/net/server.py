@@ -1,11 +1,12 @@
 """Serving HTTP: the token check, errors as problem documents, and bodies as msgspec structs."""
 
+import asyncio
 import contextlib
 import functools
 import hmac
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from http import HTTPStatus
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 import msgspec
 from aiohttp import web
@@ -13,12 +14,14 @@ from aiohttp.typedefs import Handler
 
 from slicefarm.model.config import Node
 from slicefarm.model.credentials import Keys
-from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.roles import Role, require_route
 from slicefarm.model.scan import scan_name
 from slicefarm.net.accepting import accepting_in_turn
+from slicefarm.net.answers import Answers
 from slicefarm.net.browsers import admit_browsers
-from slicefarm.net.tls import TLS_PIECE_BYTES, showing
+from slicefarm.net.crowd import STRANGERS, Caller
+from slicefarm.net.tls import showing
 
 T = TypeVar("T")
 Wrapper = Callable[[web.Request, Handler], Awaitable[web.StreamResponse]]
@@ -33,12 +36,18 @@ RECHECK = web.RequestKey[Callable[[], Awaitable[None]]]("recheck")
 """Raises a 401 if the request's token has been revoked meanwhile. The operator has none."""
 ROLE = web.RequestKey[Role]("role")
 """That of the node which is calling."""
+CALLER = web.RequestKey[Caller]("caller")
+"""The connection, as its node's bound on connections knows it."""
 BODY = web.RequestKey[bytearray]("body")
 """Of a client's request to a coordinator, if it has one."""
 
 CALLER_LEFT = 499
 _ROUTING_CODES = {404: "not_found", 405: "method_not_allowed", 413: "request_entity_too_large"}
 """For aiohttp's own refusals. `HTTPStatus` names them differently from one Python to the next."""
+_NOT_HTTP = (
+    "This is no valid HTTP/1 request. Its URL must be ASCII, with other letters escaped, "
+    "and that and each header may have at most 8,190 bytes."
+)
 _NO_VALID_TOKEN = (
     "The token is missing, wrong or revoked. Commands take it from cluster.json. "
     "Over HTTP, send it as `Authorization: Bearer TOKEN`."
@@ -64,36 +73,76 @@ async def serving(
         admit_node(request, keys)
         return await handler(request)
 
-    wrappers = [meter, _sending_in_pieces, *checks(guard or nodes_only), *inner]
+    async def answering(request: web.Request, handler: Handler) -> web.StreamResponse:
+        request[CALLER] = caller = cast(_Protocol, request.protocol).caller
+        caller.owner = caller.owner or STRANGERS  # A node's word is taken only until the guard has seen its token.
+        caller.begin()
+        try:
+            return await answers.send(request, await handler(request), caller.owner)
+        except Problem as problem:
+            return problem_response(problem)
+        finally:
+            caller.end()
+
+    def protocol(caller: Caller) -> _Protocol:
+        assert runner.server
+        unread_bytes = 1 << (16 if node.role == "coordinator" else 20)  # Each connection can hold twice that.
+        return _Protocol(caller, runner.server, unread_bytes)
+
+    answers, wrappers = Answers(), [meter, answering, *checks(guard or nodes_only), *inner]
     middlewares = [web.middleware(functools.partial(wrapper)) for wrapper in wrappers if wrapper]
     app = web.Application(middlewares=middlewares, client_max_size=max_body_bytes)
     admit_browsers(app)
     app.add_routes(routes)
-    runner = web.AppRunner(
-        app,
-        access_log=None,
-        handler_cancellation=True,
-        shutdown_timeout=0.1,
-        auto_decompress=False,
-        read_bufsize=1 << (16 if node.role == "coordinator" else 20),  # Each connection can hold twice that unread.
-    )
+    runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=0.1)
     await runner.setup()
     try:
-        context = showing(node, keys) if node.uses_tls else None
-        if node.role == "coordinator":
-            assert runner.server
-            with accepting_in_turn(node, runner.server, context):
-                yield
-        else:
-            await web.TCPSite(runner, node.host, node.port, ssl_context=context, backlog=4096).start()
+        with accepting_in_turn(node, protocol, showing(node, keys) if node.uses_tls else None):
             yield
     finally:
         await runner.cleanup()
 
 
+class _Protocol(web.RequestHandler):
+    """Gives the usual form to the errors that aiohttp answers by itself, outside any middleware."""
+
+    def __init__(self, caller: Caller, server: web.Server, unread_bytes: int) -> None:
+        loop, self.caller = asyncio.get_running_loop(), caller
+        options: dict[str, Any] = {"access_log": None, "auto_decompress": False, "read_bufsize": unread_bytes}
+        super().__init__(server, loop=loop, **options)
+
+    def handle_error(
+        self, request: web.BaseRequest, status: int = 500, exc: BaseException | None = None, message: str | None = None
+    ) -> web.StreamResponse:
+        if status >= 500:
+            super().handle_error(request, status, exc)  # It logs, and raises if an answer has begun.
+        problem = own_fault() if status >= 500 else invalid(_NOT_HTTP)  # `message` may quote a token.
+        response = problem_response(problem)
+        response.force_close()
+        return response
+
+    async def finish_response(
+        self, request: web.BaseRequest, resp: web.StreamResponse, start_time: float | None
+    ) -> tuple[web.StreamResponse, bool]:
+        if isinstance(resp, web.HTTPExpectationFailed):
+            resp = problem_response(invalid("`Expect` can only be `100-continue`."))
+        return await super().finish_response(request, resp, start_time)
+
+
 def checks(guard: Wrapper) -> list[Wrapper]:
     """What every request passes, on either kind of server."""
-    return [_answering_problems, guard, _refusing_encodings]
+    return [_answering_problems, guard, _charging, _refusing_encodings]
+
+
+def is_public(path: str) -> bool:
+    return path == "/" or path.startswith("/page/")
+
+
+def charged_to(request: web.Request) -> str:
+    """Whose share of the node a client's request takes, once it has passed the guard."""
+    if group := request.get(GROUP):
+        return f"group {group!r}"
+    return STRANGERS if is_public(request.path) else "the operator"
 
 
 def admit_node(request: web.Request, keys: Keys) -> None:
@@ -165,6 +214,10 @@ def unauthorized(detail: str = _NO_VALID_TOKEN) -> Problem:
     return Problem(401, "unauthorized", detail)
 
 
+def own_fault() -> Problem:
+    return unavailable("This node failed to answer, which is a bug. See its log.")
+
+
 async def _answering_problems(request: web.Request, handler: Handler) -> web.StreamResponse:
     try:
         return await handler(request)
@@ -180,24 +233,16 @@ async def _answering_problems(request: web.Request, handler: Handler) -> web.Str
         return web.Response(status=CALLER_LEFT)  # Nobody hears this, and it is no error of ours.
 
 
+def _charging(request: web.Request, handler: Handler) -> Awaitable[web.StreamResponse]:
+    if caller := request.get(CALLER):
+        caller.owner = None if ROLE in request else charged_to(request)
+    return handler(request)
+
+
 def _refusing_encodings(request: web.Request, handler: Handler) -> Awaitable[web.StreamResponse]:
     if request.headers.get("Content-Encoding", "").lower() not in ("", "identity", "bslz4"):
         raise invalid("A body cannot be encoded, except that a frame may have `Content-Encoding: bslz4`.")
     return handler(request)
-
-
-async def _sending_in_pieces(request: web.Request, handler: Handler) -> web.StreamResponse:
-    """That suits TLS. It also frees a large body once it is sent: an idle connection keeps its last answer."""
-    response = await handler(request)
-    if isinstance(response, web.Response) and isinstance(body := response.body, bytes) and len(body) > TLS_PIECE_BYTES:
-        response.body = _pieces(memoryview(body))
-        response.headers["Content-Length"] = str(len(body))
-    return response
-
-
-async def _pieces(body: memoryview) -> AsyncIterator[memoryview]:
-    for start in range(0, len(body), TLS_PIECE_BYTES):
-        yield body[start : start + TLS_PIECE_BYTES]
 
 
 def problem_response(problem: Problem) -> web.Response:

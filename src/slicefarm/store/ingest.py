@@ -43,11 +43,19 @@ class _Scan(NamedTuple):
 
 class Ingest:
     def __init__(
-        self, ledger: Ledger, saver: Saver, gate: Gate, urgency: Urgency, tally: Tally, packers: Threads, stores: Stores
+        self,
+        ledger: Ledger,
+        saver: Saver,
+        gate: Gate,
+        urgency: Urgency,
+        tally: Tally,
+        packers: Threads,
+        stores: Stores,
+        allowance: Allowance,
     ) -> None:
         self._manifests = ManifestReader(stores)
         self._ledger, self._saver, self._gate, self._urgency, self._packers = ledger, saver, gate, urgency, packers
-        self._allowance, self._tally = Allowance(), tally
+        self._allowance, self._tally = allowance, tally
         self._scans: OrderedDict[str, _Scan] = OrderedDict()
         self._meetings: dict[str, asyncio.Task[_Scan | Problem]] = {}
 
@@ -100,8 +108,9 @@ class Ingest:
         if turn.has_arrived:
             body = await request.read_body(layout.most_bytes, layout.is_exact)
         else:
-            with self._allowance.holding(f"group {turn.group!r}", layout.pixel_bytes):
-                body = await request.read_body(layout.most_bytes, layout.is_exact)
+            with self._allowance.holding(f"group {turn.group!r}", layout.pixel_bytes) as hold:
+                async with self._allowance.giving_way(hold):
+                    body = await request.read_body(layout.most_bytes, layout.is_exact)
                 await self._gate.arrived(turn)
             await require_still_in_force(request)
         self._tally.frames += len(slots)

@@ -13,6 +13,9 @@ from slicefarm.ledger.client import Ledger
 from slicefarm.model.config import ClusterConfig, StoreNode
 from slicefarm.model.credentials import LinkKey
 from slicefarm.model.messages import StoreOrders
+from slicefarm.net.accepting import most_open_files
+from slicefarm.net.allowance import Allowance
+from slicefarm.net.crowd import MOST_CLIENTS, Crowd, new_census
 from slicefarm.net.front import Front, PassOn
 from slicefarm.net.keys import keys_of
 from slicefarm.net.loops import run_together
@@ -31,6 +34,20 @@ from slicefarm.store.urgency import Urgency
 
 _PACKER_THREADS = 16
 """They never touch the disk, so a store whose disk hangs still passes frames on."""
+_RATIO_OF_ROLES = 8.0
+"""Roles are few, so each may take more of an allowance than a group may."""
+_PART_OF_THE_FILES = 1 / 4
+"""For clients' connections. One that is decrypted for another process takes three."""
+
+
+class Bounds:
+    """Those of the store as a whole. Make them before its processes are forked."""
+
+    def __init__(self) -> None:
+        # Frames wait for their second copies, so with one allowance two busy stores could starve each other.
+        self.frames = Allowance(across_forks=True)
+        self.copies = Allowance(ratio=_RATIO_OF_ROLES, across_forks=True)
+        self.census = new_census()
 
 
 class Intake:
@@ -43,19 +60,23 @@ class Intake:
         writer: Writer,
         commit: Callable[[Commit], Awaitable[Saved]],
         meter: Meter,
+        bounds: Bounds,
     ) -> None:
         self._stores, self.writer, self.commit, self.meter = stores, writer, commit, meter
         self.urgency, self.tally, self.orders = Urgency(), Tally(), StoreOrders([])
         self._gate, self._saver = Gate(self.urgency, self.tally), Saver(writer, commit)
         self._packers, self._register, keys = Threads(_PACKER_THREADS), Register(ledger), keys_of(config, node)
         self._guard = Guard(keys, self._register, Proofs(ledger, LinkKey(keys.link_key)).holder_of)
-        self._ingest = Ingest(ledger, self._saver, self._gate, self.urgency, self.tally, self._packers, stores)
-        self.receiver = Receiver(self._gate, self.tally, writer)
+        self._ingest = Ingest(
+            ledger, self._saver, self._gate, self.urgency, self.tally, self._packers, stores, bounds.frames
+        )
+        self.receiver = Receiver(self._gate, self.tally, writer, bounds.copies)
+        self._crowd = Crowd(min(MOST_CLIENTS, int(_PART_OF_THE_FILES * most_open_files())), bounds.census)
         self.context = showing(node, keys) if node.uses_tls else None
 
     def front(self, more_routes: Iterable[web.RouteDef], pass_on: PassOn | None = None) -> Front:
         routes = [*self._ingest.routes(), *self.receiver.routes(), *more_routes]
-        return Front(routes, [self.meter.measure, *checks(self._guard)], pass_on)
+        return Front(routes, [self.meter.measure, *checks(self._guard)], pass_on, self._crowd)
 
     def obey(self, orders: StoreOrders) -> None:
         self.orders, self._stores.down = orders, set(orders.stores_down)

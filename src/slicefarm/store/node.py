@@ -32,7 +32,7 @@ from slicefarm.store.deletions import Deletions
 from slicefarm.store.disk import Disk
 from slicefarm.store.heartbeat import Outbox, keep_reporting
 from slicefarm.store.housekeeping import keep_measuring, keep_scrubbing
-from slicefarm.store.intake import Intake
+from slicefarm.store.intake import Bounds, Intake
 from slicefarm.store.layers import LayerService
 from slicefarm.store.peers import PeerService
 from slicefarm.store.probes import ProbeService
@@ -48,22 +48,22 @@ def start_store(config: ClusterConfig, name: str) -> Coroutine[Any, Any, None]:
     """Forks its helpers, so no loop or thread may be running yet. Returns what this process must run."""
 
     def run_helper(number: int, channel: socket.socket) -> None:
-        run_loop(_help(config, node, recent, number, channel))
+        run_loop(_help(config, node, recent, bounds, number, channel))
 
     keep_freed_memory()
-    node, recent = node_named(config.stores, name), RecentFrames()
-    return _own(config, node, recent, fork_helpers(cores_of(node) - 1, run_helper))
+    node, recent, bounds = node_named(config.stores, name), RecentFrames(), Bounds()
+    return _own(config, node, recent, bounds, fork_helpers(cores_of(node) - 1, run_helper))
 
 
 async def _own(
-    config: ClusterConfig, node: StoreNode, recent: RecentFrames, channels: dict[int, socket.socket]
+    config: ClusterConfig, node: StoreNode, recent: RecentFrames, bounds: Bounds, channels: dict[int, socket.socket]
 ) -> None:
     with claim_folder(Path(node.data_dir)):
-        await _serve(config, node, recent, channels)
+        await _serve(config, node, recent, bounds, channels)
 
 
 async def _serve(
-    config: ClusterConfig, node: StoreNode, recent: RecentFrames, channels: dict[int, socket.socket]
+    config: ClusterConfig, node: StoreNode, recent: RecentFrames, bounds: Bounds, channels: dict[int, socket.socket]
 ) -> None:
     outbox, previews, places = Outbox(), Previews(), LedgerPlaces(config.ledgers)
     archive = Path(config.archive_dir) if config.archive_dir and node.zone == "tier" else None
@@ -83,7 +83,7 @@ async def _serve(
         ):
             stores, committer = Stores(session, config, node.zone), Committer(ledger, outbox)
             writer = CopyWriter(node, disk, stores, write_pool, recent)
-            intake = Intake(config, node, stores, ledger, writer, committer.commit, Meter(free))
+            intake = Intake(config, node, stores, ledger, writer, committer.commit, Meter(free), bounds)
             layers = LayerService(node.name, disk, writer, intake.receiver, stores)
             deletions = Deletions(ledger)
             readers = ReaderService(config, disk, previews, read_pool, deletions.require_kept, archived, layers)
@@ -123,12 +123,12 @@ async def _serve(
 
 
 async def _help(
-    config: ClusterConfig, node: StoreNode, recent: RecentFrames, number: int, channel: socket.socket
+    config: ClusterConfig, node: StoreNode, recent: RecentFrames, bounds: Bounds, number: int, channel: socket.socket
 ) -> None:
     keep_collecting_garbage()
     keep_trimming()
     async with node_session(config, behind_link=node.zone == "nodes") as session:
         owner = Owner(node, stores := Stores(session, config, node.zone), number, channel)
-        intake = Intake(config, node, stores, cast(Ledger, owner), owner, owner.commit, Meter())
+        intake = Intake(config, node, stores, cast(Ledger, owner), owner, owner.commit, Meter(), bounds)
         front = intake.front([owner.bands(recent, intake.tally)], owner.pass_on)
         await run_together(intake.run(), owner.run(intake, front))

@@ -131,16 +131,21 @@ class ReaderService:
         size_bytes = max(size_bytes, 4 * (link.size or 0) ** 2)  # A reduced picture is held whole.
         if not self._allowance.admits(owner, size_bytes):
             return self._send_elsewhere(link)
-        with self._allowance.holding(owner, size_bytes):
+        with self._allowance.holding(owner, size_bytes) as hold:
             response = web.StreamResponse(headers={"Content-Type": "application/octet-stream", **link.headers})
             source, opening, run = await self._source(link)
             try:
                 with opening as read_at, contextlib.suppress(ConnectionError):
-                    await self._stream(request, response, _Reading(link, source, read_at, run))
+                    async with self._allowance.giving_way(hold):
+                        await self._stream(request, response, _Reading(link, source, read_at, run))
             except NoCopyError as error:
                 if not response.prepared:
                     return self._send_elsewhere(link, self._archive_fault(link, error))
                 response.force_close()  # The reader gets too few bytes, never wrong ones.
+            except Problem:
+                if not response.prepared:
+                    raise
+                _drop(request, response)
             return response
 
     async def _source(self, link: Link) -> tuple[BlobSource, contextlib.AbstractContextManager[ReadAt], _Run]:
@@ -175,7 +180,7 @@ class ReaderService:
             try:
                 await response.write(block)
             except TimeoutError:
-                return response.force_close()
+                return _drop(request, response)
             left_bytes -= len(block)
             block = await reading.run(lambda: _next_piece(others)) if left_bytes else b""
         return None
@@ -232,6 +237,13 @@ class ReaderService:
             raise unavailable(f"No store could serve this just now.{cause}")
         url = self._config.url(node_named(self._config.stores, onward.holders[0]), "tier")
         return web.Response(status=307, headers={"Location": url + onward.path(self._links)})
+
+
+def _drop(request: web.Request, response: web.StreamResponse) -> None:
+    """Closing would keep the bytes that the reader has not taken."""
+    response.force_close()
+    if request.transport:
+        request.transport.abort()
 
 
 def _batch(reading: _Reading, base: str | None) -> tuple[str, int, Bytes, Iterator[Bytes]]:

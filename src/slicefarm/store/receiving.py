@@ -18,14 +18,11 @@ from slicefarm.store.gate import Gate, Turn
 from slicefarm.store.tally import Tally
 
 BATCH_PATH = f"/{{scan_id:{SCAN_ID_PATTERN}}}/{{label:{BLOB_PATTERN}(?:,{BLOB_PATTERN}){{0,{MOST_BLOBS - 1}}}}}"
-_RATIO_OF_ROLES = 8.0
-"""Roles are few, so each may take more of the allowance than a group may."""
 
 
 class Receiver:
-    def __init__(self, gate: Gate, tally: Tally, writer: Writer) -> None:
-        # Frames wait for their second copies, so with one allowance two busy stores could starve each other.
-        self._gate, self._tally, self._writer, self._allowance = gate, tally, writer, Allowance(ratio=_RATIO_OF_ROLES)
+    def __init__(self, gate: Gate, tally: Tally, writer: Writer, allowance: Allowance) -> None:
+        self._gate, self._tally, self._writer, self._allowance = gate, tally, writer, allowance
 
     def routes(self) -> list[web.RouteDef]:
         return [

@@ -1,0 +1,87 @@
+"""A bound on clients' connections. Beyond it, whoever has the most loses those that it has left idle longest."""
+
+import contextlib
+import math
+import os
+import socket
+import time
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from slicefarm.net.shared import Shared
+
+MOST_CLIENTS = 10_000
+STRANGERS = "callers without a token"
+_KEPT_PART = 0.9
+
+Census = Shared[dict[int, dict[str, int]]]
+"""For each of a node's processes, how many connections each owner has."""
+
+
+@dataclass(slots=True, eq=False)
+class Caller:
+    socket: socket.socket
+    owner: str | None = STRANGERS
+    """None for other nodes, which are not bounded."""
+    used_s: float = field(default_factory=time.monotonic)
+
+    def begin(self) -> None:
+        self.used_s = math.inf
+
+    def end(self) -> None:
+        self.used_s = time.monotonic()
+
+
+def new_census() -> Census:
+    return Shared(dict[int, dict[str, int]], {})
+
+
+class Crowd:
+    def __init__(self, most_here: int, census: Census | None = None) -> None:
+        """With a `census`, the node's processes also keep to `MOST_CLIENTS` together, if each often calls `thin`."""
+        self._most_here, self._room, self._census = most_here, most_here, census
+        self._callers: list[Caller] = []
+
+    def add(self, caller: Caller) -> None:
+        self._callers.append(caller)
+        self._room -= 1
+        if self._room <= 0:
+            self.thin()
+
+    def thin(self) -> None:
+        owned = defaultdict[str | None, list[Caller]](list)
+        for caller in self._callers:
+            if caller.socket.fileno() >= 0:
+                owned[caller.owner].append(caller)
+        kept = self._quotas({owner: len(callers) for owner, callers in owned.items() if owner})
+        for owner, count in kept.items():
+            if surplus := len(callers := owned[owner]) - count:
+                callers.sort(key=lambda caller: caller.used_s)
+                for caller in callers[:surplus]:
+                    with contextlib.suppress(OSError):
+                        caller.socket.shutdown(socket.SHUT_RDWR)  # Its server then closes it.
+                del callers[:surplus]
+        self._callers = [caller for callers in owned.values() for caller in callers]
+        self._room = self._most_here - sum(kept.values())
+
+    def _quotas(self, counts: dict[str, int]) -> dict[str, int]:
+        share = fair_share(counts.values(), int(_KEPT_PART * self._most_here))
+        kept = {owner: min(count, share) for owner, count in counts.items()}
+        if self._census:
+            with self._census.changing() as processes:
+                processes[os.getpid()] = kept
+                totals = sum(map(Counter, processes.values()), Counter[str]())
+                share = fair_share(totals.values(), MOST_CLIENTS)
+                for owner, count in kept.items():
+                    kept[owner] = min(count, math.ceil(count * share / totals[owner]))
+        return kept
+
+
+def fair_share(counts: Iterable[int], most: int) -> int:
+    """The most that each may keep, if all together keep at most `most`. But each keeps one."""
+    for others, count in zip(range(len(rising := sorted(counts)), 0, -1), rising, strict=True):
+        if count * others > most:
+            return max(1, most // others)
+        most -= count
+    return max(rising, default=0)

@@ -1,0 +1,66 @@
+"""Whose connections are closed when a node has too many."""
+
+import os
+
+from hypothesis import given
+from hypothesis import strategies as st
+
+from slicefarm.net import crowd as module
+from slicefarm.net.crowd import Caller, Crowd, fair_share, new_census
+
+
+class Socket:
+    is_open = True
+
+    def fileno(self):
+        return 3 if self.is_open else -1
+
+    def shutdown(self, _):
+        self.is_open = False
+
+
+def join(crowd, owner, count):
+    callers = [Caller(Socket(), owner) for _ in range(count)]
+    for caller in callers:
+        crowd.add(caller)
+    return callers
+
+
+def are_open(callers):
+    return [caller.socket.is_open for caller in callers]
+
+
+def test_the_group_with_the_most_loses_its_idlest_and_nobody_else_loses_any():
+    crowd = Crowd(100)
+    others, (busy,) = join(crowd, "modest", 30) + join(crowd, None, 500), join(crowd, "leaky", 1)
+    busy.begin()
+    leaked = are_open(join(crowd, "leaky", 1000))
+    assert all(are_open([*others, busy]))
+    assert leaked == sorted(leaked) and 59 <= sum(leaked) <= 69
+
+
+def test_connections_that_were_closed_take_no_room():
+    crowd = Crowd(100)
+    kept = join(crowd, "a", 80)
+    for _ in range(1000):
+        join(crowd, "a", 1)[0].socket.is_open = False
+    assert all(are_open(kept))
+
+
+def test_a_nodes_processes_keep_to_one_bound_together(monkeypatch):
+    monkeypatch.setattr(module, "MOST_CLIENTS", 100)
+    census = new_census()
+    crowds = [Crowd(100, census) for _ in range(3)]
+    modest, leaked = join(crowds[0], "modest", 40), [*join(crowds[1], "leaky", 80), *join(crowds[2], "leaky", 80)]
+    for pid in [0, 1, 2] * 5:
+        with monkeypatch.context() as patch:
+            patch.setattr(os, "getpid", lambda pid=pid: pid)
+            crowds[pid].thin()
+    assert all(are_open(modest)) and 50 <= sum(are_open(leaked)) <= 62
+
+
+@given(st.lists(st.integers(1, 100), max_size=10), st.integers(10, 500))
+def test_the_fair_share_is_the_largest_that_fits(counts, most):
+    share = fair_share(counts, most)
+    kept, one_more = (sum(min(count, each) for count in counts) for each in (share, share + 1))
+    assert kept <= most and (kept == sum(counts) or one_more > most)

@@ -1,6 +1,7 @@
 """Disks that fail to read, turn read-only or vanish."""
 
 import asyncio
+import contextlib
 import errno
 import fcntl
 import os
@@ -9,21 +10,24 @@ import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock, MagicMock, Mock
 
 import msgspec
 import pytest
 
 from slicefarm.blobs.format import pack_blocks
 from slicefarm.blobs.protocol import UNREADABLE, CopyRequest
+from slicefarm.model.config import StoreNode
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages import Probe
 from slicefarm.store import housekeeping, lines
 from slicefarm.store.blob_source import NoCopyError
 from slicefarm.store.disk import Disk
+from slicefarm.store.heartbeat import Outbox, keep_reporting
 from slicefarm.store.peers import PeerService
 from slicefarm.store.probes import ProbeService
 from slicefarm.store.pulse import Pulse
+from slicefarm.store.tally import Tally
 from tests.store.test_disk import BLOB, NAME, blobs_of, held, restarted
 
 
@@ -177,6 +181,38 @@ def test_a_disk_that_refuses_or_hangs_is_in_trouble_until_a_write_has_worked(tmp
     assert "Input/output" in seen[0] and "not finished" in seen[1]
     clock.return_value = 2000
     assert not pulse.trouble and not any(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize("reads_hang", [False, True])
+async def test_a_store_falls_silent_while_its_disk_answers_neither_writes_nor_reads(disk, monkeypatch, reads_hang):
+    answers, reads, writes = threading.Event(), [], []
+    monkeypatch.setattr(os, "fdatasync", lambda _: (writes.append(1), answers.wait(60)))
+    monkeypatch.setattr(os, "posix_fadvise", lambda *_: (reads.append(1), reads_hang and answers.wait(60)))
+    for name in ("pulse._EVERY_S", "heartbeat.HEARTBEAT_S", "heartbeat._LEAST_GAP_S"):
+        monkeypatch.setattr(f"slicefarm.store.{name}", 0.001)
+    disk.pulse = Pulse(disk.folder, clock := Mock(return_value=0))
+    (stamp := disk.folder / "stamp").write_text("5")
+    node, leader = StoreNode(name="s", port=1, data_dir=""), Mock(call=AsyncMock())
+
+    async def until(condition):
+        async with asyncio.timeout(60):
+            while not condition():
+                await asyncio.sleep(0.001)
+
+    with ThreadPoolExecutor(2) as threads, contextlib.ExitStack() as stack:
+        stack.callback(answers.set)
+        reporting = keep_reporting(node, 1, leader, Outbox(), disk, MagicMock(), Tally(), Mock())
+        for loop in (reporting, disk.pulse.run(threads, stamp)):
+            stack.callback(asyncio.create_task(loop).cancel)
+        await until(lambda: writes)
+        clock.return_value = 10
+        await until(lambda: reads)
+        clock.return_value, reports = 20, leader.call.await_count
+        if reads_hang:
+            await asyncio.sleep(0.1)
+            assert leader.call.await_count == reports
+            answers.set()
+        await until(lambda: leader.call.await_count > reports)
 
 
 async def test_a_transfer_from_a_disk_that_hangs_ends_and_blames_no_target(disk, monkeypatch):

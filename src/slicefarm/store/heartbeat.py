@@ -59,6 +59,8 @@ async def keep_reporting(
 ) -> None:
     boot, rates = secrets.token_hex(8), None
     while True:
+        while disk.pulse.is_dead:  # The leader then treats its copies as those of any store that is down.
+            await asyncio.sleep(HEARTBEAT_S)
         outbox.has_news.clear()
         report = StoreReport(
             name=node.name,

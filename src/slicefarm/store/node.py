@@ -13,7 +13,7 @@ from prometheus_client import Gauge
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.heap import keep_freed_memory
 from slicefarm.ledger.client import Ledger, open_ledger
-from slicefarm.ledger.formats import claim_folder
+from slicefarm.ledger.formats import STAMP_FILE, claim_folder
 from slicefarm.ledger.places import LedgerPlaces
 from slicefarm.model.config import ClusterConfig, StoreNode, node_named
 from slicefarm.net.accepting import accepting
@@ -75,6 +75,7 @@ async def _serve(
         Threads(_WRITER_THREADS) as write_pool,
         Threads(BAND_THREADS) as band_pool,
         ThreadPoolExecutor(READER_THREADS) as read_pool,
+        ThreadPoolExecutor(2) as pulse_pool,
     ):
         async with (
             node_session(config, behind_link=node.zone == "nodes") as session,
@@ -114,7 +115,7 @@ async def _serve(
                         deletions.run(),
                         helpers.run(),
                         keep_measuring(disk),
-                        disk.pulse.run(),
+                        disk.pulse.run(pulse_pool, disk.folder / STAMP_FILE),
                         readers.keep_expiring(intake.urgency.is_listed),
                         layers.keep_expiring(intake.urgency.is_listed),
                         keep_scrubbing(disk),

@@ -1,12 +1,18 @@
-"""Whether the disk takes writes just now. One that hangs gives no error, and an idle store would meet none."""
+"""Whether the disk takes writes just now. One that hangs gives no error, and an idle store would meet none.
+
+While writes hang, a read is tried too. If that hangs as well, the store's copies are as good as gone, although it could
+go on listing them from memory.
+"""
 
 import asyncio
+import contextlib
 import logging
 import math
 import os
 import tempfile
 import time
 from collections.abc import Callable
+from concurrent.futures import Executor
 from pathlib import Path
 
 from slicefarm.net.complaints import Complaints
@@ -21,14 +27,21 @@ class Pulse:
     def __init__(self, folder: Path, clock: Callable[[], float] = time.monotonic) -> None:
         self._folder, self._clock, self._complaints = folder, clock, Complaints(log)
         self._failure, self._written_at, self._trying_since = "", -math.inf, math.inf
+        self._reading_since = math.inf
 
     @property
     def is_hung(self) -> bool:
         return self._clock() - max(self._trying_since, self._written_at) > _HUNG_S
 
     @property
+    def is_dead(self) -> bool:
+        return self.is_hung and self._clock() - self._reading_since > _HUNG_S
+
+    @property
     def trouble(self) -> str:
         """It ends only when a write has worked."""
+        if self.is_dead:
+            return "The disk answers neither writes nor reads, so this store counts as down"
         if self.is_hung:
             return f"The disk has not finished a write for over {_HUNG_S:g} s"
         return self._failure
@@ -37,14 +50,17 @@ class Pulse:
         """Any thread may call it."""
         self._failure, self._written_at = "", self._clock()
 
-    async def run(self) -> None:
-        """A store that is busy writing needs no trial."""
+    async def run(self, threads: Executor, old_file: Path) -> None:
+        """A store that is busy writing needs no trial. It takes two threads, which no other work may fill."""
+        reading = None
         while True:
             await asyncio.sleep(_EVERY_S)
             if self._clock() - self._written_at > _EVERY_S:
-                trial = asyncio.ensure_future(asyncio.to_thread(self.try_a_write))
+                trial = asyncio.wrap_future(threads.submit(self.try_a_write))
                 while not trial.done():
                     await asyncio.wait([trial], timeout=_EVERY_S)
+                    if self.is_hung and (not reading or reading.done()):
+                        reading = threads.submit(self._try_a_read, old_file)
                     if trouble := self.trouble:
                         self._complaints.add("This store cannot save", trouble)
 
@@ -60,3 +76,11 @@ class Pulse:
             self._failure = f"The disk refused a write: {error.strerror}"
         finally:
             self._trying_since = math.inf
+
+    def _try_a_read(self, file: Path) -> None:
+        """An error is an answer too. Scrubbing meets those."""
+        self._reading_since = self._clock()
+        with contextlib.suppress(OSError), file.open("rb", buffering=0) as opened:
+            os.posix_fadvise(opened.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            opened.read(PAGE_BYTES)
+        self._reading_since = math.inf

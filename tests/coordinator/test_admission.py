@@ -1,3 +1,5 @@
+import contextlib
+
 import pytest
 
 from slicefarm.coordinator.core.admitting.outlook import Outlook
@@ -55,7 +57,7 @@ def test_refusals_end_when_the_backlog_does():
 
 def test_a_long_slow_scan_does_not_keep_short_ones_out():
     stage = Stage(workers=3)
-    stage.accept("g/slow", settings(rows=512, angles=30_000, fps=10, flats_last=False))
+    stage.accept("g/slow", settings(rows=512, angles=30_000, fps=10, deadline_s=600))
     assert stage.accept("g/b", settings(rows=128, angles=3000, fps=1000))
 
 
@@ -64,7 +66,7 @@ def test_a_later_deadline_admits_more():
 
 
 def test_sums_that_do_not_fit_cannot_be_computed_during_the_scan():
-    stage, scan_settings = Stage(workers=2), settings(rows=400, angles=3000, fps=20)
+    stage, scan_settings = Stage(workers=2), settings(rows=360, angles=3000, fps=20)
     stage.workers = {name: {"memory_gb": 0.5} for name in stage.workers}
     stage.wait(0.1)
     assert refusal(stage, "g/a", scan_settings)["resource"] == "memory"
@@ -110,8 +112,44 @@ def test_work_that_may_not_begin_before_the_end_must_fit_after_it(unknown):
 
 
 @pytest.mark.parametrize("known", [{"flats_last": False}, {"flats": 0, "flat_value": 1000}], ids=str)
-def test_a_scan_whose_flats_come_first_only_needs_the_cores_to_keep_up(known):
-    assert Stage(workers=4).accept("g/a", settings(**HEAVY, **known))
+def test_a_scan_whose_flats_come_first_must_have_time_for_a_frame_that_comes_last(known):
+    assert refusal(Stage(workers=4), "g/a", settings(**HEAVY, **known))["resource"] == "compute"
+    assert Stage(workers=4).accept("g/a", settings(**HEAVY, **known, deadline_s=70))
+
+
+def test_a_scan_that_is_accepted_meets_its_deadline_if_its_first_projection_comes_last():
+    accepted = 0
+    for angles in (200, 280, 320, 600):
+        stage = BusyStage(3, gups=0.02)
+        with contextlib.suppress(Problem):
+            scan = stage.accept("g/a", settings(36, 256, angles, fps=15, deadline_s=15, flats_last=False))
+            stage.save(scan, [slot for slot in scan.unsaved if slot != "projections/0"])
+            stage.run(5)
+            stage.save(scan)
+            stage.run(15)
+            assert scan.state == "complete"
+            accepted += 1
+    assert accepted == 3
+
+
+@pytest.mark.parametrize(
+    ("workers", "rows", "accepted"), [(2, 10, True), (2, 12, False), (2, 20, False), (8, 40, True)]
+)
+def test_a_scan_that_is_accepted_meets_its_deadline_if_a_worker_is_lost_at_its_end(workers, rows, accepted):
+    stage, each = BusyStage(workers, gups=0.02), settings(rows, 256, 675, fps=15, deadline_s=15, flats_last=False)
+    if not accepted:
+        assert refusal(stage, "g/a", each)["resource"] == "compute"
+        return
+    stage.stream("g/a", each)
+    stage.run(44.9)
+    del stage.workers[max(stage.workers, key=lambda name: len(stage.rows(name)))]
+    stage.run(60)
+    assert stage.tails_s["g/a"] < 15
+
+
+def test_the_kestrel_scan_is_accepted_if_a_slice_takes_one_and_a_half_seconds():
+    stage = BusyStage(64, gups=3000 * 2048**2 / 1.5e9, link_mb_s=1000)
+    assert stage.accept("g/a", kestrel(flats_last=False))
 
 
 def test_more_workers_do_not_speed_up_one_row():

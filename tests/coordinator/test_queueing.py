@@ -1,5 +1,7 @@
 """Where a new scan goes in the queue."""
 
+import pytest
+
 from slicefarm.coordinator.core.admitting.forecast import Forecast
 from slicefarm.model.errors import Problem
 from tests.coordinator.busy_stage import BusyStage
@@ -88,3 +90,47 @@ def test_a_storm_of_refusals_forecasts_the_queue_only_once(monkeypatch):
     for number in range(50):
         refusal(stage, f"g/more{number}", JOB)
     assert len(forecasts) <= 2 * 100 + 5 * 50
+
+
+def stalled_behind(deadline_s, count):
+    stage, each = BusyStage(3, gups=50), {"rows": 256, "angles": 3000, "fps": 1000}
+    first = stage.accept("g/first", settings(**each))
+    stage.wait(16)
+    assert first.state == "stalled"
+    for number in range(count):
+        stage.stream(f"g/later-{number}", settings(**each, deadline_s=deadline_s))
+    stage.save(first)
+    return stage, first
+
+
+def test_a_scan_that_stalls_and_resumes_keeps_its_deadline():
+    stage, first = stalled_behind(deadline_s=200, count=4)
+    stage.run(60)
+    assert first.state == "complete"
+    stage.run(200)
+    assert len(stage.tails_s) == 4 and max(stage.tails_s.values()) < 200
+
+
+def test_a_scan_that_resumes_makes_no_other_late():
+    stage, _ = stalled_behind(deadline_s=60, count=1)
+    stage.run(2)
+    assert names(stage) == ["g/later-0", "g/first"]
+
+
+@pytest.mark.parametrize("deadline_s", [15, 600])
+def test_a_sender_that_outruns_its_rate_slows_only_itself(deadline_s):
+    stage = BusyStage(3, gups=0.02)
+    stage.stream("g/fast", settings(36, 256, 900, fps=10), fps=300)
+    stage.stream("h/punctual", settings(6, 256, 80, fps=10, deadline_s=deadline_s))
+    stage.run(100)
+    assert stage.tails_s["h/punctual"] < 2 and stage.tails_s["g/fast"] < 60
+
+
+def test_a_fast_sender_keeps_its_place_before_scans_that_knew_of_it_or_are_as_fast():
+    stage, job = BusyStage(3, gups=0.02), settings(36, 256, 300, fps=10)
+    stage.stream("g/fast", job, fps=300)
+    stage.stream("h/as-fast", job, fps=300)
+    stage.run(1.2)
+    stage.stream("i/later", settings(6, 256, 80, fps=10))
+    stage.run(5)
+    assert names(stage) == ["g/fast", "h/as-fast", "i/later"]

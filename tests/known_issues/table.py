@@ -59,10 +59,6 @@ OPEN_BUGS = {
         Plain(
             "test_long_runs.py::test_slow_stores_acknowledge_an_accepted_scans_frames_before_the_detectors_buffer_is_full"
         ),
-        Script("overload/fast_sender_delays_others", timed=True),
-        Script("overload/worker_lost_late_in_scan", timed=True),  # The slack for one lost machine does not hold
-        Script("overload/frame_resent_last", timed=True),
-        Plain("test_coordinator.py::test_a_scan_that_stalls_and_resumes_keeps_its_deadline"),
         Plain("test_moments.py::test_the_first_of_eight_scans_of_small_frames_gets_more_than_an_eighth_of_a_slow_disk"),
         Script("stores/restarted_store_demotes_punctual_scan", timed=True, needs=["root", "ip", "tc"]),
     ],

@@ -1,7 +1,6 @@
 """Open bugs of the coordinator's pure core."""
 
-from tests.coordinator.busy_stage import BusyStage
-from tests.coordinator.stage import Stage, settings
+from tests.coordinator.stage import Stage
 from tests.coordinator.test_repair import BLOB, plan
 from tests.known_issues.expecting import open_bug, the_bug
 
@@ -18,20 +17,6 @@ def test_a_takeover_does_not_restart_the_wait_for_a_silent_store():
     stage.wait(15)
     with the_bug():
         assert stage.farm.fleet.excused_stores() == set()
-
-
-@open_bug
-def test_a_scan_that_stalls_and_resumes_keeps_its_deadline():
-    stage, each = BusyStage(3, gups=50), settings(rows=256, angles=3000, fps=1000)
-    first = stage.accept("g/first", each)
-    stage.wait(16)
-    assert first.state == "stalled"
-    for number in range(4):
-        stage.stream(f"g/later-{number}", settings(rows=256, angles=3000, fps=1000, deadline_s=200))
-    stage.save(first)
-    stage.run(each.deadline_s)
-    with the_bug():
-        assert first.state == "complete"
 
 
 @open_bug

@@ -1,9 +1,12 @@
 """When a scan's last frame will come, going by what its detector does and not only by what it declared."""
 
+import math
 from collections import deque
 
 _WINDOW_S = 3.0
 _SILENCE_S = 1.5
+_AHEAD_S = 3.0
+"""Bridges send in bursts, and may hold some frames before they declare a scan."""
 
 
 class Arrival:
@@ -15,9 +18,21 @@ class Arrival:
         """Until the last frame. It never counts on more than the declared rate."""
         self.flowing = True
         """False while the detector is silent."""
+        self.began_s, self.outran_s = math.inf, -math.inf
+        """When it was first observed, and when it last gained some seconds on the declared rate."""
+        self._end_s = math.inf
+        """Of its frames at the declared rate, as of the later of those times."""
+
+    @property
+    def outruns(self) -> bool:
+        return self.outran_s > -math.inf
 
     def observe(self, now_s: float, unsaved: int) -> None:
-        changes = self._changes
+        changes, end_s = self._changes, now_s + unsaved / self._fps
+        if not changes:
+            self.began_s, self._end_s = now_s, end_s
+        elif end_s < self._end_s - _AHEAD_S:
+            self.outran_s, self._end_s = now_s, end_s
         if not changes or unsaved != changes[-1][1]:
             changes.append((now_s, unsaved))
         while len(changes) > 2 and changes[-1][0] - changes[1][0] >= _WINDOW_S:

@@ -213,7 +213,7 @@ class Catalog:
         if phase == "deleted":
             return self.delete(self._entry_of[scan])
         order = self.next_order() if phase == "active" else scan.header.order
-        scan.header = replace(scan.header, phase=phase, order=order)
+        scan.header, scan.has_resumed = replace(scan.header, phase=phase, order=order), phase == "active"
         return self._save_header(scan, put, [ScanKeys(scan.id).open] if scan.header.ended else [])
 
     def delete(self, entry: Entry) -> None:

@@ -22,6 +22,8 @@ _SPARE_ADDING, _SPARE_FETCHING, _SPARE_RETURNING = 2, 1.25, 4
 _WORTH_LAYERS_S, _WORTH_LAYERS_A_SLICE_S, _LATEST_FIRST_CUT = 1.0, 0.0005, 0.9
 _LAYERED_TAIL = 0.45
 """Of the time that whole slices take on the link."""
+_REDOING = 0.25
+"""Of the deadline. The others should need no more for a share whose worker is lost at the last frame."""
 _WORTH_A_SHARE_S = 0.04
 """Each further share must take so much off the planned tail."""
 
@@ -111,7 +113,9 @@ def fewest_shares(
         summed_s = max(0, _SPARE_ADDING * adding_s - left_s * (not is_cold), fetching_s - fetched_in_time_s)
         return summed_s + turns * height * max(_SPARE_RETURNING * alone.returning_s, returned * together.returning_s)
 
-    fewest = math.ceil(rows / most_rows)
+    redoing_s = usual.speed.adding_s(settings, rows, settings.angles) / max(1, len(ahead_s) - 1)
+    safe = math.ceil(redoing_s / (_REDOING * settings.deadline_s)) if scan.unsaved and not is_cold else 1
+    fewest = max(math.ceil(rows / most_rows), min(safe, rows, len(ahead_s)))
     most = max(fewest, min(rows, len(ahead_s)))
     counts = {math.ceil(fewest * 1.15**step) for step in range(math.ceil(math.log(most / fewest, 1.15)))}
     return min(sorted(counts | {most}), key=lambda shares: tail_s(shares) + shares * _WORTH_A_SHARE_S)

@@ -5,6 +5,7 @@ ledger, `changed` topics to wake waiters on, `audits` to make and `notes` to log
 """
 
 import contextlib
+import itertools
 import logging
 import math
 import traceback
@@ -128,6 +129,8 @@ class Farm:
                 self._look_after(scan)
         self._leasing.time_passed(elapsed_s)
         if self.admitting:
+            with self.notes.surviving("reordering scans"):
+                self._reorder()
             self._grant()
         if self.notes.errors > self._errors_logged:
             self._errors_logged = self.notes.errors
@@ -515,6 +518,17 @@ class Farm:
     def _grant(self) -> None:
         with self.notes.surviving("granting leases"):
             self._leasing.grant()
+
+    def _reorder(self) -> None:
+        if not any(scan.needs_a_place for scan in self.catalog.open.values()):
+            return
+        queue = [scan for scan in self._moving_scans() if not scan.header.is_patient]
+        pairs = zip(queue, self.admission.reordered(queue), strict=True)
+        if moved := [scan for _, scan in itertools.dropwhile(lambda pair: pair[0] is pair[1], pairs)]:
+            for scan in moved:
+                self.catalog.change_header(scan, order=self.catalog.next_order())
+            text = f"Scan {moved[0].name!r} moves up, since a detector has stalled or outruns its rate."
+            self.notes.add("scan_overtaken", text, scan=moved[0].name)
 
     def _look_after(self, scan: Scan) -> None:
         now_s, silence_s = self.fleet.now_s, max(self.config.stall_after_s, 3 / scan.settings.fps)

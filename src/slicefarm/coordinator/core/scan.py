@@ -1,5 +1,6 @@
 """A scan as the leader schedules it: its records, and what is known only in memory and goes with a takeover."""
 
+import math
 from collections.abc import Callable, Mapping
 from contextlib import AbstractContextManager
 
@@ -35,6 +36,9 @@ class Scan(ScanRecords):
         """Its latest frames, if they were heard of just after a pause, with the Unix time by which each was saved."""
         self.blockage = Blockage()
         self.leased_as_cold = False
+        self.has_resumed = False
+        """It had stalled, and its new place in the queue has not been judged yet."""
+        self.reordered_s = -math.inf
         self.awaited: dict[int, float] = {}
         """Rows that readers wait for, and until when."""
         self.put_off: dict[int, tuple[str, ...]] = {}
@@ -61,6 +65,11 @@ class Scan(ScanRecords):
         return self.failures.deaths.is_suspect and not self.blocked
 
     @property
+    def needs_a_place(self) -> bool:
+        """Its frames have not come as the forecasts had them, since its place in the queue was last judged."""
+        return self.has_resumed or self.arrival.outran_s > self.reordered_s
+
+    @property
     def can_be_sketched(self) -> bool:
         """A worker can preview its rows without their running sums."""
         return self.saved_projections > 1 and not self.reads_archive and not (self.origin and self.origin.asked.sweep)
@@ -72,11 +81,6 @@ class Scan(ScanRecords):
         overtaking = self.settings.frames - len(self.unsaved) - references - self.settings.fps * _DISORDER_S
         flats_last = self.settings.flats_last or overtaking > 0
         return self.settings.center is None or (flats_last and self._lacks_references)
-
-    @property
-    def may_turn_cold(self) -> bool:
-        """Neither its settings nor its frames have told when its flats come."""
-        return self.settings.flats_last is None and self._lacks_references
 
     @property
     def _lacks_references(self) -> bool:

@@ -8,6 +8,7 @@ from collections.abc import Mapping
 
 from slicefarm.coordinator.core.admitting.outlook import Outlook, Shortage, room_bytes, unwritten_bytes
 from slicefarm.coordinator.core.admitting.queueing import Place, places
+from slicefarm.coordinator.core.admitting.reordering import Reordering
 from slicefarm.coordinator.core.costs import task_bytes
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.measuring.probes import Probes
@@ -29,6 +30,7 @@ _WAITING_S = 120.0
 _IN_WORDS = {"disk": "disk speed"}
 _KEPT_S_A_SCAN, _KEPT_S_A_WORKER = 0.02, 0.001
 """Outlooks are reused for longer the more they cost, so that forecasting takes a small share of the leader's time."""
+_REORDER_S = 0.3
 _PROBE_WAIT_S = 5
 
 
@@ -38,7 +40,7 @@ class Admission:
         self.waiting: dict[str, float] = {}
         """Until when each refused scan counts as waiting, by its name, the latest last."""
         self._outlooks: dict[tuple[str, bool], Outlook] = {}
-        self._outlooks_at_s = -math.inf
+        self._outlooks_at_s = self._reordered_s = -math.inf
 
     def admit(
         self,
@@ -83,6 +85,21 @@ class Admission:
             if scan in queue and (outlook := self._outlook(scan, queue, bad_data=False)):
                 finish_s = self._outlooks_at_s + outlook.forecasts(queue[: queue.index(scan) + 1])[-1].finish_s
         return round(max(0, finish_s - self._fleet.now_s), 1) if finish_s < math.inf else None
+
+    def reordered(self, queue: list[Scan]) -> list[Scan]:
+        """With a new place for one scan that has resumed or outruns its rate. `queue` has no patient scans."""
+        now_s = self._fleet.now_s
+        due = [scan for scan in queue if scan.needs_a_place]
+        if not due or now_s - self._reordered_s < _REORDER_S + _KEPT_S_A_SCAN * len(queue):
+            return queue
+        scan = min(due, key=lambda scan: scan.reordered_s)
+        has_resumed, scan.has_resumed, scan.reordered_s = scan.has_resumed, False, now_s
+        if len(queue) == 1 or not self._workers(scan):
+            return queue
+        self._reordered_s, self._outlooks_at_s = now_s, -math.inf
+        outlooks = [outlook for bad_data in (False, True) if (outlook := self._outlook(scan, queue, bad_data))]
+        reordering = Reordering(queue, outlooks, now_s)
+        return reordering.after_resuming(scan) if has_resumed else reordering.after_outrunning(scan)
 
     def _workers(self, scan: Scan) -> list[WorkerReport]:
         return [w.report for w in self._fleet.workers_counted_on() if w.report.engine == scan.header.engine]
@@ -137,9 +154,11 @@ class Admission:
             return _refusal(resource, detail, short, wait_s=min(outlook.late_s(scans), 30))
         resource, short = outlook.scarcest([scan])
         detail = f"Even alone, this scan {missing} {_IN_WORDS.get(resource, resource)}."
-        detail += " Lower fps, raise deadline_s or add machines."
-        if outlook.bad_data and scan.may_turn_cold and not scan.is_cold:
-            detail += " If all its flats come before its projections, declare flats_last: false."
+        if resource == "compute" and scan.unsaved:
+            detail += " Raise deadline_s or add machines. The deadline must allow for all its computing, since a frame"
+            detail += " that comes last would hold that up."
+        else:
+            detail += " Lower fps, raise deadline_s or add machines."
         if not scan.settings.knows_slice_columns:
             detail += " A full turn without a centre may be a half acquisition, so give center or slice_width."
         if self._probes.doubt(resource):

@@ -58,6 +58,8 @@ class Demand:
     """The same for computing alone, where a few workers take all the rows and have the link to themselves."""
     early: float
     """The share of the computing that can be done before the last frame."""
+    in_order: float = 1
+    """The share of the projections that can be added by then, since no frame before them is missing."""
     stageable: float = 1
     """The share of the frames that can be fetched before then."""
     search_s: float = 0
@@ -107,7 +109,7 @@ class Forecast:
         workable = np.where(saved_s < _TIMES_S, borrows | (fitting > 0), np.minimum(saved * fitting, demand.stageable))
         fetched = flow.through(demand.fetching, workable, demand.computed)
         begun = saved_s + demand.search_s < _TIMES_S
-        computable = fetched * np.where(begun, 1, demand.early)
+        computable = np.where(begun, fetched, np.minimum(fetched, demand.in_order) * demand.early)
         computed = flow.through({"compute": demand.computing_s}, computable, demand.computed)
         returned = flow.through(demand.returning, computed * begun, demand.returned)
         tail_s = flow.finish_s - float(_TIMES_S[end])

@@ -1,8 +1,9 @@
 """What the cluster can do and has to do just now, in the forecast's terms.
 
-There are two outlooks, one for each kind of bad luck. In the first, the fastest worker and one store are lost, and
-scans are like those seen lately. In the second all machines run, but whatever is not known of a scan turns out badly:
-its flats come last, its data packs no better than it must, and a slow detector picks up its declared rate.
+There are two outlooks, one for each kind of bad luck. In the first, the fastest worker and one store are lost, each
+scan loses one worker's sums at its last frame, and scans are like those seen lately. In the second all machines run,
+but whatever is not known of a scan turns out badly: its first missing frame comes last, its data packs no better than
+it must, and a slow detector picks up its declared rate.
 """
 
 import math
@@ -98,9 +99,11 @@ class Outlook:
         frames_bytes = raw_bytes * frame_packing
         slices_bytes = settings.slices * settings.packed_slice_bytes * slice_packing * self._slices_reach_tier
         computing_s, unevenness, adding = self._computing(settings)
-        cold = scan.is_cold or (self.bad_data and scan.may_turn_cold)
         tasks, read, crowding = self._tasks(scan, computing_s)
-        fetched_bytes = frames_bytes * read
+        fetched_bytes, workers = frames_bytes * read, len(self._workers)
+        in_order = 0 if scan.is_cold else scan.ready_angles / settings.angles if self.bad_data else 1
+        lost = 0 if self.bad_data or workers == 1 else 1 / min(tasks, workers)
+        staged = min(1, tasks / workers) * self._staging_bytes / fetched_bytes
         leases = (lease for worker, lease in self._leases[scan.id] if not (worker.late or lease.overdue))
         added = sum(len(scan.unpublished.intersection(lease.rows)) * lease.projections for lease in leases)
         returned = len(scan.publications) / settings.slices
@@ -123,8 +126,9 @@ class Outlook:
             returning={back: slices_bytes / meters.returning.rate, **self._writing(slices_bytes)},
             unevenness=unevenness,
             crowding=crowding,
-            early=0 if cold else adding,
-            stageable=min(1, tasks / len(self._workers)) * self._staging_bytes / fetched_bytes if cold else 1,
+            early=adding * (1 - lost),
+            in_order=in_order,
+            stageable=in_order + staged,
             search_s=_SEARCH_S * searches * (settings.center is None),
             sums=sum_bytes(settings, settings.slices) / self._memory_bytes,
         )

@@ -1,0 +1,34 @@
+# A lost worker or a late frame at a scan's end made it late
+
+A model that tested 0.7.0 from outside found both, on a lone scan with a deadline of 15 s.
+
+| Script in `overload/` | Forecast | Tail | Cause |
+|---|---|---|---|
+| `worker_lost_late_in_scan` | 0.5 s | 20.8 s | The forecast's worker was missing from the start. One that is lost at the end takes its sums with it |
+| `frame_resent_last` | 0.0 s | 25.7 s | Frames are added in order, and the forecast took every saved frame to be computable |
+
+**Fix.** In the outlook with a lost machine, one share of each scan is added only after its last frame. The scheduler gives a live scan enough workers that such a share is
+small. In the outlook with bad data, the first missing frame comes last. Both scripts' scans are now refused, and the largest that are accepted end in time.
+
+| Option | Why not |
+|---|---|
+| Add frames in any order | Sums of floats would then differ from one machine's |
+| Keep each sum on two workers | It repeats all the work, with no fault |
+| Save sums now and then | A new feature, and the sums are larger than the slices |
+
+**Cost.** `flats_last: false` no longer gets a scan accepted whose computing takes longer than its deadline. Such a scan needs a longer `deadline_s`, as it already did with the default.
+Work of under 30 s still fits. The Kestrel scan is accepted on 16 workers of 50 GUPS, and on 64 that take 1.5 s a slice. The simulated shift at 60% is still refused nothing.
+
+**Two scripts contradict each other.** `frame_resent_last` has 36 rows and 600 angles, which take 24 s on its cluster. It can only be refused. `slow_worker_never_backed_up`
+demands that 39 rows and 720 angles are accepted, on the same cluster with the same deadline. That scan would also be late if a worker were lost at its end, since seven rows take 16.5 s.
+[Its fix](bug-stragglers-never-backed-up.md) was shown with the script unchanged, which now stops at its set-up. With 300 angles at 40 frames a second it is accepted and tighter,
+since the others have no time to spare. That case is in `tests/coordinator/test_lateness.py`.
+
+| With 300 angles | Tail, against 15 s |
+|---|---|
+| 0.7.0 | 19.6 s |
+| Now | 12.4 s |
+| Now, with that worker killed | 13.4 s |
+
+**Tests.** Those named `test_a_scan_that_is_accepted_meets_its_deadline_if_...` in `tests/coordinator/test_admission.py`. Three tests there expected heavy scans to be accepted.
+One now expects a refusal, one gives its scan a longer deadline, and one has a tenth fewer rows.

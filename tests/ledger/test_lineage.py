@@ -152,8 +152,8 @@ class Foreign:
         return 0
 
 
-def judge(ledgers, stores):
-    """Nodes are given by their hosts. The coordinator is with the first store."""
+def judge(ledgers, stores, coordinator=None, on_one="", **more):
+    """Nodes are given by their hosts. The coordinator is with the first store, unless it has its own."""
 
     def node(kind, name, host, port, **more):
         return kind(name=name, host=host, port=port, data_dir=f"/{name}", **more)
@@ -161,18 +161,20 @@ def judge(ledgers, stores):
     config = ClusterConfig(
         secret="s" * 32,
         ledgers=[node(LedgerNode, f"ledger-{host}", host, 1, peer_port=2) for host in ledgers],
-        coordinators=[node(Node, "coordinator", stores[0], 3)],
-        stores=[node(StoreNode, f"store-{host}", host, 4) for host in stores],
+        coordinators=[node(Node, "coordinator", coordinator or stores[0], 3)],
+        stores=[
+            node(StoreNode, f"store-{host}", host, 4, machine="one" if host in on_one else None) for host in stores
+        ],
     )
-    return MarkJudge(config, Foreign())
+    return MarkJudge(config, Foreign(), **more)
 
 
-async def outcomes(marks, *callers, token="theirs"):
+async def outcomes(marks, *callers, token="theirs", floor=1):
     found = []
     for caller in callers:
         try:
-            vetted = await marks.vetted(Request(caller=caller, floor=1, token=token, round=0, txn=Txn()))
-            found.append("served" if vetted.floor == 1 else "alarm")
+            vetted = await marks.vetted(Request(caller=caller, floor=floor, token=token, round=0, txn=Txn()))
+            found.append("served" if vetted.floor == floor else "alarm")
         except Problem:
             found.append("refused")
     return found
@@ -187,3 +189,29 @@ async def test_a_stranger_that_got_its_disk_back_is_no_witness():
     await outcomes(marks, "store-a")
     assert await outcomes(marks, "store-a", token="ours") == ["served"]
     assert await outcomes(marks, "store-b") == ["refused"]
+
+
+async def test_one_machine_with_several_addresses_is_one_witness():
+    marks = judge("abc", "abc", coordinator="x", on_one="ab")
+    assert await outcomes(marks, "coordinator", "store-a", "store-b", "store-c") == [*["refused"] * 3, "alarm"]
+
+
+async def test_a_new_generation_serves_no_node_until_all_have_shown_their_marks():
+    marks = judge("abc", "abc", clock=lambda: 0)
+    assert await outcomes(marks, "coordinator", "store-a", "store-b", "coordinator", floor=0) == ["refused"] * 4
+    assert await outcomes(marks, "store-c", "coordinator", floor=0) == ["served"] * 2
+
+
+async def test_a_node_that_is_down_is_waited_for_briefly_but_a_second_machine_for_ever():
+    now_s = [0]
+    marks = judge("abc", "abc", clock=lambda: now_s[0])
+    for now_s[0] in (0, 1e6):
+        assert await outcomes(marks, "coordinator", "store-a", floor=0) == ["refused"] * 2
+    assert await outcomes(marks, "store-b", "coordinator", floor=0) == ["served"] * 2
+
+
+async def test_a_member_that_joins_a_generation_which_serves_waits_for_nobody():
+    marks = judge("abc", "abc", clock=lambda: 0)
+    assert (
+        await outcomes(marks, "coordinator", token="ours") + await outcomes(marks, "store-a", floor=0) == ["served"] * 2
+    )

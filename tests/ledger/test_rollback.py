@@ -1,14 +1,16 @@
 """A ledger that has gone backwards is noticed and serves nobody. One that has not raises no alarm."""
 
 import asyncio
+import contextlib
 
+import msgspec
 import pytest
 
 from slicefarm.access.register import Register
 from slicefarm.access.tokens import Holder
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, MARK_FILE
 from slicefarm.model.errors import Problem
-from tests.ledger.rig import eventually, everything, write_records
+from tests.ledger.rig import eventually, everything, running_rig, write_records
 
 
 async def restart(rig, between=lambda *members: None):
@@ -159,3 +161,49 @@ async def test_a_caller_that_cannot_save_its_mark_carries_on(rig, caplog):
     async with rig.caller() as ledger:
         assert await write_records(ledger, "k", 2) == await everything(ledger)
     assert "Cannot save" in caplog.text
+
+
+@contextlib.asynccontextmanager
+async def nodes_of(rig):
+    """The nodes of its configuration, once the ledger serves them."""
+    async with rig.caller("coordinator") as coordinator, rig.caller("a") as a, rig.caller("b") as b:
+        await asyncio.gather(*(eventually(node.transact) for node in (coordinator, a, b)))
+        yield coordinator, a, b
+
+
+async def test_a_ledger_that_has_lost_a_write_does_not_serve_the_node_that_calls_first(rig):
+    async with nodes_of(rig) as (reader, writer, _):
+        rig.copy_disks(*rig.members)
+        await write_records(writer, "lost", 1)
+        await restart(rig, rig.put_copies_back)
+        with pytest.raises(Problem, match="cannot be reached"):
+            await reader.read_prefix("")
+        await assert_refused(writer)
+        await assert_refused(reader)
+
+
+@pytest.mark.parametrize("nodes_came_along", [False, True], ids=["trial", "move"])
+async def test_a_sqlite_ledger_that_comes_back_from_elsewhere_is_served_only_to_nodes_that_were_with_it(
+    tmp_path, nodes_came_along
+):
+    with running_rig(tmp_path, 1) as rig:
+        async with nodes_of(rig):
+            pass
+        rig.kill(0)
+        marks = {mark: mark.read_bytes() for mark in tmp_path.glob(f"*/{MARK_FILE}")}
+        elsewhere = rig.data_dir(0).rename(tmp_path / "elsewhere")
+        rig.misconfigure(0, [msgspec.structs.replace(rig.config.ledgers[0], data_dir=str(elsewhere))])
+        rig.start(0)
+        async with nodes_of(rig) as (coordinator, *_):
+            written = await write_records(coordinator, "elsewhere", 1)
+        for mark, content in () if nodes_came_along else marks.items():
+            mark.write_bytes(content)
+        rig.files.clear()
+        await restart(rig, lambda _: elsewhere.rename(rig.data_dir(0)))
+        if nodes_came_along:
+            async with nodes_of(rig) as (coordinator, *_):
+                assert await everything(coordinator) == written
+        else:
+            async with rig.caller("a") as a, rig.caller("b") as b:
+                await assert_stranger(a)
+                await asyncio.gather(assert_refused(a), assert_refused(b))

@@ -109,9 +109,13 @@ class Ledger:
     async def keep_checking_mark(self) -> NoReturn:
         """For a node that may have no other cause to call, and so could not show that the ledger has gone backwards."""
         while True:
-            with contextlib.suppress(Problem):
+            rest_s = _CHECK_MARK_EVERY_S
+            try:
                 await self.transact()
-            await asyncio.sleep(_CHECK_MARK_EVERY_S)
+            except Problem as problem:
+                if problem.code == "unavailable":  # A ledger that starts waits for this call.
+                    rest_s = _PAUSE_S
+            await asyncio.sleep(rest_s)
 
     async def run_unless_refused(self, loop: Callable[[], Coroutine[Any, Any, None]]) -> NoReturn:
         """Stops the loop for as long as this caller's mark is from another history."""

@@ -35,18 +35,26 @@ class Ancestor(msgspec.Struct, frozen=True, array_like=True):
     """SQLite has none."""
     voters: tuple[str, ...] = ()
     """Its last ones. Each had to follow the next generation before that could open."""
+    place: str = ""
 
 
 class Lineage(msgspec.Struct, frozen=True):
     token: str = LEGACY
     ancestors: tuple[Ancestor, ...] = ()
     """The oldest first."""
+    place: str = ""
+    """A digest of where a SQLite node runs."""
 
     def continued(self, token: str, last_stamp: int, rank: Rank | None = None, voters: Iterable[str] = ()) -> "Lineage":
-        return Lineage(token, (*self.ancestors, Ancestor(self.token, last_stamp, rank, tuple(voters))))
+        return Lineage(token, (*self.ancestors, Ancestor(self.token, last_stamp, rank, tuple(voters), self.place)))
 
     def ancestor(self, token: str) -> Ancestor | None:
         return next((each for each in reversed(self.ancestors) if _is_same(each.token, token)), None)
+
+    def went_elsewhere_after(self, ancestor: Ancestor) -> bool:
+        """Whether it has since been away from this place, and come back. Earlier releases noted no place."""
+        later = self.ancestors[self.ancestors.index(ancestor) + 1 :]
+        return ancestor.place in ("", self.place) and any(each.place not in ("", self.place) for each in later)
 
 
 class Copy(Protocol):

@@ -3,21 +3,26 @@
 A mark that the ledger does not hold means that one of the two is on a wrong disk. If the ledger merely ends before the
 mark, it has gone backwards. Otherwise it is one disk's word against another's, and the caller is a *stranger*. It alone
 is refused, until a stranger on a second machine shows that the fault is the ledger's.
+
+Only marks show that a ledger has gone backwards, so a new generation looks at those of all running nodes first.
 """
 
 import logging
 import time
+from collections.abc import Callable, Iterable
 from typing import Protocol
 
 import msgspec
 
-from slicefarm.ledger.lineage import Lineage
+from slicefarm.ledger.lineage import Ancestor, Lineage
 from slicefarm.ledger.protocol import ACCEPTER, Request, foreign_mark
 from slicefarm.model.config import ClusterConfig
+from slicefarm.model.errors import unavailable
 from slicefarm.net.complaints import Complaints
 
 _REMEMBERED_S = 8.0
 """A stranger keeps calling every member. One that has stopped may have been given its right disk."""
+_ALL_CALL_WITHIN_S = 2.0
 _BEYOND_ALL_STAMPS = 1 << 62
 
 
@@ -30,24 +35,68 @@ class BackEnd(Protocol):
 
 
 class MarkJudge:
-    def __init__(self, config: ClusterConfig, back_end: BackEnd) -> None:
-        self._back_end, self._complaints = back_end, Complaints(logging.getLogger(__name__))
-        hosts = {node.name: node.host for node in [*config.coordinators, *config.stores]}
-        self._machines = hosts if len({node.host for node in config.nodes}) > 1 else {}
+    def __init__(self, config: ClusterConfig, back_end: BackEnd, clock: Callable[[], float] = time.monotonic) -> None:
+        self._back_end, self._clock, self._complaints = back_end, clock, Complaints(logging.getLogger(__name__))
+        self._hosts = {node.name: node.host for node in [*config.coordinators, *config.stores]}
+        self._machines = {store.host: store.failure_domain for store in config.stores}
+        """By host. That of a coordinator alone may be a second address of any machine."""
+        self._is_one_host = len({node.host for node in config.nodes}) == 1
         self._strangers_seen_at: dict[str, float] = {}
+        self._roll_call = _RollCall("", 0)
 
     async def vetted(self, request: Request) -> Request:
         """The request for the back end, which raises the alarm if it never gave out the floor. Refuses a stranger."""
         lineage, caller = self._back_end.lineage(), request.caller
         ancestor = lineage.ancestor(request.token) if request.token != lineage.token else None
-        if request.token == lineage.token or request.floor <= (ancestor.last_stamp if ancestor else 0):
+        is_held = request.token == lineage.token or request.floor <= (ancestor.last_stamp if ancestor else 0)
+        if is_held and not await self._is_from_a_trial(request, lineage, ancestor):
             self._strangers_seen_at.pop(caller, None)
+            await self._await_the_others(request, lineage.token)
             return request
         last_stamp = await self._back_end.last_stamp([caller, ACCEPTER])
         if ancestor is None or last_stamp > ancestor.last_stamp:
-            self._strangers_seen_at[caller] = now = time.monotonic()
+            self._strangers_seen_at[caller] = now = self._clock()
             recent = [name for name, at in self._strangers_seen_at.items() if now - at < _REMEMBERED_S]
-            if len({self._machines.get(name, name) for name in recent}) < 2:
+            if not self._are_on_two_machines(recent):
                 self._complaints.add(f"Refusing {caller}", refusal := foreign_mark(caller))
                 raise refusal
         return msgspec.structs.replace(request, floor=_BEYOND_ALL_STAMPS)
+
+    async def _is_from_a_trial(self, request: Request, lineage: Lineage, ancestor: Ancestor | None) -> bool:
+        """The ledger has been elsewhere, and has served this name since, which the node itself knows nothing of."""
+        if not (request.floor and ancestor and lineage.went_elsewhere_after(ancestor)):
+            return False
+        last_stamp = await self._back_end.last_stamp([request.caller])
+        return ancestor.last_stamp < last_stamp <= lineage.ancestors[-1].last_stamp
+
+    async def _await_the_others(self, request: Request, token: str) -> None:
+        """A node that is down is not waited for, unless the only marks may be from the same wrong disk."""
+        if self._roll_call.token != token:
+            self._roll_call = _RollCall(token, self._clock())
+        roll_call = self._roll_call
+        if roll_call.is_over or request.caller not in self._hosts:
+            return
+        roll_call.heard.add(request.caller)
+        missing = [name for name in self._hosts if name not in roll_call.heard]
+        places = roll_call.heard if self._is_one_host else {self._hosts[name] for name in roll_call.heard}
+        has_waited = self._clock() - roll_call.began > _ALL_CALL_WITHIN_S and len(places) > 1
+        roll_call.is_over = request.token == token or not missing or has_waited  # Another member may have ended it.
+        if not roll_call.is_over:
+            await self._back_end.last_stamp([])  # An alarm is the better answer.
+            raise unavailable(
+                "The ledger has just started, and waits to hear from the nodes of a second machine that it has not "
+                f"gone backwards. Not yet heard: {', '.join(missing[:5])}."
+            )
+
+    def _are_on_two_machines(self, callers: Iterable[str]) -> bool:
+        return len({*map(self._machine_of, callers)} - {None}) > 1
+
+    def _machine_of(self, caller: str) -> str | None:
+        return caller if self._is_one_host or caller not in self._hosts else self._machines.get(self._hosts[caller])
+
+
+class _RollCall(msgspec.Struct):
+    token: str
+    began: float
+    heard: set[str] = set()
+    is_over: bool = False

@@ -8,7 +8,9 @@ checksums, which each commit saves, shows pages that are sound but from differen
 import asyncio
 import contextlib
 import logging
+import os
 import secrets
+import socket
 import sqlite3
 import struct
 from collections.abc import Iterable, Iterator
@@ -42,6 +44,7 @@ from slicefarm.ledger.reserve import PIECE_BYTES, Reserve
 from slicefarm.ledger.sqlite_rescue import sound_records
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.paths import exists
+from slicefarm.model.records import digest_of
 from slicefarm.net.loops import run_together
 
 log = logging.getLogger(__name__)
@@ -143,7 +146,7 @@ def _open(data_dir: Path) -> _Database:
             database = on_failure.enter_context(_connected(path))
             _prove_usable(database)
             _seal_callers(database)
-            _begin_generation(database)
+            _begin_generation(database, data_dir)
             if loss_accepted:
                 _accept_loss(database)
                 (data_dir / ACCEPT_LOSS_FILE).unlink()
@@ -214,12 +217,14 @@ def _seal_callers(database: _Database) -> None:
             database.execute("DELETE FROM callers WHERE name IS NOT NULL")
 
 
-def _begin_generation(database: _Database) -> None:
+def _begin_generation(database: _Database, data_dir: Path) -> None:
     callers = database.execute(_BETWEEN, [_CALLERS, _LINEAGE, -1]).fetchall()
     database.last_stamp = max((_CALLER.unpack(unseal(key, sealed))[0] for key, sealed in callers), default=0)
     saved, token = _find(database, [_LINEAGE]).get(_LINEAGE), secrets.token_hex(8)
     previous = msgspec.msgpack.decode(saved, type=Lineage) if saved else Lineage()
-    database.lineage = previous.continued(token, database.last_stamp) if saved or callers else Lineage(token)
+    lineage = previous.continued(token, database.last_stamp) if saved or callers else Lineage(token)
+    place = digest_of(os.fsencode(f"{data_dir.absolute()} on {socket.gethostname()}"))[:8]
+    database.lineage = msgspec.structs.replace(lineage, place=place)
 
 
 def _accept_loss(database: _Database) -> None:

@@ -1,6 +1,7 @@
 """Asking the ledger about its scans, while no coordinator runs."""
 
 import asyncio
+import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
@@ -9,7 +10,7 @@ import msgspec
 
 from slicefarm.ledger.client import open_ledger
 from slicefarm.local.processes import Supervised
-from slicefarm.model.config import ClusterConfig
+from slicefarm.model.config import ClusterConfig, Node
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import ARCHIVE_KEY, HEADERS_PREFIX, Header, headers_in
 
@@ -36,8 +37,10 @@ def ask_for_archived(config: ClusterConfig, ledgers: Supervised) -> Archived:
 
 
 async def _read_archived(config: ClusterConfig) -> Archived:
-    async with open_ledger(config, config.coordinators[0]) as ledger:
-        headers = headers_in(await ledger.read_prefix(HEADERS_PREFIX))
-        identity = (await ledger.transact(read=[ARCHIVE_KEY])).values.get(ARCHIVE_KEY)
+    """Under a node's name, it would be kept waiting for the other nodes."""
+    with tempfile.TemporaryDirectory() as folder:
+        async with open_ledger(config, Node(name="up", port=1, data_dir=folder)) as ledger:
+            headers = headers_in(await ledger.read_prefix(HEADERS_PREFIX))
+            identity = (await ledger.transact(read=[ARCHIVE_KEY])).values.get(ARCHIVE_KEY)
     scans = {name: each for name, each in headers.items() if each.in_archive}
     return Archived(scans, msgspec.msgpack.decode(identity, type=str) if identity else None)

@@ -14,6 +14,6 @@ In both, all data reached other stores, but `scans_to_move` stayed null and `rep
 No copy is hidden without the proof that a drop needs, and nothing counts on an unreadable folder.
 
 Costs: the index of such a pack stays in the store's memory, and after a restart the pack is read once more. On a hung disk, each request about a stuck pack waits half a second.
-A disk that fails a drop with another error than "read-only" still holds up its drain.
+For other errors, see [the later drains](bug-drains-wait-for-damage.md).
 
 Tests: `test_a_pack_whose_index_can_be_neither_read_nor_written_is_examined_once` and `test_a_disk_that_hangs_gives_copies_up_and_a_drop_that_is_stuck_holds_up_no_other_scan` in `tests/store/test_failing_disks.py`.

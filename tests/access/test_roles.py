@@ -37,6 +37,8 @@ BESIDES_COORDINATORS = {
     ("store", "POST", "/greetings"): {"store", "worker"},
     ("store", "POST", "/bands"): {"worker"},
     ("store", "POST", "/manifests"): {"store"},
+    ("store", "POST", "/remains"): {"store"},
+    ("store", "POST", "/rescues"): set(),
     ("store", "PUT", "/pairs/ab/slices.0.cd"): {"worker"},
     ("store", "PUT", "/previews/ab/previews.0.cd"): {"worker"},
     ("store", "PUT", "/copies/ab/flats.0.cd"): {"store"},
@@ -46,7 +48,7 @@ BESIDES_COORDINATORS = {
     **{("store", "POST", f"/{path}"): set() for path in ("scans", "listings", "transfers", "drops", "erasures")},
     **{
         ("store", "POST", f"/archive/identity-0/{path}"): set()
-        for path in ("claims", "writes", "checks", "scans", "listings", "erasures")
+        for path in ("claims", "writes", "checks", "scans", "listings", "finds", "erasures")
     },
     ("store", "POST", "/a-later-route"): set(),
     ("coordinator", "GET", "/rpc"): {"store", "worker"},

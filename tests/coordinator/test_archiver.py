@@ -15,6 +15,9 @@ class SlowArchive:
         self.nodes = {store.name: store for store in config.stores}
         self.sound, self.damaged, self.asked_to_write = set(sound), set(damaged), set()
 
+    async def find_in_archive(self, *asked):
+        return await self.list_archived_blobs(*asked)
+
     async def list_archived_blobs(self, *_):
         return self.sound | self.damaged
 

@@ -85,8 +85,17 @@ def test_rounds_never_lose_a_machines_worth_of_safety_and_end_with_two_copies_in
 
 def test_a_blob_is_lost_only_once_all_its_holders_have_answered():
     assert (plan(("a", "b"), {"a": [], "c": []}).lost, plan(("a", "b"), {"a": []}).unreachable) == ([], ["slices/0"])
-    assert plan(("a", "b"), {"a": [], "b": []}, damaged="a").lost == ["slices/0"]
-    assert plan(("a", "removed from the configuration"), {"a": []}).lost == ["slices/0"]
+    empty = {store: [] for store in STORES}
+    assert plan(("a", "b"), empty, damaged="a").lost == ["slices/0"]
+    assert plan(("a", "removed from the configuration"), empty).lost == ["slices/0"]
+
+
+def test_a_slice_is_not_called_lost_while_a_silent_store_has_an_unrecorded_copy():
+    others = {store: [] for store in STORES if store != "c"}
+    assert plan(("a", "b"), others | {"c": [BLOB]}).lost == []
+    repairs = plan(("a", "b"), others)
+    assert (repairs.lost, repairs.unreachable, repairs.unfound) == ([], ["slices/0"], ["slices/0"])
+    assert plan(("a", "b"), others, draining=["c"]).lost == ["slices/0"]
 
 
 def test_only_a_copy_on_an_awaited_store_is_waited_for():

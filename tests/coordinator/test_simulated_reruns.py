@@ -227,9 +227,8 @@ class Cluster(RuleBasedStateMachine):
         indexes, rebuilt = Indexes({}), {}
         for name, header in self.headers().items():
             rebuilt |= indexes.change(name, None, header)[0]
-        stored = {
-            key for key in self.ledger if not key.startswith(("data/", "blobs/", "format", "roster", "incidents"))
-        }
+        others = ("data/", "blobs/", "format", "roster", "incidents", "silences")
+        stored = {key for key in self.ledger if not key.startswith(others)}
         assert stored == rebuilt.keys()
         for key in stored:
             if key.startswith(("active/", "stalled/", "ended/")):

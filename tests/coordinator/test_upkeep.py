@@ -80,6 +80,16 @@ class SetsOfNames(Stores):
             raise unavailable("It is not mounted.")
         return self.archive
 
+    async def find_in_archive(self, store, scan_id):
+        return await self.list_archived_blobs(store, scan_id)
+
+    async def write_to_archive(self, store, request):
+        self.archive |= self.blobs[store].intersection(request.blobs)
+
+    async def rescue(self, store, request):
+        for held in (self.blobs, self.marked):
+            held[store].add(request.blob.blob)
+
 
 class Term(SettledTerm):
     async def sources_of(self, scan):
@@ -455,3 +465,95 @@ async def test_a_deletion_that_waits_for_one_store_takes_only_one_turn_in_the_ar
     stage.auditor._reconciler.left_in_archive.add(deleted.id)
     await stage.auditor._delete(deleted)
     assert stage.disks.erase_from_archive.await_count == 2
+
+
+def test_a_takeover_does_not_restart_the_wait_for_a_silent_store_and_its_return_does():
+    stage = Stage(repair_after_s=20)
+    reports = {name: store.report for name, store in stage.farm.fleet.stores.items()}
+
+    def without(silent, for_s):
+        stage.stores_report = lambda: [stage.farm.store_reported(reports[name]) for name in reports.keys() - {silent}]
+        stage.wait(for_s)
+        excused = stage.farm.fleet.excused_stores()
+        stage.settle()
+        stage.fail_over()
+        return excused
+
+    assert [without("s0", 8) for _ in range(4)] == [{"s0"}, {"s0"}, set(), set()]
+    assert (without(None, 2), without("s0", 15)) == (set(), {"s0"})
+
+
+def lose(stage, prefix):
+    for blobs in stage.disks.blobs.values():
+        blobs -= {blob for blob in blobs if blob.startswith(prefix)}
+
+
+async def test_a_slice_that_a_silent_store_may_have_is_recomputed_but_not_called_lost():
+    stage = await ended(stores=4)
+    lose(stage, "slices.1.")
+    stage.give_up_on("s3")
+    stage.farm.audits.add(stage.scan.id)
+    await stage.turn()
+    assert not stage.farm.losses.lost and stage.farm.losses.unreachable["g/a"].slices == 1
+    assert stage.farm.catalog.restoring[stage.scan.id].unpublished == {1}
+
+
+async def test_an_audit_counts_as_a_repair_while_it_makes_its_first_copies():
+    stage, pending = await ended(), []
+    copy = stage.disks.copy
+    stage.disks.copy = lambda *asked: pending.append(stage.farm.repairs_pending) or copy(*asked)
+    stage.disks.blobs["s0"].clear()
+    await stage.audit()
+    assert pending and all(pending)
+
+
+async def test_a_complete_scan_whose_record_went_with_a_damaged_ledger_keeps_that_blob():
+    (stage := Upkeep()).finish(stage.scan)
+    stage.write()
+    stage.settle()
+    del stage.ledger[f"data/{stage.scan.id}/records/slices/0"]
+    stage.fail_over()
+    stage.stores_report()
+    auditor = Auditor(Term(stage.farm), stage.disks)
+    await auditor._audit_and_move_out(stage.farm.catalog.in_memory(stage.scan.id))
+    assert len(stage.holders("slices.0")) == 2
+
+
+async def test_a_scan_that_got_more_since_a_restore_is_not_called_archived_before_the_archive_has_that():
+    stage, _ = restored_while_running(0, complete=False)
+    stage.finish(stage.scan)
+    stage.write()
+    stage.auditor._reconciler.ended_in_archive.add(stage.scan.id)
+    await take_turns_until_archived(stage)
+    assert stage.scan.header.in_archive
+    assert {blob_name(slot, record.digest) for slot, record in stage.scan.records.items()} <= stage.disks.archive
+
+
+async def test_archiving_gives_way_to_an_archived_scan_that_has_long_waited_to_leave_the_stores(monkeypatch):
+    monkeypatch.setattr("slicefarm.coordinator.auditor._FREEING_WAITS_S", 0)
+    monkeypatch.setattr("slicefarm.coordinator.auditor._GIVE_WAY_S", 1e6)
+    stage = await ended(archive_dir="/archive")
+    stage.farm.scan_archived(stage.scan)
+    auditor, stage.auditor._scrubber.vouches_for = stage.auditor, AsyncMock(return_value=True)
+    auditor._move_out = AsyncMock(return_value=False)
+    async with auditor._archiving, auditor._archiving:
+        await auditor._free_stores("g/a", stage.scan.header)
+    assert stage.holders("") and auditor._archive_is_taken()
+    await auditor._free_stores("g/a", stage.scan.header)
+    assert not stage.holders("")
+
+
+async def test_a_drain_does_not_wait_for_the_archiving_of_a_scan_that_has_left_the_store(monkeypatch):
+    monkeypatch.setattr("slicefarm.coordinator.reconciler._LOOK_AT_DRAINS_S", 0)
+    stage = await ended(archive_dir="/archive")
+    stage.farm.draining_requested("s0", True)
+    store, draining = stage.farm.fleet.stores["s0"], asyncio.create_task(stage.auditor._reconciler._keep_draining())
+    async with asyncio.timeout(30):
+        while not store.scans_to_move:
+            await asyncio.sleep(0)
+        stage.farm.archiving_requested(stage.scan)
+        stage.disks.blobs["s0"].clear()
+        while store.scans_to_move:
+            await asyncio.sleep(0)
+    assert stage.farm.audits.is_pending(stage.scan.id)
+    draining.cancel()

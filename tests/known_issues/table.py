@@ -9,11 +9,11 @@ OPEN_BUGS = {
     "A bare mount point can pass for a new archive": [
         Plain("test_archive.py::test_no_scan_moves_to_a_mount_point_that_was_bare_at_the_first_start"),
     ],
-    "A ledger that has gone back is served for a moment": [
-        Plain("test_answers.py::test_a_ledger_that_has_lost_a_write_serves_nobody"),
+    "A backup can lack a scan's manifest": [
+        Plain("test_coordinator.py::test_the_stores_have_a_scans_manifest_as_soon_as_it_is_complete"),
     ],
-    "Repair can wait too long": [
-        Plain("test_coordinator.py::test_a_takeover_does_not_restart_the_wait_for_a_silent_store"),
+    "A ledger that has gone back can be served while a node is down": [
+        Plain("test_answers.py::test_a_ledger_that_has_lost_a_write_serves_nobody"),
     ],
     "A bridge can mistake unlabelled frames": [
         Plain("test_bridge.py::test_a_dectris_image_that_is_marked_invalid_is_told_from_an_unmarked_projection"),
@@ -51,9 +51,6 @@ OPEN_BUGS = {
         Script("control/report_stale_after_blank_frames", timed=True),
         Script("control/report_depends_on_when_task_began", timed=True),
     ],
-    "Some work never ends": [
-        Plain("test_answers.py::test_a_drain_ends_although_a_frame_has_no_sound_copy"),
-    ],
     "Accepted scans can be late": [
         Plain("test_long_runs.py::test_stores_with_far_less_than_a_core_make_no_scan_late"),
         Plain(
@@ -72,6 +69,5 @@ OPEN_BUGS = {
     ],
     "Some answers are untrue": [
         Script("control/hung_archive_blocks_late", timed=True),
-        Plain("test_coordinator.py::test_a_slice_is_not_called_lost_while_a_silent_store_has_an_unrecorded_copy"),
     ],
 }

@@ -1,5 +1,6 @@
 """What a small cluster says is untrue, or stays true for too long."""
 
+import asyncio
 import sys
 
 import numpy as np
@@ -7,10 +8,9 @@ import numpy as np
 from slicefarm.model.errors import Problem
 from tests.known_issues.expecting import open_bug, the_bug
 from tests.ledger.rig import everything, running_rig, write_records
-from tests.ledger.test_rollback import restart
+from tests.ledger.test_rollback import nodes_of, restart
 from tests.system.farm import scan_path
 from tests.system.scans import random_scan
-from tests.system.test_loss import copies_of, flip, settled
 from tests.waiting import eventually
 
 FAULTY_WORKER = """
@@ -28,17 +28,13 @@ runpy.run_module("slicefarm", run_name="__main__")
 @open_bug
 async def test_a_ledger_that_has_lost_a_write_serves_nobody(tmp_path):
     with running_rig(tmp_path, 1) as rig:
-        await rig.serving()
-        async with rig.caller("reader") as reader:
-            await write_records(reader, "early", 1)
-        async with rig.caller("writer") as writer:
-            await write_records(writer, "earlier", 1)
+        async with nodes_of(rig) as (_, _, writer):
             rig.copy_disks(*rig.members)
             written = await write_records(writer, "late", 1)
         await restart(rig, rig.put_copies_back)
-        async with rig.caller("reader") as reader:
+        async with rig.caller("coordinator") as reader, rig.caller("a") as other:  # The writer stays down.
             try:
-                served = await everything(reader)
+                served, _ = await asyncio.gather(everything(reader), everything(other))
             except Problem as problem:
                 assert problem.code == "ledger_rolled_back"
                 return
@@ -61,19 +57,3 @@ def test_a_faulty_workers_slice_is_not_published(start_farm):
     reply = farm.ask("GET", f"{scan_path(scan.name)}/slices/0")
     with the_bug():
         assert not reply.ok or np.array_equal(farm.slice(scan.name, 0), scan.reference[0])
-
-
-@open_bug
-def test_a_drain_ends_although_a_frame_has_no_sound_copy(start_farm):
-    settled(farm := start_farm(), scan := random_scan())
-    for copy in (copies := copies_of(farm, scan, "projections.1.")):
-        flip(copy)
-    store = next(name for name in farm.nodes if name in copies[0].folder.parts)
-    assert farm.ask("PUT", f"/v1/cluster/draining/{store}").ok
-    eventually(lambda: farm.status(scan)["lost"])
-
-    def is_drained():
-        return next(each for each in farm.cluster()["stores"] if each["name"] == store)["scans_to_move"] == 0
-
-    with the_bug():
-        eventually(is_drained, patience_s=10)

@@ -8,7 +8,7 @@ import pytest
 
 from slicefarm.access.register import Register
 from slicefarm.access.tokens import Holder
-from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, MARK_FILE
+from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, MARK_FILE, Reply
 from slicefarm.model.errors import Problem
 from tests.ledger.rig import eventually, everything, running_rig, write_records
 
@@ -207,3 +207,9 @@ async def test_a_sqlite_ledger_that_comes_back_from_elsewhere_is_served_only_to_
             async with rig.caller("a") as a, rig.caller("b") as b:
                 await assert_stranger(a)
                 await asyncio.gather(assert_refused(a), assert_refused(b))
+
+
+async def test_a_node_of_an_earlier_release_is_given_no_stamp(rig):
+    sent = {"caller": "a", "floor": 0, "round": 0, "txn": {}}
+    with pytest.raises(Problem, match="a runs an earlier release"):
+        await rig.post(0, "/txn", sent, Reply)

@@ -10,6 +10,7 @@ import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from types import SimpleNamespace
 from unittest.mock import AsyncMock, MagicMock, Mock
 
 import msgspec
@@ -335,3 +336,30 @@ def test_a_disk_that_hangs_gives_copies_up_and_a_drop_that_is_stuck_holds_up_no_
             thawed.set()
     disk.recall_given_up()
     assert (disk.names("5c"), disk.names("6d"), disk.names("7e")) == (set(), {NAME}, {NAME})
+
+
+def test_a_disk_that_fails_a_drop_stops_listing_the_copy_and_tries_again_later(disk, monkeypatch):
+    monkeypatch.setattr("slicefarm.store.disk.time", clock := SimpleNamespace(monotonic=lambda: 0))
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "pwrite", failing(errno.EIO))
+        with pytest.raises(Problem, match="Input/output"):
+            disk.drop("5c", [NAME], disk.listing("5c").ticket)
+    disk.recall_given_up()
+    assert disk.summary("5c") == ""
+    clock.monotonic = lambda: 60
+    disk.recall_given_up()
+    assert disk.names("5c") == {NAME}
+
+
+def test_the_remains_of_a_copy_have_zeros_for_a_bad_page_and_replace_no_copy(disk, monkeypatch):
+    name, content = "flats.1.ab", b"\1" * 20_000
+    disk.write("6d", {name: content})
+    with monkeypatch.context() as patch:
+        fail_for(patch, os, "pread", errno.EIO, lambda _, size, offset: offset <= 8192 < offset + size)
+        patch.setattr(os, "preadv", failing(errno.EIO))
+        remains = disk.remains("6d", name)
+    assert (len(remains), remains.count(0)) == (len(content), 4096)
+    for each in (name, NAME):
+        disk.keep_remains("5c", each, remains)
+    listing = disk.listing("5c")
+    assert (listing.sound, listing.damaged, disk.remains("5c", name)) == ({NAME}, {name}, remains)

@@ -1,13 +1,18 @@
-"""What may be another cluster's, or another ledger's, is kept, and health names it."""
+"""What a copied, restored or damaged ledger cannot vouch for is kept."""
 
 import contextlib
+import os
 import shutil
+import signal
+import sqlite3
 from pathlib import Path
 
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, MARK_FILE
 from slicefarm.local.cluster import LocalPlan, local_cluster
 from tests.system.farm import Farm, scan_path
 from tests.system.scans import random_scan
+from tests.system.test_reruns import rerun
+from tests.system.test_retention import archived
 from tests.upgrade.test_released_data import reopened
 from tests.waiting import eventually
 
@@ -17,6 +22,13 @@ def running(folder, archive):
     plan = LocalPlan(workers=1, worker_cores=1, stores=2, archive_dir=archive)
     with local_cluster(folder, plan) as file, contextlib.closing(Farm(file)) as farm:
         yield farm
+
+
+def restore(folder, backup):
+    shutil.rmtree(folder / "ledger-0")
+    (backup.rename(folder / "ledger-0") / ACCEPT_LOSS_FILE).touch()
+    for mark in folder.glob(f"*/{MARK_FILE}"):
+        mark.unlink()
 
 
 def warning(farm, code):
@@ -54,10 +66,7 @@ def test_scans_that_a_restored_ledger_has_forgotten_are_named_until_they_are_rem
         assert farm.ask("POST", f"{scan_path(moved.name)}/archive").ok
         eventually(lambda: set(folder.glob("store-*/blobs/*")) == before and not farm.cluster()["audits_pending"])
         farm.run(random_scan())
-    shutil.rmtree(folder / "ledger-0")
-    ((tmp_path / "backup").rename(folder / "ledger-0") / ACCEPT_LOSS_FILE).touch()
-    for mark in folder.glob(f"*/{MARK_FILE}"):
-        mark.unlink()
+    restore(folder, tmp_path / "backup")
     forgotten = {*folder.glob("store-*/blobs/*"), *(file.parent for file in archive.rglob("scan.json"))} - before
     assert len({each.name for each in forgotten}) == 2
     with running(folder, archive) as farm:
@@ -65,3 +74,34 @@ def test_scans_that_a_restored_ledger_has_forgotten_are_named_until_they_are_rem
         for each in forgotten:
             shutil.rmtree(each)
         eventually(lambda: not warning(farm, "unknown_scans"))
+
+
+def test_a_scan_whose_list_went_with_a_damaged_ledger_is_read_from_its_spare_manifest(tmp_path):
+    with running(folder := tmp_path / "farm", None) as farm:
+        farm.run(scan := random_scan())
+        eventually(lambda: not farm.cluster()["audits_pending"])
+        os.kill(farm.nodes["worker-0"]["pid"], signal.SIGSTOP)
+        rerun(farm, scan, center=7)  # That keeps the list in the ledger.
+        farm.kill("worker-0")
+    with contextlib.closing(sqlite3.connect(folder / "ledger-0/ledger.sqlite")) as database, database:
+        assert database.execute("UPDATE records SET sealed = x'00' WHERE CAST(key AS TEXT) LIKE '%/manifest'").rowcount
+    (folder / "ledger-0" / ACCEPT_LOSS_FILE).touch()
+    with running(folder, None) as farm:
+        eventually(lambda: not farm.cluster()["audits_pending"])
+        farm.check(scan)
+
+
+def test_a_restored_ledger_finds_a_scan_of_which_only_the_second_copies_are_left(tmp_path):
+    folder, archive = tmp_path / "farm", tmp_path / "archive"
+    with running(folder, archive) as farm:
+        farm.run(scan := random_scan())
+        eventually(lambda: not farm.cluster()["audits_pending"])
+    shutil.copytree(folder / "ledger-0", tmp_path / "backup")
+    with running(folder, archive) as farm:
+        archived(farm, scan)
+        eventually(lambda: not farm.cluster()["audits_pending"])
+    restore(folder, tmp_path / "backup")
+    shutil.rmtree(next(archive.glob("*/scan.json")).parent)
+    with running(folder, archive) as farm:
+        eventually(lambda: list(archive.glob("*/scan.json")) and not farm.cluster()["audits_pending"])
+        farm.check(scan)

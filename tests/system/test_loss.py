@@ -231,3 +231,34 @@ def test_idle_stores_whose_disks_refuse_writes_raise_the_alarm_until_they_take_s
         for store in stores:
             store.rlimit(psutil.RLIMIT_FSIZE, (most_bytes, psutil.RLIM_INFINITY))
         eventually(lambda is_limited=most_bytes == 1: ("cannot_save" in codes()) == is_limited)
+
+
+def scans_to_move(farm, store):
+    return next(each for each in farm.cluster()["stores"] if each["name"] == store)["scans_to_move"]
+
+
+def test_a_drain_ends_although_a_frame_has_no_sound_copy_and_takes_its_remains_along(start_farm):
+    settled(farm := start_farm(), scan := random_scan())
+    first, second = copies_of(farm, scan, "projections.1.")
+    flip(first)
+    second.write_bytes(second.read_bytes()[:-1] + b"?")
+    remains = first.read_bytes()
+    assert farm.ask("PUT", f"/v1/cluster/draining/{first.store}").ok
+    eventually(lambda: farm.status(scan)["lost"] and scans_to_move(farm, first.store) == 0)
+    kept = {copy.store: copy.read_bytes() for copy in copies_of(farm, scan, "projections.1.")}
+    assert len(kept) == 3 and list(kept.values()).count(remains) == 2
+    assert farm.status(scan)["lost"]["frames"] == 1
+
+
+def test_a_drain_ends_although_a_manifest_is_lost_and_takes_every_blob_along(start_farm):
+    settled(farm := start_farm(), scan := random_scan())
+    farm.kill("coordinator-0")
+    for copy in blobs_on(farm):
+        if copy.name.startswith(("manifest.", "projections.1.")):  # Without it, no other projection is proven.
+            copy.unlink()
+    farm.restart("coordinator-0")
+    names = sorted(2 * list({copy.name for copy in blobs_on(farm)}))
+    eventually(lambda: farm.ask("PUT", "/v1/cluster/draining/store-0").ok)
+    eventually(lambda: scans_to_move(farm, "store-0") == 0)
+    assert sorted(copy.name for copy in blobs_on(farm, "store-1", "store-2")) == names
+    assert farm.status(scan)["lost"]

@@ -23,6 +23,7 @@ from slicefarm.blobs.protocol import (
     DropRequest,
     Listing,
     Priority,
+    RescueRequest,
     ScanRequest,
     SummaryRequest,
     split_bands,
@@ -129,6 +130,12 @@ class Stores:
         """It gives up only on silence."""
         await self._call(store, "/transfers", request, type(None), None)
 
+    async def rescue(self, store: str, request: RescueRequest) -> None:
+        await self._call(store, "/rescues", request, type(None), None)
+
+    async def read_remains(self, store: str, request: BlobRequest) -> bytes:
+        return await self._call(store, "/remains", request, bytes, None)
+
     async def drop(self, store: str, request: DropRequest) -> None:
         await self._call(store, "/drops", request, type(None))
 
@@ -151,6 +158,10 @@ class Stores:
 
     async def list_archived_blobs(self, store: str, scan_id: str) -> set[str]:
         return await self._call_archive(store, "listings", ScanRequest(scan_id), set[str])
+
+    async def find_in_archive(self, store: str, scan_id: str) -> set[str]:
+        """The files that either of its two trees has."""
+        return await self._call_archive(store, "finds", ScanRequest(scan_id), set[str])
 
     async def erase_from_archive(self, store: str, request: ArchiveErasure) -> None:
         await self._call_archive(store, "erasures", request, type(None))

@@ -94,6 +94,10 @@ class Listing(msgspec.Struct, frozen=True):
     ticket: str
     """Lets its bearer drop blobs of this scan until anyone else lists it, and so may be counting on them."""
 
+    @property
+    def summary(self) -> str:
+        return summary_of({*self.sound, *(f"{name} damaged" for name in self.damaged)})
+
 
 def summary_of(blobs: Iterable[str]) -> str:
     """A short text that stands for these names. It is empty if there are none."""
@@ -116,6 +120,13 @@ class CopyRequest(msgspec.Struct, frozen=True):
     scan_id: ScanId
     blob: BlobName
     to: str
+
+
+class RescueRequest(msgspec.Struct, frozen=True):
+    """Has a store fetch what is left of another's damaged copy, and keep it as a damaged copy of its own."""
+
+    blob: BlobRequest
+    source: str
 
 
 ARCHIVE_DESCRIPTION = "scan.json"

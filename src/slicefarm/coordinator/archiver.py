@@ -89,7 +89,7 @@ class Archiver:
     async def _finish(self, scan: Scan, checked: set[str]) -> None:
         blobs = {slot: blob_name(slot, record.digest) for slot, record in scan.records.items()}
         stores = self._term.running_tier()
-        if has_more_of(scan, await self._stores.list_archived_blobs(stores[0], scan.id)):
+        if has_more_of(scan, await self._stores.find_in_archive(stores[0], scan.id)):
             raise unavailable("The archive has more of this scan than the ledger knows, so its scan.json is kept.")
         if trouble := (
             await self._stores.check_archive(stores[0], ArchiveRequest(scan.id, [], described(scan)))

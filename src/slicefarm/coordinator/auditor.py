@@ -33,7 +33,8 @@ from slicefarm.coordinator.core.fleet import STORE_LOST_S
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.upkeep.archiving import has_more_of
 from slicefarm.coordinator.core.upkeep.audits import Outcome
-from slicefarm.coordinator.core.upkeep.repair import Repairs, layout_of, plan_repairs, spare_manifest
+from slicefarm.coordinator.core.upkeep.draining import plan_hand_over
+from slicefarm.coordinator.core.upkeep.repair import Copy, Repairs, layout_of, plan_repairs, spare_manifest
 from slicefarm.coordinator.manifests import ManifestWriter
 from slicefarm.coordinator.reconciler import Reconciler
 from slicefarm.coordinator.scrubber import Scrubber
@@ -48,7 +49,7 @@ log = logging.getLogger(__name__)
 
 _RETRY_S, _RETRY_AN_ERROR_S = 1.0, 10.0
 _IDLE_S = 0.1
-_DELETIONS_FIRST_S = 3 * _RETRY_S
+_GIVE_WAY_S, _FREEING_WAITS_S = 3 * _RETRY_S, 10.0
 _SCANS_AT_ONCE = 4
 _REREAD_S, _REREAD_FACTOR = 3.0, 20
 """Damaged copies of lost data are read again with rests, since a bad sector can keep a drive busy for long."""
@@ -72,7 +73,8 @@ class Auditor:
         self._complaints, self._broadcast = Complaints(log), Broadcast(term.farm.fleet)
         self._archiving = asyncio.Semaphore(_SCANS_AT_ONCE // 2)
         """An archive that hangs must leave turns for repairs."""
-        self._deletions_first_until = 0.0
+        self._giving_way_until = 0.0
+        self._freeing_waits_since: dict[str, float] = {}
         self._gone_from_archive: set[str] = set()
         """Deleted scans that only some store still holds. Their retries must not keep archiving from its turn."""
         self._copier, self._watcher = Copier(stores, term.farm.counters), Watcher(term.farm, stores)
@@ -129,13 +131,24 @@ class Auditor:
                 raise
         header, salvage, draining = entry.header, self._term.salvage, self._farm.fleet.draining
         records, listings = await salvage.records(header, ""), await salvage.listings(header)
-        all_were_read = not unasked.intersection(manifest.holders) and await self._archived(header) is not None
+        could_have_it = {*manifest.holders, *self._stores.in_zone("tier")} - (draining - {*manifest.holders})
+        all_were_read = unasked.isdisjoint(could_have_it) and await self._archived(header) is not None
         self._farm.losses.manifest_missing(name, all_were_read, records)
         self._term.act()
         targets = [store for store in listings if self._has_room(store, _USUAL_BLOB_BYTES)]
         plan = plan_repairs(records, listings, self._stores.nodes, targets, True, draining, (), self._copier.shunned)
-        await self._copier.take_a_round(header.id, plan.copies, _USUAL_BLOB_BYTES, streams=len(listings))
+        held = set[str]().union(*(listing.sound | listing.damaged for listing in listings.values()))
+        copies = plan.copies or self._hand_over(header.id, held, listings, targets)
+        await self._copier.take_a_round(header.id, copies, _USUAL_BLOB_BYTES, streams=len(listings))
         return None
+
+    def _hand_over(self, scan_id: str, blobs: set[str], listings: Mapping[str, Listing], to: list[str]) -> list[Copy]:
+        draining, noted = self._farm.fleet.draining, self._farm.audits.handed_over
+        targets = sorted(to, key=lambda store: self._copier.shunned.get(store, 0))
+        copies, noted[scan_id] = plan_hand_over(blobs, listings, self._stores.nodes, targets, draining)
+        if not noted[scan_id]:
+            del noted[scan_id]
+        return copies
 
     async def _archived(self, header: Header) -> set[str] | None:
         return await self._term.salvage.archived(header) if self._farm.config.archive_dir else set()
@@ -171,11 +184,13 @@ class Auditor:
 
     async def _delete(self, header: Header) -> Outcome:
         self._archiver.forget(header)
+        self._freeing_waits_since.pop(header.id, None)
+        self._farm.audits.handed_over.pop(header.id, None)
         all_erased = await self._erase(header)
         may_be_there = header.archive and header.id not in self._gone_from_archive
         if self._farm.config.archive_dir and (may_be_there or header.id in self._reconciler.left_in_archive):
             if self._archiving.locked():
-                self._deletions_first_until = time.monotonic() + _DELETIONS_FIRST_S
+                self._giving_way_until = time.monotonic() + _GIVE_WAY_S
                 return Outcome(_RETRY_S)
             async with self._archiving:
                 await self._erase_from_archive(header)
@@ -199,7 +214,16 @@ class Auditor:
 
     def _archive_is_taken(self) -> bool:
         """Archiving takes round after round, so it gives way to a deletion that was turned back."""
-        return self._archiving.locked() or time.monotonic() < self._deletions_first_until
+        return self._archiving.locked() or time.monotonic() < self._giving_way_until
+
+    def _freeing_must_wait(self, scan_id: str) -> bool:
+        """Archiving gives way to that too, but not at once, or it would pause after every scan."""
+        now = time.monotonic()
+        is_overdue = now - (since := self._freeing_waits_since.pop(scan_id, now)) >= _FREEING_WAITS_S
+        if must_wait := self._archiving.locked() if is_overdue else self._archive_is_taken():
+            self._freeing_waits_since[scan_id] = since
+            self._giving_way_until = now + _GIVE_WAY_S if is_overdue else self._giving_way_until
+        return must_wait
 
     async def _free_stores(self, name: str, header: Header) -> Outcome:
         """Of an archived scan. Copies that turn up later may be its last sound ones, so the archive is read first."""
@@ -207,7 +231,7 @@ class Auditor:
             await self._erase(header)
         if not self._farm.config.archive_dir:
             return Outcome()
-        if self._archive_is_taken():
+        if self._freeing_must_wait(header.id):
             return Outcome(_RETRY_S)
         self._archiver.forget(header)
         async with self._archiving:
@@ -261,10 +285,11 @@ class Auditor:
             self._reread_at[scan.id] = began + max(_REREAD_S, _REREAD_FACTOR * (time.monotonic() - began))
         return has_found_some
 
-    async def _adopt_from_archive(self, scan: Scan, archived: set[str], had_ended: bool) -> bool:
+    async def _adopt_from_archive(self, scan: Scan, archived: set[str], unarchived: set[str], had_ended: bool) -> bool:
         """It was archived after the ledger's backup was taken. No store's copy goes before the archive is read.
 
         Returns False, with nothing changed, if the archive has more of it and no manifest that agrees with the ledger.
+        So it does if the archive does not take what the stores have got since, which is `unarchived`.
         """
         ended: Scan | None = scan
         if has_more_of(scan, archived):
@@ -275,6 +300,9 @@ class Auditor:
         if not ended or not scan.agrees_with(ended):
             return False
         if had_ended or not (scan.header.ended or ended.unpublished):
+            if unarchived:
+                await self._scrubber.collect_from_stores(scan, sorted(unarchived))
+                return not unarchived.isdisjoint(await self._archived(scan.header) or ())
             self._archiver.forget(scan.header)
             self._reconciler.ended_in_archive.discard(scan.id)
             self._farm.scan_found_in_archive(scan, ended)
@@ -329,22 +357,33 @@ class Auditor:
         targets = [store for store in listings if self._has_room(store, needed_bytes)]
         awaited = set() if running else self._awaited(silent)
         draining, shunned = set(fleet.draining), self._copier.shunned
+        # A damaged ledger may have lost a record of a complete scan. Its blob is then no orphan.
+        knows_all = began.ended and not (began.phase == "complete" and _lacks_records(scan))
         repairs = await asyncio.to_thread(
-            plan_repairs, records, listings, nodes, targets, began.ended, draining, awaited, shunned
+            plan_repairs, records, listings, nodes, targets, knows_all, draining, awaited, shunned
         )
+        if repairs.at_risk:
+            self._farm.audits.found_at_risk(scan.id)
         absent = {blob_name(slot, records[slot].digest) for slot in (*repairs.lost, *repairs.unreachable)}
         if await self._were_sound_after_all(scan, absent, listings):
             return Outcome(again_in_s=0, at_risk=None)
         repairs.put_off(await self._unproven(scan.id, repairs.relied_on(records), listings, repairs))
-        lost, unreachable = ([s for s in slots if s != MANIFEST_SLOT] for slots in (repairs.lost, repairs.unreachable))
+        repairs.copies += self._hand_over(scan.id, absent, listings, targets)
+        lost, unreachable, unfound = (
+            [slot for slot in slots if slot != MANIFEST_SLOT]
+            for slots in (repairs.lost, repairs.unreachable, repairs.unfound)
+        )
+        if scan.name in self._farm.losses.lost:  # A store that has gone silent since brings nothing back.
+            lost, unreachable, unfound = lost + unfound, list({*unreachable} - {*unfound}), []
         was_seen = scan.id in self._reconciler.ended_in_archive
-        archived = await self._archived(began) if lost or was_seen else set()
+        archived = await self._archived(began) if lost or unfound or was_seen else set()
         if archived and ARCHIVE_DESCRIPTION in archived and (was_seen or archived & absent):
-            if await self._adopt_from_archive(scan, archived, began.ended):
+            stored = {blob_name(slot, it.digest) for slot, it in records.items() if slot != MANIFEST_SLOT} - absent
+            if await self._adopt_from_archive(scan, archived, stored - archived, began.ended):
                 return Outcome(again_in_s=0)
-            self._complaints.add("The archive has more of a scan, but no manifest that fits the ledger", scan.name)
+            self._complaints.add("The archive has a scan, but cannot be brought to agree with the ledger", scan.name)
             archived = None
-        source, lender = await self._term.sources_of(scan) if lost else (scan, None)
+        source, lender = await self._term.sources_of(scan) if lost or unfound else (scan, None)
         if self._farm.catalog.in_memory(scan.id) is not scan:
             return Outcome(again_in_s=0, at_risk=None)  # Deleted meanwhile.
         if archived is None and scan.name not in self._farm.losses.lost and any(map(_is_a_frame, lost)):
@@ -362,7 +401,7 @@ class Auditor:
         if repairs.whole:
             found.kept = {s: listed.sound.difference(repairs.drops.get(s, ())) for s, listed in listings.items()}
         self._note_layout(scan, began, repairs, found.kept)
-        recomputing = self._farm.restoring.audited(scan, source, lost, unreachable, lender)
+        recomputing = self._farm.restoring.audited(scan, source, lost, unreachable, lender, unfound)
         self._term.act()
         if repairs.copies or any(repairs.drops.values()):
             await self._term.settle()
@@ -407,6 +446,10 @@ class Auditor:
     def _has_room(self, store: str, size_bytes: float) -> bool:
         report = self._farm.fleet.stores[store].report
         return bool(report and report.takes_writes and report.free_bytes > size_bytes)
+
+
+def _lacks_records(scan: Scan) -> bool:
+    return bool(scan.unpublished or (scan.unsaved and not scan.origin))
 
 
 def _is_a_frame(slot: str) -> bool:

@@ -6,7 +6,7 @@ import time
 from collections import Counter
 
 from slicefarm.blobs.client import Stores
-from slicefarm.blobs.protocol import NO_COPY, TARGET_FAILED, CopyRequest
+from slicefarm.blobs.protocol import NO_COPY, TARGET_FAILED, BlobRequest, CopyRequest, RescueRequest
 from slicefarm.coordinator.core.upkeep.repair import Copy
 from slicefarm.model.errors import Problem
 from slicefarm.net.complaints import Complaints
@@ -58,7 +58,10 @@ class Copier:
         usual_s, patience, began = _USUAL_S + blob_bytes / _USUAL_BYTES_PER_S, self._patience, time.monotonic()
         try:
             async with asyncio.timeout(patience * usual_s):
-                await self._stores.copy(copy.source, CopyRequest(scan_id, copy.blob, copy.target))
+                if copy.is_damaged:
+                    await self._stores.rescue(copy.target, RescueRequest(BlobRequest(scan_id, copy.blob), copy.source))
+                else:
+                    await self._stores.copy(copy.source, CopyRequest(scan_id, copy.blob, copy.target))
         except TimeoutError:
             self._patience = max(self._patience, min(_MOST_PATIENCE, _PATIENCE_FACTOR * patience))
             raise Problem(503, TARGET_FAILED, f"It took over {patience * usual_s:.0f} s.") from None

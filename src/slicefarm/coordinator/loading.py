@@ -28,6 +28,7 @@ from slicefarm.model.records import (
     INCIDENTS_KEY,
     LOST_PREFIX,
     ROSTER_KEY,
+    SILENCES_KEY,
     TOTALS_PREFIX,
     Header,
     ScanKeys,
@@ -100,7 +101,7 @@ class Loader:
             ledger.read_prefix(ACTIVE_PREFIX),
             ledger.read_prefix(TOTALS_PREFIX),
             ledger.read_prefix(LOST_PREFIX),
-            read_keys(ledger, [ARCHIVE_KEY, DRAINING_KEY, FORMAT_KEY, INCIDENTS_KEY, ROSTER_KEY]),
+            read_keys(ledger, [ARCHIVE_KEY, DRAINING_KEY, FORMAT_KEY, INCIDENTS_KEY, ROSTER_KEY, SILENCES_KEY]),
         )
         if FORMAT_KEY in others:
             check_format(msgspec.msgpack.decode(others[FORMAT_KEY], type=int))

@@ -188,15 +188,18 @@ class Reconciler:
                 held, drain_changes = None, store.drain_changes
                 if name in self._farm.fleet.draining and self._farm.fleet.is_up(name):
                     with self._complaints.noting(f"Cannot see what {name} still holds"):
+                        moving[name] = await self._term.history.headers(list(moving.get(name, ())))
                         held = await self._scans_to_move(name)
-                unsettled = {scan: h for scan, h in moving.get(name, {}).items() if audits.is_pending(h.id)}
+                unsettled = {
+                    scan: header
+                    for scan, header in moving.get(name, {}).items()
+                    if header.on_stores and not header.archive and audits.is_pending(header.id)
+                }
                 remaining = unsettled | (held or {})
                 store.scans_to_move = (
                     None if held is None or store.drain_changes != drain_changes else sorted(remaining)
                 )
-                moving[name] = {
-                    scan: header for scan, header in remaining.items() if header.on_stores and not header.archive
-                }
+                moving[name] = remaining
                 for header in (held or {}).values():
                     audits.add(header.id, routine=True)
             await asyncio.sleep(_LOOK_AT_DRAINS_S)
@@ -208,8 +211,10 @@ class Reconciler:
         A folder that cannot be read counts until its scan is whole without it.
         """
         scan_ids, summaries = await self._stores.list_scans(store), dict[str, str]()
+        handed = self._farm.audits.handed_over
         for start in range(0, len(scan_ids), _SCANS_A_PAGE):
-            summaries |= await self._stores.summarise(store, scan_ids[start : start + _SCANS_A_PAGE])
+            page = await self._stores.summarise(store, scan_ids[start : start + _SCANS_A_PAGE])
+            summaries |= {each: "" if told == handed.get(each, {}).get(store) else told for each, told in page.items()}
             if set(summaries.values()) - {"", UNREADABLE}:
                 break
         held = await self._term.history.named(each for each in scan_ids if summaries.get(each) != "")

@@ -45,7 +45,7 @@ class Salvage:
             async with asyncio.timeout(_ARCHIVE_TIMEOUT_S):
                 for store in self._tier():
                     try:
-                        return await self._stores.list_archived_blobs(store, header.id)
+                        return await self._stores.find_in_archive(store, header.id)
                     except Problem as problem:
                         if problem.status == 404:  # The cluster has no archive.
                             return set()
@@ -82,7 +82,7 @@ class Salvage:
         holders, damaged = defaultdict[str, list[str]](list), set[str]()
         if header.in_archive:
             with contextlib.suppress(Problem):
-                holders |= {blob: [] for blob in await self._stores.list_archived_blobs(reader, header.id)}
+                holders |= {blob: [] for blob in await self._stores.find_in_archive(reader, header.id)}
         else:
             for store, listing in (await self.listings(header)).items():
                 damaged |= listing.damaged

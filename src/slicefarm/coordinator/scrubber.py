@@ -139,7 +139,7 @@ class Scrubber:
         needed = {blob_name(slot, record.digest) for slot, record in scan.records.items()}
         left, description = sorted(needed.intersection(only or needed)), None if only else described(scan)
         if only:
-            await self._collect_from_stores(scan, left)
+            await self.collect_from_stores(scan, left)
         else:
             await self._term.settle()  # A deposed leader would write the description of a scan that is deleted.
         while (left or description) and scan.header.phase != "deleted":
@@ -169,7 +169,7 @@ class Scrubber:
         elif not only or self._troubled.get(scan.name):  # A whole check that is due stays so.
             self._troubled.pop(scan.name, None)
 
-    async def _collect_from_stores(self, scan: Scan, lost: list[str]) -> None:
+    async def collect_from_stores(self, scan: Scan, lost: list[str]) -> None:
         """They may have recomputed slices, frames that were sent again, or a backup."""
         for store in self._term.running_tier():
             with self._complaints.noting(f"Store {store} did not mend the archive"):

@@ -11,7 +11,7 @@ from weakref import WeakKeyDictionary
 
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.manifests import MANIFEST_MISSING, ManifestReader
-from slicefarm.coordinator.core.catalog import Entry, Write, build_scan, take_batch
+from slicefarm.coordinator.core.catalog import UNLOADABLE, Entry, Write, build_scan, take_batch
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.core.fleet import STORE_LOST_S
 from slicefarm.coordinator.core.notes import Topic
@@ -169,8 +169,13 @@ class Term:
         catalog = self.farm.catalog
         try:
             values, is_salvaged = await self._values(entry)
-            async with self._builders:
-                built = await asyncio.to_thread(build_scan, entry.name, catalog.header(entry.name), values)
+            try:
+                built = await self._build(entry, values)
+            except Problem as problem:  # A damaged ledger may have lost what a spare manifest still has.
+                may_have_spare = problem.code == UNLOADABLE and entry.header.ended and not entry.header.manifest
+                if not may_have_spare or not (spare := await self.salvage.other_manifest(entry.header)):
+                    raise
+                built, is_salvaged = await self._build(entry, spare), True
             scan = catalog.take_in(entry, built)
             if is_salvaged:
                 (catalog.mark_archived if entry.header.in_archive else catalog.recall)(scan)
@@ -182,6 +187,10 @@ class Term:
         self.farm.scan_loaded(scan)
         self.act()
         return scan
+
+    async def _build(self, entry: Entry, values: dict[str, bytes]) -> Scan:
+        async with self._builders:
+            return await asyncio.to_thread(build_scan, entry.name, self.farm.catalog.header(entry.name), values)
 
     async def _values(self, entry: Entry) -> tuple[dict[str, bytes], bool]:
         """With whether they are from another manifest than the one that its header names."""

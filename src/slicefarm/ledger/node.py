@@ -23,6 +23,11 @@ from slicefarm.net.rpc import RPC_PATH, serve_rpc
 from slicefarm.net.server import ROLE, decode, message_response, read_message, serving
 
 
+class _Sent(Request, frozen=True, kw_only=True):
+    token: str = ""
+    """A node of an earlier release sends none, and would save its next stamp as one of another history."""
+
+
 async def run_ledger(config: ClusterConfig, name: str) -> None:
     """Runs until cancelled."""
     node = node_named(config.ledgers, name)
@@ -32,6 +37,8 @@ async def run_ledger(config: ClusterConfig, name: str) -> None:
 
     async def apply(caller: Role, request: Request) -> Reply:
         require_permitted(caller, request.txn)
+        if not request.token:
+            raise unavailable(f"{request.caller} runs an earlier release than the ledger. Upgrade it.")
         request.txn.checked_size()
         if request.replicated and not config.uses_etcd:
             raise unavailable(f"The configuration of {name} lists one ledger, and that of {request.caller} several.")
@@ -41,13 +48,13 @@ async def run_ledger(config: ClusterConfig, name: str) -> None:
         if path == PLACES_CALL:
             back_end.lineage()  # Only a member that serves has a place.
             return places
-        return None if path == "/ping" else await apply(caller, decode(message, Request))
+        return None if path == "/ping" else await apply(caller, decode(message, _Sent))
 
     async def rpc(request: web.Request) -> web.StreamResponse:
         return await serve_rpc(request, functools.partial(answer, request[ROLE]))
 
     async def txn(request: web.Request) -> web.Response:
-        return message_response(await apply(request[ROLE], await read_message(request, Request)))
+        return message_response(await apply(request[ROLE], await read_message(request, _Sent)))
 
     async def status(_: web.Request) -> web.Response:
         return message_response(msgspec.structs.replace(await back_end.status(), expired=expiry.has_passed()))

@@ -4,6 +4,7 @@ format                        the record format, from 3 on
 leader                        the leading coordinator's latest beat
 draining                      the names of the workers and stores that are being emptied
 archive                       the name of the file by which the archive is known
+silences                      for how many seconds each store that is given up on has been silent
 roster, incidents             the workers that are not retired, and what went wrong lately: see `Logbook`
 lost/GROUP/NAME/              what is `Absent` from a scan for good
 scans/GROUP/NAME              a scan's `Header`; it stays for ever, so that a deleted name is never used again
@@ -50,6 +51,7 @@ FORMAT_KEY = "format"
 LEADER_KEY = "leader"
 DRAINING_KEY = "draining"
 ARCHIVE_KEY = "archive"
+SILENCES_KEY = "silences"
 ROSTER_KEY, INCIDENTS_KEY = "roster", "incidents"
 LOST_PREFIX = "lost/"
 HEADERS_PREFIX = "scans/"

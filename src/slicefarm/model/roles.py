@@ -9,7 +9,7 @@ Role = Literal["coordinator", "ledger", "store", "worker"]
 _ROUTES: dict[tuple[Role, Role], set[str]] = {
     ("worker", "store"): {"greetings", "bands", "pairs", "layers", "joins", "previews", "noise"},
     ("worker", "coordinator"): {"rpc"},
-    ("store", "store"): {"greetings", "copies", "layers", "joins", "manifests"},
+    ("store", "store"): {"greetings", "copies", "layers", "joins", "manifests", "remains"},
     ("store", "coordinator"): {"rpc"},
     ("store", "ledger"): {"rpc"},
     ("ledger", "ledger"): {"status", "seats", "copy"},

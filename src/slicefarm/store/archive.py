@@ -68,6 +68,7 @@ class ArchiveService:
             self._route("checks", ArchiveRequest, self._check),
             self._route("scans", type(None), _list_scans),
             self._route("listings", ScanRequest, _list_blobs),
+            self._route("finds", ScanRequest, _find_blobs),
             self._route("erasures", ArchiveErasure, _erase),
         ]
 
@@ -169,6 +170,10 @@ def _list_scans(root: Path, _: None) -> set[str]:
 
 def _list_blobs(root: Path, asked: ScanRequest) -> list[str]:
     return _names_in(root / asked.scan_id)
+
+
+def _find_blobs(root: Path, asked: ScanRequest) -> set[str]:
+    return {name for folder in _folders(root, asked.scan_id) for name in _names_in(folder)}
 
 
 def _names_in(folder: Path) -> list[str]:

@@ -19,18 +19,18 @@ from pathlib import Path
 
 from slicefarm.blobs.bands import Place
 from slicefarm.blobs.format import Bytes, ReadAt, in_memory, read_index
-from slicefarm.blobs.protocol import SCAN_ID_PATTERN, UNREADABLE, Listing, summary_of
+from slicefarm.blobs.protocol import NO_COPY, SCAN_ID_PATTERN, UNREADABLE, Listing, summary_of
 from slicefarm.ledger.files import sync_directory
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.paths import exists
-from slicefarm.store.blob_source import BlobSource, is_a_shortage
+from slicefarm.store.blob_source import BlobSource, NoCopyError, is_a_shortage
 from slicefarm.store.lines import DIRECT_BYTES
 from slicefarm.store.pack import Extent, Pack, is_ours
 from slicefarm.store.pulse import Pulse
 
 _USUAL_RESERVE_BYTES, _MOST_RESERVE_BYTES = 256 << 20, 8 << 30
 _RESERVE_FILES = 1000
-_KEEP_INDEX_S = 20.0
+_KEEP_INDEX_S, _LONGEST_RECALL_S = 20.0, 3600.0
 _QUICK_S, _QUICK_BYTES_PER_S, _WRITES_REMEMBERED = 0.02, 200e6, 8
 _UNWATCHED_SHARE = 256
 """Writes may take one such part of the free space between two looks at it."""
@@ -57,7 +57,8 @@ class Disk(BlobSource):
         """The scans whose slices scrubbing has checked against their digests, since their last write."""
         self._tickets: dict[str, str] = {}
         self._given_up: dict[str, set[str]] = {}
-        """Copies that a read-only or hung disk could not drop, by scan. They are not listed until it takes writes."""
+        """Copies that the disk could not drop, by scan. They are not listed until it takes writes."""
+        self._recall_at, self._recall_after_s = 0.0, 2.0
         self._space_lock, self._promised_bytes = threading.Lock(), 0
         self._marks = folder / "damaged"
         """An empty file for each damaged copy, or a restart would call it sound again."""
@@ -135,7 +136,7 @@ class Disk(BlobSource):
 
     def recall_given_up(self) -> None:
         """Once the disk takes writes again, audits get to see the copies that it could not drop."""
-        if self._given_up and not self.pulse.is_hung:
+        if self._given_up and not self.pulse.is_hung and time.monotonic() >= self._recall_at:
             with self.complaints.noting("The disk refused a write", OSError):
                 os.utime(self._blobs)
                 self._given_up.clear()
@@ -173,6 +174,9 @@ class Disk(BlobSource):
         with pack.listing_lock:
             ticket = self._tickets[scan_id] = secrets.token_hex(8)
             names = self._names(scan_id, pack)
+        return self._listed(scan_id, names, ticket)
+
+    def _listed(self, scan_id: str, names: set[str], ticket: str) -> Listing:
         damaged = {name for name in names if (scan_id, name) in self._damaged}
         return Listing(names - damaged, damaged, ticket)
 
@@ -188,7 +192,22 @@ class Disk(BlobSource):
             return UNREADABLE
         if not names and (is_being_written or pack.has_unread_bytes):
             return summary_of({"being written"}) if is_being_written and not self.pulse.is_hung else UNREADABLE
-        return summary_of({f"{name} damaged" if (scan_id, name) in self._damaged else name for name in names})
+        return self._listed(scan_id, names, ticket="").summary
+
+    def remains(self, scan_id: str, name: str) -> bytes:
+        """A copy's bytes, unchecked, with zeros for the pages that cannot be read."""
+        try:
+            with contextlib.ExitStack() as stack:
+                return self.used_pack(scan_id).open(name, stack).read_what_is_left()
+        except OSError as error:
+            raise Problem(503, NO_COPY, f"Cannot open {name}: {error.strerror}.") from error
+
+    def keep_remains(self, scan_id: str, name: str, remains: bytes) -> None:
+        """They replace no copy, and are marked as damaged before anyone lists them."""
+        with self.used_pack(scan_id).listing_lock, contextlib.suppress(NoCopyError):
+            if not self.held(scan_id, [name]):
+                self.write(scan_id, {name: remains or b"\0"})
+                self.read_whole(scan_id, name, prove=True)
 
     def drop(self, scan_id: str, names: list[str], ticket: str) -> None:
         """Copies that are only given up come back with a restart, so that is a refusal too."""
@@ -203,8 +222,8 @@ class Disk(BlobSource):
                 try:
                     self.used_pack(scan_id).drop(names)
                 except OSError as error:
-                    if error.errno == errno.EROFS:
-                        self._give_up(scan_id, names)
+                    if not is_a_shortage(error):
+                        self._give_up(scan_id, names, error)
                     raise
             for name in names:
                 self._note_sound(scan_id, name)
@@ -222,12 +241,16 @@ class Disk(BlobSource):
             self._pack(scan_id).erase(remove_folder)
             remove_folder(self._marks / scan_id)
         except OSError as error:
-            if error.errno == errno.EROFS:
-                self._give_up(scan_id, self.names(scan_id))
+            if not is_a_shortage(error):
+                self._give_up(scan_id, self.names(scan_id), error)
             raise unavailable(f"Cannot erase {self._blobs / scan_id}: {error.strerror}.") from error
 
-    def _give_up(self, scan_id: str, names: Iterable[str]) -> None:
+    def _give_up(self, scan_id: str, names: Iterable[str], error: OSError | None = None) -> None:
+        """Nothing shows when any other error than "read-only" has passed, so the next try comes later each time."""
         self._given_up[scan_id] = self._given_up.get(scan_id, set()).union(names)
+        if error and error.errno != errno.EROFS:
+            self._recall_after_s = min(_LONGEST_RECALL_S, 2 * self._recall_after_s)
+            self._recall_at = time.monotonic() + self._recall_after_s
 
     def _places(self, scan_id: str, names: list[str]) -> list[tuple[str, list[Place]]]:
         return [self.used_pack(scan_id).places(names)]

@@ -11,6 +11,7 @@ import ctypes
 import errno
 import fcntl
 import functools
+import itertools
 import logging
 import os
 import re
@@ -67,6 +68,13 @@ class Extent(NamedTuple):
         if direct and size >= max(DIRECT_BYTES, self.size):
             return self.read_uncached()
         return os.pread(self.descriptor, size, self.offset + offset)
+
+    def read_what_is_left(self) -> bytes:
+        """Zeros stand for the pages that cannot be read."""
+        stop = self.offset + min(self.size, MAX_BLOB_BYTES)
+        edges = [self.offset, *range(lines.page_after(self.offset + 1), stop, PAGE_BYTES), stop]
+        pages = ((end - at, _read_if_possible(self.descriptor, end - at, at)) for at, end in itertools.pairwise(edges))
+        return b"".join(bytes(size) if page is None else page for size, page in pages)
 
     def read_uncached(self) -> Bytes:
         """All of it, from the medium."""

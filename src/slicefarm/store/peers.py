@@ -11,8 +11,10 @@ from slicefarm.blobs.protocol import (
     NO_COPY,
     TARGET_FAILED,
     ArchiveRequest,
+    BlobRequest,
     CopyRequest,
     DropRequest,
+    RescueRequest,
     ScanRequest,
     SummaryRequest,
 )
@@ -41,6 +43,8 @@ class PeerService:
             web.post("/listings", self._list_blobs),
             web.post("/verifications", self._verify),
             web.post("/transfers", self._copy),
+            web.post("/remains", self._give_remains),
+            web.post("/rescues", self._rescue),
             web.post("/drops", self._drop),
             web.post("/erasures", self._erase),
         ]
@@ -86,6 +90,19 @@ class PeerService:
             raise Problem(503, NO_COPY, f"This store has no sound copy of {asked.blob}.") from error
         try:
             await self._stores.put_copy(asked.to, asked.scan_id, BlobBatch.of({asked.blob: blob}), patient=True)
+        except Problem as problem:
+            raise Problem(503, TARGET_FAILED, problem.detail) from problem
+        return message_response(None)
+
+    async def _give_remains(self, request: web.Request) -> web.Response:
+        asked = await read_message(request, BlobRequest)
+        return message_response(await asyncio.to_thread(self._disk.remains, asked.scan_id, asked.blob))
+
+    async def _rescue(self, request: web.Request) -> web.Response:
+        asked = await read_message(request, RescueRequest)
+        remains = await self._stores.read_remains(asked.source, asked.blob)
+        try:
+            await asyncio.to_thread(self._disk.keep_remains, asked.blob.scan_id, asked.blob.blob, remains)
         except Problem as problem:
             raise Problem(503, TARGET_FAILED, problem.detail) from problem
         return message_response(None)

@@ -32,6 +32,7 @@ from slicefarm.model.records import (
     OPEN,
     PATIENT_ORDER,
     ROSTER_KEY,
+    SILENCES_KEY,
     Header,
     Phase,
     Record,
@@ -79,6 +80,7 @@ class Catalog:
         self.indexes = Indexes(values)
         self.draining = _decoded(values.get(DRAINING_KEY), set[str]) or set()
         self.archive_identity = _decoded(values.get(ARCHIVE_KEY), str)
+        self.silences_s = _decoded(values.get(SILENCES_KEY), dict[str, float]) or {}
         self.logbook = {key: values.get(key) for key in (ROSTER_KEY, INCIDENTS_KEY)}
         """As it was loaded."""
         self.open: dict[str, Scan] = {}
@@ -321,10 +323,18 @@ def build_scan(name: str, header: Header, values: Mapping[str, bytes], settings:
         else:
             scan.search = search
             scan.use_found_center()
+        _require_whole(scan, keys.manifest in values, bool(search))
     except Exception as error:
         detail = f"The records of {name!r} cannot be loaded ({error!r:.300}). Its data is kept. Please report this."
         raise Problem(500, UNLOADABLE, detail) from error
     return scan
+
+
+def _require_whole(scan: Scan, has_records: bool, has_search: bool) -> None:
+    """The rescue of a damaged ledger leaves values out. Without its records, all of a scan's blobs would be orphans."""
+    lacks_center = scan.publications and scan.declared.center is None and not (has_search or scan.origin)
+    if scan.compacted and (not has_records or lacks_center or (scan.header.rerun_of and not scan.origin)):
+        raise LookupError("Some of them are missing.")
 
 
 def link_rerun(scan: Scan, by_name: Mapping[str, Scan]) -> None:

@@ -34,6 +34,7 @@ from slicefarm.coordinator.core.upkeep.audits import Audits
 from slicefarm.coordinator.core.upkeep.draining import check_drain
 from slicefarm.coordinator.core.upkeep.losses import Losses
 from slicefarm.coordinator.core.upkeep.restoring import Restoring
+from slicefarm.coordinator.core.upkeep.silences import Silences
 from slicefarm.engine.probe import keeps_bytes
 from slicefarm.model.api import ClusterStatus, ScanStatus
 from slicefarm.model.config import ClusterConfig
@@ -67,7 +68,7 @@ class Farm:
     def __init__(self, config: ClusterConfig, catalog: Catalog, engine: str, term: str) -> None:
         self.config, self.catalog, self.fleet = config, catalog, Fleet(config, catalog.draining)
         self.changed: set[Topic] = set()
-        self.audits = Audits()
+        self.audits, self._silences = Audits(), Silences(catalog, self.fleet, config.repair_after_s)
         self.probes = Probes(self.fleet, config)
         self.archive_troubles: dict[str, str] = {}
         """Why archiving gets no further, by the scan's id."""
@@ -122,6 +123,7 @@ class Farm:
     def time_passed(self, elapsed_s: float) -> None:
         held_up = any(scan.reads_archive or scan.blocked for scan in self.catalog.open.values())
         self.audits.reconciliation_due |= self.fleet.time_passed(elapsed_s, held_up)
+        self._silences.time_passed()
         self.probes.time_passed()
         self._previews.time_passed(elapsed_s, self.fleet.meters.returning.rate, self.fleet.meters.link_flows()[1])
         for scan in self.catalog.active():

@@ -93,6 +93,8 @@ class Store:
     node: StoreNode
     report: StoreReport | None = None
     heard_s: float = 0
+    silent_before_s: float = 0
+    """Under earlier leaders, if this one has never heard it."""
     lost: bool = False
     scans_to_move: list[str] | None = None
     drain_changes: int = 0
@@ -141,7 +143,7 @@ class Fleet:
         if store.node.zone == "tier":
             self.meters.store_reported(None if store.lost else before, report)
         returned = store.lost or not before
-        store.report, store.heard_s, store.lost = report, self.now_s, False
+        store.report, store.heard_s, store.silent_before_s, store.lost = report, self.now_s, 0, False
         return returned
 
     def time_passed(self, elapsed_s: float, held_up: bool = False) -> bool:
@@ -227,7 +229,10 @@ class Fleet:
     def excused_stores(self) -> set[str]:
         """Those that are silent, and may just be rebooting. Draining one says that it is not."""
         silent = (name for name in self.stores if not self.is_up(name) and name not in self.draining)
-        return {name for name in silent if self.now_s - self.stores[name].heard_s < self._repair_after_s}
+        return {name for name in silent if self.silent_s(name) < self._repair_after_s}
+
+    def silent_s(self, name: str) -> float:
+        return self.now_s - self.stores[name].heard_s + self.stores[name].silent_before_s
 
     def link_bytes_per_s(self) -> float:
         return min(self.meters.fetching.rate, self.meters.returning.rate)

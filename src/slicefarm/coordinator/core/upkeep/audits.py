@@ -46,6 +46,8 @@ class Audits:
         """Why a deleted scan is not erased there, by its id."""
         self.unknown_scans: dict[str, set[str]] = {}
         """The ids that the ledger lacks, by the place that has their folders."""
+        self.handed_over: dict[str, dict[str, str]] = {}
+        """By a scan's id, the summaries with which draining stores have nothing more of it to move."""
         self._turns_taken = 0
         self._waiting: dict[str, _Turn] = {}
         self._queues: dict[tuple[bool, bool], OrderedDict[str, _Turn]] = {kind: OrderedDict() for kind in _KINDS}
@@ -95,6 +97,11 @@ class Audits:
     def is_repair(self, scan_id: str) -> bool:
         """Of the turn that is running."""
         return self._running[scan_id].repair
+
+    def found_at_risk(self, scan_id: str) -> None:
+        """Whatever the running turn began as, it is a repair now."""
+        if turn := self._running.get(scan_id):
+            turn.repair = True
 
     def finished(self, scan_id: str, outcome: Outcome, now_s: float) -> None:
         turn = self._running.pop(scan_id)

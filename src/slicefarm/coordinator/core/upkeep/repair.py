@@ -14,6 +14,7 @@ class Copy:
     blob: str
     source: str
     target: str
+    is_damaged: bool = False
 
 
 @dataclass
@@ -30,9 +31,11 @@ class Repairs:
     waiting: int = 0
     """Records whose second copy is on a store that may be back soon."""
     lost: list[str] = field(default_factory=list)
-    """Slots with no sound copy, though all their holders answered."""
+    """Slots with no sound copy, though every store that could have one answered."""
     unreachable: list[str] = field(default_factory=list)
-    """Slots with no sound copy on any store that answered, and a holder that did not."""
+    """Slots with no sound copy on any store that answered, and another that did not."""
+    unfound: list[str] = field(default_factory=list)
+    """Those of them whose holders all answered. A silent store may have a copy that no record names yet."""
     unproven: bool = False
     """Some of the plan was put off."""
 
@@ -115,7 +118,7 @@ def plan_repairs(
     for store, listing in listings.items():
         for blob in listing.sound:
             found[blob].append(store)
-    keepers: dict[str, tuple[str, list[str]]] = {}
+    keepers, silent = dict[str, tuple[str, list[str]]](), stores.keys() - listings.keys()
     for slot, record in records.items():
         blob = blob_name(slot, record.digest)
         best = sorted(found[blob], key=lambda s: (s in draining, stores[s].zone != "tier", s not in record.holders))
@@ -123,8 +126,15 @@ def plan_repairs(
         if len(kept) == 2:
             keepers[slot] = blob, kept
         if not kept:
-            silent = any(store in stores and store not in listings for store in record.holders)
-            (repairs.unreachable if silent else repairs.lost).append(slot)
+            if not silent.isdisjoint(record.holders):
+                repairs.unreachable.append(slot)
+            elif any(
+                stores[store].zone == "tier" or slot.startswith("slices/") for store in silent.difference(draining)
+            ):
+                repairs.unreachable.append(slot)
+                repairs.unfound.append(slot)
+            else:
+                repairs.lost.append(slot)
             continue
         if not set(kept) <= set(record.holders):
             repairs.holders[slot] = tuple(dict.fromkeys([*kept, *record.holders]))[:2]

@@ -42,12 +42,15 @@ class Restoring:
         lost: Collection[str],
         unreachable: Collection[str],
         lender: Scan | None = None,
+        unfound: Collection[str] = (),
     ) -> bool:
         """Notes what the scan lacks, and returns whether slices will be recomputed.
 
         `source` holds its frames, but for those of `lender`. It is None if either was deleted or lacks its manifest.
+        Of the unreachable slices, those that are `unfound` are not waited for.
         """
-        rows = {int(slot.removeprefix("slices/")) for slot in lost if slot.startswith("slices/")}
+        gone = [*lost, *unfound]
+        rows = {int(slot.removeprefix("slices/")) for slot in gone if slot.startswith("slices/")}
         hindrance, others = "", [other for other in (source, lender) if other and other is not scan]
         if (stand_in := self._stand_ins.get(scan.id)) and stand_in.failures.verdict:
             self._verdicts[scan.id] = stand_in.failures.verdict
@@ -55,7 +58,7 @@ class Restoring:
             hindrance = (
                 "The slices cannot be recomputed, since the scan with their frames was deleted or is out of reach."
             )
-        elif len(rows) < len(lost) or any(self._losses.lacks_frames(other.name) for other in others):
+        elif len(rows) < len(gone) or any(self._losses.lacks_frames(other.name) for other in others):
             hindrance = "The slices cannot be recomputed without all the frames."
         elif verdict := self._verdicts.get(scan.id):
             hindrance = f"Recomputing failed. {verdict}"

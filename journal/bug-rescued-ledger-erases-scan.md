@@ -1,0 +1,14 @@
+# The rescue of a damaged ledger had a complete scan erased
+
+**Found by** a model testing the operator's tools from outside (`rescued_ledger_erases_scan`). 0.7.0 had no rescue.
+
+**How it showed.** One bit flipped in the record that lists a scan's frames and slices. After `accept-loss` all 104 copies were dropped, with no alarm.
+
+**Cause.** The rescue leaves a damaged record out. The scan then loaded with no records, so every blob was an orphan.
+
+**Fix.** A compacted scan that lacks its list, its origin or its centre does not load. The leader then tries the spare manifest on the stores, and without one the scan is unloadable and keeps its copies.
+A complete scan that is not compacted yet, and lacks a record, has no orphans either.
+
+**Costs.** A re-run that was reading such a scan fails, and must be asked for again. The lost record of a frame in a scan that had not completed is still forgotten, as `accept-loss` says.
+
+**Tests.** Those about a damaged ledger in `tests/system/test_kept_data.py` and `tests/coordinator/test_upkeep.py`.

@@ -216,3 +216,12 @@ def test_the_stores_are_not_called_the_limit_while_a_scan_waits_for_workers():
     stores_work(stage, 20, cpu_s=0.04)
     assert stage.farm.status(scan).waiting_for_workers
     assert stage.farm.cluster_status("leader").limit == "compute"
+
+
+@pytest.mark.parametrize("reads", [0, 50])
+def test_stores_that_were_slow_only_beside_readers_are_trusted_again_once_those_have_gone(reads):
+    stage, flood = Stage(workers=8, store_speed=1), settings(rows=8, columns=64, angles=30_000, fps=10_000)
+    stores_work(stage, 30, frames=400, cpu_s=1, reads=reads)
+    assert refusal(stage, "g/a", flood)["resource"] == "stores"
+    stage.wait(3)
+    assert stage.accept("g/a", flood) if reads else refusal(stage, "g/a", flood)["resource"] == "stores"

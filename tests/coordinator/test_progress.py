@@ -129,3 +129,12 @@ def test_rows_that_three_workers_have_summed_but_cannot_return_go_to_a_fourth_in
     assert len(since_s) == 3
     play(stage, 10, progress)
     assert len(since_s) == 4 and not scan.blocked
+
+
+def test_a_scan_whose_fetches_hang_in_the_archive_is_blocked_before_they_time_out():
+    stage, hung, _ = two_scans()
+    since_s = stage.farm.fleet.now_s
+    play(stage, 7.5, hangs := lambda _, task, now_s: {"hanging_s": (now_s - since_s) * (task.scan_id == hung.id)})
+    assert not hung.blocked
+    play(stage, 1, hangs)
+    assert hung.blocked and not stage.farm.counters["backup_leases"]

@@ -57,17 +57,12 @@ OPEN_BUGS = {
             "test_long_runs.py::test_slow_stores_acknowledge_an_accepted_scans_frames_before_the_detectors_buffer_is_full"
         ),
         Plain("test_moments.py::test_the_first_of_eight_scans_of_small_frames_gets_more_than_an_eighth_of_a_slow_disk"),
-        Script("stores/restarted_store_demotes_punctual_scan", timed=True, needs=["root", "ip", "tc"]),
     ],
     "Scans that would fit can be refused": [
-        Script("overload/readers_lower_stores_for_ever", timed=True),
         Plain("test_long_runs.py::test_no_scan_that_would_fit_is_refused"),
         Script("overload/admission_storm", timed=True, needs=["etcd"]),
     ],
     "Memory can leak": [
         Plain("test_long_runs.py::test_memory_open_files_and_tails_stay_level_through_a_long_day"),
-    ],
-    "Some answers are untrue": [
-        Script("control/hung_archive_blocks_late", timed=True),
     ],
 }

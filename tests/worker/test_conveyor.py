@@ -237,3 +237,14 @@ def test_a_worker_that_holds_only_a_slow_scans_rows_measures_its_speed_again():
     assert not conveyor.may_calibrate(busy_share=0.01), "The last frame is about to come."
     conveyor.scans["a"].settings = replace(SETTINGS, fps=1)
     assert conveyor.may_calibrate(busy_share=0.01) and not conveyor.may_calibrate(busy_share=0.5)
+
+
+@pytest.mark.parametrize("from_archive", [False, True])
+def test_only_a_fetch_from_the_archive_is_said_to_hang(from_archive):
+    conveyor = conveyor_with({"a": range(41)})
+    (job,) = conveyor.jobs.values()
+    job.scan.from_archive = from_archive
+    first, _ = conveyor.next_fetch(100, from_archive), conveyor.next_fetch(102, from_archive)
+    assert job.progress_at(105).hanging_s == 5 * from_archive
+    conveyor.chunk_fetched(first, dict.fromkeys(first.positions), now_s=106)
+    assert job.progress_at(107).hanging_s == 1 * from_archive

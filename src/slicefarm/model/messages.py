@@ -50,6 +50,8 @@ class Progress(msgspec.Struct, frozen=True, array_like=True):
     """Frames of any kind that have come, whether they are staged or added."""
     failing_s: float = 0
     """For how long it has tried in vain to fetch frames or to return slices. Waiting for a turn does not count."""
+    hanging_s: float = 0
+    """For how much longer it has waited for the archive, with no answer either way."""
 
 
 class Failure(msgspec.Struct, frozen=True):
@@ -257,6 +259,8 @@ class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     """What it gave to workers."""
     slice_bytes: int = 0
     """What it took from workers."""
+    reads: int = 0
+    """Readers' requests."""
     disk_bytes: int = 0
     disk_busy_s: float = 0
     """For all writes. A disk can be busy all the time and still take more, in larger appends."""

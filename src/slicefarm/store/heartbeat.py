@@ -72,6 +72,7 @@ async def keep_reporting(
             bands=tally.bands,
             band_bytes=tally.band_bytes,
             slice_bytes=tally.slice_bytes,
+            reads=tally.reads,
             disk_bytes=writer.disk_bytes,
             disk_busy_s=writer.disk_busy.total_s,
             frames=tally.frames,

@@ -80,7 +80,8 @@ class Ingest:
         if len(slots) > 1 or "Content-Encoding" in request.headers:
             layout = Layout(settings, len(slots), request.headers)
         request.check_size(layout.most_bytes, layout.is_exact)
-        priority = pace.priority(kind, index, time.monotonic())
+        age_s = time.time() - header.accepted_at if header.accepted_at else 0
+        priority = pace.priority(kind, index, time.monotonic(), age_s)
         turn = Turn(priority, header.id, layout.pixel_bytes, request.match_info["group"], request.has_arrived)
         turn.timeout_s = _ARRIVED_TIMEOUT_S if turn.has_arrived else _TIMEOUT_S
         with contextlib.ExitStack() as in_service:

@@ -87,7 +87,9 @@ async def _serve(
             intake = Intake(config, node, stores, ledger, writer, committer.commit, Meter(free), bounds)
             layers = LayerService(node.name, disk, writer, intake.receiver, stores)
             deletions = Deletions(ledger)
-            readers = ReaderService(config, disk, previews, read_pool, deletions.require_kept, archived, layers)
+            readers = ReaderService(
+                config, disk, previews, read_pool, deletions.require_kept, archived, layers, intake.tally
+            )
             bands = BandService(recent, disk, band_pool, intake.urgency, intake.tally, archived).routes()
             routes = [
                 *PeerService(disk, intake.receiver, previews, stores).routes(),

@@ -36,6 +36,7 @@ from slicefarm.store.archive_source import ArchiveSource
 from slicefarm.store.blob_source import BlobSource, NoCopyError
 from slicefarm.store.disk import Disk
 from slicefarm.store.layers import LayerService
+from slicefarm.store.tally import Tally
 from slicefarm.store.threads import to_its_end
 
 T = TypeVar("T")
@@ -102,7 +103,9 @@ class ReaderService:
         require_kept: Callable[[str], Awaitable[None]],
         archive: ArchiveSource | None = None,
         layers: LayerService | None = None,
+        tally: Tally | None = None,
     ) -> None:
+        self._tally = tally or Tally()
         self._archive, self._layers, self._require_kept = archive, layers, require_kept
         self._config, self._disk, self._previews, self._pool = config, disk, previews, pool
         self._links = LinkKey(config.keys.link_key) if config.keys else Credentials(config.secret).links
@@ -120,6 +123,7 @@ class ReaderService:
 
     async def _get(self, request: web.Request) -> web.StreamResponse:
         link = Link.from_text(request.match_info["link"])
+        self._tally.reads += 1
         try:
             await self._require_kept(link.scan_id)
         except Problem as problem:

@@ -36,6 +36,7 @@ class Tally:
     bands: int = 0
     band_bytes: int = 0
     slice_bytes: int = 0
+    reads: int = 0
     under_way_bytes: int = 0
     held_back: Stopwatch = field(default_factory=Stopwatch)
     helpers_cpu_s: dict[int, float] = field(default_factory=dict)

@@ -46,7 +46,8 @@ class Pace:
         self._began_s: dict[str, float] = {}
         """By kind, since flats and darks may come before the projections or after them."""
 
-    def priority(self, kind: str, index: int, now_s: float) -> Priority:
+    def priority(self, kind: str, index: int, now_s: float, age_s: float = 0) -> Priority:
+        """`age_s` is the scan's. The first frame that this store sees may be an old one, and so proves too little."""
         began_s = now_s - index / self._fps
         is_ahead = began_s < self._began_s.setdefault(kind, began_s) - _AHEAD_BY_S
-        return Priority.BULK if is_ahead else Priority.LIVE
+        return Priority.BULK if is_ahead and index / self._fps > age_s + _AHEAD_BY_S else Priority.LIVE

@@ -145,6 +145,7 @@ class Job(Generic[Pixels]):
     failing_s: float = 0
     """The time that its transfers have spent in vain since one last succeeded."""
     transferred_at_s: float = float("-inf")
+    fetching_since_s: float = 0
     started_rows: set[int] = field(default_factory=set)
     """Rows whose return has begun."""
     told_rows: set[int] = field(default_factory=set)
@@ -174,6 +175,11 @@ class Job(Generic[Pixels]):
     @property
     def progress(self) -> Progress:
         return Progress(self.task, self.projections, self.position + len(self.staged), self.failing_s)
+
+    def progress_at(self, now_s: float) -> Progress:
+        """The stores keep a fetch waiting for its turn, but nothing goes before one from the archive."""
+        waited_s = now_s - max(self.fetching_since_s, self.transferred_at_s)
+        return replace(self.progress, hanging_s=waited_s if self.fetching and self.scan.from_archive else 0)
 
     @property
     def summed(self) -> bool:
@@ -319,6 +325,7 @@ class Conveyor(Generic[Pixels]):
             needed_soon = job.computable and chunks_lined_up <= ahead and job.unfetched[0] < job.position + window
             if (needed_soon or room) and job.has_a_chunk(now_s):
                 positions = [heapq.heappop(job.unfetched) for _ in range(min(job.fetch_angles, len(job.unfetched)))]
+                job.fetching_since_s = job.fetching_since_s if job.fetching else now_s
                 job.fetching.update(positions)
                 job.fetched_at_s = now_s
                 return FetchChunk(job, positions, now_s)

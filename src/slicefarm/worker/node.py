@@ -353,7 +353,7 @@ class _Worker:
             staging_bytes=self._memory.staging_bytes,
             speed=self._computer.speed,
             cpu_s=time.process_time(),
-            tasks=[job.progress for job in conveyor.jobs.values()],
+            tasks=[job.progress_at(time.monotonic()) for job in conveyor.jobs.values()],
             failures=self._failures.copy(),
             waiting_bytes=conveyor.waiting_bytes(),
             layers=layers,

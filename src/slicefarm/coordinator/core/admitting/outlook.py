@@ -152,7 +152,7 @@ class Outlook:
         }
 
     def _serving_s(self, frames: int, bands: int, moved_bytes: float) -> float:
-        return serving_s(frames, bands, moved_bytes) / (self._store_cores * self._meters.store_speed.rate)
+        return serving_s(frames, bands, moved_bytes) / (self._store_cores * self._meters.serving_speed)
 
     def _computing(self, settings: ScanSettings) -> tuple[float, float, float]:
         """Its time on all workers, how unevenly its rows go to them, and the share of it that is adding."""

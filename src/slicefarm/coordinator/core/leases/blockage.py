@@ -1,7 +1,7 @@
 """Noticing that a scan gets nowhere, because frames that were saved cannot be read.
 
 Its leases count as work to be done, so no worker would have time for a later scan's. So later ones pass it for as long
-as that lasts. Only failed fetches show it: a scan that is slow, or waits its turn, is not blocked.
+as that lasts. Only fetches that fail or hang show it: a scan that is slow, or waits its turn, is not blocked.
 """
 
 from collections.abc import Sequence
@@ -31,7 +31,7 @@ class Blockage:
         done = slices + sum(task.fetched + task.projections for task in tasks)
         if self._done is None or done > self._done:
             self._moved_s = now_s
-        failing_s = [task.failing_s for task in tasks if task.projections < angles]
+        failing_s = [_in_vain_s(task) for task in tasks if task.projections < angles]
         if sum(failing_s) > self._failing_s:
             self._failed_s = now_s
             if min(max(failing_s), now_s - self._moved_s) > _TIMEOUT_S:
@@ -39,3 +39,9 @@ class Blockage:
         elif now_s - self._failed_s > _FORGET_S:
             self._blocked_at = None
         self._done, self._failing_s = done, sum(failing_s)
+
+
+def _in_vain_s(task: Progress) -> float:
+    """A short wait for the archive may yet be answered."""
+    in_all_s = task.failing_s + task.hanging_s
+    return in_all_s if in_all_s > _TIMEOUT_S else task.failing_s

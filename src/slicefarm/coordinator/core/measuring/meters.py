@@ -50,6 +50,8 @@ class Meters:
         """The share of their cores that the stores get to use."""
         self.store_speed = Gauge(1)
         """The seconds of `serving_s` that they do in a second of CPU time."""
+        self._left_by_readers = 1.0
+        """The share of that speed which they have had beside readers, if there are any just now."""
         self.inherited = False
         """The rates are an earlier leader's."""
         self.frame_packing, self.slice_packing = FRAME_PACKING, 1.0
@@ -63,6 +65,10 @@ class Meters:
         rates = (gauge.rate if gauge.measured else None for gauge in self._gauges)
         return Rates(tuple(rates), self.link_is_shared, self._config.link_mb_s)
 
+    @property
+    def serving_speed(self) -> float:
+        return self.store_speed.rate * self._left_by_readers
+
     def worker_reported(self, before: WorkerReport, report: WorkerReport) -> None:
         self.workers.add_growth(before.usage, report.usage, "compute_s")
         if report.behind_link:
@@ -74,7 +80,7 @@ class Meters:
         """For a store of the tier. `before` is the last report of the same process."""
         if before:
             self.stores.add_growth(before, report, "frames", "frame_bytes", "bands", "band_bytes", "disk_bytes")
-            self.stores.add_growth(before, report, "cpu_s", "disk_busy_s", "held_back_s")
+            self.stores.add_growth(before, report, "cpu_s", "disk_busy_s", "held_back_s", "reads")
         elif report.rates and not any(gauge.measured for gauge in self._gauges):
             self._inherit(report.rates)
 
@@ -129,11 +135,15 @@ class Meters:
         self.store_cores.observe(computing, queueing and not for_disk, elapsed_s)
         self.store_cores.rate = min(1, self.store_cores.rate * 2 ** (elapsed_s / _RECOVERING_S))
         work_s = serving_s(flow["frames"], flow["bands"], flow["frame_bytes"] + flow["disk_bytes"] + flow["band_bytes"])
+        recovered = self._left_by_readers * 2 ** (elapsed_s / _RECOVERING_S)
+        self._left_by_readers = min(1, recovered) if flow["reads"] else 1
         if flow["cpu_s"] > _LEAST_CORES * self.store_cores.rate * stores:
-            # Readers take CPU time too, so a reading counts by the work that was done.
+            # Other things take CPU time too, so a reading counts by the work that was done.
             weight = -math.expm1(-elapsed_s * work_s / stores / _LEARNING_CPU_S)
-            speed = self.store_speed.rate
-            self.store_speed.set(max(_SLOWEST_STORE, speed + weight * (work_s / flow["cpu_s"] - speed)))
+            speed = max(_SLOWEST_STORE, self.serving_speed + weight * (work_s / flow["cpu_s"] - self.serving_speed))
+            if not flow["reads"] or speed > self.store_speed.rate:
+                self.store_speed.set(speed)
+            self._left_by_readers = speed / self.store_speed.rate
 
     def _observe_link(self, elapsed_s: float, workers: Sequence[WorkerReport], troubled: bool) -> None:
         """The link is to blame only if enough workers queue to fill it, and neither they nor the stores are busy."""

@@ -1,6 +1,7 @@
 """What a takeover reads, and when."""
 
 import asyncio
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -102,6 +103,7 @@ async def test_a_reading_that_outlasts_the_claim_must_be_proved_by_a_later_write
 
 async def test_a_scan_leaves_memory_only_once_its_writes_have_landed(takeover, monkeypatch):
     monkeypatch.setattr("slicefarm.coordinator.core.catalog._IDLE_SCANS_IN_MEMORY", 0)
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(1))
     takeover.stage.finish(takeover.scan)
     takeover.stage.settle()
     fence = await takeover.win()
@@ -113,7 +115,7 @@ async def test_a_scan_leaves_memory_only_once_its_writes_have_landed(takeover, m
     assert not takeover.ledger.history[calls]["put"]
     farm.catalog.compact(scan)
     del scan
-    await asyncio.get_running_loop().shutdown_default_executor()  # The thread that built it may not have let go yet.
+    await asyncio.to_thread(int)  # Only then has the one thread, which built the scan, surely let go of it.
     assert farm.catalog.in_memory(takeover.scan.id).compacted
     await term.settle()
     assert not farm.catalog.in_memory(takeover.scan.id)

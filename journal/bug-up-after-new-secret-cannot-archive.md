@@ -9,3 +9,6 @@
 **Fix.** `up` already asks the ledger before it changes the archive, and now takes the name from it. It costs nothing.
 
 **Test.** The last one in `tests/system/test_up_folder.py`.
+
+**The same mistake again.** After a change of secret, a folder that moved to another file system disowned the archive inside it (`moved_after_new_secret`).
+`up` now claims the one identity file that came along, whatever its name. The last test in `tests/local/test_archive.py` shows it.

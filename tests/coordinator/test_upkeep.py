@@ -557,3 +557,11 @@ async def test_a_drain_does_not_wait_for_the_archiving_of_a_scan_that_has_left_t
             await asyncio.sleep(0)
     assert stage.farm.audits.is_pending(stage.scan.id)
     draining.cancel()
+
+
+async def test_a_manifest_of_another_history_does_not_stand_in_for_a_missing_one():
+    stage, _ = restored_while_running(2, complete=False)
+    stage.finish(stage.scan)
+    stage.farm.catalog.compact(stage.scan)
+    assert await stage.term.salvage.archived_manifest(stage.scan.header, stage.disks.archive)
+    assert not await stage.term.salvage.other_manifest(stage.scan.header)

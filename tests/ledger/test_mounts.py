@@ -1,6 +1,7 @@
 """A new archive is not begun on what is seen to be a bare mount point."""
 
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -37,6 +38,13 @@ def test_no_scan_moves_from_a_data_disk_to_an_empty_folder_of_the_root_file_syst
     for archive in (mount_point, mount_point / "archive"):
         assert "bare mount point" in why_unmounted(archive, OTHER_FILE_SYSTEM)
     assert not why_unmounted(tmp_path / "archive", OTHER_FILE_SYSTEM)
+
+
+def test_a_bind_mount_within_one_file_system_is_mounted(mount_point, tmp_path, monkeypatch):
+    list_in_fstab(mount_point)
+    monkeypatch.setattr(mounts, "_ROOT", tmp_path)
+    monkeypatch.setattr("psutil.disk_partitions", lambda **_: [SimpleNamespace(mountpoint=str(mount_point))])
+    assert not why_unmounted(mount_point, OTHER_FILE_SYSTEM)
 
 
 def test_up_writes_nothing_to_a_bare_mount_point(mount_point, tmp_path):

@@ -7,10 +7,13 @@ import signal
 import sqlite3
 from pathlib import Path
 
+import pytest
+
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, MARK_FILE
 from slicefarm.local.cluster import LocalPlan, local_cluster
 from tests.system.farm import Farm, scan_path
 from tests.system.scans import random_scan
+from tests.system.test_loss import copies_of
 from tests.system.test_reruns import rerun
 from tests.system.test_retention import archived
 from tests.upgrade.test_released_data import reopened
@@ -76,7 +79,12 @@ def test_scans_that_a_restored_ledger_has_forgotten_are_named_until_they_are_rem
         eventually(lambda: not warning(farm, "unknown_scans"))
 
 
-def test_a_scan_whose_list_went_with_a_damaged_ledger_is_read_from_its_spare_manifest(tmp_path):
+@pytest.mark.parametrize(
+    "damaged",
+    [("%/manifest", "totals/%", "ids/%"), ("%/origin", "scans/%", "format"), ("%/settings", "list/%", "stored/%")],
+    ids=" ".join,
+)
+def test_what_a_damaged_ledger_has_lost_is_made_again_from_its_other_records_and_a_spare_manifest(tmp_path, damaged):
     with running(folder := tmp_path / "farm", None) as farm:
         farm.run(scan := random_scan())
         eventually(lambda: not farm.cluster()["audits_pending"])
@@ -84,11 +92,14 @@ def test_a_scan_whose_list_went_with_a_damaged_ledger_is_read_from_its_spare_man
         rerun(farm, scan, center=7)  # That keeps the list in the ledger.
         farm.kill("worker-0")
     with contextlib.closing(sqlite3.connect(folder / "ledger-0/ledger.sqlite")) as database, database:
-        assert database.execute("UPDATE records SET sealed = x'00' WHERE CAST(key AS TEXT) LIKE '%/manifest'").rowcount
+        for keys in damaged:
+            assert database.execute("UPDATE records SET sealed = x'00' WHERE CAST(key AS TEXT) LIKE ?", [keys]).rowcount
     (folder / "ledger-0" / ACCEPT_LOSS_FILE).touch()
     with running(folder, None) as farm:
-        eventually(lambda: not farm.cluster()["audits_pending"])
         farm.check(scan)
+        assert scan.name in [status["name"] for status in farm.get("/v1/scans").json()["scans"]]
+        copies_of(farm, scan, "flats.0.")[0].unlink()
+        eventually(lambda: len(copies_of(farm, scan, "flats.0.")) == 2)
 
 
 def test_a_restored_ledger_finds_a_scan_of_which_only_the_second_copies_are_left(tmp_path):

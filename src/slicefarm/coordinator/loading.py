@@ -18,6 +18,7 @@ from slicefarm.coordinator.history import read_keys, read_values
 from slicefarm.coordinator.leadership import Fence
 from slicefarm.coordinator.migration import build_indexes
 from slicefarm.ledger.client import Ledger
+from slicefarm.ledger.protocol import RESCUED_KEY
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import (
     ACTIVE_PREFIX,
@@ -39,6 +40,7 @@ from slicefarm.model.scan import ScanSettings
 
 log = logging.getLogger(__name__)
 
+_SINGLE_KEYS = [ARCHIVE_KEY, DRAINING_KEY, FORMAT_KEY, INCIDENTS_KEY, RESCUED_KEY, ROSTER_KEY, SILENCES_KEY]
 _READ_AHEAD_S = 1.0
 _LARGE_READS_AT_ONCE = 8
 """Beats would wait behind more, until they timed out."""
@@ -95,17 +97,17 @@ class Loader:
             self.abandon()
 
     async def _read(self) -> Catalog | None:
-        """None if the ledger has scans and no indexes."""
+        """None if the ledger has scans and no indexes, or none that can be trusted."""
         ledger = self._ledger
         active, totals, lost, others = await asyncio.gather(
             ledger.read_prefix(ACTIVE_PREFIX),
             ledger.read_prefix(TOTALS_PREFIX),
             ledger.read_prefix(LOST_PREFIX),
-            read_keys(ledger, [ARCHIVE_KEY, DRAINING_KEY, FORMAT_KEY, INCIDENTS_KEY, ROSTER_KEY, SILENCES_KEY]),
+            read_keys(ledger, _SINGLE_KEYS),
         )
         if FORMAT_KEY in others:
             check_format(msgspec.msgpack.decode(others[FORMAT_KEY], type=int))
-        elif await ledger.read_prefix(HEADERS_PREFIX):
+        if RESCUED_KEY in others or (FORMAT_KEY not in others and await ledger.read_prefix(HEADERS_PREFIX)):
             return None
         catalog, headers = Catalog(totals | lost | others), headers_in(active)
         sources = {

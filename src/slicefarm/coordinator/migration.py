@@ -1,11 +1,12 @@
-"""Bringing a ledger of format 1 or 2 to the present one, before its first leader serves.
+"""Building the indexes before a leader serves: of a ledger of format 1 or 2, or of one that was rescued from damage.
 
-This builds the indexes. Audits move the scans' values to blobs afterwards. The format is marked last, and until then a
-new leader starts over. Earlier releases refuse the ledger from the first write on, since that has a newer header.
+Audits move the scans' values to blobs afterwards. The ledger is marked last, and until then a new leader starts over.
+Earlier releases refuse it from the first write on, since that has a newer header.
 """
 
 import logging
 from collections import deque
+from typing import get_args
 
 import msgspec
 from msgspec.structs import replace
@@ -15,8 +16,22 @@ from slicefarm.coordinator.core.indexes import Indexes
 from slicefarm.coordinator.history import read_keys
 from slicefarm.coordinator.leadership import Fence
 from slicefarm.ledger.client import Ledger
+from slicefarm.ledger.protocol import RESCUED_KEY
 from slicefarm.model.api import ScanStatus
-from slicefarm.model.records import FORMAT, HEADERS_PREFIX, ScanKeys, headers_in
+from slicefarm.model.records import (
+    ACTIVE_PREFIX,
+    ENDED_PREFIX,
+    FORMAT,
+    HEADERS_PREFIX,
+    LOST_PREFIX,
+    NAMES_PREFIX,
+    OPEN,
+    STALLED_PREFIX,
+    TOTALS_PREFIX,
+    ListName,
+    ScanKeys,
+    headers_in,
+)
 
 log = logging.getLogger(__name__)
 
@@ -24,6 +39,8 @@ _SCANS_A_STEP = 500
 
 
 async def build_indexes(ledger: Ledger, fence: Fence) -> None:
+    if is_rescued := await fence.keep_during(read_keys(ledger, [RESCUED_KEY])):
+        await _clear_indexes(ledger, fence)
     headers = list(headers_in(await fence.keep_during(ledger.read_prefix(HEADERS_PREFIX))).items())
     log.info("Indexing %d scans for format %d.", len(headers), FORMAT, extra={"event": "migrating"})
     indexes, writes = Indexes({}), deque[Write]()
@@ -35,7 +52,20 @@ async def build_indexes(ledger: Ledger, fence: Fence) -> None:
             told = msgspec.msgpack.decode(stored, type=ScanStatus) if stored else None
             summary = told and replace(told, archive=header.archive, slice_columns=told.columns)
             indexed = replace(header, format=FORMAT, number=header.order, summary=summary)
-            writes.append(Write(*indexes.change(name, None, indexed)))
+            writes.append(Write(*indexes.change(name, None, header if header.number else indexed)))
+            if is_rescued and not (header.ended or header.rerun_of):
+                writes.append(Write({ScanKeys(header.id).open: OPEN}))
         while writes:
             await fence.commit(take_batch(writes))
-    await fence.commit(Write(FORMAT_MARK))
+    losses = await fence.keep_during(ledger.read_prefix(LOST_PREFIX))
+    nameless = losses.keys() - {f"{LOST_PREFIX}{name}/" for name, _ in headers}
+    await fence.commit(Write(FORMAT_MARK, [RESCUED_KEY, *sorted(nameless)]))
+
+
+async def _clear_indexes(ledger: Ledger, fence: Fence) -> None:
+    """Some of them have a copy of each header, which replaces one that is gone."""
+    for index in (copies := [ACTIVE_PREFIX, STALLED_PREFIX, ENDED_PREFIX]):
+        for name, header in headers_in(await fence.keep_during(ledger.read_prefix(index))).items():
+            await fence.commit(Write({HEADERS_PREFIX + name: msgspec.msgpack.encode(header)}))
+    lists = [f"{name}/" for name in get_args(ListName)]
+    await fence.commit(Write({}, [*copies, *lists, NAMES_PREFIX, TOTALS_PREFIX]))

@@ -10,13 +10,15 @@ import random
 import time
 from collections import defaultdict
 
+from msgspec.structs import replace
+
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.manifests import ManifestReader
 from slicefarm.blobs.protocol import Listing
 from slicefarm.coordinator.broadcast import Broadcast
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.model.errors import Problem
-from slicefarm.model.records import MANIFEST_SLOT, Header, Record, blob_slot, contents_of
+from slicefarm.model.records import MANIFEST_SLOT, Header, Record, ScanKeys, blob_name, blob_slot, contents_of
 
 _FRESH_S = 1.0
 _ARCHIVE_TIMEOUT_S, _ARCHIVE_REST_S = 4.0, 5.0
@@ -54,20 +56,24 @@ class Salvage:
         return None
 
     async def other_manifest(self, header: Header) -> dict[str, bytes] | None:
+        """One of another history, from before a restore, could make orphans of the scan's blobs."""
         for store, listing in (await self.listings(header)).items():
             if values := await self._any_manifest(header, listing.sound, [store], [store]):
                 return values
-        return await self.archived_manifest(header, await self.archived(header) or set())
+        return await self._any_manifest(header, await self.archived(header) or set(), [], self._tier())
 
     async def archived_manifest(self, header: Header, archived: set[str]) -> dict[str, bytes] | None:
-        return await self._any_manifest(header, archived, [], self._tier())
+        """It may list more than the header knows."""
+        return await self._any_manifest(replace(header, contents={}), archived, [], self._tier())
 
     async def _any_manifest(
         self, header: Header, blobs: set[str], holders: list[str], readers: list[str]
     ) -> dict[str, bytes] | None:
         for blob in (blob for blob in blobs if blob_slot(blob) == MANIFEST_SLOT):
             with contextlib.suppress(Problem):
-                return await ManifestReader(self._stores).read(header.id, _record(blob, holders), readers)
+                values = await ManifestReader(self._stores).read(header.id, _record(blob, holders), readers)
+                if not header.contents or header.contents == await asyncio.to_thread(_contents_in, header.id, values):
+                    return values
         return None
 
     def _tier(self) -> list[str]:
@@ -90,6 +96,10 @@ class Salvage:
                     holders[blob].append(store)
         proven = dict(contents_of(holders.keys() | damaged).items() & header.contents.items())
         return {blob_slot(blob): _record(blob, on) for blob, on in holders.items() if blob.partition(".")[0] in proven}
+
+
+def _contents_in(scan_id: str, values: dict[str, bytes]) -> dict[str, str]:
+    return contents_of(blob_name(slot, record.digest) for slot, record in ScanKeys(scan_id).records_in(values).items())
 
 
 def _record(blob: str, holders: list[str]) -> Record:

@@ -217,7 +217,7 @@ class Term:
         try:
             return await self.scan(source) if source else scan, await self.scan(lender) if lender else None
         except Problem as problem:
-            if problem.code not in ("deleted", MANIFEST_MISSING):
+            if problem.code not in ("deleted", "unknown_scan", MANIFEST_MISSING, UNLOADABLE):
                 raise
             return None, None
 

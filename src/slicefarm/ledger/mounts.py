@@ -4,6 +4,8 @@ import contextlib
 import os
 from pathlib import Path
 
+import psutil
+
 from slicefarm.model.paths import exists
 
 _FSTAB, _ROOT = Path("/etc/fstab"), Path("/")
@@ -11,12 +13,13 @@ _FSTAB, _ROOT = Path("/etc/fstab"), Path("/")
 
 def why_unmounted(archive: Path, data_dir: Path) -> str | None:
     """For a new archive. Its scans would be hidden by the mount, or go with a container's own files."""
+    mounted = {Path(each.mountpoint) for each in psutil.disk_partitions(all=True)}  # `ismount` misses bind mounts.
     for folder in (real := archive.resolve(), *real.parents):
-        if folder in _listed_mount_points() and not os.path.ismount(folder):
+        if folder in _listed_mount_points() - mounted - {_ROOT}:
             return f"{_FSTAB} lists {folder}, and nothing is mounted there."
     folder, disk = _nearest(real), _nearest(data_dir.resolve())
     is_on_root = folder.stat().st_dev == _ROOT.stat().st_dev != disk.stat().st_dev
-    if is_on_root and not os.path.ismount(folder) and not any(folder.iterdir()):
+    if is_on_root and folder not in mounted and not any(folder.iterdir()):
         return f"{folder} looks like a bare mount point: it is empty, and on the root file system, unlike the stores."
     return None
 

@@ -30,6 +30,7 @@ from slicefarm.ledger.protocol import (
     ACCEPTER,
     LOSS_KEY,
     MAX_BYTES,
+    RESCUED_KEY,
     Applied,
     Reply,
     Request,
@@ -183,6 +184,7 @@ def _rescue_if_damaged(path: Path) -> None:
         if not (records := sound_records(damaged)):
             raise DamagedError("None of its records can be read")
     records.pop(_TOTAL, None)
+    records[RESCUED_KEY.encode()] = b""
     (draft := path.with_suffix(".draft")).unlink(missing_ok=True)
     with _connected(draft) as database:
         database.executescript(_TABLES)

@@ -95,10 +95,13 @@ def refuse_to_share(config: ClusterConfig, previous: ClusterConfig) -> None:
     is_copy = exists(Folder(home).config_file) and not _same_folder(home, _home(config))
     if is_unowned and is_copy and _same_folder(archive, Path(previous.archive_dir or "")):
         raise belongs_to(str(home), identity)
-    check = claim_archive if exists(identity) else refuse_second_identity
     try:
         is_inside = is_dir(archive) and archive.is_relative_to(_home(config))
         is_own = is_inside and archive.stat().st_dev == _home(config).stat().st_dev  # A mount did not come with it.
+        came_along = is_own and Path(previous.archive_dir or "/").is_relative_to(home)
+        if came_along and len(found := list(archive.glob("identity-*"))) == 1:
+            (identity,) = found  # It is named after the first secret.
+        check = claim_archive if exists(identity) else refuse_second_identity
         check(identity, archive, LedgerPlaces(config.ledgers).current(), is_own)
         if is_own and not exists(identity) and any(archive.iterdir()):  # A store makes it, once it finds the scans.
             (archive / SOLE_OWNER_FILE).touch()

@@ -333,7 +333,7 @@ def build_scan(name: str, header: Header, values: Mapping[str, bytes], settings:
 def _require_whole(scan: Scan, has_records: bool, has_search: bool) -> None:
     """The rescue of a damaged ledger leaves values out. Without its records, all of a scan's blobs would be orphans."""
     lacks_center = scan.publications and scan.declared.center is None and not (has_search or scan.origin)
-    if scan.compacted and (not has_records or lacks_center or (scan.header.rerun_of and not scan.origin)):
+    if (scan.compacted and (not has_records or lacks_center)) or (scan.header.rerun_of and not scan.origin):
         raise LookupError("Some of them are missing.")
 
 

@@ -127,7 +127,7 @@ class Losses:
     def shown_in_rerun(self, status: ScanStatus, sources: Mapping[str, Header]) -> ScanStatus:
         """A re-run has no frames of its own, so it must not vouch for those that other scans no longer have."""
         for name, what in ((status.rerun_of, "frames"), (status.flats_from, "flats and darks")):
-            if name and sources[name].phase == "deleted":
+            if name and (name not in sources or sources[name].phase == "deleted"):  # A damaged ledger may lack it.
                 gone = f"Its {what} were deleted with {name!r}. The cluster keeps only its slices."
                 return replace(status, saved_frames=0, warnings=[*status.warnings, gone])
             if name and self.lacks_frames(name):

@@ -1,5 +1,6 @@
 """A slice so far, and a small copy of the whole volume, which is the previews of evenly spaced rows."""
 
+import asyncio
 import contextlib
 import json
 import math
@@ -24,6 +25,7 @@ from slicefarm.net.server import bound_link, json_response, parse
 
 _EARLIER_SCANS = 10
 _MOST_LENT = 5
+_LOADING_S = PREVIEW_WAIT_S / 2
 _OverviewSize = Annotated[int, msgspec.Meta(ge=1, le=MAX_OVERVIEW_SIZE)]
 
 
@@ -118,9 +120,12 @@ async def _stand_ins(term: Term, scan: Scan) -> StandIns:
     """The centre, flats and darks of the group's latest scans from such a detector, as far as this one lacks them."""
     own, center, references = scan.settings, None, dict[FrameKind, Lent]()
     lacking = {kind for kind in FRAME_KINDS[:2] if own.count(kind) and scan.unsaved and not _lent(scan, kind).records}
-    for name in await term.history.names(scan.group, "", 0, _EARLIER_SCANS) if lacking or own.center is None else ():
-        with contextlib.suppress(Problem):  # It may be deleted, or out of reach.
-            theirs = (other := await term.scan(name)).settings
+    names = await term.history.names(scan.group, "", 0, _EARLIER_SCANS) if lacking or own.center is None else ()
+    loaded_by = asyncio.get_running_loop().time() + _LOADING_S
+    for name in names:
+        with contextlib.suppress(Problem, TimeoutError):  # It may be deleted, or out of reach, as in a hung archive.
+            async with asyncio.timeout_at(loaded_by):
+                theirs = (other := await term.scan(name)).settings
             if other.origin or other is scan or (theirs.rows, theirs.columns) != (own.rows, own.columns):
                 continue
             if not center and theirs.center is not None and theirs.is_full_turn == own.is_full_turn:

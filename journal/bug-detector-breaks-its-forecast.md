@@ -11,8 +11,10 @@ at once. A scan that stalled went to the back, however much time those before it
 Sending every fast sender to the back would be simpler. But files are often sent faster than their `fps`, and one would then wait behind any long job that came after it. Scans that
 are both too fast do not pass each other, or they would do so in turn.
 
+At first a resumed scan could also pass those that were accepted before it. A model that reviewed the change saw that this broke the promise to earlier scans.
+
 **What cannot be kept.** A stalled scan holds no capacity, or an abandoned one would keep others out for good. If that capacity has been promised to a scan with no time to spare, the stalled one is late.
 
 **Cost.** A fresh forecast of the queue at most three times a second, less often for a long queue, and only while such a scan needs a place. Each move rewrites the headers behind it.
 
-**Tests.** The last four in `tests/coordinator/test_queueing.py`.
+**Tests.** Those on scans that resume and on fast senders in `tests/coordinator/test_queueing.py`.

@@ -117,6 +117,19 @@ def test_a_scan_that_resumes_makes_no_other_late():
     assert names(stage) == ["g/later-0", "g/first"]
 
 
+def test_a_scan_that_resumes_passes_none_that_was_accepted_before_it():
+    stage = BusyStage(3, gups=50, stall_after_s=2)
+    stage.stream("g/earlier", settings(256, angles=3000, fps=1000, deadline_s=600))
+    stalling = stage.accept("g/stalling", settings(64, angles=3000, fps=1000, deadline_s=50))
+    stage.run(2.5)
+    assert stalling.state == "stalled"
+    stage.computing = dict.fromkeys(stage.workers, 0)
+    stage.workers = {name: {"gups": 30} for name in stage.workers}
+    stage.save(stalling)
+    stage.run(2)
+    assert names(stage) == ["g/earlier", "g/stalling"]
+
+
 @pytest.mark.parametrize("deadline_s", [15, 600])
 def test_a_sender_that_outruns_its_rate_slows_only_itself(deadline_s):
     stage = BusyStage(3, gups=0.02)
@@ -134,3 +147,19 @@ def test_a_fast_sender_keeps_its_place_before_scans_that_knew_of_it_or_are_as_fa
     stage.stream("i/later", settings(6, 256, 80, fps=10))
     stage.run(5)
     assert names(stage) == ["g/fast", "h/as-fast", "i/later"]
+
+
+def test_a_burst_of_reruns_that_pass_a_backlog_forecasts_it_only_once_and_makes_none_of_it_late(monkeypatch):
+    stage = Stage(workers=3)  # With one lost, each takes 8 s.
+    source = with_source(stage)
+    backlog = [stage.rerun(f"g/r{n}", source, deadline_s=1100) for n in range(100)]
+    stage.wait(5)
+    forecasts, then = [], Forecast.then
+    monkeypatch.setattr(Forecast, "then", lambda *arguments: forecasts.append(1) or then(*arguments))
+    urgent = [stage.rerun(f"g/urgent{n}", source, deadline_s=200) for n in range(4)]
+    assert stage.farm.catalog.active() == urgent + backlog and len(forecasts) < 2 * 100 + 50
+    with pytest.raises(Problem):
+        for number in range(40):
+            stage.rerun(f"g/more{number}", source, deadline_s=600)
+    stage.wait(5)
+    assert stage.farm.status(backlog[-1]).time_left_s < 1100

@@ -60,7 +60,6 @@ OPEN_BUGS = {
     ],
     "Scans that would fit can be refused": [
         Plain("test_long_runs.py::test_no_scan_that_would_fit_is_refused"),
-        Script("overload/admission_storm", timed=True, needs=["etcd"]),
     ],
     "Memory can leak": [
         Plain("test_long_runs.py::test_memory_open_files_and_tails_stay_level_through_a_long_day"),

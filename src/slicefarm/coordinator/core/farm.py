@@ -60,6 +60,8 @@ _READER_RETURNS_S, _ENDING_S = 1.0, 1.5
 _GATHER_REPAIRS_S = 0.5
 """A store that is cut off from the leader alone goes on taking frames."""
 _TAIL_SLACK_S, _PAUSE_S, _CATCHING_UP_S = 0.1, 0.5, 3.0
+_SHORT_QUEUE = 32
+"""A longer one takes long to schedule, so new re-runs wait for the next tick."""
 _BUSY_STORES_FACTOR = 4
 """They may be holding a scan's frames back. If it stalled, its work would drop out of the forecast."""
 
@@ -188,7 +190,8 @@ class Farm:
         """They were among `catalog.unsettled_reruns` before the writes that have now landed were taken."""
         if scan_ids:
             self.catalog.unsettled_reruns -= scan_ids
-            self._grant()
+            if len(self.catalog.open) <= _SHORT_QUEUE:
+                self._grant()
 
     def endings_settled(self, scans: set[Scan]) -> None:
         """They were among `ending` before the writes that have now landed were taken."""

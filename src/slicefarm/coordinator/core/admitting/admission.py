@@ -40,6 +40,8 @@ class Admission:
         self.waiting: dict[str, float] = {}
         """Until when each refused scan counts as waiting, by its name, the latest last."""
         self._outlooks: dict[tuple[str, bool], Outlook] = {}
+        self._inserted: set[Scan] = set()
+        """Re-runs that have passed others since the outlooks were made."""
         self._outlooks_at_s = self._reordered_s = -math.inf
 
     def admit(
@@ -107,7 +109,7 @@ class Admission:
     def _outlook(self, scan: Scan, queue: list[Scan], bad_data: bool) -> Outlook | None:
         fleet, key = self._fleet, (scan.header.engine, bad_data)
         if fleet.now_s - self._outlooks_at_s > _KEPT_S_A_SCAN * len(queue) + _KEPT_S_A_WORKER * len(fleet.workers):
-            self._outlooks, self._outlooks_at_s = {}, fleet.now_s
+            self._outlooks, self._outlooks_at_s, self._inserted = {}, fleet.now_s, set()
         if key not in self._outlooks and (workers := self._workers(scan)):
             self._outlooks[key] = Outlook(fleet, self._config, workers, bad_data)
         return self._outlooks.get(key)
@@ -125,11 +127,30 @@ class Admission:
             usual, unlucky = (self._outlook(scan, queue, bad_data) for bad_data in (False, True))
             assert usual
             assert unlucky
-            place = self._find_place(scan, queue, (usual, unlucky), unix_s)
+            place = self._quick_place(scan, queue, (usual, unlucky), unix_s)
+            place = place or self._find_place(scan, queue, (usual, unlucky), unix_s)
             if self._config.group_share < 1:
                 self._check_shares(scan, queue, place, usual, stored_bytes, spare_bytes)
+            self._inserted |= {scan} if scan.origin and place.behind else set()
             return place
         raise unavailable("No forecast can be made, for an error in slicefarm. See the leader's log, and report it.")
+
+    def _quick_place(
+        self, scan: Scan, queue: list[Scan], outlooks: tuple[Outlook, Outlook], unix_s: float
+    ) -> Place | None:
+        """For a burst of re-runs. Each that passes a long queue would have all of that forecast again for the next.
+
+        So those are taken to be at the back, where they cannot be passed, and their work counts against all who are.
+        """
+        inserted = [other for other in queue if other in self._inserted]
+        if not (scan.origin and inserted):
+            return None
+        as_forecast = [other for other in queue if other not in self._inserted] + inserted
+        for place in places(scan, as_forecast, outlooks[0], self._fleet, unix_s, fixed=self._inserted):
+            if all(outlook.late_s([*place.ahead, scan]) <= 0 for outlook in outlooks):
+                behind = set(place.behind)
+                return Place([other for other in queue if other not in behind], place.behind)
+        return None
 
     def _find_place(self, scan: Scan, queue: list[Scan], outlooks: tuple[Outlook, Outlook], unix_s: float) -> Place:
         """The first place at which it is quick, or else the first at which it meets its deadline."""

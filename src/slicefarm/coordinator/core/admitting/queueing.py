@@ -4,7 +4,7 @@ Scans go in the order of acceptance, except that a live scan passes re-runs. Not
 meet its deadline, or has not sent a frame.
 """
 
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from dataclasses import dataclass
 
 from slicefarm.coordinator.core.admitting.outlook import Outlook
@@ -22,8 +22,10 @@ class Place:
     """Both keep their order."""
 
 
-def places(new: Scan, queue: list[Scan], outlook: Outlook, fleet: Fleet, unix_s: float) -> Iterator[Place]:
-    """Its usual place, and then the furthest forward that it may go if that is too slow."""
+def places(
+    new: Scan, queue: list[Scan], outlook: Outlook, fleet: Fleet, unix_s: float, fixed: Container[Scan] = ()
+) -> Iterator[Place]:
+    """Its usual place, and then the furthest forward that it may go if that is too slow. It passes no `fixed` scan."""
 
     def passing(patient: set[Scan], silent: set[Scan]) -> Place:
         behind, work_s = set(silent), outlook.demand(new).work_s
@@ -35,9 +37,8 @@ def places(new: Scan, queue: list[Scan], outlook: Outlook, fleet: Fleet, unix_s:
                 work_s = work_s + outlook.demand(scan).work_s
         return Place([scan for scan in queue if scan not in behind], [scan for scan in queue if scan in behind])
 
-    saved = [
-        scan for scan in queue if not scan.unsaved
-    ]  # One that is acquiring keeps its place, since it holds memory.
+    # One that is acquiring keeps its place, since it holds memory.
+    saved = [scan for scan in queue if not scan.unsaved and scan not in fixed]
     patient = {scan for scan in saved if scan.origin or (scan.header.is_patient and scan.group != new.group)}
     yield Place(queue, []) if new.origin else passing(patient, set())
     long_jobs = {scan for scan in saved if scan.group != new.group and scan.settings.deadline_s > USUAL_DEADLINE_S}

@@ -15,9 +15,10 @@ class Reordering:
         self._queue, self._outlooks, self._now_s = queue, outlooks, now_s
 
     def after_resuming(self, scan: Scan) -> list[Scan]:
-        """It is at the back. It passes as few as its deadline needs, if they all still meet theirs."""
+        """It is at the back. It passes as few later scans as its deadline needs, if they all still meet theirs."""
         others = [other for other in self._queue if other is not scan]
-        for place in range(self._queue.index(scan), -1, -1):
+        earlier = [place for place, other in enumerate(others) if other.header.number < scan.header.number]
+        for place in range(self._queue.index(scan), max(earlier, default=-1), -1):
             if self._late_s([*others[:place], scan], first=place)[scan] <= 0:
                 moved = [*others[:place], scan, *others[place:]]
                 passed = self._late_s(moved[: self._queue.index(scan) + 1], first=place)

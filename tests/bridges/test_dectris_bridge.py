@@ -24,6 +24,9 @@ from tests.system.scans import Scan
 from tests.waiting import eventually
 
 RECORDED_SHA256 = "cf12323dbcdb88976a6e32f27a352d8a55b8561fc43409d87dab725dc98c0387"
+HANDSHAKE = (
+    b"\xff" + bytes(8) + b"\x7f\x03\x00NULL".ljust(55, b"\0") + b"\x04\x1a\x05READY\x0bSocket-Type\0\0\0\x04PUSH"
+)
 
 
 def series(series_id, frames, marker=None, codec="", step=0.0, **more):
@@ -283,13 +286,11 @@ def test_images_whose_start_was_missed_are_set_aside_as_tiffs(farm, bridges, dec
 
 
 def test_a_peer_that_announces_a_terabyte_is_dropped_and_asked_again(farm, bridges):
-    greeting = b"\xff" + bytes(8) + b"\x7f\x03\x00NULL".ljust(55, b"\0")
-    ready = b"\x04\x1a\x05READY\x0bSocket-Type\0\0\0\x04PUSH"
     with socket.create_server(("127.0.0.1", 0)) as server:
         server.settimeout(60)
         bridge = bridges.start(farm, "dectris", f"127.0.0.1:{server.getsockname()[1]}")
         with server.accept()[0] as peer:
-            peer.sendall(greeting + ready)
+            peer.sendall(HANDSHAKE)
             bridge.says("Connected to")
             peer.sendall(b"\x02" + (1 << 40).to_bytes(8))
             server.accept()[0].close()
@@ -349,3 +350,49 @@ def test_a_stop_keeps_every_image_that_the_detector_has_handed_over(farm, bridge
             dectris.socket.send(message, zmq.NOBLOCK)
     bridge.exits(4)
     eventually(lambda: saved_frames(farm, scan) + len(bridges.held_files()) == 5 + sent)
+
+
+def test_unmarked_flats_that_are_taken_again_and_invalid_images_take_no_wrong_slot(farm, bridges, dectris):
+    flags = "--order", "darks,flats,projections", "--center", CENTER, "--scans", 1
+    bridge, scan, other = bridges.connect(farm, "dectris", dectris.address, *flags), new_scan(), new_scan()
+    for series_id, frames in enumerate([scan.frames["darks"], other.frames["flats"], scan.frames["flats"]]):
+        send(dectris, series(series_id, frames, codec="bslz4"))
+    send(dectris, series(3, other.frames["projections"], {"image_key": 3}, step=15.0) + projections(scan, 4))
+    bridge.exits(0)
+    bridge.name(scan)
+    farm.check(scan)
+    assert "30 frames: " in bridge.log and "14 set aside" in bridge.log
+
+
+def test_a_damaged_leading_flat_is_left_out_and_the_closing_ones_move_up(farm, bridges, dectris):
+    flags = "--order", "darks,flats,projections,flats", "--flats", 2, "--center", CENTER, "--scans", 1
+    bridge, scan = bridges.connect(farm, "dectris", dectris.address, *flags), new_scan(flats=3)
+    flats = series(2, scan.frames["flats"][[2, 0]], "flat", "bslz4")
+    block = (480).to_bytes(8) + (8192).to_bytes(4)
+    flats[1] = flats[1].replace(block + b"\x00", block + b"\x01")
+    send(dectris, series(1, scan.frames["darks"], "dark") + flats + projections(scan, 3))
+    bridge.name(scan)
+    send(dectris, series(4, scan.frames["flats"][1:], "flat"))
+    bridge.exits(3)
+    assert "All 17 frames are saved" in bridge.log
+    farm.check(scan)
+    assert any("1 came damaged" in warning for warning in farm.status(scan)["warnings"])
+
+
+def test_a_stop_waits_for_an_image_that_is_on_the_wire(farm, bridges):
+    """The detector goes on with that image for longer than the bridge waits for silence, or for it to hang up."""
+    start, image, *_ = series(1, new_scan(rows=64, columns=512).frames["flats"], "flat")
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        server.settimeout(60)
+        bridge = bridges.start(farm, "dectris", f"127.0.0.1:{server.getsockname()[1]}", "--drain-s", 60)
+        with server.accept()[0] as peer:
+            peer.sendall(HANDSHAKE)
+            bridge.says("Connected to")
+            stream = b"".join(b"\x02" + len(message).to_bytes(8) + message for message in (start, image))
+            peer.sendall(stream[:-300])
+            bridge.process.terminate()
+            for byte in stream[-300:]:
+                time.sleep(0.01)
+                peer.sendall(bytes([byte]))
+            bridge.exits(4)
+    assert len(bridges.held_files()) == 1

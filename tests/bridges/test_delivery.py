@@ -261,3 +261,29 @@ def test_a_spool_of_0_7_0_is_delivered_whole(farm, bridges):
     saved = [farm.get(f"{scan_path(scan.name)}/{kind}/{index}").content for kind, index in slots]
     assert [set(np.frombuffer(frame, "<u2")) for frame in saved] == [{1000 + n} for n in range(16)]
     assert farm.status(scan)["center"] == CENTER and not bridges.held_files()
+
+
+@pytest.mark.parametrize("deleted", [1, 2])
+async def test_a_deleted_previous_scan_gives_way_to_the_one_before_it_or_to_none(farm, bridges, deleted):
+    *earlier, scan = new_scan(), new_scan(darks=0), new_scan(darks=0)
+    assert await run(farm, bridges, earlier, darks_from="previous") == 0
+    for each in earlier[-deleted:]:
+        farm.wait(each)
+        assert farm.ask("DELETE", scan_path(each.name)).status_code < 300
+    assert await run(farm, bridges, [scan], darks_from="previous") == 0
+    if deleted == 1:
+        scan.frames["darks"], scan.settings["darks"] = earlier[0].frames["darks"], 2
+    farm.check(scan)
+
+
+@pytest.mark.parametrize("flats", [{"flats": 0, "flat_value": 1.0}, {}], ids=["refused", "delivered"])
+async def test_a_scan_of_an_earlier_start_does_not_count_towards_the_scans_to_take(farm, bridges, dectris, flats):
+    await keep(farm, bridges, [new_scan(**flats)])
+    bridge, scan = bridges.connect(farm, "dectris", dectris.address, "--center", CENTER, "--scans", 1), new_scan()
+    bridge.says("It has no flats" if flats else "frames are saved")
+    await asyncio.sleep(1)  # A bridge that counted it would stop now.
+    assert "Stopping" not in bridge.log
+    send(dectris, messages(scan))
+    bridge.exits(4 if flats else 0)
+    bridge.name(scan)
+    farm.check(scan)

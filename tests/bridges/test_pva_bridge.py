@@ -326,8 +326,9 @@ def test_an_outage_and_a_stop_lose_nothing(start_farm, bridges, start_camera):
     eventually(lambda: len(bridges.held_files()) >= 23)
     bridge.stops(4)
     farm.restart("ledger-0")
-    bridge = connect(bridges, farm, shooter.camera, *PLAN, "--scans", 2)
-    bridge.exits(0)
+    bridge = connect(bridges, farm, shooter.camera, *PLAN)
+    bridge.says("frames are saved", 2)
+    bridge.stops(0)
     bridge.name(scans[1])
     for scan in scans:
         farm.wait(scan)

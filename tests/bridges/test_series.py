@@ -3,15 +3,19 @@
 import itertools
 
 import msgspec
+import numpy as np
 import pytest
 
 from slicefarm.bridges.assembly import Assembly, Frame
-from slicefarm.bridges.dectris.messages import Axis, Image, Start
+from slicefarm.bridges.dectris.brightness import level_of
+from slicefarm.bridges.dectris.messages import Axis, Image, Start, marker
 from slicefarm.bridges.dectris.series import Memory, SeriesOptions, Sorter
-from slicefarm.bridges.pixels import Shape
+from slicefarm.bridges.pixels import Packed, Shape
 
 SHAPE = Shape(2, 4, "uint16")
-KINDS = {"d": "darks", "f": "flats", "p": "projections"}
+KINDS = {"d": "darks", "f": "flats", "p": "projections", "x": "invalid"}
+LEVELS = {"d": 0.01, "f": 1000, "p": 700, "s": 700, "x": 0}
+"""An `s` is a still image of the sample."""
 MOVING = {"chi": Axis(30, 0), "omega": Axis(100, 10)}
 
 
@@ -22,7 +26,7 @@ class Detector:
         self.options = SeriesOptions(order=tuple(KINDS[letter] for letter in order), **agreed)
         self.assembly, self.memory, self.ids, self.truth = Assembly("g01/scan"), Memory(), itertools.count(1), []
 
-    def series(self, letters, marked="start", lost=(), goniometer=MOVING, shape=SHAPE):
+    def series(self, letters, marked="start", lost=(), goniometer=MOVING, shape=SHAPE, levels=None):
         """One letter for each image."""
         sorter, series_id = Sorter(self.assembly, self.options, self.memory), next(self.ids)
         marker = KINDS[letters[0]] if marked == "start" else None
@@ -34,7 +38,8 @@ class Detector:
                 image = Image(
                     series_id=series_id, image_id=image_id, marker=KINDS[letter] if marked == "images" else None
                 )
-                sorter.image(image, Frame(len(self.truth), image_id, shape), "")
+                level = levels[letter] if levels and sorter.needs_level(image) else None
+                sorter.image(image, Frame(len(self.truth), image_id, shape), "", level)
                 self.truth.append(f"{letter}{series_id}.{image_id}")
         self.was_live = bool(self.assembly.scans)
         sorter.ended()
@@ -211,3 +216,84 @@ def test_one_given_count_does_not_tell_unmarked_darks_from_as_many_flats(order, 
 def test_unmarked_flats_of_the_given_count_stay_if_darks_of_another_are_taken_again():
     detector = Detector("fdp", counts={"flats": 2}).take("ff d d", marked=None, goniometer={}).take("ppp", marked=None)
     assert detector.scans() == ["d3.0 f1.0 f1.1 p4.0 p4.1 p4.2"]
+
+
+def unmarked(order, text, levels=LEVELS, **counts):
+    detector = Detector(order, counts=counts)
+    for letters in text.split():
+        detector.series(letters, None, goniometer=MOVING if letters[0] == "p" else {}, levels=levels)
+    return detector
+
+
+@pytest.mark.parametrize("counts", [{}, {"flats": 2}, {"darks": 2}, {"darks": 2, "flats": 2}])
+@pytest.mark.parametrize("order", ["dfp", "fdp"])
+def test_unmarked_darks_and_flats_are_told_by_their_brightness_however_often_they_are_taken(order, counts):
+    for taken in (each for length in range(1, 5) for each in itertools.product("df", repeat=length)):
+        latest = {letter: series_id for series_id, letter in enumerate(taken, 1)}
+        references = [f"{letter}{latest[letter]}.{i}" for letter in "df" if letter in latest for i in range(2)]
+        (scan,) = unmarked(order, " ".join(2 * letter for letter in taken) + " ppp", **counts).scans()
+        assert scan.split()[:-3] == references or ("d" not in taken and "d" not in scan), taken
+
+
+@pytest.mark.parametrize("counts", [{"flats": 5}, {"darks": 5}, {"flats": 1}, {"darks": 2}])
+@pytest.mark.parametrize(("order", "text"), [("dfp", "d ff ppp"), ("fdp", "ff d ppp")])
+def test_a_wrong_count_does_not_swap_unmarked_darks_and_flats(order, text, counts):
+    (scan,) = unmarked(order, text, **counts).scans()
+    assert [frame[0] for frame in scan.split()] == list("dffppp")
+
+
+@pytest.mark.parametrize(("order", "text", "given"), [("pfd", "ppp ff d", "flats"), ("pdf", "ppp d ff", "darks")])
+def test_a_wrong_count_does_not_swap_closing_darks_and_flats(order, text, given):
+    assert unmarked(order, text, **{given: 5}).scans() == ["- - - - - p1.0 p1.1 p1.2"]
+
+
+def test_a_still_image_of_the_sample_does_not_replace_flats_of_the_given_count():
+    assert unmarked("dfp", "d ff s ppp", flats=2).scans() == ["d1.0 f2.0 f2.1 p4.0 p4.1 p4.2"]
+
+
+def test_with_a_high_dark_level_the_order_decides_and_brightness_only_forbids():
+    levels = {"d": 100, "f": 180, "p": 150}
+    assert unmarked("dfp", "d f pp", levels).scans() == ["d1.0 f2.0 p3.0 p3.1"]
+    assert unmarked("dfp", "d f f pp", levels).scans() == ["f3.0 p4.0 p4.1"]
+
+
+def test_a_late_shutter_does_not_make_flats_darks():
+    detector = unmarked("dfp", "d xff ppp")
+    assert [detector.truth[serial] for serial in detector.assembly.scans[0].placed["darks"].values()] == ["d1.0"]
+
+
+@pytest.mark.parametrize(("dtype", "masked"), [("uint16", 2**16 - 1), ("uint32", 2**32 - 2), ("float32", np.nan)])
+def test_gaps_and_bad_pixels_do_not_brighten_a_dark(dtype, masked):
+    pixels = np.array([[masked, 1, 3, masked]], dtype)
+    assert level_of(Packed(Shape(1, 4, dtype), "", memoryview(pixels.tobytes()))) == 2
+
+
+@pytest.mark.parametrize("key", [3, -1])
+def test_an_image_key_that_names_no_kind_marks_an_invalid_image(key):
+    assert marker({"image_key": key}) == "invalid"
+
+
+@pytest.mark.parametrize("agreed", [{}, {"order": "fp", "counts": {"flats": 1}}])
+@pytest.mark.parametrize(("letters", "angles"), [("xfxppp", (130, 140, 150)), ("fxppx", (120, 130))])
+def test_invalid_images_are_set_aside_and_shift_no_angle(letters, angles, agreed):
+    detector = Detector(**agreed)
+    detector.series(letters, "images")
+    assert detector.scans() == [" ".join(f"{kind}1.{i}" for i, kind in enumerate(letters) if kind != "x")]
+    assert detector.angles == angles and len(detector.assembly.aside) == letters.count("x")
+
+
+def test_a_series_that_is_marked_invalid_is_no_scan():
+    detector = Detector().take("f xx pp")
+    assert detector.scans() == ["f1.0 p3.0 p3.1"] and len(detector.assembly.aside) == 2
+
+
+def test_an_invalid_image_leaves_its_slot_empty_in_a_scan_that_has_begun():
+    detector = Detector("fp").take("f")
+    detector.series("ppxp", "images")
+    assert detector.scans() == ["f1.0 p2.0 p2.1 - p2.3"]
+
+
+def test_with_a_given_first_angle_an_invalid_image_among_the_projections_leaves_the_rest_in_doubt():
+    detector = Detector(start_deg=0, step_deg=45)
+    detector.series("fppxp", "images")
+    assert detector.scans() == [] and len(detector.assembly.aside) == 5

@@ -52,6 +52,10 @@ class LiveScan(msgspec.Struct, kw_only=True):
     counts: dict[FrameKind, int]
     uncounted: list[FrameKind] = []
     """Kinds of which an unknown number is still to follow. The scan cannot be declared until then."""
+    unchecked: dict[FrameKind, int] = {}
+    """How many flats and darks lead the scan, until delivery has looked for damaged ones."""
+    left_out: dict[FrameKind, int] = {}
+    """How many it found. Protocols go on counting slots as if they were there."""
     placed: dict[FrameKind, dict[int, int | None]]
     """By index, the serial number of each frame that is to be sent, and None once it is saved or lost."""
     queue: list[tuple[FrameKind, int]] = []
@@ -89,6 +93,18 @@ class LiveScan(msgspec.Struct, kw_only=True):
     def lose(self, cause: str, kind: FrameKind, index: int) -> None:
         self.placed[kind][index] = None
         self.lost.setdefault(cause, []).append((kind, index))
+
+    def leave_out(self, kind: FrameKind, gone: int) -> None:
+        """Takes away the slot of a leading flat or dark, before the scan is declared."""
+
+        def moved(slots: list[tuple[FrameKind, int]]) -> list[tuple[FrameKind, int]]:
+            return [(each, i - (each == kind and i > gone)) for each, i in slots if (each, i) != (kind, gone)]
+
+        self.placed[kind] = {i - (i > gone): serial for i, serial in self.placed[kind].items() if i != gone}
+        self.queue, self.lost = moved(self.queue), {cause: moved(slots) for cause, slots in self.lost.items()}
+        self.counts[kind] -= 1
+        self.unchecked[kind] -= 1
+        self.left_out[kind] = self.left_out.get(kind, 0) + 1
 
     def absent(self) -> list[tuple[FrameKind, int]]:
         """Slots of which nothing is known yet."""
@@ -176,6 +192,7 @@ class Assembly(msgspec.Struct):
                 self.remark(f"{name}: {scan.notes[-1]}")
             for index, frame in enumerate(usable.values(), self.expect(kind, len(usable))):
                 self.place(kind, index, frame)
+            scan.unchecked[kind] = counts[kind]
 
     def expect(self, kind: FrameKind, count: int) -> int:
         """Adds slots for flats or darks to the open scan, and returns the index of the first."""
@@ -184,10 +201,11 @@ class Assembly(msgspec.Struct):
         scan.counts[kind] = min(first + count, MAX_REFERENCE_FRAMES)
         if first + count > MAX_REFERENCE_FRAMES:
             self.remark(f"{scan.name}: Only the first {MAX_REFERENCE_FRAMES} {kind} are used.")
-        return first
+        return first + scan.left_out.get(kind, 0)
 
     def place(self, kind: FrameKind, index: int, frame: Frame) -> None:
         """The scan ends by itself once every slot is accounted for."""
+        index -= self.open.left_out.get(kind, 0) if self.open else 0
         if (scan := self.open) is None or index in scan.placed[kind] or index >= scan.counts[kind]:
             self.set_aside(f"surplus/{kind}", [frame], f"their scan has no free slot for {kind} {index}")
             return

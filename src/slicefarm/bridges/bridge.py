@@ -147,6 +147,7 @@ class _Bridge:
         elif not self._detector:
             self._assembly.stop_awaiting()  # Or it could not be declared.
         self._intake.settle()
+        self._report.carry_on(self._assembly.scans)
         if self._assembly.scans:
             log.info("Carrying on with %d scans from %s.", len(self._assembly.scans), self._spool.folder)
         await run_together(self._spool.buffer.keep_spilling(), self._keep_saving(), self._work_and_keep())
@@ -175,7 +176,7 @@ class _Bridge:
         self._intake.stop(self._options.drain_s)
 
     async def _stop_after_scans(self) -> None:
-        while self._options.scans is None or self._report.scans < self._options.scans:
+        while self._options.scans is None or self._report.new_scans < self._options.scans:
             await asyncio.sleep(0.02)
         if not self._intake.stopping.is_set():
             self._stop()

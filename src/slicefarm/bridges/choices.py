@@ -56,6 +56,11 @@ class Choices:
     def named_lenders(self) -> set[str]:
         return {scan for scan in (self.center_from, self.flats_from, self.darks_from) if scan and scan != PREVIOUS}
 
+    @property
+    def from_previous(self) -> list[FrameKind]:
+        chosen: dict[FrameKind, str | None] = {"flats": self.flats_from, "darks": self.darks_from}
+        return [kind for kind, lender in chosen.items() if lender == PREVIOUS]
+
     def mended(self, scan: LiveScan, later: "Choices") -> "Choices":
         """For a scan that cannot be sent with these. What a later start gives replaces them, but never its frames."""
         recipe, changes = dict(self.recipe), dict[str, Any]()

@@ -19,9 +19,19 @@ class Report:
     def __init__(self) -> None:
         self.scans = 0
         """Those that are over, whatever became of them."""
+        self.new_scans = 0
+        """Likewise, without those that an earlier start had taken to their end."""
+        self._earlier = list[LiveScan]()
         self._losses, self._kept = 0, False
         self._last_remark: Remark | None = None
         self._refusals: Counter[str] = Counter()
+
+    def carry_on(self, scans: list[LiveScan]) -> None:
+        self._earlier = [scan for scan in scans if scan.ended]
+
+    def count(self, scan: LiveScan) -> None:
+        self.scans += 1
+        self.new_scans += not any(scan is earlier for earlier in self._earlier)
 
     def remark(self, remark: Remark) -> None:
         self._losses += remark.is_loss
@@ -38,7 +48,7 @@ class Report:
         self._refusals[why] += 1
 
     def delivered(self, scan: LiveScan) -> None:
-        self.scans += 1
+        self.count(scan)
         assert scan.settings
         lost = {cause: slots for cause, slots in scan.lost.items() if slots}
         if not lost:
@@ -53,7 +63,7 @@ class Report:
         self.remark(Remark(text, is_loss=True))
 
     def abandoned(self, scan: LiveScan, why: str) -> None:
-        self.scans += 1
+        self.count(scan)
         self.remark(Remark(f"{scan.name}: Its remaining frames were dropped. {why}", is_loss=True))
 
     def kept(self, scan: LiveScan) -> None:

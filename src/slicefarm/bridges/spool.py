@@ -21,6 +21,8 @@ from slicefarm.sources.output import whole_file
 
 log = logging.getLogger(__name__)
 
+_SPARE_LENDERS = 100
+
 
 class State(msgspec.Struct):
     assembly: Assembly = msgspec.field(default_factory=Assembly)
@@ -31,8 +33,20 @@ class State(msgspec.Struct):
     next_serial: int = 1
     previous: dict[str, str] = {}
     """By keys such as `GROUP/flats`: the latest scan that can lend its `center`, `flats` or `darks`."""
+    before_previous: dict[str, list[str]] = {}
+    """By the same keys, oldest first: those that take its place if it is deleted."""
     is_final: bool = True
     """False if the bridge went on after this was written, so that the cluster may have more than it says."""
+
+    def add_lender(self, key: str, name: str) -> None:
+        if key in self.previous:
+            self.before_previous[key] = [*self.before_previous.get(key, ()), self.previous[key]][-_SPARE_LENDERS:]
+        self.previous[key] = name
+
+    def forget_lender(self, key: str) -> None:
+        del self.previous[key]
+        if earlier := self.before_previous.get(key):
+            self.previous[key] = earlier.pop()
 
 
 class Spool:

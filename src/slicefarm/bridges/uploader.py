@@ -15,8 +15,8 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from slicefarm.bridges.assembly import DAMAGED, NOT_HELD, Aside, LiveScan
-from slicefarm.bridges.choices import PREVIOUS, Choices, dark_level, searching
+from slicefarm.bridges.assembly import DAMAGED, NOT_HELD, Aside, LiveScan, Remark
+from slicefarm.bridges.choices import Choices, dark_level, require_whole, searching
 from slicefarm.bridges.pixels import Packed, UnusableError
 from slicefarm.bridges.report import Report
 from slicefarm.bridges.spool import Spool
@@ -106,13 +106,14 @@ class Uploader:
             if not is_unwanted:
                 self._refused.add(id(scan))
                 await self._changed.until(lambda: scan.ended or None)
-                self._report.scans += 1
+                self._report.count(scan)
                 return
             await self._changed.until(lambda: self._drop_frames(scan) or None)
             self._report.abandoned(scan, problem.detail)
         else:
             self._report.delivered(scan)
-            self._spool.state.previous |= {f"{scan.group}/{what}": scan.name for what in _lends(scan, settings)}
+            for what in _lends(scan, settings):
+                self._spool.state.add_lender(f"{scan.group}/{what}", scan.name)
         self._hopeless.discard(id(scan))
         self._unreadable_since_s.pop(id(scan), None)
         self._scans[:] = [other for other in self._scans if other is not scan]
@@ -121,6 +122,7 @@ class Uploader:
         if scan.settings:
             await self._reopen(scan, scan.settings)
             return scan.settings
+        await self._leave_out_damaged(scan)
         later = self._choices if self._group in (None, scan.group) else Choices(recipe={})
         if scan.chosen:
             own = Choices(**scan.chosen)
@@ -136,6 +138,29 @@ class Uploader:
                 log.warning("%s: %s Trying the options of this start.", scan.name, problem)
                 own = mended
         return await self._open_with(scan, own)
+
+    async def _leave_out_damaged(self, scan: LiveScan) -> None:
+        """A scan can do without a leading flat or dark, but not once it is declared with it."""
+        for kind, count in list(scan.unchecked.items()):
+            for index in reversed(range(count)):
+                if (serial := scan.placed[kind][index]) is not None and await self._is_damaged(scan, serial):
+                    scan.leave_out(kind, index)
+                    self._spool.buffer.release(serial, "lost")
+            if damaged := count - scan.unchecked.pop(kind):
+                scan.notes.append(f"Of {count} leading {kind}, {damaged} came damaged and are left out.")
+                self._report.remark(Remark(f"{scan.name}: {scan.notes[-1]}", is_loss=True))
+
+    async def _is_damaged(self, scan: LiveScan, serial: int) -> bool:
+        try:
+            if (packed := await self._spool.buffer.get(serial)) is None:
+                return not scan.is_unsure  # The cluster may have it.
+            await _unpack(packed)
+        except OSError:
+            return False  # It is read again when it is sent.
+        except UnusableError as error:
+            self._report.refused(str(error))
+            return True
+        return False
 
     async def _reopen(self, scan: LiveScan, settings: ScanSettings) -> None:
         try:
@@ -153,7 +178,13 @@ class Uploader:
     async def _open_with(self, scan: LiveScan, choices: Choices) -> ScanSettings:
         self._wait_for_lenders(scan, choices)
         previous = self._spool.state.previous
-        settings = await self._retrying(lambda: choices.settings(self._client, scan, previous))
+        while True:
+            try:
+                settings = await self._retrying(lambda: choices.settings(self._client, scan, previous))
+                break
+            except Problem:
+                if not await self._forget_spent_lender(scan, choices):
+                    raise
         scan.name, settings = await self._declare(scan.name, settings)
         scan.settings, scan.lenders = settings, choices.reuse(scan, previous).lenders
         # Before any frame, so that a restart finds the scan that they went to. But a stalled disk must not stop them.
@@ -163,10 +194,24 @@ class Uploader:
         log.info("%s: Began, with %d projections of %s.", scan.name, settings.angles, scan.shape)
         return settings
 
+    async def _forget_spent_lender(self, scan: LiveScan, choices: Choices) -> bool:
+        """Says whether a previous scan no longer has the frames to lend, so that the one before it takes its place."""
+        state = self._spool.state
+        for kind, lender in choices.reuse(scan, state.previous).lenders.items():
+            try:
+                if kind in choices.from_previous:
+                    await self._retrying(functools.partial(require_whole, self._client, lender, kind))
+            except Problem as problem:
+                if problem.status in (401, 403):
+                    raise
+                log.warning("%s: Passing over %s for its %s. %s", scan.name, lender, kind, problem)
+                state.forget_lender(f"{scan.group}/{kind}")
+                return True
+        return False
+
     def _wait_for_lenders(self, scan: LiveScan, choices: Choices) -> None:
         """Going ahead of the previous scan would give this one the flats or darks of an older one."""
-        chosen: dict[FrameKind, str | None] = {"flats": choices.flats_from, "darks": choices.darks_from}
-        kinds = [kind for kind, lender in chosen.items() if lender == PREVIOUS and not scan.counts[kind]]
+        kinds = [kind for kind in choices.from_previous if not scan.counts[kind]]
         for earlier in itertools.takewhile(lambda other: other is not scan, self._scans):
             is_due = id(earlier) in self._put_off - self._hopeless and earlier.group == scan.group
             if is_due and any(earlier.counts[kind] for kind in kinds):

@@ -4,8 +4,9 @@ import asyncio
 import contextlib
 import logging
 import os
+import struct
 import time
-from socket import SHUT_WR
+from socket import IPPROTO_TCP, SHUT_WR, TCP_INFO
 from socket import socket as Connection
 
 import msgspec
@@ -15,6 +16,7 @@ from zmq.utils.monitor import parse_monitor_message
 
 from slicefarm.bridges.assembly import Frame
 from slicefarm.bridges.bridge import Intake
+from slicefarm.bridges.dectris.brightness import level_of
 from slicefarm.bridges.dectris.messages import Image, Start, decode
 from slicefarm.bridges.dectris.series import Memory, SeriesOptions, Sorter
 from slicefarm.bridges.pixels import UnusableError
@@ -26,7 +28,11 @@ PORT = 31001
 _QUEUED_MESSAGES = 16
 _LOOK_UP_S = 0.1
 _GIVEN_UP_MS = 2000
-_HANG_UP_S = 1.0
+_HANG_UP_S = _QUIET_S = 1.0
+_GREETING_BYTES = 512
+"""ZeroMQ's handshake takes less."""
+_TCP_INFO = struct.Struct("52xI72xQ")
+"""Linux's `tcpi_last_data_recv`, in milliseconds, and `tcpi_bytes_received`."""
 _EVENTS = zmq.EVENT_CONNECTED | zmq.EVENT_HANDSHAKE_SUCCEEDED | zmq.EVENT_DISCONNECTED | zmq.EVENT_CONNECT_RETRIED
 _OPTIONS = {
     zmq.RCVHWM: _QUEUED_MESSAGES,
@@ -46,6 +52,8 @@ class Listener:
         self._url, self._channel, self._intake = _url(address), channel, intake
         self._sorter = Sorter(intake.assembly, options, intake.recall(Memory) or Memory())
         self._connected, self._descriptor = False, -1
+        self._taken_bytes = 0
+        """Of this connection's whole messages, with their headers."""
 
     def memory(self) -> tuple[bytes, list[Frame]]:
         memory = self._sorter.memory
@@ -75,7 +83,10 @@ class Listener:
         self._sorter.report_strays()
 
     async def _read(self, socket: zmq.asyncio.Socket) -> None:
-        """After a stop it reads on, to a moment when nothing is queued: the detector drops what it has dealt to us."""
+        """After a stop it reads on, to a gap between two images: the detector drops what it has dealt to us.
+
+        The safest moment is just after an image.
+        """
         direct: zmq.Socket[bytes] = zmq.Socket.shadow(socket.underlying)
         heard_s, intake = time.monotonic(), self._intake
         while not (intake.is_past_last_call and intake.out_of_time.is_set()):
@@ -84,15 +95,30 @@ class Listener:
                 heard_s = time.monotonic()
                 await asyncio.sleep(0)
                 continue
-            if intake.is_past_last_call:
+            is_after_image = time.monotonic() - heard_s < _LOOK_UP_S
+            if intake.is_past_last_call and is_after_image and not self._is_receiving():
                 return
             if await socket.poll(int(_LOOK_UP_S * 1000)):
                 continue
-            if intake.stopping.is_set():
+            is_quiet = self._sorter.memory.series is None or time.monotonic() - heard_s > _QUIET_S
+            if intake.stopping.is_set() and is_quiet and not self._is_receiving():
                 return
             if time.monotonic() - heard_s > intake.silence_s:
                 self._sorter.fell_silent(self._connected)
                 intake.settle()
+        if self._is_receiving():
+            log.warning("The detector left no gap within --drain-s, and may drop images. The next start lists them.")
+
+    def _is_receiving(self) -> bool:
+        """Whether a message has begun to come. ZeroMQ shows only whole ones, so the kernel is asked."""
+        with contextlib.suppress(OSError), self._connection() as connection:
+            idle_ms, came_bytes = _TCP_INFO.unpack(connection.getsockopt(IPPROTO_TCP, TCP_INFO, _TCP_INFO.size))
+            return bool(came_bytes - self._taken_bytes > _GREETING_BYTES and idle_ms < _QUIET_S * 1000)
+        return False
+
+    def _connection(self) -> Connection:
+        """ZeroMQ's own. Without one, this raises `OSError`."""
+        return Connection(fileno=os.dup(self._descriptor if self._connected else -1))
 
     def _hang_up(self, socket: zmq.asyncio.Socket, events: zmq.asyncio.Socket) -> list[memoryview]:
         """Returns what is still on its way. Closing would discard that, so the detector is made to close first.
@@ -102,8 +128,8 @@ class Listener:
         direct: zmq.Socket[bytes] = zmq.Socket.shadow(socket.underlying)
         changes: zmq.Socket[bytes] = zmq.Socket.shadow(events.underlying)
         messages, deadline_s = [], time.monotonic()
-        if self._connected and not changes.poll(0):
-            with contextlib.suppress(OSError), Connection(fileno=os.dup(self._descriptor)) as connection:
+        if not changes.poll(0):
+            with contextlib.suppress(OSError), self._connection() as connection:
                 connection.shutdown(SHUT_WR)
                 deadline_s += _HANG_UP_S
         while time.monotonic() < deadline_s and not changes.poll(0):
@@ -115,6 +141,7 @@ class Listener:
         return messages
 
     async def _take(self, encoded: memoryview) -> None:
+        self._taken_bytes += len(encoded) + (2 if len(encoded) < 256 else 9)
         try:
             message, pixels = decode(encoded, self._channel)
         except UnusableError as error:
@@ -123,8 +150,9 @@ class Listener:
         if isinstance(message, Start):
             self._sorter.started(message, self._intake.now())
         elif isinstance(message, Image) and pixels:
+            level = await asyncio.to_thread(level_of, pixels) if self._sorter.needs_level(message) else None
             frame = await self._intake.hold(pixels, message.image_id)  # The detector keeps the rest.
-            self._sorter.image(message, frame, self._intake.now())
+            self._sorter.image(message, frame, self._intake.now(), level)
         else:
             self._sorter.ended(message)
         self._intake.settle()
@@ -134,6 +162,8 @@ class Listener:
             change = parse_monitor_message(await events.recv_multipart())
             if (event := change["event"]) == zmq.EVENT_CONNECTED:
                 self._descriptor = change["value"]
+            elif event in (zmq.EVENT_DISCONNECTED, zmq.EVENT_CONNECT_RETRIED):
+                self._taken_bytes = 0
             was_connected, self._connected = self._connected, event == zmq.EVENT_HANDSHAKE_SUCCEEDED
             if self._connected != was_connected:
                 log.info("Connected to %s." if self._connected else "Lost %s, and trying again.", self._url)

@@ -2,7 +2,7 @@
 
 import contextlib
 from collections.abc import Mapping
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 import cbor2
 import msgspec
@@ -22,6 +22,7 @@ _WORDS: dict[FrameKind, tuple[str, ...]] = {
     "projections": ("projection", "projections", "exchangedata"),
 }
 
+Marker = FrameKind | Literal["invalid"]
 _Natural = Annotated[int, msgspec.Meta(ge=0)]
 
 
@@ -45,12 +46,12 @@ class Start(Message, frozen=True, kw_only=True):
     frame_time: float | None = None
     pixel_size_x: float | None = None
     saturation_value: float | None = None
-    marker: FrameKind | None = None
+    marker: Marker | None = None
 
 
 class Image(Message, frozen=True, kw_only=True):
     image_id: _Natural
-    marker: FrameKind | None = None
+    marker: Marker | None = None
 
 
 class End(Message, frozen=True):
@@ -84,7 +85,7 @@ def decode(message: bytes | memoryview, channel: str | None) -> tuple[Message, P
     raise UnusableError("A message is not a start, image or end of Stream V2. Is the detector's format set to cbor?")
 
 
-def marker(user_data: object) -> FrameKind | None:
+def marker(user_data: object) -> Marker | None:
     """The kind that `user_data` names: as a word, or as a field of a map, which may be JSON text."""
     if isinstance(user_data, str):
         with contextlib.suppress(msgspec.DecodeError, RecursionError):
@@ -93,7 +94,7 @@ def marker(user_data: object) -> FrameKind | None:
         return _named(user_data)
     fields = {key.lower(): value for key, value in user_data.items() if isinstance(key, str)}
     if type(key := fields.get("image_key")) is int:
-        return _IMAGE_KEYS.get(key)
+        return _IMAGE_KEYS.get(key, "invalid")  # NXtomo has 3 for that, and -1 for alignment.
     return next(filter(None, (_named(fields.get(key)) for key in _MARKER_KEYS)), None)
 
 

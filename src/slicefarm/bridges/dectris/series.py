@@ -8,15 +8,19 @@ unless the user said that they follow the projections.
 import bisect
 import dataclasses
 import math
+from collections import defaultdict
 from dataclasses import dataclass
 
 import msgspec
 
 from slicefarm.bridges.assembly import Assembly, Frame, Geometry, Owner, References
-from slicefarm.bridges.dectris.messages import Axis, Image, Message, Start
+from slicefarm.bridges.dectris.brightness import Brightness
+from slicefarm.bridges.dectris.messages import Axis, Image, Marker, Message, Start
 from slicefarm.model.scan import FRAME_KINDS, MAX_ANGLES, MAX_REFERENCE_FRAMES, FrameKind
 
 _MAX_IMAGES = MAX_ANGLES + 4 * MAX_REFERENCE_FRAMES
+_MOST_UNMARKED = 16
+"""Series that wait for the projections to show their kind."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -41,7 +45,7 @@ class SeriesOptions:
 
 class Part(msgspec.Struct):
     kind: FrameKind | None
-    """None for unmarked flats or darks, which get their kind from their distance to the projections."""
+    """None for unmarked flats or darks, until their number, brightness or distance to the projections tells."""
     series_id: int
     label: str
     ids: list[int]
@@ -51,6 +55,8 @@ class Part(msgspec.Struct):
     frames: dict[int, Frame] = {}
     """While it waits for projections."""
     group: str | None = None
+    level: float | None = None
+    """The mean count of its middle image, if it is unmarked. Its kind is then open until the projections come."""
 
     def is_same(self, other: "Part") -> bool:
         return (self.label, self.ids[0]) == (other.label, other.ids[0])
@@ -62,7 +68,7 @@ class Series(msgspec.Struct):
     start: Start | None
     parts: list[Part] | None = None
     """Cut at the first image, or at the end if only then the markers tell."""
-    unsorted: dict[int, tuple[FrameKind, Frame]] = {}
+    unsorted: dict[int, tuple[Marker, Frame]] = {}
     fault: str | None = None
     """Why its images are set aside."""
     strays: list[int] = []
@@ -70,6 +76,12 @@ class Series(msgspec.Struct):
     owner: Owner | None = None
     given: SeriesOptions | None = None
     """Both are those of the start that it began under."""
+    level: float | None = None
+
+    @property
+    def level_of_part(self) -> float | None:
+        """Several parts have markers, and the measured image is of only one."""
+        return self.level if len(self.parts or ()) == 1 else None
 
 
 class Memory(msgspec.Struct):
@@ -105,20 +117,34 @@ class Sorter:
         if start.number_of_images > _MAX_IMAGES:
             series.fault = f"their series has more than {_MAX_IMAGES} images"
 
-    def image(self, image: Image, frame: Frame, when: str) -> None:
+    def needs_level(self, image: Image) -> bool:
+        """Whether to measure it. A shutter can spoil a series' first image, so the middle one replaces that."""
+        series = self.memory.series
+        if not (series and series.start and self._given.order) or image.marker == "invalid":
+            return False
+        if (image.marker or series.start.marker) in (None, "projections") and series.level is None:
+            return not series.unsorted and all(part.first_slot is None for part in series.parts or ())
+        is_waiting = any(part.label == series.label and part.level is not None for part in self.memory.waiting)
+        return is_waiting and image.image_id == series.start.number_of_images // 2
+
+    def image(self, image: Image, frame: Frame, when: str, level: float | None = None) -> None:
         if (series := self.memory.series) is None or series.key != image.series:
             self.ended()
             self.memory.series = series = Series(image.series, f"{when}-{image.series_id}", None)
             series.fault = "the start of their series never came: the bridge was late, or is not the only reader"
         if series.start is None or series.fault or image.image_id >= series.start.number_of_images:
             return self._stray(series, frame)
+        marker = image.marker or ("invalid" if series.start.marker == "invalid" else None)
+        series.level = series.level if level is None else level
         if series.last_id < 0:
             series.parts = self._cut_at_once(series, series.start, image)
         series.last_id = max(series.last_id, image.image_id)
-        if series.parts is not None and image.marker not in (None, _part_of(series, image.image_id)[0].kind):
-            self._doubt_cut(series)
+        if series.parts is not None and marker not in (None, kind := _part_of(series, image.image_id)[0].kind):
+            is_spoilt_reference = marker == "invalid" and kind != "projections" and len(series.parts) == 1
+            if not is_spoilt_reference:
+                self._doubt_cut(series)
         if series.parts is not None:
-            self._route(series, series.start, image.marker, frame)
+            self._route(series, series.start, marker, frame)
         elif image.image_id in series.unsorted:
             self._stray(series, frame)
         else:
@@ -144,7 +170,7 @@ class Sorter:
     def report_strays(self) -> bool:
         if not (series := self.memory.series) or not series.strays:
             return False
-        why = series.fault or "their id or marker does not fit their series. See --order"
+        why = series.fault or "they are marked invalid, or their id or marker does not fit their series. See --order"
         self._assembly.report_aside(series.label, series.strays, why)
         series.strays = []
         return True
@@ -161,8 +187,10 @@ class Sorter:
             return Part(kind, start.series_id, series.label, list(ids))
 
         given, total = self._given, start.number_of_images
-        if first.marker in (None, start.marker):
-            kind = start.marker or (None if self._looks_like_references(start) else "projections")
+        kind = start.marker or (None if self._looks_like_references(start) else "projections")
+        if kind == "invalid" or (first.marker == "invalid" and kind == "projections"):
+            return None
+        if first.marker in (None, start.marker) or first.marker == "invalid":
             return [part(kind or self._kind_by_count(total), range(total))]
         if first.marker == "projections":
             has_flats = any(waiting.kind != "darks" for waiting in self.memory.waiting)
@@ -204,22 +232,26 @@ class Sorter:
 
     def _sort_by_markers(self, series: Series, start: Start) -> None:
         """A lost image counts as a projection unless it lies among flats and darks, so that no angle is left out."""
-        seen, ids = sorted(series.unsorted), {kind: list[int]() for kind in FRAME_KINDS}
-        last_projection = max((each for each in seen if series.unsorted[each][0] == "projections"), default=-1)
+        seen, ids = sorted(series.unsorted), defaultdict[Marker, list[int]](list)
+        projections = [each for each in seen if series.unsorted[each][0] == "projections"] or [-1]
         for image_id in range(start.number_of_images):
             after = bisect.bisect_left(seen, image_id)
             around = [image_id] if image_id in series.unsorted else seen[max(after - 1, 0) : after + 1]
             kinds = [series.unsorted[neighbour][0] for neighbour in around]
             ids["projections" if "projections" in kinds else kinds[0]].append(image_id)
             is_on_edge = "projections" in kinds and len(set(kinds)) > 1
-            if self._given.start_deg is not None and is_on_edge and image_id < last_projection:
+            if self._given.start_deg is not None and is_on_edge and image_id < projections[-1]:
                 series.fault = "an image was lost where projections begin or pause, so the later angles are not certain"
+        if self._given.start_deg is not None and any(projections[0] < i < projections[-1] for i in ids["invalid"]):
+            series.fault = "an invalid image lies among the projections, so the later angles are not certain"
+        invalid = [series.unsorted.pop(each)[1] for each in ids["invalid"] if each in series.unsorted]
+        self._assembly.set_aside(series.label, invalid, "they are marked invalid", is_loss=False)
         series.parts = [Part(kind, start.series_id, series.label, ids[kind]) for kind in FRAME_KINDS if ids[kind]]
         for part in series.parts:
             for image_id in filter(series.unsorted.__contains__, part.ids):
                 self._route(series, start, *series.unsorted.pop(image_id), follows=len(series.parts) == 1)
 
-    def _route(self, series: Series, start: Start, kind: FrameKind | None, frame: Frame, follows: bool = True) -> None:
+    def _route(self, series: Series, start: Start, kind: Marker | None, frame: Frame, follows: bool = True) -> None:
         """`follows` is false for a series that is a whole scan, with everything to be had before its projections."""
         part, index = _part_of(series, frame.number)
         if series.fault or kind not in (None, part.kind):
@@ -236,7 +268,7 @@ class Sorter:
         elif waiting is None or index in waiting.frames:
             self._stray(series, frame)
         else:
-            waiting.frames[index] = frame
+            waiting.frames[index], waiting.level = frame, series.level_of_part
         return None
 
     def _may_close(self, series: Series, first: Frame) -> bool:
@@ -253,7 +285,10 @@ class Sorter:
             in_turn = series_id == part.series_id
             if first_slot is None and scan and kind not in scan.uncounted:  # `deliver` has sent the scan without.
                 continue
-            if (part.kind is None and in_turn) or (part.kind == kind and (in_turn or kind not in self._given.before)):
+            # The one count that was given may be wrong, so a series that only differs from it overtakes none.
+            is_told = series.level_of_part is None or not place or len(part.ids) == self._given.counts.get(kind)
+            is_due = in_turn or (is_told and kind not in self._given.before)
+            if (part.kind is None and in_turn) or (part.kind == kind and is_due):
                 del to_follow[: place + 1]
                 part.kind, part.first_slot = kind, first_slot
                 if first_slot is None and scan:
@@ -266,17 +301,18 @@ class Sorter:
         if part.kind is None and not self._given.order:
             series.fault = "their series has neither a marker nor a moving axis. See --order and --rotation-step"
             return
-        self.memory.waiting.append(
-            Part(part.kind, part.series_id, part.label, part.ids, group=self._owner(series).group)
-        )
-        self._forget_superseded()
+        group, level = self._owner(series).group, series.level_of_part
+        self.memory.waiting.append(Part(part.kind, part.series_id, part.label, part.ids, group=group, level=level))
+        self._forget_superseded(_MOST_UNMARKED)
 
-    def _forget_superseded(self) -> None:
+    def _forget_superseded(self, undecided: int = 0) -> None:
         """Keeps the latest series of each kind, and earlier ones only as far as they make up the given count."""
         room = {kind: self._given.counts.get(kind, 1) for kind in FRAME_KINDS}
         unmarked, kept = len(self._given.before), list[Part]()
         for part in reversed(self.memory.waiting):
-            if part.kind is None:
+            if part.level is not None and undecided:
+                undecided, is_wanted = undecided - 1, True
+            elif part.kind is None:
                 unmarked -= 1
                 is_wanted = unmarked >= 0 or not kept
             else:
@@ -294,17 +330,23 @@ class Sorter:
             series.fault = geometry
             return
         lead, before = dict[FrameKind, References](), self._given.before
+        for other in [each for each in self.memory.waiting if each.group not in (None, self._owner(series).group)]:
+            self._give_up(other, "they were taken for another group")
+        brightness = Brightness([each.level for each in self.memory.waiting if each.level is not None], series.level)
+        if brightness.is_clear:
+            self._tell_by_brightness(brightness, start)
+        self._forget_superseded()
         known = {waiting.kind for waiting in self.memory.waiting}
         unmarked, lacking = [each for each in self.memory.waiting if not each.kind], set(before) - known
         if len(before) > len(lacking) == len(unmarked) == 1:  # The other kind has a series, so the count tells now.
             (kind_left,) = lacking
             unmarked[0].kind = kind_left if self._given.counts.get(kind_left) == len(unmarked[0].ids) else None
         for waiting in self.memory.waiting:
-            distance = start.series_id - waiting.series_id
-            by_order = before[-distance] if 0 < distance <= len(before) else None
-            if waiting.group not in (None, self._owner(series).group):
-                self._unused(waiting, "they were taken for another group")
-            elif kind := waiting.kind or (None if by_order in known else by_order):
+            by_order = self._kind_by_order(waiting, start)
+            kind = waiting.kind or (None if by_order in known else by_order)
+            if kind and not brightness.allows(kind, waiting.level):
+                self._unused(waiting, f"they are too {'bright' if kind == 'darks' else 'dark'} to be the {kind}")
+            elif kind:
                 references = lead.setdefault(kind, References(0))
                 references.frames |= {references.taken + index: frame for index, frame in waiting.frames.items()}
                 references.taken += len(waiting.ids)
@@ -322,6 +364,27 @@ class Sorter:
             first_slot = self._assembly.expect(kind, count) if count else None
             self.memory.to_follow.append((kind, start.series_id + distance * separate, first_slot))
             self._assembly.scans[-1].uncounted += [] if count else [kind]
+
+    def _tell_by_brightness(self, brightness: Brightness, start: Start) -> None:
+        """Of the series that look like a kind, the latest is used. A bright one may show the sample, so counts hold."""
+        measured = [part for part in self.memory.waiting if part.level is not None]
+        marked = {part.kind for part in self.memory.waiting if part.level is None}
+        chosen = list[Part]()
+        for kind in (kind for kind in FRAME_KINDS[:2] if kind in self._given.order):
+            count, alike = self._given.counts.get(kind), [p for p in measured if brightness.allows(kind, p.level)]
+            fitting = [part for part in alike if len(part.ids) == count]
+            if not fitting and kind in self._given.before and kind not in marked:
+                fitting = [part for part in alike if not count or self._kind_by_order(part, start) == kind]
+            for part in fitting[-1:]:
+                part.kind = kind
+                chosen.append(part)
+        for part in measured:
+            if part not in chosen:
+                self._give_up(part, "later ones took their place, or their number or brightness does not fit --order")
+
+    def _kind_by_order(self, part: Part, projections: Start) -> FrameKind | None:
+        distance, before = projections.series_id - part.series_id, self._given.before
+        return before[-distance] if 0 < distance <= len(before) else None
 
     def _geometry(self, start: Start, ids: list[int]) -> Geometry | str:
         """Or why there is none."""
@@ -345,6 +408,10 @@ class Sorter:
     def _end_scan(self) -> None:
         self._assembly.end()
         self.memory.to_follow = []
+
+    def _give_up(self, part: Part, why: str) -> None:
+        self.memory.waiting.remove(part)
+        self._unused(part, why)
 
     def _unused(self, part: Part, why: str) -> None:
         self._assembly.set_aside(part.label, list(part.frames.values()), why, is_loss=False)

@@ -1,0 +1,44 @@
+"""What the pixels of an unmarked series show of its kind. Pure."""
+
+from collections.abc import Collection
+
+import numpy as np
+
+from slicefarm.bridges.pixels import Packed, UnusableError
+from slicefarm.model.scan import FrameKind
+
+_CONTRAST = 10
+"""A detector that counts photons has far more between its darks and its flats."""
+_DARK_SPREAD, _BEAM_DRIFT = 0.02, 0.1
+
+
+def level_of(packed: Packed) -> float | None:
+    """The mean count, or None if the image is damaged. The two highest values mark gaps and bad pixels."""
+    try:
+        pixels = packed.unpack()
+    except UnusableError:
+        return None
+    is_count = np.isfinite(pixels) if pixels.dtype.kind == "f" else pixels < np.iinfo(pixels.dtype).max - 1
+    return float(pixels.mean(dtype=np.float64, where=is_count)) if is_count.any() else None
+
+
+class Brightness:
+    """Of the unmarked series ahead of a scan, and of its first projection."""
+
+    def __init__(self, levels: Collection[float], projection: float | None) -> None:
+        every = [*levels] if projection is None else [*levels, projection]
+        self._darkest, self._brightest = min(every, default=0), max(every, default=0)
+        self._projection, self._can_compare = projection or 0, len(every) > 1
+
+    @property
+    def is_clear(self) -> bool:
+        """Whether some have beam and others have none."""
+        return self._darkest < self._brightest / _CONTRAST
+
+    def allows(self, kind: FrameKind, level: float | None) -> bool:
+        if level is None or not self._can_compare:
+            return True
+        is_darkest = level <= self._darkest + _DARK_SPREAD * (self._brightest - self._darkest)
+        if kind == "darks":
+            return is_darkest and level < (1 - _BEAM_DRIFT) * self._brightest
+        return level >= self._projection / 2 and not (is_darkest and self.is_clear)

@@ -105,10 +105,11 @@ class AreaDetector:
         value["uniqueId"], value["dataTimeStamp"] = unique_id, {"secondsPastEpoch": seconds, "nanoseconds": nanoseconds}
         self._image.post(value)
 
-    def set(self, **variables: float | str) -> None:
+    def set(self, stamp_s: int = 0, **variables: float | str) -> None:
         for name, value in variables.items():
             update, field = self._variables[name].current(), "value.index" if isinstance(value, str) else "value"
             update[field] = _variable(name, value)[field]
+            update["timeStamp.secondsPastEpoch"] = stamp_s
             self._variables[name].post(update)
 
     def close(self) -> None:

@@ -213,7 +213,7 @@ class Bridge:
     def _sort(self):
         while self.arrivals:
             frame, label, stamp_s, came_s = self.arrivals.popleft()
-            plan = self.timeline.plan_at(stamp_s, came_s, came_s + EPOCH_S - stamp_s)
+            plan = self.timeline.plan_at(stamp_s, came_s, came_s + EPOCH_S - stamp_s, label == "projections")
             self.sequencer.take(frame, label, stamp_s, plan, "")
 
     def _stop(self, now_s):

@@ -351,3 +351,29 @@ def test_unusable_frames_are_refused_by_name_and_the_bridge_carries_on(farm, bri
     assert all(words in bridge.log for words in unusable), bridge.log
     bridge.name(scan)
     farm.check(scan)
+
+
+@pytest.mark.parametrize("is_same_scan", [True, False])
+def test_a_scan_goes_on_after_a_reconnection_only_if_the_stamp_of_its_start_is_the_same(
+    farm, bridges, start_camera, is_same_scan
+):
+    camera, shooter, bridge = follow_tomoscan(farm, bridges, start_camera, "--scans", 1, FlatFieldMode="Both")
+    camera.set(stamp_s=1000, StartScan="Acquire")
+    scan = new_scan(flats=4)
+    for kind, frames in scan.frames.items():
+        shooter.shoot(kind, frames[:2] if kind == "flats" else frames)
+    bridge.name(scan)
+    eventually(lambda: farm.status(scan)["saved_frames"] == 16)
+    camera.close()
+    bridge.says("Lost tomo:")
+    camera.set(stamp_s=1000 if is_same_scan else 1001, StartScan="Acquire")
+    camera.serve_again()
+    bridge.says("Connected to", 2)
+    shooter.time_s += 60
+    shooter.shoot("flats", scan.frames["flats"][2:])
+    if is_same_scan:
+        bridge.exits(0)
+        farm.check(scan)
+    else:
+        bridge.exits(3)
+        assert "never came: flats 2-3." in bridge.log

@@ -767,3 +767,29 @@ def test_leading_darks_are_told_from_live_view_under_their_label_by_a_brief_stop
         beamline.pause()
         beamline.frames(kind, indexes, 0)
     assert beamline.stop() == {0: []} and beamline.assembly.scans[0].counts["darks"] == used
+
+
+def slow_live_view(beamline, steps_s):
+    for step_s in steps_s:
+        beamline.sequencer.heard_nothing_for(step_s - 0.1, beamline.plan)
+        beamline.frames("projections", [0], steps_s=[step_s])
+
+
+@pytest.mark.parametrize("live_s", [3.5, 5, 9.5])
+def test_live_view_that_takes_seconds_for_a_frame_does_not_complete_a_step_scan(live_s):
+    beamline = with_tomoscan(NumAngles=40, InterlacedScan="No")
+    beamline.begin(39, [0.6])
+    beamline.frames("projections", [0], steps_s=[0.6])
+    beamline.tomoscan_says(running=False)
+    slow_live_view(beamline, [live_s] * 6)
+    assert ("projections", 39) in beamline.stop()[0] and beamline.reports_loss
+
+
+@pytest.mark.parametrize("steps_s", [[], [5], [6, 5, 5], [4, 5, 5], [5, 0.2, 0.2]])
+def test_a_step_scan_is_whole_if_the_camera_stood_still_for_another_time_than_live_view_takes(steps_s):
+    beamline = with_tomoscan(NumAngles=40, InterlacedScan="No")
+    beamline.begin(40, [0.6] * 20 + [8] + [0.6] * 19)
+    beamline.tomoscan_says(running=False)
+    beamline.sequencer.heard_nothing_for(3.5, beamline.plan)
+    slow_live_view(beamline, steps_s)
+    assert beamline.stop() == {0: []} and not beamline.reports_loss

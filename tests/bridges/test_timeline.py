@@ -63,3 +63,17 @@ def test_a_step_that_may_be_tomoscans_rounding_is_dated_by_its_stamp_or_refused(
     timeline.hear("RotationStep", 3.001, Span(10.5, 16), stamp_s)
     first = plan(timeline, 12, came_s=12.1 if stamp_s else 16)
     assert (None if first.refusal else first.step_deg) == step_deg
+
+
+@pytest.mark.parametrize(("came_s", "step_deg"), [(14.5, 3.001), (13.01, None)], ids=["in its time", "in a burst"])
+def test_a_frame_that_comes_in_its_time_after_a_silence_dates_a_late_write_back(timeline, came_s, step_deg):
+    """No frame before the flat has shown how far the camera's clock is off."""
+    timeline.hear("RotationStep", 3.001, at(12.5))
+    assert not timeline.plan_at(CAMERA_S + 13, 13, -CAMERA_S, has_angle=False).refusal
+    first = plan(timeline, 14.5, came_s)
+    assert (None if first.refusal else first.step_deg) == step_deg
+
+
+def test_a_variable_that_is_out_of_reach_begins_no_scan(timeline):
+    timeline.unreached.add("NumAngles")
+    assert "no word from tomo:NumAngles" in plan(timeline, 12).refusal

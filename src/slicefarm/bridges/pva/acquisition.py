@@ -38,6 +38,8 @@ class Acquisition:
         self._went_on_s, self._has_stopped = -math.inf, False
         self.silent_s = 0.0
         """For how long after the last frame none came, before tomoscan started another scan."""
+        self._stood_still = False
+        """None came for long after the last frame: the camera stopped there, unless live view is that slow."""
 
     @property
     def waiting(self) -> list[Tick]:
@@ -48,6 +50,7 @@ class Acquisition:
         return self._ticks[-1].position == self.end - 1
 
     def add(self, tick: Tick) -> None:
+        self._stood_still |= not self.surplus and self._is_long(self.silent_s) and self.is_full
         self._idle, self.silent_s = self._idle + tick.plan.is_idle, 0.0
         if self._is_running(tick):
             self._went_on_s = tick.time_s
@@ -77,14 +80,17 @@ class Acquisition:
         return self._give(count)
 
     def is_over(self, silent_s: float = 0) -> bool:
-        """Whether all that can be learnt about its end is known. The longest step is left out: it may be a pause."""
-        step_s = min(sorted(self._recent_steps_s())[-2:], default=0) if silent_s else 0
+        """Whether all that can be learnt about its end is known."""
+        step_s = self._usual_step_s() if silent_s else 0
         if not self._has_tomoscan:
             return bool(self.surplus) or (self.is_full and silent_s > JITTER * step_s + _DELIVERY_S)
         if self.is_full and self._is_chained and not self.surplus:
             return silent_s > JITTER * step_s + _DELIVERY_S
         if self.surplus or self.is_full:
-            return len(self.surplus) >= _FRAMES_OF_A_PACE or silent_s > self._pause_s + 2 * step_s
+            # The last frame may be the first of slow live view, whose pace takes two more to show.
+            is_lone = self.is_full and not self._linked[-1] and len(self.surplus) < 2
+            has_waited = self._is_long(silent_s) and not (is_lone and silent_s <= _PAUSES_UNTIL_DONE * self._pause_s)
+            return len(self.surplus) >= _FRAMES_OF_A_PACE or has_waited
         return self._idle >= _FRAMES_OF_A_PACE and not self._is_chained
 
     def finish(self, following: Tick | None, went_on: bool, is_silent: bool) -> list[Tick]:
@@ -97,6 +103,7 @@ class Acquisition:
         numbered = len(ticks) if is_counted else next(restarts, len(ticks))
         if not self._has_tomoscan:
             return self._give(min(numbered, self._unbroken_count()))
+        is_silent |= self.is_full and self._is_long(self.silent_s)
         is_over = not self.surplus and (went_on or (is_silent and self._is_running(last)))
         has_stopped = self.is_full and self._stopped(is_silent or self._fell_silent_before(following))
         return self._give(numbered if is_over or has_stopped else self._given)
@@ -142,11 +149,13 @@ class Acquisition:
         # A late step shows nothing if it is live view's own pace, and the last frame may be the first of that.
         is_its_pace = bool(pace_s) and surplus[0].step_s >= 2 * min(pace_s) - max(pace_s) - SLACK_S
         pauses = self._is_late(surplus[0]) and (self._is_chained or not is_its_pace)
+        if self._stood_still and not is_its_pace and (is_steady or self._is_running(last)):
+            return True
         return (restarts and (is_steady or not is_elsewhen)) or (is_steady and pauses)
 
     def _fell_silent_before(self, following: Tick | None) -> bool:
         """A brief silence is enough once the next frame shows that none was held up or lost in it."""
-        step_s = max(self._ticks[-1].step_s, min(sorted(self._recent_steps_s())[-2:], default=0))
+        step_s = max(self._ticks[-1].step_s, self._usual_step_s())
         is_next = following is not None and not (following.gap or following.reconnected)
         return is_next and self.silent_s > JITTER * step_s + self._restart_s
 
@@ -180,6 +189,13 @@ class Acquisition:
         """By more than the recent steps differ from each other."""
         steps_s, ids = self._recent_steps_s(), tick.gap + 1
         return bool(steps_s) and tick.step_s * ids > (ids + 1) * max(steps_s) - min(steps_s) + SLACK_S
+
+    def _is_long(self, silent_s: float) -> bool:
+        return silent_s > self._pause_s and silent_s > self._pause_s + 2 * self._usual_step_s()
+
+    def _usual_step_s(self) -> float:
+        """The longest is left out: it may be a pause."""
+        return min(sorted(self._recent_steps_s())[-2:], default=0)
 
     def _recent_steps_s(self) -> list[float]:
         return [tick.step_s for tick in self._ticks[max(len(self._ticks) - _RECENT_STEPS, 1) :]]

@@ -33,6 +33,8 @@ _LOOK_UP_S = _ASK_EVERY_S = 0.05
 _POSTING_S = 0.02
 """An IOC may answer a question before it has posted a change that is this recent."""
 _ANSWER_S, _LAST_ANSWER_S = 5.0, 1.0
+_RECONNECTION_S = 10.0
+"""For this long, a lost channel is taken for a stalled one: frames wait for its word."""
 
 
 class _Arrival(NamedTuple):
@@ -52,6 +54,9 @@ class _Tomoscan:
     def __init__(self, channels: dict[str, str], timeline: Timeline) -> None:
         self._channels, self._timeline = channels, timeline
         self._subscriptions: dict[str, Any] = {}
+        self._stamps: dict[str, float | None] = {}
+        self._lost_s: dict[str, float] = {}
+        """Since when each channel has been lost, until it returns or is given up."""
         self._question: Any = None
         self._asked_s = self._answered_s = self.heard_until_s = time.monotonic()
 
@@ -69,16 +74,29 @@ class _Tomoscan:
                 span = Span(self.heard_until_s, time.monotonic())
                 if not isinstance(update, Exception):
                     self._hear(name, _plain(update.get("value")), span, updates.stamp_s(update))
-                elif name == "StartScan" and self._timeline.is_in_touch:
-                    log.warning("Lost %s, and trying again. %s", self._channels[name], update)
-                    self._timeline.lose_touch(span)
-        self.heard_until_s = max(self.heard_until_s, answered_s - _POSTING_S)
+                elif name in self._stamps and name not in {*self._lost_s, *self._timeline.unreached}:
+                    if not self._lost_s:
+                        log.warning("Lost %s, and trying again. %s", self._channels[name], update)
+                    self._lost_s[name] = now_s
+        for name in [name for name, since_s in self._lost_s.items() if now_s > since_s + _RECONNECTION_S]:
+            del self._lost_s[name]
+            self._timeline.unreached.add(name)
+            if name == "StartScan":
+                self._timeline.lose_touch(Span(self.heard_until_s, now_s))
+        if not self._lost_s:
+            self.heard_until_s = max(self.heard_until_s, answered_s - _POSTING_S)
         is_due = not was_in_touch or (answered_s >= self._asked_s and now_s > self._asked_s + _ASK_EVERY_S)
         if is_due and self._timeline.is_in_touch:
             self._asked_s, answer = now_s, functools.partial(self._answer, now_s)
             self._question = self._context.get(self._channels["StartScan"], answer, "field(value)")
 
     def _hear(self, name: str, value: object, span: Span, stamp_s: float | None) -> None:
+        has_returned = self._lost_s.pop(name, None) is not None
+        if name == "StartScan" and has_returned and not (stamp_s and stamp_s == self._stamps[name]):
+            self._timeline.lose_touch(span)  # Only the same stamp shows that no scan ended or began meanwhile.
+        self._stamps[name] = stamp_s
+        self._asked_s = -math.inf if has_returned else self._asked_s  # The last question may have been lost.
+        self._timeline.unreached.discard(name)
         if self._timeline.hear(name, value, span, stamp_s) and (name, value) == ("AbortScan", "Yes"):
             log.info("tomoscan was told to abort.")
 
@@ -183,7 +201,7 @@ class Monitor:
     def _sort(self, until_s: float) -> None:
         while self._arrivals and self._arrivals[0].came_s <= until_s:
             frame, kind, fault, stamp_s, came_s, age_s, when, reconnected = self._arrivals.popleft()
-            plan = self._timeline.plan_at(stamp_s, came_s, age_s)
+            plan = self._timeline.plan_at(stamp_s, came_s, age_s, has_angle=kind == "projections")
             self._sequencer.take(
                 frame, kind, stamp_s, replace(plan, refusal=fault) if fault else plan, when, reconnected
             )

@@ -16,6 +16,8 @@ _NARROW_S = 0.5
 _LATENCY_S = 0.3
 """Even the quickest frame may have taken this long to come."""
 _WRITE_BACK_S = 2.0
+_IDLE_LINK_S, _SAME_DELAY_S = 0.4, 0.06
+_ANGLE_VARIABLES = ("RotationStart", "RotationStep")
 _DRIFT = 1e-3
 _LONGEST_DELAY_S = 60.0
 """pvAccess gives a connection up before this."""
@@ -35,6 +37,8 @@ class _CameraClock:
 
     def __init__(self) -> None:
         self._offset_s, self._stamp_s, self._came_s = math.inf, 0.0, -math.inf
+        self.is_confirmed = False
+        """A frame came after a silence, as quickly as the quickest. Frames that were held up come in a burst."""
 
     def is_known(self, stamp_s: float, came_s: float) -> bool:
         """False if it may have been set since the last frame."""
@@ -42,7 +46,9 @@ class _CameraClock:
 
     def taken(self, stamp_s: float, came_s: float) -> Span:
         if not self.is_known(stamp_s, came_s):
-            self._offset_s = math.inf
+            self._offset_s, self.is_confirmed = math.inf, False
+        is_as_quick = abs(came_s - stamp_s - self._offset_s) < _SAME_DELAY_S
+        self.is_confirmed |= is_as_quick and came_s - self._came_s > _IDLE_LINK_S
         self._offset_s = min(self._offset_s + _DRIFT * (came_s - self._came_s), came_s - stamp_s)
         self._stamp_s, self._came_s = stamp_s, came_s
         return Span(stamp_s + self._offset_s, came_s)
@@ -73,13 +79,15 @@ class Timeline:
         """The variables as the last frame had them, and the changes since."""
         self._runs, self._number = list[_Run](), 0
         self._plan: Plan | None = None
+        self.unreached = set[str]()
+        """Variables whose channels were lost, so that their last values may be stale."""
         self._has_signal, self._clock = False, _CameraClock()
         self._dated: tuple[float, Span] | None = None
         """The stamp and the span of the last change that was heard promptly."""
 
     @property
     def unheard(self) -> list[str]:
-        return [channel for name, channel in self._needed.items() if name not in self._latest]
+        return [channel for name, channel in self._needed.items() if name not in self._latest or name in self.unreached]
 
     @property
     def is_in_touch(self) -> bool:
@@ -113,10 +121,10 @@ class Timeline:
         if self._runs:
             self._runs[-1].sure_until_s = min(self._runs[-1].sure_until_s, span.since_s)
 
-    def plan_at(self, stamp_s: float, came_s: float, age_s: float) -> Plan:
+    def plan_at(self, stamp_s: float, came_s: float, age_s: float, has_angle: bool = True) -> Plan:
         """For frames in their order, each once every change up to its arrival has been heard.
 
-        `age_s` is how old it was on arrival, if the camera's clock is right.
+        `age_s` is how old it was on arrival, if the camera's clock is right. Flats and darks have no angle.
         """
         if not self._clock.is_known(stamp_s, came_s) and abs(age_s) > _LATENCY_S:
             for each in self._runs:
@@ -125,7 +133,7 @@ class Timeline:
         self._runs = [run for run in self._runs if not run.is_over_at(taken.since_s)]
         runs = [run for run in self._runs if run.start.since_s <= taken.until_s]
         run = next((run for run in runs[::-1] if run.start.since_s <= taken.since_s), runs[0] if runs else None)
-        doubt = self._settle(taken, run, len(runs) > 1)
+        doubt = self._settle(taken, run, len(runs) > 1, has_angle)
         if run and run is not runs[0] and not run.start.is_narrow and taken.since_s < run.start.until_s:
             doubt = "the bridge was too far behind to tell which of two scans they belong to."
         plan = self._plan or self._settled_plan()
@@ -164,7 +172,7 @@ class Timeline:
                 return Span(max(since_s, span.since_s), min(until_s, span.until_s))
         return span
 
-    def _settle(self, taken: Span, run: _Run | None, may_be_later: bool) -> str | None:
+    def _settle(self, taken: Span, run: _Run | None, may_be_later: bool, has_angle: bool) -> str | None:
         """Applies the edits that came before the frame. Returns why the plan is in doubt, if it is."""
         start, delay_s = (run.start, run.unseen_delay_s) if run else (Span(-math.inf, math.inf), 0)
         doubt, applied = None, 0
@@ -174,14 +182,16 @@ class Timeline:
             is_for_next = is_after_start and not self._may_be_rounded(name, value)
             is_written_back = not is_for_next and applied == count - 1 and span.until_s < start.until_s + _WRITE_BACK_S
             if not span.is_narrow or (is_after_start and not is_written_back):
-                before_s = max(taken.since_s - delay_s, start.since_s)
+                is_dated = self._clock.is_confirmed and span.is_narrow and not is_for_next
+                before_s = max(taken.since_s - (0 if is_dated else delay_s), start.since_s)
             else:
                 before_s = max(taken.since_s, start.since_s) + (0 if is_after_start else _NARROW_S)
             if span.until_s <= before_s:
                 self._settled |= {name: value for _, name, value in self._edits[applied:count]}
                 doubt, applied, self._plan = None, count, None
             elif span.since_s < taken.until_s and (may_be_later or not is_for_next):
-                doubt = f"{name} was changed at about the time of the first projection."
+                matters = has_angle or name not in _ANGLE_VARIABLES
+                doubt = f"{name} was changed at about the time of the first projection." if matters else doubt
         del self._edits[:applied]
         return doubt
 

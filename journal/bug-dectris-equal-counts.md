@@ -8,5 +8,4 @@ The fix for flats that are taken twice had let a match with one given count deci
 may be any, so such a series is told by `--order`. Its count decides only if it is the one unmarked series left, and the other kind already has one.
 `test_one_given_count_does_not_tell_unmarked_darks_from_as_many_flats`, in `tests/bridges/test_series.py`, shows it.
 
-The cost is that with equal numbers and one count given, taking only the flats again makes the first ones darks, as in 0.7.0 and as the manual warns.
-Still open: if the one given count is wrong, its series passes for the other kind.
+That left two cases: flats that are taken again, with equal numbers, and one count that is wrong. [Brightness now decides them](bug-dectris-unmarked-kinds.md).

@@ -11,4 +11,4 @@ Found on 0.7.0 by models that tested the bridges and the clients from outside. T
 | `dectris_extra_closing_flats_dropped`, `dectris_flats_of_other_shape_erased` | Flats were nowhere | A frame without a fitting slot was dropped | It is set aside. Flats of another shape lead the next scan |
 
 The cost is that a series whose every image is marked as a projection is sent at its end, unless `--order` is given.
-Unmarked darks and flats of equal or unstated number are still told by their series ids alone. Taking only the flats again then makes the first ones darks, as the manual warns.
+Unmarked darks and flats of equal or unstated number needed [another fix](bug-dectris-unmarked-kinds.md).

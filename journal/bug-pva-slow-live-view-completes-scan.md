@@ -8,4 +8,7 @@ The step to live view's second frame was late by the scan's rhythm, and so passe
 to keep, unless the last frame is linked to proved ones. `test_live_view_that_is_slower_than_a_step_scan_does_not_pass_for_a_stop_of_the_camera`, in `tests/bridges/test_sequence.py`, shows it.
 
 The cost is that a sound step scan stalls if live view's first frame comes one period of its own after the last projection, within 0.03 s. That is the same stream.
-Live view whose period is over `--pause-s` and two steps still passes for a stopped camera.
+
+Live view whose period was over `--pause-s` and two steps still passed for a stopped camera. A last frame that is not linked to the one before it now waits five times `--pause-s` for two more frames.
+So a step scan, or one with a single closing frame, ends 10 s after its last frame and not about 3 s, unless live view or the next scan follows.
+`test_live_view_that_takes_seconds_for_a_frame_does_not_complete_a_step_scan` shows it. Still slower live view [stays open](bug-pva-streams-with-two-readings.md).

@@ -16,11 +16,8 @@ OPEN_BUGS = {
         Plain("test_answers.py::test_a_ledger_that_has_lost_a_write_serves_nobody"),
     ],
     "A bridge can mistake unlabelled frames": [
-        Plain("test_bridge.py::test_a_dectris_image_that_is_marked_invalid_is_told_from_an_unmarked_projection"),
         Plain("test_bridge.py::test_live_view_after_an_aborted_step_scan_does_not_complete_it"),
         Plain("test_bridge.py::test_live_view_that_starts_in_step_does_not_stay_in_a_fast_tomoscan_scan"),
-        Plain("test_bridge.py::test_unmarked_dectris_flats_that_are_taken_again_do_not_become_darks"),
-        Plain("test_bridge.py::test_a_wrong_count_does_not_make_unmarked_dectris_flats_darks"),
         Plain("test_bridge.py::test_live_view_that_is_stopped_at_exactly_the_missing_count_does_not_complete_a_scan"),
         Plain("test_bridge.py::test_very_slow_live_view_does_not_complete_a_step_scan"),
     ],
@@ -29,7 +26,9 @@ OPEN_BUGS = {
         Plain(
             "test_bridge.py::test_a_single_closing_flat_is_used_if_the_next_scan_starts_after_one_frame_of_live_view"
         ),
-        Plain("test_bridge.py::test_a_step_that_is_written_back_late_refuses_no_scan_of_a_camera_whose_clock_is_off"),
+        Plain(
+            "test_bridge.py::test_a_step_that_is_written_back_late_refuses_no_scan_whose_first_frame_shows_the_clock"
+        ),
     ],
     "Slices can be wrong with no warning": [
         Plain("test_science.py::test_a_centre_behind_stripes_is_right_or_doubted"),

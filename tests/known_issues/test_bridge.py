@@ -1,9 +1,7 @@
 """Frames that a detector does not label pass for others, or are set aside although they are sound."""
 
-from slicefarm.bridges.dectris.messages import marker
 from slicefarm.bridges.pva.timeline import Timeline
 from tests.bridges.test_sequence import ANGLES, Beamline, after_a_reset, projections, with_tomoscan
-from tests.bridges.test_series import Detector
 from tests.bridges.test_timeline import at, plan
 from tests.known_issues.expecting import open_bug, the_bug
 
@@ -36,22 +34,6 @@ def test_live_view_that_starts_in_step_does_not_stay_in_a_fast_tomoscan_scan():
 
 
 @open_bug
-def test_unmarked_dectris_flats_that_are_taken_again_do_not_become_darks():
-    detector = Detector("dfp").take("dd ff ff", marked=None, goniometer={}).take("ppp", marked=None)
-    darks = [serial for scan in detector.assembly.scans for kind, _, serial in scan.unsaved() if kind == "darks"]
-    with the_bug():
-        assert [detector.truth[serial] for serial in darks] in ([], ["d1.0", "d1.1"])
-
-
-@open_bug
-def test_a_wrong_count_does_not_make_unmarked_dectris_flats_darks():
-    detector = Detector("dfp", counts={"flats": 5}).take("dd ff", marked=None, goniometer={}).take("ppp", marked=None)
-    darks = [serial for scan in detector.assembly.scans for kind, _, serial in scan.unsaved() if kind == "darks"]
-    with the_bug():
-        assert [detector.truth[serial] for serial in darks] in ([], ["d1.0", "d1.1"])
-
-
-@open_bug
 def test_live_view_that_is_stopped_at_exactly_the_missing_count_does_not_complete_a_scan():
     beamline = with_tomoscan(NumAngles=40)
     beamline.begin(35, [0.1])
@@ -70,8 +52,8 @@ def test_very_slow_live_view_does_not_complete_a_step_scan():
     beamline.frames("projections", [0], steps_s=[0.6])
     beamline.tomoscan_says(running=False)
     for _ in range(6):
-        beamline.sequencer.heard_nothing_for(4.9, beamline.plan)
-        beamline.frames("projections", [0], steps_s=[5])
+        beamline.sequencer.heard_nothing_for(11.9, beamline.plan)
+        beamline.frames("projections", [0], steps_s=[12])
     with the_bug():
         assert "live" not in origins_of_projections(beamline)
 
@@ -102,20 +84,12 @@ def test_a_single_closing_flat_is_used_if_the_next_scan_starts_after_one_frame_o
 
 
 @open_bug
-def test_a_step_that_is_written_back_late_refuses_no_scan_of_a_camera_whose_clock_is_off():
+def test_a_step_that_is_written_back_late_refuses_no_scan_whose_first_frame_shows_the_clock():
     timeline = Timeline({}, {"StartScan": "StartScan"})
     for name, value in {"NumAngles": 60, "RotationStep": 3.0, "StartScan": "Done"}.items():
         timeline.hear(name, value, at(0))
     timeline.hear("StartScan", "Acquire", at(10))
     timeline.hear("RotationStep", 3.001, at(12.5))
-    plan(timeline, 13)
     first_projection = plan(timeline, 14.5)
     with the_bug():
         assert first_projection.refusal is None
-
-
-@open_bug
-def test_a_dectris_image_that_is_marked_invalid_is_told_from_an_unmarked_projection():
-    invalid, unmarked = marker({"image_key": 3}), marker({})
-    with the_bug():
-        assert invalid != unmarked

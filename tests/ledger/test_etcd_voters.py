@@ -1,6 +1,7 @@
 """Members that stay away lose their votes, and the rest can then restart."""
 
 import asyncio
+import os
 import signal
 
 import pytest
@@ -33,6 +34,36 @@ async def test_with_one_member_long_dead_the_others_restart_on_any_disk_and_it_r
             assert await everything(ledger) == records
     rig.start(2)
     await assert_every_member_has(rig, records)
+
+
+HANGING_SYNCS = """
+import os, time
+
+def fsync(descriptor, real=os.fsync):
+    while os.path.exists(os.path.join(os.path.dirname(__file__), "hangs")):
+        time.sleep(0.05)
+    real(descriptor)
+
+os.fsync = fsync
+"""
+
+
+async def test_a_member_whose_disk_hangs_is_done_without_like_a_dead_one_and_it_returns(tmp_path):
+    (tmp_path / "sitecustomize.py").write_text(HANGING_SYNCS)
+    with running_rig(tmp_path, 3, start=False, ledger_dead_after_s=1.0) as rig:
+        rig.environments[2] = os.environ | {"PYTHONPATH": str(tmp_path)}
+        rig.start(*ALL)
+        await rig.serving()
+        async with rig.caller() as ledger:
+            records = await write_records(ledger, "before", 3)
+            (tmp_path / "hangs").touch()
+            rig.children(2)[0].suspend()
+            await rig.voters_become(0, 1)
+            rig.kill(1)
+            rig.start(1)
+            records |= await write_records(ledger, "after", 3)
+        (tmp_path / "hangs").unlink()
+        await assert_every_member_has(rig, records)
 
 
 async def test_a_trial_s_disk_waits_for_a_witness_and_the_copy_that_it_replaces_is_kept(impatient):

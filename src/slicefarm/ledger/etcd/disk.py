@@ -10,7 +10,10 @@ reserve/     room for the day when the disk is full
 
 import asyncio
 import contextlib
+import math
+import os
 import shutil
+import time
 from pathlib import Path
 
 from slicefarm.ledger.checksums import DamagedError
@@ -26,6 +29,7 @@ SEGMENT_BYTES = 64 << 20
 """etcd allocates its log in such pieces, always one ahead."""
 _NEW_ETCD_BYTES = 2 * SEGMENT_BYTES + 2 * PIECE_BYTES
 _SMALL_FILES_BYTES = 1 << 20
+_HUNG_S = 5.0
 
 
 class Disk:
@@ -39,6 +43,23 @@ class Disk:
         self._salvaged = self._data_dir / "salvaged"
         self._following = self._data_dir / "following"
         self._reserve = Reserve(self._data_dir)
+        self._trying_since = math.inf
+
+    @property
+    def hangs(self) -> bool:
+        return time.monotonic() - self._trying_since > _HUNG_S
+
+    async def try_a_write(self) -> None:
+        """It needs no room. An error is no hang, and etcd meets it too."""
+
+        def write() -> None:
+            self._trying_since = time.monotonic()
+            with contextlib.suppress(OSError):
+                os.utime(self._data_dir)
+                sync_directory(self._data_dir)
+            self._trying_since = math.inf
+
+        await asyncio.to_thread(write)
 
     def refuse_if_not_ours(self) -> None:
         """etcd's files are cleared, but those from before a member's first start are somebody else's."""

@@ -38,6 +38,7 @@ from slicefarm.model.config import ClusterConfig, LedgerNode
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.calls import node_session
 from slicefarm.net.keys import keys_of
+from slicefarm.net.loops import run_together
 
 log = logging.getLogger(__name__)
 
@@ -46,7 +47,7 @@ _SALVAGE_AGAIN_S = 5.0
 _ADMISSION_TIMEOUT_S = 5.0
 _BACK_OFF_S = 1.0
 _BRIEF_WAIT_S = 2.0
-_KEEP_ROOM_EVERY_S = 1.0
+_KEEP_ROOM_EVERY_S = _TRY_DISK_EVERY_S = 1.0
 
 
 class Launcher:
@@ -77,6 +78,7 @@ class Launcher:
         return Status(
             serving=bool(incarnation and incarnation.founding),
             commits=bool(incarnation and incarnation.fitness.commits),
+            disk_hangs=self._disk.hangs,
             reaches=incarnation.fitness.reaches if incarnation else [],
             members={name: url for url, name in self._owners.items()},
             cluster=self._cluster,
@@ -106,7 +108,17 @@ class Launcher:
             raise unavailable(f"{self._node.name} is not serving. {self._reason}")
         return self._incarnation
 
-    async def run(self) -> NoReturn:
+    async def run(self) -> None:
+        await run_together(self._keep_a_member(), self._keep_trying_the_disk())
+
+    async def _keep_trying_the_disk(self) -> NoReturn:
+        """While this member cannot commit, the others must know whether that is its disk or a link."""
+        while True:
+            await asyncio.sleep(_TRY_DISK_EVERY_S)
+            if not (self._incarnation and self._incarnation.fitness.commits):
+                await self._disk.try_a_write()
+
+    async def _keep_a_member(self) -> NoReturn:
         async with node_session(self._config) as session:
             peers = Peers(session, self._node.name, self._members)
             while True:

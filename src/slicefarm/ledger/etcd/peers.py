@@ -69,7 +69,7 @@ class Peers:
         self.heard: dict[str, int | None] = {}
 
     async def statuses(self) -> dict[str, Status]:
-        """Of those that answer."""
+        """Of those that answer, unless their disks hang."""
         answers = {}
 
         async def ask(name: str, url: str) -> None:
@@ -80,6 +80,7 @@ class Peers:
                     self._complaints.add(f"{name} refuses to give its status", problem)
 
         await asyncio.gather(*(ask(name, url) for name, url in self._urls.items()))
+        answers = {name: status for name, status in answers.items() if not status.disk_hangs}
         self.heard = {name: status.seat_id for name, status in answers.items()}
         return answers
 
